@@ -3,7 +3,6 @@
 use crate::{
     context::{Context, Patience, write_file, write_json},
     failure::Kind,
-    first_try::FirstTry,
     job::{BookFormat, JobArgs, Members, READING},
 };
 use anyhow::{Context as _, Result};
@@ -11,16 +10,19 @@ use clap::Args;
 use serde_json::json;
 use std::{
     fs,
-    io::ErrorKind,
+    io::{self, ErrorKind, IsTerminal},
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
-use tidewater_base::{Digest, fresh_entropy};
+use tidewater_base::{Digest, Revision, fresh_entropy};
 use tidewater_node::{
     Client, ClientError,
-    api::{Book, BookCheck, Code, Submission, SubmissionState, Submitted, TextFile},
+    api::{
+        Book, BookCheck, Code, Phase, Problem, Progress, Submission, SubmissionState, Submitted,
+        TextFile, parse_key,
+    },
 };
-use tidewater_protocol::{MADE_UP_KEY, Receipt};
+use tidewater_protocol::Receipt;
 use tidewater_tables::{Readers, Source, Totals, read_book};
 
 /// A book's files, and how to read them.
@@ -112,8 +114,11 @@ pub struct Submit {
     session: String,
     #[command(flatten)]
     book: BookArgs,
-    /// A name for this submission. Running the command again with it never undoes a later correction
-    #[arg(long)]
+    /// This book's number. The highest counts, so a retry never undoes a correction [default: 1, or 2 for `correct`]
+    #[arg(long, value_name = "N")]
+    revision: Option<Revision>,
+    /// A random UUID. With it a job can repeat its book without the right `read`, and after a lost disk
+    #[arg(long, value_name = "UUID")]
     key: Option<String>,
     /// Save the receipt in this file
     #[arg(long, value_name = "FILE")]
@@ -127,23 +132,33 @@ pub struct Submit {
 
 impl Submit {
     /// Hands the book to the node, and waits for its receipt.
-    pub fn run(self, context: &Context) -> Result<()> {
+    pub fn run(self, context: &Context, default: Revision) -> Result<()> {
         let name = &self.session;
-        let (submitted, first) = self.send(context)?;
-        self.book.save_rejects(&submitted.book)?;
-        let submission = match self.no_wait {
-            // A repeat names a submission whose fate may be known.
-            true => context.ask(|node| node.wait_submitted(name, &submitted, Duration::ZERO))?,
-            false => context.wait(&self.patience, "the receipt", |node, wait| {
-                let submission = node.wait_submitted(name, &submitted, wait)?;
-                Ok((submission.state != SubmissionState::Dealing).then_some(submission))
-            })?,
+        let files = self.book.open()?;
+        // With a key, the command's own retries are known as repeats, whatever its token.
+        let key = self.key.clone().filter(|key| parse_key(key).is_some());
+        let key = key.unwrap_or_else(|| Digest(fresh_entropy()).to_string()[..32].to_owned());
+        let mut revision = self.revision.unwrap_or(default);
+        let (submitted, submission) = loop {
+            let submitted = match self.send(context, &files, revision, &key) {
+                Ok(submitted) => submitted,
+                Err(refusal) => {
+                    revision = self.ask_for_next(context, refusal)?;
+                    continue;
+                }
+            };
+            self.book.save_rejects(&submitted.book)?;
+            match self.follow(context, &submitted) {
+                // The node has lost it with its disk. Its revision makes it safe to send again.
+                Err(lost) if problem_of(&lost).is_some_and(|it| it.code == Code::NotFound) => {}
+                submission => break (submitted, submission?),
+            }
         };
-        if let Some(first) = first.filter(|_| submission.state != SubmissionState::Dealing) {
-            first.forget();
+        if submission.state == SubmissionState::Replaced && !submission.withdrawn {
+            return Err(overtaken(context, name, &submission));
         }
         let mut text = conclude(name, &submission)?;
-        let Submission { version, state, later, receipt, .. } = submission;
+        let Submission { revision, version, state, later, receipt, .. } = submission;
         if let Some((path, receipt)) = self.receipt.zip(receipt.as_ref()) {
             if later.is_some() && holds_later_receipt(&path, receipt)? {
                 text += &format!(" {} keeps the later receipt.", path.display());
@@ -154,31 +169,29 @@ impl Submit {
         let totals = submitted.book.totals;
         context.print(
             &json!({
-                "version": version, "state": state, "later": later, "totals": totals,
-                "receipt": receipt,
+                "revision": revision, "version": version, "state": state, "later": later,
+                "totals": totals, "receipt": receipt,
             }),
             describe(&totals) + &text,
         )
     }
 
-    /// Hands the book over. Every try has the time of the key's first, so that none undoes a correction.
-    fn send(&self, context: &Context) -> Result<(Submitted, Option<FirstTry>)> {
-        let name = &self.session;
-        let files = self.book.open()?;
-        let book = (files.len() != 1).then(|| as_book(&files));
-        let made_up = format!("{MADE_UP_KEY}{}", Digest(fresh_entropy()));
-        let key = Some(self.key.as_deref().unwrap_or(&made_up));
-        let first = self.key.as_ref().map(|key| FirstTry::note(&context.node_name(), name, key));
-        let mut first = first.transpose()?;
-        let earlier = first.as_ref().map_or(Duration::ZERO, |first| first.age);
+    fn send(
+        &self,
+        context: &Context,
+        files: &[Source],
+        revision: Revision,
+        key: &str,
+    ) -> Result<Submitted> {
+        let book = (files.len() != 1).then(|| as_book(files));
         let bytes = files.iter().map(|file| file.bytes.len()).sum();
         let start = Instant::now();
         let send = |node: &Client| {
             let limit = self.patience.for_sending(bytes).saturating_sub(start.elapsed());
-            let node = node.clone().within(limit).retrying(earlier + start.elapsed());
+            let node = node.clone().within(limit).with_revision(revision);
             match &book {
-                Some(book) => node.submit(name, book, key),
-                None => node.submit_csv(name, &files[0], key),
+                Some(book) => node.submit(&self.session, book, Some(key)),
+                None => node.submit_csv(&self.session, &files[0], Some(key)),
             }
         };
         let sent = match self.no_wait {
@@ -186,22 +199,67 @@ impl Submit {
             false => context.insist(&self.patience, send),
         };
         // It is not sure to have the book, however long the command has waited.
-        let sent = sent.map_err(|cause| match Kind::of(&cause) {
+        sent.map_err(|cause| match Kind::of(&cause) {
             Kind::Timeout => Kind::Unavailable.because(cause),
             _ => cause,
-        });
-        let code = |cause: &anyhow::Error| cause.downcast_ref().and_then(ClientError::code);
-        let is_refused = sent.as_ref().err().is_some_and(|cause| {
-            matches!(
-                code(cause),
-                Some(Code::Invalid | Code::Conflict | Code::Closed | Code::NotFound)
-            )
-        });
-        if let Some(first) = first.take_if(|_| is_refused) {
-            first.forget();
-        }
-        Ok((sent?, first))
+        })
     }
+
+    fn follow(&self, context: &Context, submitted: &Submitted) -> Result<Submission> {
+        let name = &self.session;
+        match self.no_wait {
+            // A repeat names a submission whose fate may be known.
+            true => context.ask(|node| node.wait_submitted(name, submitted, Duration::ZERO)),
+            false => context.wait(&self.patience, "the receipt", |node, wait| {
+                let submission = node.wait_submitted(name, submitted, wait)?;
+                Ok((submission.state != SubmissionState::Dealing).then_some(submission))
+            }),
+        }
+    }
+
+    /// Offers a person the revision after the one that is taken. A script only gets the refusal: if it
+    /// took that number, a draft's job that runs again would undo the correction.
+    fn ask_for_next(&self, context: &Context, refusal: anyhow::Error) -> Result<Revision> {
+        let standing = problem_of(&refusal).and_then(|problem| problem.revision);
+        let is_asked = self.revision.is_none() && !context.json && io::stdin().is_terminal();
+        let is_open = || {
+            let progress = context.ask(|node| node.session(&self.session));
+            progress.is_ok_and(|it| matches!(it, Progress::Running(it) if it.phase <= Phase::Open))
+        };
+        let next = standing.and_then(|standing| Revision::new(standing + 1).ok());
+        let Some((standing, next)) = standing.zip(next).filter(|_| is_asked && is_open()) else {
+            return Err(refusal);
+        };
+        eprint!(
+            "Revision {standing} of the book for {} stands. Replace it with this book, as revision \
+             {next}? [y/N] ",
+            self.session
+        );
+        let mut answer = String::new();
+        io::stdin().read_line(&mut answer)?;
+        if matches!(&*answer.trim().to_lowercase(), "y" | "yes") { Ok(next) } else { Err(refusal) }
+    }
+}
+
+fn problem_of(error: &anyhow::Error) -> Option<&Problem> {
+    match error.downcast_ref()? {
+        ClientError::Refused(problem) => Some(problem),
+        _ => None,
+    }
+}
+
+/// The refusal of a book whose place another took while it was being dealt.
+fn overtaken(context: &Context, session: &str, own: &Submission) -> anyhow::Error {
+    let book = context.ask(|node| node.own_book(session)).ok();
+    let others = book.into_iter().flat_map(|book| [book.counted, book.later]).flatten();
+    let standing = others.map(|other| other.revision).fold(own.revision, Revision::max);
+    let message = format!(
+        "{} of the book for {session} has no receipt, as another book has taken its place, as \
+         revision {standing}; `tidewater receipt` shows which counts",
+        own.title()
+    );
+    let revision = Some(standing.get());
+    ClientError::Refused(Problem { revision, ..Problem::new(Code::Taken, message) }).into()
 }
 
 /// Whether a file has the receipt of a correction of this one's book.
@@ -215,7 +273,8 @@ fn holds_later_receipt(path: &Path, receipt: &Receipt) -> Result<bool> {
     Ok(serde_json::from_slice(&bytes.unwrap_or_default()).is_ok_and(
         |Receipt { statement: saved, .. }| {
             let own = &receipt.statement;
-            (saved.proposal, saved.bank) == (own.proposal, own.bank) && saved.version > own.version
+            (saved.proposal, saved.bank) == (own.proposal, own.bank)
+                && (saved.revision, saved.version) > (own.revision, own.version)
         },
     ))
 }
@@ -223,19 +282,15 @@ fn holds_later_receipt(path: &Path, receipt: &Receipt) -> Result<bool> {
 /// Says where a submission stands.
 fn conclude(session: &str, submission: &Submission) -> Result<String> {
     use SubmissionState::{Accepted, Dealing, Interrupted, Late, Replaced};
-    let subject = format!("Version {} of the book for {session}", submission.version);
+    let subject = format!("{} of the book for {session}", submission.title());
     let refusal = match (submission.state, submission.later) {
         (Accepted, None) => return Ok(format!("{subject} is accepted.")),
-        (Accepted, Some(later)) => {
-            return Ok(format!("{subject} had its receipt, and version {later} corrects it."));
+        (Accepted, Some(_)) => {
+            return Ok(format!("{subject} had its receipt, and a later one corrects it."));
         }
         (Dealing, _) => return Ok(format!("{subject} is saved, and not yet accepted.")),
-        (Replaced, None) if submission.withdrawn => {
-            "was withdrawn, as the bank left the terms that it was read with; submit it again"
-        }
         (Replaced, None) => {
-            "has no receipt, as a disk that the node has lost filed it or a later one; `tidewater \
-             receipt` shows which counts"
+            "was withdrawn, as the bank left the terms that it was read with; submit it again"
         }
         (Replaced | Interrupted, Some(_)) => "was replaced by a later one",
         (Interrupted, None) => {
@@ -279,7 +334,7 @@ impl ShowReceipt {
         if let Some((path, receipt)) = self.out.zip(counted.receipt.as_ref()) {
             write_json(&path, receipt)?;
         }
-        let accepted = format!("Version {} of the book for {name} is accepted.", counted.version);
+        let accepted = format!("{} of the book for {name} is accepted.", counted.title());
         let text = match (own.counts, own.later) {
             (true, None) => accepted,
             (true, Some(_)) => format!("{accepted}\n{}.", own.note),

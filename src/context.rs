@@ -167,12 +167,6 @@ impl Context {
         *self.first_try.lock().expect("the lock is not poisoned") = None;
     }
 
-    /// Names the node that requests go to.
-    pub fn node_name(&self) -> String {
-        let folder = || self.folder.canonicalize().unwrap_or(self.folder.clone());
-        self.url.clone().unwrap_or_else(|| folder().display().to_string())
-    }
-
     /// Sends one request, again and again while the node is away.
     pub fn insist<T>(
         &self,

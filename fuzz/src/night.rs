@@ -81,14 +81,8 @@ fn commands(engine: &Engine, tick: usize, bank: Party) -> Vec<Command> {
         0 => vec![Command::Approve(proposal)],
         1 => {
             let figures = vec![bank as i128 + 1; 8];
-            let origin = engine.origin(proposal.digest());
-            vec![Command::Submit {
-                session: SESSION.into(),
-                key: None,
-                figures,
-                origin,
-                overtakes: Vec::new(),
-            }]
+            let offer = engine.offer(proposal.digest(), Default::default(), figures);
+            vec![Command::Submit { session: SESSION.into(), offer }]
         }
         CUTOFF_TICK => vec![Command::CutOff(SESSION.into())],
         _ => Vec::new(),

@@ -3,7 +3,6 @@
 import http.client
 import http.server
 import json
-import socket
 import subprocess
 import threading
 import time
@@ -15,7 +14,7 @@ import pandas
 import pytest
 from conftest import tidewater
 
-from tidewater import Client, InvalidError, RefusedError, UnavailableError
+from tidewater import Client, RefusedError, TakenError, UnavailableError
 
 CATALOGUE = pandas.DataFrame({"cell": ["retried"], "group": ["g"], "limit": ["1"]})
 
@@ -79,9 +78,7 @@ def test_a_clients_own_retry_undoes_no_correction(
     receipts = []
 
     def correct() -> None:
-        # A request that never arrived has its place in time only to within a retry's own delay.
-        time.sleep(0 if passes_on else 5)
-        receipts.append(banks[0].submit(night, book(tmp_path, 200), timeout=60).receipt)
+        receipts.append(banks[0].submit(night, book(tmp_path, 200), revision=2, timeout=60).receipt)
 
     node = (folders[0] / "endpoint").read_text().strip()
     draft = book(tmp_path, 100)
@@ -99,24 +96,49 @@ def test_a_clients_own_retry_undoes_no_correction(
         bank.cancel(night)
 
 
-def test_the_repeat_of_a_corrected_book_says_so_and_leaves_the_later_receipt(
+def test_the_repeat_of_a_corrected_book_is_taken_and_leaves_the_later_receipt(
     folders: list[Path], tmp_path: Path
 ) -> None:
     banks = [Client.from_folder(folder) for folder in folders]
     for bank in banks:
         bank.approve("corrected", CATALOGUE)
     saved = tmp_path / "receipt.json"
-    submit = ("submit", "corrected", "--receipt", saved, "--timeout", "60")
-    draft = book(tmp_path, 100)
-    tidewater(folders[0], *submit, draft, "--key", "job")
-    tidewater(folders[0], *submit, book(tmp_path, 200))
-    assert "version 2 corrects it" in tidewater(folders[0], *submit, draft, "--key", "job")
-    assert json.loads(saved.read_text())["statement"]["version"] == 2
-    unwaited = tidewater(folders[0], "submit", "corrected", draft, "--key", "job", "--no-wait")
-    assert "version 2 corrects it" in unwaited
-    assert banks[0].submit("corrected", draft, key="job", timeout=60).later == 2
+    options = ("--receipt", saved, "--timeout", "60")
+    draft, final = book(tmp_path, 100), book(tmp_path, 200)
+    tidewater(folders[0], "submit", "corrected", draft, *options)
+    tidewater(folders[0], "correct", "corrected", final, *options)
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 4"):
+        tidewater(folders[0], "submit", "corrected", draft, *options)
+    for revision in (1, 2):
+        with pytest.raises(TakenError, match="revision=3") as refusal:
+            banks[0].submit("corrected", draft, revision=revision, timeout=60)
+        assert (refusal.value.code, refusal.value.revision) == ("taken", 2)
+    repeat = banks[0].submit("corrected", final, revision=2, timeout=60)
+    assert (repeat.revision, repeat.receipt) == (2, json.loads(saved.read_text()))
     for bank in banks[:3]:
         bank.cancel("corrected")
+
+
+@pytest.mark.parametrize("by", ["python", "command"])
+def test_a_token_that_may_only_file_knows_its_own_retry_whatever_its_key(
+    folders: list[Path], tmp_path: Path, by: str
+) -> None:
+    banks = [Client.from_folder(folder) for folder in folders]
+    night = f"blind-{by}"
+    for bank in banks:
+        bank.approve(night, CATALOGUE)
+    token = tmp_path / "token"
+    token.write_text(banks[0].new_token(night, "file"))
+    node, path = (folders[0] / "endpoint").read_text().strip(), book(tmp_path, 100)
+    with faulty_proxy(node, "POST", passes_on=True, meanwhile=lambda: None) as url:
+        if by == "python":
+            Client(url, token.read_text()).submit(night, path, key="no UUID", timeout=60)
+        else:
+            job = ("submit", night, path, "--key", "no UUID", "--timeout", "60")
+            tidewater(folders[0], "--url", url, "--token-file", token, *job)
+    banks[0].revoke_token(night)
+    for bank in banks[:3]:
+        bank.cancel(night)
 
 
 @pytest.mark.parametrize("by", ["python", "command"])
@@ -130,7 +152,7 @@ def test_a_receipt_and_its_proof_are_of_one_version(
     banks[0].submit(night, book(tmp_path, 100), timeout=60)
 
     def correct() -> None:
-        banks[0].submit(night, book(tmp_path, 200), timeout=60)
+        banks[0].submit(night, book(tmp_path, 200), revision=2, timeout=60)
 
     node, proof = (folders[0] / "endpoint").read_text().strip(), tmp_path / "proof.json"
     with faulty_proxy(node, "/proof", passes_on=False, meanwhile=correct) as url:
@@ -149,41 +171,19 @@ def test_a_job_that_does_not_wait_is_told_the_real_state(
 ) -> None:
     bank = Client.from_folder(folders[0])
 
-    def submit(amount: int, key: str) -> tuple[int, str]:
-        job = ("--json", "submit", "unopened", book(tmp_path, amount), "--key", key, "--no-wait")
+    def submit(amount: int, verb: str) -> tuple[int, str]:
+        job = ("--json", verb, "unopened", book(tmp_path, amount), "--no-wait")
         answer = json.loads(tidewater(folders[0], *job))
         return answer["version"], answer["state"]
 
     bank.approve("unopened", CATALOGUE, disclose="alerts")
-    assert submit(100, "job") == (1, "dealing")
+    assert submit(100, "submit") == (1, "dealing")
     bank.approve("unopened", CATALOGUE)
-    assert submit(100, "job") == (2, "dealing")
-    assert submit(200, "by hand") == (3, "dealing")
+    assert submit(100, "submit") == (2, "dealing")
+    assert submit(200, "correct") == (3, "dealing")
     with pytest.raises(subprocess.CalledProcessError, match="exit status 4"):
-        submit(100, "job")
+        submit(100, "submit")
     bank.cancel("unopened")
-
-
-def test_a_job_that_met_no_node_undoes_no_correction_when_it_runs_again(
-    folders: list[Path], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    nodes = [Client.from_folder(folder) for folder in folders]
-    for node in nodes:
-        node.approve("missed", catalogue=CATALOGUE)
-    socket = folders[0] / "admin.sock"
-    away = socket.rename(folders[0] / "away.sock")
-    try:
-        with pytest.raises(UnavailableError):
-            nodes[0].submit("missed", book(tmp_path, 111), key="draft", unusual=True)
-    finally:
-        away.rename(socket)
-    nodes[0].submit("missed", book(tmp_path, 222), key="final", unusual=True)
-    with pytest.raises(RefusedError, match="a later submission"):
-        nodes[0].submit("missed", book(tmp_path, 111), key="draft", unusual=True)
-    assert not list(tmp_path.glob("state/*/*"))
-    for node in nodes[:3]:
-        node.cancel("missed")
 
 
 def test_submit_keeps_its_timeout_while_the_node_catches_up(tmp_path: Path) -> None:
@@ -199,22 +199,3 @@ def test_submit_keeps_its_timeout_while_the_node_catches_up(tmp_path: Path) -> N
             node.submit("night", book(tmp_path, 1), timeout=1)
         server.shutdown()
     assert time.monotonic() - began < 25
-
-
-def test_a_keyed_book_is_not_sent_without_a_note_that_can_be_trusted(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    with socket.socket() as closed:
-        closed.bind(("127.0.0.1", 0))
-        node = Client(f"http://127.0.0.1:{closed.getsockname()[1]}", "token")
-        draft, real = book(tmp_path, 1), time.time
-        monkeypatch.setenv("XDG_STATE_HOME", str(draft))
-        with pytest.raises(InvalidError, match="XDG_STATE_HOME"):
-            node.submit("night", draft, key="draft")
-        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-        for _ in range(2):
-            with pytest.raises(UnavailableError):
-                node.submit("night", draft, key="draft")
-        monkeypatch.setattr(time, "time", lambda: real() - 600)
-        with pytest.raises(RefusedError, match="the clock was set"):
-            node.submit("night", draft, key="draft")

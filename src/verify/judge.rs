@@ -135,9 +135,12 @@ impl FileJudge<'_> {
         let card =
             roster.cards().get(claim.bank).ok_or_else(|| self.unsound("it names no member"))?;
         let bank = &card.name;
-        let version = claim.version;
+        let title = match claim.revision.get() {
+            0 => format!("version {}", claim.version),
+            revision => format!("revision {revision}"),
+        };
         let session = &claim.session;
-        Ok(format!("version {version} of the book of {bank} was accepted for {session}"))
+        Ok(format!("{title} of the book of {bank} was accepted for {session}"))
     }
 
     /// Of a discarded result only the certificate is saved, and that vouches for no table.

@@ -34,7 +34,7 @@ const FORGERIES: &[Forgery] = &[
         again["version"] = json!(60);
         history.push(again);
     }),
-    ("Once", false, |history| {
+    ("Reruns", false, |history| {
         let mut again = first(history, "saved").clone();
         again["event"] = json!("retried");
         again["how"] = json!("other-figures");

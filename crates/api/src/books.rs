@@ -2,14 +2,19 @@
 
 use super::TextFile;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol as protocol;
-use tidewater_protocol::Receipt;
+use tidewater_base::Revision;
+use tidewater_protocol::{self as protocol, OwnSubmission, Receipt};
 use tidewater_tables::{Rejects, Totals};
 use utoipa::ToSchema;
 
-/// The header in which a client that sends a book again says how many milliseconds ago it first
-/// tried. The book keeps that place in time, so it undoes no correction that was sent meanwhile.
+/// The header in which a client that sends a decision again says how many milliseconds ago it first tried.
 pub const AGE_HEADER: &str = "tidewater-age-ms";
+
+/// Reads a book's key: a UUID, or 32 hex digits. Anything else could be guessed, and so is no key.
+pub fn parse_key(text: &str) -> Option<[u8; 16]> {
+    let mut key = [0; 16];
+    hex::decode_to_slice(text.replace('-', ""), &mut key).ok().map(|()| key)
+}
 
 /// A bank's input as JSON. A single file can also be sent as it is, as `text/csv`.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -41,7 +46,11 @@ impl BookCheck {
 /// A book that the node has saved and will deal.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct Submitted {
-    /// Its version. Of a bank's accepted versions, the highest counts.
+    /// The sender's number for it. The highest accepted one counts. It is 0 before version 0.4.0.
+    #[serde(default = "unnumbered")]
+    #[schema(value_type = u64)]
+    pub revision: Revision,
+    /// The node's count of its dealings, by which the submission is looked up.
     pub version: u32,
     /// Its id, which the [`Submission`] of that version must have too.
     #[serde(default)]
@@ -53,9 +62,13 @@ pub struct Submitted {
 /// One of this bank's submissions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Submission {
-    /// Its version.
+    /// The sender's number for it. The highest accepted one counts. It is 0 before version 0.4.0.
+    #[serde(default = "unnumbered")]
+    #[schema(value_type = u64)]
+    pub revision: Revision,
+    /// The node's count of its dealings.
     pub version: u32,
-    /// A lost disk may give a version out twice, but never an id. Earlier releases' have none.
+    /// The digest of its label. A lost disk may give a version to another book, but never an id.
     #[serde(default)]
     pub id: Option<String>,
     /// Where it stands.
@@ -69,6 +82,36 @@ pub struct Submission {
     /// A quorum's signatures on its acceptance.
     #[schema(value_type = Option<super::ReceiptForm>)]
     pub receipt: Option<Receipt>,
+}
+
+fn unnumbered() -> Revision {
+    Revision::IMPORTED
+}
+
+impl Submission {
+    /// What people call it, such as `Revision 2`.
+    pub fn title(&self) -> String {
+        match self.revision {
+            Revision::IMPORTED => format!("Version {}", self.version),
+            revision => format!("Revision {revision}"),
+        }
+    }
+}
+
+impl From<OwnSubmission> for Submission {
+    fn from(OwnSubmission { version, revision, label, later, state }: OwnSubmission) -> Self {
+        use protocol::Submission::{Accepted, Dealing, Interrupted, Late, Replaced, Withdrawn};
+        let withdrawn = state == Withdrawn;
+        let (state, receipt) = match state {
+            Dealing => (SubmissionState::Dealing, None),
+            Accepted { receipt } => (SubmissionState::Accepted, Some(receipt)),
+            Replaced | Withdrawn => (SubmissionState::Replaced, None),
+            Interrupted => (SubmissionState::Interrupted, None),
+            Late => (SubmissionState::Late, None),
+        };
+        let id = label.map(|label| label.to_string());
+        Self { revision, version, id, state, withdrawn, later, receipt }
+    }
 }
 
 /// Which of this bank's books counts in a session.
@@ -93,32 +136,13 @@ pub struct OwnBook {
 pub enum SubmissionState {
     /// It is being dealt.
     Dealing,
-    /// It has a receipt. It counts unless a later version has one too.
+    /// It has a receipt. It counts unless a higher revision has one too.
     Accepted,
-    /// A later version took its place before it got a receipt, or one that this disk has lost did,
-    /// or the bank left its terms.
+    /// Another book took its place, or the bank left its terms.
     Replaced,
     /// The session closed first.
     Late,
     /// Its roster or session ended before this node had its receipt. The result, if any, says
     /// whether the bank was counted.
     Interrupted,
-}
-
-impl From<(u32, protocol::Submission)> for Submission {
-    fn from((version, submission): (u32, protocol::Submission)) -> Self {
-        let withdrawn = submission == protocol::Submission::Withdrawn;
-        let (state, receipt) = match submission {
-            protocol::Submission::Dealing => (SubmissionState::Dealing, None),
-            protocol::Submission::Accepted { receipt } => {
-                (SubmissionState::Accepted, Some(receipt))
-            }
-            protocol::Submission::Replaced | protocol::Submission::Withdrawn => {
-                (SubmissionState::Replaced, None)
-            }
-            protocol::Submission::Interrupted => (SubmissionState::Interrupted, None),
-            protocol::Submission::Late => (SubmissionState::Late, None),
-        };
-        Self { version, id: None, state, withdrawn, later: None, receipt }
-    }
 }

@@ -1,7 +1,7 @@
 //! Limits and refusals, which all endpoints share.
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::Refusal;
+use tidewater_protocol::{Receipt, Refusal};
 use utoipa::ToSchema;
 
 /// The largest request body, in bytes.
@@ -30,6 +30,10 @@ pub struct Problem {
     /// The revision that stands, if the code is `taken`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revision: Option<u64>,
+    /// The receipt of that revision, if it is a book's and has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<super::ReceiptForm>)]
+    pub receipt: Option<Box<Receipt>>,
 }
 
 /// The kinds of refusal.
@@ -61,7 +65,14 @@ pub enum Code {
 impl Problem {
     /// A refusal that concerns no file.
     pub fn new(code: Code, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), file: None, line: None, revision: None }
+        Self {
+            code,
+            message: message.to_string(),
+            file: None,
+            line: None,
+            revision: None,
+            receipt: None,
+        }
     }
 
     /// The request itself is wrong.
@@ -94,12 +105,6 @@ impl Problem {
     pub fn interrupted() -> Self {
         Self::new(Code::Unavailable, "the node is stopping or changing roster; try again shortly")
     }
-
-    /// The client knows this refusal by its text.
-    pub fn paused() -> Self {
-        let message = "the node was paused, and cannot tell when this request came; send it again";
-        Self::new(Code::Unavailable, message)
-    }
 }
 
 impl From<Refusal> for Problem {
@@ -110,6 +115,14 @@ impl From<Refusal> for Problem {
             Refusal::Closed(_) | Refusal::Ended(..) => Code::Closed,
             Refusal::Conflict(_) | Refusal::OtherTerms(_) => Code::Conflict,
             Refusal::Invalid(_) => Code::Invalid,
+            Refusal::Taken(taken) => {
+                let (revision, receipt) = (Some(taken.revision.get()), taken.receipt.clone());
+                return Self {
+                    revision,
+                    receipt: receipt.map(Box::new),
+                    ..Self::new(Code::Taken, taken)
+                };
+            }
             Refusal::Overruled(_, standing) => {
                 let revision = Some(standing.revision.get());
                 return Self { revision, ..Self::new(Code::Taken, refusal) };

@@ -52,8 +52,12 @@ pub struct Acceptance {
     proposal: String,
     /// The bank's place in the roster.
     bank: u32,
-    /// The submission's version.
+    /// The sender's number for the book, or 0 before version 0.4.0.
+    revision: u64,
+    /// The node's count of its dealings.
     version: u32,
+    /// The digest of the book's label, or null before version 0.4.0.
+    label: Option<String>,
     /// The digest of the input.
     input: String,
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use tidewater_base::{Digest, Identity, Roster, Signature};
 use tidewater_program::Outcome;
 use tidewater_protocol::{
-    Label, Limits, Posting, Proposal, Receipt, Statement, Verdict, archive::Opening,
+    BookPosting, Label, Limits, Proposal, Receipt, Statement, Verdict, archive::Opening,
 };
 use utoipa::ToSchema;
 
@@ -15,6 +15,8 @@ use utoipa::ToSchema;
 #[schema(as = Posting)]
 #[expect(dead_code, reason = "it only describes another type")]
 struct PostingForm {
+    /// The sender's number for the book, or 0 before version 0.4.0.
+    revision: u64,
     /// Its version.
     version: u32,
     /// The digest of its dealing's header.
@@ -46,7 +48,7 @@ pub struct BookProof {
     pub receipt: Receipt,
     /// The input that the receipt names.
     #[schema(value_type = PostingForm)]
-    pub posting: Posting,
+    pub posting: BookPosting,
     /// The salt of its commitment to the figures.
     #[schema(value_type = String)]
     pub salt: Digest,
@@ -70,7 +72,7 @@ impl BookProof {
 pub struct Pads {
     /// The input.
     #[schema(value_type = PostingForm)]
-    pub posting: Posting,
+    pub posting: BookPosting,
     /// Their seed.
     #[schema(value_type = String)]
     pub seed: Digest,

@@ -12,12 +12,7 @@ use crate::socket::Dialler;
 use http::{Result, config};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Serialize, de::DeserializeOwned};
-use std::{
-    fmt::Display,
-    path::PathBuf,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{fmt::Display, path::PathBuf, time::Duration};
 use tidewater_api::*;
 use tidewater_base::Revision;
 use tidewater_folder::Folder;
@@ -31,18 +26,14 @@ use ureq::{
 
 /// How long an answer may take, beyond any wait that the request asks for.
 const PATIENCE: Duration = Duration::from_secs(120);
-/// How long a request is sent again to a node that keeps saying that it was paused.
-const STALLS: Duration = Duration::from_secs(30);
 const LEDGER_WAIT: Duration = Duration::from_secs(DECISION_WAIT_S);
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const JSON: &str = "application/json";
 const CSV: &str = "text/csv";
 const XLSX: &str = "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet";
 /// The answer to a request that only changes something.
 const DONE: Expected = Expected::Bare(StatusCode::NO_CONTENT);
 
-/// A blocking client. Every request is safe to repeat. It repeats one by itself, with its age, only if
-/// a node that was paused asks for that.
+/// A blocking client. Every request is safe to repeat.
 ///
 /// A method with a `wait` is one long poll of at most [`MAX_WAIT_S`] seconds. It returns as soon as
 /// its condition holds, and otherwise with the state at the end of the wait.
@@ -95,13 +86,13 @@ impl Client {
         Self { token: Some(token.into()), ..self }
     }
 
-    /// The same client for a retry of a request that was first tried this long ago. A book or an order that
+    /// The same client for a retry of a request that was first tried this long ago. An order that
     /// it sends keeps that place in time, and so undoes nothing that was sent meanwhile.
     pub fn retrying(self, age: Duration) -> Self {
         Self { age, ..self }
     }
 
-    /// The same client, whose decisions have this revision.
+    /// The same client, whose books and decisions have this revision.
     pub fn with_revision(self, revision: Revision) -> Self {
         Self { revision: Some(revision), ..self }
     }
@@ -185,13 +176,13 @@ impl Client {
         self.send_json(self.request(Method::POST, &session(name, "/check")), book)
     }
 
-    /// Submits or corrects a book in one CSV file. A repeated `key` names the earlier submission.
+    /// Submits or corrects a book in one CSV file. With its `key`, a UUID, any token can repeat it.
     pub fn submit_csv(&self, name: &str, file: &Source, key: Option<&str>) -> Result<Submitted> {
         let path = session(name, format_args!("/submissions?{}", describe(file)));
         self.send_csv(self.submission(&path, key), &file.bytes)
     }
 
-    /// Submits or corrects a book. A repeated `key` names the earlier submission.
+    /// Submits or corrects a book. With its `key`, a UUID, any token can repeat it.
     pub fn submit(&self, name: &str, book: &Book, key: Option<&str>) -> Result<Submitted> {
         self.send_json(self.submission(&session(name, "/submissions"), key), book)
     }
@@ -412,7 +403,9 @@ impl Client {
     }
 
     fn submission(&self, path: &str, key: Option<&str>) -> Builder {
-        let request = self.request(Method::POST, path);
+        let join = if path.contains('?') { '&' } else { '?' };
+        let revision = self.revision.map(|it| format!("{join}revision={it}")).unwrap_or_default();
+        let request = self.request(Method::POST, &format!("{path}{revision}"));
         key.into_iter().fold(request, |request, key| request.header("idempotency-key", key))
     }
 
@@ -472,35 +465,12 @@ impl Client {
             // A node refuses a token before it reads the body, and hangs up. Writing on would lose that answer.
             request = request.header("expect", "100-continue");
         }
+        let request = request.header(AGE_HEADER, self.age.as_millis().to_string());
         let request = request.body(body).map_err(|cause| {
             let message = format!("the address, token or key cannot go in a request: {cause}");
             ClientError::Refused(Problem::new(Code::Invalid, message))
         })?;
-        let (start, mut refused) = (Instant::now(), None);
-        loop {
-            let mut request = request.clone();
-            let age = (self.age + start.elapsed()).as_millis();
-            request.headers_mut().insert(AGE_HEADER, u64::try_from(age).unwrap_or(u64::MAX).into());
-            let silence = self.limit.saturating_sub(start.elapsed());
-            match exchange(
-                &self.agent,
-                &self.place,
-                request,
-                expected,
-                wait + PATIENCE,
-                silence,
-                u64::MAX,
-            ) {
-                Err(ClientError::Refused(problem))
-                    if problem == Problem::paused()
-                        && refused.get_or_insert_with(Instant::now).elapsed() < STALLS
-                        && start.elapsed() + 2 * RETRY_PAUSE < self.limit =>
-                {
-                    thread::sleep(RETRY_PAUSE);
-                }
-                answer => return answer,
-            }
-        }
+        exchange(&self.agent, &self.place, request, expected, wait + PATIENCE, self.limit, u64::MAX)
     }
 }
 
@@ -533,34 +503,4 @@ fn report(name: &str, kind: &str, wanted: &Selection) -> String {
     ];
     let query = pairs.into_iter().flatten().collect::<Vec<_>>().join("&");
     result(name, format_args!("/report{kind}?{query}"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use std::{
-        io::{BufRead, BufReader, Write},
-        net::TcpListener,
-    };
-
-    #[test]
-    fn only_the_refusal_of_a_paused_node_is_repeated_and_with_its_age() {
-        let port = TcpListener::bind("127.0.0.1:0").unwrap();
-        let client = Client::new(&format!("http://{}", port.local_addr().unwrap()), "token");
-        let refuse = move |problem: Problem| {
-            let (mut stream, _) = port.accept().unwrap();
-            let head = BufReader::new(&stream).lines().map(|line| line.unwrap());
-            let head: Vec<_> = head.take_while(|line| !line.is_empty()).collect();
-            thread::sleep(Duration::from_secs(1));
-            let body = serde_json::to_string(&problem).unwrap();
-            write!(stream, "HTTP/1.1 503 No\r\nConnection: close\r\n\r\n{body}").unwrap();
-            let age = head.iter().find_map(|line| line.strip_prefix("tidewater-age-ms: "));
-            age.unwrap().parse::<u64>().unwrap()
-        };
-        let node = thread::spawn(|| [Problem::paused(), Problem::interrupted()].map(refuse));
-        let refusal = client.unwrap().retrying(Duration::from_secs(5)).cancel("night").unwrap_err();
-        assert_eq!(refusal.to_string(), Problem::interrupted().message);
-        let [first, second] = node.join().unwrap();
-        assert!(first >= 5000 && second >= first + 1000, "{first} ms, then {second} ms");
-    }
 }

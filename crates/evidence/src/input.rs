@@ -34,7 +34,7 @@ impl Label {
     }
 }
 
-/// An input as it was posted. None of it is secret.
+/// An input as releases without revisions posted it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Posting {
     /// Its version.

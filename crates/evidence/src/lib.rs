@@ -5,6 +5,7 @@
 //! with a new hash domain.
 
 mod bequest;
+mod book;
 mod epoch;
 mod filer;
 mod input;
@@ -16,6 +17,7 @@ mod statement;
 pub use bequest::{
     Bequest, LoggedTiming, LoggedWord, LoggedWords, NameTag, OrderTag, OrderTags, Usage, UsedNames,
 };
+pub use book::{BookAcceptance, BookPosting, Receipt};
 pub use epoch::{AnyTransfer, EpochChange};
 pub use filer::{Agenda, Confirmation, Current, Filed, FilerReceipt, Listed, Opened, Seat, Span};
 pub use input::{Label, Posting};
@@ -28,7 +30,8 @@ pub use statement::*;
 tidewater_golden::pin!(
     format::<Proposal>("evidence-proposal"),
     format::<Outcome>("evidence-outcome"),
-    format::<Receipt>("evidence-receipt"),
+    format::<Attested<Acceptance>>("evidence-receipt"),
+    format::<Receipt>("evidence-book-receipt"),
     format::<Attested<Opened>>("evidence-opened"),
     format::<FilerReceipt>("evidence-filed"),
     format::<Confirmation>("evidence-confirmation"),

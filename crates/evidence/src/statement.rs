@@ -81,7 +81,7 @@ impl<S: Statement> Attested<S> {
     }
 }
 
-/// An input is complete in the log before the seal.
+/// An input is complete in the log before the seal, as releases without revisions signed that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Acceptance {
     /// The session's name.
@@ -154,8 +154,6 @@ impl Statement for Transfer {
     const DOMAIN: &'static str = "tidewater 1 succession";
 }
 
-/// Proof that an input was accepted.
-pub type Receipt = Attested<Acceptance>;
 /// Proof of a session's result.
 pub type Certificate = Attested<Verdict>;
 /// Proof of a change of roster.

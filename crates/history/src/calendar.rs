@@ -33,6 +33,10 @@ pub(crate) struct Calendar {
     /// The nights before this one run under the last release
     #[arg(long, value_name = "NIGHT")]
     pub upgrade: Option<usize>,
+    /// Run old jobs again in that release's nights too. No release before the fifth withstands that
+    #[arg(long, requires = "upgrade")]
+    #[serde(default)]
+    pub rerun_old: bool,
     /// The first night of a roster that admits the last bank, and has new keys for some others
     #[arg(long, value_name = "NIGHT")]
     pub handover: Option<usize>,

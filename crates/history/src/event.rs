@@ -114,10 +114,10 @@ pub(crate) enum Event {
         night: usize,
         answer: Option<String>,
     },
-    /// The bank has sent a draft's key again, after its final book's receipt. Without a version, it was refused.
+    /// The bank has sent a draft again, after its final book's receipt. Without a version, it was refused.
     Retried {
         night: usize,
-        key: String,
+        book: usize,
         how: Retry,
         version: Option<u32>,
     },
@@ -214,16 +214,16 @@ pub(crate) enum Event {
     Note(Note),
 }
 
-/// What came with a key that was sent again.
+/// How a draft was sent again.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum Retry {
-    /// The same draft.
+    /// By its own job, with its revision and its key.
     Draft,
-    /// Another book.
+    /// With the final book's revision and key.
     OtherFigures,
-    /// The draft whose first request broke off.
-    HungUp,
+    /// From another host, with its revision and no key.
+    OtherHost,
 }
 
 impl Event {
@@ -303,7 +303,11 @@ pub(crate) struct Acceptance {
     pub session: String,
     pub proposal: String,
     pub bank: usize,
+    #[serde(default)]
+    pub revision: u64,
     pub version: u32,
+    #[serde(default)]
+    pub label: Option<String>,
     pub input: String,
 }
 

@@ -43,6 +43,10 @@ impl<'a> Arbitrary<'a> {
         Self { dice, identity, ledger }
     }
 
+    fn revision(&mut self) -> Revision {
+        Revision::try_from(self.number()).unwrap_or(Revision::MAX)
+    }
+
     /// A vote of any kind.
     pub fn vote(&mut self) -> Vote {
         let in_session = self.session().filter(|_| self.below(8) != 7);
@@ -55,14 +59,6 @@ impl<'a> Arbitrary<'a> {
             }
             None if self.below(3) == 0 => {
                 decisions::Vote::Decide(self.subject(), self.decision()).into()
-            }
-            None if self.below(5) == 0 => {
-                let mark = avss::Mark { filed: Some((1, self.number())), key: Some(self.number()) };
-                let marks = vec![mark; self.below(2 * tidewater_protocol::MAX_MARKS)];
-                Vote::Trail(
-                    self.name(),
-                    avss::Trail { serial: self.number(), marks, ..Default::default() },
-                )
             }
             None => match self.below(4) {
                 0 => Vote::Session(match (self.terms(), self.number()) {
@@ -135,10 +131,13 @@ impl<'a> Arbitrary<'a> {
                 self.session().map_or(Digest::default(), |s| s.terms.proposal),
             )),
             1 => Request::Session(session::Request::Receipt {
-                label: Default::default(),
                 session: self.name(),
-                version: self.number() as u32,
-                header: self.digest(),
+                posted: avss::Posted {
+                    revision: self.revision(),
+                    version: self.number() as u32,
+                    header: self.digest(),
+                    label: Default::default(),
+                },
             }),
             2 => Request::Session(session::Request::Signature(self.number())),
             3 => {
@@ -181,7 +180,13 @@ impl<'a> Arbitrary<'a> {
                 let purposes = [known?.purpose, input, Purpose::Lot { lot, nonce: [0; 16] }];
                 let (purpose, header) = (self.one_of(purposes.into_iter())?, known?.header);
                 let seeded = self.mostly(known?.seeded, Self::parties);
-                Motion::Avss(avss::Motion::Deal { purpose, seeded, header, label: header })
+                Motion::Avss(avss::Motion::Deal {
+                    purpose,
+                    seeded,
+                    header,
+                    label: header,
+                    revision: self.revision(),
+                })
             }
             1 if self.below(8) == 0 => Motion::Avss(avss::Motion::Retract(dealing)),
             1 => Motion::Avss(avss::Motion::Ack(dealing)),

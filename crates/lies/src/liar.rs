@@ -163,8 +163,8 @@ impl Conduct for Liar {
         disk: &mut dyn Disk,
         mut command: Command,
     ) -> Result<Reply, Refusal> {
-        if let Command::Submit { session, figures, .. } = &command {
-            self.lie.submitted(session, figures);
+        if let Command::Submit { session, offer } = &command {
+            self.lie.submitted(session, &offer.figures);
         }
         if self.host.switch.is_on() {
             self.lie.command(&mut self.host.scene(clock, disk), &mut command);

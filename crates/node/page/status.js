@@ -102,7 +102,7 @@ function lastNight({ last_result: last, last_contribution: own, orders, readines
   if (!book) return tile(label, "Some version counted", "plain", `in ${last.name}; ${whyUnknown(error)}`);
   if (book.later?.state === "late" || (book.later && book.counted)) return tile(label, "Correction not counted", "bad", book.note);
   if (!book.counted) return tile(label, "Some version counted", "warn", book.note);
-  return tile(label, "Counted", "good", `version ${book.counted.version} in ${last.name}`);
+  return tile(label, "Counted", "good", `${book.counted.revision ? `revision ${book.counted.revision}` : `version ${book.counted.version}`} in ${last.name}`);
 }
 
 function tiles(status, isStale) {

@@ -43,14 +43,14 @@ function filing(night, status, todo) {
     return [["Version unknown", "plain", whyUnknown(error)], ["For some version", "plain", "it may not be the latest"]];
   }
   const { counts, counted, later } = book || {};
-  const receipt = counted ? [`Version ${counted.version}`, "good", "a quorum has signed it"]
+  const receipt = counted ? [`Revision ${counted.revision}`, "good", "a quorum has signed it"]
     : counts ? ["Not here", "warn", book.note] : ["None", todo, isSealed(night) && "this bank is not counted"];
   if (later?.state === "dealing") {
-    const awaited = counted ? [`Version ${counted.version} only`, todo, "the correction does not count yet"]
+    const awaited = counted ? [`Revision ${counted.revision} only`, todo, "the correction does not count yet"]
       : ["Awaited", todo, counts ? "an earlier book counts meanwhile" : "the book does not count yet"];
-    return [["Submitted", todo, `version ${later.version} is being dealt`], awaited];
+    return [["Submitted", todo, `revision ${later.revision} is being dealt`], awaited];
   }
-  if (later) return [["Too late", "bad", `version ${later.version} does not count`], receipt];
+  if (later) return [["Too late", "bad", `revision ${later.revision} does not count`], receipt];
   if (counted) return [["Filed", "good", night.approved && !isSealed(night) && "it can still be corrected"], receipt];
   if (counts) return [["An earlier one counts", "warn", "this node cannot show which"], receipt];
   // Without the right to ask, a book that is being dealt looks like none.

@@ -2,10 +2,10 @@
 
 use crate::{
     Error,
-    api::{ResultSummary, Submission, SubmissionState, Term},
+    api::{ResultSummary, Term},
     files::{exists, folders_in},
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Serialize, de::DeserializeOwned};
 use std::{
     path::Path,
     sync::{Arc, Mutex},
@@ -14,9 +14,8 @@ use std::{
 };
 use tidewater_base::{Digest, Disk, DiskError, Key, Party, Release, Table};
 use tidewater_protocol::{
-    Accusation, Carried, Delivery, LoggedWords, Receipt,
-    archive::{self, LISTING, Listed, Place, REGAINED},
-    name_digest,
+    Accusation, Carried, Delivery, LoggedWords,
+    archive::{self, LISTING, Listed, Place},
 };
 use tidewater_store::{Owner, Store, StoreError, released};
 
@@ -28,21 +27,10 @@ const LINK_KEYS: Table<Digest, (Party, [u8; 32])> = Table::secret("link-key", 1)
 const CARRIED: Table<(), Vec<Carried>> = Table::public("carried", 1);
 /// When each listed result became durable here, in milliseconds since the Unix epoch.
 pub(crate) const DELIVERED_AT: Table<u64, u64> = Table::public("delivered-at", 1);
-/// This bank's submissions under earlier releases, by the digest of the session's name and the
-/// roster's fingerprint. The engine holds those of this release.
-const SUBMISSIONS: Table<(Digest, Digest), Vec<OldSubmission>> = Table::public("submissions", 1);
 /// The lies that earlier releases had proven, by the roster that took its members over.
 pub(crate) const ACCUSATIONS: Table<Digest, Vec<Accusation>> = Table::public("accusations", 1);
 /// The name of the bank whose results these are.
 pub(crate) const BANK: Table<(), String> = Table::public("bank", 1);
-
-#[derive(Serialize, Deserialize)]
-#[serde(rename = "Submission")]
-struct OldSubmission {
-    version: u32,
-    state: SubmissionState,
-    receipt: Option<Receipt>,
-}
 
 /// The name of a release's disk in the archive's store. Each has its own, so that an upgrade leaves
 /// the earlier release's as it is.
@@ -168,25 +156,6 @@ impl Archive {
         })
     }
 
-    /// This bank's submissions to the latest session of this name under one of these earlier
-    /// rosters, which are listed oldest first.
-    pub fn submissions(&self, session: &str, rosters: &[Digest]) -> Result<Vec<Submission>> {
-        let name = name_digest(session);
-        self.transact(|disk| {
-            let mut newest_first = rosters.iter().rev();
-            let found = newest_first.find_map(|roster| SUBMISSIONS.get(disk, &(name, *roster)));
-            let shown = |OldSubmission { version, state, receipt }| Submission {
-                version,
-                id: None,
-                state,
-                withdrawn: false,
-                later: None,
-                receipt,
-            };
-            found.into_iter().flatten().map(shown).collect()
-        })
-    }
-
     fn get<K: Key, V: Serialize + DeserializeOwned>(
         &self,
         table: Table<K, V>,
@@ -246,32 +215,6 @@ pub(crate) fn patiently<T>(
     }
 }
 
-/// Keeps the submissions to one session of an earlier release's roster.
-pub(crate) fn keep_submissions(
-    disk: &mut dyn Disk,
-    roster: Digest,
-    name: Digest,
-    own: impl IntoIterator<Item = Submission>,
-) {
-    let ended = |Submission { version, state, receipt, .. }| {
-        let is_open = state == SubmissionState::Dealing;
-        let state = if is_open { SubmissionState::Interrupted } else { state };
-        OldSubmission { version, state, receipt }
-    };
-    SUBMISSIONS.put(disk, &(name, roster), &own.into_iter().map(ended).collect());
-}
-
-/// Shows the engine the receipts of earlier releases, so that the other members can keep copies.
-pub(crate) fn share_receipts(disk: &mut dyn Disk) {
-    for key in SUBMISSIONS.keys(disk) {
-        for receipt in
-            SUBMISSIONS.get(disk, &key).into_iter().flatten().filter_map(|own| own.receipt)
-        {
-            REGAINED.put(disk, &receipt.statement.input, &receipt);
-        }
-    }
-}
-
 pub(crate) fn summary(index: u64, listed: &Listed, delivered_unix_ms: u64) -> ResultSummary {
     let Listed { name, place, abandoned } = listed.clone();
     let Place { roster, sequence } = place;
@@ -293,7 +236,6 @@ tidewater_golden::pin!(
     table(LINK_KEYS),
     table(CARRIED),
     table(DELIVERED_AT),
-    table(SUBMISSIONS),
     table(ACCUSATIONS),
     table(BANK)
 );

@@ -174,20 +174,21 @@ pub(crate) fn has_any(rights: &[Right]) -> bool {
     CURRENT.try_with(has_any).unwrap_or_default()
 }
 
+/// Whether the request in hand is the owner's.
+pub(crate) fn is_owner() -> bool {
+    CURRENT
+        .try_with(|mandate| matches!(mandate.holder, Some(TokenHolder::Owner)))
+        .unwrap_or_default()
+}
+
 /// Refuses a token the revisions that are the owner's, so that none can block a correction.
 pub(crate) fn check_revision(revision: Revision) -> Result<Revision, Problem> {
-    let is_owner = CURRENT.try_with(|mandate| matches!(mandate.holder, Some(TokenHolder::Owner)));
-    if revision.is_owners() && !is_owner.unwrap_or_default() {
+    if revision.is_owners() && !is_owner() {
         let most = Revision::MAX_FOR_TOKENS;
         let cause = format!("a token may give revisions up to {most}; the rest are the owner's");
         return Err(Problem::new(Code::Forbidden, cause));
     }
     Ok(revision)
-}
-
-/// The name of the present request's token.
-pub(crate) fn token() -> Option<String> {
-    CURRENT.try_with(|mandate| mandate.entry.who.clone()).ok()?
 }
 
 /// Call this just before anything is changed. The node's own tasks need no mandate.

@@ -71,16 +71,6 @@ fn sessions(view: &View) -> BTreeSet<(Digest, bool)> {
     all.map(|name| (name_digest(name), view.plans.contains_key(name))).collect()
 }
 
-/// Stamps the disk for a book, and says whether a lost disk may have had keys of its session.
-pub(crate) async fn before_book(hub: &Arc<Hub>, session: &str) -> Result<bool, Problem> {
-    // It only repeats what it has.
-    if hub.view().service()?.has_left {
-        return Ok(false);
-    }
-    let (hub, session) = (hub.clone(), name_digest(session));
-    blocking(move || Ok(stamp_disk(&hub, Some(session))?.contains(&session))).await
-}
-
 /// Returns the doubted sessions.
 fn stamp_disk(hub: &Hub, session: Option<Digest>) -> Result<BTreeSet<Digest>, Problem> {
     let _writing = hub.writing();

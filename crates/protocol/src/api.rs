@@ -1,14 +1,13 @@
 //! What goes into the [`Engine`](crate::Engine) and what comes out.
 
 use crate::{
-    Carried, Ending, Means, Message, Proposal, Receipt, UsedNames, Vote,
+    Carried, Ending, Means, Message, Offer, Proposal, Taken, UsedNames, Vote,
     archive::Place,
     decisions::{self, Decision, Subject},
     filers::{Agenda, Confirmation, FilerReceipt, Inquiry, Question, Upload},
     membership,
 };
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tidewater_base::{Digest, Party, PartySet, Roster, Secrets};
 use tidewater_evidence::{Job, Outcome, OwnRows};
@@ -100,8 +99,6 @@ pub struct Term {
     pub last: Option<Digest>,
     /// How to unpad its results, if another release made them.
     pub unpad: Option<Unpad>,
-    /// This bank's trails in the transfer that ended the roster, if it had any.
-    pub trails: Option<Vec<u8>>,
 }
 
 impl Term {
@@ -196,16 +193,8 @@ pub enum Command {
     Submit {
         /// The session's name.
         session: String,
-        /// A key of the client's choice. A repeated key names the earlier submission, even after a
-        /// correction, and is refused with other figures. Without one, only a repeat of the newest
-        /// figures is recognised.
-        key: Option<String>,
-        /// The figures.
-        figures: Vec<i128>,
-        /// What they were read with, and when they came.
-        origin: Origin,
-        /// The [digests](crate::key_digest) of the keys of earlier requests that were never filed.
-        overtakes: Vec<Digest>,
+        /// The book.
+        offer: Offer,
     },
     /// This bank's word that a session's manual cut-off has come, or that a late session is to wait
     /// for no more books.
@@ -235,56 +224,6 @@ pub enum Command {
 }
 
 delegate!(Command: Decide(decisions::Command), Membership(membership::Command));
-
-/// Where a book's figures come from. They are filed under no other terms or roster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Origin {
-    /// The fingerprint of the roster that they were read with.
-    pub roster: Digest,
-    /// The digest of the proposal that they were read with.
-    pub proposal: Digest,
-    /// When their request came. Of two books the later one wins, whichever was read faster.
-    pub arrival: Arrival,
-    /// How much earlier it may have come, unseen. It wins only over a book that came before even that.
-    pub leeway: Duration,
-    /// Whether the client put them in order itself, so that a retry does not read them anew.
-    pub is_bare: bool,
-    /// The digest of the members' names, if some of the figures go by member.
-    pub members: Option<Digest>,
-    /// Whether a lost disk may have had requests for the session that the log never heard of.
-    pub follows_loss: bool,
-    /// What stands for their key together with the bytes that they were read from. If those were
-    /// refused once, a later book overtakes this and not the key, which may bring a mended file.
-    pub keyed_bytes: Option<Digest>,
-}
-
-impl Origin {
-    /// Names all that gives each figure its place.
-    pub fn order(&self) -> Digest {
-        Digest::of("tidewater 1 order of figures", &(self.proposal, self.members))
-    }
-}
-
-/// A key that starts with this was made up for one run of a client, so no earlier run has used it.
-pub const MADE_UP_KEY: &str = "made-up:";
-
-/// When a request first came to a node.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Arrival {
-    /// When that node started, since the Unix epoch.
-    pub started: Duration,
-    /// `started`, moved by the node's monotonic clock. It is earlier for a request that a client has
-    /// been trying to send since before the start.
-    pub at: Duration,
-}
-
-impl Arrival {
-    /// Whether it came before one that is on file. A request that was first sent after a restart
-    /// never did, however the clock was set.
-    pub fn is_before(self, filed: Self) -> bool {
-        self.at < filed.at && (self.started == filed.started || self.at < self.started)
-    }
-}
 
 /// The answer to a [`Command`], to be sent once the disk has been committed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -321,31 +260,13 @@ pub enum Refusal {
     /// This other decision stands, under the request's revision or a higher one.
     #[error("{}", .1.overrules(.0))]
     Overruled(Subject, Decision),
+    /// A book's revision is not above the one that stands, and it is no repeat of that.
+    #[error("{0}")]
+    Taken(Box<Taken>),
     /// The request clashes with what is already recorded.
     #[error("{0}")]
     Conflict(String),
     /// The request is malformed or past a limit.
     #[error("{0}")]
     Invalid(String),
-}
-
-/// Where one of this bank's submissions stands.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case", tag = "state")]
-pub enum Submission {
-    /// It is being dealt.
-    Dealing,
-    /// It was accepted. It counts unless a later version was accepted too.
-    Accepted {
-        /// The proof of that.
-        receipt: Receipt,
-    },
-    /// A later version took its place before it got a receipt.
-    Replaced,
-    /// The session closed first.
-    Late,
-    /// The bank left its terms, or withdrew its approval, before it got a receipt.
-    Withdrawn,
-    /// Its roster ended before it got a receipt.
-    Interrupted,
 }

@@ -35,6 +35,7 @@ mod api;
 pub mod avss;
 #[cfg(test)]
 mod bench;
+mod books;
 mod context;
 pub mod decisions;
 pub mod dispersal;
@@ -59,6 +60,7 @@ mod vote;
 
 pub use api::*;
 pub use avss::state::Purpose;
+pub use books::*;
 pub use engine::{Conduct, Engine};
 pub use id::*;
 pub use ledger::Ledger;
@@ -75,7 +77,7 @@ pub use context::{
     storage::{PUBLIC as BLOBS, SECRET as SHARES},
 };
 pub use member::{
-    filing::{key_digest, name_digest},
+    filing::{import_submissions, name_digest},
     means::Means,
 };
 pub use results::{
@@ -85,9 +87,9 @@ pub use results::{
 pub use session::{Ending, Names, carried::Carried, state::Terms};
 pub use status::*;
 pub use tidewater_evidence::{
-    Acceptance, AnyTransfer, Attested, Bequest, Certificate, Cutoff, EpochChange, Invalid, Label,
-    LoggedWord, LoggedWords, NameTag, OrderTag, OrderTags, Posting, Proposal, Receipt, Statement,
-    Succession, Transfer, Usage, UsedNames, Verdict,
+    Acceptance, AnyTransfer, Attested, Bequest, BookAcceptance, BookPosting, Certificate, Cutoff,
+    EpochChange, Invalid, Label, LoggedWord, LoggedWords, NameTag, OrderTag, OrderTags, Posting,
+    Proposal, Receipt, Statement, Succession, Transfer, Usage, UsedNames, Verdict,
 };
 pub use vote::*;
 

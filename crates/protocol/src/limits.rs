@@ -29,12 +29,8 @@ pub const MAX_IDLE_DECISIONS: usize = 1024;
 pub const MAX_ENDED: usize = 64;
 /// The inputs that one bank may deal to one session, corrections included.
 pub const MAX_SUBMISSIONS: u32 = 64;
-/// The keys that one bank's clients may give the repeats of its books in one session.
-pub const MAX_KEYS: usize = 4096;
-/// The submissions and keys that the ledger keeps for one bank in one session.
-pub const MAX_MARKS: usize = 2 * MAX_SUBMISSIONS as usize;
-/// The banks' trails in one transfer, in bytes. Each bank has an equal part.
-pub(crate) const MAX_BEQUEATHED: usize = 128 << 10;
+/// The last of those, which only the node's owner may use, so that no token can block a correction.
+pub const OWNERS_SUBMISSIONS: u32 = 8;
 /// The largest encoded proposal or outcome.
 pub const MAX_DOCUMENT: usize = 256 << 20;
 /// The disk losses that one party may log in one session, and its repairs of one input.
@@ -290,7 +286,7 @@ impl Limits {
     pub(crate) fn rules(&self) -> impl Serialize {
         let lengths = (MAX_NAME, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
         let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
-        let kept = (MAX_KEYS, MAX_MARKS, MAX_BEQUEATHED, MAX_IDLE_WORDS, MAX_LOGGED_WORDS);
+        let kept = (MAX_IDLE_WORDS, MAX_LOGGED_WORDS);
         (self, lengths, caps, kept, MAX_ORDERS, MAX_ENDED)
     }
 

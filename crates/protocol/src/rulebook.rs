@@ -143,7 +143,13 @@ fn test_lot(members: &[Identity], modulus: Modulus) -> Digest {
             let seeded: PartySet = (0..shape.seeded_count(committee)).collect();
             let dealt = dealing::deal(roster, &shape, seeded, [2; 32], None);
             let header = dealt.header.digest();
-            let motion = Motion::Deal { purpose, seeded, header, label: header };
+            let motion = Motion::Deal {
+                purpose,
+                seeded,
+                header,
+                label: header,
+                revision: Default::default(),
+            };
             (dealer, Vote::In(session.id, motion.into()))
         };
         pairs.map(deal).collect()

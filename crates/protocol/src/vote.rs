@@ -19,8 +19,6 @@ pub enum Vote {
     In(SessionId, Motion),
     /// On what an upgraded roster inherits.
     Inherit(inheritance::Vote),
-    /// The author's submissions to this name so far.
-    Trail(String, avss::Trail),
     /// The author's standing orders.
     Orders(session::Edition),
     /// The author has the results of earlier rosters, or has approved a successor without them.

@@ -3,8 +3,11 @@
 use crate::{Dice, Fate, Habits, Scenario};
 use rand::Rng;
 use std::{collections::BTreeMap, time::Duration};
-use tidewater_base::{Disk, Party};
-use tidewater_protocol::{Command, Cutoff, Engine, Receipt, Refusal, Reply, Status, Submission};
+use tidewater_base::{Disk, Party, Revision};
+use tidewater_protocol::{
+    Command, Cutoff, Engine, Offer, OwnSubmission, Receipt, Refusal, Reply, Sender, Status,
+    Submission,
+};
 
 /// What a command was for.
 #[derive(Clone, Copy, Debug)]
@@ -18,10 +21,21 @@ enum Task {
     Approve,
     /// The book with this tag.
     Submit(usize),
-    /// The same again, which must get this version.
-    Repeat(u32),
+    Rerun(Rerun),
     CutOff,
     Cancel,
+}
+
+/// The job of a book that has had a receipt, or of one before it, which runs again on another host.
+#[derive(Clone, Copy, Debug)]
+struct Rerun {
+    tag: usize,
+    /// The highest tag that had a receipt by then.
+    receipted: usize,
+    has_key: bool,
+    sender: Sender,
+    /// Whether its export has other figures by now.
+    differs: bool,
 }
 
 /// What the node's present disk has been told about one night.
@@ -32,8 +46,8 @@ struct Told {
     approved: bool,
     cut_off: bool,
     cancelled: bool,
-    /// The tag and key of each submission, by version.
-    versions: BTreeMap<u32, (usize, Option<String>)>,
+    /// The tag of each submission, by version.
+    versions: BTreeMap<u32, usize>,
 }
 
 /// A client's record of one night.
@@ -42,8 +56,10 @@ pub(crate) struct Diary {
     began: Option<Duration>,
     seen_open: Option<Duration>,
     told: Told,
-    /// Counts the times that the newest book had to be submitted under a new key.
-    renewals: u32,
+    /// Whether a job has run again since the night ended, on the node's present disk.
+    has_rerun_late: bool,
+    /// How many reruns were known as repeats, and how many were refused as taken.
+    pub reruns: [u64; 2],
     /// The highest tag that was sent to the node.
     pub sent: usize,
     /// The highest tag whose fate is known.
@@ -64,22 +80,18 @@ pub(crate) struct Client {
 }
 
 impl Diary {
-    fn key(&self, habits: &Habits, tag: usize) -> Option<String> {
-        habits.keyed.then(|| format!("book {tag}.{}", self.renewals))
-    }
-
     fn is_answered(&self, tag: usize) -> bool {
-        self.settled >= tag || self.told.versions.values().any(|(told, _)| *told == tag)
+        self.settled >= tag || self.told.versions.values().any(|told| *told == tag)
     }
 
-    fn read(&mut self, submissions: Vec<(u32, Submission)>) {
-        for (version, submission) in submissions {
+    fn read(&mut self, submissions: Vec<OwnSubmission>) {
+        for OwnSubmission { version, state: submission, .. } in submissions {
             if let (Some(tag), Submission::Accepted { receipt }) =
                 (self.told.replaced.get(&version), &submission)
             {
                 self.receipts.entry(*tag).or_insert_with(|| receipt.clone());
             }
-            let Some(&(tag, _)) = self.told.versions.get(&version) else { continue };
+            let Some(&tag) = self.told.versions.get(&version) else { continue };
             match submission {
                 Submission::Dealing => continue,
                 Submission::Accepted { receipt } => _ = self.receipts.insert(tag, receipt),
@@ -88,7 +100,6 @@ impl Diary {
                     // A restored node may find its draft overtaken by one that it has forgotten.
                     self.told.versions.remove(&version);
                     self.told.replaced.insert(version, tag);
-                    self.renewals += u32::from(tag == self.sent);
                     continue;
                 }
             }
@@ -110,6 +121,7 @@ impl Client {
         for diary in &mut self.diaries {
             diary.told = Told::default();
             diary.seen_open = None;
+            diary.has_rerun_late = false;
         }
     }
 
@@ -144,13 +156,16 @@ impl Client {
                 diary.seen_open.get_or_insert(now);
             }
             if diary.settled < diary.sent {
-                diary.read(engine.submissions(disk, &name));
+                diary.read(engine.books(disk, &name).submissions);
             }
             if !is_over || diary.settled < diary.sent {
                 let tasks = self.tasks(scenario, index, now, dice);
                 commands.extend(
                     tasks.into_iter().map(|task| self.command(scenario, engine, index, task)),
                 );
+            } else if !std::mem::replace(&mut diary.has_rerun_late, true) {
+                let rerun = rerun(&night.banks[self.me], diary, dice);
+                commands.extend(rerun.map(|task| self.command(scenario, engine, index, task)));
             }
         }
         commands
@@ -181,18 +196,11 @@ impl Client {
         let tasks = [
             (!told.approved).then_some(Task::Approve),
             (!diary.is_answered(newest)).then_some(Task::Submit(newest)),
-            self.repeat(habits, diary, dice).filter(|_| diary.is_answered(newest)),
+            (habits.repeats && dice.random_bool(0.1)).then(|| rerun(habits, diary, dice)).flatten(),
             (cuts_off && !told.cut_off).then_some(Task::CutOff),
             (cancels && !told.cancelled).then_some(Task::Cancel),
         ];
         tasks.into_iter().flatten().collect()
-    }
-
-    /// A retry that was held up somewhere. With a key it may even arrive after a correction.
-    fn repeat(&self, habits: &Habits, diary: &Diary, dice: &mut Dice) -> Option<Task> {
-        (habits.repeats && !self.has_lost && dice.random_bool(0.1)).then_some(())?;
-        let mut versions = diary.told.versions.keys().copied();
-        if habits.keyed { versions.next() } else { versions.next_back() }.map(Task::Repeat)
     }
 
     fn command(
@@ -205,20 +213,29 @@ impl Client {
         let habits = &scenario.nights[night].banks[self.me];
         let diary = &mut self.diaries[night];
         let session = Scenario::name(night);
-        let submit = |session, tag: usize, key| {
+        // A book's tag is its revision. A job with a key needs no right to read.
+        let offer = |tag: usize, has_key: bool, sender| {
+            let revision = Revision::new(tag as u64).expect("tags start at 1");
             let figures = habits.books[tag - 1].1.clone();
-            let origin = engine.origin(scenario.proposal(night).digest());
-            Command::Submit { session, key, figures, origin, overtakes: Vec::new() }
+            let key = has_key.then_some([tag as u8; 16]);
+            Offer {
+                key,
+                sender,
+                ..engine.offer(scenario.proposal(night).digest(), revision, figures)
+            }
         };
         let command = match task {
             Task::Approve => Command::Approve(scenario.proposal(night)),
             Task::Submit(tag) => {
                 diary.sent = tag;
-                submit(session, tag, diary.key(habits, tag))
+                let sender = if habits.keyed { Sender::Blind } else { Sender::Reader };
+                Command::Submit { session, offer: offer(tag, habits.keyed, sender) }
             }
-            Task::Repeat(version) => {
-                let (tag, key) = diary.told.versions[&version].clone();
-                submit(session, tag, key)
+            Task::Rerun(Rerun { tag, has_key, sender, differs, .. }) => {
+                let mut offer = offer(tag, has_key, sender);
+                // The first figure is the tag, which the result shows.
+                offer.figures[0] -= i128::from(differs);
+                Command::Submit { session, offer }
             }
             Task::CutOff => Command::CutOff(session),
             Task::Cancel => Command::Cancel(session),
@@ -235,20 +252,37 @@ impl Client {
     ) -> Result<(), String> {
         let Errand { night, task } = errand;
         let diary = &mut self.diaries[night];
+        let keyed = scenario.nights[night].banks[self.me].keyed;
         match (task, &reply) {
             (_, Err(Refusal::CatchingUp)) => {}
             (Task::Approve, Ok(_) | Err(Refusal::Closed(_) | Refusal::Ended(..))) => {
                 diary.told.approved = true
             }
             (Task::Submit(tag), Ok(Reply::Submitted(version))) => {
-                let key = diary.key(&scenario.nights[night].banks[self.me], tag);
-                diary.told.versions.insert(*version, (tag, key));
+                diary.told.versions.insert(*version, tag);
+            }
+            // A lost disk has dealt it, and the job has no key to show that it is the same.
+            (Task::Submit(tag), Err(Refusal::Taken(taken)))
+                if self.has_lost && !keyed && taken.revision.get() == tag as u64 =>
+            {
+                if let Some(receipt) = &taken.receipt {
+                    diary.receipts.insert(tag, receipt.clone());
+                    diary.settled = tag;
+                }
             }
             (Task::Submit(tag), Err(Refusal::Closed(_) | Refusal::Ended(..))) => {
                 diary.settled = tag
             }
-            (Task::Repeat(version), Ok(Reply::Submitted(again))) if version == *again => {}
-            (Task::Repeat(_), Err(Refusal::Closed(_) | Refusal::Ended(..))) => {}
+            (Task::Rerun(job), Ok(Reply::Submitted(_))) if job.may_succeed(keyed) => {
+                diary.reruns[0] += 1
+            }
+            (Task::Rerun(job), Err(Refusal::Taken(taken)))
+                if job.may_be_taken(taken.revision.get() as usize, keyed, self.has_lost) =>
+            {
+                diary.reruns[1] += 1
+            }
+            (Task::Rerun(_), Err(Refusal::Ended(..))) => {}
+            (Task::Rerun(_), Err(Refusal::Unknown(_))) if self.has_lost => {}
             (Task::CutOff, Ok(_)) => diary.told.cut_off = true,
             (Task::Cancel, Ok(_) | Err(Refusal::Closed(_) | Refusal::Ended(..))) => {
                 diary.told.cancelled = true
@@ -256,5 +290,30 @@ impl Client {
             _ => return Err(format!("{task:?} in night {night} was answered with {reply:?}")),
         }
         Ok(())
+    }
+}
+
+fn rerun(habits: &Habits, diary: &Diary, dice: &mut Dice) -> Option<Task> {
+    let receipted = *diary.receipts.keys().next_back().filter(|_| habits.repeats)?;
+    Some(Task::Rerun(Rerun {
+        tag: dice.random_range(1..=receipted),
+        receipted,
+        has_key: dice.random_bool(0.5),
+        sender: if dice.random_bool(0.5) { Sender::Blind } else { Sender::Reader },
+        differs: dice.random_bool(0.25),
+    }))
+}
+
+impl Rerun {
+    /// `keyed` says whether the job's first run had its key.
+    fn may_succeed(self, keyed: bool) -> bool {
+        let may_compare = self.sender > Sender::Blind || (keyed && self.has_key);
+        self.tag == self.receipted && !self.differs && may_compare
+    }
+
+    /// A lost disk leaves only the key by which to know a repeat.
+    fn may_be_taken(self, standing: usize, keyed: bool, has_lost: bool) -> bool {
+        let is_known = self.may_succeed(keyed) && (!has_lost || (keyed && self.has_key));
+        standing >= self.receipted && !(is_known && standing == self.tag)
     }
 }

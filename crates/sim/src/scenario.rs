@@ -67,11 +67,11 @@ pub enum Fate {
 pub struct Habits {
     /// When it approves. A bank that never does must still compute and deliver.
     pub approves: Option<Duration>,
-    /// When it submits each book, the later ones as corrections. A book's tag is its place, from 1.
+    /// When it submits each book, the later ones as corrections. A book's tag is its place, from 1, and its revision.
     pub books: Vec<(Duration, Vec<i128>)>,
     /// Whether it gives its submissions keys.
     pub keyed: bool,
-    /// Whether it sends submissions again although they were answered.
+    /// Whether the jobs of its earlier books run again, also after a lost disk.
     pub repeats: bool,
     /// When it says that a manual cut-off has come.
     pub cuts_off: Duration,

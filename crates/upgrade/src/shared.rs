@@ -42,7 +42,7 @@ impl From<State> for Submission {
     fn from(state: State) -> Self {
         match state {
             State::Dealing => Self::Dealing,
-            State::Accepted(receipt) => Self::Accepted { receipt },
+            State::Accepted(receipt) => Self::Accepted { receipt: receipt.into() },
             State::Replaced => Self::Replaced,
             State::Late => Self::Late,
         }

@@ -4,21 +4,19 @@ from __future__ import annotations
 
 import json
 import os
+import re
 import ssl
 import time
 import uuid
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import nullcontext
-from dataclasses import replace
 from datetime import date, datetime
 from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias, Unpack
 from urllib.parse import quote, urlencode
 
-from ._errors import CatalogueWarning, InvalidError, RefusedError
+from ._errors import CatalogueWarning, InvalidError, RefusedError, TakenError
 from ._files import BookReading, Data, load
-from ._first_try import first_try, forget
 from ._http import Line, safe_address
 from ._jobs import Job, describe_job
 from ._saving import Part, StrPath, replace_result, save
@@ -26,8 +24,6 @@ from ._values import Report, Result, Submission, Totals, read_report, read_table
 
 Show: TypeAlias = Literal["breaches", "own", "changes", "groups", "all"]
 Json: TypeAlias = dict[str, Any]
-
-_MADE_UP = "made-up:"
 
 
 class Client:
@@ -216,37 +212,54 @@ class Client:
         session: str,
         book: Data,
         *more: Data,
-        key: str | None = None,
+        revision: int = 1,
+        key: str | uuid.UUID | None = None,
         timeout: float | None = None,
         rejects: StrPath | None = None,
         **reading: Unpack[BookReading],
     ) -> Submission:
-        """Submits or corrects a book, and waits for its receipt.
+        """Submits a book, and waits for its receipt. A correction needs a higher `revision`.
 
-        The rows of several tables add up, and each input is found by its columns. A repeated `key`
-        names the earlier submission, so a retried job never undoes a later correction. `rejects` is
-        a file for the rows that `unknown="set-aside"` leaves out.
+        The highest revision counts, so a retried job never undoes a correction: it gets
+        `TakenError`. With a random UUID as its `key`, a job can repeat its book without the right
+        `read`, and after a lost disk. The rows of several tables add up, and each input is found by
+        its columns. `rejects` is a file for the rows that `unknown="set-aside"` leaves out.
         """
         path = f"{_session(session)}/submissions"
-        # This call's own retries must not undo a correction either.
-        headers = {"Idempotency-Key": f"{_MADE_UP}{uuid.uuid4().hex}" if key is None else key}
-        saved = self._send_book(path, (book, *more), reading, rejects, headers, timeout)
-        version = saved["version"]
+        # With a key, this call's own retries are known as repeats, whatever its token.
+        is_key = re.fullmatch("[0-9a-fA-F]{32}", str(key).replace("-", ""))
+        headers = {"Idempotency-Key": str(key if is_key else uuid.uuid4())}
+        answer = None
+        while answer is None:
+            numbered = f"{path}?{urlencode({'revision': revision})}"
+            saved = self._send_book(numbered, (book, *more), reading, rejects, headers, timeout)
+            answer = self._follow(path, saved, timeout)
+        state, subject = answer["state"], f"revision {revision} for {session!r}"
+        if state == "replaced" and not answer["withdrawn"]:
+            own = self.own_book(session)
+            others = [it["revision"] for it in (own["counted"], own["later"]) if it]
+            standing = max([revision, *others])
+            raise TakenError(
+                f"another book has replaced {subject}, as revision {standing}", standing
+            )
+        if state != "accepted":
+            raise RefusedError(state, f"{subject} {_fate(answer)}")
+        totals = read_totals(saved["book"])
+        return Submission(saved["version"], totals, answer["receipt"], answer["later"], revision)
+
+    def _follow(self, path: str, saved: Json, timeout: float | None) -> Json | None:
+        """What became of a submission, or nothing if the node has lost it with its disk."""
 
         def is_settled(answer: Json) -> bool:
-            if answer.get("id") not in (None, saved.get("id")):
-                lost = "the node has lost this submission, and another book has its version"
-                raise RefusedError("not-found", lost)
-            return bool(answer["state"] != "dealing")
+            return bool(answer["id"] != saved["id"] or answer["state"] != "dealing")
 
-        answer = self._line.poll(f"{path}/{version}?", is_settled, timeout)
-        if key is not None:
-            forget(self._node_name(), path, key)
-        if (state := answer["state"]) != "accepted":
-            raise RefusedError(state, f"version {version} for {session!r} {_fate(answer)}")
-        return Submission(
-            version, read_totals(saved["book"]), answer["receipt"], answer.get("later")
-        )
+        try:
+            answer = self._line.poll(f"{path}/{saved['version']}?", is_settled, timeout)
+        except RefusedError as refusal:
+            if refusal.code != "not-found":
+                raise
+            return None
+        return dict(answer) if answer["id"] == saved["id"] else None
 
     def receipt(self, session: str, *, proof: StrPath | None = None) -> Json:
         """The receipt of the book that counts. `proof` is a file for what ties it to that book."""
@@ -404,10 +417,6 @@ class Client:
     def _patiently(self, path: str, timeout: float | None) -> Json:
         return self._line.insist(lambda line, _: dict(line.ask("GET", path)), timeout)
 
-    def _node_name(self) -> str:
-        address = self._line.address
-        return str(address.resolve()) if isinstance(address, Path) else address.geturl()
-
     def _send_book(
         self,
         path: str,
@@ -422,15 +431,11 @@ class Client:
         if rejects is not None and Path(rejects).resolve() in paths:
             raise InvalidError("rejects would overwrite a file of the book")
         line = self._line.within(timeout, sum(len(file.content) for file in files))
-        key = headers.get("Idempotency-Key", _MADE_UP)
-        node = self._node_name()
-        with nullcontext(0) if key.startswith(_MADE_UP) else first_try(node, path, key) as age:
-            line = replace(line, age_s=age)
-            if len(files) > 1:
-                answer = line.ask("POST", path, {"files": [f.as_json() for f in files]}, headers)
-            else:
-                query = urlencode(files[0].as_query())
-                answer = line.ask("POST", f"{path}?{query}", files[0].content, headers)
+        if len(files) > 1:
+            answer = line.ask("POST", path, {"files": [f.as_json() for f in files]}, headers)
+        else:
+            query = ("&" if "?" in path else "?") + urlencode(files[0].as_query())
+            answer = line.ask("POST", path + query, files[0].content, headers)
         if rejects is not None:
             save(rejects, answer.get("book", answer)["rejects"].encode(), private=True)
         return dict(answer)

@@ -20,6 +20,14 @@ class RefusedError(TidewaterError):
         self.code = code
 
 
+class TakenError(RefusedError):
+    """A higher revision stands, or the same one with other contents. `revision` is that one."""
+
+    def __init__(self, message: str, revision: int) -> None:
+        super().__init__("taken", message)
+        self.revision = revision
+
+
 class UnavailableError(TidewaterError, ConnectionError):
     """The node is not running or not ready. The request is safe to send again."""
 

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import SplitResult, urlsplit
 
-from ._errors import InvalidError, RefusedError, TidewaterError, UnavailableError
+from ._errors import InvalidError, RefusedError, TakenError, TidewaterError, UnavailableError
 
 _ANSWER_S = 120.0
 _POLL_S = 10.0
@@ -103,7 +103,7 @@ class Line:
         began = time.monotonic()
         deadline = began + self.answer_s
         while True:
-            # By this a book that is sent again keeps its place in time.
+            # By this a decision that is sent again keeps its place in time.
             age = {"Tidewater-Age-Ms": str(int((self.age_s + time.monotonic() - began) * 1000))}
             try:
                 return self._send(method, path, body, {**age, **(headers or {})})
@@ -220,4 +220,6 @@ def _refusal(status: int, content: bytes) -> TidewaterError:
         return TidewaterError(f"the answer, HTTP {status}, is not a Tidewater node's")
     if code in ("invalid", "too-large"):
         return InvalidError(message)
+    if code == "taken":
+        return TakenError(message, problem["revision"])
     return _NotYet(message) if code == "unavailable" else RefusedError(code, message)

@@ -58,14 +58,16 @@ class Totals:
 
 @dataclass(frozen=True)
 class Submission:
-    """A book that the consortium has accepted. Of a bank's versions, the highest counts."""
+    """A book that the consortium has accepted. Of a bank's revisions, the highest counts."""
 
     version: int
+    """The node's count of its dealings."""
     totals: tuple[Totals, ...]
     receipt: dict[str, Any] = field(repr=False)
     """A quorum's signatures. Saved as JSON, it is what `tidewater verify` takes."""
     later: int | None = None
     """The version that corrects it, if one has been submitted since."""
+    revision: int = 1
 
 
 @dataclass(frozen=True)

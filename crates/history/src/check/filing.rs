@@ -40,7 +40,9 @@ pub(super) fn check_signatures(records: &Records, night: usize, report: &mut Rep
                         records.signers(night).vouch_for(receipt, &acceptance_digest(said));
                     let own = said.session == name
                         && Some(&said.proposal) == approved
-                        && said.bank == bank;
+                        && said.bank == bank
+                        && (said.revision == *book as u64 + 1
+                            || records.plan.calendar.is_old(night));
                     report.expect(Certificates, signed && own, || {
                         format!("{name}: bank {bank}'s receipt for book {book} does not verify")
                     });
@@ -127,7 +129,6 @@ impl Night<'_> {
                 Event::Note(Note::Settled { book, fate: Fate::Accepted(receipt), .. }) => {
                     receipts.push((*book, receipt))
                 }
-                Event::Note(Note::Doubted { key, .. }) => _ = sent_as.remove(key),
                 Event::Note(Note::Settled { key, fate: Fate::Late, .. }) => _ = late.insert(key),
                 _ => {}
             }

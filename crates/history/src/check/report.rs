@@ -27,6 +27,8 @@ pub(super) enum Promise {
     Receipts,
     /// A repeat is the same submission, and one book of a bank counts.
     Once,
+    /// No job that runs again undoes a correction, from whichever host.
+    Reruns,
     /// A quorum signed each receipt and certificate, on the approved terms and the exact result.
     Certificates,
     /// Results come in the order of their seals, each certificate naming the last.
@@ -178,7 +180,9 @@ fn tallies(records: &Records) -> Vec<String> {
                 Event::FilerRefused { .. } => ("filers' books", "refused"),
                 Event::Note(Note::Sent { .. }) => ("books", "sent"),
                 Event::Note(Note::Unheard { .. }) => ("books", "replies lost"),
-                Event::Note(Note::Doubted { .. }) => ("books", "keys doubted"),
+                Event::Note(Note::Taken { .. }) | Event::Retried { version: None, .. } => {
+                    ("books", "reruns refused")
+                }
                 Event::Note(Note::Settled { fate: Fate::Accepted(_), .. }) => {
                     ("books", "receipted")
                 }

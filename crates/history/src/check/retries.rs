@@ -11,21 +11,18 @@ use crate::{
 use std::collections::BTreeMap;
 
 pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
-    let mut versions = BTreeMap::new();
     let mut books = BTreeMap::new();
     for event in records.events(bank) {
         match event {
-            Event::Note(Note::Saved { night, key, version, .. }) => {
-                versions.insert((night, key), *version);
-            }
             Event::Note(Note::Settled { book, fate: Fate::Accepted(receipt), .. }) => {
                 books.insert(&receipt.statement.input, book);
             }
-            Event::Retried { night, key, how, version } => {
-                let earlier = versions.get(&(night, key)).filter(|_| *how == Retry::Draft);
-                report.expect(Once, version.is_none() || version.as_ref() == earlier, || {
+            Event::Retried { night, book, how, version } => {
+                // An old release answers a known key with its earlier version, and files nothing.
+                let is_known = *how == Retry::Draft && records.plan.calendar.is_old(*night);
+                report.expect(Reruns, version.is_none() || is_known, || {
                     let name = night_name(*night);
-                    format!("{name}: bank {bank}'s retry of {key} ({how:?}) got {version:?}")
+                    format!("{name}: bank {bank}'s rerun of book {book} ({how:?}) got {version:?}")
                 });
             }
             Event::Polled { night, book, input } => {

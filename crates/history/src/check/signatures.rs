@@ -34,8 +34,15 @@ fn bytes(text: &str) -> Vec<u8> {
 }
 
 pub(super) fn acceptance_digest(said: &Acceptance) -> String {
-    let Acceptance { session, proposal, bank, version, input } = said;
-    digest("receipt", &(session, bytes(proposal), bank, version, bytes(input)))
+    let Acceptance { session, proposal, bank, revision, version, label, input } = said;
+    let (proposal, label, input) = (bytes(proposal), label.as_deref().map(bytes), bytes(input));
+    match (revision, &label) {
+        (0, None) => digest("receipt", &(session, proposal, bank, version, input)),
+        _ => digest(
+            "revision's receipt",
+            &(session, proposal, bank, revision, version, label, input),
+        ),
+    }
 }
 
 pub(super) fn filed_digest(said: &Filed) -> String {

@@ -129,7 +129,6 @@ impl<'a> Client<'a> {
         if session.is_some_and(|session| session.phase == Phase::Open) {
             self.open(line, night)?;
         }
-        self.hang_up(line, night)?;
         let is_held = if known.diary.closed { false } else { self.holds_back(night, session) };
         let filed = if is_held { false } else { self.file(line, night)? };
         let Some(session) = session else { return Ok(()) };
@@ -246,10 +245,10 @@ impl Driver for Client<'_> {
     fn upload(&self, night: usize, book: usize) -> Result<Upload> {
         let text = self.catalogue(night).book_csv(self.bank.index, book);
         // Its books are of any size, whatever last night's was.
-        let query = if self.bank.journal().runs_old_release { "" } else { "unusual=true" };
         Ok(Upload {
-            query: query.to_owned(),
+            query: "unusual=true".to_owned(),
             is_csv: false,
+            is_unnumbered: self.bank.journal().runs_old_release,
             hash: blake3::hash(text.as_bytes()).to_string(),
             body: serde_json::to_vec(&json!({"files": [{"name": "book.csv", "text": text}]}))?,
         })

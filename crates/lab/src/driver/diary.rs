@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_protocol::MADE_UP_KEY;
 
 /// A request or an answer. `disk` counts the data folders that the bank had lost when it asked.
 #[derive(Serialize, Deserialize)]
@@ -11,14 +10,14 @@ use tidewater_protocol::MADE_UP_KEY;
 pub enum Note<Receipt> {
     /// The node has taken the approval. It showed this text of the program, which needs so many bundles.
     Approved { night: usize, disk: usize, proposal: String, source: String, bundles: u64 },
-    /// A book is about to be sent.
+    /// A book is about to be sent. `key` names that try in these notes.
     Sent { night: usize, book: usize, key: String, hash: String },
     /// The node has saved it, and read these control totals in it.
     Saved { night: usize, book: usize, key: String, version: u32, totals: String },
     /// The same, but the bank acts as if the reply were lost.
     Unheard { night: usize, key: String, version: u32 },
-    /// After a lost disk, the node cannot tell this new key from a lost one, and has filed nothing.
-    Doubted { night: usize, key: String },
+    /// The node has refused a draft's late retry, as a correction stands.
+    Taken { night: usize, book: usize },
     /// A submission is no longer being dealt.
     Settled { night: usize, book: usize, key: String, disk: usize, fate: Fate<Receipt> },
     /// The node has taken the bank's word for the cut-off.
@@ -46,7 +45,7 @@ impl<Receipt> Note<Receipt> {
         | Self::Sent { night, .. }
         | Self::Saved { night, .. }
         | Self::Unheard { night, .. }
-        | Self::Doubted { night, .. }
+        | Self::Taken { night, .. }
         | Self::Settled { night, .. }
         | Self::CutOff { night, .. }
         | Self::Refused { night, .. }) = self;
@@ -70,8 +69,6 @@ pub struct Habits {
 /// A book that a node saved, and that the bank went on to correct.
 #[derive(Clone)]
 pub struct Draft {
-    /// The key that it was sent with.
-    pub key: String,
     /// Its place among the night's books.
     pub book: usize,
     /// The version that it was given.
@@ -97,10 +94,6 @@ pub struct Diary {
     /// How often each key was sent.
     pub(super) sent: BTreeMap<String, usize>,
     saved: BTreeSet<String>,
-    unheard: BTreeSet<String>,
-    doubted: BTreeSet<String>,
-    /// The keys that were sent to a later disk than the first.
-    after_loss: BTreeSet<String>,
     /// The book and the version of each key that is saved and not settled.
     pub(crate) dealing: BTreeMap<String, (usize, u32)>,
     receipted: Option<usize>,
@@ -116,17 +109,17 @@ impl Diary {
         Self { habits, ..Self::default() }
     }
 
+    /// The place of its final book.
+    pub fn final_book(&self) -> usize {
+        self.habits.books - 1
+    }
+
     /// Whether its final book has a receipt.
     pub fn is_filed(&self) -> bool {
         self.receipted == Some(self.habits.books - 1)
     }
 
-    /// Whether it has sent nothing yet, and will send a draft first.
-    pub fn has_drafts_to_send(&self) -> bool {
-        self.sent.is_empty() && self.habits.books > 1
-    }
-
-    /// The drafts that the final book corrected on its own disk. Their keys are in the log with it.
+    /// The drafts that the final book corrected on its own disk.
     pub fn drafts(&self) -> Vec<Draft> {
         self.filed_on.and_then(|disk| self.drafts.get(&disk).cloned()).unwrap_or_default()
     }
@@ -144,19 +137,14 @@ impl Diary {
         }
     }
 
-    /// Earlier releases forget their keys with a disk, so each disk gets new ones. A book whose key the node
-    /// has doubted goes under a made-up one, as the command sends it when given none.
+    /// Names a try with a book. Each disk may give the book another version.
     pub(super) fn key(&self, book: usize, disk: usize) -> String {
-        let own = format!("book{book}-disk{disk}-try{}", self.overtaken);
-        if self.doubted.contains(&own) { format!("{MADE_UP_KEY}{own}") } else { own }
+        format!("book{book}-disk{disk}-try{}", self.overtaken)
     }
 
-    /// Whether the manual lets a node doubt this key: it is the user's own, and new to a later disk.
-    /// The first such key of a night must be taken.
-    pub(super) fn may_be_doubted(&self, key: &str, disk: usize) -> bool {
-        let is_known = self.saved.contains(key) || self.unheard.contains(key);
-        let is_first = self.after_loss.iter().all(|other| other == key);
-        disk > 0 && !is_known && !is_first && !key.starts_with(MADE_UP_KEY)
+    /// Whether it has sent a later book than this.
+    pub(super) fn has_corrected(&self, book: usize) -> bool {
+        book < self.book
     }
 
     /// The book that its habits call for now, if any.
@@ -182,20 +170,18 @@ impl Diary {
             Note::Sent { book, key, .. } => {
                 *self.sent.entry(key.clone()).or_default() += 1;
                 self.book = self.book.max(*book);
-                self.after_loss.extend((self.disk > 0).then(|| key.clone()));
             }
             Note::Saved { book, key, version, .. } => {
                 if *key == self.key(*book, self.disk) && !self.saved.contains(key) {
                     self.saved.insert(key.clone());
                     self.dealing.insert(key.clone(), (*book, *version));
                     if book + 1 < self.habits.books {
-                        let draft = Draft { key: key.clone(), book: *book, version: *version };
+                        let draft = Draft { book: *book, version: *version };
                         self.drafts.entry(self.disk).or_default().push(draft);
                     }
                 }
             }
-            Note::Unheard { key, .. } => _ = self.unheard.insert(key.clone()),
-            Note::Doubted { key, .. } => _ = self.doubted.insert(key.clone()),
+            Note::Unheard { .. } | Note::Taken { .. } => {}
             Note::Settled { book, key, disk, fate, .. } => {
                 if matches!(fate, Fate::Accepted(_)) && book + 1 == self.habits.books {
                     self.filed_on = Some(*disk);
@@ -210,31 +196,5 @@ impl Diary {
             Note::CutOff { disk, .. } => self.cut_off = Some(*disk),
             Note::Refused { .. } => self.closed = true,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_key_is_made_up_only_after_the_node_has_doubted_the_users_own() {
-        let mut diary = Diary::new(Habits { books: 2, ..Habits::default() });
-        let [draft, last] = [0, 1].map(|book| diary.key(book, 1));
-        let sent = |key: &str| Note::<()>::Sent {
-            night: 0,
-            book: 0,
-            key: key.into(),
-            hash: String::new(),
-        };
-        diary.learn(&sent(&diary.key(0, 0)));
-        diary.move_to(1);
-        diary.learn(&sent(&draft));
-        assert!(!diary.may_be_doubted(&draft, 1), "a node takes one new key");
-        assert!(diary.may_be_doubted(&last, 1) && !diary.may_be_doubted(&diary.key(1, 0), 0));
-        diary.learn(&Note::<()>::Unheard { night: 0, key: draft.clone(), version: 1 });
-        diary.learn(&Note::<()>::Doubted { night: 0, key: last.clone() });
-        assert_eq!([diary.key(0, 1), diary.key(1, 1)], [draft, format!("{MADE_UP_KEY}{last}")]);
-        assert!((0..2).all(|book| !diary.may_be_doubted(&diary.key(book, 1), 1)));
     }
 }

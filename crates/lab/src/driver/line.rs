@@ -7,8 +7,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fmt,
-    io::{Read, Write},
-    net::{SocketAddr, TcpStream},
+    net::SocketAddr,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -96,21 +95,6 @@ impl Line {
     /// Sends JSON or nothing, and returns the answer's bytes.
     pub fn send(&self, method: &str, path: &str, body: &str) -> Result<Vec<u8>> {
         self.exchange(method, path, &[("Content-Type", JSON)], body.as_bytes())
-    }
-
-    /// Sends the head of a POST with this key, and hangs up once the node asks for the body.
-    pub fn hang_up(&self, path: &str, key: &str) -> Result<()> {
-        let head = format!(
-            "POST /v1/{path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {}\r\n\
-             Idempotency-Key: {key}\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n",
-            self.token
-        );
-        let sent = TcpStream::connect(self.address).and_then(|mut stream| {
-            stream.set_read_timeout(Some(PATIENCE))?;
-            stream.write_all(head.as_bytes())?;
-            stream.read_exact(&mut [0])
-        });
-        Ok(sent.map_err(lost)?)
     }
 
     pub(super) fn exchange(

@@ -30,25 +30,35 @@ pub struct Upload {
     pub is_csv: bool,
     /// The request's body.
     pub body: Vec<u8>,
+    /// Whether it goes to a release that takes no revision.
+    pub is_unnumbered: bool,
     /// What stands for the book in a record, if one is kept.
     pub hash: String,
 }
 
 impl Upload {
-    /// Submits it, and returns its version and its control totals in words.
-    pub fn send(&self, line: &Line, night: usize, key: &str) -> Result<(u32, String)> {
-        let path = format!("sessions/{}/submissions?{}", night_name(night), self.query);
+    /// Submits it as the night's book of this place, and returns its version and its control totals in
+    /// words. Without a key it is as from another host.
+    pub fn send(
+        &self,
+        line: &Line,
+        night: usize,
+        book: usize,
+        has_key: bool,
+    ) -> Result<(u32, String)> {
+        let revision = book + 1;
+        let number = (!self.is_unnumbered).then(|| format!("revision={revision}"));
+        let query = Vec::from_iter(number.into_iter().chain([self.query.clone()])).join("&");
+        let path = format!("sessions/{}/submissions?{query}", night_name(night));
         let kind = if self.is_csv { "text/csv" } else { line::JSON };
-        let headers = [("Content-Type", kind), ("Idempotency-Key", key)];
-        let answer = line.exchange("POST", &path, &headers, &self.body)?;
+        // A real job draws its key at random.
+        let key = format!("{revision:032x}");
+        let headers = [("Content-Type", kind), ("Idempotency-Key", &key)];
+        let answer =
+            line.exchange("POST", &path, &headers[..1 + usize::from(has_key)], &self.body)?;
         let Submitted { version, book } = line::parse(&path, &answer)?;
         Ok((version, book.totals.iter().map(Totals::in_words).collect()))
     }
-}
-
-/// Whether it is the refusal of a key that a lost disk may have had.
-fn is_doubt(error: &anyhow::Error) -> bool {
-    code(error) == "conflict" && error.to_string().contains("may have lost some of the bank's keys")
 }
 
 /// One bank's client.
@@ -81,9 +91,9 @@ pub trait Driver {
         let key = diary.key(book, line.disk);
         let upload = self.upload(night, book)?;
         self.note(line, Note::Sent { night, book, key: key.clone(), hash: upload.hash.clone() })?;
-        let (version, totals) = match upload.send(line, night, &key) {
-            Err(error) if is_doubt(&error) && diary.may_be_doubted(&key, line.disk) => {
-                self.note(line, Note::Doubted { night, key })?;
+        let (version, totals) = match upload.send(line, night, book, true) {
+            Err(error) if code(&error) == "taken" && diary.has_corrected(book) => {
+                self.note(line, Note::Taken { night, book })?;
                 return Ok(false);
             }
             answer => answer?,

@@ -8,7 +8,7 @@ use crate::scene::{Lie, Scene};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_algebra::ring::ColumnViewMut;
-use tidewater_base::{Committee, Party, PartySet, Roster, Secrets, codec};
+use tidewater_base::{Committee, Party, PartySet, Revision, Roster, Secrets, codec};
 use tidewater_program::{Plan, Prover};
 use tidewater_protocol::{
     DealingId, Effects, LotId, Motion, Purpose, Request, SessionId, Topic, Vote, avss,
@@ -45,7 +45,13 @@ impl CheatingDealer {
         Self { inputs_only: true, ..Self::default() }
     }
 
-    fn forge(&mut self, scene: &Scene, session: &Session, purpose: Purpose) -> Option<Motion> {
+    fn forge(
+        &mut self,
+        scene: &Scene,
+        session: &Session,
+        purpose: Purpose,
+        revision: Revision,
+    ) -> Option<Motion> {
         let (name, committee) = (&session.terms.name, scene.identity.committee());
         let book = match purpose {
             Purpose::Input { .. } => Some((scene.engine.plan(name)?, self.figures.remove(name)?)),
@@ -68,7 +74,7 @@ impl CheatingDealer {
         let header = forgery.header.digest();
         self.forgeries.insert((session.id, lot_of(purpose)), forgery);
         self.poisoned.extend(lot_of(purpose).is_none().then_some(session.id));
-        Some(Motion::Avss(avss::Motion::Deal { purpose, seeded, header, label: header }))
+        Some(Motion::Avss(avss::Motion::Deal { purpose, seeded, header, label: header, revision }))
     }
 }
 
@@ -108,8 +114,8 @@ impl Lie for CheatingDealer {
         let Vote::In(id, motion) = &vote else { return Some(vote) };
         let session = &scene.engine.ledger().sessions[id];
         match *motion {
-            Motion::Avss(avss::Motion::Deal { purpose, .. }) => {
-                match self.forge(scene, session, purpose) {
+            Motion::Avss(avss::Motion::Deal { purpose, revision, .. }) => {
+                match self.forge(scene, session, purpose, revision) {
                     Some(forged) => scene.lie(Some(Vote::In(*id, forged))),
                     // The engine finds a stranger's input under its name, and would deal again.
                     None if lot_of(purpose).is_none() && self.poisoned.contains(id) => None,

@@ -1,7 +1,7 @@
 //! A bank that deals a figure far past the program's bound.
 
 use crate::scene::{Lie, Scene};
-use tidewater_protocol::{Command, Motion, Purpose, Vote, avss};
+use tidewater_protocol::{Command, Motion, Offer, Purpose, Vote, avss};
 
 #[derive(Default)]
 pub(super) struct OutOfRange {
@@ -11,7 +11,7 @@ pub(super) struct OutOfRange {
 
 impl Lie for OutOfRange {
     fn command(&mut self, scene: &mut Scene, command: &mut Command) {
-        let Command::Submit { session, figures, .. } = command else { return };
+        let Command::Submit { session, offer: Offer { figures, .. } } = command else { return };
         let Some((plan, first)) = scene.engine.plan(session).zip(figures.first().copied()) else {
             return;
         };

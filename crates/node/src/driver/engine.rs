@@ -72,10 +72,9 @@ impl EngineSeat {
         }
     }
 
-    /// Keeps the receipts and the bank's words of a roster that ends. Its results are in the archive already.
+    /// Keeps the bank's words of a roster that ends. Its results are in the archive already.
     pub fn retire(mut self, hub: &Hub, transfer: &Bequest) -> Result<(), DiskError> {
         let earlier = hub.archive.carried(&self.bank)?;
-        self.conduct.engine().retire(&mut self.disk);
         let words = self.conduct.engine().to_carry(&mut self.disk, earlier, transfer);
         self.disk.commit_new_entries()?;
         hub.archive.set_carried(Some(words))

@@ -41,9 +41,7 @@ pub(super) fn terms(hub: &Hub, present: &Identity, has_left: bool) -> Result<Vec
             // The next upgrade says which release this roster served under.
             let upgrade = lineage[at + 1..].iter().find_map(|later| later.roster.step());
             let unpad = upgrade.and_then(|upgrade| tidewater_upgrade::unpad(upgrade.from));
-            let trails =
-                next.succession.as_ref().and_then(|it| it.statement.carried().trails.get(&me));
-            past.push(Term { roster, me, secrets, last, unpad, trails: trails.cloned() });
+            past.push(Term { roster, me, secrets, last, unpad });
         }
         if is_present {
             break;

@@ -2,23 +2,18 @@
 
 use super::read::certificate;
 use crate::{
-    api::{Problem, ResultSummary, Submission},
+    api::{Problem, ResultSummary},
     hub::Hub,
 };
-use tidewater_base::Digest;
 use tidewater_protocol::{
-    Label, Receipt,
-    archive::{OPENINGS, Opening, REGAINED},
+    Label,
+    archive::{OPENINGS, Opening},
 };
 
 /// The input of this bank's that counts.
 pub(crate) struct Counted {
-    /// Its digest.
-    pub input: Digest,
     /// What opens its commitment, unless this disk has lost that.
     pub opening: Option<Opening>,
-    /// Its receipt, if the others have given that back.
-    pub regained: Option<Receipt>,
 }
 
 impl Counted {
@@ -32,23 +27,13 @@ impl Counted {
         let signers = rosters.find(|roster| roster.id() == result.roster);
         let party = signers.and_then(|all| all.cards().iter().position(|card| card.name == bank));
         let input = party.and_then(|party| *certificate.statement.inputs.get(party)?);
-        input.map(|input| Self::read(hub, input)).transpose()
-    }
-
-    /// The input with this digest.
-    pub fn read(hub: &Hub, input: Digest) -> Result<Self, Problem> {
-        let opening = hub.transact(|disk| OPENINGS.salvage(disk, &input))?;
-        let regained = hub.transact(|disk| REGAINED.salvage(disk, &input))?;
-        Ok(Self { input, opening, regained })
+        let opening = |input| hub.transact(|disk| OPENINGS.salvage(disk, &input));
+        input.map(|input| Ok(Self { opening: opening(input)? })).transpose()
     }
 
     /// Whether the input is known to have these figures.
     pub fn has(&self, figures: &[i128]) -> bool {
         let opens = |own: &Opening| own.posting.label.book == Label::of_book(own.salt, figures);
         self.opening.as_ref().is_some_and(opens)
-    }
-
-    pub fn is_named_by(&self, submission: &Submission) -> bool {
-        submission.receipt.as_ref().is_some_and(|receipt| receipt.statement.input == self.input)
     }
 }

@@ -9,7 +9,6 @@ mod showing;
 
 pub(crate) use self::{
     brief::{brief, night_before},
-    counted::Counted,
     expiry::discard_old,
     member::{keep_book, report},
     read::{certificate, load},

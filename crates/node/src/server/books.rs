@@ -2,17 +2,16 @@
 
 use super::{
     access::{Detail, detail},
-    arrivals::Arrived,
     bodies::measure,
     description::FileBytes,
-    guesses::Guess,
-    wire::{Wait, json},
+    wire::{Numbered, Wait, json},
 };
 use crate::{
     api::*,
     hub::{Hub, blocking, parsing},
+    mandate,
     own_books::{self, OwnBooks},
-    proposals, results, stamps,
+    proposals, results,
     upgrade::interrupted,
 };
 use axum::{
@@ -26,7 +25,7 @@ use std::sync::Arc;
 use tidewater_base::Digest;
 use tidewater_program::{Plan, compile};
 use tidewater_protocol::{
-    Origin, Refusal,
+    Offer, Refusal, Sender,
     archive::{OPENINGS, Opening},
 };
 use tidewater_tables::{
@@ -118,43 +117,54 @@ pub(super) async fn check(
     Ok(Json(BookCheck::of(&book)))
 }
 
+/// What a submission is meant for, if it says.
+#[derive(serde::Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct MeantFor {
+    /// The digest of the terms that the book is for. Bare figures need it once those have changed.
+    #[param(value_type = Option<String>)]
+    proposal: Option<Digest>,
+    /// The fingerprint of the roster that it is for, likewise.
+    #[param(value_type = Option<String>)]
+    roster: Option<Digest>,
+}
+
 /// Submit or correct this bank's book. A bad one is refused before anything is shared.
 #[utoipa::path(post, path = "/v1/sessions/{name}/submissions",
-    params(("name" = String, Path), FileOptions, ("Idempotency-Key" = Option<String>, Header,
-        description = "A repeated key names the earlier submission, even after a correction."),
-        ("Tidewater-Age-Ms" = Option<u64>, Header,
-        description = "On a retry, how many milliseconds ago the client first tried to send it.")),
+    params(("name" = String, Path), Numbered, MeantFor, FileOptions, ("Idempotency-Key" = Option<String>, Header,
+        description = "A random UUID. With it a token that lacks the right `read` can repeat its book.")),
     request_body(content((inline(FileBytes) = "application/octet-stream"), (Book = "application/json"))),
     responses((status = OK, body = Submitted, description = "It is on disk. Its receipt comes later.")))]
 pub(super) async fn submit(
     State(hub): State<Arc<Hub>>,
     Path(session): Path<String>,
-    Query(options): Query<Pairs>,
-    Extension(arrived): Extension<Arrived>,
-    Extension(guess): Extension<Guess>,
+    Query(numbered): Query<Numbered>,
+    Query(meant): Query<MeantFor>,
+    Query(mut options): Query<Pairs>,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Submitted>), Problem> {
+    options.retain(|(option, _)| !matches!(&**option, "revision" | "proposal" | "roster"));
+    let revision = numbered.revision()?;
+    let key = headers.get("idempotency-key").and_then(|key| parse_key(key.to_str().ok()?));
     let terms = reading_terms(&hub, &session).await?;
-    let arrived = arrived.with_body(body.clone()).await?;
-    let ReadingTerms { roster, proposal, plan, banks } = &terms;
-    let origin =
-        arrived.date(own_books::origin_of(*roster, *proposal, plan.declarations(), banks))?;
-    let read = read(&hub, &session, terms, options, &headers, body).await;
-    if read.as_ref().is_err_and(|problem| problem.code == Code::Invalid) {
-        arrived.refuse().await?;
+    let ReadingTerms { roster, proposal, .. } = terms;
+    let named = [(meant.roster, roster), (meant.proposal, proposal)];
+    if named.iter().any(|(named, present)| named.is_some_and(|named| named != *present)) {
+        return Err(Refusal::OtherTerms(session).into());
     }
-    let Read { book, is_bare } = read?;
-    let follows_loss = stamps::before_book(&hub, &session).await?;
-    let origin = Origin { is_bare, follows_loss, ..origin };
-    arrived.check_order(&origin)?;
+    let Read { book, is_bare } = read(&hub, &session, terms, options, &headers, body).await?;
+    let is_bare = is_bare && named.iter().any(|(named, _)| named.is_none());
     let found = BookCheck::of(&book);
-    let key = arrived.key.clone();
-    let overtakes = arrived.overtakes().await?;
-    let filed = own_books::submit(&hub, session.clone(), key, book.figures, origin, overtakes);
-    let (version, id) = filed.await.inspect_err(|refusal| guess.note(refusal))?;
-    arrived.forget().await?;
-    Ok((detail(format_args!("version {version}")), Json(Submitted { version, id, book: found })))
+    let sender = match mandate::has_any(&[Right::Read]) {
+        _ if mandate::is_owner() => Sender::Owner,
+        true => Sender::Reader,
+        false => Sender::Blind,
+    };
+    let offer = Offer { revision, key, sender, figures: book.figures, roster, proposal, is_bare };
+    let Submission { revision, version, id, .. } = own_books::submit(&hub, &session, offer).await?;
+    let submitted = Submitted { revision, version, id, book: found };
+    Ok((detail(format_args!("revision {revision}")), Json(submitted)))
 }
 
 /// List this bank's submissions to a session, oldest first.

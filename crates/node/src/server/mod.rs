@@ -1,14 +1,11 @@
 //! The HTTP server. The router and the OpenAPI description are built from the same list.
 
 mod access;
-mod arrivals;
 mod bodies;
 mod books;
 mod connections;
 mod description;
-mod guesses;
 mod metrics;
-mod pauses;
 mod readers;
 mod reports;
 mod results;
@@ -42,15 +39,11 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 /// Serves the API for as long as the runtime lives.
 pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
     let (guarded, description) = endpoints();
-    let arrivals = arrivals::Arrivals::new(hub.clone());
     let app = guarded
         .layer(DefaultBodyLimit::disable())
         .layer(from_fn_with_state(readers::ResultReaders::new(hub.clone()), readers::ration))
-        .layer(from_fn_with_state((hub.clone(), Arc::default()), guesses::ration))
-        .layer(from_fn(pauses::refuse))
         .layer(from_fn(access::confirm))
         .layer(from_fn(bodies::receive))
-        .layer(from_fn_with_state(arrivals.clone(), arrivals::note))
         .layer(from_fn_with_state(hub.clone(), access::guard))
         .layer(from_fn_with_state(turns::Turns::since(listeners.opened), turns::number))
         // These hold nothing about the consortium, so they need no token.
@@ -60,7 +53,7 @@ pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
         .route("/v1/openapi.json", get(Json(Arc::new(description))))
         .layer(map_response(wire::finish))
         .with_state(hub.clone());
-    tokio::join!(listeners.serve(app, &hub), arrivals.pauses.watch());
+    listeners.serve(app, &hub).await;
 }
 
 async fn no_page() -> Problem {

@@ -4,8 +4,7 @@
 //! tries again while the node is unavailable. Neither must undo the `cancel` that followed it. The
 //! order is kept in memory, so the retry of a request from before the node started is refused.
 
-use super::arrivals::age;
-use crate::api::{Code, Problem};
+use crate::api::{AGE_HEADER, Code, Problem};
 use axum::{
     extract::{Request, State},
     middleware::Next,
@@ -150,7 +149,8 @@ pub(super) async fn number(
     next: Next,
 ) -> Response {
     let own = Last { at: Some(Instant::now()), word: None };
-    let age = age(request.headers()).unwrap_or_default();
+    let age = request.headers().get(AGE_HEADER).and_then(|ms| ms.to_str().ok()?.parse().ok());
+    let age = age.map(Duration::from_millis).unwrap_or_default();
     request.extensions_mut().insert(Turn { turns, own, age });
     next.run(request).await
 }

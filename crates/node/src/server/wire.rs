@@ -82,11 +82,11 @@ impl LedgerWait {
     }
 }
 
-/// The sender's number for a decision.
+/// The sender's number for a book or a decision.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Numbered {
-    /// 1 by default. Only a higher one replaces a decision, or follows its ending. Those above 2^52 are the owner's.
+    /// 1 by default. Only a higher one replaces what stands, or follows an ending. Those above 2^52 are the owner's.
     revision: Option<u64>,
 }
 

@@ -3,15 +3,14 @@
 use super::{first, guard, interrupted, migrations, scratch::ScratchDisk};
 use crate::{
     Error, Folder,
-    api::{Submission, Term, verify_lineage},
+    api::{Term, verify_lineage},
     archive::{self, ACCUSATIONS, APPROVED, BANK, TERMS},
 };
-use std::collections::BTreeMap;
 use tidewater_base::{Disk, DiskError, MemoryDisk, Roster, Upgrade};
 use tidewater_protocol::{
-    archive::{CERTIFICATES, OUTCOMES, holds, listing},
+    archive::{CERTIFICATES, OUTCOMES, holds},
+    import_submissions,
     inheritance::{Estate, Unfinished},
-    name_digest,
 };
 use tidewater_store::{Owner, released};
 use tidewater_upgrade::{first::Released, fourth, second, third};
@@ -45,7 +44,6 @@ pub(super) fn convert(
         migrations::mark_padded_results(new);
     }
     bequeath(folder, estate, Upgrade { from, to }, new)?;
-    archive::share_receipts(new);
     super::access::mend_files(folder)?;
     new.failure().map_or(Ok(()), |cause| Err(cause.into()))
 }
@@ -143,15 +141,7 @@ fn bequeath(
 ) -> Result<(), Error> {
     let mut terms = lineage(folder, new)?;
     let last = last_roster(&terms)?;
-    // The fourth release kept the submissions of all its rosters together. Each goes with its result.
-    let results = listing(new).into_iter().map(|it| (name_digest(&it.name), it.place.roster));
-    let results = BTreeMap::from_iter(results);
-    for (name, own) in estate.submissions {
-        let own = Vec::from_iter(own.into_iter().map(Submission::from));
-        let signer = own.iter().rev().find_map(|it| Some(it.receipt.as_ref()?.roster));
-        let roster = results.get(&name).copied().or(signer).unwrap_or(last.id());
-        archive::keep_submissions(new, roster, name, own);
-    }
+    estate.submissions.into_iter().for_each(|(name, own)| import_submissions(new, name, own));
     estate.unfinished.into_iter().for_each(|session| interrupted::keep(new, session));
     let mut accusations = ACCUSATIONS.get(new, &last.id()).unwrap_or_default();
     accusations.extend(estate.accusations);

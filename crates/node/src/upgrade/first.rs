@@ -1,10 +1,10 @@
 //! Writes today's tables from a folder of the first release, which had none.
 
-use super::migrations;
+use super::{migrations, submissions};
 use crate::{
     Error, Folder,
-    api::{Submission, Timetable},
-    archive::{self, DELIVERED_AT},
+    api::Timetable,
+    archive::DELIVERED_AT,
     hub::unix_ms,
     standing::{Standing, store},
 };
@@ -26,15 +26,14 @@ pub(super) fn convert(folder: &Folder, new: &mut dyn Disk) -> Result<Estate, Err
     let identities: Vec<_> = identities.filter_map(Result::transpose).collect::<Result<_, _>>()?;
     let copied = old.copy_results(new, &identities)?;
     (0..).zip(copied.delivered_at).for_each(|(index, at)| DELIVERED_AT.put(new, &index, &at));
-    for (roster, sessions) in copied.submissions {
-        for (name, own) in sessions {
-            archive::keep_submissions(new, roster, name, own.into_iter().map(Submission::from));
-        }
-    }
     if let Some(order) = old.standing_order() {
         store::put(new, &standing(order).map_err(DiskError)?);
     }
     migrations::keep_rosters(new, old.terms(), old.approved());
+    let all = copied.submissions.into_iter().flat_map(|(roster, sessions)| {
+        sessions.into_iter().map(move |(name, own)| ((name, roster), own))
+    });
+    submissions::keep(new, all.collect());
     let mut estate = old.estate();
     for session in &mut estate.unfinished {
         session.proposal.job = job_today(&session.proposal.job);

@@ -26,6 +26,7 @@ const MIGRATIONS: &[(RangeInclusive<u32>, Migration)] = &[
     (2..=4, super::access::note_tokens),
     (3..=3, |_, disk| take_any_transfer::<Succession>(disk, 2)),
     (4..=4, |_, disk| take_any_transfer::<Attested<Bequest>>(disk, 3)),
+    (2..=4, give_books_revision_zero),
 ];
 
 /// A fault of the disk needs no `Err`: it fails the disk, and so the upgrade.
@@ -46,6 +47,11 @@ pub(super) fn apply(folder: &Folder, release: u32, disk: &mut dyn Disk) -> Resul
     let earlier = Earlier { release, folder, logged };
     let mut due = MIGRATIONS.iter().filter(|(releases, _)| releases.contains(&release));
     due.try_for_each(|(_, migrate)| migrate(&earlier, disk))
+}
+
+fn give_books_revision_zero(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
+    super::submissions::migrate(disk);
+    Ok(())
 }
 
 fn file_the_sole_order(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {

@@ -17,6 +17,7 @@ mod guard;
 pub(crate) mod interrupted;
 mod migrations;
 mod scratch;
+mod submissions;
 mod trial;
 
 pub use check::{UpgradeCheck, check_upgrade};

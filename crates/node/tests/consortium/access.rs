@@ -74,7 +74,7 @@ fn each_token_has_only_its_rights_and_the_audit_log_says_who_did_what() {
         "r POST /v1/sessions 403 ",
         "r POST /v1/sessions/night/submissions 403 ",
         &format!("a POST /v1/sessions 200 night on the terms {terms}"),
-        "f POST /v1/sessions/night/submissions 200 version 1",
+        "f POST /v1/sessions/night/submissions 200 revision 1",
         "r GET /v1/results/night/tables/cells 200 ",
         "owner DELETE /v1/tokens/w 204 ",
         " GET /v1/status 401 ",

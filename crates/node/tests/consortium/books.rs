@@ -23,7 +23,7 @@ fn the_report_shows_the_book_that_counted_and_a_repeat_is_known_under_the_next_r
     let repeat = client.submit_csv("night", &book("acme-fx,777\n"), Some("key")).unwrap();
     let counted = client.own_book("night").unwrap().counted.unwrap();
     assert_eq!(counted, client.wait_submission("night", repeat.version, WAIT).unwrap());
-    assert_eq!(code(client.submit_csv("night", &book("acme-fx,100\n"), None)), Code::Closed);
+    assert_eq!(code(client.submit_csv("night", &book("acme-fx,100\n"), None)), Code::Taken);
 }
 
 #[test]
@@ -32,7 +32,7 @@ fn a_restored_node_does_not_vouch_for_a_book_that_was_corrected() {
     consortium.approve(&clearing("night", CATALOGUE));
     consortium.running().for_each(|bank| drop(bank.file("night", "acme-fx,100\n")));
     let backup = consortium.banks[3].back_up();
-    consortium.banks[3].file("night", "acme-fx,777\n");
+    consortium.banks[3].revise("night", 2, "acme-fx,777\n");
     let signed = |bank: &Bank| bank.client().own_book("night").unwrap().counted?.receipt;
     let correction = signed(&consortium.banks[3]).unwrap();
     let assert_lost = |bank: &Bank| {
@@ -40,8 +40,8 @@ fn a_restored_node_does_not_vouch_for_a_book_that_was_corrected() {
         assert_eq!(code(bank.client().book_proof("night")), Code::NotFound);
     };
     consortium.banks[3].restore(&backup);
-    let own = consortium.banks[3].client().own_book("night").unwrap();
-    assert!(own.counts && own.counted.is_none() && own.note.contains("receipt is lost"));
+    eventually("the correction's receipt", || signed(&consortium.banks[3]).is_some());
+    assert_eq!(signed(&consortium.banks[3]).unwrap().statement, correction.statement);
     assert_lost(&consortium.banks[3]);
     consortium.finish("night");
     consortium.banks[3].restore(&backup);
@@ -51,9 +51,9 @@ fn a_restored_node_does_not_vouch_for_a_book_that_was_corrected() {
     assert!(restored.client().own_book("night").unwrap().counts);
     assert_lost(restored);
     assert_eq!(own_position(restored, "night"), None);
-    for rows in ["acme-fx,100\n", "acme-fx,777\n"] {
-        let closed = refusal(restored.client().submit_csv("night", &book(rows), None));
-        assert!(closed.message.contains("cannot tell"), "{}", closed.message);
+    for (revision, rows) in [(1, "acme-fx,100\n"), (2, "acme-fx,777\n")] {
+        let taken = refusal(restored.numbered(revision).submit_csv("night", &book(rows), None));
+        assert_eq!((taken.code, taken.revision), (Code::Taken, Some(2)));
     }
 }
 
@@ -64,8 +64,8 @@ fn a_correction_that_came_too_late_is_named_beside_the_book_that_counted() {
     consortium.running().for_each(|bank| drop(bank.file("night", "acme-fx,950\n")));
     consortium.banks[1..].iter_mut().for_each(Bank::stop);
     let client = consortium.banks[0].client();
-    client.submit_csv("night", &book("acme-fx,1\n"), None).unwrap();
-    assert!(client.own_book("night").unwrap().note.ends_with("version 2 has no receipt yet"));
+    consortium.banks[0].numbered(2).submit_csv("night", &book("acme-fx,1\n"), None).unwrap();
+    assert!(client.own_book("night").unwrap().note.ends_with("revision 2 has no receipt yet"));
     consortium.banks[0].stop();
     consortium.banks[1..].iter_mut().for_each(Bank::start);
     consortium.running().for_each(Bank::ready);
@@ -75,7 +75,7 @@ fn a_correction_that_came_too_late_is_named_beside_the_book_that_counted() {
     let client = consortium.banks[0].client();
     client.wait_submission("night", 2, WAIT).unwrap();
     let note = client.own_book("night").unwrap().note;
-    assert_eq!(note, "Version 1 of the book for night counts; version 2 came too late");
+    assert_eq!(note, "Revision 1 of the book for night counts; revision 2 came too late");
 }
 
 #[test]

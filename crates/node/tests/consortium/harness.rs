@@ -124,6 +124,11 @@ impl Bank {
         format!("http://{}", self.folder.endpoint().unwrap())
     }
 
+    /// A client whose books and decisions have this revision.
+    pub fn numbered(&self, revision: u64) -> Client {
+        self.client().with_revision(tidewater_base::Revision::new(revision).unwrap())
+    }
+
     pub fn ready(&self) {
         let status = self.client().wait_status(Readiness::CaughtUp, WAIT).unwrap();
         assert_eq!(status.readiness, Readiness::CaughtUp, "{status:#?}");
@@ -131,9 +136,13 @@ impl Bank {
 
     /// Submits a book, however unlike the last one, and waits for its receipt.
     pub fn file(&self, session: &str, rows: &str) -> Submission {
+        self.revise(session, 1, rows)
+    }
+
+    pub fn revise(&self, session: &str, revision: u64, rows: &str) -> Submission {
         let mut book = book(rows);
         book.reading.unusual = true;
-        let version = self.client().submit_csv(session, &book, None).unwrap().version;
+        let version = self.numbered(revision).submit_csv(session, &book, None).unwrap().version;
         let submission = self.client().wait_submission(session, version, WAIT).unwrap();
         assert_eq!(submission.state, SubmissionState::Accepted, "{:#?}", self.client().status());
         submission

@@ -40,11 +40,10 @@ fn a_night_is_exact_through_a_correction_a_restart_and_an_absence() {
     assert_eq!((totals[0].rows, &*totals[0].net, &*totals[0].gross), (2, "2.50", "7.50"));
     assert_eq!(client.submissions("night").unwrap(), []);
 
-    let draft =
-        || client.submit_csv("night", &book("acme-fx,999\n"), Some("draft")).unwrap().version;
-    let first = draft();
-    let correction = consortium.banks[0].file("night", "acme-fx,60\nbolt-fx,10\n");
-    assert!(correction.version > first && draft() == first);
+    let draft = || client.submit_csv("night", &book("acme-fx,999\n"), None);
+    let first = draft().unwrap().version;
+    let correction = consortium.banks[0].revise("night", 2, "acme-fx,60\nbolt-fx,10\n");
+    assert!(correction.version > first && code(draft()) == Code::Taken);
     let receipt = correction.receipt.unwrap();
     receipt.verify(&consortium.roster).unwrap();
     consortium.banks[1].file("night", "acme-fx,40.01\nacme-rates,-20\n");
@@ -72,7 +71,7 @@ fn a_night_is_exact_through_a_correction_a_restart_and_an_absence() {
     assert_eq!(overview.absent, ["bank-003"]);
     assert_eq!((overview.alerts[0].raised, &*overview.alerts[0].first[0]), (1, "acme-fx"));
     assert_eq!(code(client.submit_csv("night", &book(""), None)), Code::Closed);
-    assert_eq!(draft(), first);
+    assert_eq!(code(draft()), Code::Taken);
     assert!(client.metrics().unwrap().contains("\ntidewater_results_total 1\n"));
     assert_eq!(client.status().unwrap().liars, []);
 

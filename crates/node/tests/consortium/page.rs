@@ -65,7 +65,7 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
     assert!(!browser.text("#liars").contains("bank-006"));
     browser.shows("#tiles", "5 sound, 5 needed");
     browser.shows("#summary", "in breach");
-    browser.shows("#tonight", "Version 1");
+    browser.shows("#tonight", "Revision 1");
     browser.resize(1280, 1640);
     browser.screenshot("status.png");
     browser.resize(390, 2600);
@@ -259,9 +259,9 @@ fn tonight_is_on_the_first_screen_from_approval_to_a_late_correction() {
     consortium.approve(&clearing("night-2", CATALOGUE));
     browser.shows("#tonight", "Not filed");
     consortium.banks.iter().for_each(|bank| drop(bank.file("night-2", "bolt-fx,950\n")));
-    browser.shows("#tonight", "Version 1");
+    browser.shows("#tonight", "Revision 1");
     consortium.banks[1..].iter_mut().for_each(Bank::stop);
-    consortium.banks[0].client().submit_csv("night-2", &book("bolt-fx,1\n"), None).unwrap();
+    consortium.banks[0].numbered(2).submit_csv("night-2", &book("bolt-fx,1\n"), None).unwrap();
     browser.shows("#tonight", "the correction does not count yet");
     browser.shows("#notices", "Down or lying: bank-001, bank-002, bank-003");
     // This is the node's answer between the seal and the result, which is too short to catch.
@@ -283,7 +283,7 @@ fn tonight_is_on_the_first_screen_from_approval_to_a_late_correction() {
     consortium.finish("night-2");
     consortium.banks[0].start();
     browser.visit(&consortium.banks[0]);
-    browser.shows("#tiles", "Version 1 of the book for night-2 counts; version 2 came too late");
+    browser.shows("#tiles", "Revision 1 of the book for night-2 counts; revision 2 came too late");
 }
 
 #[test]
@@ -352,7 +352,7 @@ fn with_a_pending_correction(mut consortium: Consortium) -> Consortium {
     consortium.approve(&clearing("night", CATALOGUE));
     consortium.banks.iter().for_each(|bank| drop(bank.file("night", "bolt-fx,950\n")));
     consortium.banks[1..].iter_mut().for_each(Bank::stop);
-    consortium.banks[0].client().submit_csv("night", &book("bolt-fx,1\n"), None).unwrap();
+    consortium.banks[0].numbered(2).submit_csv("night", &book("bolt-fx,1\n"), None).unwrap();
     consortium
 }
 

@@ -60,7 +60,7 @@ fn lose_disk_in_the_night(do_others_restart: bool) {
     let mut consortium = Consortium::found(4);
     consortium.approve(&clearing("monday", CATALOGUE));
     consortium.banks[3].file("monday", "acme-fx,9\n");
-    let before = consortium.banks[3].file("monday", "acme-fx,1\n").receipt;
+    let before = consortium.banks[3].revise("monday", 2, "acme-fx,1\n").receipt;
     let_copies_pass(&consortium, "meanwhile");
     consortium.banks[3].stop();
     for bank in consortium.banks[..3].iter_mut().filter(|_| do_others_restart) {

@@ -22,7 +22,7 @@ fn each_bank_gets_its_own_report_and_an_absent_bank_cures_nothing() {
     consortium.approve(&clearing("night-1", CATALOGUE));
     consortium.banks[0].file("night-1", "bolt-fx,999\n");
     for (bank, amount) in consortium.banks.iter().zip([4, -2, 1, 13]) {
-        bank.file("night-1", &format!("bolt-fx,{amount}\n"));
+        bank.revise("night-1", 2, &format!("bolt-fx,{amount}\n"));
     }
     consortium.finish("night-1");
     let first = "group,bolt,,1,,1,10.00,4.00,40.0,16.00,25.0,\ncell,bolt,bolt-fx,1,,,10.00,4.00,40.0,16.00,25.0,\n";

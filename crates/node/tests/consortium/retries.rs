@@ -1,4 +1,4 @@
-//! Of two submissions the later one wins, however slow the first is and however it is retried.
+//! Revisions through the API, and across changes of terms and of roster. The simulator has the lost disks.
 
 use crate::harness::*;
 use std::{
@@ -31,10 +31,10 @@ impl Held {
         Self(stream, body.to_owned())
     }
 
-    fn book(bank: &Bank, key: &str, kind: &str, body: &str) -> Self {
-        let headers = format!("idempotency-key: {key}\r\ncontent-type: {kind}\r\n");
+    fn book(bank: &Bank, query: &str, kind: &str, body: &str) -> Self {
+        let target = format!("POST /v1/sessions/night/submissions?{query}");
         let token = bank.folder.token().unwrap();
-        Self::begin(bank, &token, "POST /v1/sessions/night/submissions", &headers, body)
+        Self::begin(bank, &token, &target, &format!("content-type: {kind}\r\n"), body)
     }
 
     #[track_caller]
@@ -47,8 +47,18 @@ impl Held {
     }
 }
 
-fn submit(bank: &Bank, key: &str, amount: u32) -> Result<Submitted, ClientError> {
-    bank.client().submit_csv("night", &book(&format!("acme-fx,{amount}\n")), Some(key))
+/// Each revision's job has a key of its own.
+fn submit(bank: &Bank, revision: u64, amount: u32) -> Result<Submitted, ClientError> {
+    let key = format!("{revision:032x}");
+    bank.numbered(revision).submit_csv("night", &book(&format!("acme-fx,{amount}\n")), Some(&key))
+}
+
+/// The revision that stands in the way.
+#[track_caller]
+fn taken(answer: Result<Submitted, ClientError>) -> u64 {
+    let problem = refusal(answer);
+    assert_eq!(problem.code, Code::Taken, "{problem}");
+    problem.revision.unwrap()
 }
 
 fn fate(bank: &Bank, own: &Submitted) -> Submission {
@@ -78,27 +88,39 @@ fn open_night() -> Consortium {
 }
 
 #[test]
-fn an_earlier_key_is_refused_with_other_figures_and_names_its_own_book() {
+fn only_a_higher_revision_replaces_a_book_and_a_refusal_names_the_one_that_stands() {
     let consortium = open_night();
     let bank = &consortium.banks[0];
-    let first = submit(bank, "job", 100).unwrap();
-    let receipt = fate(bank, &first).receipt;
-    fate(bank, &submit(bank, "by hand", 200).unwrap());
-    assert_refused(submit(bank, "job", 300), "other figures");
-    let repeat = fate(bank, &submit(bank, "job", 100).unwrap());
-    assert_eq!((repeat.version, repeat.later, repeat.receipt), (1, Some(2), receipt));
+    let first = fate(bank, &submit(bank, 1, 100).unwrap());
+    assert_eq!(fate(bank, &submit(bank, 1, 100).unwrap()), first);
+    let Problem { revision, receipt, message, .. } = refusal(submit(bank, 1, 200));
+    assert_eq!((revision, receipt.map(|it| *it)), (Some(1), first.receipt));
+    assert!(message.contains("--revision 2"), "{message}");
+
+    let last = fate(bank, &submit(bank, 20300131, 200).unwrap());
+    let statement = &last.receipt.as_ref().unwrap().statement;
+    assert_eq!((last.version, statement.revision.get()), (2, 20300131));
+    assert_eq!([1, 2].map(|revision| taken(submit(bank, revision, 100))), [20300131; 2]);
+    for query in ["revision=0", "revision=-1", "revision=2.0", "revision=9007199254740993"] {
+        Held::book(bank, query, "text/csv", "cell,amount\n").ends_with(400, "invalid");
+    }
     assert_counted(&consortium, 200);
-    assert_refused(submit(bank, "job", 400), "other figures");
-    assert_eq!(submit(bank, "new", 200).unwrap().version, 2);
+    assert_eq!(taken(submit(bank, 20300131, 400)), 20300131);
+    assert_eq!(code(submit(bank, 20300132, 400)), Code::Closed);
+    assert_eq!(fate(bank, &submit(bank, 20300131, 200).unwrap()), last);
 }
 
 #[test]
-fn a_new_key_with_the_newest_figures_makes_no_version_and_is_remembered() {
+fn no_token_can_block_the_owners_correction() {
     let consortium = open_night();
     let bank = &consortium.banks[0];
-    assert_eq!(["a", "b"].map(|key| submit(bank, key, 100).unwrap().version), [1, 1]);
-    fate(bank, &submit(bank, "c", 200).unwrap());
-    assert_eq!(submit(bank, "b", 100).unwrap().version, 1);
+    let token = bank.folder.token().unwrap();
+    let send = |revision| {
+        bank.numbered(revision).with_token(&token).submit_csv("night", &book("acme-fx,1\n"), None)
+    };
+    fate(bank, &send(1 << 52).unwrap());
+    assert_eq!(code(send((1 << 52) + 1)), Code::Forbidden);
+    fate(bank, &submit(bank, (1 << 52) + 1, 200).unwrap());
     assert_counted(&consortium, 200);
 }
 
@@ -106,123 +128,93 @@ fn a_new_key_with_the_newest_figures_makes_no_version_and_is_remembered() {
 fn a_draft_that_is_slow_or_breaks_off_or_is_retried_does_not_overtake_its_correction() {
     let mut consortium = open_night();
     let bank = &consortium.banks[0];
-    let slow = Held::book(bank, "slow", "text/csv", "cell,amount\nacme-fx,1\n");
-    drop(Held::book(bank, "broken", "text/csv", "cell,amount\nacme-fx,2\n"));
-    fate(bank, &submit(bank, "fix", 200).unwrap());
-    slow.ends_with(409, "a later submission");
-    assert_refused(submit(bank, "broken", 2), "a later submission");
-    let aged = bank.client().retrying(WAIT);
-    assert_refused(aged.submit_csv("night", &book("acme-fx,3\n"), Some("aged")), "a later");
+    let slow = Held::book(bank, "", "text/csv", "cell,amount\nacme-fx,1\n");
+    let twin = Held::book(bank, "revision=2", "text/csv", "cell,amount\nacme-fx,200\n");
+    drop(Held::book(bank, "", "text/csv", "cell,amount\nacme-fx,2\n"));
+    fate(bank, &submit(bank, 2, 200).unwrap());
+    slow.ends_with(409, r#""code":"taken""#);
+    twin.ends_with(200, r#""revision":2"#);
 
     consortium.banks[0].stop();
     consortium.banks[0].start();
     consortium.banks[0].ready();
-    assert_refused(submit(&consortium.banks[0], "slow", 1), "a later submission");
+    assert_eq!(taken(submit(&consortium.banks[0], 1, 2)), 2);
     assert_counted(&consortium, 200);
 }
 
 #[test]
 fn a_book_is_filed_under_no_other_terms_and_its_job_can_file_again() {
-    let consortium = Consortium::found(4);
-    let bank = &consortium.banks[0];
-    let client = bank.client();
-    client.approve(&clearing("night", REORDERED)).unwrap();
-    let bare = || client.submit("night", &Book::Figures(vec![0, 0, 700]), Some("bare"));
-    bare().unwrap();
-    let slow = Held::book(bank, "slow", "application/json", r#"{"figures": [0, 0, 800]}"#);
-    client.approve(&clearing("night", CATALOGUE)).unwrap();
-    slow.ends_with(409, "changed while the book was being read");
-    assert_refused(bare(), "the order of other terms");
-    let retry = client.submit("night", &Book::Figures(vec![0, 0, 800]), Some("slow"));
-    assert_refused(retry, "the order of other terms");
-
-    client.approve(&clearing("night", REORDERED)).unwrap();
-    let first = submit(bank, "job", 100).unwrap();
-    consortium.approve(&clearing("night", CATALOGUE));
-    assert!(fate(bank, &first).withdrawn);
-    let again = submit(bank, "job", 100).unwrap();
-    assert_eq!((again.version, fate(bank, &again).state), (3, SubmissionState::Accepted));
-    assert_counted(&consortium, 100);
-}
-
-#[test]
-fn a_request_that_broke_off_keeps_its_time_and_its_order_across_a_restart() {
     let mut consortium = Consortium::found(4);
     let bank = &mut consortium.banks[0];
-    bank.client().approve(&clearing("night", REORDERED)).unwrap();
-    drop(Held::book(bank, "bare", "application/json", r#"{"figures": [0, 0, 800]}"#));
-    drop(Held::book(bank, "draft", "text/csv", "cell,amount\nacme-fx,1\n"));
+    let old = bank.client().approve(&clearing("night", REORDERED)).unwrap().proposal;
+    let first = submit(bank, 1, 100).unwrap();
+    let figures = r#"{"figures": [0, 0, 800]}"#;
+    let slow = Held::book(bank, "revision=2", "application/json", figures);
+    let new = bank.numbered(2).approve(&clearing("night", CATALOGUE)).unwrap().proposal;
+    slow.ends_with(409, "in another order");
+    assert!(fate(bank, &first).withdrawn);
+
     bank.stop();
     bank.start();
     bank.ready();
-    bank.client().approve(&clearing("night", CATALOGUE)).unwrap();
-    let retry = bank.client().submit("night", &Book::Figures(vec![0, 0, 800]), Some("bare"));
-    assert_refused(retry, "the order of other terms");
-    submit(bank, "final", 200).unwrap();
-    assert_refused(submit(bank, "draft", 1), "a later submission");
+    let bare = |query: &str| Held::book(bank, query, "application/json", figures);
+    let roster = bank.client().status().unwrap().roster;
+    bare("").ends_with(409, "in another order");
+    bare(&format!("proposal={old}&roster={roster}")).ends_with(409, "nothing was filed");
+    let again = submit(bank, 1, 100).unwrap();
+    bare(&format!("revision=2&proposal={new}&roster={roster}")).ends_with(200, "version");
+    assert_eq!((again.version, fate(bank, &again).later), (2, Some(3)));
 }
 
 #[test]
-fn a_draft_that_broke_off_is_known_after_a_lost_disk() {
-    let mut consortium = open_night();
-    let bank = &mut consortium.banks[0];
-    drop(Held::book(bank, "draft", "text/csv", "cell,amount\nacme-fx,1\n"));
-    let twin = Held::book(bank, "twin", "text/csv", "cell,amount\nacme-fx,200\n");
-    fate(bank, &submit(bank, "final", 200).unwrap());
-    twin.ends_with(200, "version");
-    bank.stop();
-    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
-    bank.start();
-    bank.ready();
-    bank.client().approve(&clearing("night", CATALOGUE)).unwrap();
-    assert_refused(submit(bank, "draft", 1), "a later submission");
-    assert_counted(&consortium, 200);
-}
-
-#[test]
-fn keys_and_versions_outlast_changes_of_roster_and_of_the_banks_own_key() {
+fn revisions_outlast_changes_of_roster_and_of_the_banks_own_key() {
     let mut consortium = Consortium::found(4);
     let night = clearing("night", CATALOGUE);
     consortium.banks[0].client().approve(&night).unwrap();
-    let draft = submit(&consortium.banks[0], "draft", 100).unwrap();
+    let draft = submit(&consortium.banks[0], 1, 100).unwrap();
     let change = |consortium: &mut Consortium, bank| {
         consortium.rotate(bank);
         consortium.running().for_each(Bank::ready);
         consortium.banks[0].client().approve(&night).unwrap();
     };
     change(&mut consortium, 1);
-    assert_eq!(submit(&consortium.banks[0], "final", 200).unwrap().version, 2);
+    assert_eq!(submit(&consortium.banks[0], 2, 200).unwrap().version, 2);
     change(&mut consortium, 0);
     consortium.approve(&night);
     let bank = &consortium.banks[0];
-    assert_eq!(submit(bank, "draft", 100).unwrap().id, draft.id);
-    assert_eq!(fate(bank, &submit(bank, "final", 200).unwrap()).version, 3);
-    assert_eq!(submit(bank, "draft", 100).unwrap().id, draft.id);
+    assert_eq!(taken(submit(bank, 1, 100)), 2);
+    assert_eq!(fate(bank, &submit(bank, 2, 200).unwrap()).version, 3);
     let waited = fate(bank, &draft);
-    assert_eq!((waited.state, waited.receipt), (SubmissionState::Interrupted, None));
+    assert!(waited.state != SubmissionState::Accepted && waited.receipt.is_none(), "{waited:?}");
     assert_counted(&consortium, 200);
-    consortium.rotate(1);
+
+    let job = bank.client().new_token(&Grant { name: "job".into(), rights: [Right::File].into() });
+    let job = job.unwrap().token;
+    consortium.rotate(0);
     let bank = &consortium.banks[0];
     bank.ready();
-    assert_refused(submit(bank, "draft", 200), "other figures");
-    assert_eq!(submit(bank, "final", 200).unwrap().version, 3);
+    assert_eq!([taken(submit(bank, 1, 100)), taken(submit(bank, 2, 100))], [2, 2]);
+    let key = format!("{:032x}", 2);
+    let repeat =
+        bank.numbered(2).with_token(&job).submit_csv("night", &book("acme-fx,200\n"), Some(&key));
+    assert_eq!(repeat.unwrap().version, 3);
 }
 
 #[test]
 fn a_client_gets_no_receipt_for_a_version_that_a_lost_disk_gave_out_again() {
     let mut consortium = Consortium::found(4);
     let night = clearing("night", CATALOGUE);
+    consortium.banks[0].client().approve(&night).unwrap();
     // So that the log never hears of it.
     consortium.banks[1..].iter_mut().for_each(Bank::stop);
-    consortium.banks[0].client().approve(&night).unwrap();
-    let lost = submit(&consortium.banks[0], "lost", 100).unwrap();
+    let lost = submit(&consortium.banks[0], 1, 100).unwrap();
     consortium.banks[0].stop();
     std::fs::remove_dir_all(consortium.banks[0].folder.data_path()).unwrap();
     consortium.banks.iter_mut().for_each(Bank::start);
     consortium.running().for_each(Bank::ready);
     consortium.approve(&night);
     let bank = &consortium.banks[0];
-    assert_eq!(fate(bank, &submit(bank, "other", 200).unwrap()).version, lost.version);
+    assert_eq!(fate(bank, &submit(bank, 1, 200).unwrap()).version, lost.version);
     assert_eq!(code(bank.client().wait_submitted("night", &lost, Duration::ZERO)), Code::NotFound);
 }
 
@@ -238,13 +230,13 @@ fn bare_figures_by_member_are_not_filed_again_for_other_members() {
         .unwrap();
     let bare = |bank: &Bank| {
         bank.ready();
-        bank.client().submit("night", &Book::Figures(vec![0, 0, 500, 7]), Some("bare"))
+        bank.client().submit("night", &Book::Figures(vec![0, 0, 500, 7]), None)
     };
     bare(&consortium.banks[0]).unwrap();
     consortium.rotate(2);
     bare(&consortium.banks[0]).unwrap();
     consortium.replace(1, "newcomer");
-    assert_refused(bare(&consortium.banks[0]), "the order of other terms");
+    assert_refused(bare(&consortium.banks[0]), "in another order");
 }
 
 #[test]
@@ -263,34 +255,4 @@ fn the_retry_of_an_approval_or_a_cancel_undoes_no_later_word() {
     earlier.approve(&new).unwrap();
     client.cancel("night").unwrap();
     assert_eq!(code(earlier.approve(&new)), Code::Conflict);
-}
-
-#[test]
-fn a_refused_draft_keeps_its_place_and_its_key_can_bring_a_mended_file() {
-    let mut consortium = Consortium::found(4);
-    let night = clearing("night", &format!("{CATALOGUE}new,bolt,1\n"));
-    let job = |bank: &Bank, key: &str, amount: u32| {
-        bank.client().submit_csv("night", &book(&format!("acme-fx,{amount}\nnew,1\n")), Some(key))
-    };
-    let bank = &consortium.banks[0];
-    bank.client().approve(&clearing("night", CATALOGUE)).unwrap();
-    for key in ["early", "job", "other"] {
-        assert_eq!(code(job(bank, key, 100)), Code::Invalid);
-    }
-    consortium.approve(&night);
-    // Nothing has followed it yet.
-    assert_eq!(job(bank, "early", 100).unwrap().version, 1);
-    fate(bank, &submit(bank, "final", 200).unwrap());
-    assert_refused(job(bank, "job", 100), "a later submission");
-    assert_eq!(fate(bank, &job(bank, "job", 300).unwrap()).version, 3);
-    assert_refused(job(bank, "job", 100), "other figures");
-
-    let bank = &mut consortium.banks[0];
-    bank.stop();
-    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
-    bank.start();
-    bank.ready();
-    bank.client().approve(&night).unwrap();
-    assert_refused(job(bank, "other", 100), "a later submission");
-    assert_counted(&consortium, 300);
 }

@@ -51,27 +51,33 @@ fn a_books_proof_takes_the_right_to_read_and_head_takes_what_get_does() {
     assert_eq!(statuses(Right::Approve), [403; 4]);
 }
 
+const KEY: &str = "0b7e1a52-93c4-4d6f-8a21-5f0c3e9d7b44";
+
 #[test]
-fn a_token_that_may_only_file_gets_few_guesses_at_a_book_and_none_if_it_sent_no_book() {
+fn a_token_that_may_only_file_gets_no_guess_at_a_book() {
     let consortium = Consortium::found(4);
     consortium.approve(&clearing("night", CATALOGUE));
     let bank = &consortium.banks[0];
     let [job, stranger] = ["job", "other"].map(|name| with_rights(bank, name, &[Right::File]));
-    let send = |client: &tidewater_node::Client, amount: u32| {
+    let reader = with_rights(bank, "reader", &[Right::File, Right::Read]);
+    let send = |client: &tidewater_node::Client, amount: u32, key| {
         let book = book(&format!("acme-fx,{amount}\n"));
-        client.submit_csv("night", &book, None).map(|sent| sent.version)
+        client.submit_csv("night", &book, key).map(|sent| sent.version)
     };
-    let version = send(&job, 137).unwrap();
+    // A key that is no UUID could be guessed too.
+    let version = send(&job, 137, Some("draft")).unwrap();
     job.wait_submission("night", version, WAIT).unwrap().receipt.unwrap();
+    let guess = || {
+        for (client, key) in [(&stranger, None), (&stranger, Some(KEY)), (&job, Some("draft"))] {
+            let [right, wrong] = [137, 136].map(|amount| refusal(send(client, amount, key)));
+            assert_eq!((right.code, &right), (Code::Taken, &wrong));
+        }
+        assert_eq!(send(&reader, 137, None).unwrap(), version);
+    };
+    guess();
     consortium.banks[1..].iter().for_each(|bank| drop(bank.file("night", "")));
     consortium.finish("night");
-
-    assert_eq!(refusal(send(&stranger, 137)).message, refusal(send(&stranger, 136)).message);
-    // Repeats are no guesses.
-    (0..20).for_each(|_| assert_eq!(send(&job, 137).unwrap(), version));
-    (100..116).for_each(|guess| assert_eq!(code(send(&job, guess)), Code::Closed));
-    assert_eq!(refusal(send(&job, 137)).message, refusal(send(&job, 136)).message);
-    assert_eq!(send(&bank.client(), 137).unwrap(), version);
+    guess();
 }
 
 #[test]
@@ -82,58 +88,37 @@ fn books_that_have_no_answer_yet_are_not_called_refused() {
     let file = book(&"acme-fx,1\n".repeat(20_000));
     std::thread::scope(|scope| {
         for _ in 0..40 {
-            scope.spawn(|| job.submit_csv("night", &file, Some("draft")).unwrap());
+            scope.spawn(|| job.submit_csv("night", &file, Some(KEY)).unwrap());
         }
     });
 }
 
 #[test]
-fn a_session_that_takes_no_more_submissions_gives_no_more_guesses() {
-    let consortium = Consortium::found(4);
-    consortium.approve(&clearing("night", CATALOGUE));
-    let bank = &consortium.banks[0];
-    let (owner, job) = (bank.client(), with_rights(bank, "job", &[Right::File]));
-    let send = |client: &tidewater_node::Client, amount: u32| {
-        client.submit_csv("night", &book(&format!("acme-fx,{amount}\n")), None)
-    };
-    (1..=64).for_each(|amount| assert_eq!(send(&owner, amount).unwrap().version, amount));
-    // A file that cannot be read is no guess.
-    let unread = || code(job.submit_csv("night", &book("acme-fx,many\n"), None));
-    (0..20).for_each(|_| assert_eq!(unread(), Code::Invalid));
-    assert_eq!(send(&job, 64).unwrap().version, 64);
-    (100..116).for_each(|guess| assert_eq!(code(send(&job, guess)), Code::Invalid));
-    assert_eq!(refusal(send(&job, 64)).message, refusal(send(&job, 63)).message);
-}
-
-#[test]
-fn a_token_that_may_only_file_repeats_a_book_from_before_the_upgrade() {
+fn only_a_reader_repeats_a_book_from_before_the_upgrade() {
     let mut consortium = unpack("third-settled");
     start(&mut consortium, &[0, 1, 2]);
-    let job = with_rights(&consortium.banks[0], "job", &[Right::File]);
-    let send = |rows: &str| job.submit_csv("monday", &book(rows), None);
+    let bank = &consortium.banks[0];
+    let job = with_rights(bank, "job", &[Right::File]);
+    let send =
+        |client: &tidewater_node::Client, rows| client.submit_csv("monday", &book(rows), None);
     let counted = "acme/fx,123.45\nzen/fx,-0.50\n";
-    assert_eq!(send(counted).unwrap().version, 2);
-    (100..116)
-        .for_each(|guess| assert_eq!(code(send(&format!("acme/fx,{guess}\n"))), Code::Closed));
-    assert!(refusal(send(counted)).message.contains("guessing"));
+    assert_eq!(send(&bank.client(), counted).unwrap().version, 2);
+    assert_eq!(refusal(send(&job, counted)), refusal(send(&job, "acme/fx,1\n")));
 }
 
-/// A known issue: the node cannot tell a job's new token from a stranger's.
 #[test]
-#[should_panic(expected = "the repeat is refused")]
 fn a_job_repeats_its_book_with_a_token_of_a_new_name() {
     let consortium = Consortium::found(4);
     consortium.approve(&clearing("night", CATALOGUE));
     let send = |name| {
         let job = with_rights(&consortium.banks[0], name, &[Right::File]);
-        let version = job.submit_csv("night", &book("acme-fx,137\n"), None)?.version;
+        let version = job.submit_csv("night", &book("acme-fx,137\n"), Some(KEY))?.version;
         job.wait_submission("night", version, WAIT)
     };
     send("job").unwrap().receipt.unwrap();
     consortium.banks[1..].iter().for_each(|bank| drop(bank.file("night", "")));
     consortium.finish("night");
-    send("job").expect("a new token of the same name is heard");
-    assert!(send("job-2").is_ok(), "the repeat is refused");
+    assert!(send("job-2").unwrap().receipt.is_some());
 }
 
 #[test]

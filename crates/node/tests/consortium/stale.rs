@@ -11,7 +11,7 @@ fn a_restored_node_names_no_latest_result_and_no_accepted_book_until_it_has_caug
     consortium.banks[0].file("wednesday", "acme-fx,1\n");
     let backup = consortium.banks[0].back_up();
     consortium.night(&clearing("tuesday", CATALOGUE), "");
-    consortium.banks[0].file("wednesday", "acme-fx,2\n");
+    consortium.banks[0].revise("wednesday", 2, "acme-fx,2\n");
 
     consortium.banks.iter_mut().for_each(Bank::stop);
     let bank = &mut consortium.banks[0];

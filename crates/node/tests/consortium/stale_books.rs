@@ -12,7 +12,7 @@ fn a_restored_node_calls_no_draft_accepted_before_it_has_the_result() {
     consortium.approve(&clearing("night", &format!("cell,group,limit\nx,g,1\n{rows}")));
     consortium.running().for_each(|bank| drop(bank.file("night", "x,1\n")));
     let backup = consortium.banks[3].back_up();
-    consortium.banks[3].file("night", "x,2\n");
+    consortium.banks[3].revise("night", 2, "x,2\n");
     consortium.finish("night");
     consortium.night(&clearing("next", CATALOGUE), "acme-fx,1\n");
     for bank in &mut consortium.banks {
@@ -59,8 +59,9 @@ fn a_bank_that_has_left_knows_that_a_night_was_cancelled() {
     });
 }
 
-fn submit(bank: &Bank, amount: u32, key: Option<&str>) -> Result<u32, ClientError> {
-    Ok(bank.client().submit_csv("night", &book(&format!("acme-fx,{amount}\n")), key)?.version)
+fn submit(bank: &Bank, revision: u64, amount: u32) -> Result<u32, ClientError> {
+    let book = book(&format!("acme-fx,{amount}\n"));
+    Ok(bank.numbered(revision).submit_csv("night", &book, None)?.version)
 }
 
 fn states(bank: &Bank) -> Vec<(SubmissionState, Option<u32>)> {
@@ -76,7 +77,7 @@ fn stop_in_a_correction() -> Consortium {
     bank.stop();
     start_slow(bank, |it| matches!(it, Request::Receipt { .. }));
     bank.ready();
-    assert_eq!(submit(bank, 900, Some("final")).unwrap(), 2);
+    assert_eq!(submit(bank, 2, 900).unwrap(), 2);
     eventually("its acceptance", || bank.client().own_book("night").unwrap().counted.is_none());
     assert_eq!(states(bank)[1], (SubmissionState::Dealing, None));
     bank.stop();
@@ -86,10 +87,10 @@ fn stop_in_a_correction() -> Consortium {
 #[track_caller]
 fn assert_the_correction_counts(bank: &Bank) {
     assert_eq!(states(bank)[0], (SubmissionState::Accepted, Some(2)));
-    assert_eq!(code(submit(bank, 100, None)), Code::Closed);
-    assert_eq!([None, Some("final")].map(|key| submit(bank, 900, key).unwrap()), [2, 2]);
+    assert_eq!(code(submit(bank, 1, 100)), Code::Taken);
+    assert_eq!(submit(bank, 2, 900).unwrap(), 2);
     let note = bank.client().own_book("night").unwrap().note;
-    assert!(note.starts_with("Version 2 of the book for night counts"), "{note}");
+    assert!(note.starts_with("Revision 2 of the book for night counts"), "{note}");
 }
 
 #[test]
@@ -121,10 +122,7 @@ fn a_correction_that_a_restore_withdrew_is_accepted_if_it_counted() {
     let bank = &mut consortium.banks[0];
     bank.restore(&backup);
     bank.client().approve(&clearing("night", CATALOGUE)).unwrap();
-    assert_eq!(
-        states(bank),
-        [(SubmissionState::Accepted, Some(2)), (SubmissionState::Replaced, None)]
-    );
+    assert_eq!(states(bank)[0], (SubmissionState::Accepted, Some(2)));
     consortium.finish("night");
     let bank = &consortium.banks[0];
     assert_the_correction_counts(bank);
@@ -136,16 +134,15 @@ fn a_backup_from_before_a_book_was_dealt_does_not_call_it_late() {
     let mut consortium = Consortium::found(4);
     let night = clearing("night", CATALOGUE);
     consortium.banks[0].client().approve(&night).unwrap();
-    submit(&consortium.banks[0], 900, Some("job")).unwrap();
+    submit(&consortium.banks[0], 1, 900).unwrap();
     let backup = consortium.banks[0].back_up();
     consortium.night(&night, "acme-fx,900\n");
     let bank = &mut consortium.banks[0];
     bank.restore(&backup);
     bank.reach("night", Milestone::Delivered);
-    eventually("its fate", || states(bank)[0].0 != SubmissionState::Dealing);
-    assert_eq!(states(bank), [(SubmissionState::Replaced, None)]);
-    let message = refusal(submit(bank, 900, Some("job"))).message;
-    assert!(message.contains("cannot tell whether it is this one"), "{message}");
+    // Its label is that of the book that the lost disk went on to deal.
+    eventually("its receipt", || states(bank) == [(SubmissionState::Accepted, None)]);
+    assert_eq!(submit(bank, 1, 900).unwrap(), 1);
     let own = bank.client().own_book("night").unwrap();
-    assert!(own.counts && own.later.is_none(), "{own:?}");
+    assert!(own.counted.is_some() && own.later.is_none(), "{own:?}");
 }

@@ -109,12 +109,12 @@ fn a_book_that_is_filed_during_a_stop_or_a_crash_is_audited() {
         bank.stop();
         details
     };
-    assert_eq!(details(bank), ["version 1"]);
+    assert_eq!(details(bank), ["revision 1"]);
 
     std::fs::remove_dir_all(&archive).unwrap();
     copy_folder(&crashed.path().join("archive"), &archive);
     for _ in 0..2 {
-        assert_eq!(details(bank), ["version 1", "the node stopped; this may have taken effect"]);
+        assert_eq!(details(bank), ["revision 1", "the node stopped; this may have taken effect"]);
     }
 }
 

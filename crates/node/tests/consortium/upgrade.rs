@@ -74,9 +74,11 @@ pub fn saved_figures(bank: &Bank, session: &str) -> Vec<i128> {
 /// Submits those to a rerun, which has no book yet, and waits for the receipt.
 pub fn submit_saved(bank: &Bank, old: &str, new: &str) {
     let client = bank.client();
-    assert_eq!(client.submissions(new).unwrap(), [], "the node has filed a book by itself");
-    client.submit(new, &Book::Figures(saved_figures(bank, old)), None).unwrap();
-    assert_eq!(client.wait_submission(new, 1, WAIT).unwrap().state, SubmissionState::Accepted);
+    let is_void = |own: &Submission| own.state == SubmissionState::Interrupted;
+    let before = client.submissions(new).unwrap();
+    assert!(before.iter().all(is_void), "the node has filed a book by itself: {before:?}");
+    let sent = client.submit(new, &Book::Figures(saved_figures(bank, old)), None).unwrap();
+    assert_eq!(client.wait_submitted(new, &sent, WAIT).unwrap().state, SubmissionState::Accepted);
 }
 
 /// What a bank's node answered under the first release, by path.

@@ -14,7 +14,7 @@
 //!
 //! | File | Does |
 //! | --- | --- |
-//! | `state`, `rules`, `repair`, `trails` | The ledger's part |
+//! | `state`, `rules`, `repair` | The ledger's part |
 //! | `dealer`, `pacing`, `seeding`, `chase` | Makes and serves a dealing, and disperses what is not acked |
 //! | `receiver`, `headers`, `check`, `holdings` | Fetches, checks, saves and acks it |
 //! | `holder` | Keeps fragments of what is dispersed |
@@ -38,11 +38,9 @@ pub(crate) mod seeding;
 pub(crate) mod state;
 #[cfg(test)]
 mod tests;
-mod trails;
 
 pub use rules::Motion;
-pub use state::{Fault, Grounds, LastWord, Mark, Slot, Trail};
-pub(crate) use trails::EarlierTrails;
+pub use state::{Fault, Grounds, Posted, Slot};
 
 use crate::{DealingId, LotId, Urgency};
 use bytes::Bytes;

@@ -1,10 +1,9 @@
 //! Dealings, complaints and repairs as the ledger has them.
 
-use crate::{BlobId, DealingId, LotId};
+use crate::{BlobId, BookAcceptance, BookPosting, DealingId, LotId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::time::Duration;
-use tidewater_base::{Committee, Digest, Party, PartySet};
+use tidewater_base::{Committee, Digest, Party, PartySet, Revision};
 use tidewater_sharing::dealing::Reveal;
 
 /// A session's dealings, and what is under way about them.
@@ -23,7 +22,7 @@ pub struct Avss {
 pub enum Purpose {
     /// The dealer's input.
     Input {
-        /// A higher version replaces a lower one.
+        /// Counts the dealer's inputs, so that peers can ask for the next ahead of the log.
         version: u32,
     },
     /// The dealer's part of a lot.
@@ -70,6 +69,39 @@ impl Slot {
     }
 }
 
+/// What the log says of a bank's input. The digest that receipts and certificates name covers all of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Posted {
+    /// The sender's number for the book.
+    pub revision: Revision,
+    /// The dealer's count of its inputs.
+    pub version: u32,
+    /// The digest of the dealing's header.
+    pub header: Digest,
+    /// The digest of its [`Label`](crate::Label).
+    pub label: Digest,
+}
+
+impl Posted {
+    /// The input's digest.
+    pub fn digest(&self) -> Digest {
+        BookPosting::digest_of(self.revision, self.version, self.header, self.label)
+    }
+
+    /// What its receipt says.
+    pub fn acceptance(&self, session: &str, proposal: Digest, bank: Party) -> BookAcceptance {
+        let Self { revision, version, label, .. } = *self;
+        let (session, label, input) = (session.to_owned(), Some(label), self.digest());
+        BookAcceptance { session, proposal, bank, revision, version, label, input }
+    }
+}
+
+impl From<BookPosting> for Posted {
+    fn from(BookPosting { revision, version, header, label }: BookPosting) -> Self {
+        Self { revision, version, header, label: label.digest() }
+    }
+}
+
 /// One dealer's batch of sharings.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Dealing {
@@ -83,7 +115,9 @@ pub struct Dealing {
     pub seeded: PartySet,
     /// The digest of its header, which commits to every party's shares.
     pub header: Digest,
-    /// The digest of the purpose, the header and any label, which receipts and certificates name.
+    /// The revision of a bank's input, and the digest of its label.
+    pub(super) book: Option<(Revision, Digest)>,
+    /// The digest of the purpose, the header and those, which receipts and certificates name.
     pub digest: Digest,
     /// Who has checked and saved its shares.
     pub acks: PartySet,
@@ -113,6 +147,7 @@ impl Dealing {
             purpose,
             seeded,
             header,
+            book: None,
             digest,
             acks,
             dispersed,
@@ -126,14 +161,15 @@ impl Dealing {
         matches!(self.purpose, Purpose::Book(_))
     }
 
-    /// The digest that names a member's own dealing, from its header's.
-    pub fn digest_of(purpose: Purpose, header: Digest, label: Digest) -> Digest {
-        match purpose {
-            Purpose::Input { version } => crate::Posting::digest_of(version, header, label),
-            Purpose::Lot { .. } | Purpose::Book(_) => {
-                Digest::of("tidewater 1 posted dealing", &(purpose, header))
-            }
-        }
+    /// What was posted, if this is a bank's input.
+    pub fn posted(&self) -> Option<Posted> {
+        let (revision, label) = self.book?;
+        Some(Posted { revision, version: self.version(), header: self.header, label })
+    }
+
+    /// The revision of a bank's input.
+    pub fn revision(&self) -> Option<Revision> {
+        self.book.map(|(revision, _)| revision)
     }
 
     /// The version of an input, or else 0.
@@ -225,46 +261,4 @@ pub struct Repairs {
     pub(super) seconds: BTreeMap<Party, PartySet>,
     /// The lot of each party's latest repair, which may be gone.
     pub(super) lots: BTreeMap<Party, LotId>,
-}
-
-/// What the ledger has of a bank's submissions. Its hashes are keyed by the bank's secret, so they
-/// tell the others only how many submissions and keys there were.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Trail {
-    /// A higher one replaces a lower one.
-    pub serial: u64,
-    /// Drawn anew with each mark. A disk that has had this stamp knows all that the trail stands for.
-    pub stamp: u64,
-    /// Tells which of the bank's secrets the hashes are keyed by.
-    pub keyed_by: u64,
-    /// The submissions and their keys, in no order.
-    pub marks: Vec<Mark<u64>>,
-    /// Whether the bank has used keys that are not among the marks.
-    pub lacks_keys: bool,
-    /// The submission that is the bank's last word.
-    pub last: Option<LastWord>,
-    /// When the request for that first reached the node.
-    pub arrived: Duration,
-    /// When that node had started.
-    pub started: Duration,
-}
-
-/// A submission, with one of its keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Mark<K> {
-    /// Its version and its id. A request that a later one overtook has neither.
-    pub filed: Option<(u32, u64)>,
-    /// The key, if it had one.
-    pub key: Option<K>,
-}
-
-/// The submission that a bank made last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LastWord {
-    /// Its id.
-    pub id: u64,
-    /// The first bytes of its proposal's digest.
-    pub terms: u64,
-    /// A hash of its figures, until the bank leaves those terms or the roster ends.
-    pub figures: Option<u64>,
 }

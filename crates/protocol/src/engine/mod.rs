@@ -8,8 +8,8 @@ mod tasks;
 mod watch;
 
 use crate::{
-    Carried, Clock, Command, Delivery, Effects, Input, Ledger, Limits, Links, Message, Refusal,
-    Rejected, Reply, Request, SessionId, Submission,
+    Carried, Clock, Command, Delivery, Effects, Input, Ledger, Limits, Links, Message, Offer,
+    OwnBooks, Refusal, Rejected, Reply, Request, SessionId,
     context::{
         cx::{Cx, Io, one},
         serving::{Serve, Serving},
@@ -26,7 +26,7 @@ use bytes::Bytes;
 use review::Review;
 use std::collections::{BTreeMap, BTreeSet};
 use tasks::Tasks;
-use tidewater_base::{Digest, Disk, Entropy, Identity, Party};
+use tidewater_base::{Digest, Disk, Entropy, Identity, Party, Revision};
 use tidewater_log::Event;
 use tidewater_program::Plan;
 
@@ -254,45 +254,15 @@ impl Engine {
         self.tasks.desk.taking_back(self.ledger(), self.shared.identity.me, was_cancelled)
     }
 
-    /// This bank's submissions to a session, oldest first, with their versions.
-    pub fn submissions(&self, disk: &mut dyn Disk, session: &str) -> Vec<(u32, Submission)> {
-        Filings::load(disk, session).report()
+    /// This bank's books for a session under any roster, and which of them counts.
+    pub fn books(&self, disk: &mut dyn Disk, session: &str) -> OwnBooks {
+        let EngineState { identity, ledger, active, .. } = &self.shared;
+        Filings::load(disk, session).report(identity, ledger, &self.tasks.results, *active, disk)
     }
 
-    /// The id of each of those versions. A lost disk may give a version out twice, but not an id.
-    pub fn submission_ids(&self, disk: &mut dyn Disk, session: &str) -> Vec<(u32, u64)> {
-        Filings::load(disk, session).ids()
-    }
-
-    /// The digest of the input of each of those versions that was dealt.
-    pub fn submission_inputs(&self, disk: &mut dyn Disk, session: &str) -> Vec<(u32, Digest)> {
-        Filings::load(disk, session).inputs()
-    }
-
-    /// The origin of figures that are read with this proposal, for a driver that files books in the
-    /// order in which they come.
-    pub fn origin(&self, proposal: Digest) -> crate::Origin {
-        let roster = self.shared.identity.roster.id();
-        crate::Origin {
-            roster,
-            proposal,
-            arrival: Default::default(),
-            members: None,
-            is_bare: false,
-            leeway: Default::default(),
-            follows_loss: false,
-            keyed_bytes: None,
-        }
-    }
-
-    /// Puts what the next roster's engine goes on from in the tables that outlive rosters.
-    pub fn retire(&self, disk: &mut dyn Disk) {
-        Filings::retire(disk);
-    }
-
-    /// The submissions to every session of this roster, by the [`name_digest`](crate::name_digest) of each.
-    pub fn all_submissions(disk: &mut dyn Disk) -> Vec<(Digest, Vec<(u32, Submission)>)> {
-        Filings::report_all(disk)
+    /// A book of the owner's that was read with this proposal, under this engine's roster.
+    pub fn offer(&self, proposal: Digest, revision: Revision, figures: Vec<i128>) -> Offer {
+        Offer::new(self.shared.identity.roster.id(), proposal, revision, figures)
     }
 
     /// The result of a session, once it is delivered.
@@ -509,10 +479,7 @@ impl Conduct for Engine {
                 io.asking.link_reset(peer);
             }
             Input::Means(means) => self.tasks.desk.set_means(means),
-            Input::Past(terms) => {
-                self.tasks.desk.earlier_trails = crate::avss::EarlierTrails::of(&terms);
-                self.tasks.results.set_past(disk, terms)
-            }
+            Input::Past(terms) => self.tasks.results.set_past(disk, terms),
             Input::Left(leavers) => {
                 self.shared.io.leavers = leavers | one(self.shared.identity.me);
                 self.shared.ledger.names = membership::Endings::load(disk);

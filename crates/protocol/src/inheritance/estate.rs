@@ -14,7 +14,7 @@ use tidewater_base::{Digest, Disk, Roster};
 /// All that outlives the last roster of a release, beside what the archive has.
 #[derive(Default)]
 pub struct Estate {
-    /// The bank's submissions, by the digest of each session's name.
+    /// The bank's submissions that are not in the archive, by the digest of each session's name.
     pub submissions: Vec<(Digest, Vec<(u32, Submission)>)>,
     /// The sessions that the bank had approved, and had no result of.
     pub unfinished: Vec<Unfinished>,
@@ -52,7 +52,6 @@ impl Estate {
         };
         let unfinished = Unfinished::among(archive, roster, proposals, figures);
         Self {
-            submissions: Filings::report_all(engine),
             unfinished,
             with_filers: filers::unfinished::load(engine),
             accusations: Reputation::load(engine, roster.committee().n).accusations().to_vec(),

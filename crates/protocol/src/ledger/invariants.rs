@@ -61,6 +61,7 @@ impl Session {
             ensure!(accepted.is_none_or(|input| input.complete));
             ensure!(pending.is_none_or(|input| !input.complete && !self.is_sealed()));
             ensure!(accepted.zip(pending).is_none_or(|(old, new)| old.version() < new.version()));
+            ensure!(accepted.zip(pending).is_none_or(|(old, new)| old.revision() < new.revision()));
         }
         ensure!(!self.is_sealed() || self.accepted().count() >= committee.quorum());
         Ok(())

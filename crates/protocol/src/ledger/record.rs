@@ -1,9 +1,7 @@
 //! What the ledger keeps beyond any one session, and lends to each session's rules.
 
 use super::Ration;
-use crate::{
-    Id, IdMark, Limits, MAX_ENDED, avss::Trail, filers::state::Closed, preprocessing::Spoilage,
-};
+use crate::{Id, IdMark, Limits, MAX_ENDED, filers::state::Closed, preprocessing::Spoilage};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
@@ -52,8 +50,6 @@ pub struct Record {
     pub restocks: Ration,
     /// How many inputs each party may have repaired before a seal.
     pub repairs: Ration,
-    /// What each bank has posted of its submissions to each name, for itself to read after a lost disk.
-    pub trails: BTreeMap<String, BTreeMap<Party, Trail>>,
     /// The last sessions to end unsealed, oldest first, for a party that was away then.
     pub last_ended: VecDeque<Ended>,
 }

@@ -28,7 +28,6 @@ impl Ledger {
         let mut env = Env { committee, limits, record: &mut self.record };
         self.sessions.values_mut().for_each(|session| session.settle(&mut env, with_books));
         self.open_lots(committee, limits);
-        self.drop_trails();
         self.settle_membership(committee);
         rejected
     }
@@ -47,7 +46,7 @@ impl Ledger {
         *allowance = allowance.checked_sub(1).ok_or(Rejected::Rationed)?;
         let vote = Vote::decode(vote).ok_or(Rejected::Undecodable)?;
         // These look at what every party has approved.
-        if !matches!(vote, Vote::In(..) | Vote::Trail(..)) {
+        if !matches!(vote, Vote::In(..)) {
             *allowance = allowance.saturating_sub(committee.n);
         }
         match vote {
@@ -55,7 +54,6 @@ impl Ledger {
             Vote::Decision(vote) => self.apply_decision(roster, author, vote),
             Vote::Membership(vote) => self.apply_membership(author, vote),
             Vote::Inherit(vote) => self.apply_inheritance(roster, limits, author, vote),
-            Vote::Trail(name, trail) => self.post_trail(author, name, trail),
             Vote::Orders(edition) => self.take_edition(author, edition),
             Vote::CaughtUp => Rejected::Repeated.unless(self.caught_up.insert(author)),
             Vote::In(id, motion) => {

@@ -70,6 +70,10 @@ impl Bench {
                 seeded,
                 header: header.digest(),
                 label: Default::default(),
+                revision: match purpose {
+                    Purpose::Input { version } => u64::from(version).try_into().unwrap(),
+                    _ => Default::default(),
+                },
             }),
         );
         id

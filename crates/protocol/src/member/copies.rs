@@ -7,14 +7,13 @@
 //! Only the owner checks a copy, so a liar can spoil none but its own.
 
 use crate::{
-    Certificate, Receipt, Submission, Term, Verdict,
+    Certificate, Receipt, Term, Verdict,
     context::{
         cx::{Cx, Timer, one},
         serving::Serve,
         view::View,
         waits::Wait,
     },
-    member::filing::Filings,
     name_digest,
     results::{
         Results,
@@ -64,14 +63,6 @@ pub(crate) struct Copies {
     expects_more: bool,
 }
 
-fn own_receipt(disk: &mut dyn Disk, filings: &Filings, input: Digest) -> Option<Receipt> {
-    let accepted = |(_, submission)| match submission {
-        Submission::Accepted { receipt } if receipt.statement.input == input => Some(receipt),
-        _ => None,
-    };
-    filings.report().into_iter().find_map(accepted).or_else(|| REGAINED.salvage(disk, &input))
-}
-
 impl Results {
     /// This bank's receipt of an input, or nothing if it is not about to get that.
     pub(crate) fn serve_own_receipt(&self, view: &mut View, session: &str, input: Digest) -> Serve {
@@ -83,10 +74,9 @@ impl Results {
         if !is_known {
             return Serve::Later;
         }
-        let filings = Filings::load(view.disk, session);
-        match own_receipt(view.disk, &filings, input) {
+        match REGAINED.salvage(view.disk, &input) {
             Some(receipt) => Serve::Now(codec::encode(&receipt).into()),
-            None if live.is_some() && filings.awaits_receipt() => Serve::Later,
+            None if live.is_some() => Serve::Later,
             None => Serve::Now(Bytes::new()),
         }
     }
@@ -309,8 +299,7 @@ fn newest(lacks: &BTreeMap<usize, Lack>) -> Vec<usize> {
 }
 
 fn has_receipt(disk: &mut dyn Disk, lack: &Lack) -> bool {
-    let filings = Filings::load(disk, &lack.session);
-    own_receipt(disk, &filings, lack.input).is_some()
+    REGAINED.salvage(disk, &lack.input).is_some()
 }
 
 fn keep(disk: &mut dyn Disk, lack: &Lack, copy: &[u8]) {
@@ -320,7 +309,8 @@ fn keep(disk: &mut dyn Disk, lack: &Lack, copy: &[u8]) {
 /// The receipt in a peer's answer, if it is the one that is lacking.
 fn checked(bytes: &[u8], lack: &Lack, results: &Results) -> Option<Receipt> {
     let term = results.term(lack.place.roster)?;
-    codec::decode::<Receipt>(bytes).filter(|receipt| {
+    let old = codec::decode::<crate::Attested<crate::Acceptance>>(bytes).map(Receipt::from);
+    old.into_iter().chain(codec::decode(bytes)).find(|receipt| {
         let said = &receipt.statement;
         (&said.session, said.bank, said.input) == (&lack.session, lack.bank, lack.input)
             && receipt.verify(&term.roster).is_ok()

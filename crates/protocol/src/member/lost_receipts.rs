@@ -4,9 +4,9 @@
 //! versions for as long as the roster serves, and can sign the very statement that it signed then.
 //! One that has lost them, or has missed the night, takes them from t+1 peers that agree.
 
-use super::filing::Filings;
 use crate::{
-    Acceptance, Attested, Ledger, Statement, Verdict,
+    Attested, BookAcceptance, Ledger, Statement, Verdict,
+    avss::Posted,
     context::{cx::Cx, serving::Serve, view::View},
     results::{
         Results,
@@ -19,7 +19,7 @@ use tidewater_base::{Committee, Digest, MAX_PARTIES, Party, PartySet, Signature,
 
 /// The version and the digest of each bank's input, by the session's place in the delivery order.
 /// An empty entry says that too few peers knew them. They are then sought again at the next start.
-const VERSIONS: Table<u64, BTreeMap<Party, (u32, Digest)>> = Table::public("input-versions", 1);
+const VERSIONS: Table<u64, Versions> = Table::public("input-versions", 1);
 /// The results whose versions are sought at once, and as many whose receipts are.
 const AT_ONCE: usize = 32;
 /// The results that one turn looks over.
@@ -29,8 +29,8 @@ const PER_TURN: u64 = 64;
 type Answer = Option<Signature>;
 const ANSWER_BYTES: usize = 128;
 /// The version of each input that a certificate names, or nothing.
-type Versions = BTreeMap<Party, u32>;
-const VERSIONS_BYTES: usize = 16 * MAX_PARTIES;
+type Versions = BTreeMap<Party, Posted>;
+const VERSIONS_BYTES: usize = 96 * MAX_PARTIES;
 
 /// The search for the versions and receipts that this bank lacks, the newest first.
 #[derive(Default)]
@@ -114,7 +114,7 @@ impl LostReceipts {
 fn keep_versions(cx: &mut Cx) {
     for session in cx.ledger.sessions.values() {
         if let Some(sequence) = session.sequence().filter(|at| !VERSIONS.contains(cx.disk, at)) {
-            let of = |bank| session.accepted_of(bank).map(|it| (bank, (it.version(), it.digest)));
+            let of = |bank| Some((bank, session.accepted_of(bank)?.posted()?));
             VERSIONS.put(cx.disk, &sequence, &cx.committee.all().iter().filter_map(of).collect());
         }
     }
@@ -134,22 +134,17 @@ fn input_of(verdict: &Verdict, bank: Party) -> Option<Digest> {
 /// The kept versions of the inputs that a verdict names.
 fn versions(view: &mut View, verdict: &Verdict) -> Versions {
     let kept = VERSIONS.get(view.disk, &verdict.sequence).into_iter().flatten();
-    let named = kept.filter(|(bank, (_, input))| input_of(verdict, *bank) == Some(*input));
-    named.map(|(bank, (version, _))| (bank, version)).collect()
+    kept.filter(|(bank, posted)| input_of(verdict, *bank) == Some(posted.digest())).collect()
 }
 
 /// The receipt of a bank's input to a result, if this party knows its version.
-fn claim(view: &mut View, verdict: Verdict, bank: Party) -> Option<Acceptance> {
-    let version = versions(view, &verdict).remove(&bank)?;
-    let input = input_of(&verdict, bank)?;
-    Some(Acceptance { session: verdict.session, proposal: verdict.proposal, bank, version, input })
+fn claim(view: &mut View, verdict: Verdict, bank: Party) -> Option<BookAcceptance> {
+    let posted = versions(view, &verdict).remove(&bank)?;
+    Some(posted.acceptance(&verdict.session, verdict.proposal, bank))
 }
 
 fn is_lost(cx: &mut Cx, verdict: &Verdict) -> bool {
-    input_of(verdict, cx.me).is_some_and(|input| {
-        !Filings::load(cx.disk, &verdict.session).has_receipt_of(input)
-            && !REGAINED.contains(cx.disk, &input)
-    })
+    input_of(verdict, cx.me).is_some_and(|input| !REGAINED.contains(cx.disk, &input))
 }
 
 impl Search {
@@ -163,10 +158,8 @@ impl Search {
     /// The versions come first, so a bank that has its receipt back can sign for the others again.
     fn is_over(&mut self, cx: &mut Cx, sequence: u64) -> bool {
         if !self.has_versions {
-            let Some(versions) = self.ask_for_versions(cx, sequence) else { return false };
+            let Some(kept) = self.ask_for_versions(cx, sequence) else { return false };
             let Some(verdict) = verdict(&mut cx.view(), sequence) else { return true };
-            let of = |(bank, version)| Some((bank, (version, input_of(&verdict, bank)?)));
-            let kept: BTreeMap<_, _> = versions.into_iter().filter_map(of).collect();
             // The ledger may have given them meanwhile.
             if !kept.is_empty() || !VERSIONS.contains(cx.disk, &sequence) {
                 VERSIONS.put(cx.disk, &sequence, &kept);
@@ -244,9 +237,12 @@ mod tests {
 
     /// What a member of seven concludes from peers that name these versions. 0 stands for none.
     fn concluded(named: &[u32]) -> Option<Vec<u32>> {
-        let versions = |version| Versions::from_iter((version > 0).then_some((0, version)));
+        let (revision, header, label) = Default::default();
+        let posted = |version| Posted { revision, version, header, label };
+        let versions = |version| Versions::from_iter((version > 0).then(|| (0, posted(version))));
         let told = Told(named.iter().copied().map(versions).enumerate().collect());
-        told.conclusion(Committee { n: 7 }).map(|versions| versions.into_values().collect())
+        told.conclusion(Committee { n: 7 })
+            .map(|versions| versions.values().map(|it| it.version).collect())
     }
 
     #[test]

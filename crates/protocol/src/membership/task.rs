@@ -139,7 +139,7 @@ impl Membership {
                 successor,
                 last,
                 names: Some(Default::default()),
-                trails: ledger.bequeathed_trails(),
+                trails: Default::default(),
                 orders: ledger.orders_by_bank(roster).into(),
                 words: ledger.last_words.clone()?,
             },

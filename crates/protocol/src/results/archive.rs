@@ -4,7 +4,7 @@
 //! those before it. It must then commit their new entries before, and their removals after, the
 //! engine's other changes.
 
-use crate::{Certificate, Ending, Posting, Proposal, Receipt};
+use crate::{BookPosting, Certificate, Ending, Proposal, Receipt};
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Disk, Key, Party, SECRET_PREFIX, Table};
 use tidewater_evidence::{Outcome, OwnRows};
@@ -29,16 +29,15 @@ pub const NEEDS_KEY: Table<Place, ()> = Table::public("archive/needs-key", 1);
 /// The results in the order in which this bank's client sees them.
 pub const LISTING: Table<u64, Listed> = Table::public("archive/listing", 1);
 /// What opens the label of each of this bank's dealt inputs, by the input's digest.
-pub const OPENINGS: Table<Digest, Opening> = Table::public("archive/opening", 1);
+pub const OPENINGS: Table<Digest, Opening> = Table::public("archive/book-opening", 1);
 /// What each other bank gave as its encoded receipt for a result, by its party in that result's roster.
 pub const RECEIPT_COPIES: Table<(Place, u64), Vec<u8>> = Table::public("archive/receipt-copy", 1);
 /// The same until the result is listed, by the digest of the session's name. With each are that name and
 /// the input's digest.
 pub const EARLY_COPIES: Table<(Digest, u64), (String, Digest, Vec<u8>)> =
     Table::public("archive/early-receipt-copy", 1);
-/// This bank's receipts that are with no submission, by the digests of their inputs: those that the
-/// others have given back after a lost disk, and those of earlier releases.
-pub const REGAINED: Table<Digest, Receipt> = Table::public("archive/regained", 1);
+/// This bank's receipts, by the digests of their inputs.
+pub const REGAINED: Table<Digest, Receipt> = Table::public("archive/receipt", 1);
 /// The sessions that ended before their seals, by the digests of their names.
 pub const ENDED: Table<Digest, (String, Ending)> = Table::public("archive/ended", 1);
 
@@ -46,7 +45,7 @@ pub const ENDED: Table<Digest, (String, Ending)> = Table::public("archive/ended"
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Opening {
     /// The input.
-    pub posting: Posting,
+    pub posting: BookPosting,
     /// The salt of the commitment to its figures.
     pub salt: Digest,
     /// The seed of its pads.

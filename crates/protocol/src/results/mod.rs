@@ -63,14 +63,7 @@ impl Results {
         }
         Self {
             chain: Chain::load(disk, roster.id()),
-            term: Term {
-                roster,
-                me,
-                secrets: Some(secrets),
-                last: None,
-                unpad: None,
-                trails: None,
-            },
+            term: Term { roster, me, secrets: Some(secrets), last: None, unpad: None },
             signing: Signing::default(),
             past: Vec::new(),
             earlier,

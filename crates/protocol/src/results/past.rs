@@ -41,6 +41,14 @@ impl Results {
         all.rev()
     }
 
+    /// Where the newest result of this name stands, with this bank's place in its roster.
+    pub fn place_of(&self, name: &str) -> Option<(&Term, Place)> {
+        let earlier = self.past.iter().map(|term| (term, &self.earlier[&term.roster.id()]));
+        let mut newest_first = earlier.chain([(&self.term, &self.chain)]).rev();
+        newest_first
+            .find_map(|(term, chain)| Some((term, chain.place(*chain.places.get(name)? as u64))))
+    }
+
     /// The earlier rosters whose results are not all here, and may yet come.
     pub fn awaited(&self) -> Vec<Digest> {
         let lacks = |term: &&Term| {

@@ -2,9 +2,8 @@
 
 use super::{Results, chain::Chain, stripes};
 use crate::{
-    Acceptance, Purpose, Statement, Verdict,
+    Statement, Verdict,
     context::{serving::Serve, view::View},
-    ledger::Dealing,
     require,
     results::archive::{CERTIFICATES, PROPOSALS},
     session::Request,
@@ -51,15 +50,11 @@ impl Results {
             Request::Abandonment(sequence) => {
                 self.abandonment(view, sequence).map(|verdict| view.sign(verdict)).into()
             }
-            Request::Receipt { ref session, version, header, label } => {
-                let input = Dealing::digest_of(Purpose::Input { version }, header, label);
+            Request::Receipt { ref session, posted } => {
                 let accepted = self.accepted_input(view, session, asker);
-                match accepted.filter(|(_, accepted)| *accepted == input) {
+                match accepted.filter(|(_, accepted)| *accepted == posted.digest()) {
                     Some((proposal, _)) => {
-                        let session = session.clone();
-                        let acceptance =
-                            Acceptance { session, proposal, bank: asker, version, input };
-                        Serve::Now(view.sign(acceptance.digest()))
+                        Serve::Now(view.sign(posted.acceptance(session, proposal, asker).digest()))
                     }
                     None if self.named(session).is_some() => Serve::Never,
                     None => Serve::NotYou,

@@ -28,14 +28,7 @@ impl Absentee {
         cards[remaining..].iter_mut().for_each(|card| card.name += "-gone");
         let roster = Arc::new(Roster::new("earlier", None, cards).unwrap());
         let first = Place { roster: roster.id(), sequence: 0 };
-        let term = Term {
-            roster,
-            me: 0,
-            secrets: None,
-            last: Some(Digest([7; 32])),
-            unpad: None,
-            trails: None,
-        };
+        let term = Term { roster, me: 0, secrets: None, last: Some(Digest([7; 32])), unpad: None };
         let mut results = Results::load(&mut station.disk, &bench.members[0]);
         results.set_past(&mut station.disk, vec![term]);
         Self { bench, station, results, first }
@@ -167,7 +160,6 @@ fn a_private_output_that_is_in_doubt_is_not_said_to_need_a_key() {
             secrets: has_key.then(|| bench.members[0].secrets.clone()),
             last: None,
             unpad: Some(|_, _, _, _| None),
-            trails: None,
         };
         station.turn(&bench, |cx, _| {
             super::pads::save_own_rows(cx, &term, &proposals, first, proposal.digest())

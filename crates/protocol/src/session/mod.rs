@@ -47,12 +47,8 @@ pub enum Request {
     Receipt {
         /// The session's name.
         session: String,
-        /// The input's version.
-        version: u32,
-        /// The digest of its header.
-        header: Digest,
-        /// The digest of its label.
-        label: Digest,
+        /// The input.
+        posted: crate::avss::Posted,
     },
     /// The outcome's digest, and a signature on the verdict, at this place in the delivery order.
     Signature(u64),

@@ -28,7 +28,13 @@ pub(crate) fn file(bench: &mut Bench, name: &str, banks: Range<Party>) {
     for bank in banks {
         let purpose = Purpose::Input { version: 1 };
         let [header, label] = [Digest::default(); 2];
-        let deal = avss::Motion::Deal { purpose, seeded: set(0..2), header, label };
+        let deal = avss::Motion::Deal {
+            purpose,
+            seeded: set(0..2),
+            header,
+            label,
+            revision: Default::default(),
+        };
         cast_in(bench, name, bank..bank + 1, deal);
         let input = bench.ledger.session_named(name).unwrap().pending_of(bank).unwrap().id;
         cast_in(bench, name, 0..7, avss::Motion::Ack(input));

@@ -5,6 +5,7 @@ mod filers;
 mod masks;
 mod privacy;
 mod results;
+mod revisions;
 
 use crate::{
     Loss, Machine, Scenario, client::Client, founding::founded, node::Node, world::filers::Register,
@@ -22,8 +23,7 @@ use tidewater_log::Event;
 use tidewater_protocol::{Message, Offence, Request, SHARES, Status, Vote};
 
 /// What a finished party may still have on its engine's disk.
-const LASTING: [&str; 6] =
-    ["archive/", "desk@", "filing/", "reputation@", "membership@", "input-versions/"];
+const LASTING: [&str; 5] = ["archive/", "desk@", "reputation@", "membership@", "input-versions/"];
 
 /// What Tidewater promises to honest parties.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -116,6 +116,7 @@ pub(crate) struct Checkers {
     pub privacy: Privacy,
     pub results: Results,
     filers: filers::Filers,
+    revisions: revisions::Revisions,
     pub accused: BTreeSet<(Party, Offence)>,
     pub tally: Tally,
 }
@@ -129,6 +130,7 @@ impl Checkers {
             agreement: Agreement::new(roster),
             privacy: Privacy::new(scenario, filers.cheats.clone()),
             filers,
+            revisions: Default::default(),
             results: Results::new(scenario),
             accused: BTreeSet::new(),
             tally: Tally::default(),
@@ -146,6 +148,7 @@ impl Checkers {
                 let why = || format!("the ledger blames party {blamed}");
                 Promise::Fairness.require(!self.honest.contains(*blamed), why)?;
             }
+            self.revisions.follow(&self.agreement.ledger)?;
             self.filers.follow(&self.agreement.ledger, &mut self.tally)?;
             self.privacy.follow(&self.agreement.ledger, &mut self.tally)?;
         }

@@ -129,6 +129,10 @@ impl Results {
                 let diary = &client.diaries[index];
                 let tag = tags(delivery)[bank];
                 tally.add("corrections counted", (tag > 1).into());
+                tally.add("reruns known as repeats", diary.reruns[0]);
+                tally.add("reruns refused as taken", diary.reruns[1]);
+                tally
+                    .add("reruns beside a lost disk", diary.reruns[1] * u64::from(client.has_lost));
                 tally.add("honest banks absent", (tag == 0).into());
                 // A node that has forgotten a dealing may call its second try late.
                 let disowned = diary.late.contains(&tag) && !client.has_lost;
@@ -155,6 +159,7 @@ fn keeps_receipts(roster: &Roster, bank: Party, diary: &Diary, delivery: &Delive
             let accepted = &receipt.statement;
             let is_counted = verdict.inputs[bank] == Some(accepted.input);
             receipt.verify(roster).is_ok()
+                && accepted.revision.get() == *tag as u64
                 && (accepted.bank, accepted.proposal) == (bank, verdict.proposal)
                 && if is_counted { counted == *tag } else { counted > *tag }
         })

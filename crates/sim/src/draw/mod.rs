@@ -252,7 +252,7 @@ impl Draw {
             books: books.collect(),
             approves: (!abstains).then_some(approves),
             keyed: self.one_in(2),
-            repeats: self.one_in(4),
+            repeats: self.one_in(4) || self.theme == Theme::Backups,
             cuts_off: window + self.time() / 2,
             patient: self.theme != Theme::Ambush && self.one_in(2),
         }

@@ -3,10 +3,10 @@
 use super::World;
 use crate::{Breach, Machine, Milestone, Moment, Packet, Scenario, Step, Tally, plot::Plot};
 use std::{collections::BTreeSet, time::Duration};
-use tidewater_base::{Identity, MemoryDisk, Party};
+use tidewater_base::{Identity, MemoryDisk, Party, Revision};
 use tidewater_protocol::{
-    Command, DealingId, Delivery, Halt, Input, Message, Offence, Refusal, Reply, Submission, Vote,
-    ledger::Session,
+    Command, DealingId, Delivery, Halt, Input, Message, Offence, Offer, OwnBooks, Refusal, Reply,
+    Vote, ledger::Session,
 };
 use tidewater_sharing::dealing::Header;
 
@@ -46,22 +46,28 @@ impl World {
         reply
     }
 
-    /// Submits figures that were read with the terms that a party has approved for a night.
+    /// The owner's book of this revision, read with the terms that a party has approved for a night.
+    pub fn offer(&self, party: Party, night: usize, revision: u64, figures: Vec<i128>) -> Offer {
+        let node = &self.nodes[party];
+        let approved = node
+            .process
+            .as_ref()
+            .and_then(|it| it.engine.engine().approved(&Scenario::name(night)));
+        let proposal = approved.unwrap_or_else(|| self.scenario.proposal(night).digest());
+        let revision = Revision::new(revision).expect("a test gives a valid revision");
+        Offer::new(node.identity.roster.id(), proposal, revision, figures)
+    }
+
+    /// Submits such a book.
     pub fn submit(
         &mut self,
         party: Party,
         night: usize,
-        key: Option<&str>,
+        revision: u64,
         figures: Vec<i128>,
     ) -> Result<Reply, Refusal> {
-        let session = Scenario::name(night);
-        let process = self.nodes[party].process.as_ref().ok_or(Refusal::CatchingUp)?;
-        let engine = process.engine.engine();
-        let proposal = engine.approved(&session);
-        let origin =
-            engine.origin(proposal.unwrap_or_else(|| self.scenario.proposal(night).digest()));
-        let (key, overtakes) = (key.map(Into::into), Vec::new());
-        self.command(party, Command::Submit { session, key, figures, origin, overtakes })
+        let offer = self.offer(party, night, revision, figures);
+        self.command(party, Command::Submit { session: Scenario::name(night), offer })
     }
 
     /// Tells a party's engine something, as its driver would.
@@ -123,11 +129,11 @@ impl World {
         node.process.as_ref()?.engine.engine().delivery(disk, &Scenario::name(night))
     }
 
-    /// What a party that is up says of its bank's submissions to a night.
-    pub fn submissions(&mut self, party: Party, night: usize) -> Option<Vec<(u32, Submission)>> {
+    /// What a party that is up says of its bank's books for a night.
+    pub fn books(&mut self, party: Party, night: usize) -> Option<OwnBooks> {
         let node = &mut self.nodes[party];
         let disk = &mut node.disks[Machine::Engine as usize];
-        Some(node.process.as_ref()?.engine.engine().submissions(disk, &Scenario::name(night)))
+        Some(node.process.as_ref()?.engine.engine().books(disk, &Scenario::name(night)))
     }
 
     /// The tag of the newest book for which a bank's client has a receipt.

@@ -29,8 +29,7 @@ fn the_last_correction_that_a_session_takes_counts_and_the_next_is_refused() -> 
     let mut world = World::new(Scenario { corrupt: set([3]), ..long_night(4, SUMS, 400) });
     await_receipts(&mut world, everyone(4))?;
     let submit = |world: &mut World, version: u32| {
-        let key = format!("correction-{version}");
-        world.submit(3, 0, Some(&key), vec![1, 0, 0, i128::from(version % 2)])
+        world.submit(3, 0, version.into(), vec![1, 0, 0, i128::from(version % 2)])
     };
     for version in 2..=MAX_SUBMISSIONS {
         submit(&mut world, version).unwrap();
@@ -86,11 +85,16 @@ fn a_bank_with_no_version_left_is_refused_a_correction() -> Outcome {
     world.take_over(3);
     let session = world.session(0).unwrap();
     let purpose = Purpose::Input { version: u32::MAX };
-    let seeded = set([0]);
-    let deal =
-        avss::Motion::Deal { purpose, seeded, header: session.context, label: session.context };
+    let (seeded, revision) = (set([0]), tidewater_base::Revision::SECOND);
+    let deal = avss::Motion::Deal {
+        purpose,
+        seeded,
+        header: session.context,
+        label: session.context,
+        revision,
+    };
     world.cast(3, &Vote::In(session.id, deal.into()));
     world.run_for(seconds(5))?;
-    assert!(matches!(world.submit(3, 0, None, vec![2, 0, 0, 0]), Err(Refusal::Invalid(_))));
+    assert!(matches!(world.submit(3, 0, 3, vec![2, 0, 0, 0]), Err(Refusal::Invalid(_))));
     world.finish().map(drop)
 }

@@ -93,7 +93,7 @@ fn an_answer_that_changes_with_a_restart_is_caught() -> Outcome {
 fn swap_book(program: Program, figures: Vec<i128>) -> Result<Option<Promise>, Breach> {
     let mut world = World::new(long_night(4, program, 10));
     await_receipts(&mut world, everyone(4))?;
-    world.submit(1, 0, None, figures).unwrap();
+    world.submit(1, 0, 2, figures).unwrap();
     Ok(broken(world))
 }
 

@@ -134,7 +134,7 @@ fn a_dealer_sends_nothing_that_its_header_does_not_name() -> Outcome {
 fn the_engine_refuses_figures_past_their_bounds() -> Outcome {
     let mut world = World::new(long_night(4, SUMS, 60));
     await_receipts(&mut world, everyone(4))?;
-    let refused = world.submit(0, 0, None, vec![64, 0, 0, 0]);
+    let refused = world.submit(0, 0, 2, vec![64, 0, 0, 0]);
     assert!(matches!(refused, Err(Refusal::Invalid(why)) if why.contains("outside")));
     world.finish().map(drop)
 }

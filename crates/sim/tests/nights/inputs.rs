@@ -27,19 +27,17 @@ fn a_delayed_draft_never_undoes_a_correction() -> Outcome {
     await_receipt(&mut world, 1)?;
     let session = world.session(0).unwrap();
     let draft = session.inputs_of(1)[0].unwrap();
-    let replay = Vote::In(
-        session.id,
-        Motion::Avss(avss::Motion::Deal {
-            purpose: draft.purpose,
-            seeded: draft.seeded,
-            header: draft.header,
-            label: Default::default(),
-        }),
-    );
+    let avss::Posted { revision, header, label, .. } = draft.posted().unwrap();
+    let (id, seeded) = (session.id, draft.seeded);
     await_receipt(&mut world, 2)?;
-    world.cast(1, &replay);
+    // A restored node may deal the draft again, under a higher version than its correction has.
+    for version in [1, 3] {
+        let purpose = tidewater_protocol::Purpose::Input { version };
+        let replay = avss::Motion::Deal { purpose, seeded, header, label, revision };
+        world.cast(1, &Vote::In(id, Motion::Avss(replay)));
+    }
     world.run_for(seconds(10))?;
-    assert!(world.session(0).unwrap().inputs_of(1)[1].is_none());
+    assert_eq!(world.session(0).unwrap().filings[&1].headers, 2);
     world.finish()?;
     assert_eq!(tags(&mut world, 0)[1], 2);
     Ok(())
@@ -101,7 +99,7 @@ fn a_restored_bank_can_go_back_to_its_earlier_figures() -> Outcome {
     await_receipt(&mut world, 2)?;
     world.play(replace(1, Loss::Old))?;
     world.play([Step::CaughtUp(1)])?;
-    assert_eq!(world.submit(1, 0, None, book(1)), Ok(Reply::Submitted(3)));
+    assert_eq!(world.submit(1, 0, 3, book(1)), Ok(Reply::Submitted(3)));
     world.run_until(|world| world.delivery(0, 0).is_some())?;
     assert_eq!(tags(&mut world, 0)[1], 1);
     Ok(())
@@ -115,7 +113,7 @@ fn an_input_that_completes_after_the_seal_is_late_and_the_earlier_one_stands() -
     world.reach(0, Milestone::Sealed)?;
     world.play([Step::Feed(set([1]))])?;
     world.finish()?;
-    assert_eq!(world.submissions(1, 0).unwrap()[1], (2, Submission::Late));
+    assert_eq!(world.books(1, 0).unwrap().submissions[1].state, Submission::Late);
     assert_eq!(tags(&mut world, 0), [1; 4]);
     Ok(())
 }
@@ -129,11 +127,11 @@ fn a_bank_deals_nothing_to_a_program_that_it_did_not_approve() -> Outcome {
     let mut world = World::new(scenario);
     world.run_for(seconds(2))?;
     assert_eq!(world.command(1, Command::Approve(rival)), Ok(Reply::Done));
-    assert_eq!(world.submit(1, 0, None, book(1)), Ok(Reply::Submitted(1)));
+    assert_eq!(world.submit(1, 0, 1, book(1)), Ok(Reply::Submitted(1)));
     world.reach(0, Milestone::Filed(3))?;
     world.run_for(seconds(5))?;
     assert!(!world.session(0).unwrap().filings.contains_key(&1));
-    assert_eq!(world.submit(1, 0, None, book(1)), Err(Refusal::Unknown(Scenario::name(0))));
+    assert_eq!(world.submit(1, 0, 1, book(1)), Err(Refusal::Unknown(Scenario::name(0))));
     world.finish().map(drop)
 }
 

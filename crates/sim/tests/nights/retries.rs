@@ -1,36 +1,101 @@
-//! Which submission is a bank's last word, whatever is retried and whatever its disk has lost.
+//! The highest revision of a bank's book counts, whatever is retried and whatever its disk has lost.
 
 use crate::*;
-use std::time::Duration;
 use tidewater_protocol::{
-    Arrival, Command, MADE_UP_KEY, MAX_MARKS, MAX_SUBMISSIONS, Origin, Refusal, Reply,
+    Command, MAX_SUBMISSIONS, OWNERS_SUBMISSIONS, Offer, Refusal, Reply, Sender, Submission,
 };
 use tidewater_sim::Traffic;
 
 /// It is corrupt only so that the checkers leave its books to each test.
 const BANK: Party = 3;
 
-/// A night in which every bank has the receipt of its first version.
+/// One run of a job.
+#[derive(Clone, Copy)]
+struct Job {
+    revision: u64,
+    figure: i128,
+    key: Option<u8>,
+    sender: Sender,
+}
+
+/// A job that may only file, with a key of its own.
+const fn job(revision: u64, figure: i128) -> Job {
+    Job { revision, figure, key: Some(100 + revision as u8), sender: Sender::Blind }
+}
+
+const DRAFT: Job = job(2, 1);
+const FINAL: Job = job(3, 2);
+
+impl Job {
+    fn offer(self, world: &World) -> Offer {
+        let Self { revision, figure, key, sender } = self;
+        let key = key.map(|key| [key; 16]);
+        Offer { key, sender, ..world.offer(BANK, 0, revision, vec![1, 0, 0, figure]) }
+    }
+
+    fn run(self, world: &mut World) -> Result<u32, Refusal> {
+        send(world, self.offer(world))
+    }
+
+    /// Runs it until it has its receipt.
+    fn file(self, world: &mut World) -> Result<u32, Breach> {
+        let version = self.run(world).unwrap();
+        world.run_until(|world| inputs(world) == [Some(self.revision), None])?;
+        world.run_for(seconds(5))?;
+        assert!(matches!(state(world, version), Submission::Accepted { .. }));
+        Ok(version)
+    }
+
+    /// Leaves its book pending, with its own bank's ack.
+    fn strand(self, world: &mut World) -> Outcome {
+        world.play([Step::Gag(set([BANK]), Traffic::Dealings)])?;
+        self.run(world).unwrap();
+        world.run_for(seconds(5))?;
+        assert!(world.session(0).unwrap().pending_of(BANK).unwrap().acks.contains(BANK));
+        Ok(())
+    }
+
+    /// The revision that it is refused for.
+    #[track_caller]
+    fn taken_by(self, world: &mut World) -> u64 {
+        match self.run(world) {
+            Err(Refusal::Taken(taken)) => taken.revision.get(),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+fn send(world: &mut World, offer: Offer) -> Result<u32, Refusal> {
+    let reply = world.command(BANK, Command::Submit { session: Scenario::name(0), offer })?;
+    let Reply::Submitted(version) = reply else { panic!("{reply:?}") };
+    Ok(version)
+}
+
+fn state(world: &mut World, version: u32) -> Submission {
+    let books = world.books(BANK, 0).unwrap().submissions;
+    books.into_iter().find(|own| own.version == version).unwrap().state
+}
+
+/// A night in which every bank has the receipt of its first revision.
 fn filed() -> Result<World, Breach> {
     let mut world = World::new(Scenario { corrupt: set([BANK]), ..long_night(4, SUMS, 900) });
     await_receipts(&mut world, everyone(4))?;
     Ok(world)
 }
 
-fn submit(world: &mut World, key: &str, figure: i128) -> Result<Reply, Refusal> {
-    world.submit(BANK, 0, Some(key), vec![1, 0, 0, figure])
+/// A night that the bank has approved, and that opens after 200 s.
+fn unopened() -> Result<World, Breach> {
+    let mut scenario = Scenario { corrupt: set([BANK]), ..long_night(4, SUMS, 900) };
+    scenario.nights[0].banks[..BANK].iter_mut().for_each(|it| it.approves = Some(seconds(200)));
+    scenario.nights[0].banks[BANK].books.clear();
+    let mut world = World::new(scenario);
+    world.run_for(seconds(20))?;
+    Ok(world)
 }
 
-/// The versions of the bank's accepted and pending inputs.
-fn inputs(world: &World) -> [Option<u32>; 2] {
-    world.session(0).unwrap().inputs_of(BANK).map(|input| Some(input?.version()))
-}
-
-fn file(world: &mut World, key: &str, figure: i128) -> Result<u32, Breach> {
-    let Ok(Reply::Submitted(version)) = submit(world, key, figure) else { panic!("{key} fails") };
-    world.run_until(|world| inputs(world) == [Some(version), None])?;
-    world.run_for(seconds(5))?;
-    Ok(version)
+/// The revisions of the bank's accepted and pending inputs.
+fn inputs(world: &World) -> [Option<u64>; 2] {
+    world.session(0).unwrap().inputs_of(BANK).map(|input| Some(input?.revision()?.get()))
 }
 
 fn come_back(world: &mut World, loss: Loss) -> Outcome {
@@ -38,18 +103,9 @@ fn come_back(world: &mut World, loss: Loss) -> Outcome {
     world.play([Step::CaughtUp(BANK), Step::Wait(seconds(5))])
 }
 
-/// Leaves a book pending, with its own bank's ack.
-fn strand(world: &mut World, key: &str, figure: i128) -> Outcome {
-    world.play([Step::Gag(set([BANK]), Traffic::Dealings)])?;
-    submit(world, key, figure).unwrap();
-    world.run_for(seconds(5))?;
-    assert!(world.session(0).unwrap().pending_of(BANK).unwrap().acks.contains(BANK));
-    Ok(())
-}
-
-#[track_caller]
-fn assert_conflict(reply: Result<Reply, Refusal>, cause: &str) {
-    assert!(matches!(&reply, Err(Refusal::Conflict(why)) if why.contains(cause)), "{reply:?}");
+fn run_to_the_result(world: &mut World) -> Outcome {
+    world.run_until(|world| world.session(0).is_none())?;
+    world.run_for(seconds(10))
 }
 
 #[test]
@@ -57,19 +113,70 @@ fn a_retry_undoes_no_correction_on_an_old_or_empty_disk() -> Outcome {
     for loss in [Loss::Old, Loss::Empty] {
         let mut world = filed()?;
         world.play([Step::Backup(BANK)])?;
-        file(&mut world, "draft", 1)?;
-        let last = file(&mut world, "final", 2)?;
-        assert_eq!(file(&mut world, "once more", 2)?, last);
+        DRAFT.file(&mut world)?;
+        let last = FINAL.file(&mut world)?;
+        assert_eq!((DRAFT.taken_by(&mut world), FINAL.run(&mut world)), (3, Ok(last)));
         come_back(&mut world, loss)?;
         let keys = tidewater_base::Disk::keys(world.disk(BANK), "");
         assert!(!keys.iter().any(|key| key.contains("figures")), "an old book is kept");
-        assert_conflict(submit(&mut world, "draft", 1), "a later submission");
-        assert_conflict(submit(&mut world, "final", 1), "other figures");
-        // The last word's receipt is lost, so its job files again.
-        assert_eq!(file(&mut world, "final", 2)?, last + 1);
-        file(&mut world, "after all", 0)?;
-        assert_conflict(submit(&mut world, "once more", 2), "a later submission");
+        for sender in [Sender::Blind, Sender::Owner] {
+            assert_eq!(Job { sender, ..DRAFT }.taken_by(&mut world), 3);
+            assert_eq!(Job { sender, figure: 1, ..FINAL }.taken_by(&mut world), 3);
+            // Nothing on this disk opens the label.
+            assert_eq!(Job { sender, key: None, ..FINAL }.taken_by(&mut world), 3);
+        }
+        // The key does, so nothing is dealt again.
+        assert_eq!(FINAL.file(&mut world)?, last);
+        job(7, 0).file(&mut world)?;
+        assert_eq!(FINAL.taken_by(&mut world), 7);
     }
+    Ok(())
+}
+
+#[test]
+fn a_draft_that_no_node_heard_of_undoes_no_correction() -> Outcome {
+    let mut world = filed()?;
+    FINAL.file(&mut world)?;
+    come_back(&mut world, Loss::Empty)?;
+    let Err(Refusal::Taken(taken)) = DRAFT.run(&mut world) else { panic!("it is not refused") };
+    let receipt = taken.receipt.expect("the lost book's receipt is back");
+    assert_eq!(receipt.verify(&world.identity(BANK).roster), Ok(()));
+    assert_eq!((taken.revision.get(), receipt.statement.revision.get()), (3, 3));
+    Ok(())
+}
+
+/// Each is tried while the book is being dealt, once it is accepted, and after the result.
+#[test]
+fn no_answer_tells_a_blind_sender_whether_it_has_guessed_the_book() -> Outcome {
+    let mut world = filed()?;
+    let version = FINAL.run(&mut world).unwrap();
+    for stage in 0..3 {
+        for key in [None, Some(1)] {
+            let [right, wrong] = [2, 1].map(|figure| Job { key, figure, ..FINAL }.run(&mut world));
+            assert!(matches!(right, Err(Refusal::Taken(_))) && right == wrong, "{right:?}");
+            assert_eq!(Job { key, sender: Sender::Reader, ..FINAL }.run(&mut world), Ok(version));
+        }
+        assert_eq!(FINAL.run(&mut world), Ok(version));
+        match stage {
+            0 => world.run_for(seconds(20))?,
+            _ => run_to_the_result(&mut world)?,
+        }
+    }
+    assert_eq!(job(4, 2).run(&mut world), Err(Refusal::Closed(Scenario::name(0))));
+    Ok(())
+}
+
+#[test]
+fn a_job_repeats_its_book_with_its_key_after_the_result_and_a_lost_disk() -> Outcome {
+    let mut world = filed()?;
+    let version = FINAL.file(&mut world)?;
+    run_to_the_result(&mut world)?;
+    come_back(&mut world, Loss::Empty)?;
+    assert_eq!(Job { figure: 1, ..FINAL }.taken_by(&mut world), 3);
+    assert_eq!(Job { key: None, sender: Sender::Owner, ..FINAL }.taken_by(&mut world), 3);
+    assert_eq!(DRAFT.taken_by(&mut world), 3);
+    assert_eq!(FINAL.run(&mut world), Ok(version));
+    assert!(matches!(state(&mut world, version), Submission::Accepted { .. }));
     Ok(())
 }
 
@@ -77,196 +184,156 @@ fn a_retry_undoes_no_correction_on_an_old_or_empty_disk() -> Outcome {
 #[test]
 fn a_backups_draft_does_not_become_the_last_word() -> Outcome {
     let mut world = filed()?;
-    submit(&mut world, "draft", 1).unwrap();
+    DRAFT.run(&mut world).unwrap();
     world.play([Step::Backup(BANK)])?;
     come_back(&mut world, Loss::Empty)?;
-    let last = file(&mut world, "final", 2)?;
+    FINAL.file(&mut world)?;
+    for loss in [Loss::Old, Loss::Empty] {
+        come_back(&mut world, loss)?;
+        assert_eq!((DRAFT.taken_by(&mut world), inputs(&world)), (3, [Some(3), None]));
+    }
+    Ok(())
+}
+
+/// A lost disk has since used its version for a draft that came late.
+#[test]
+fn a_backups_correction_is_dealt_under_a_new_version() -> Outcome {
+    let mut world = filed()?;
+    world.play([Step::Starve(set([BANK]), Traffic::All), Step::Gag(set([BANK]), Traffic::All)])?;
+    let version = FINAL.run(&mut world).unwrap();
+    world.play([Step::Backup(BANK), Step::Crash(set([BANK])), Step::Lose(BANK, Loss::Empty)])?;
+    world.play([Step::Feed(set([BANK])), Step::Restart(set([BANK])), Step::CaughtUp(BANK)])?;
+    world.run_for(seconds(10))?;
+    assert_eq!(DRAFT.file(&mut world)?, version);
     come_back(&mut world, Loss::Old)?;
-    come_back(&mut world, Loss::Empty)?;
-    assert_conflict(submit(&mut world, "draft", 1), "a later submission");
-    assert_eq!(inputs(&world), [Some(last), None]);
+    world.run_for(seconds(30))?;
+    assert_eq!(inputs(&world), [Some(3), None]);
+    let Submission::Accepted { receipt } = state(&mut world, version) else { panic!("no receipt") };
+    assert_eq!(receipt.statement.version, version + 1);
     Ok(())
 }
 
 #[test]
 fn no_restore_or_retry_undoes_a_correction_that_waits_for_its_night_to_open() -> Outcome {
     for loss in [Loss::Old, Loss::Empty] {
-        let mut scenario = Scenario { corrupt: set([BANK]), ..long_night(4, SUMS, 900) };
-        scenario.nights[0].banks[..BANK].iter_mut().for_each(|it| it.approves = Some(seconds(200)));
-        scenario.nights[0].banks[BANK].books.clear();
-        let mut world = World::new(scenario);
-        world.run_for(seconds(20))?;
-        submit(&mut world, "draft", 1).unwrap();
+        let mut world = unopened()?;
+        DRAFT.run(&mut world).unwrap();
         world.play([Step::Wait(seconds(5)), Step::Backup(BANK)])?;
-        submit(&mut world, "final", 2).unwrap();
+        FINAL.run(&mut world).unwrap();
         world.run_for(seconds(5))?;
         come_back(&mut world, loss)?;
         assert!(world.session(0).is_none());
-        let retried = submit(&mut world, "draft", 1);
-        assert!(matches!(retried, Ok(Reply::Submitted(1)) | Err(Refusal::Conflict(_))));
+        assert_eq!(DRAFT.taken_by(&mut world), 3);
         world.run_for(seconds(250))?;
         assert_eq!(inputs(&world), [None, None]);
-        assert_eq!(file(&mut world, "final", 2)?, 3);
-        world.run_until(|world| world.session(0).is_none_or(|it| it.is_sealed()))?;
-        assert!(world.ledger().record.trails.is_empty());
+        FINAL.file(&mut world)?;
     }
     Ok(())
 }
 
+/// Two disks give one revision, and one version, to a book each. The ledger accepts only one.
 #[test]
-fn many_repeats_push_no_submission_out_of_the_log() -> Outcome {
-    let mut world = filed()?;
-    file(&mut world, "draft", 1)?;
-    let last = file(&mut world, "final", 2)?;
-    for repeat in 0..2 * MAX_MARKS {
-        assert_eq!(submit(&mut world, &repeat.to_string(), 2), Ok(Reply::Submitted(last)));
-    }
-    world.run_for(seconds(10))?;
-    assert_eq!(world.ledger().trail(&Scenario::name(0), BANK).unwrap().marks.len(), MAX_MARKS);
-    come_back(&mut world, Loss::Empty)?;
-    assert_conflict(submit(&mut world, "draft", 1), "a later submission");
-    // The first repeats' keys are gone, so any unknown key may be one of them.
-    assert_conflict(submit(&mut world, "0", 2), "without a key");
-    assert_eq!(file(&mut world, &format!("{MADE_UP_KEY}1"), 3)?, last + 1);
-    assert_conflict(submit(&mut world, "0", 2), "without a key");
-    // A made-up key is new if it was first sent after the loss, also across a later start.
-    let own = origin(&world);
-    let sent = |at| Origin { arrival: Arrival { started: Duration::MAX, at }, ..own };
-    let key = format!("{MADE_UP_KEY}2");
-    assert_conflict(submit_from(&mut world, &key, 2, sent(Duration::ZERO)), "without a key");
-    let after = sent(Duration::MAX - seconds(1));
-    assert_eq!(submit_from(&mut world, &key, 2, after), Ok(Reply::Submitted(last + 2)));
-    Ok(())
-}
-
-#[test]
-fn a_request_that_is_older_than_a_lost_disks_last_book_does_not_replace_it() -> Outcome {
-    let mut world = filed()?;
-    let own = origin(&world);
-    let at = |started, at| Origin {
-        arrival: Arrival { started: seconds(started), at: seconds(at) },
-        ..own
-    };
-    assert_eq!(submit_from(&mut world, "final", 2, at(500, 600)), Ok(Reply::Submitted(2)));
-    world.run_for(seconds(10))?;
-    come_back(&mut world, Loss::Empty)?;
-    assert_conflict(submit_from(&mut world, "draft", 1, at(700, 590)), "a later submission");
-    assert_eq!(submit_from(&mut world, "later", 3, at(700, 610)), Ok(Reply::Submitted(3)));
-    Ok(())
-}
-
-#[test]
-fn a_repeat_that_a_backup_lacks_still_overtakes_an_older_request() -> Outcome {
-    // A backup that is made with the node stopped is followed by a later start.
-    for (key, started) in [(None, 500), (Some("again"), 500), (None, 550), (Some("again"), 550)] {
-        let key = key.map(str::to_owned);
-        let mut world = filed()?;
-        let own = origin(&world);
-        let at = |started, at| Origin {
-            arrival: Arrival { started: seconds(started), at: seconds(at) },
-            ..own
-        };
-        assert_eq!(submit_from(&mut world, "final", 2, at(500, 510)), Ok(Reply::Submitted(2)));
-        world.play([Step::Wait(seconds(10)), Step::Backup(BANK)])?;
-        let (session, figures) = (Scenario::name(0), vec![1, 0, 0, 2]);
-        let repeat =
-            Command::Submit { session, key, figures, origin: at(started, 600), overtakes: vec![] };
-        assert_eq!(world.command(BANK, repeat), Ok(Reply::Submitted(2)));
+fn a_book_gets_no_receipt_for_another_of_its_revision() -> Outcome {
+    for (second, is_same) in [(Job { figure: 3, ..DRAFT }, false), (DRAFT, true)] {
+        let mut world = unopened()?;
+        world.run_for(seconds(200))?;
+        // The second book is saved where no peer hears of it, and that disk comes back after the first.
+        world.play([
+            Step::Starve(set([BANK]), Traffic::All),
+            Step::Gag(set([BANK]), Traffic::All),
+        ])?;
+        let version = second.run(&mut world).unwrap();
+        world.play([
+            Step::Backup(BANK),
+            Step::Crash(set([BANK])),
+            Step::Lose(BANK, Loss::Empty),
+        ])?;
+        world.play([Step::Feed(set([BANK])), Step::Restart(set([BANK])), Step::CaughtUp(BANK)])?;
         world.run_for(seconds(10))?;
+        assert_eq!(DRAFT.file(&mut world)?, version);
+        let first = world.session(0).unwrap().accepted_of(BANK).unwrap().digest;
         come_back(&mut world, Loss::Old)?;
-        assert_conflict(submit_from(&mut world, "draft", 1, at(700, 590)), "a later submission");
+        match state(&mut world, version) {
+            Submission::Accepted { receipt } => {
+                assert!(is_same && receipt.statement.input == first)
+            }
+            other => assert!(!is_same && other == Submission::Replaced, "{other:?}"),
+        }
+        assert_eq!(second.run(&mut world).is_ok(), is_same);
+        assert_eq!(world.books(BANK, 0).unwrap().counted.unwrap().version.is_some(), is_same);
     }
     Ok(())
 }
 
 #[test]
-fn a_forgotten_draft_does_not_outlast_the_book_that_follows_it() -> Outcome {
+fn a_forgotten_correction_does_not_outlast_the_book_that_follows_it() -> Outcome {
     let mut world = filed()?;
-    let first = file(&mut world, "first", 1)?;
+    DRAFT.file(&mut world)?;
     world.play([Step::Backup(BANK)])?;
-    strand(&mut world, "mistake", 2)?;
+    FINAL.strand(&mut world)?;
     world.play(replace(BANK, Loss::Old))?;
     world.play([Step::Feed(set([BANK])), Step::Joined(BANK)])?;
-    assert_eq!(world.submit(BANK, 0, None, vec![1, 0, 0, 1]), Ok(Reply::Submitted(first + 2)));
-    world.run_until(|world| inputs(world) == [Some(first + 2), None])
+    job(4, 1).file(&mut world).map(drop)
 }
 
 #[test]
 fn a_bank_that_loses_its_disk_in_mid_dealing_catches_up_and_its_job_files_again() -> Outcome {
     let mut world = filed()?;
-    strand(&mut world, "job", 1)?;
+    FINAL.strand(&mut world)?;
     world.play(replace(BANK, Loss::Empty))?;
     world.play([Step::Feed(set([BANK])), Step::Wait(seconds(60))])?;
     assert!(world.status(BANK).unwrap().caught_up);
-    assert_eq!(inputs(&world), [Some(1), None]);
-    assert_eq!(file(&mut world, "job", 1)?, 3);
-    Ok(())
+    assert_eq!((inputs(&world), DRAFT.taken_by(&mut world)), ([Some(1), None], 3));
+    Job { key: None, ..FINAL }.file(&mut world).map(drop)
 }
 
 #[test]
-fn the_last_book_that_a_session_takes_is_dealt_again_after_a_restart() -> Outcome {
+fn no_token_can_use_up_a_sessions_books_and_the_last_is_dealt_again_after_a_restart() -> Outcome {
     let mut world = filed()?;
-    for version in 2..MAX_SUBMISSIONS {
-        file(&mut world, &version.to_string(), i128::from(version % 2))?;
+    let last = u64::from(MAX_SUBMISSIONS);
+    for revision in 2..last {
+        let job = job(revision, 1);
+        if revision > last - u64::from(OWNERS_SUBMISSIONS) {
+            let refusal = Job { sender: Sender::Reader, ..job }.run(&mut world);
+            assert!(matches!(refusal, Err(Refusal::Invalid(_))), "{refusal:?}");
+            Job { sender: Sender::Owner, ..job }.file(&mut world)?;
+        } else {
+            job.file(&mut world)?;
+        }
     }
-    strand(&mut world, "last", 2)?;
+    Job { sender: Sender::Owner, ..job(last, 2) }.strand(&mut world)?;
     let seeded = world.session(0).unwrap().pending_of(BANK).unwrap().seeded;
     let away = (set(0..BANK) - seeded).iter().next().unwrap();
     world.play([Step::Crash(set([away, BANK])), Step::Feed(set([BANK]))])?;
     world.play([Step::Restart(set([BANK])), Step::Wait(seconds(60))])?;
-    assert_eq!(inputs(&world), [Some(MAX_SUBMISSIONS), None]);
+    assert_eq!(inputs(&world), [Some(last), None]);
     Ok(())
-}
-
-fn submit_from(
-    world: &mut World,
-    key: &str,
-    figure: i128,
-    origin: Origin,
-) -> Result<Reply, Refusal> {
-    let (session, key) = (Scenario::name(0), Some(key.to_owned()));
-    let (figures, overtakes) = (vec![1, 0, 0, figure], Vec::new());
-    world.command(BANK, Command::Submit { session, key, figures, origin, overtakes })
-}
-
-fn origin(world: &World) -> Origin {
-    let roster = world.identity(BANK).roster.id();
-    let proposal = world.session(0).unwrap().terms.proposal;
-    Origin {
-        roster,
-        proposal,
-        arrival: Arrival::default(),
-        members: None,
-        is_bare: false,
-        leeway: Default::default(),
-        follows_loss: false,
-        keyed_bytes: None,
-    }
 }
 
 #[test]
 fn figures_are_filed_only_under_the_terms_and_the_roster_that_they_were_read_with() -> Outcome {
     let mut world = filed()?;
-    let own = origin(&world);
-    for stale in [Origin { roster: own.proposal, ..own }, Origin { proposal: own.roster, ..own }] {
-        let refusal = Refusal::OtherTerms(Scenario::name(0));
-        assert_eq!(submit_from(&mut world, "job", 1, stale), Err(refusal));
+    let own = DRAFT.offer(&world);
+    let stale = [
+        Offer { roster: own.proposal, ..own.clone() },
+        Offer { proposal: own.roster, ..own.clone() },
+    ];
+    for stale in stale {
+        assert_eq!(send(&mut world, stale), Err(Refusal::OtherTerms(Scenario::name(0))));
     }
-    assert_eq!(submit_from(&mut world, "job", 1, own), Ok(Reply::Submitted(2)));
+    assert_eq!(send(&mut world, Offer { is_bare: true, ..own }), Ok(2));
     Ok(())
 }
 
 #[test]
-fn a_clock_that_is_set_back_between_two_starts_refuses_no_correction() -> Outcome {
+fn no_clock_has_a_say_in_which_book_is_newer() -> Outcome {
     let mut world = filed()?;
-    let own = origin(&world);
-    let at = |started, at| Origin {
-        arrival: Arrival { started: seconds(started), at: seconds(at) },
-        ..own
-    };
-    assert_eq!(submit_from(&mut world, "a", 1, at(500, 600)), Ok(Reply::Submitted(2)));
-    assert_conflict(submit_from(&mut world, "b", 2, at(500, 599)), "a later submission");
-    assert_conflict(submit_from(&mut world, "c", 2, at(610, 599)), "a later submission");
-    assert_eq!(submit_from(&mut world, "d", 2, at(100, 101)), Ok(Reply::Submitted(3)));
+    world.set_clock(BANK, seconds(600));
+    DRAFT.file(&mut world)?;
+    world.set_clock(BANK, seconds(0));
+    world.play([Step::Crash(set([BANK])), Step::Restart(set([BANK])), Step::Wait(seconds(20))])?;
+    FINAL.file(&mut world)?;
+    world.set_clock(BANK, seconds(600));
+    assert_eq!(DRAFT.taken_by(&mut world), 3);
     Ok(())
 }

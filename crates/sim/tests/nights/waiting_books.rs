@@ -157,7 +157,7 @@ fn file_for_waiting_nights(percent: u64, added: i128) -> Result<usize, Breach> {
     world.run_for(seconds(1))?;
     let mut refusals = Vec::new();
     for night in 0..48 {
-        refusals.extend(world.submit(0, night, None, figures.clone()).err());
+        refusals.extend(world.submit(0, night, 2, figures.clone()).err());
     }
     world.run_for(seconds(60))?;
     assert!(world.disk(0).size() as u64 <= before + disk, "the disk is overfilled");

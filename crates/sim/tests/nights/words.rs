@@ -12,7 +12,7 @@ fn approved_by_one() -> Result<(World, Proposal), Breach> {
     let mut world = World::new(scenario);
     world.play([Step::Joined(0)])?;
     world.command(0, Command::Approve(proposal.clone())).unwrap();
-    world.submit(0, 0, None, figures).unwrap();
+    world.submit(0, 0, 1, figures).unwrap();
     world.play([Step::Wait(seconds(5)), Step::Backup(0)])?;
     assert_eq!(approvers(&world, &proposal), set([0]));
     Ok((world, proposal))

@@ -63,7 +63,13 @@ impl Script<'_> {
             let seeded = session.shape(dealer, purpose).seeded_count(self.roster.committee());
             let digest = Digest::of("test", &dealer);
             let seeded = (0..seeded).collect();
-            let deal = avss::Motion::Deal { purpose, seeded, header: digest, label: digest };
+            let deal = avss::Motion::Deal {
+                purpose,
+                seeded,
+                header: digest,
+                label: digest,
+                revision: Default::default(),
+            };
             (dealer, Vote::In(id, deal.into()))
         };
         self.commit((0..PROMPT + 5).map(header).collect::<Vec<_>>());

@@ -120,7 +120,9 @@ fn copy_record(record: Record, new: &mut dyn Disk, place: Place) -> Vec<(u32, Su
     OWN_ROWS.put(new, &place, &(me, outcome.own_rows(me)));
     CERTIFICATES.put(new, &place, &certificate);
     let submission = |(version, state, receipt)| match (state, receipt) {
-        (_, Some(receipt)) => (version, Submission::Accepted { receipt }),
+        (_, Some(receipt)) => {
+            (version, Submission::Accepted { receipt: tidewater_protocol::Receipt::from(receipt) })
+        }
         (SubmissionState::Replaced, _) => (version, Submission::Replaced),
         (SubmissionState::Late, _) => (version, Submission::Late),
         (SubmissionState::Dealing | SubmissionState::Accepted, _) => (version, Submission::Dealing),

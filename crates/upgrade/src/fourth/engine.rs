@@ -110,7 +110,7 @@ impl From<BookState> for Submission {
     fn from(state: BookState) -> Self {
         match state {
             BookState::Dealing => Self::Dealing,
-            BookState::Accepted(receipt) => Self::Accepted { receipt },
+            BookState::Accepted(receipt) => Self::Accepted { receipt: receipt.into() },
             BookState::Replaced => Self::Replaced,
             BookState::Late => Self::Late,
             BookState::Withdrawn => Self::Withdrawn,

@@ -21,7 +21,7 @@ use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
 };
-use tidewater_base::{Digest, Identity, Party, PartySet, codec};
+use tidewater_base::{Digest, Identity, Party, PartySet, Revision, codec};
 use tidewater_program::{Plan, Prover};
 use tidewater_sharing::dealing::{self, Header, Shape, Source};
 
@@ -32,7 +32,8 @@ struct Draft {
     /// The header as it is served.
     encoded: Bytes,
     header_digest: Digest,
-    label: Digest,
+    /// An input's revision, and the digest of its label.
+    book: (Revision, Digest),
     /// The Δ of each party that has not acked.
     deltas: BTreeMap<Party, Bytes>,
     /// The parties that have been sent theirs. A lot's may be dropped after that, and dealt again.
@@ -96,8 +97,8 @@ impl Dealer {
                     let purpose = draft.purpose;
                     let seeded = draft.header.seeded;
                     let header = draft.header_digest;
-                    let label = draft.label;
-                    cx.motion(session, Motion::Deal { purpose, seeded, header, label });
+                    let (revision, label) = draft.book;
+                    cx.motion(session, Motion::Deal { purpose, seeded, header, label, revision });
                 }
                 DraftPhase::Chasing(id, chase) => {
                     let dealing = &session.avss.dealings[id];
@@ -133,14 +134,16 @@ impl Dealer {
         let entry = filings.newest()?;
         let purpose = entry.purpose();
         let before = entry.dealt;
-        let label = entry.label();
+        let book = (entry.revision, entry.label);
         let draft = self.drafts.get(&purpose.slot());
         let is_drafted =
             draft.zip(before).is_some_and(|(draft, (_, named))| draft.header_digest == named);
         // The last header that the ledger takes may be this one's, from before a restart.
         let is_pending =
             session.pending_of(cx.me).is_some_and(|it| Some(it.digest) == entry.digest());
-        require(!is_drafted && (is_pending || session.takes_header(cx.me, purpose)))?;
+        require(
+            !is_drafted && (is_pending || session.takes_dealing(cx.me, purpose, entry.revision)),
+        )?;
         let identity = cx.identity;
         let shape = session.shape(cx.me, purpose);
         let seeded =
@@ -155,9 +158,9 @@ impl Dealer {
             cx.halt(Halt::UnsoundDealing);
             return None;
         }
-        filings.record_dealing(cx.disk, seeded, dealt.header.digest());
+        filings.record_dealing(cx, seeded, dealt.header.digest());
         self.drafts.retain(|slot, _| !matches!(slot, Slot::Input(_)));
-        self.add_draft(cx, session, purpose, label, dealt);
+        self.add_draft(cx, session, purpose, book, dealt);
         Some(())
     }
 
@@ -204,7 +207,7 @@ impl Dealer {
         } else {
             let sent = dealt.deltas.iter().filter(|(party, _)| **party != cx.me);
             self.pacing.note(cx, sent.map(|(_, delta)| delta.len()).sum());
-            self.add_draft(cx, session, purpose, Digest::default(), dealt);
+            self.add_draft(cx, session, purpose, Default::default(), dealt);
         }
         Some(())
     }
@@ -221,7 +224,7 @@ impl Dealer {
         cx: &Cx,
         session: &Session,
         purpose: Purpose,
-        label: Digest,
+        book: (Revision, Digest),
         dealt: dealing::Dealing,
     ) {
         let dealing::Dealing { header, deltas } = dealt;
@@ -233,7 +236,7 @@ impl Dealer {
             header,
             encoded,
             header_digest,
-            label,
+            book,
             deltas,
             served,
             phase: DraftPhase::Posting,
@@ -258,7 +261,7 @@ impl Draft {
             session.dealing_in(slot, cx.me).filter(|posted| posted.header == self.header_digest);
         let Some(dealing) = posted else {
             return matches!(self.phase, DraftPhase::Posting)
-                && session.takes_header(cx.me, self.purpose);
+                && session.takes_dealing(cx.me, self.purpose, self.book.0);
         };
         self.deltas.retain(|party, _| !dealing.acks.contains(*party));
         if dealing.complete {

@@ -54,7 +54,13 @@ impl Input {
         let purpose = self.purpose;
         let seeded = self.header.seeded;
         let header = self.header.digest();
-        Motion::Deal { purpose, seeded, header, label: Default::default() }
+        Motion::Deal {
+            purpose,
+            seeded,
+            header,
+            label: Default::default(),
+            revision: Default::default(),
+        }
     }
 
     /// Has the log name it, and these parties ack it.

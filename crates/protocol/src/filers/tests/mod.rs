@@ -155,7 +155,13 @@ impl Rig {
         let header = Digest::default();
         let label = Digest::default();
         let first = self.bench.ledger.record.next_id.id::<DealingId>().0;
-        let deal = avss::Motion::Deal { purpose, seeded: set(7 - count..7), header, label };
+        let deal = avss::Motion::Deal {
+            purpose,
+            seeded: set(7 - count..7),
+            header,
+            label,
+            revision: Default::default(),
+        };
         assert_eq!(self.bench.cast(0..5, deal), None);
         (first..first + 5).for_each(|id| self.ack(DealingId(id), 0..6));
     }

@@ -2,12 +2,9 @@
 
 use super::Desk;
 use crate::{
-    Origin, Refusal, avss,
+    Offer, Refusal, avss,
     context::cx::Cx,
-    member::{
-        filing::{Filings, Offer},
-        proposals::Proposals,
-    },
+    member::{filing::Filings, proposals::Proposals},
     results::Results,
 };
 
@@ -22,9 +19,12 @@ impl Desk {
         offer: Offer,
     ) -> Result<u32, Refusal> {
         if let Some(closure) = self.closure(cx, &name) {
-            let me = cx.me;
-            let counted = results.accepted_input(&mut cx.view(), &name, me).map(|(_, input)| input);
-            return Filings::load(cx.disk, &name).repeat_when_closed(&offer, counted, closure);
+            return match self.filings.get_mut(&name) {
+                Some(filings) => filings.repeat_when_closed(cx, results, &offer, closure),
+                None => {
+                    Filings::load(cx.disk, &name).repeat_when_closed(cx, results, &offer, closure)
+                }
+            };
         }
         let session = cx.ledger.session_named(&name);
         let terms = self.orders.approvals.get(&name);
@@ -33,8 +33,7 @@ impl Desk {
             return Err(Refusal::Unknown(name));
         };
         // Figures go by position, so under other terms or members they would be another book.
-        let Origin { roster, proposal, .. } = offer.origin;
-        if (roster, proposal) != (cx.identity.roster.id(), terms.proposal) {
+        if (offer.roster, offer.proposal) != (cx.identity.roster.id(), terms.proposal) {
             return Err(Refusal::OtherTerms(name));
         }
         if cx.ledger.record.convicts.contains_key(&cx.me) {
@@ -53,32 +52,32 @@ impl Desk {
             let checked = plan.check_figures(&offer.figures);
             checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
         }
+        if let Some(version) = filings.repeat_when_open(cx, results, &offer)? {
+            return Ok(version);
+        }
+        if offer.is_bare && filings.note_order(cx, terms.proposal, plan) {
+            return Err(Refusal::Conflict(format!(
+                "the terms or the members of {name:?} have changed, so bare figures may be in another \
+                 order; name those that they are for, with `proposal=DIGEST&roster=FINGERPRINT`"
+            )));
+        }
         if self.room.refuses(cx.ledger, &self.means, terms, &offer.figures) {
             return Err(Refusal::Conflict(format!(
                 "this node has no disk for {name:?} beside the books of other sessions; cancel those \
                  that will not run, free some disk, or submit once they have ended"
             )));
         }
-        filings.learn(cx, &self.earlier_trails);
-        let version = filings.submit(cx, offer);
+        let version = filings.file(cx, offer);
         // Another book may come before the next turn.
         self.room.weigh_own(cx, terms, plan, filings);
         version
     }
 
     pub(super) fn follow_books(&mut self, cx: &mut Cx, results: &Results) {
-        for filings in self.filings.values_mut() {
-            filings.learn(cx, &self.earlier_trails);
-            filings.advance(cx, results);
-        }
+        self.receipts.advance(cx, results, self.filings.values());
+        self.filings.values_mut().for_each(|filings| filings.advance(cx, results));
         self.lost_receipts.advance(cx, results);
         self.copies.advance(cx, results);
-        // A restored node may not approve a session again before its secret changes.
-        for (name, trails) in &cx.ledger.record.trails {
-            if cx.thorough && trails.contains_key(&cx.me) && !self.filings.contains_key(name) {
-                Filings::load(cx.disk, name).learn(cx, &self.earlier_trails);
-            }
-        }
         for session in cx.ledger.sessions.values().filter(|session| !session.is_sealed()) {
             let filings = self.filings.get(&session.terms.name);
             // Only a lost disk leaves an input that nobody is dealing. Those that acked it would lack

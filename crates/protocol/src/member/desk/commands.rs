@@ -5,10 +5,7 @@ use crate::{
     Command, Cutoff, MAX_APPROVALS, MAX_DOCUMENT, MAX_NAME, Means, Proposal, Refusal, Reply, Terms,
     context::cx::Cx,
     filers::FilerTerms,
-    member::{
-        filing::{Filings, Offer},
-        proposals::Proposals,
-    },
+    member::{filing::Filings, proposals::Proposals},
     results::Results,
     session::Stance,
 };
@@ -44,8 +41,7 @@ impl Desk {
             | Command::Membership(_) => {}
         }
         match command {
-            Command::Submit { session, key, figures, origin, overtakes } => {
-                let offer = Offer { key, figures, origin, overtakes };
+            Command::Submit { session, offer } => {
                 let version = self.submit(cx, proposals, results, session, offer)?;
                 return Ok(Reply::Submitted(version));
             }

@@ -11,10 +11,14 @@ mod words;
 
 pub(crate) use cutoffs::has_reached_cutoff;
 
-use super::{copies::Copies, filing::Filings, lost_receipts::LostReceipts, room::Room};
+use super::{
+    copies::Copies,
+    filing::{Filings, receipts::OwnReceipts},
+    lost_receipts::LostReceipts,
+    room::Room,
+};
 use crate::{
     Means, Refusal, SessionId, Terms,
-    avss::EarlierTrails,
     context::cx::Cx,
     ledger::Session,
     results::Results,
@@ -60,7 +64,7 @@ impl Orders {
 pub(crate) struct Desk {
     pub orders: Orders,
     filings: BTreeMap<String, Filings>,
-    pub earlier_trails: EarlierTrails,
+    receipts: OwnReceipts,
     pub lost_receipts: LostReceipts,
     pub copies: Copies,
     means: Means,
@@ -81,7 +85,7 @@ impl Desk {
         Self {
             orders,
             filings,
-            earlier_trails: EarlierTrails::default(),
+            receipts: OwnReceipts::default(),
             lost_receipts: LostReceipts::default(),
             copies: Copies::load(disk),
             means: Means::default(),

@@ -20,8 +20,9 @@ impl Desk {
     ) {
         for terms in self.orders.approvals.values() {
             if let Some((plan, filings)) =
-                proposals.plan(terms.proposal).zip(self.filings.get(&terms.name))
+                proposals.plan(terms.proposal).zip(self.filings.get_mut(&terms.name))
             {
+                filings.note_order(cx, terms.proposal, plan);
                 self.room.weigh_own(cx, terms, plan, filings);
             }
         }

@@ -46,7 +46,13 @@ impl Bench {
         let purpose = Purpose::Lot { lot, nonce: [0; 16] };
         let seeded = set(0..self.session().shape(0, purpose).seeded_count(self.committee));
         let [header, label] = [Digest::default(); 2];
-        assert_eq!(self.cast(dealers, avss::Motion::Deal { purpose, seeded, header, label }), None);
+        assert_eq!(
+            self.cast(
+                dealers,
+                avss::Motion::Deal { purpose, seeded, header, label, revision: Default::default() }
+            ),
+            None
+        );
         lot
     }
 

@@ -1,0 +1,143 @@
+//! What a bank's client and its engine say to each other about the bank's books.
+
+use crate::Receipt;
+use serde::{Deserialize, Serialize};
+use tidewater_base::{Digest, Revision};
+
+/// A book as a client gives it.
+#[derive(Clone)]
+pub struct Offer {
+    /// The sender's number for it. The highest counts.
+    pub revision: Revision,
+    /// The sender's random secret. Whoever gives it again may have figures compared with this book's.
+    pub key: Option<[u8; 16]>,
+    /// Who sends it.
+    pub sender: Sender,
+    /// The figures.
+    pub figures: Vec<i128>,
+    /// The fingerprint of the roster that they were read with. They are filed under no other.
+    pub roster: Digest,
+    /// The digest of the proposal that they were read with, likewise.
+    pub proposal: Digest,
+    /// Whether the client put them in order itself, and has not said for which terms.
+    pub is_bare: bool,
+}
+
+impl Offer {
+    /// A book of the owner's, without a key.
+    pub fn new(roster: Digest, proposal: Digest, revision: Revision, figures: Vec<i128>) -> Self {
+        Self {
+            revision,
+            key: None,
+            sender: Sender::Owner,
+            figures,
+            roster,
+            proposal,
+            is_bare: false,
+        }
+    }
+}
+
+/// How far a book's sender is trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sender {
+    /// It may not know the bank's books, so no answer to it depends on the figures of another's.
+    Blind,
+    /// It may read them.
+    Reader,
+    /// It owns the node. A session's last dealings are kept for it.
+    Owner,
+}
+
+/// The refusal of a book whose revision is not above the one that stands, and that is no repeat.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Taken {
+    /// The session's name.
+    pub session: String,
+    /// The revision that stands.
+    pub revision: Revision,
+    /// Its receipt, if it has one.
+    pub receipt: Option<Receipt>,
+    /// Whether the session still takes corrections.
+    pub is_open: bool,
+}
+
+impl std::fmt::Display for Taken {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self { session, revision, .. } = self;
+        write!(
+            f,
+            "revision {revision} of the book for {session:?} stands, so nothing was filed. "
+        )?;
+        match revision.next().filter(|_| self.is_open) {
+            Some(next) => {
+                write!(f, "To correct it, give `--revision {next}`, or `revision={next}`. ")?
+            }
+            None => write!(f, "It can no longer be corrected. ")?,
+        }
+        write!(
+            f,
+            "A repeat needs the same revision and figures, and the first request's key (a UUID) or the \
+             right `read`; after a lost disk, that key or `tidewater recover`"
+        )
+    }
+}
+
+/// A bank's books for one session.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OwnBooks {
+    /// What this disk knows of, by rising revision.
+    pub submissions: Vec<OwnSubmission>,
+    /// The book that the result names, or else the ledger. After a lost disk it may be none of those.
+    pub counted: Option<CountedBook>,
+    /// Whether this party has that result or a current ledger, and so knows which book counts.
+    pub is_sure: bool,
+}
+
+/// The book that counts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CountedBook {
+    /// The version of its submission, if this disk has that.
+    pub version: Option<u32>,
+    /// Its revision, unless only the certificate is left of it.
+    pub revision: Option<Revision>,
+    /// Its receipt, once that is here.
+    pub receipt: Option<Receipt>,
+}
+
+/// One of a bank's submissions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OwnSubmission {
+    /// What the client was told. A lost disk may give it out twice.
+    pub version: u32,
+    /// The sender's number.
+    pub revision: Revision,
+    /// The digest of its label, which no other book has. Earlier releases' have none.
+    pub label: Option<Digest>,
+    /// The version of the newest later one that counts or is being dealt.
+    pub later: Option<u32>,
+    /// Where it stands.
+    pub state: Submission,
+}
+
+/// Where one of this bank's submissions stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", tag = "state")]
+#[expect(clippy::large_enum_variant, reason = "most have a receipt, and a session has few")]
+pub enum Submission {
+    /// It is being dealt.
+    Dealing,
+    /// It was accepted. It counts unless a higher revision was accepted too.
+    Accepted {
+        /// The proof of that.
+        receipt: Receipt,
+    },
+    /// Another book took its place before it got a receipt.
+    Replaced,
+    /// The session closed first.
+    Late,
+    /// The bank left its terms, or withdrew its approval, before it got a receipt.
+    Withdrawn,
+    /// Its roster ended, or its figures were lost, before it got a receipt.
+    Interrupted,
+}

@@ -1,0 +1,64 @@
+//! Where each of the bank's submissions stands, held against the book that counts.
+//!
+//! A disk's own states may date from before a crash, a restore or a change of roster.
+
+use super::{Entry, Filings, State};
+use crate::{
+    CountedBook, Ledger, OwnBooks, OwnSubmission, Submission,
+    results::{Results, archive::REGAINED},
+};
+use tidewater_base::{Disk, Identity};
+
+impl Filings {
+    /// `is_current` says whether the ledger is.
+    pub fn report(
+        &self,
+        identity: &Identity,
+        ledger: &Ledger,
+        results: &Results,
+        is_current: bool,
+        disk: &mut dyn Disk,
+    ) -> OwnBooks {
+        let name = &self.name;
+        let is_live = ledger.session_named(name).is_some() || !ledger.names.contains(name);
+        let is_sure = results.place_of(name).is_some() || (is_current && is_live);
+        let counted = self.counted(identity, ledger, results, disk).filter(|_| is_sure);
+        let is_lost = counted.as_ref().is_some_and(|counted| counted.entry.is_none());
+        let mut state_of = |at, own: &Entry| {
+            if let Some(counted) = counted.as_ref().filter(|counted| counted.entry == Some(at)) {
+                return match counted.receipt.clone() {
+                    Some(receipt) => Submission::Accepted { receipt },
+                    None if counted.roster == identity.roster.id() => Submission::Dealing,
+                    None => Submission::Interrupted,
+                };
+            }
+            match (own.input.and_then(|input| REGAINED.salvage(disk, &input)), own.state) {
+                // It must not pass for the receipt of the book that counts.
+                (Some(_), _) if is_lost => Submission::Replaced,
+                (Some(receipt), _) => Submission::Accepted { receipt },
+                (None, State::Dealing) if self.draft.is_some() => Submission::Dealing,
+                (None, State::Dealing | State::Interrupted) => Submission::Interrupted,
+                (None, State::Accepted | State::Replaced) => Submission::Replaced,
+                (None, State::Late) => Submission::Late,
+                (None, State::Withdrawn) => Submission::Withdrawn,
+            }
+        };
+        let counting = counted.as_ref().and_then(|counted| counted.entry);
+        let (mut submissions, mut later) = (Vec::new(), None);
+        for (at, own) in self.saved.entries.iter().enumerate().rev() {
+            let state = state_of(at, own);
+            let stands = counting == Some(at)
+                || matches!(state, Submission::Dealing | Submission::Accepted { .. });
+            let (version, revision, label) = (own.number, own.revision, own.label());
+            submissions.push(OwnSubmission { version, revision, label, later, state });
+            later = later.or(stands.then_some(version));
+        }
+        submissions.reverse();
+        let counted = counted.map(|counted| CountedBook {
+            version: counting.map(|at| self.saved.entries[at].number),
+            revision: counted.revision,
+            receipt: counted.receipt,
+        });
+        OwnBooks { submissions, counted, is_sure }
+    }
+}
