@@ -1,5 +1,7 @@
 # Filers that are held up, or told what no longer holds
 
+*In part. Confirmations are gone: see [signed-seats](signed-seats.md).*
+
 [The review](review-of-filers.md) left five faults open. They had two roots: a signature was taken as news, and a minimum rate was taken as a test of honesty.
 
 ## A receipt is not news

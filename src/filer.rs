@@ -9,18 +9,23 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use std::{
-    cell::LazyCell,
     io::{IsTerminal, stderr},
     path::PathBuf,
-    time::Instant,
+    sync::Once,
+    time::{Duration, Instant},
 };
-use tidewater_base::Digest;
-use tidewater_filer::{Carrier, Filer, FilingError, Night, Pins, Stage, Unnamed, Wishes};
+use tidewater_base::{Digest, Revision};
+use tidewater_filer::{
+    Accepted, Carrier, Evidence, Filer, FilingError, Night, Pins, Stage, Wishes,
+};
+use tidewater_node::{
+    ClientError,
+    api::{Code, Problem},
+};
 use tidewater_program::{
     Status,
     library::{Disclosure, clearing_source_with_filers},
 };
-use tidewater_protocol::filers::FilerReceipt;
 use tidewater_tables::{Book, Source, plain_lines, read_book};
 
 /// Takes a terminal's cursor to the start of its line, and erases that.
@@ -36,7 +41,7 @@ pub enum Command {
     Init(Init),
     /// File a book through members' listeners, or correct it, and wait for the receipt
     Submit(Submit),
-    /// Verify the saved receipt for a night, offline
+    /// Verify the saved receipt for a night, or the proof of its result, offline
     Verify(Verify),
 }
 
@@ -68,10 +73,13 @@ pub struct Submit {
     /// A member's listener, such as `https://filers.alder.example:7402`; give several
     #[arg(long, value_name = "URL", required = true)]
     via: Vec<String>,
-    /// The session's name [default: the one that is due, if no other can be meant]
+    /// The night's name (required)
     #[arg(long)]
     session: Option<String>,
-    /// Replace a book that counts already
+    /// The book's number. The highest counts, so a job that runs again undoes no correction [default: 1]
+    #[arg(long, value_name = "N")]
+    revision: Option<Revision>,
+    /// Correct the first book: the same as --revision 2, unless that gives another
     #[arg(long)]
     replace: bool,
     #[command(flatten)]
@@ -126,65 +134,73 @@ impl Init {
 
 impl Submit {
     fn run(self, context: &Context) -> Result<()> {
+        let unnamed = "name the night with --session, as in `--session clearing-2030-01-31`. Since \
+                       version 0.4.0 no night is guessed";
+        let name = self.session.as_ref().ok_or_else(|| Kind::Invalid.because(unnamed))?;
         let filer = Filer::open(context.folder().path())?;
-        let start = Instant::now();
+        let (start, timeout) = (Instant::now(), self.patience.duration());
         let ca = context.authorities()?;
         let via = self.via.iter().map(|url| Carrier::new(url, ca.as_deref()));
-        let timeout = self.patience.duration();
-        let patient = |it: Carrier| {
-            it.with_terms_patience(Carrier::TERMS_PATIENCE, timeout)
-                .until(start.checked_add(timeout))
-        };
+        let patient = |it: Carrier| it.with_terms_patience(Carrier::TERMS_PATIENCE, timeout);
         let via = via.map(|it| it.map(patient)).collect::<Result<Vec<_>, _>>()?;
-        // They are opened only for a night that a quorum has signed, and only once, as one may be a pipe.
-        let mut files = LazyCell::new(|| self.format.open_all(&self.files));
-        let figures = |night: &Night| Some(read(night, files.as_ref().ok()?).ok()?.figures);
-        let night = match &self.session {
-            Some(name) => filer.find(&via, name),
-            None => filer.find_due(&via, Unnamed { replace: self.replace, read: &figures }),
-        };
-        let night = night.map_err(classify)?;
-        let book = read(&night, &std::mem::replace(&mut *files, Ok(Vec::new()))?)?;
-        if !context.json {
-            eprintln!("Filing for {}.", night.name());
-        }
+
         let is_watched = !context.json && stderr().is_terminal();
-        let wishes = Wishes {
-            replace: self.replace,
-            gives_up: Some(&|| start.elapsed() >= timeout),
-            watches: is_watched.then_some(&|stage| eprint!("{CLEAR_LINE}{}", progress(stage))),
+        let said_why = Once::new();
+        let watches = |stage: Stage| match stage {
+            Stage::Finding(news) if !context.json => {
+                said_why.call_once(|| eprintln!("Waiting for the night: {}.", printable(news)));
+            }
+            _ if is_watched => eprint!("{CLEAR_LINE}{}", progress(stage)),
+            _ => {}
         };
-        let receipt = filer.file(&night, &via, &book.figures, wishes);
+        let usual = if self.replace { Revision::SECOND } else { Revision::FIRST };
+        let gives_up = || start.elapsed() >= timeout;
+        let wishes = Wishes {
+            revision: self.revision.unwrap_or(usual),
+            gives_up: (timeout != Duration::MAX).then_some(&gives_up),
+            watches: Some(&watches),
+        };
+        // The files are opened only for a night that a quorum has signed.
+        let night = filer.await_night(&via, name, wishes).map_err(classify)?;
+        let book = read(&night, &self.format.open_all(&self.files)?)?;
+        let accepted = filer.file(&night, &via, &book.figures, wishes);
         if is_watched {
             eprint!("{CLEAR_LINE}");
         }
-        let receipt = receipt.map_err(classify)?;
+        let accepted = accepted.map_err(classify)?;
         let totals: String = book.totals.iter().map(|totals| format!("{totals}\n")).collect();
-        let path = filer.receipt_path(night.name());
-        context.print(
-            &json!({ "session": night.name(), "totals": book.totals, "receipt": receipt }),
-            format!("{totals}{} Its receipt is {}.", describe(&receipt)?, path.display()),
-        )
+        let (kind, path) = match accepted.evidence {
+            Evidence::Root(_) => ("proof", filer.proof_path(name)),
+            _ => ("receipt", filer.receipt_path(name)),
+        };
+        let mut fields = to_json(name, &accepted);
+        fields["totals"] = json!(book.totals);
+        let text =
+            format!("{totals}{} Its {kind} is {}.", describe(name, &accepted)?, path.display());
+        context.print(&fields, text)
     }
 }
 
 impl Verify {
     fn run(self, context: &Context) -> Result<()> {
         let filer = Filer::open(context.folder().path())?;
-        let night = filer.kept_night(&self.session).map_err(classify)?;
-        let Some(receipt) = filer.kept_receipt(&night)? else {
-            return Err(Kind::Unsound.because("this folder has no valid receipt for that night"));
+        let name = &self.session;
+        let Some(accepted) = filer.kept_evidence(name).map_err(classify)? else {
+            return Err(
+                Kind::Unsound.because("this folder has no valid receipt or proof for that night")
+            );
         };
-        let mut text = describe(&receipt)?;
+        let mut text = describe(name, &accepted)?;
         if !self.files.is_empty() {
+            let night = filer.kept_night(name).map_err(classify)?;
             let figures = read(&night, &self.format.open_all(&self.files)?)?.figures;
-            if !filer.is_for(&night, &receipt, &figures).map_err(classify)? {
-                return Err(Kind::Unsound.because("the receipt is for other figures than these"));
+            if !filer.is_for(&night, &accepted, &figures)? {
+                return Err(Kind::Unsound.because("the accepted book has other figures than these"));
             }
             text += " It has these figures.";
         }
-        context
-            .print(&receipt.statement, text + &format!(" Roster {} signed that.", receipt.roster))
+        let text = format!("{text} Roster {} signed that.", accepted.roster());
+        context.print(&to_json(name, &accepted), text)
     }
 }
 
@@ -200,17 +216,42 @@ fn progress(stage: Stage) -> String {
             format!("Sending [{done:BAR$}] {sent:.1} of {len:.1} MB")
         }
         // It may be a listener's text.
-        Stage::Waiting(news) => format!("Waiting for the receipt: {:.NEWS$}", printable(news)),
+        Stage::Finding(news) | Stage::Waiting(news) => {
+            format!("Waiting for the receipt: {:.NEWS$}", printable(news))
+        }
     }
 }
 
-fn describe(receipt: &FilerReceipt) -> Result<String> {
-    let filed = &receipt.statement;
-    let subject = format!("Book {} of this filer's for {}", filed.seat.count, filed.session);
-    match filed.seat.status {
-        Status::Counted => Ok(format!("{subject} counts.")),
-        _ => Err(Kind::Refused.because(format!("{subject} was found out of range"))),
+/// Only the root of a result says that a book counted.
+fn describe(night: &str, accepted: &Accepted) -> Result<String> {
+    let (book, stands) = match accepted.evidence {
+        Evidence::Root(_) => (format!("Revision {}", accepted.revision), "counted in"),
+        Evidence::Receipt(_) => (format!("Revision {}", accepted.revision), "is accepted for"),
+        Evidence::EarlierReceipt(_) => {
+            (format!("Version {}", accepted.seat.count), "was accepted for")
+        }
+    };
+    match accepted.seat.status {
+        Status::Counted => Ok(format!("{book} of this filer's book {stands} {night}.")),
+        _ => Err(Kind::Refused
+            .because(format!("{book} of this filer's book for {night} is out of range"))),
     }
+}
+
+fn to_json(night: &str, accepted: &Accepted) -> serde_json::Value {
+    let (receipt, proof) = match &accepted.evidence {
+        Evidence::Receipt(receipt) => (json!(receipt), None),
+        Evidence::EarlierReceipt(receipt) => (json!(receipt), None),
+        Evidence::Root(proof) => (json!(null), Some(proof)),
+    };
+    json!({
+        "session": night,
+        "revision": accepted.revision,
+        "seat": accepted.seat,
+        "counted": proof.map(|_| true),
+        "receipt": receipt,
+        "proof": proof,
+    })
 }
 
 fn classify(error: FilingError) -> anyhow::Error {
@@ -218,11 +259,17 @@ fn classify(error: FilingError) -> anyhow::Error {
         FilingError::Folder(cause) => cause.into(),
         FilingError::Carrier(cause) => cause.into(),
         FilingError::Untrusted(_) | FilingError::Foreign(_) => Kind::Unsound.because(error),
-        FilingError::Ambiguous(_) => Kind::Invalid.because(error),
-        FilingError::NoNight(_) | FilingError::HandedOver | FilingError::Unknown { .. } => {
+        FilingError::Invalid(_) => Kind::Invalid.because(error),
+        FilingError::NotYet(_) | FilingError::HandedOver | FilingError::Unknown(_) => {
             Kind::Unavailable.because(error)
         }
         FilingError::Unfit(_) | FilingError::Refused(_) => Kind::Refused.because(error),
-        FilingError::Unsent(_) | FilingError::Timeout { .. } => Kind::Timeout.because(error),
+        FilingError::Taken { revision, message } => {
+            let problem =
+                Problem { revision: Some(revision.get()), ..Problem::new(Code::Taken, message) };
+            ClientError::Refused(problem).into()
+        }
+        FilingError::Unprovable(_) => Kind::Failed.because(error),
+        FilingError::Timeout(_) => Kind::Timeout.because(error),
     }
 }

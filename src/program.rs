@@ -169,7 +169,7 @@ fn evaluate(plan: &Plan, folder: &InputFolder, books: &[Option<Vec<i128>>]) -> R
         filed.push(read_book(&theirs, &bank_names(folder.banks), &files)?.figures);
     }
     let mut outcome = plan.evaluate_with_filers(books, &filed);
-    outcome.list_seats(&seats);
+    outcome.list_seats(seats);
     Ok(outcome)
 }
 

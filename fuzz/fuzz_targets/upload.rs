@@ -50,7 +50,8 @@ static NIGHT: LazyLock<Night> = LazyLock::new(|| {
     let opened = Attested::new(&members[0].roster, opened, signatures);
     let form = Form::verify(members[0].roster.clone(), &limits, &opened, &proposal).unwrap();
     let seeded = (0..1).collect();
-    let (packet, _) = form.deal(&secrets(), &Entropy::new([0; 32]), None, seeded, &[1; 3]).unwrap();
+    let entropy = Entropy::new([0; 32]);
+    let packet = form.deal(&secrets(), &entropy, Default::default(), None, seeded, &[1; 3]).unwrap();
     let mut bytes = Vec::new();
     encode(&form, &packet).read_to_end(&mut bytes).unwrap();
     Night { form, packet, bytes }

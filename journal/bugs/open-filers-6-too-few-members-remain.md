@@ -1,6 +1,6 @@
 # A filer gets no receipt from a member that has joined since, or once at most t of its night's members remain
 
-**Still open.** It is what [the fix](filers-6-no-receipt-later.md) left of a find by a model acting as a tester. The book counts, and `submit` fails and says that it cannot know.
+**Fixed since** by [signed-seats](../signed-seats.md). It is what [the fix](filers-6-no-receipt-later.md) left of a find by a model acting as a tester. The book counts, and `submit` fails and says that it cannot know.
 
 **Cause.** A member gets no result from before it joined, so its listener knows neither the register nor the seats. With at most t members that have the result, all of those may be liars, and nobody can sign on their word.
 

@@ -1,6 +1,6 @@
 # Registered filers that cheat together delay an honest one at a listener
 
-**Still open.** Found by reading, by a model that [reviewed the listener](../filers-held-up.md).
+**Now one of the README's limits,** with a test of its bound. Found by reading, by a model that [reviewed the listener](../filers-held-up.md).
 
 **How it shows.** In the model of the listener's places, 2,000 filers that trickle come a second before an honest one. Its upload needs 66 s, and takes 84 s. With a worse place in the order of retries it could wait four minutes (calculated).
 

@@ -14,7 +14,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use tidewater_base::{Digest, Entropy, Secrets, codec};
+use tidewater_base::{Digest, Entropy, Revision, Secrets, codec};
 use tidewater_filer::{Carrier, Filer, Night};
 
 /// More than a listener has places for.
@@ -81,9 +81,8 @@ impl Siege {
 
     /// Sends the head of a cheat's request, from an address of its own.
     fn ask(&self, bank: usize, cheat: u8, method: &str, path: &str, headers: &str) -> TcpStream {
-        let path = format!("/v1/nights/{}{path}", self.night.proposal());
         let now = tidewater_clock::unix().as_secs();
-        let asked = (self.listeners[bank].to_string(), method, &path, now);
+        let asked = (self.listeners[bank].to_string(), method, path, now);
         let signature = secrets(cheat).sign(Digest::of("tidewater 1 filer's request", &asked));
         let pass = hex::encode(codec::encode(&(secrets(cheat).public_key(), now, signature)));
         let mut stream = connect(cheat, self.listeners[bank]);
@@ -98,7 +97,8 @@ impl Siege {
         let seeded = self.night.seeded();
         let figures = vec![0; form.plan().input_len()];
         let entropy = Entropy::new([0; 32]);
-        let (packet, _) = form.deal(&secrets(cheat), &entropy, None, seeded, &figures).unwrap();
+        let packet =
+            form.deal(&secrets(cheat), &entropy, Revision::FIRST, None, seeded, &figures).unwrap();
         let (docket, delta) = form.lengths();
         let mut bytes = [docket, delta, 3].map(|len| (len as u64).to_le_bytes()).concat();
         bytes.extend(codec::encode(&packet.docket));
@@ -112,7 +112,8 @@ impl Siege {
     /// Uploads all of a packet but its last bytes, unless it is refused.
     fn stop_short(&self, bank: usize, cheat: u8, book: Digest, bytes: &[u8]) -> Option<TcpStream> {
         let headers = format!("content-length: {}\r\nexpect: 100-continue\r\n", bytes.len());
-        let mut stream = self.ask(bank, cheat, "PUT", &format!("/books/{book}"), &headers);
+        let path = format!("/v1/nights/{}/books/{book}?revision=1", self.night.proposal());
+        let mut stream = self.ask(bank, cheat, "PUT", &path, &headers);
         let mut answer = [0; 25];
         stream.read_exact(&mut answer).ok().filter(|()| answer.starts_with(b"HTTP/1.1 100"))?;
         stream.write_all(&bytes[..bytes.len() - 1000]).ok()?;
@@ -190,8 +191,8 @@ fn besiege(cells: usize, cap_mib: u64) {
     // Nobody reads an answer. Each cheat asks for more than its burst.
     let mut unread = Vec::new();
     for round in 0..10u8 {
-        let confirmation = format!("/confirmations/{}", Digest([round; 32]));
-        let path = ["", "/seat", &confirmation][usize::from(round % 3)];
+        let terms = format!("/v1/nights/{}", siege.night.proposal());
+        let path = [&terms, "/v1/seats/night", "/v1/seats/night/terms"][usize::from(round % 3)];
         unread.extend((0..CHEATS).map(|cheat| siege.ask(0, cheat, "GET", path, "")));
     }
     siege.banks_file("unread answers", 3);

@@ -32,9 +32,21 @@ fn a_filer_files_by_the_manual_and_reads_no_book_for_terms_that_no_quorum_signed
 
     let submit =
         format!("-C fund filer submit book.csv --via http://{listen} --session night --timeout 60");
-    desk.eventually(&submit, |code, text| code == Some(0) && text.contains("for night counts"));
+    assert!(desk.ok(&submit).contains("Revision 1 of this filer's book is accepted for night."));
+    desk.fails(&submit.replace(" --session night", ""), 2, "name the night with --session");
+    desk.fails(
+        &submit.replace("night --timeout 60", "night-2 --timeout 1"),
+        3,
+        "has not opened yet",
+    );
     desk.write("other.csv", "cell,amount\nx,2\n");
-    desk.fails(&submit.replace("book.csv", "other.csv"), 4, "--replace");
+    desk.fails(&submit.replace("book.csv", "other.csv"), 4, "--revision 2");
+    let correct = |book: &str, option: &str| submit.replace("book.csv", book) + option;
+    desk.ok(&correct("other.csv", " --replace"));
+    desk.ok(&correct("book.csv", " --revision 20300131"));
+    desk.fails(&correct("other.csv", " --replace --json"), 4, r#""error":"taken""#);
+    desk.fails(&correct("other.csv", " --replace --json"), 4, r#""revision":20300131"#);
+    assert!(!desk.ok("-C fund filer verify night").contains("counted"));
     assert!(desk.ok("-C fund filer verify night --book book.csv").contains("these figures"));
     desk.fails("-C fund filer verify night --book other.csv", 6, "other figures");
     desk.eventually("-C b status", |_, status| status.contains("1 of 1 filers"));
@@ -48,6 +60,15 @@ fn a_filer_files_by_the_manual_and_reads_no_book_for_terms_that_no_quorum_signed
     assert!(desk.read("out/cells.csv").contains(",7.50,"), "five books of 1.50");
     desk.ok("-C c verify out");
     assert!(desk.ok("-C c report").contains("a position in "));
+    let counted = "Revision 20300131 of this filer's book counted in night.";
+    desk.eventually(&correct("book.csv", " --revision 20300131"), |_, text| text.contains(counted));
+    desk.fails(&correct("other.csv", " --revision 20300132"), 4, "too late");
+    fs::remove_file(desk.path("fund/nights/night/receipt.json")).unwrap();
+    assert!(desk.ok("-C fund filer verify night --book book.csv").contains(counted));
+    desk.fails("-C fund filer verify night --book other.csv", 6, "other figures");
+    let proof = desk.read("fund/nights/night/proof.json");
+    desk.write("fund/nights/night/proof.json", &proof.replace("20300131", "20300132"));
+    desk.fails("-C fund filer verify night", 6, "no valid receipt or proof");
 
     // A listener that offers the same night with one signature too few.
     let kept: serde_json::Value =
@@ -64,7 +85,9 @@ fn a_filer_files_by_the_manual_and_reads_no_book_for_terms_that_no_quorum_signed
         write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{offer}").unwrap();
     });
     desk.fails(
-        &format!("-C fund filer submit unreadable.csv --via http://{via} --session night"),
+        &format!(
+            "-C fund filer submit unreadable.csv --via http://{via} --session night --timeout 0"
+        ),
         6,
         "does not hold",
     );

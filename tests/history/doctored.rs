@@ -377,6 +377,22 @@ const FILED: &[(&str, Forgery)] = &[
             }
         }),
     ),
+    (
+        "filer 0's receipt for book 0 does not verify",
+        ("Filers", true, |history| {
+            each(history, "filer-repeated", |line| {
+                if let Some(leaf) = line["receipt"].get_mut("leaf") {
+                    leaf["salt"] = leaf["key"].clone();
+                }
+            });
+        }),
+    ),
+    (
+        "is told that its only book is taken",
+        ("Filers", true, |history| {
+            each(history, "filer-reran", |line| line["is_taken"] = json!(true))
+        }),
+    ),
     ("ever got a receipt", ("Filers", true, |history| drop_all(history, "filer-receipted"))),
     ("was never sent", ("Filers", true, |history| drop_all(history, "filer-sent"))),
     (
@@ -421,8 +437,8 @@ fn each_forged_filing_breaks_its_promise() {
         "--banks 5 --filers 2 --nights 3 --cells 50 --seed 12 --late 0 --cancelled 1 --handover 2",
     );
     let report = run.finish();
-    assert!(report.contains("1 signed by a later roster"), "{report}");
-    assert!(report.contains("1 corrected without a name"), "{report}");
+    assert!(report.contains("3 proven under a later roster"), "{report}");
+    assert!(report.contains("4 taken"), "{report}");
     // The newcomer has no result with filers.
     assert_caught(&run, 4, FILED.iter().copied());
 }

@@ -22,7 +22,7 @@ def test_no_filer_puts_a_change_off_and_a_held_night_waits_for_its_filer(
     job = [*consortium.clearing, *register]
 
     def files(night: str) -> bool:
-        return fund.run(*file, "--session", night).returncode == 0
+        return fund.run(*file, "--session", night, "--timeout", 10).returncode == 0
 
     consortium.open("night-0", nodes, job)
     assert soon(lambda: files("night-0"), 120)

@@ -247,7 +247,7 @@ def test_a_filers_repeat_stays_out_of_the_night_after_a_long_extension(
 
     cutoff = time.time() + 45
     consortium.open("night-monday", nodes, [*job, utc("%FT%TZ", cutoff)])
-    fund.ok(*file)
+    fund.ok(*file, "--session", "night-monday")
     cutoff += 13 * 3600
     each(lambda node: node.ok("extend", "night-monday", "--to", utc("%FT%TZ", cutoff)), nodes)
     consortium.file("night-monday", nodes)
@@ -256,7 +256,8 @@ def test_a_filers_repeat_stays_out_of_the_night_after_a_long_extension(
     start(nodes)
     consortium.open("night-tuesday", nodes, [*job, utc("%FT%TZ", cutoff + 3600)])
     alder.ok("result", "night-monday", "--wait")
-    fund.answer(*file)
+    assert "night-monday" in fund.ok(*file, "--session", "night-monday")
+    assert "--session" in fund.run(*file).stderr
     strayed = (fund.folder / "nights" / "night-tuesday" / "receipt.json").exists()
     expect(not strayed, "Monday's book has a receipt for Tuesday")
 

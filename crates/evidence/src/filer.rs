@@ -1,9 +1,9 @@
 //! What members tell filers, and how an outcome lists them.
 
-use crate::{Attested, Cutoff, Outcome, Output, Statement, Status};
+use crate::{Outcome, Output, Statement, Status};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewater_base::{Digest, PublicKey};
+use tidewater_base::Digest;
 
 /// A session with a register has opened. A filer deals for nothing else.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub struct Seat {
     pub status: Status,
 }
 
-/// A filer's book is folded into a session's totals. The highest count stands.
+/// A filer's receipt of releases 3 and 4, which had no revisions. The highest count stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Filed {
     /// The session's name.
@@ -42,67 +42,6 @@ pub struct Filed {
     pub seat: Seat,
 }
 
-/// Where a filer stands in a session that is neither cancelled nor abandoned. A receipt outlasts
-/// both, and this cannot be replayed, since it answers a challenge.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Current {
-    /// The digest of the session's proposal.
-    pub proposal: Digest,
-    /// The filer's position in its register.
-    pub position: u32,
-    /// What the filer chose at random, just before it asked.
-    pub challenge: Digest,
-    /// Its newest folded book, if it has one.
-    pub seat: Option<Seat>,
-    /// The cut-off with any extension, unless the session is sealed.
-    pub open_until: Option<Cutoff>,
-}
-
-/// Every session that takes a filer's books, and those that last did, in answer to its challenge. So no
-/// member can hide one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Agenda {
-    /// The filer's key.
-    pub filer: PublicKey,
-    /// What the filer chose at random, just before it asked.
-    pub challenge: Digest,
-    /// The unsealed sessions with filers, but for those whose registers are known to lack the key.
-    pub open: Vec<Listed>,
-    /// This roster's last sessions with filers to be sealed, cancelled or to lapse, in that order.
-    pub closed: Vec<Span>,
-    /// If others may have closed before those, under this roster or an earlier one: a session with
-    /// this id or a higher one opened after all of them had closed.
-    pub older_until: Option<u64>,
-}
-
-/// When a closed session in an [`Agenda`] took books, in the order of the ledger's ids.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Span {
-    /// Its name.
-    pub session: String,
-    /// Its id.
-    pub id: u64,
-    /// A session with this id or a higher one opened after it had closed.
-    pub until: u64,
-}
-
-/// An open session in an [`Agenda`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Listed {
-    /// Its name.
-    pub session: String,
-    /// The cut-off in its terms.
-    pub cutoff: Cutoff,
-}
-
-impl Statement for Agenda {
-    const DOMAIN: &'static str = "tidewater 1 filer's agenda";
-}
-
-impl Statement for Current {
-    const DOMAIN: &'static str = "tidewater 1 filer's confirmation";
-}
-
 impl Statement for Opened {
     const DOMAIN: &'static str = "tidewater 1 opened session";
 }
@@ -110,12 +49,6 @@ impl Statement for Opened {
 impl Statement for Filed {
     const DOMAIN: &'static str = "tidewater 1 filer's receipt";
 }
-
-/// Proof that a filer's book was folded.
-pub type FilerReceipt = Attested<Filed>;
-
-/// Proof of where a filer stood when it asked.
-pub type Confirmation = Attested<Current>;
 
 /// The name of the last output of a job with filers. No program can declare it.
 const SEATS: &str = "filers' seats";
@@ -130,14 +63,14 @@ impl Output {
 impl Outcome {
     /// Lists the seats that have a book, after the program's outputs. The verdict then covers them,
     /// and the encoding of other outcomes stays as it is.
-    pub fn list_seats(&mut self, seats: &BTreeMap<u32, Seat>) {
-        let entries = |(position, seat): (&u32, &Seat)| {
+    pub fn list_seats(&mut self, seats: impl IntoIterator<Item = (u32, Seat)>) {
+        let entries = |(position, seat): (u32, Seat)| {
             let (halves, _) = seat.book.0.as_chunks();
             let is_counted = seat.status == Status::Counted;
             let [first, second] = [halves[0], halves[1]].map(i128::from_le_bytes);
-            [(*position).into(), seat.count.into(), is_counted.into(), first, second].map(Some)
+            [position.into(), seat.count.into(), is_counted.into(), first, second].map(Some)
         };
-        let values = seats.iter().flat_map(entries).collect();
+        let values = seats.into_iter().flat_map(entries).collect();
         let name = SEATS.into();
         self.outputs.push(Output { name, axes: Vec::new(), scale: 0, private: false, values });
     }

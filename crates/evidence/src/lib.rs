@@ -12,6 +12,7 @@ mod input;
 mod job;
 mod outcome;
 mod proposal;
+mod seats;
 mod statement;
 
 pub use bequest::{
@@ -19,11 +20,12 @@ pub use bequest::{
 };
 pub use book::{BookAcceptance, BookPosting, Receipt};
 pub use epoch::{AnyTransfer, EpochChange};
-pub use filer::{Agenda, Confirmation, Current, Filed, FilerReceipt, Listed, Opened, Seat, Span};
+pub use filer::{Filed, Opened, Seat};
 pub use input::{Label, Posting};
 pub use job::Job;
 pub use outcome::{Outcome, Output, OwnRows, Status};
 pub use proposal::{Cutoff, Proposal};
+pub use seats::{End, FilerReceipt, Folded, FoldedBook, Leaf, SeatProof, SeatsRoot, Unproven};
 pub use statement::*;
 
 #[cfg(test)]
@@ -33,9 +35,9 @@ tidewater_golden::pin!(
     format::<Attested<Acceptance>>("evidence-receipt"),
     format::<Receipt>("evidence-book-receipt"),
     format::<Attested<Opened>>("evidence-opened"),
-    format::<FilerReceipt>("evidence-filed"),
-    format::<Confirmation>("evidence-confirmation"),
-    format::<Attested<Agenda>>("evidence-agenda"),
+    format::<Attested<Filed>>("evidence-filed"),
+    format::<FilerReceipt>("evidence-folded"),
+    format::<SeatProof>("evidence-seat-proof"),
     format::<Certificate>("evidence-certificate"),
     format::<Succession>("evidence-succession"),
     format::<Attested<Bequest>>("evidence-bequest"),

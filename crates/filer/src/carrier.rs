@@ -1,19 +1,13 @@
 //! A filer's requests to one member's listener.
 
-use std::{
-    io::Read,
-    time::{Duration, Instant},
-};
+use std::{io::Read, thread, time::Duration};
 use tidewater_api::{
-    Problem,
+    Code, Problem,
     filing::{Asked, Offer, Pass, Standing},
 };
 use tidewater_base::{Digest, Secrets};
 use tidewater_client::{ClientError, Expected, exchange, parse, remote_agent};
-use tidewater_protocol::{
-    Attested, MAX_DOCUMENT,
-    filers::{Agenda, Confirmation},
-};
+use tidewater_protocol::MAX_DOCUMENT;
 use ureq::{
     SendBody,
     http::{Method, Request, Uri, request::Builder},
@@ -41,8 +35,6 @@ pub struct Carrier {
     address: String,
     /// How long it has for a night's terms, and the longest that it may be given.
     terms_patience: (Duration, Duration),
-    /// When the search for a night ends.
-    deadline: Option<Instant>,
 }
 
 impl Carrier {
@@ -57,28 +49,13 @@ impl Carrier {
         let host = parsed.host().unwrap_or_default();
         let address = format!("{host}:{}", parsed.port_u16().unwrap_or(usual_port));
         let terms_patience = (Self::TERMS_PATIENCE, Self::TERMS_PATIENCE);
-        Ok(Self {
-            agent,
-            url: url.trim_end_matches('/').into(),
-            address,
-            terms_patience,
-            deadline: None,
-        })
+        Ok(Self { agent, url: url.trim_end_matches('/').into(), address, terms_patience })
     }
 
     /// The same, with `first` for a night's terms. If no carrier is that fast, the link may be thin,
     /// so each then gets longer and longer, up to `longest`.
     pub fn with_terms_patience(self, first: Duration, longest: Duration) -> Self {
         Self { terms_patience: (first, longest.min(UPLOAD.patience)), ..self }
-    }
-
-    /// The same, which is asked nothing twice in the search for a night once this time has passed.
-    pub fn until(self, deadline: Option<Instant>) -> Self {
-        Self { deadline, ..self }
-    }
-
-    pub(super) fn is_out_of_time(&self) -> bool {
-        self.deadline.is_some_and(|at| Instant::now() >= at)
     }
 
     /// The same with more time for the terms, if an attempt that `took` so long ran out of it.
@@ -98,32 +75,33 @@ impl Carrier {
     }
 
     pub(super) fn proposal(&self, secrets: &Secrets, digest: Digest) -> Result<Vec<u8>> {
-        let bounds = Bounds { bytes: MAX_DOCUMENT as u64 + 1, patience: self.terms_patience.0 };
-        self.get(secrets, &format!("/v1/nights/{digest}"), bounds)
+        self.terms(secrets, &format!("/v1/nights/{digest}"))
     }
 
-    pub(super) fn agenda(&self, secrets: &Secrets, challenge: Digest) -> Result<Attested<Agenda>> {
-        parse(&self.get(secrets, &format!("/v1/agendas/{challenge}"), SMALL)?)
+    pub(super) fn ended_proposal(&self, secrets: &Secrets, name: &str) -> Result<Vec<u8>> {
+        self.terms(secrets, &format!("/v1/seats/{name}/terms"))
+    }
+
+    fn terms(&self, secrets: &Secrets, path: &str) -> Result<Vec<u8>> {
+        let bounds = Bounds { bytes: MAX_DOCUMENT as u64 + 1, patience: self.terms_patience.0 };
+        match self.get(secrets, path, bounds) {
+            // The offer may have had the last of this second's requests.
+            Err(cause) if cause.code() == Some(Code::Unavailable) => {
+                thread::sleep(Duration::from_secs(1));
+                self.get(secrets, path, bounds)
+            }
+            answer => answer,
+        }
     }
 
     pub(super) fn standing(
         &self,
         secrets: &Secrets,
-        proposal: Digest,
+        name: &str,
         book: Option<Digest>,
     ) -> Result<Standing> {
         let query = book.map(|book| format!("?book={book}")).unwrap_or_default();
-        parse(&self.get(secrets, &format!("/v1/nights/{proposal}/seat{query}"), SMALL)?)
-    }
-
-    pub(super) fn confirmation(
-        &self,
-        secrets: &Secrets,
-        proposal: Digest,
-        challenge: Digest,
-    ) -> Result<Confirmation> {
-        let path = format!("/v1/nights/{proposal}/confirmations/{challenge}");
-        parse(&self.get(secrets, &path, SMALL)?)
+        parse(&self.get(secrets, &format!("/v1/seats/{name}{query}"), SMALL)?)
     }
 
     /// Signs an upload of this length. What it returns sends the body, and waits for the answer.

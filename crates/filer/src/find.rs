@@ -1,205 +1,297 @@
 //! Finding a night, and checking it before the book is read. A false catalogue would otherwise be a
 //! question: a filer that holds a cell which it lacks would not upload.
 
-use super::{Carrier, Filer, FilingError, Night, Pins, folder::read_if_there};
-use serde::{Deserialize, Serialize};
+use super::{
+    Accepted, Carrier, Filer, FilingError, Night, Stage, Wishes, round::Round, setbacks::Setbacks,
+};
 use std::{
     collections::VecDeque,
-    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
-use tidewater_api::{Code, RosterFile, cutoff_unix_s, filing::Offered};
-use tidewater_base::{Digest, Roster, codec};
+use tidewater_api::{
+    Code,
+    filing::{Offer, Offered, State},
+};
+use tidewater_base::{Roster, Secrets};
 use tidewater_client::ClientError;
-use tidewater_folder::Error;
-use tidewater_protocol::{Limits, Proposal, filers::Form};
-use tidewater_tables::{Readers, save};
+use tidewater_folder::files::write_json;
+use tidewater_protocol::filers::{End, SeatProof};
 
-/// A listener that is busy is asked this often, a second apart.
-const TRIES: usize = 5;
-const EVIDENCE: &str = "opened.json";
-const PROPOSAL: &str = "proposal.bin";
+/// Between two rounds. A listener takes one request a second, and a round makes up to three.
+const POLL: Duration = Duration::from_secs(3);
 
-/// What a filer keeps of a night beside its proposal, so that it can check a receipt offline.
-#[derive(Serialize, Deserialize)]
-struct Kept {
-    roster: RosterFile,
-    offered: Offered,
+/// One search for a night.
+struct Search<'a> {
+    filer: &'a Filer,
+    name: &'a str,
+    via: Vec<Carrier>,
+    setbacks: Setbacks,
+    /// How many members may lie, once some listener has shown the roster.
+    t: Option<usize>,
+    /// Whether a listener has said that the night is still to open.
+    is_unopened: bool,
+}
+
+/// What a listener has of a night.
+enum Lead {
+    Open(Roster, Offered),
+    Ended(SeatProof),
+    /// It has ended, and no quorum has signed that.
+    Unproven {
+        has_result: bool,
+    },
 }
 
 impl Filer {
-    /// The night of this name, from the first carrier that proves it. One that is over is taken from the
-    /// filer's own folder.
+    /// The night of this name, from the first listener that proves it. One that no listener has is taken
+    /// from the filer's own folder. Each listener is asked once.
     pub fn find(&self, via: &[Carrier], name: &str) -> Result<Night, FilingError> {
-        let at = |carrier: &Carrier| {
-            let (roster, nights) = self.offer_of(carrier)?;
-            match nights.iter().find(|night| night.opened.statement.session == name) {
-                Some(offered) => self.adopt(carrier, &roster, offered),
-                None => Err(self.not_offered(name, &nights)),
-            }
-        };
-        let mut failure = None;
-        let mut in_turn = VecDeque::from(via.to_vec());
-        while let Some(carrier) = in_turn.pop_front() {
-            let start = Instant::now();
-            match at(&carrier) {
-                Ok(night) => return Ok(night),
-                Err(cause) => failure = Some(graver(failure, cause)),
-            }
-            in_turn.extend(carrier.given_longer(start.elapsed()));
-        }
-        match self.night_if_kept(name) {
-            Ok(Some(night)) => Ok(night),
-            Err(cause @ FilingError::Folder(_)) => Err(cause),
-            Ok(None) | Err(_) => Err(failure.unwrap_or_else(no_carrier)),
-        }
+        let mut search = Search::new(self, via, name)?;
+        let night = search.round(&|| false)?;
+        night.ok_or_else(|| search.setbacks.take_gravest())
     }
 
-    /// A night that it has found before.
-    pub fn kept_night(&self, session: &str) -> Result<Night, FilingError> {
-        let missing = "this filer has filed for no such night";
-        Ok(self
-            .night_if_kept(session)?
-            .ok_or_else(|| Error::file(self.night_path(session), missing))?)
+    /// The same, but it waits for a night that has yet to open, and for listeners that fail.
+    pub fn await_night(
+        &self,
+        via: &[Carrier],
+        name: &str,
+        wishes: Wishes,
+    ) -> Result<Night, FilingError> {
+        let mut search = Search::new(self, via, name)?;
+        loop {
+            if let Some(night) = search.round(&|| wishes.has_given_up())? {
+                return Ok(night);
+            }
+            let (t, unix) = (search.t.unwrap_or(via.len()), tidewater_clock::unix());
+            if let Some(cause) = search.setbacks.verdict(t, unix, wishes.gives_up.is_some()) {
+                return Err(cause);
+            }
+            if !wishes.goes_on(Stage::Finding(&search.setbacks.news())) {
+                return Err(search.setbacks.at_the_end(t));
+            }
+            thread::sleep(POLL);
+        }
     }
+}
 
-    /// The folder's files get no more trust than a listener, as they may be another folder's.
-    pub(super) fn night_if_kept(&self, session: &str) -> Result<Option<Night>, FilingError> {
-        let Some(Kept { roster, offered }) = self.kept(session)? else { return Ok(None) };
-        let path = self.night_path(session).join(PROPOSAL);
-        let Some(proposal) = read_if_there(&path)? else { return Ok(None) };
-        let proposal =
-            codec::decode(&proposal).ok_or_else(|| Error::file(path, "it is damaged"))?;
-        let roster = roster.roster().map_err(FilingError::Untrusted)?;
-        let pins = self.pins()?;
-        let is_this_night = offered.opened.statement.session == session && pins.allows(session);
-        if !is_this_night || self.heir(&roster, pins.roster)?.is_none() {
-            return Err(FilingError::Untrusted(format!(
-                "what this folder has under {session} is not that night of the pinned roster's"
+impl<'a> Search<'a> {
+    fn new(filer: &'a Filer, via: &[Carrier], name: &'a str) -> Result<Self, FilingError> {
+        let pins = filer.pins()?;
+        if !pins.allows(name) {
+            return Err(FilingError::Invalid(format!(
+                "this filer files only for nights whose names start with {:?}, and {name:?} is none",
+                pins.prefix
             )));
         }
-        verify(&pins, roster.into(), offered, &proposal).map(Some)
+        let via = filer.in_own_order(via);
+        let setbacks = Setbacks::new(via.len());
+        Ok(Self { filer, name, via, setbacks, t: None, is_unopened: false })
     }
 
-    fn kept(&self, session: &str) -> Result<Option<Kept>, Error> {
-        let path = self.night_path(session).join(EVIDENCE);
-        let parse =
-            |text: Vec<u8>| serde_json::from_slice(&text).map_err(|it| Error::file(&path, it));
-        read_if_there(&path)?.map(parse).transpose()
+    fn round(&mut self, gives_up: &dyn Fn() -> bool) -> Result<Option<Night>, FilingError> {
+        let Self { filer, name, .. } = *self;
+        if let Some(proof) = filer.kept_proof(name)? {
+            Accepted::under(proof)?;
+            if let Some(night) = self.kept()? {
+                return Ok(Some(night));
+            }
+        }
+        let via = self.via.clone();
+        let own = name.to_owned();
+        let question = move |carrier: &Carrier, secrets: &Secrets| ask(carrier, secrets, &own);
+        // These are tried once every listener has answered.
+        let mut later = VecDeque::new();
+        for (at, answer) in Round::new(&via, 0..via.len(), filer.secrets(), gives_up, question) {
+            match self.read(&via[at], answer) {
+                // A retired roster's keys must not end a night that the one in service has opened.
+                Ok(Lead::Ended(proof)) if proof.root.roster != filer.pins()?.roster => {
+                    later.push_back((at, via[at].clone(), Lead::Ended(proof)));
+                }
+                Ok(lead) => match self.follow(at, via[at].clone(), lead, &mut later)? {
+                    None => {}
+                    night => return Ok(night),
+                },
+                Err(cause) => self.note(at, cause)?,
+            }
+        }
+        while let Some((at, carrier, lead)) = later.pop_front() {
+            if let Some(night) = self.follow(at, carrier, lead, &mut later)? {
+                return Ok(Some(night));
+            }
+        }
+        // One that a change of roster dropped opens anew.
+        let pinned = filer.pins()?.roster;
+        let stands = |night: &Night| !self.is_unopened || night.form().roster().id() == pinned;
+        Ok(self.kept()?.filter(stands))
     }
 
-    /// The roster in service, and the nights in a carrier's offer whose names fit the pins.
-    pub(super) fn offer_of(
-        &self,
-        carrier: &Carrier,
-    ) -> Result<(Arc<Roster>, Vec<Offered>), FilingError> {
-        let mut offer = patiently(carrier, || carrier.offer(self.secrets()).map_err(not_yet))?;
-        let roster = self.follow(carrier, &offer.terms)?;
-        let pins = self.pins()?;
-        offer.nights.retain(|night| pins.allows(&night.opened.statement.session));
-        Ok((roster.into(), offer.nights))
+    /// A fault of the folder's is no listener's.
+    fn note(&mut self, at: usize, cause: FilingError) -> Result<(), FilingError> {
+        if matches!(cause, FilingError::Folder(_)) {
+            return Err(cause);
+        }
+        self.setbacks.note(at, cause);
+        Ok(())
     }
 
-    fn not_offered(&self, name: &str, nights: &[Offered]) -> FilingError {
-        let open = nights.iter().filter(|night| night.is_open);
-        let open = Vec::from_iter(open.map(|night| &night.opened.statement.session[..])).join(", ");
-        match self.pins() {
-            Ok(Pins { prefix, .. }) if open.is_empty() => FilingError::NoNight(format!(
-                "no night that starts with {prefix:?} is open to this filer at these listeners"
-            )),
-            Ok(_) => FilingError::NoNight(format!(
-                "{name} is not open to this filer at these listeners, which offer: {open}"
-            )),
-            Err(cause) => cause.into(),
+    fn kept(&self) -> Result<Option<Night>, FilingError> {
+        match self.filer.night_if_kept(self.name) {
+            Err(cause @ FilingError::Folder(_)) => Err(cause),
+            kept => Ok(kept.ok().flatten()),
         }
     }
 
-    /// Fetches a night's terms, checks them and keeps them.
-    fn adopt(
-        &self,
+    fn read(
+        &mut self,
         carrier: &Carrier,
-        roster: &Arc<Roster>,
-        offered: &Offered,
-    ) -> Result<Night, FilingError> {
-        let opened = &offered.opened.statement;
-        let folder = self.night_path(&opened.session);
-        let is_its = |bytes: &Vec<u8>| Digest::of_bytes(Proposal::DOMAIN, bytes) == opened.proposal;
-        let encoded = match read_if_there(&folder.join(PROPOSAL))?.filter(is_its) {
-            Some(encoded) => encoded,
-            None => patiently(carrier, || Ok(carrier.proposal(self.secrets(), opened.proposal)?))?,
+        answer: Result<(Offer, Option<State>), ClientError>,
+    ) -> Result<Lead, FilingError> {
+        let (offer, state) = answer.map_err(not_yet)?;
+        let roster = self.filer.follow(carrier, &offer.terms)?;
+        self.t = Some(roster.committee().t());
+        let name = self.name;
+        match state {
+            None => {
+                let mut nights = offer.nights.into_iter();
+                let offered = nights.find(|night| night.opened.statement.session == name);
+                Ok(Lead::Open(roster, offered.expect("otherwise it was asked for the state")))
+            }
+            Some(State::Ended(proof)) => Ok(Lead::Ended(*proof)),
+            Some(State::Unproven { has_result }) => Ok(Lead::Unproven { has_result }),
+            Some(State::Running { receipt: None, barred: Some(cause), .. }) => {
+                Err(FilingError::Refused(cause))
+            }
+            Some(State::Running { .. }) => {
+                Err(FilingError::NotYet(format!("{} cannot take books yet", carrier.url())))
+            }
+            Some(State::Unopened) => {
+                self.is_unopened = true;
+                let open = offer.nights.iter().filter(|night| night.is_open);
+                let open = Vec::from_iter(open.map(|night| &night.opened.statement.session[..]));
+                Err(unopened(name, &open))
+            }
+        }
+    }
+
+    /// Gets the terms of a night that a listener has. One that is too slow for them joins the `later`.
+    fn follow(
+        &mut self,
+        at: usize,
+        carrier: Carrier,
+        lead: Lead,
+        later: &mut VecDeque<(usize, Carrier, Lead)>,
+    ) -> Result<Option<Night>, FilingError> {
+        let Self { filer, name, .. } = *self;
+        let start = Instant::now();
+        let night = match &lead {
+            Lead::Open(roster, offered) => filer.adopt(&carrier, roster, offered),
+            Lead::Unproven { has_result } => {
+                self.kept()?.ok_or_else(|| unproven(name, *has_result))
+            }
+            Lead::Ended(proof) => {
+                let kept = self.kept()?;
+                match filer.take_proof(&carrier, name, kept.as_ref(), proof) {
+                    Ok(signers) => {
+                        let book = Accepted::under(proof.clone())?;
+                        filer.adopt_ended(&carrier, signers, proof).map_err(|cause| match cause {
+                            FilingError::Carrier(it) if it.code() == Some(Code::NotFound) => {
+                                without_terms(book, name)
+                            }
+                            cause => cause,
+                        })
+                    }
+                    Err(cause) => Err(cause),
+                }
+            }
         };
-        let garbled = || FilingError::Untrusted("the night's terms are garbled".into());
-        let proposal: Proposal = codec::decode(&encoded).ok_or_else(garbled)?;
-        // No signature covers the offer's copy of the cut-off.
-        let offered = Offered { cutoff_unix_s: cutoff_unix_s(proposal.cutoff), ..offered.clone() };
-        let night = verify(&self.pins()?, roster.clone(), offered.clone(), &proposal)?;
-        night.check_release()?;
-        night.form.entry(self.secrets().public_key(), None)?;
-
-        let kept = Kept { roster: (&**roster).into(), offered };
-        let kept = serde_json::to_vec(&kept).expect("its keys are text");
-        for (name, bytes) in [(PROPOSAL, encoded), (EVIDENCE, kept)] {
-            let path = folder.join(name);
-            save(&path, &bytes, Readers::Owner).map_err(|cause| Error::io(path, cause))?;
+        match night {
+            Ok(night) => return Ok(Some(night)),
+            Err(cause) => self.note(at, cause)?,
         }
-        Ok(night)
+        later.extend(carrier.given_longer(start.elapsed()).map(|carrier| (at, carrier, lead)));
+        Ok(None)
     }
+}
+
+impl Filer {
+    /// Checks a listener's proof of a night's end, saves it, and returns the roster that signed it.
+    pub(super) fn take_proof(
+        &self,
+        carrier: &Carrier,
+        name: &str,
+        kept: Option<&Night>,
+        proof: &SeatProof,
+    ) -> Result<Roster, FilingError> {
+        kept.map_or(Ok(()), |night| self.keep_roster(night.form().roster()))?;
+        let signers = self.signers_of(name, proof)?;
+        // No roster before the night's own can end it.
+        let signers = match kept.zip(signers.as_ref()) {
+            Some((night, signers)) => self.heir(night.form().roster(), signers.id())?,
+            None => signers,
+        };
+        let has_no_leaf =
+            proof.leaf.is_none() && matches!(proof.root.statement.end, End::Result(_));
+        match signers {
+            Some(signers) => Ok(write_json(&self.proof_path(name), proof).map(|()| signers)?),
+            None if has_no_leaf && kept.is_none() => Err(FilingError::Refused(format!(
+                "{name} has its result, and this key is not in its register"
+            ))),
+            None => Err(FilingError::Untrusted(format!(
+                "{} has no sound proof of how {name} ended",
+                carrier.url()
+            ))),
+        }
+    }
+}
+
+/// A listener's offer, and how things stand with the night if that is not in it.
+fn ask(
+    carrier: &Carrier,
+    secrets: &Secrets,
+    name: &str,
+) -> Result<(Offer, Option<State>), ClientError> {
+    let offer = carrier.offer(secrets)?;
+    if offer.nights.iter().any(|night| night.opened.statement.session == name) {
+        return Ok((offer, None));
+    }
+    Ok((offer, Some(carrier.standing(secrets, name, None)?.state)))
 }
 
 /// Before its first night opens, a filer is a stranger.
 pub(super) fn not_yet(cause: ClientError) -> FilingError {
     match cause.code() {
-        Some(Code::Unauthorized) => FilingError::NoNight(cause.to_string()),
+        Some(Code::Unauthorized) => FilingError::NotYet(cause.to_string()),
         _ => cause.into(),
     }
 }
 
-/// Asks again while a listener says that it is busy.
-pub(super) fn patiently<T>(
-    carrier: &Carrier,
-    ask: impl Fn() -> Result<T, FilingError>,
-) -> Result<T, FilingError> {
-    for _ in 1..TRIES {
-        match ask() {
-            Err(FilingError::Carrier(ClientError::Refused(problem)))
-                if problem.code == Code::Unavailable && !carrier.is_out_of_time() =>
-            {
-                thread::sleep(Duration::from_secs(1))
-            }
-            answer => return answer,
-        }
-    }
-    ask()
+pub(super) fn unopened(name: &str, open: &[&str]) -> FilingError {
+    FilingError::NotYet(match open {
+        [] => format!("{name} has not opened yet"),
+        _ => format!("{name} has not opened yet; open to this filer now: {}", open.join(", ")),
+    })
 }
 
-/// Which of two carriers' failures to report. One that does not know the pinned roster may only be
-/// behind, so it matters less than what another has.
-pub(super) fn graver(earlier: Option<FilingError>, later: FilingError) -> FilingError {
-    let weight = |cause: &FilingError| match cause {
-        FilingError::Carrier(_) => 0,
-        FilingError::Foreign(_) => 1,
-        FilingError::Untrusted(_) => 3,
-        FilingError::Folder(_) => 4,
-        _ => 2,
-    };
-    earlier.filter(|earlier| weight(earlier) > weight(&later)).unwrap_or(later)
+pub(super) fn unproven(name: &str, has_result: bool) -> FilingError {
+    FilingError::Refused(match has_result {
+        true => format!(
+            "it is too late: {name} is over. It had no filers or is from before version 0.4.0, so \
+             this filer cannot know whether an earlier book counted"
+        ),
+        false => format!(
+            "{name} ended without a result, so no book counts in it; file for the night that takes \
+             its place"
+        ),
+    })
 }
 
-pub(super) fn no_carrier() -> FilingError {
-    FilingError::NoNight("name a member's listener with --via".into())
-}
-
-fn verify(
-    pins: &Pins,
-    roster: Arc<Roster>,
-    offered: Offered,
-    proposal: &Proposal,
-) -> Result<Night, FilingError> {
-    if !pins.programs.contains(&Pins::program(&proposal.job.source)) {
-        let cause = "the night runs another program than the one that this filer has pinned";
-        return Err(FilingError::Untrusted(cause.into()));
-    }
-    let form = Form::of_any_release(roster, &Limits::default(), &offered.opened, proposal);
-    Ok(Night { offered, form: form.map_err(|cause| FilingError::Untrusted(cause.to_string()))? })
+fn without_terms(book: Accepted, name: &str) -> FilingError {
+    let revision = book.revision;
+    let message = format!(
+        "revision {revision} of this filer's book is in the result of {name}. Neither this folder nor \
+         these listeners have that night's terms, so it cannot be compared with these figures"
+    );
+    FilingError::Taken { revision, message }
 }

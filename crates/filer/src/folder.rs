@@ -6,10 +6,8 @@
 //! | `filer.json` | Its [`Pins`]. |
 //! | `layout.txt` | The layout of its books. |
 //! | `rosters/` | Each roster that it has followed the pinned one to. |
-//! | `nights/<session>/` | The night's terms, each packet that it made with its label's salt, and its receipt. |
-//! | `receipted/` | A note of each night that gave it a receipt, which outlasts that night's folder. |
+//! | `nights/<session>/` | The night's terms, each packet that it made, its receipt, and the proof of its seat. |
 
-use super::Night;
 use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File, TryLockError},
@@ -25,7 +23,7 @@ use tidewater_api::{
 use tidewater_base::{Digest, Secrets, fresh_entropy};
 use tidewater_folder::{
     Error,
-    files::{Versioned, exists, folders_in, read_json, write_json},
+    files::{Versioned, exists, read_json, write_json},
     private_folder, read_key, write_key,
 };
 use tidewater_protocol::filers::{Form, Packet};
@@ -66,13 +64,6 @@ pub struct Filer {
     secrets: Secrets,
     /// Two runs at once could each take their own packet for the newest.
     _lock: File,
-}
-
-/// A packet that the filer has made.
-pub(super) struct Made {
-    pub packet: Packet,
-    /// It opens the packet's label.
-    pub salt: Digest,
 }
 
 impl Filer {
@@ -131,19 +122,9 @@ impl Filer {
         self.night_path(session).join("receipt.json")
     }
 
-    /// Notes that a night has given it a receipt.
-    pub(super) fn note_receipt(&self, night: &Night) -> Result<(), Error> {
-        let path = self.note_path(night.form().roster().id(), night.offered.opened.statement.id);
-        if exists(&path)? { Ok(()) } else { write_json(&path, &night.name()) }
-    }
-
-    /// Whether the night with this id in a roster's ledger has.
-    pub(super) fn was_receipted(&self, roster: Digest, id: u64) -> Result<bool, Error> {
-        exists(&self.note_path(roster, id))
-    }
-
-    fn note_path(&self, roster: Digest, id: u64) -> PathBuf {
-        self.path.join("receipted").join(format!("{roster}-{id}.json"))
+    /// Where it keeps the proof of how a session ended, and of its seat in it.
+    pub fn proof_path(&self, session: &str) -> PathBuf {
+        self.night_path(session).join("proof.json")
     }
 
     pub(super) fn roster_path(&self, id: Digest) -> PathBuf {
@@ -155,7 +136,7 @@ impl Filer {
     }
 
     fn packet_path(&self, session: &str, number: usize) -> PathBuf {
-        self.night_path(session).join(format!("{number}.packet"))
+        self.night_path(session).join(format!("book-{number}.packet"))
     }
 
     fn count_packets(&self, session: &str) -> Result<usize, Error> {
@@ -166,39 +147,33 @@ impl Filer {
         Ok(count)
     }
 
-    /// The nights for which it keeps a packet.
-    pub(super) fn nights_with_packets(&self) -> Result<Vec<String>, Error> {
-        let nights = self.path.join(NIGHTS);
-        let folders = if exists(&nights)? { folders_in(&nights)? } else { Vec::new() };
-        let mut sessions = Vec::new();
-        for session in folders.iter().filter_map(|folder| folder.file_name()?.to_str()) {
-            sessions.extend((self.count_packets(session)? > 0).then(|| session.into()));
-        }
-        Ok(sessions)
-    }
-
     /// The packets for a session, oldest first. An earlier roster's of that name are left out.
-    pub(super) fn packets(&self, session: &str, form: &Form) -> Result<Vec<Made>, Error> {
+    pub(super) fn packets(&self, session: &str, form: &Form) -> Result<Vec<Packet>, Error> {
         let numbers = 0..self.count_packets(session)?;
         let all = numbers.map(|number| load(&self.packet_path(session, number)));
         let mut all = all.collect::<Result<Vec<_>, _>>()?;
-        all.retain(|made: &Made| form.is_signed(&made.packet.docket));
+        all.retain(|packet: &Packet| form.is_signed(&packet.docket));
         Ok(all)
     }
 
     /// Saves a packet durably as the newest, and returns it as it now lies on the disk.
-    pub(super) fn save(&self, session: &str, form: &Form, made: Made) -> Result<Made, Error> {
+    pub(super) fn save(
+        &self,
+        session: &str,
+        form: &Form,
+        packet: &Packet,
+    ) -> Result<Packet, Error> {
         let path = self.packet_path(session, self.count_packets(session)?);
-        write_json(&path.with_extension("salt"), &made.salt)?;
         let write = || {
+            fs::create_dir_all(self.night_path(session))?;
             let partial = path.with_extension("partial");
             let mut file = File::create(&partial)?;
-            io::copy(&mut encode(form, &made.packet), &mut file)?;
+            io::copy(&mut encode(form, packet), &mut file)?;
             file.sync_all()?;
             fs::rename(partial, &path)?;
             File::open(self.night_path(session))?.sync_all()
         };
-        write().map_err(|cause| Error::file(&path, cause))?;
+        write().map_err(|cause| Error::io(&path, cause))?;
         load(&path)
     }
 }
@@ -207,14 +182,12 @@ impl Filer {
 pub(super) fn read_if_there(path: &Path) -> Result<Option<Vec<u8>>, Error> {
     match fs::read(path) {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
-        read => read.map(Some).map_err(|cause| Error::file(path, cause)),
+        read => read.map(Some).map_err(|cause| Error::io(path, cause)),
     }
 }
 
-fn load(path: &Path) -> Result<Made, Error> {
+fn load(path: &Path) -> Result<Packet, Error> {
     let damaged = || Error::file(path, "this packet is damaged; restore it from backup");
     let (docket, file) = PacketFile::open(path, 0).ok_or_else(damaged)?;
-    let salt = read_if_there(&path.with_extension("salt"))?;
-    let salt = salt.and_then(|text| serde_json::from_slice(&text).ok()).ok_or_else(damaged)?;
-    Ok(Made { packet: Packet { docket, deltas: Arc::new(file) }, salt })
+    Ok(Packet { docket, deltas: Arc::new(file) })
 }

@@ -4,21 +4,25 @@
 //! quorum's signatures. Only that gives it a plan to read its book by. It then [files](Filer::file).
 
 mod carrier;
-mod due;
+mod earlier;
+mod evidence;
 mod find;
 mod folder;
 mod night;
+mod packets;
 mod race;
 mod rosters;
+mod round;
 mod setbacks;
 mod submit;
 
 pub use carrier::Carrier;
-pub use due::Unnamed;
+pub use evidence::{Accepted, Evidence};
 pub use folder::{Filer, Pins};
 pub use night::Night;
 pub use submit::{Stage, Wishes};
 
+use tidewater_base::Revision;
 use tidewater_client::ClientError;
 use tidewater_protocol::filers::Unfit;
 
@@ -32,7 +36,7 @@ pub enum FilingError {
     #[error(transparent)]
     Carrier(#[from] ClientError),
     /// What a member sent does not fit the filer's pins, or lacks a quorum's signatures.
-    #[error("{0}; the book was not sent")]
+    #[error("{0}")]
     Untrusted(String),
     /// A member does not show that it comes from the pinned roster.
     #[error("{0}; the book was not sent")]
@@ -40,39 +44,35 @@ pub enum FilingError {
     /// The book or the night does not fit.
     #[error(transparent)]
     Unfit(#[from] Unfit),
-    /// The night is not open yet, or no listener offers it.
+    /// The filer's pins allow no night of that name.
     #[error("{0}")]
-    NoNight(String),
-    /// The book may be meant for another night than the one that is due.
-    #[error("name the night with --session; {0}")]
-    Ambiguous(String),
+    Invalid(String),
+    /// The night is not open to this filer yet.
+    #[error("{0}")]
+    NotYet(String),
     /// The night's roster has handed over, and the next may have opened it again.
     #[error("that night's roster has handed over, so the book was not sent; run this again")]
     HandedOver,
     /// This book cannot count.
     #[error("{0}")]
     Refused(String),
-    /// The listeners cannot say whether the book counts.
-    #[error(
-        "the listeners cannot say whether the book counts ({news}); ask the members, or run this again with --session {night}"
-    )]
-    Unknown {
-        /// The night's name.
-        night: String,
-        /// What the listeners last said.
-        news: String,
+    /// A higher revision stands, or other figures under the same one.
+    #[error("{message}")]
+    Taken {
+        /// The one that stands.
+        revision: Revision,
+        /// What to tell the filer.
+        message: String,
     },
-    /// The wait has ended before a night was found.
-    #[error("the members have not said in time which night is due ({0}); the book was not sent")]
-    Unsent(String),
-    /// The wait has ended.
+    /// The night of this name has no signed root, and the folder has no receipt that a member bears out.
     #[error(
-        "there is no receipt yet ({news}). The book may still come to count: run this again with --session {night}"
+        "{0} is from before version 0.4.0 and has no signed root, so this filer cannot know whether its book counted; ask a member to look in that result's filers.csv"
     )]
-    Timeout {
-        /// The night's name.
-        night: String,
-        /// What a listener last said.
-        news: String,
-    },
+    Unprovable(String),
+    /// The listeners cannot say how things stand, and last said this.
+    #[error("the listeners cannot say how this filer stands ({0}); run this again")]
+    Unknown(String),
+    /// The wait has ended, and a listener last said this.
+    #[error("there is no receipt yet ({0}). The book may still come to count: run this again")]
+    Timeout(String),
 }

@@ -1,27 +1,81 @@
-//! A night as a filer has it.
+//! A night as a filer has it, and as its folder keeps it.
 
-use super::FilingError;
-use tidewater_api::filing::Offered;
-use tidewater_base::{Digest, PartySet};
+use super::{Carrier, Filer, FilingError, Pins, folder::read_if_there};
+use serde::{Deserialize, Serialize};
+use tidewater_api::{RosterFile, cutoff_unix_s, filing::Offered};
+use tidewater_base::{Digest, Party, PartySet, Roster, codec};
+use tidewater_client::ClientError;
+use tidewater_folder::Error;
 use tidewater_program::Plan;
-use tidewater_protocol::filers::Form;
+use tidewater_protocol::{
+    Limits, Proposal,
+    filers::{Form, SeatProof, Unfit},
+};
+use tidewater_tables::{Readers, save};
+
+const OPENED: &str = "opened.json";
+const PROPOSAL: &str = "proposal.bin";
 
 /// A session that a quorum has opened, and that fits a filer's pins.
 #[derive(Clone)]
 pub struct Night {
-    pub(super) offered: Offered,
-    pub(super) form: Form,
+    name: String,
+    form: Form,
+    hint: Vec<Party>,
+    pub(super) cutoff_unix_s: Option<u64>,
+}
+
+/// What a filer keeps of a night beside its proposal, so that it can check a receipt offline.
+#[derive(Serialize, Deserialize)]
+struct Kept {
+    roster: RosterFile,
+    offered: Offered,
 }
 
 impl Night {
+    fn new(
+        pins: &Pins,
+        proposal: &Proposal,
+        hint: &[Party],
+        form: impl FnOnce() -> Result<Form, Unfit>,
+    ) -> Result<Self, FilingError> {
+        if !pins.programs.contains(&Pins::program(&proposal.job.source)) {
+            let cause = "the night runs another program than the one that this filer has pinned";
+            return Err(FilingError::Untrusted(cause.into()));
+        }
+        Ok(Self {
+            name: proposal.name.clone(),
+            form: form().map_err(|cause| FilingError::Untrusted(cause.to_string()))?,
+            hint: hint.into(),
+            cutoff_unix_s: cutoff_unix_s(proposal.cutoff),
+        })
+    }
+
+    fn opened(
+        pins: &Pins,
+        roster: Roster,
+        offered: &Offered,
+        proposal: &Proposal,
+    ) -> Result<Self, FilingError> {
+        let limits = &Limits::default();
+        let form = || Form::of_any_release(roster.into(), limits, &offered.opened, proposal);
+        Self::new(pins, proposal, &offered.hint, form)
+    }
+
+    fn ended(pins: &Pins, roster: Roster, proposal: &Proposal) -> Result<Self, FilingError> {
+        Self::new(pins, proposal, &[], || {
+            Form::of_ended(roster.into(), &Limits::default(), proposal)
+        })
+    }
+
     /// Its name.
     pub fn name(&self) -> &str {
-        &self.offered.opened.statement.session
+        &self.name
     }
 
     /// The digest of its terms.
     pub fn proposal(&self) -> Digest {
-        self.offered.opened.statement.proposal
+        self.form.proposal()
     }
 
     /// What its packets must fit.
@@ -42,7 +96,7 @@ impl Night {
     /// The members that get no Δ. Any t will do, so a listener's hint needs no trust.
     pub fn seeded(&self) -> PartySet {
         let committee = self.form.roster().committee();
-        let hinted = self.offered.hint.iter().copied().filter(|member| *member < committee.n);
+        let hinted = self.hint.iter().copied().filter(|member| *member < committee.n);
         let mut seeded = PartySet::default();
         for member in hinted.chain(0..committee.n) {
             if seeded.len() < committee.t() {
@@ -50,5 +104,99 @@ impl Night {
             }
         }
         seeded
+    }
+}
+
+impl Filer {
+    /// A night that it has found before.
+    pub fn kept_night(&self, session: &str) -> Result<Night, FilingError> {
+        let missing =
+            || Error::file(self.night_path(session), "this folder has no terms of that night");
+        Ok(self.night_if_kept(session)?.ok_or_else(missing)?)
+    }
+
+    /// The folder's files get no more trust than a listener, as they may be another folder's.
+    pub(super) fn night_if_kept(&self, session: &str) -> Result<Option<Night>, FilingError> {
+        let path = self.night_path(session).join(PROPOSAL);
+        let Some(proposal) = read_if_there(&path)? else { return Ok(None) };
+        let proposal: Proposal =
+            codec::decode(&proposal).ok_or_else(|| Error::file(&path, "it is damaged"))?;
+        let pins = self.pins()?;
+        let foreign = || {
+            FilingError::Untrusted(format!(
+                "what this folder has under {session} is not that night of the pinned roster's"
+            ))
+        };
+        if proposal.name != session || !pins.allows(session) {
+            return Err(foreign());
+        }
+        if let Some(proof) = self.kept_proof(session)?
+            && proof.root.statement.proposal == proposal.digest()
+            && let Some(signers) = self.trusted(proof.root.roster)?
+        {
+            return Night::ended(&pins, signers, &proposal).map(Some);
+        }
+        let path = path.with_file_name(OPENED);
+        let Some(text) = read_if_there(&path)? else { return Ok(None) };
+        let Kept { roster, offered } =
+            serde_json::from_slice(&text).map_err(|cause| Error::file(&path, cause))?;
+        let roster = roster.roster().map_err(FilingError::Untrusted)?;
+        self.heir(&roster, pins.roster)?.ok_or_else(foreign)?;
+        Night::opened(&pins, roster, &offered, &proposal).map(Some)
+    }
+
+    /// Fetches an open night's terms, checks them and keeps them.
+    pub(super) fn adopt(
+        &self,
+        carrier: &Carrier,
+        roster: &Roster,
+        offered: &Offered,
+    ) -> Result<Night, FilingError> {
+        let opened = &offered.opened.statement;
+        let fetch = || carrier.proposal(self.secrets(), opened.proposal);
+        let (encoded, proposal) = self.terms(&opened.session, opened.proposal, fetch)?;
+        let night = Night::opened(&self.pins()?, roster.clone(), offered, &proposal)?;
+        night.check_release()?;
+        night.form.seat_of(self.secrets().public_key())?;
+        let kept = Kept { roster: roster.into(), offered: offered.clone() };
+        self.keep(&night, PROPOSAL, &encoded)?;
+        self.keep(&night, OPENED, &serde_json::to_vec(&kept).expect("its keys are text"))?;
+        Ok(night)
+    }
+
+    /// The same for a night whose end these `signers` have proven.
+    pub(super) fn adopt_ended(
+        &self,
+        carrier: &Carrier,
+        signers: Roster,
+        proof: &SeatProof,
+    ) -> Result<Night, FilingError> {
+        let root = &proof.root.statement;
+        let fetch = || carrier.ended_proposal(self.secrets(), &root.session);
+        let (encoded, proposal) = self.terms(&root.session, root.proposal, fetch)?;
+        let night = Night::ended(&self.pins()?, signers, &proposal)?;
+        self.keep(&night, PROPOSAL, &encoded)?;
+        Ok(night)
+    }
+
+    /// The proposal with this name and digest, from the folder if that has it.
+    fn terms(
+        &self,
+        session: &str,
+        digest: Digest,
+        fetch: impl FnOnce() -> Result<Vec<u8>, ClientError>,
+    ) -> Result<(Vec<u8>, Proposal), FilingError> {
+        let is_its = |bytes: &Vec<u8>| Digest::of_bytes(Proposal::DOMAIN, bytes) == digest;
+        let kept = read_if_there(&self.night_path(session).join(PROPOSAL))?.filter(is_its);
+        let encoded = kept.map_or_else(fetch, Ok)?;
+        let proposal = codec::decode::<Proposal>(&encoded);
+        let proposal = proposal.filter(|it| is_its(&encoded) && it.name == session);
+        let garbled = || FilingError::Untrusted("the night's terms are garbled".into());
+        Ok((encoded, proposal.ok_or_else(garbled)?))
+    }
+
+    fn keep(&self, night: &Night, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        let path = self.night_path(night.name()).join(name);
+        save(&path, bytes, Readers::Owner).map_err(|cause| Error::io(path, cause))
     }
 }

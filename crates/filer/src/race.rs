@@ -80,8 +80,8 @@ impl<'a> Race<'a> {
         upload: &'a Upload,
     ) -> Self {
         let docket = &upload.book.docket;
-        let query =
-            docket.entry.replaces.map(|book| format!("?replaces={book}")).unwrap_or_default();
+        let replaces = docket.entry.replaces.map(|book| format!("&replaces={book}"));
+        let query = format!("?revision={}{}", docket.entry.revision, replaces.unwrap_or_default());
         let body = move || {
             let mut body: Box<dyn Read + Send> = Box::new(io::empty());
             for packet in upload.packets() {

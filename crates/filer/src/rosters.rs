@@ -1,16 +1,12 @@
 //! Whose signatures a filer believes: the pinned roster's, and those of each that it hands over to.
 
-use super::{Carrier, Filer, FilingError, Night, Pins};
+use super::{Carrier, Filer, FilingError, Pins};
 use tidewater_api::{Code, Problem, Term, verify_lineage};
 use tidewater_base::{Digest, Roster};
 use tidewater_client::ClientError;
 use tidewater_folder::{
     Error,
     files::{exists, read_roster, write_roster},
-};
-use tidewater_protocol::{
-    Attested, Statement,
-    filers::{Current, FilerReceipt},
 };
 
 impl Filer {
@@ -32,12 +28,7 @@ impl Filer {
                 rosters.insert(0, earlier);
             }
         }
-        for roster in &rosters {
-            let path = self.roster_path(roster.id());
-            if !exists(&path)? {
-                write_roster(&path, roster)?;
-            }
-        }
+        rosters.iter().try_for_each(|roster| self.keep_roster(roster))?;
         let newest = rosters.pop().expect("the pinned one is among them");
         if newest.id() != pins.roster {
             self.set_pins(&Pins { roster: newest.id(), ..pins })?;
@@ -65,34 +56,21 @@ impl Filer {
         })
     }
 
-    /// Whether a quorum signed this as the filer's receipt for a night. After a handover, that may be
-    /// a later roster's, up to the pinned one.
-    pub(super) fn is_own(&self, night: &Night, receipt: &FilerReceipt) -> Result<bool, Error> {
-        let entry = night.form().entry(self.secrets().public_key(), None);
-        let Some(signers) = self.heir(night.form().roster(), receipt.roster)? else {
-            return Ok(false);
-        };
-        Ok(self.heir(&signers, self.pins()?.roster)?.is_some()
-            && receipt.statement.proposal == night.proposal()
-            && entry.is_ok_and(|entry| entry.seat == receipt.statement.position)
-            && receipt.verify(&signers).is_ok())
+    /// The roster with this fingerprint, if that is the pinned one or that comes from it.
+    pub(super) fn trusted(&self, id: Digest) -> Result<Option<Roster>, Error> {
+        let Some(roster) = self.kept_roster(id)? else { return Ok(None) };
+        Ok(self.heir(&roster, self.pins()?.roster)?.and(Some(roster)))
     }
 
-    /// Asks a carrier where this filer stands now, by the word of a quorum of this roster.
-    pub(super) fn confirm(
-        &self,
-        carrier: &Carrier,
-        roster: &Roster,
-        night: &Night,
-        challenge: Digest,
-    ) -> Result<Current, FilingError> {
-        let proposal = night.proposal();
-        let seat = night.form().entry(self.secrets().public_key(), None)?.seat;
-        let answer = carrier.confirmation(self.secrets(), proposal, challenge)?;
-        let current = &answer.statement;
-        let about = (current.proposal, current.position, current.challenge);
-        carrier.check_answer(roster, &answer, about == (proposal, seat, challenge))?;
-        Ok(answer.statement)
+    pub(super) fn keep_roster(&self, roster: &Roster) -> Result<(), Error> {
+        let path = self.roster_path(roster.id());
+        if exists(&path)? { Ok(()) } else { write_roster(&path, roster) }
+    }
+
+    fn kept_roster(&self, id: Digest) -> Result<Option<Roster>, Error> {
+        let path = self.roster_path(id);
+        let roster = exists(&path)?.then(|| read_roster(&path)).transpose()?;
+        Ok(roster.filter(|roster| roster.id() == id))
     }
 
     /// The roster with this fingerprint, if that is `ancestor` or comes from it.
@@ -100,31 +78,10 @@ impl Filer {
         if id == ancestor.id() {
             return Ok(Some(ancestor.clone()));
         }
-        let path = self.roster_path(id);
-        if !exists(&path)? {
-            return Ok(None);
-        }
-        let roster = read_roster(&path)?;
-        match roster.predecessor().filter(|_| roster.id() == id) {
+        let Some(roster) = self.kept_roster(id)? else { return Ok(None) };
+        match roster.predecessor() {
             Some(predecessor) => Ok(self.heir(ancestor, predecessor)?.and(Some(roster))),
             None => Ok(None),
         }
-    }
-}
-
-impl Carrier {
-    /// Checks that a quorum signed its answer, and that this `is_to_the_question`.
-    pub(super) fn check_answer<S: Statement>(
-        &self,
-        roster: &Roster,
-        answer: &Attested<S>,
-        is_to_the_question: bool,
-    ) -> Result<(), FilingError> {
-        let untrusted = |cause| FilingError::Untrusted(format!("{}: {cause}", self.url()));
-        answer.verify(roster).map_err(|cause| untrusted(format!("its answer is void: {cause}")))?;
-        if !is_to_the_question {
-            return Err(untrusted("its answer is to another question".into()));
-        }
-        Ok(())
     }
 }

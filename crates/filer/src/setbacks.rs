@@ -1,90 +1,108 @@
-//! When a filing ends without a quorum's word. No member signs for a night that is cancelled, and
-//! some listeners may never answer.
+//! When a filer stops without a quorum's word. No member signs that a night is sealed or has yet to open,
+//! and some listeners may never answer.
 
+use super::FilingError;
 use std::time::Duration;
 use tidewater_api::Code;
-use tidewater_client::ClientError;
 
-/// A carrier must refuse so often, since it may be a moment behind the others.
+/// A listener must refuse so often, since it may be a moment behind the others.
 const REFUSALS: usize = 2;
-/// How long too few carriers may refuse while the others fail. The folder is locked meanwhile, and
+/// How long too few listeners may refuse while the others fail. The folder is locked meanwhile, and
 /// another night may have taken this one's place.
 const DISPUTE: Duration = Duration::from_secs(60);
-/// How long all may fail, unless the cut-off is known to be ahead.
+/// How long all may fail, unless there is a reason to wait for longer.
 const SILENCE: Duration = Duration::from_secs(10 * 60);
 
-/// What came of one visit to a carrier that did not end the filing.
-pub(super) enum Visit {
-    /// The carrier has the packet, or has just brought the receipt.
-    Waiting,
-    Failed(String),
-    Refused(String),
+/// What the listeners have said since one last had the packet.
+pub(super) struct Setbacks {
+    /// For each listener, how often in a row it has refused, and its last word.
+    last: Vec<(usize, Option<FilingError>)>,
+    /// When the first of them came.
+    since: Option<Duration>,
 }
 
-impl From<ClientError> for Visit {
-    fn from(cause: ClientError) -> Self {
-        match cause.code() {
-            // After a conflict, the next visit brings the receipt of the book that won.
-            None | Some(Code::Unavailable | Code::Conflict) => Self::Failed(cause.to_string()),
-            Some(_) => Self::Refused(cause.to_string()),
+impl FilingError {
+    /// Whether the same listener would say the same later.
+    fn is_refusal(&self) -> bool {
+        match self {
+            // After a conflict, the next answer brings the receipt of the book that won.
+            Self::Carrier(cause) => {
+                !matches!(cause.code(), None | Some(Code::Unavailable | Code::Conflict))
+            }
+            Self::NotYet(_) | Self::Unknown(_) | Self::Timeout(_) => false,
+            _ => true,
         }
     }
-}
 
-/// The visits since a carrier last had the packet.
-pub(super) struct Setbacks {
-    /// For each carrier, how often in a row it has refused, and its last reason.
-    refusals: Vec<(usize, String)>,
-    t: usize,
-    cutoff: Option<Duration>,
-    /// When the first of them ended, and how many there have been.
-    since: Option<(Duration, usize)>,
-}
-
-#[derive(Debug, PartialEq)]
-pub(super) enum Verdict {
-    /// By every carrier, or by so many that one is honest.
-    Refused(String),
-    Unknown(String),
+    /// Which of several listeners' words to report. One that does not know the pinned roster may only
+    /// be behind, so it matters less than what another has.
+    fn gravity(&self) -> u8 {
+        match self {
+            Self::Carrier(_) if !self.is_refusal() => 0,
+            Self::Unknown(_) => 0,
+            Self::Foreign(_) => 1,
+            Self::Carrier(_) => 2,
+            Self::NotYet(_) => 3,
+            Self::Untrusted(_) => 5,
+            _ => 4,
+        }
+    }
 }
 
 impl Setbacks {
-    pub fn new(carriers: usize, t: usize, cutoff_unix_s: Option<u64>) -> Self {
-        let cutoff = cutoff_unix_s.map(Duration::from_secs);
-        Self { refusals: vec![Default::default(); carriers], t, cutoff, since: None }
+    pub fn new(listeners: usize) -> Self {
+        Self { last: (0..listeners).map(|_| (0, None)).collect(), since: None }
     }
 
-    /// Notes a visit to the carrier in place `at`, and says how the filing ends if it does.
-    pub fn note(&mut self, at: usize, visit: &Visit, unix: Duration) -> Option<Verdict> {
-        let (times, news) = match visit {
-            Visit::Waiting => {
-                self.refusals.fill(Default::default());
-                self.since = None;
-                return None;
-            }
-            Visit::Failed(cause) => (0, cause),
-            Visit::Refused(cause) => (self.refusals[at].0 + 1, cause),
-        };
-        self.refusals[at] = (times, news.clone());
-        let (since, visits) = self.since.get_or_insert((unix, 0));
-        *visits += 1;
-        if *visits < REFUSALS * self.refusals.len() {
-            return None;
+    /// Notes what the listener in place `at` has said.
+    pub fn note(&mut self, at: usize, cause: FilingError) {
+        let times = if cause.is_refusal() { self.last[at].0 + 1 } else { 0 };
+        self.last[at] = (times, Some(cause));
+    }
+
+    /// The gravest of the listeners' last words.
+    pub fn news(&self) -> String {
+        let words = self.last.iter().filter_map(|(_, cause)| cause.as_ref());
+        let gravest = words.max_by_key(|cause| cause.gravity());
+        gravest.map_or("no listener has answered".into(), ToString::to_string)
+    }
+
+    /// The same as an error.
+    pub fn take_gravest(&mut self) -> FilingError {
+        let news = self.news();
+        let words = self.last.iter_mut().filter_map(|(_, cause)| cause.take());
+        words.max_by_key(FilingError::gravity).unwrap_or(FilingError::Unknown(news))
+    }
+
+    /// The same for a filer that stops now. Too few listeners' word that it is too late is only a doubt.
+    pub fn at_the_end(&mut self, t: usize) -> FilingError {
+        let is_believed = self.believes(t, 1);
+        match self.take_gravest() {
+            cause @ FilingError::Untrusted(_) => cause,
+            cause if is_believed || !cause.is_refusal() => cause,
+            cause => FilingError::Unknown(format!("some fail, and too few of them say: {cause}")),
         }
-        let lasted = unix.saturating_sub(*since);
-        let firm = Vec::from_iter(self.refusals.iter().filter(|(times, _)| *times >= REFUSALS));
-        match firm.first() {
-            Some((_, cause)) if firm.len() > self.t || firm.len() == self.refusals.len() => {
-                Some(Verdict::Refused(cause.clone()))
-            }
-            Some((_, cause)) if lasted >= DISPUTE => {
-                Some(Verdict::Unknown(format!("some fail, and too few of them say: {cause}")))
-            }
-            _ if lasted >= SILENCE && self.cutoff.is_none_or(|cutoff| cutoff < unix) => {
-                Some(Verdict::Unknown(news.clone()))
-            }
-            _ => None,
+    }
+
+    /// Whether all the listeners have refused so many times, or so many that one of them is honest.
+    pub fn believes(&self, t: usize, times: usize) -> bool {
+        let firm = self.last.iter().filter(|(refusals, _)| *refusals >= times).count();
+        firm > t || firm == self.last.len()
+    }
+
+    /// How the filer ends, if it does. It sits out failures for as long as it `has_time`.
+    pub fn verdict(&mut self, t: usize, unix: Duration, has_time: bool) -> Option<FilingError> {
+        let lasted = unix.saturating_sub(*self.since.get_or_insert(unix));
+        let is_firm = |(times, _): &(usize, _)| *times >= REFUSALS;
+        if self.believes(t, REFUSALS) {
+            self.last.retain(is_firm);
+            return Some(self.take_gravest());
         }
+        // A liar's refusal must not end the wait for a night that another says is still to come.
+        let is_awaited = self.last.iter().any(|it| matches!(it.1, Some(FilingError::NotYet(_))));
+        let is_over = self.last.iter().any(is_firm) && !is_awaited && lasted >= DISPUTE
+            || !has_time && lasted >= SILENCE;
+        is_over.then(|| self.at_the_end(t))
     }
 }
 
@@ -92,28 +110,36 @@ impl Setbacks {
 mod tests {
     use super::*;
 
-    /// Visits carriers that refuse or fail in turn, one a second, with t = 1.
-    fn end(refuses: &[bool], cutoff_unix_s: Option<u64>) -> (u64, Verdict) {
-        let mut setbacks = Setbacks::new(refuses.len(), 1, cutoff_unix_s);
-        let visit = |second: u64| {
-            let at = second as usize % refuses.len();
-            let visit = if refuses[at] {
-                Visit::Refused("no".into())
-            } else {
-                Visit::Failed("down".into())
-            };
-            Some((second, setbacks.note(at, &visit, Duration::from_secs(second))?))
+    /// Hears listeners that refuse (`r`), fail (`f`) or say not yet (`n`), all once a second, with t = 1.
+    fn end(listeners: &str, patient_until: u64) -> (u64, FilingError) {
+        let mut setbacks = Setbacks::new(listeners.len());
+        let round = |second: u64| {
+            for (at, listener) in listeners.chars().enumerate() {
+                let says = match listener {
+                    'r' => FilingError::Refused,
+                    'n' => FilingError::NotYet,
+                    _ => FilingError::Unknown,
+                };
+                setbacks.note(at, says(String::new()));
+            }
+            let unix = Duration::from_secs(second);
+            Some((second, setbacks.verdict(1, unix, second <= patient_until)?))
         };
-        (0..100_000).find_map(visit).expect("it ends")
+        (0..100_000).find_map(round).expect("it ends")
     }
 
     #[test]
     fn a_filing_always_ends_and_one_refusal_among_failures_is_not_believed() {
-        let refused = || Verdict::Refused("no".into());
-        assert_eq!(end(&[true], None), (1, refused()));
-        assert_eq!(end(&[true, true, false, false], None), (7, refused()));
-        assert!(matches!(end(&[true, false], None), (60, Verdict::Unknown(_))));
-        assert!(matches!(end(&[false, false], None), (600, Verdict::Unknown(_))));
-        assert!(matches!(end(&[false, false], Some(5000)), (5001, Verdict::Unknown(_))));
+        assert!(matches!(end("r", 0), (1, FilingError::Refused(_))));
+        assert!(matches!(end("rrff", 0), (1, FilingError::Refused(_))));
+        assert!(matches!(end("rf", 0), (60, FilingError::Unknown(_))));
+        assert!(matches!(end("ff", 0), (600, FilingError::Unknown(_))));
+        assert!(matches!(end("ff", 5000), (5001, FilingError::Unknown(_))));
+    }
+
+    #[test]
+    fn one_refusal_ends_no_wait_for_a_night_that_is_still_to_come() {
+        assert!(matches!(end("nf", 5000), (5001, FilingError::NotYet(_))));
+        assert!(matches!(end("nr", 5000), (5001, FilingError::Unknown(_))));
     }
 }

@@ -1,46 +1,46 @@
 //! Filing a book, and waiting for its receipt.
 //!
-//! Only the newest packet is ever sent again, and only a receipt for that one is a success. Even
-//! figures that count already are dealt anew if a later draft exists, which could yet replace them.
-//! That ends once a quorum confirms that the seat takes no further book.
+//! Success needs a quorum's word on a book whose label opens to these figures, under this revision.
 //!
-//! A receipt outlasts its night's cancellation. So one for a packet from before this run is believed
-//! only once a quorum has confirmed it, in answer to this run's challenge.
+//! A receipt outlasts a correction, and its night's cancellation. So one that this run has not earned is
+//! believed only once every listener has been asked, and none has a higher one or the night's signed end.
 
 use super::{
-    Carrier, Filer, FilingError, Night,
-    folder::{Made, read_if_there},
+    Accepted, Carrier, Evidence, Filer, FilingError, Night,
+    find::{not_yet, unopened, unproven},
+    packets::Packets,
     race::Race,
-    setbacks::{Setbacks, Verdict, Visit},
+    round::Round,
+    setbacks::Setbacks,
 };
 use std::{
-    collections::BTreeSet,
     thread,
     time::{Duration, Instant},
 };
-use tidewater_api::filing::Standing;
-use tidewater_base::{Digest, Entropy, fresh_entropy};
-use tidewater_client::ClientError;
-use tidewater_folder::{Error, files::write_json};
-use tidewater_program::Status;
-use tidewater_protocol::{
-    Label, Limits,
-    filers::{Current, FilerReceipt, Packet, Seat, Upload},
+use tidewater_api::{
+    Code,
+    filing::{Standing, State},
 };
+use tidewater_base::{Digest, Precedence, Revision};
+use tidewater_client::ClientError;
+use tidewater_folder::files::write_json;
+use tidewater_protocol::filers::{FilerReceipt, Seat};
 
 const POLL: Duration = Duration::from_secs(1);
-/// After a failure a carrier is left alone for this long. It takes one request a second, and a visit
-/// can make four, so any less and the last of them might be refused for ever.
+/// After a failure a listener is left alone for this long. It takes one request a second, and a visit
+/// can make three, so any less and the last of them might be refused for ever.
 const RESPITE: Duration = Duration::from_secs(4);
 /// A carrier that has the packet gets this long, which is more than the wait between two folds.
 const PATIENCE: Duration = Duration::from_secs(35);
+/// How long a repeat waits for listeners that are busy. One may be about to prove a cancellation.
+const BUSY: Duration = Duration::from_secs(15);
 
 /// How to file.
 #[derive(Clone, Copy, Default)]
 pub struct Wishes<'a> {
-    /// Whether the book may replace one that has a receipt.
-    pub replace: bool,
-    /// Asked during an upload and after each visit to a carrier, and ends the wait if it says so.
+    /// The filer's number for the book.
+    pub revision: Revision,
+    /// Asked during an upload and after each round of listeners, and ends the wait if it says so.
     pub gives_up: Option<&'a (dyn Fn() -> bool + Sync)>,
     /// Told at those times how far the filing has come.
     pub watches: Option<&'a (dyn Fn(Stage) + Sync)>,
@@ -49,6 +49,8 @@ pub struct Wishes<'a> {
 /// How far a filing has come.
 #[derive(Clone, Copy)]
 pub enum Stage<'a> {
+    /// No listener has shown the night yet, and this is why.
+    Finding(&'a str),
     /// The packet is on its way.
     Sending {
         /// The bytes that have left.
@@ -66,339 +68,293 @@ struct Filing<'a> {
     night: &'a Night,
     figures: &'a [i128],
     wishes: Wishes<'a>,
-    /// In the order in which they are tried.
-    via: Vec<Carrier>,
-    /// The place of the one that is being visited.
-    at: usize,
-    /// Oldest first.
-    made: Vec<Made>,
-    /// How many of those are from before this run.
-    made_before: usize,
-    /// The one of the highest count, since a carrier can replay an old one.
-    receipt: Option<FilerReceipt>,
-    challenge: Digest,
-    /// What a quorum has last confirmed in this run.
-    confirmed: Option<Current>,
-    /// The packets that this run has made, or has found undamaged.
-    sound: BTreeSet<Digest>,
+    via: &'a [Carrier],
+    packets: Packets<'a>,
+    /// The book of the highest count that is proven, since a listener can replay an old receipt.
+    accepted: Option<Accepted>,
+    setbacks: Setbacks,
+    /// The carrier that has the packet, and since when.
+    holder: Option<(usize, Instant)>,
+    /// Those that have had it in vain. A quick liar must not get it again before the others.
+    spent: Vec<usize>,
+    /// Since when some listener has borne out a receipt that this run has not earned.
+    borne_out: Option<Instant>,
+}
+
+/// What came of one listener's answer.
+enum Visit {
+    /// Nothing that another listener says could change the outcome.
+    Settled,
+    /// It has the accepted book, which leaves nothing to send.
+    BearsOut,
+    /// The carrier in this place has the packet.
+    Holds(usize),
+    Setback(FilingError),
 }
 
 impl Filer {
-    /// Files a book, and returns the verified receipt for it. It is safe to repeat.
+    /// Files a book, and returns a quorum's word on it. It is safe to repeat.
     pub fn file(
         &self,
         night: &Night,
         via: &[Carrier],
         figures: &[i128],
         wishes: Wishes,
-    ) -> Result<FilerReceipt, FilingError> {
-        let made = self.packets(night.name(), night.form())?;
-        // Filers that were given the same list spread over it, also once some of its carriers fail.
-        let key = self.secrets().public_key();
-        let mut via = via.to_vec();
-        via.sort_by_cached_key(|it| Digest::of("tidewater 1 order of carriers", &(key, it.url())));
-        via.dedup_by(|one, other| one.url() == other.url());
-        let filing = Filing {
+    ) -> Result<Accepted, FilingError> {
+        let via = self.in_own_order(via);
+        let mut filing = Filing {
             filer: self,
             night,
             figures,
             wishes,
-            via,
-            at: 0,
-            made_before: made.len(),
-            made,
-            receipt: self.kept_receipt(night)?,
-            challenge: Digest(fresh_entropy()),
-            confirmed: None,
-            sound: BTreeSet::new(),
+            via: &via,
+            packets: Packets::open(self, night, wishes.revision, figures)?,
+            accepted: self.kept_receipt(night)?,
+            setbacks: Setbacks::new(via.len()),
+            holder: None,
+            spent: Vec::new(),
+            borne_out: None,
         };
-        filing.run()
-    }
-
-    /// Its newest receipt for a night, if it has one that verifies.
-    pub fn kept_receipt(&self, night: &Night) -> Result<Option<FilerReceipt>, Error> {
-        let text = read_if_there(&self.receipt_path(night.name()))?;
-        match text.and_then(|text| serde_json::from_slice(&text).ok()) {
-            Some(receipt) if self.is_own(night, &receipt)? => Ok(Some(receipt)),
-            _ => Ok(None),
+        match self.kept_proof(night.name())? {
+            Some(proof) => filing.accepted = Some(Accepted::under(proof)?),
+            None => filing.run()?,
         }
+        filing.judge()
     }
 
-    /// Whether a receipt is for a packet that it made of these figures.
-    pub fn is_for(
-        &self,
-        night: &Night,
-        receipt: &FilerReceipt,
-        figures: &[i128],
-    ) -> Result<bool, FilingError> {
-        let is_its =
-            |made: &Made| made.digest() == receipt.statement.seat.book && made.has(figures);
-        Ok(self.packets(night.name(), night.form())?.iter().any(is_its))
-    }
-
-    /// Asks a carrier for its receipt, and for any reason why no further book of its can count.
-    pub fn ask(
-        &self,
-        night: &Night,
-        carrier: &Carrier,
-    ) -> Result<(Option<FilerReceipt>, Option<String>), ClientError> {
-        let standing = carrier.standing(self.secrets(), night.proposal(), None)?;
-        let is_own = |receipt: &_| matches!(self.is_own(night, receipt), Ok(true));
-        Ok((standing.receipt.filter(is_own), standing.barred))
-    }
-}
-
-impl Made {
-    pub fn digest(&self) -> Digest {
-        self.packet.docket.digest()
-    }
-
-    pub fn has(&self, figures: &[i128]) -> bool {
-        Label::of_book(self.salt, figures) == self.packet.docket.label
+    /// Asks a listener how things stand. A receipt that does not verify is left out.
+    pub fn ask(&self, night: &Night, carrier: &Carrier) -> Result<State, ClientError> {
+        let mut state = carrier.standing(self.secrets(), night.name(), None)?.state;
+        if let State::Running { receipt, .. } = &mut state {
+            receipt.take_if(|receipt| !matches!(self.is_own(night, receipt), Ok(true)));
+        }
+        Ok(state)
     }
 }
 
 impl Wishes<'_> {
+    pub(super) fn has_given_up(&self) -> bool {
+        self.gives_up.is_some_and(|gives_up| gives_up())
+    }
+
     /// Tells the caller of progress, and returns whether it still waits.
-    fn goes_on(&self, stage: Stage) -> bool {
+    pub(super) fn goes_on(&self, stage: Stage) -> bool {
         self.watches.inspect(|watches| watches(stage));
-        !self.gives_up.is_some_and(|gives_up| gives_up())
+        !self.has_given_up()
     }
 }
 
 impl Filing<'_> {
-    fn run(mut self) -> Result<FilerReceipt, FilingError> {
+    /// Goes on until the accepted book is all that there is to know.
+    fn run(&mut self) -> Result<(), FilingError> {
         let t = self.night.form().roster().committee().t();
-        let mut setbacks = Setbacks::new(self.via.len(), t, self.night.offered.cutoff_unix_s);
-        // Since when the present carrier has had the packet.
-        let mut since = None;
-        loop {
-            let visit = self.visit()?;
-            if let Some(receipt) = self.success() {
-                self.filer.note_receipt(self.night)?;
-                return Ok(receipt);
-            }
-            let night = self.night.name().to_owned();
-            match setbacks.note(self.at, &visit, tidewater_clock::unix()) {
-                Some(Verdict::Refused(cause)) => return Err(self.refusal(cause)),
-                Some(Verdict::Unknown(news)) => return Err(FilingError::Unknown { night, news }),
-                None => {}
-            }
-            let (moves_on, news) = match visit {
-                Visit::Refused(cause) | Visit::Failed(cause) => (true, cause),
-                Visit::Waiting => {
-                    let waited = since.get_or_insert_with(Instant::now).elapsed();
-                    (waited > PATIENCE, format!("{} has the packet", self.via[self.at].url()))
-                }
+        while !self.round()? {
+            let (news, pause) = match self.holder {
+                Some((at, _)) => (format!("{} has the packet", self.via[at].url()), POLL),
+                None => (self.setbacks.news(), RESPITE),
             };
-            let mut pause = POLL;
-            if moves_on {
-                pause = POLL.max(RESPITE / self.via.len() as u32);
-                self.at = (self.at + 1) % self.via.len();
-                since = None;
-            }
-            let goes_on = self.wishes.goes_on(Stage::Waiting(&news));
-            if !goes_on {
-                return Err(FilingError::Timeout { night, news });
-            }
-            thread::sleep(pause);
-        }
-    }
-
-    fn seat(&self) -> Option<Seat> {
-        self.receipt.as_ref().map(|receipt| receipt.statement.seat)
-    }
-
-    /// Whether it has a receipt that may be older than a cancellation, or than a correction.
-    fn is_in_doubt(&self) -> bool {
-        let Some(seat) = self.seat() else { return false };
-        let is_new = self.made[self.made_before..].iter().any(|made| made.digest() == seat.book);
-        !is_new && !self.is_confirmed()
-    }
-
-    /// Whether a quorum has confirmed the seat as its receipt has it, or that it is empty.
-    fn is_confirmed(&self) -> bool {
-        self.confirmed.as_ref().is_some_and(|current| current.seat == self.seat())
-    }
-
-    /// Whether that is so, and no draft can change the seat any more.
-    fn is_settled(&self) -> bool {
-        let is_full =
-            self.seat().is_some_and(|seat| seat.count >= Limits::default().filers.books_per_seat);
-        let is_sealed = self.confirmed.as_ref().is_some_and(|it| it.open_until.is_none());
-        self.is_confirmed() && (is_sealed || is_full)
-    }
-
-    /// Whether its receipt is for these figures.
-    fn has_receipt(&self) -> bool {
-        let book = self.seat().map(|seat| seat.book);
-        self.made.iter().any(|made| Some(made.digest()) == book && made.has(self.figures))
-    }
-
-    fn success(&self) -> Option<FilerReceipt> {
-        let stands = self.seat()?.book == self.made.last()?.digest() || self.is_settled();
-        self.receipt.clone().filter(|_| stands && self.has_receipt() && !self.is_in_doubt())
-    }
-
-    fn refusal(&self, cause: String) -> FilingError {
-        if self.made_before > 0 && self.receipt.is_none() && !self.is_settled() {
-            return FilingError::Refused(format!(
-                "{cause}. A member answers only for results that it has kept, of nights on which it \
-                 served. If {} is none of those, try another, or ask whether the book counted",
-                self.night.name()
-            ));
-        }
-        if !self.is_in_doubt() {
-            let counted =
-                self.seat().filter(|it| it.status == Status::Counted && self.is_settled());
-            let kept =
-                counted.map(|seat| format!("; this filer's earlier book {} counts", seat.count));
-            return FilingError::Refused(cause + &kept.unwrap_or_default());
-        }
-        FilingError::Refused(format!(
-            "no member confirms this folder's receipt for {} ({cause}). If that night was \
-             cancelled, given up or abandoned, the book does not count: file it for the night \
-             that takes its place. A member confirms only results that it has kept",
-            self.night.name()
-        ))
-    }
-
-    fn visit(&mut self) -> Result<Visit, FilingError> {
-        let carrier = self.via[self.at].clone();
-        let secrets = self.filer.secrets();
-        let newest = self.made.last().map(Made::digest);
-        let Standing { roster, receipt, barred, is_held } =
-            match carrier.standing(secrets, self.night.proposal(), newest) {
-                Ok(standing) => standing,
-                Err(cause) => return Ok(cause.into()),
-            };
-        if roster != self.filer.pins()?.roster {
-            // It may also be behind, or lying. Then what it says below does not verify.
-            let followed = carrier.offer(secrets).map(|it| self.filer.follow(&carrier, &it.terms));
-            if let Ok(Err(cause @ FilingError::Folder(_))) = followed {
+            let unix = tidewater_clock::unix();
+            let is_early = self.night.cutoff_unix_s.is_some_and(|cutoff| unix.as_secs() <= cutoff);
+            if self.holder.is_none()
+                && self.borne_out.is_none()
+                && let Some(cause) = self.setbacks.verdict(t, unix, is_early)
+            {
                 return Err(cause);
             }
-        }
-        receipt.map_or(Ok(()), |receipt| self.hear(receipt))?;
-        // A correction needs no word on the book that it replaces, which a few members could withhold.
-        let is_correction = self.wishes.replace && !self.has_receipt();
-        if self.is_in_doubt() && !is_correction || barred.is_some() && self.success().is_none() {
-            let failure = self.seek_confirmation(&carrier)?;
-            // The carrier's word is not enough to refuse a book that may count.
-            let may_count = self.is_in_doubt() || self.has_receipt();
-            if let Some(visit) = failure.filter(|_| may_count) {
-                return Ok(visit);
+            if !self.wishes.goes_on(Stage::Waiting(&news)) {
+                return match self.borne_out {
+                    Some(_) => Ok(()),
+                    None if self.setbacks.believes(t, 1) => Err(self.setbacks.take_gravest()),
+                    None => Err(FilingError::Timeout(news)),
+                };
             }
-        }
-        if self.success().is_some() {
-            return Ok(Visit::Waiting);
-        }
-        if let Some(cause) = barred {
-            if self.is_settled() {
-                return Err(self.refusal(cause));
-            }
-            return Ok(Visit::Refused(cause));
-        }
-        let upload = self.upload()?;
-        if is_held && newest == Some(upload.book.docket.digest()) {
-            return Ok(Visit::Waiting);
-        }
-        let race = Race::new(&self.via, secrets, self.night, &upload);
-        match race.run(self.at, &|sent, len| self.wishes.goes_on(Stage::Sending { sent, len })) {
-            Ok(winner) => self.at = winner,
-            Err(cause) => return Ok(cause.into()),
-        }
-        Ok(Visit::Waiting)
-    }
-
-    /// Returns how the visit ends, unless the seat is confirmed.
-    fn seek_confirmation(&mut self, carrier: &Carrier) -> Result<Option<Visit>, FilingError> {
-        // A retired roster's keys confirm nothing.
-        let roster = self.filer.heir(self.night.form().roster(), self.filer.pins()?.roster)?;
-        let roster = roster.ok_or(FilingError::HandedOver)?;
-        let answer = self.filer.confirm(carrier, &roster, self.night, self.challenge);
-        let current = match answer {
-            Ok(current) => current,
-            Err(FilingError::Carrier(cause)) => return Ok(Some(cause.into())),
-            Err(FilingError::Untrusted(cause)) => return Ok(Some(Visit::Refused(cause))),
-            Err(cause) => return Err(cause),
-        };
-        self.confirmed = Some(current);
-        // The listener would repeat its answer to the old one.
-        self.challenge = Digest(fresh_entropy());
-        if self.is_confirmed() {
-            return Ok(None);
-        }
-        Ok(Some(Visit::Failed(format!("{} brought a receipt that is out of date", carrier.url()))))
-    }
-
-    fn hear(&mut self, receipt: FilerReceipt) -> Result<(), FilingError> {
-        let is_newer = self.seat().is_none_or(|seat| seat.count < receipt.statement.seat.count);
-        if is_newer && self.filer.is_own(self.night, &receipt)? {
-            write_json(&self.filer.receipt_path(self.night.name()), &receipt)?;
-            self.receipt = Some(receipt);
+            thread::sleep(pause);
         }
         Ok(())
     }
 
-    /// What to send: the newest packet if that has the figures and can still count, or else a new one.
-    fn upload(&mut self) -> Result<Upload, FilingError> {
-        let night = self.night;
-        // A night that was kept can outlast its roster, whose keys then count for nothing.
-        if night.form().roster().id() != self.filer.pins()?.roster {
-            return Err(FilingError::HandedOver);
-        }
-        night.check_release()?;
-        let undo = self.undo()?;
-        let replaces = self.seat().map(|seat| seat.book);
-        let can_count = |made: &Made| made.packet.docket.entry.replaces == replaces;
-        let fits = self.made.last().is_some_and(|made| can_count(made) && made.has(self.figures));
-        if undo.is_some_and(|at| !self.is_sound(at)) {
-            let cause = "the packet of the book that counts is damaged, and a correction needs it; \
-                         restore this folder from backup";
-            return Err(Error::file(self.filer.night_path(night.name()), cause).into());
-        }
-        if !(fits && self.is_sound(self.made.len() - 1)) {
-            let secrets = self.filer.secrets();
-            let entropy = Entropy::new(fresh_entropy());
-            let (packet, salt) =
-                night.form().deal(secrets, &entropy, replaces, night.seeded(), self.figures)?;
-            self.sound.insert(packet.docket.digest());
-            self.made.push(self.filer.save(night.name(), night.form(), Made { packet, salt })?);
-        }
-        // A draft of its own that wins from here on may be replaced.
-        self.wishes.replace = true;
-        let packet = |at: usize| self.made[at].packet.clone();
-        Ok(Upload { book: packet(self.made.len() - 1), undo: undo.map(packet) })
-    }
-
-    /// Whether a saved packet still has each Δ that its docket names.
-    fn is_sound(&mut self, at: usize) -> bool {
-        let Packet { docket, deltas } = &self.made[at].packet;
-        let form = self.night.form();
-        let has_delta =
-            |member| deltas.read(member).is_some_and(|it| form.is_committed(docket, member, &it));
-        let unseeded = form.roster().committee().all() - docket.header.seeded;
-        let is_sound = self.sound.contains(&docket.digest()) || unseeded.iter().all(has_delta);
-        self.sound.extend(is_sound.then(|| docket.digest()));
-        is_sound
-    }
-
-    /// Which packet counts now, and so must go with the next.
-    fn undo(&self) -> Result<Option<usize>, FilingError> {
-        let Some(seat) = self.seat().filter(|seat| seat.status == Status::Counted) else {
-            return Ok(None);
+    /// Asks the carrier that has the packet, or else the others until one has. Says whether that settles it.
+    fn round(&mut self) -> Result<bool, FilingError> {
+        let Self { filer, night, via, wishes, .. } = *self;
+        let overdue = self.holder.take_if(|(_, since)| since.elapsed() > PATIENCE);
+        self.spent.extend(overdue.map(|(at, _)| at));
+        let holder = self.holder.take();
+        let unspent = Vec::from_iter((0..via.len()).filter(|at| !self.spent.contains(at)));
+        let places = match holder {
+            Some((at, _)) => vec![at],
+            None if unspent.is_empty() || !self.has_news() => Vec::from_iter(0..via.len()),
+            None => unspent,
         };
-        let refuse = |cause: &str| Err(FilingError::Refused(cause.into()));
-        match self.made.iter().position(|made| made.digest() == seat.book) {
-            None => refuse(
-                "a book under this key counts already, and its packet is not in this folder; \
-                 without that it cannot be corrected",
-            ),
-            Some(_) if !self.wishes.replace => {
-                refuse("an earlier book counts already; add --replace to correct it")
-            }
-            found => Ok(found),
+        let asks_all = places.len() == via.len();
+        if asks_all {
+            self.spent.clear();
         }
+        let (name, asked) = (night.name().to_owned(), self.packets.fitting(self.seat()));
+        let question =
+            move |carrier: &Carrier, secrets: &_| carrier.standing(secrets, &name, asked);
+        let gives_up = || wishes.has_given_up();
+        let mut is_busy = false;
+        for (at, answer) in Round::new(via, places, filer.secrets(), &gives_up, question) {
+            is_busy |= answer.as_ref().is_err_and(|it| it.code() == Some(Code::Unavailable));
+            match self.visit(at, answer, asked)? {
+                Visit::Settled => return Ok(true),
+                Visit::BearsOut => _ = self.borne_out.get_or_insert_with(Instant::now),
+                Visit::Setback(cause) => self.setbacks.note(at, cause),
+                Visit::Holds(at) => {
+                    self.holder =
+                        holder.filter(|(old, _)| *old == at).or(Some((at, Instant::now())));
+                    self.setbacks = Setbacks::new(via.len());
+                    return Ok(false);
+                }
+            }
+        }
+        if !asks_all {
+            self.spent =
+                holder.map(|(at, _)| [&self.spent[..], &[at]].concat()).unwrap_or_default();
+            return self.round();
+        }
+        // A higher revision stands whatever became of the night.
+        let is_taken = !self.has_news() && !self.is_repeat()?;
+        Ok(is_taken || self.borne_out.is_some_and(|since| !is_busy || since.elapsed() >= BUSY))
+    }
+
+    fn seat(&self) -> Option<Seat> {
+        self.accepted.as_ref().map(|accepted| accepted.seat)
+    }
+
+    /// Whether this revision is above any that is accepted.
+    fn has_news(&self) -> bool {
+        let standing = self.accepted.as_ref().map(|accepted| accepted.revision);
+        self.wishes.revision.against(standing, false) == Precedence::New
+    }
+
+    /// Whether the accepted book is this one. A book from before revisions is known by its figures alone.
+    fn is_repeat(&self) -> Result<bool, FilingError> {
+        let is_its =
+            |it: &&Accepted| [self.wishes.revision, Revision::IMPORTED].contains(&it.revision);
+        match self.accepted.as_ref().filter(is_its) {
+            Some(accepted) => Ok(self.filer.is_for(self.night, accepted, self.figures)?),
+            None => Ok(false),
+        }
+    }
+
+    fn judge(self) -> Result<Accepted, FilingError> {
+        let (is_repeat, has_news) = (self.is_repeat()?, self.has_news());
+        let accepted = self.accepted.expect("a filing is settled only by an accepted book");
+        let (name, revision) = (self.night.name(), accepted.revision);
+        let which = if revision == self.wishes.revision { ", with other figures" } else { "" };
+        let stands = format!("revision {revision} of this filer's book{which}");
+        let message = match (&accepted.evidence, revision.next()) {
+            _ if is_repeat => return Ok(accepted),
+            (Evidence::Root(_), _) => {
+                format!("it is too late: {name} has its result, and {stands}, is in it")
+            }
+            (_, Some(next)) => format!(
+                "{stands} is accepted for {name}. If this book corrects that, give it --revision {next} \
+                 or higher"
+            ),
+            (_, None) => format!("{stands} is accepted for {name}"),
+        };
+        Err(if has_news {
+            FilingError::Refused(message)
+        } else {
+            FilingError::Taken { revision, message }
+        })
+    }
+
+    /// `asked` is the packet that the listener was asked about.
+    fn visit(
+        &mut self,
+        at: usize,
+        answer: Result<Standing, ClientError>,
+        asked: Option<Digest>,
+    ) -> Result<Visit, FilingError> {
+        let Self { filer, night, .. } = *self;
+        let carrier = &self.via[at];
+        let Standing { roster, state } = match answer.map_err(not_yet) {
+            Ok(standing) => standing,
+            // A member that has joined since knows no filer of an earlier release's nights.
+            Err(FilingError::NotYet(_)) if night.check_release().is_err() => {
+                return Ok(Visit::Setback(FilingError::Unprovable(night.name().into())));
+            }
+            Err(cause) => return Ok(Visit::Setback(cause)),
+        };
+        if roster != filer.pins()?.roster {
+            // It may also be behind, or lying. Then what it says below does not verify.
+            let followed =
+                carrier.offer(filer.secrets()).map(|it| filer.follow(carrier, &it.terms));
+            if let Ok(Err(cause @ FilingError::Folder(_))) = followed {
+                return Err(cause);
+            }
+        }
+        Ok(match state {
+            State::Running { receipt, barred, is_held } => {
+                return self.visit_running(at, receipt, barred, asked.filter(|_| is_held));
+            }
+            State::Ended(proof) => {
+                match filer.take_proof(carrier, night.name(), Some(night), &proof) {
+                    Ok(_) => {
+                        self.accepted = Some(Accepted::under(*proof)?);
+                        Visit::Settled
+                    }
+                    Err(cause @ FilingError::Folder(_)) => return Err(cause),
+                    Err(cause) => Visit::Setback(cause),
+                }
+            }
+            State::Unproven { has_result: false } => Visit::Setback(unproven(night.name(), false)),
+            State::Unproven { .. } if night.check_release().is_err() && self.is_repeat()? => {
+                Visit::BearsOut
+            }
+            State::Unproven { .. } if night.check_release().is_ok() || self.accepted.is_some() => {
+                Visit::Setback(unproven(night.name(), true))
+            }
+            State::Unproven { .. } => Visit::Setback(FilingError::Unprovable(night.name().into())),
+            State::Unopened if night.form().roster().id() != filer.pins()?.roster => {
+                Visit::Setback(FilingError::HandedOver)
+            }
+            State::Unopened => Visit::Setback(unopened(night.name(), &[])),
+        })
+    }
+
+    /// `held` is the packet that the listener says that it has.
+    fn visit_running(
+        &mut self,
+        at: usize,
+        receipt: Option<Box<FilerReceipt>>,
+        barred: Option<String>,
+        held: Option<Digest>,
+    ) -> Result<Visit, FilingError> {
+        let Self { filer, night, via, wishes, .. } = *self;
+        let brought = receipt.as_ref().map(|receipt| receipt.statement.seat.book);
+        if let Some(receipt) = receipt
+            && self.seat().is_none_or(|seat| seat.count < receipt.statement.seat.count)
+            && filer.is_own(night, &receipt)?
+        {
+            write_json(&filer.receipt_path(night.name()), &receipt)?;
+            self.accepted = Some((*receipt).into());
+        }
+        let seat = self.seat();
+        if let Some(seat) = seat.filter(|_| !self.has_news()) {
+            let behind = || FilingError::Unknown(format!("{} is behind", via[at].url()));
+            return Ok(match brought == Some(seat.book) {
+                true if self.packets.is_new(seat.book) => Visit::Settled,
+                true => Visit::BearsOut,
+                false => Visit::Setback(behind()),
+            });
+        }
+        if let Some(cause) = barred {
+            let kept = self
+                .accepted
+                .as_ref()
+                .map(|it| format!("; its revision {} is accepted", it.revision));
+            return Ok(Visit::Setback(FilingError::Refused(cause + &kept.unwrap_or_default())));
+        }
+        let upload = self.packets.upload(seat)?;
+        if held == Some(upload.book.docket.digest()) {
+            return Ok(Visit::Holds(at));
+        }
+        let race = Race::new(via, filer.secrets(), night, &upload);
+        let winner = race.run(at, &|sent, len| wishes.goes_on(Stage::Sending { sent, len }));
+        Ok(winner.map_or_else(|cause| Visit::Setback(cause.into()), Visit::Holds))
     }
 }

@@ -137,10 +137,7 @@ pub(crate) enum Event {
         night: usize,
         filer: usize,
         book: usize,
-        receipt: Signed<Filed>,
-        /// The command named no night.
-        #[serde(default)]
-        is_unnamed: bool,
+        receipt: FilersEvidence,
     },
     /// Its command failed for good. `closed` is the exit code of a book that came too late.
     FilerRefused {
@@ -149,13 +146,20 @@ pub(crate) enum Event {
         closed: bool,
         message: String,
     },
-    /// A filer has sent its last book again once the night was over, in this era. Without a receipt, it was refused.
+    /// A filer has sent a book again once the night was over, in this era. Without a receipt, it was refused.
     FilerRepeated {
         night: usize,
         filer: usize,
         book: usize,
         era: usize,
-        receipt: Option<Signed<Filed>>,
+        receipt: Option<FilersEvidence>,
+    },
+    /// The job of a filer's first book has run again, after the receipt of its last and from this
+    /// folder or an old one.
+    FilerReran {
+        night: usize,
+        filer: usize,
+        is_taken: bool,
     },
     /// The node says that it holds all that it should.
     CaughtUp {
@@ -248,6 +252,7 @@ impl Event {
             | Self::FilerSent { night, .. }
             | Self::FilerReceipted { night, .. }
             | Self::FilerRepeated { night, .. }
+            | Self::FilerReran { night, .. }
             | Self::FilerRefused { night, .. } => Some(*night),
             _ => None,
         }
@@ -317,7 +322,55 @@ pub(crate) struct Filed {
     pub session: String,
     pub proposal: String,
     pub position: usize,
-    pub seat: Seat,
+    pub seat: FoldedBook,
+}
+
+/// What a filer's command succeeds on.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub(crate) enum FilersEvidence {
+    Receipt(Signed<Filed>),
+    Proof { root: Signed<SeatsRoot>, leaf: Leaf, path: Vec<String> },
+}
+
+impl FilersEvidence {
+    pub fn book(&self) -> &FoldedBook {
+        match self {
+            Self::Receipt(receipt) => &receipt.statement.seat,
+            Self::Proof { leaf, .. } => &leaf.seat,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SeatsRoot {
+    pub session: String,
+    pub proposal: String,
+    pub end: End,
+    pub top: String,
+}
+
+/// No command succeeds on another end.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum End {
+    Result(String),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Leaf {
+    pub position: usize,
+    pub salt: String,
+    pub key: String,
+    pub seat: FoldedBook,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FoldedBook {
+    pub revision: usize,
+    pub label: String,
+    #[serde(flatten)]
+    pub listed: Seat,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

@@ -222,16 +222,16 @@ pub(crate) fn found(NewArgs { dir, load, calendar, faults, hosts, port }: NewArg
 }
 
 /// The `filer` command of this executable, in that filer's folder.
-pub(crate) fn filer_command(dir: &Path, filer: usize) -> Result<Command> {
+pub(crate) fn filer_command(folder: &Path) -> Result<Command> {
     let mut command = Command::new(std::env::current_exe()?);
-    command.arg("-C").arg(dir.join("filers").join(filer_name(filer))).args(["--json", "filer"]);
+    command.arg("-C").arg(folder).args(["--json", "filer"]);
     Ok(command)
 }
 
 /// Makes a filer's folder, and returns its key. It must follow the rosters from the first by itself.
 fn make_filer(dir: &Path, filer: usize, roster: &str) -> Result<String> {
     let init = ["init", &filer_name(filer), "--roster", roster, "--prefix", "night-"];
-    let output = filer_command(dir, filer)?.args(init).output()?;
+    let output = filer_command(&dir.join("filers").join(filer_name(filer)))?.args(init).output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let answer: serde_json::Value = serde_json::from_slice(&output.stdout)?;
     Ok(answer["key"].as_str().context("`filer init` gave no key")?.to_owned())

@@ -17,9 +17,10 @@ use std::{
     time::Duration,
 };
 use tempfile::TempDir;
-use tidewater_base::{Digest, Roster, Secrets};
-use tidewater_filer::{Carrier, Filer, Night, Pins, Wishes};
+use tidewater_base::{Digest, Revision, Roster, Secrets};
+use tidewater_filer::{Carrier, Filer, Night, Pins, Stage, Wishes};
 use tidewater_lies::Cheat;
+use tidewater_node::api::filing::State;
 use tidewater_program::Status;
 use tidewater_protocol::filers::Upload;
 
@@ -150,12 +151,11 @@ impl Filings<'_> {
             drop(core);
             return self.cheat(&filer, &night, &figures, oddity).map(|()| 0);
         }
-        // It is first asked once the packet has been dealt and is on its way.
-        let gives_up = || {
-            lock(&core).take();
-            run.board.has_ended()
-        };
-        let wishes = Wishes { gives_up: Some(&gives_up), ..Wishes::default() };
+        // It is first told once the packet has been dealt and is on its way.
+        let watches = |_: Stage| drop(lock(&core).take());
+        let gives_up = || run.board.has_ended();
+        let wishes =
+            Wishes { gives_up: Some(&gives_up), watches: Some(&watches), ..Wishes::default() };
         filer.file(&night, &self.via, &figures, wishes)?;
         Ok(now() - began)
     }
@@ -182,7 +182,7 @@ impl Filings<'_> {
         let form = night.form();
         let secrets = filer.secrets();
         let seeded = night.seeded();
-        let entry = form.entry(secrets.public_key(), None)?;
+        let entry = form.entry(secrets.public_key(), Revision::FIRST, None)?;
         let victims = (self.roster.committee().all() - seeded).iter().take(1).collect();
         let cheat = match oddity {
             Oddity::OutOfRange => Cheat::OutOfRange,
@@ -197,13 +197,15 @@ impl Filings<'_> {
         while now() < until && !self.run.board.has_ended() {
             let carrier = &self.via[turn % self.via.len()];
             match filer.ask(night, carrier) {
-                Ok((Some(_), _) | (_, Some(_))) => break,
-                Ok(_) if is_uploaded => {}
-                Ok(_) => match carrier.upload(secrets, night, &upload) {
-                    Ok(()) => is_uploaded = true,
-                    Err(_) => turn += 1,
-                },
-                Err(_) => turn += 1,
+                Ok(State::Running { receipt: None, barred: None, .. }) if is_uploaded => {}
+                Ok(State::Running { receipt: None, barred: None, .. }) => {
+                    match carrier.upload(secrets, night, &upload) {
+                        Ok(()) => is_uploaded = true,
+                        Err(_) => turn += 1,
+                    }
+                }
+                Ok(State::Unopened) | Err(_) => turn += 1,
+                Ok(_) => break,
             }
             self.run.board.sleep(POLL);
         }

@@ -284,7 +284,6 @@ impl<'a> Arbitrary<'a> {
                 let failed = known.into_iter().take(self.below(2)).collect();
                 filers::Motion::Folded { lot, failed, root: self.root(None) }.into()
             }
-            3 if self.flip() => filers::Motion::Probe(self.digest()).into(),
             3 => filers::Motion::Lost(self.below(5) as u8).into(),
             4 => {
                 let blob = self.id_in(session.blobs.keys());
@@ -302,7 +301,8 @@ impl<'a> Arbitrary<'a> {
         let seat = self.below(8) as u32;
         let newest = session.filers.seats.get(&seat).map(|seat| seat.book);
         let replaces = self.mostly(newest, |any| Some(any.digest()));
-        let entry = Entry { seat, key: PublicKey(self.digest().0), replaces };
+        let revision = [Revision::FIRST, Revision::SECOND, Revision::MAX][self.below(3)];
+        let entry = Entry { seat, key: PublicKey(self.digest().0), revision, replaces };
         let seeded = self.mostly((0..self.identity.committee().t()).collect(), Self::parties);
         Box::new(Posted { entry, seeded, header: self.digest(), label: self.digest() })
     }

@@ -1,6 +1,6 @@
 //! The register of a job with filers: the labels of its axis `filer`.
 
-use crate::limits::MAX_SEATS;
+use crate::{Job, limits::MAX_SEATS};
 use std::{collections::BTreeSet, fmt};
 use tidewater_base::PublicKey;
 
@@ -17,6 +17,11 @@ pub struct Filer {
 }
 
 impl Filer {
+    /// Those in a job's register, in order. A job without one has none.
+    pub fn all_of(job: &Job) -> impl Iterator<Item = Self> {
+        job.axes.get(FILER_AXIS).into_iter().flatten().filter_map(|label| Self::from_label(label))
+    }
+
     /// Reads a label: the name, a space, and the key in hexadecimal.
     pub fn from_label(label: &str) -> Option<Self> {
         let (name, key) = label.rsplit_once(' ').filter(|(name, _)| !name.is_empty())?;

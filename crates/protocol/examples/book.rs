@@ -54,7 +54,10 @@ fn main() {
     });
     let figures = Vec::from_iter((0..cells as i128).map(|cell| cell * 7 - 999));
     let seeded = (0..committee.t()).collect();
-    let deal = || form.deal(&secrets(0), &Entropy::new([0; 32]), None, seeded, &figures).unwrap().0;
+    let deal = || {
+        form.deal(&secrets(0), &Entropy::new([0; 32]), Default::default(), None, seeded, &figures)
+            .unwrap()
+    };
     let packet = timed("the filer deals and checks its book", deal);
     let plan = form.plan();
     let me = &members[committee.n - 1];

@@ -4,7 +4,7 @@ use crate::{
     Carried, Ending, Means, Message, Offer, Proposal, Taken, UsedNames, Vote,
     archive::Place,
     decisions::{self, Decision, Subject},
-    filers::{Agenda, Confirmation, FilerReceipt, Inquiry, Question, Upload},
+    filers::{FilerReceipt, Upload},
     membership,
 };
 use bytes::Bytes;
@@ -74,10 +74,10 @@ pub enum Input {
         /// The filer's position in the register.
         seat: u32,
     },
-    /// A filer asks where it stands now. If its session does stand, the answer comes likewise.
-    Confirm(Question),
-    /// A filer asks which sessions take its books. The answer comes likewise.
-    Inquire(Inquiry),
+    /// The signed root of this session's seats could not be read, and is to be fetched again.
+    DamagedSeats(String),
+    /// Every roster of the consortium so far. Any may have signed a root of filers' seats.
+    Lineage(Vec<Arc<Roster>>),
     /// The bank's standing orders, for the ledger of the roster with this fingerprint. The driver repeats
     /// this until the status shows an edition of that serial.
     Orders(Digest, crate::session::Edition),
@@ -127,10 +127,6 @@ pub struct Effects {
     pub snapshots: Vec<(u64, Bytes)>,
     /// Receipts for filers: those that were sought, and those of the books that this party carried.
     pub receipts: Vec<FilerReceipt>,
-    /// The answers to filers' questions.
-    pub confirmations: Vec<Confirmation>,
-    /// The answers to filers' inquiries.
-    pub agendas: Vec<crate::Attested<Agenda>>,
     /// When to take another turn, if no input comes first. It may be now.
     pub wake: Option<Duration>,
     /// The engine has stopped for good. The other effects are then empty, and nothing may be committed.

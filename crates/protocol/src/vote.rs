@@ -25,6 +25,8 @@ pub enum Vote {
     CaughtUp,
     /// On the author's decisions.
     Decision(decisions::Vote),
+    /// The author has saved a quorum's signatures on the ending of this session with filers.
+    KeptEnding(String),
 }
 
 /// A vote within a session, by the protocol whose rules count it.

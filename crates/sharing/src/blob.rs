@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, collections::BTreeMap, ops::Range};
-use tidewater_base::{Committee, Digest, Party};
+use tidewater_base::{Committee, Digest, HashTree, Party};
 
 const DIGEST_LEN: usize = size_of::<Digest>();
 /// The bytes of each shard that are coded together, so that the transform stays in the cache.
@@ -16,6 +16,7 @@ const STRIPE: usize = 4096;
 /// The bytes of each shard that are hashed together: enough to fill the hash's vectors.
 const SEGMENT: usize = 4 * STRIPE;
 const SHARD: &str = "tidewater 1 blob shard";
+const NODE: &str = "tidewater 1 blob node";
 const SUPPORTED: &str = "the code takes up to 256 equal shards of even length";
 
 /// The name of a blob. It binds the length, and every fragment to its party.
@@ -142,30 +143,18 @@ fn append_parity(plain: &[Cow<[u8]>], columns: Range<usize>, parity: &mut [Vec<u
 /// The Merkle tree over the shards.
 struct Tree {
     root: Root,
-    /// From the leaves up, without the top.
-    levels: Vec<Vec<Digest>>,
+    hashes: HashTree,
 }
 
 impl Tree {
     fn new(committee: Committee, len: u64, shards: Vec<Digest>) -> Self {
-        let mut level: Vec<_> =
-            (0..).zip(shards).map(|(party, shard)| leaf(party, shard)).collect();
-        // A full tree gives every party a path of the same length.
-        level.resize(committee.n.next_power_of_two(), Digest::default());
-        let mut levels = Vec::new();
-        while level.len() > 1 {
-            let above = level.chunks(2).map(|pair| node(pair[0], pair[1])).collect();
-            levels.push(std::mem::replace(&mut level, above));
-        }
-        Self { root: Root::new(committee, len, level[0]), levels }
+        let leaves = (0..).zip(shards).map(|(party, shard)| leaf(party, shard));
+        let hashes = HashTree::new(NODE, leaves.collect());
+        Self { root: Root::new(committee, len, hashes.top()), hashes }
     }
 
     fn append_path(&self, party: Party, shard: &mut Vec<u8>) {
-        for (height, level) in self.levels.iter().enumerate() {
-            // The party's ancestor at this height is number `party >> height`, and its sibling
-            // differs from it in the lowest bit.
-            shard.extend(level[(party >> height) ^ 1].0);
-        }
+        shard.extend(self.hashes.path(party).flat_map(|sibling| sibling.0));
     }
 }
 
@@ -185,10 +174,7 @@ pub fn verify(committee: Committee, root: &Root, party: Party, fragment: &[u8]) 
     let Some((shard, path)) = split(committee, root, party, fragment) else { return false };
     let siblings = path.as_chunks().0.iter().copied().map(Digest);
     let own = leaf(party, Digest::of_bytes(SHARD, shard));
-    let top = siblings.enumerate().fold(own, |own, (height, sibling)| {
-        // An ancestor with an even number is a left child.
-        if (party >> height) & 1 == 0 { node(own, sibling) } else { node(sibling, own) }
-    });
+    let top = HashTree::climb(NODE, party, own, siblings);
     Root::new(committee, root.len, top) == *root
 }
 
@@ -263,8 +249,4 @@ fn depth(committee: Committee) -> usize {
 
 fn leaf(party: Party, shard: Digest) -> Digest {
     Digest::of("tidewater 1 blob leaf", &(party, shard))
-}
-
-fn node(left: Digest, right: Digest) -> Digest {
-    Digest::of_bytes("tidewater 1 blob node", [left.0, right.0].as_flattened())
 }

@@ -3,10 +3,10 @@
 use crate::{Dice, ms};
 use rand::Rng;
 use std::{fmt, time::Duration};
-use tidewater_base::{Digest, Entropy, Party, PartySet, Secrets};
+use tidewater_base::{Digest, Entropy, Party, PartySet, Revision, Secrets};
 use tidewater_lies::Cheat;
 use tidewater_program::{FILER_AXIS, Job, Status};
-use tidewater_protocol::filers::{FilerReceipt, Form, Packet, Seat, Upload};
+use tidewater_protocol::filers::{FilerReceipt, FoldedBook, Form, Packet, SeatProof, Upload};
 
 /// Without its receipt for this long, a filer turns to its next carrier.
 const PATIENCE: Duration = ms(15_000);
@@ -20,8 +20,13 @@ const SOURCE: &str = "axis filer
 /// What one filer does in one night.
 #[derive(Clone, Default)]
 pub struct Filer {
-    /// When it files each book, from when it first finds the night open. The later ones are corrections.
+    /// When it files each book, from when it first finds the night open. Each is the next revision.
     pub books: Vec<(Duration, Vec<i128>)>,
+    /// When the job of one of those runs again, likewise, with that book's place. It sends the book
+    /// whatever it has heard, so only the ledger can keep it out.
+    pub reruns: Vec<(Duration, usize)>,
+    /// How long carriers hold back each packet that is not of its last book.
+    pub held_back: Duration,
     /// The carriers that it tries in turn.
     pub via: Vec<Party>,
     /// Whom it seeds, if not those whom its carrier suggests.
@@ -32,9 +37,10 @@ pub struct Filer {
 
 impl fmt::Debug for Filer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { books, via, seeded, cheat } = self;
+        let Self { books, reruns, held_back, via, seeded, cheat } = self;
         let files: Vec<_> = books.iter().map(|(when, _)| when).collect();
-        write!(f, "files {files:?} via {via:?}, seeds {seeded:?}, cheats {cheat:?}")
+        write!(f, "files {files:?} via {via:?}, reruns {reruns:?}, is held back {held_back:?}, ")?;
+        write!(f, "seeds {seeded:?}, cheats {cheat:?}")
     }
 }
 
@@ -42,7 +48,7 @@ impl Filer {
     /// An honest filer of one random book for a program of so many lanes.
     pub fn honest(seed: u64, lanes: usize, via: impl IntoIterator<Item = Party>) -> Self {
         let books = vec![(Duration::ZERO, Self::book(seed, lanes))];
-        Self { books, via: via.into_iter().collect(), seeded: None, cheat: None }
+        Self { books, via: via.into_iter().collect(), ..Self::default() }
     }
 
     /// A random book.
@@ -93,14 +99,20 @@ pub(crate) struct Command {
     pub packets: Vec<(usize, Packet)>,
     /// The receipt of the highest count.
     pub receipt: Option<FilerReceipt>,
+    /// The proof of the night's end.
+    pub proof: Option<SeatProof>,
+    /// How many reruns it has made.
+    pub reruns: usize,
+    /// What carriers hold back, and until when.
+    pub held: Vec<(Duration, Upload)>,
     /// How many carriers it has turned to, and when it turns to the next.
     turn: (usize, Duration),
-    /// Whether the present carrier has its newest packet.
-    is_uploaded: bool,
+    /// The packet that it has given the present carrier.
+    uploaded: Option<Digest>,
 }
 
 impl Command {
-    pub fn seat(&self) -> Option<Seat> {
+    pub fn seat(&self) -> Option<FoldedBook> {
         self.receipt.as_ref().map(|receipt| receipt.statement.seat)
     }
 
@@ -115,18 +127,12 @@ impl Command {
         self.packets.iter().find(|(_, packet)| packet.docket.digest() == book)
     }
 
-    /// Whether it has a receipt for its newest packet.
-    pub fn is_receipted(&self) -> bool {
-        let newest = self.packets.last().map(|(_, packet)| packet.docket.digest());
-        newest.is_some() && newest == self.seat().map(|seat| seat.book)
-    }
-
-    /// Whether its last book counts, or its seat has had `most`.
+    /// Whether its last book has a receipt, or its seat has had `most`, or the night has ended.
     pub fn is_done(&self, filer: &Filer, most: u8) -> bool {
-        let made = self.packets.last().map_or(0, |(nth, _)| nth + 1);
+        let is_last = |seat: FoldedBook| seat.revision == revision_of(filer.books.len() - 1);
         filer.books.is_empty()
-            || made == filer.books.len() && self.is_receipted()
-            || self.seat().is_some_and(|seat| seat.count >= most)
+            || self.proof.is_some()
+            || self.seat().is_some_and(|seat| is_last(seat) || seat.count >= most)
     }
 
     /// The carrier to talk to now.
@@ -138,52 +144,77 @@ impl Command {
         } else if now >= *until {
             *tried += 1;
             *until = now + PATIENCE;
-            self.is_uploaded = false;
+            self.uploaded = None;
         }
         filer.via[(*tried - 1) % filer.via.len()]
     }
 
-    /// What to give a carrier that has this form and this hint, if anything.
-    pub fn upload(
+    /// What a carrier that has this form and this hint gets now.
+    pub fn uploads(
         &mut self,
-        seat: u32,
         filer: &Filer,
+        secrets: &Secrets,
         form: &Form,
         hint: PartySet,
         now: Duration,
         dice: &mut Dice,
-    ) -> Option<Upload> {
+    ) -> Vec<Upload> {
         let began = *self.began.get_or_insert(now);
-        let due = filer.books.iter().rposition(|(when, _)| began + *when <= now)?;
-        let replaces = self.seat().map(|seat| seat.book);
-        let newest = self.packets.last().filter(|(nth, _)| *nth == due);
-        if newest.is_some() && self.is_receipted() {
-            return None;
+        let mut upload = |own: &mut Self, nth| own.upload(nth, filer, secrets, form, hint, dice);
+        let is_new = |nth: &usize| self.seat().is_none_or(|it| it.revision < revision_of(*nth));
+        let due = filer.books.iter().rposition(|(when, _)| began + *when <= now).filter(is_new);
+        if let Some(nth) = due {
+            let upload = upload(self, nth);
+            let book = Some(upload.book.docket.digest());
+            if std::mem::replace(&mut self.uploaded, book) != book {
+                let is_draft = nth + 1 < filer.books.len();
+                self.held.push((now + filer.held_back * u32::from(is_draft), upload));
+            }
         }
-        // An earlier draft may have won, and then these figures must replace that.
-        if newest.is_none_or(|(_, packet)| packet.docket.entry.replaces != replaces) {
-            let secrets = Filer::secrets(seat);
-            let figures = &filer.books[due].1;
+        if let Some((_, nth)) = filer.reruns.get(self.reruns).filter(|it| began + it.0 <= now) {
+            self.reruns += 1;
+            let upload = upload(self, *nth);
+            self.held.push((now, upload));
+        }
+        self.held.extract_if(.., |(until, _)| *until <= now).map(|(_, upload)| upload).collect()
+    }
+
+    /// One of its books, to follow the one that has its receipt. An earlier draft may have won.
+    fn upload(
+        &mut self,
+        nth: usize,
+        filer: &Filer,
+        secrets: &Secrets,
+        form: &Form,
+        hint: PartySet,
+        dice: &mut Dice,
+    ) -> Upload {
+        let replaces = self.seat().map(|seat| seat.book);
+        let fits = |(of, it): &&(usize, Packet)| *of == nth && it.docket.entry.replaces == replaces;
+        if !self.packets.iter().any(|it| fits(&it)) {
+            let (revision, figures) = (revision_of(nth), &filer.books[nth].1);
             let seeded = filer.seeded.unwrap_or(hint);
             let packet = match filer.cheat {
                 None => {
                     let entropy = Entropy::new(dice.random());
-                    form.deal(&secrets, &entropy, replaces, seeded, figures).expect("it is fit").0
+                    let dealt = form.deal(secrets, &entropy, revision, replaces, seeded, figures);
+                    dealt.expect("it is fit")
                 }
                 Some(cheat) => {
-                    let entry = form.entry(secrets.public_key(), replaces).expect("it has a seat");
-                    cheat.deal(form.roster(), form, &secrets, entry, seeded, figures)
+                    let entry = form.entry(secrets.public_key(), revision, replaces);
+                    let entry = entry.expect("it has a seat");
+                    cheat.deal(form.roster(), form, secrets, entry, seeded, figures)
                 }
             };
-            self.packets.push((due, packet));
-            self.is_uploaded = false;
+            self.packets.push((nth, packet));
         }
-        if self.is_uploaded {
-            return None;
-        }
-        self.is_uploaded = true;
         let counted = self.seat().filter(|seat| seat.status == Status::Counted);
         let undo = counted.map(|seat| self.packet(seat.book).expect("it made that").1.clone());
-        Some(Upload { book: self.packets.last()?.1.clone(), undo })
+        Upload { book: self.packets.iter().find(fits).expect("it was just made").1.clone(), undo }
     }
+}
+
+/// The revision of a filer's book at this place among its books.
+pub(crate) fn revision_of(nth: usize) -> Revision {
+    Revision::new(nth as u64 + 1).expect("it has few books")
 }

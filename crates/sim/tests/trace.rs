@@ -15,7 +15,7 @@ use bytes::Bytes;
 use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
 use tidewater_base::{Committee, Identity, Party, codec};
 use tidewater_lies::{Cheat, How};
-use tidewater_protocol::{Cutoff, Ledger, Limits, Vote, filers::Seat, ledger::Session};
+use tidewater_protocol::{Cutoff, Ledger, Limits, Vote, filers::FoldedBook, ledger::Session};
 use tidewater_sim::{Filer, Loss, Milestone, Program, Scenario, Step, World, set};
 
 const PARTIES: usize = 7;
@@ -43,8 +43,9 @@ fn session_facts(session: &Session) -> Vec<String> {
         format!("spare {:?}, losses {:?}", filers.spare, filers.losses),
     ]);
     facts.extend(filers.tranche.iter().map(|it| format!("tranche {:?}: {:?}", it.next, it.books)));
-    let seat =
-        |(nth, seat): (_, &Seat)| format!("seat {nth}: book {}, {:?}", seat.count, seat.status);
+    let seat = |(nth, seat): (_, &FoldedBook)| {
+        format!("seat {nth}: book {}, {:?}", seat.count, seat.status)
+    };
     facts.extend(filers.seats.iter().map(seat));
     for lot in session.preprocessing.lots.values() {
         let dealers = session.complete_dealers(Committee { n: PARTIES }, lot);

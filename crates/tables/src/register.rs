@@ -63,8 +63,7 @@ pub struct Register(pub Vec<Filer>);
 impl Register {
     /// That of a job which has one.
     pub fn of(job: &Job) -> Self {
-        let labels = job.axes.get(FILER_AXIS).into_iter().flatten();
-        Self(labels.filter_map(|label| Filer::from_label(label)).collect())
+        Self(Filer::all_of(job).collect())
     }
 }
 

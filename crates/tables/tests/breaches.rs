@@ -130,7 +130,7 @@ fn a_breach_is_not_cured_by_a_filer_that_does_not_count() {
             let status = if counted.contains(name) { Status::Counted } else { Status::OutOfRange };
             (position, Seat { book: Digest::default(), count: 1, status })
         };
-        outcome.list_seats(&(0..).zip(register).map(seat).collect());
+        outcome.list_seats((0..).zip(register).map(seat));
         (with_filers(job, Disclosure::Alerts, &filers), outcome)
     };
     let monday = with(&["fund", "idle"], &["fund"], 500);

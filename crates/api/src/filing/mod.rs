@@ -3,11 +3,10 @@
 //! | Request | Answer |
 //! | --- | --- |
 //! | `GET /v1/nights` | An [`Offer`] |
-//! | `GET /v1/agendas/{challenge}` | A quorum's word on which nights take the filer's books |
 //! | `GET /v1/nights/{proposal}` | The encoded proposal |
-//! | `PUT /v1/nights/{proposal}/books/{book}?replaces=` | 202 for a packet and any undo. That is no receipt |
-//! | `GET /v1/nights/{proposal}/seat?book=` | A [`Standing`] |
-//! | `GET /v1/nights/{proposal}/confirmations/{challenge}` | A quorum's word on where the filer stands now |
+//! | `PUT /v1/nights/{proposal}/books/{book}?revision=&replaces=` | 202 for a packet and any undo. That is no receipt |
+//! | `GET /v1/seats/{name}?book=` | A [`Standing`] |
+//! | `GET /v1/seats/{name}/terms` | The encoded proposal of a night that has ended, if the member keeps it |
 //!
 //! Every request carries a [`Pass`].
 
@@ -23,7 +22,7 @@ use std::time::Duration;
 use tidewater_base::{Digest, Party};
 use tidewater_protocol::{
     Attested,
-    filers::{FilerReceipt, Opened},
+    filers::{FilerReceipt, Opened, SeatProof},
 };
 
 /// What a listener has for one filer. The filer believes only what a quorum has signed.
@@ -49,16 +48,36 @@ pub struct Offered {
 }
 
 /// Where a filer stands in one session, as one member has it.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Standing {
     /// The fingerprint of the roster in service, which tells the filer of a handover.
     pub roster: Digest,
-    /// For its newest folded book, if it has one.
-    pub receipt: Option<FilerReceipt>,
-    /// Why no further book of its can count, if none can.
-    pub barred: Option<String>,
-    /// Whether this member has the packet that was asked about.
-    pub is_held: bool,
+    /// How far the session has come.
+    pub state: State,
+}
+
+/// How far a session has come for one filer. Only what a quorum has signed is more than a member's word.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum State {
+    /// None of that name has opened.
+    Unopened,
+    /// It has opened, and has no signed root yet.
+    Running {
+        /// For the filer's newest folded book, if it has one.
+        receipt: Option<Box<FilerReceipt>>,
+        /// Why no further book of its can count, if none can.
+        barred: Option<String>,
+        /// Whether this member has the packet that was asked about.
+        is_held: bool,
+    },
+    /// It has ended so.
+    Ended(Box<SeatProof>),
+    /// It has ended with no root, as it had no filers or is from before release 5.
+    Unproven {
+        /// Whether it was sealed, and is not known to be abandoned.
+        has_result: bool,
+    },
 }
 
 /// How long a transfer may stand still. No rate is too low: a slow transfer ends only for a faster one.

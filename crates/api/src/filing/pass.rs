@@ -40,10 +40,14 @@ impl Pass {
         codec::decode(&hex::decode(header.strip_prefix(SCHEME)?).ok()?)
     }
 
+    /// Whether it was signed at about this time.
+    pub fn is_timely(&self, unix_s: u64) -> bool {
+        self.unix_s.abs_diff(unix_s) <= SKEW_S
+    }
+
     /// Whether it is signed for this request, and is fresh.
     pub fn is_for(&self, request: Asked, unix_s: u64) -> bool {
-        self.unix_s.abs_diff(unix_s) <= SKEW_S
-            && self.key.has_signed(signed(request, self.unix_s), &self.signature)
+        self.is_timely(unix_s) && self.key.has_signed(signed(request, self.unix_s), &self.signature)
     }
 }
 

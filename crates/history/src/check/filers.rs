@@ -4,40 +4,65 @@ use super::{
     Records,
     nights::{ABSENT, COUNTED, Night},
     report::{Promise::*, Report},
-    signatures::{STATUSES, filed_digest},
+    signatures::{STATUSES, filed_digest, seats_root_digest, top_over, verdict_digest},
 };
 use crate::{
-    event::{Delivery, Event, Seat, SeatStatus},
+    event::{Delivery, End, Entry, Event, FilersEvidence, FoldedBook, Seat, SeatStatus, SeatsRoot},
     filer_name, night_name,
 };
 use std::collections::BTreeMap;
 
-/// Each receipt is a quorum's, on the approved terms, whatever becomes of its night.
+/// Each receipt and proof is a quorum's, on the approved terms, whatever becomes of its night.
 pub(super) fn check_receipts(records: &Records, night: usize, report: &mut Report) {
     let name = night_name(night);
-    let approved = records.proposal(night);
-    // After a handover the new roster signs.
-    let rosters = &records.signers[records.plan.calendar.era(night)..];
     for entry in records.about(night) {
         match &entry.event {
             Event::FilerReceipted { filer, book, receipt, .. }
             | Event::FilerRepeated { filer, book, receipt: Some(receipt), .. } => {
-                let said = &receipt.statement;
-                let digest = filed_digest(said);
-                let signed = rosters.iter().any(|signers| signers.vouch_for(receipt, &digest));
-                let own = said.session == name
-                    && Some(&said.proposal) == approved
-                    && said.position == *filer
-                    && usize::from(said.seat.count) == book + 1
-                    && said.seat.status == SeatStatus::Counted;
-                report.expect(Filers, signed && own, || {
+                let FoldedBook { revision, listed, .. } = receipt.book();
+                let is_its = [*revision, listed.count.into()] == [book + 1; 2]
+                    && listed.status == SeatStatus::Counted;
+                report.expect(Filers, is_its && holds(records, night, *filer, receipt), || {
                     format!("{name}: filer {filer}'s receipt for book {book} does not verify")
+                });
+            }
+            Event::FilerReran { filer, is_taken: true, .. } => {
+                let is_correction = |entry: &Entry| match entry.event {
+                    Event::FilerSent { filer: by, book, .. } => by == *filer && book > 0,
+                    _ => false,
+                };
+                report.expect(Filers, records.about(night).any(is_correction), || {
+                    format!("{name}: filer {filer} is told that its only book is taken")
                 });
             }
             Event::FilerRefused { filer, closed, message, .. } => {
                 report.expect(Filers, *closed, || format!("{name}, filer {filer}: {message}"));
             }
             _ => {}
+        }
+    }
+}
+
+/// Whether the night's roster signed this for the filer's seat. A root must name the night's verdict.
+fn holds(records: &Records, night: usize, filer: usize, evidence: &FilersEvidence) -> bool {
+    let (name, signers) = (night_name(night), records.signers(night));
+    let is_its = |session: &String, proposal, position| {
+        *session == name && Some(proposal) == records.proposal(night) && position == filer
+    };
+    match evidence {
+        FilersEvidence::Receipt(receipt) => {
+            let said = &receipt.statement;
+            is_its(&said.session, &said.proposal, said.position)
+                && signers.vouch_for(receipt, &filed_digest(said))
+        }
+        FilersEvidence::Proof { root, leaf, path } => {
+            let SeatsRoot { session, proposal, end: End::Result(verdict), top } = &root.statement;
+            let certified =
+                records.result(&name).map(|it| verdict_digest(&it.certificate.statement));
+            is_its(session, proposal, leaf.position)
+                && leaf.key == records.plan.filer_keys[filer]
+                && (Some(verdict), top) == (certified.as_ref(), &top_over(leaf, path))
+                && signers.vouch_for(root, &seats_root_digest(&root.statement))
         }
     }
 }
@@ -51,7 +76,7 @@ pub(super) fn check_repeats(records: &Records, night: usize, report: &mut Report
         let Event::FilerRepeated { filer, book, receipt, .. } = &entry.event else { continue };
         let listed = seats.get(filer).filter(|seat| usize::from(seat.count) == book + 1);
         match receipt {
-            Some(receipt) => report.expect(Filers, listed == Some(&receipt.statement.seat), || {
+            Some(receipt) => report.expect(Filers, listed == Some(&receipt.book().listed), || {
                 format!("{name}: filer {filer} is told that book {book} counts, and it does not")
             }),
             None => report.expect(Filers, listed.is_none(), || {
@@ -103,7 +128,7 @@ impl Night<'_> {
                     Event::FilerReceipted { filer: author, book, receipt, .. }
                         if *author == filer =>
                     {
-                        let is_named = seat == Some(&receipt.statement.seat);
+                        let is_named = seat == Some(&receipt.book().listed);
                         let kept = counted > Some(*book) || counted == Some(*book) && is_named;
                         report.expect(Filers, kept, || {
                             format!("{name}: filer {filer} has a receipt for book {book}, and {counted:?} counts")

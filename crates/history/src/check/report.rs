@@ -165,16 +165,15 @@ fn tallies(records: &Records) -> Vec<String> {
                 Event::Reused { answer: None, .. } => ("used names", "accepted"),
                 Event::Reused { .. } => ("used names", "refused"),
                 Event::FilerSent { .. } => ("filers' books", "sent"),
-                Event::FilerReceipted { book: 1.., is_unnamed: true, .. } => {
-                    ("filers' books", "corrected without a name")
-                }
+                Event::FilerReran { is_taken: true, .. } => ("filers' reruns", "taken"),
+                Event::FilerReran { .. } => ("filers' reruns", "repeated"),
                 Event::FilerReceipted { .. } => ("filers' books", "receipted"),
                 Event::FilerRepeated { receipt: None, .. } => ("filers' repeats", "refused"),
-                Event::FilerRepeated { night, receipt: Some(receipt), .. } => {
-                    let is_heirs = receipt.roster != records.signers(*night).fingerprint;
+                Event::FilerRepeated { night, era, .. } => {
+                    let is_heirs = *era > records.plan.calendar.era(*night);
                     (
                         "filers' repeats",
-                        if is_heirs { "signed by a later roster" } else { "confirmed" },
+                        if is_heirs { "proven under a later roster" } else { "proven" },
                     )
                 }
                 Event::FilerRefused { .. } => ("filers' books", "refused"),

@@ -2,7 +2,10 @@
 
 use crate::{
     books::Catalogue,
-    event::{Acceptance, Epoch, Filed, SEATS, Seat, Signed, Transfer, Verdict},
+    event::{
+        Acceptance, End, Epoch, Filed, FoldedBook, Leaf, SEATS, Seat, SeatsRoot, Signed, Transfer,
+        Verdict,
+    },
     filer_name, night_name,
     plan::{Job, Load, PRIVATE_TABLE, Plan, tolerated},
 };
@@ -45,9 +48,30 @@ pub(super) fn acceptance_digest(said: &Acceptance) -> String {
     }
 }
 
+fn book_fields(book: &FoldedBook) -> impl Serialize {
+    let FoldedBook { revision, label, listed: Seat { book, count, status } } = book;
+    (bytes(book), revision, bytes(label), count, status)
+}
+
 pub(super) fn filed_digest(said: &Filed) -> String {
-    let Filed { session, proposal, position, seat: Seat { book, count, status } } = said;
-    digest("filer's receipt", &(session, bytes(proposal), position, bytes(book), count, status))
+    let Filed { session, proposal, position, seat } = said;
+    digest_in(2, "filer's receipt", &(session, bytes(proposal), position, book_fields(seat)))
+}
+
+pub(super) fn seats_root_digest(said: &SeatsRoot) -> String {
+    let SeatsRoot { session, proposal, end: End::Result(verdict), top } = said;
+    digest("seats' root", &(session, bytes(proposal), 0_u8, bytes(verdict), bytes(top)))
+}
+
+/// The top of the tree that has this leaf at the end of this path.
+pub(super) fn top_over(leaf: &Leaf, path: &[String]) -> String {
+    let Leaf { position, salt, key, seat } = leaf;
+    let own = digest("seats' leaf", &(position, bytes(salt), bytes(key), Some(book_fields(seat))));
+    path.iter().enumerate().fold(own, |own, (height, sibling)| {
+        let is_left = position.checked_shr(height as u32).unwrap_or(0).is_multiple_of(2);
+        let pair = if is_left { own + sibling } else { sibling.clone() + &own };
+        hex::encode(blake3::derive_key("tidewater 1 seats' node", &bytes(&pair)))
+    })
 }
 
 pub(super) fn verdict_digest(said: &Verdict) -> String {

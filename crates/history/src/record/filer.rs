@@ -2,17 +2,25 @@
 //!
 //! Like a bank's client, it never sends a book again once it has the receipt, while that could still
 //! mend a loss. Once the night is over it does, under each roster, to learn whether the book counts.
+//! The job of its first book also runs again, from this folder and from one that is as `init` left it.
 
 use super::{Bank, Run, TICK};
 use crate::{
     books::Catalogue,
-    event::{Event, Filed, Signed},
+    event::{Event, FilersEvidence},
     filer_name, night_name,
     plan::filer_command,
 };
 use anyhow::{Context, Result};
 use serde::Deserialize;
-use std::{collections::BTreeMap, fs, io::ErrorKind, process::Command, thread, time::Duration};
+use std::{
+    fs::{self, DirBuilder},
+    io::{self, ErrorKind},
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
 use tidewater_lab::fault::When;
 
 /// The exit codes after which a repeat is of no use.
@@ -21,16 +29,19 @@ const REFUSED: i32 = 4;
 const UNSOUND: i32 = 6;
 /// How long one command may wait. It outlives a recorder that is killed by at most so much.
 const TIMEOUT_S: &str = "8";
+/// How the JSON of an error says that another revision stands.
+const TAKEN: &str = r#""error":"taken""#;
 const CARRIERS: usize = 3;
 
 #[derive(Deserialize)]
 struct Answer {
-    receipt: Signed<Filed>,
+    receipt: Option<Box<FilersEvidence>>,
+    proof: Option<Box<FilersEvidence>>,
 }
 
 /// How a command ended.
 enum Outcome {
-    Receipt(Signed<Filed>),
+    Receipt(Box<FilersEvidence>),
     /// For good. `closed` is the exit code of a book that does not count.
     Refusal {
         closed: bool,
@@ -41,7 +52,7 @@ enum Outcome {
 }
 
 pub(super) fn work<'a>(run: &'a Run<'a>, patron: &'a Bank<'a>, index: usize) -> Result<()> {
-    let mut filer = Filer { run, patron, index, attempts: 0, refusals: BTreeMap::new() };
+    let mut filer = Filer { run, patron, index, attempts: 0 };
     while !run.has_ended() {
         let nights = patron.journal().open_nights();
         for night in nights {
@@ -63,8 +74,6 @@ struct Filer<'a> {
     patron: &'a Bank<'a>,
     index: usize,
     attempts: usize,
-    /// Why a night's correction was refused without its name.
-    refusals: BTreeMap<usize, String>,
 }
 
 impl Filer<'_> {
@@ -81,125 +90,111 @@ impl Filer<'_> {
         (is_open && !is_early && may_file && book <= self.index % 2).then_some(book)
     }
 
-    /// Whether the night is late, and no other could be taken for the one that its book is for.
-    /// A correction could be that of any other night in the folder.
-    fn needs_no_name(&self, night: usize, book: usize) -> bool {
-        let plan = self.run.plan;
-        let journal = self.patron.journal();
-        let with_filers = (0..plan.load.nights).filter(|other| !plan.filers(*other).is_empty());
-        let (earlier, later): (Vec<_>, Vec<_>) = with_filers.partition(|other| *other < night);
-        let is_done = |other: &usize| {
-            let known = &journal.nights[*other];
-            known.over && known.filers_receipted.contains_key(&self.index)
-        };
-        let era = plan.calendar.era(night);
-        let is_alone = plan.load.overlap == 1 && plan.calendar.parked.is_empty();
-        plan.calendar.late.contains(&night)
-            && earlier.iter().all(is_done)
-            && (book == 0 || earlier.is_empty())
-            && earlier.last().map_or(0, |last| plan.calendar.era(*last)) == era
-            && (is_alone || earlier.is_empty() && later == [night])
-    }
-
     fn file(&mut self, night: usize, book: usize) -> Result<()> {
         let filer = self.index;
         let banks = &self.run.banks;
         self.attempts += 1;
         // Each attempt begins at another carrier, so the same packet comes by several.
         let carriers = banks.iter().cycle().skip(self.attempts).take(CARRIERS.min(banks.len()));
-        let mut command = self.command(night, book, carriers.map(|bank| bank.index))?;
-        let is_unnamed = self.needs_no_name(night, book) && !self.refusals.contains_key(&night);
-        if !is_unnamed {
-            command.args(["--session", &night_name(night)]);
-        }
+        let carriers = Vec::from_iter(carriers.map(|bank| bank.index));
         if !self.patron.journal().nights[night].filers_sent.contains(&(filer, book)) {
             self.patron.note(Event::FilerSent { night, filer, book })?;
         }
-        self.patron.note(match self.submit(command)? {
-            Outcome::Receipt(receipt) => {
-                // So the night was still open, and the refusal was wrong.
-                if let Some(message) = self.refusals.remove(&night) {
-                    self.patron.note(Event::FilerRefused {
-                        night,
-                        filer,
-                        closed: false,
-                        message,
-                    })?;
-                }
-                Event::FilerReceipted { night, filer, book, receipt, is_unnamed }
-            }
-            // The night may have closed, and the next be due. A try by name tells.
-            Outcome::Refusal { closed: false, message } if is_unnamed && book > 0 => {
-                self.refusals.insert(night, message);
-                return Ok(());
-            }
+        let receipt = match self.submit(&self.folder(), night, book, &carriers)? {
+            Outcome::Receipt(receipt) => *receipt,
             Outcome::Refusal { closed, message } => {
-                Event::FilerRefused { night, filer, closed, message }
-            }
-            Outcome::Open => return Ok(()),
-        })
-    }
-
-    /// Sends its last book again, through its patron alone, which is honest and knows that the night is over.
-    fn repeat(&self, night: usize) -> Result<()> {
-        let filer = self.index;
-        let calendar = &self.run.plan.calendar;
-        let journal = self.patron.journal();
-        let era = journal.era.context("a night is over before any roster serves")?;
-        let book = usize::from(journal.nights[night].filers_sent.contains(&(filer, 1)));
-        drop(journal);
-        // As if the answer had been lost, so that the new roster must sign a receipt.
-        if era > calendar.era(night)
-            && !calendar.cancelled.contains(&night)
-            && filer.is_multiple_of(2)
-        {
-            let kept = format!("{}/nights/{}/receipt.json", filer_name(filer), night_name(night));
-            match fs::remove_file(self.run.dir.join("filers").join(kept)) {
-                Err(cause) if cause.kind() != ErrorKind::NotFound => return Err(cause.into()),
-                _ => {}
-            }
-        }
-        let mut command = self.command(night, book, [self.patron.index])?;
-        command.args(["--session", &night_name(night)]);
-        let receipt = match self.submit(command)? {
-            Outcome::Receipt(receipt) => Some(receipt),
-            Outcome::Refusal { closed, message } => {
-                self.patron.note(Event::FilerRefused { night, filer, closed, message })?;
-                None
+                return self.patron.note(Event::FilerRefused { night, filer, closed, message });
             }
             Outcome::Open => return Ok(()),
         };
-        self.patron.note(Event::FilerRepeated { night, filer, book, era, receipt })
+        self.patron.note(Event::FilerReceipted { night, filer, book, receipt })?;
+        if self.next_book(night).is_some() {
+            return Ok(());
+        }
+        // The patron is honest, and a liar could say anything to a folder that has no receipt.
+        for folder in [self.folder(), self.old_folder()?] {
+            let is_taken = match self.submit(&folder, night, 0, &[self.patron.index])? {
+                Outcome::Receipt(_) => false,
+                Outcome::Refusal { message, .. } if message.contains(TAKEN) => true,
+                Outcome::Refusal { .. } | Outcome::Open => continue,
+            };
+            self.patron.note(Event::FilerReran { night, filer, is_taken })?;
+        }
+        Ok(())
     }
 
-    fn command(
+    /// Sends its books again, through its patron alone, which is honest and knows that the night is over.
+    fn repeat(&self, night: usize) -> Result<()> {
+        let filer = self.index;
+        let journal = self.patron.journal();
+        let era = journal.era.context("a night is over before any roster serves")?;
+        let last = usize::from(journal.nights[night].filers_sent.contains(&(filer, 1)));
+        drop(journal);
+        // As if the answers had been lost, so that the patron must prove the seat again.
+        for lost in ["receipt.json", "proof.json"] {
+            let path = self.folder().join("nights").join(night_name(night)).join(lost);
+            ignore_absence(fs::remove_file(path))?;
+        }
+        let mut events = Vec::new();
+        for (folder, book) in [(self.old_folder()?, 0), (self.folder(), last)] {
+            let receipt = match self.submit(&folder, night, book, &[self.patron.index])? {
+                Outcome::Receipt(receipt) => Some(*receipt),
+                Outcome::Refusal { closed, message } => {
+                    events.push(Event::FilerRefused { night, filer, closed, message });
+                    None
+                }
+                Outcome::Open => return Ok(()),
+            };
+            events.push(Event::FilerRepeated { night, filer, book, era, receipt });
+        }
+        events.into_iter().try_for_each(|event| self.patron.note(event))
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.run.dir.join("filers").join(filer_name(self.index))
+    }
+
+    /// A copy of its folder that knows no night, as on another host.
+    fn old_folder(&self) -> Result<PathBuf> {
+        let old = self.folder().with_extension("old");
+        ignore_absence(fs::remove_dir_all(&old))?;
+        DirBuilder::new().mode(0o700).create(&old)?;
+        for entry in fs::read_dir(self.folder())? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                fs::copy(entry.path(), old.join(entry.file_name()))?;
+            }
+        }
+        Ok(old)
+    }
+
+    fn submit(
         &self,
+        folder: &Path,
         night: usize,
         book: usize,
-        carriers: impl IntoIterator<Item = usize>,
-    ) -> Result<Command> {
+        carriers: &[usize],
+    ) -> Result<Outcome> {
         let Self { run, index, .. } = *self;
         let catalogue = Catalogue::new(run.plan.load, night);
         let path = run.dir.join("filers").join(format!("{}-{night}-{book}.csv", filer_name(index)));
         fs::write(&path, catalogue.book_csv(catalogue.as_bank(index), book))?;
-        let mut command = filer_command(&run.dir, index)?;
-        command.arg("submit").arg(path);
+        let mut command = filer_command(folder)?;
+        command.arg("submit").arg(path).args(["--session", &night_name(night)]);
         command.args(["--timeout", TIMEOUT_S]).args((book > 0).then_some("--replace"));
         for bank in carriers {
-            command.args(["--via", &format!("http://{}", run.plan.listener(bank))]);
+            command.args(["--via", &format!("http://{}", run.plan.listener(*bank))]);
         }
-        Ok(command)
-    }
-
-    fn submit(&self, mut command: Command) -> Result<Outcome> {
         let output = command.output()?;
         let message = String::from_utf8_lossy(&output.stderr).into_owned();
         // The command of a recorder that was killed may still be running.
         let is_locked = message.contains("another command is using this folder");
         match output.status.code().filter(|_| !is_locked) {
             Some(0) => {
-                let Answer { receipt } = serde_json::from_slice(&output.stdout)?;
-                Ok(Outcome::Receipt(receipt))
+                let Answer { receipt, proof } = serde_json::from_slice(&output.stdout)?;
+                Ok(Outcome::Receipt(
+                    receipt.or(proof).context("a filer succeeds on nobody's word")?,
+                ))
             }
             Some(code @ (INVALID | REFUSED | UNSOUND)) => {
                 Ok(Outcome::Refusal { closed: code == REFUSED, message })
@@ -213,4 +208,8 @@ impl Filer<'_> {
             }
         }
     }
+}
+
+fn ignore_absence(removal: io::Result<()>) -> io::Result<()> {
+    removal.or_else(|cause| if cause.kind() == ErrorKind::NotFound { Ok(()) } else { Err(cause) })
 }

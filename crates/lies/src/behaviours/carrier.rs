@@ -4,12 +4,13 @@ use super::dispersal::BadDispersal;
 use crate::scene::{Lie, Scene};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Digest, Party, PartySet, codec};
+use tidewater_base::{Digest, Party, PartySet, Revision, codec};
 use tidewater_protocol::{
     DealingId, Effects, Motion, Request, SessionId, Topic, Vote,
     avss::{self, Grounds, Slot},
     filers::{self, Docket},
     ledger::{Dealing, Session},
+    session,
 };
 
 /// What a lying carrier does with a book.
@@ -21,7 +22,7 @@ pub enum Trick {
     SpoiltSignature,
     /// It withholds one member's Δ and any evidence, and disperses nothing, so the book stays pending.
     Pending,
-    /// It posts the book under another label.
+    /// It posts the book under another label and the highest revision, which no filer signed.
     OtherLabel,
     /// It withholds one member's Δ, and disperses junk in its place.
     Junk,
@@ -101,6 +102,9 @@ impl Lie for LyingCarrier {
         of: &Request,
         truth: Bytes,
     ) -> Option<Bytes> {
+        if matches!(of, Request::Session(session::Request::Seats(_))) && !truth.is_empty() {
+            return scene.spoilt(truth, to);
+        }
         let Some((dealing, topic, trick)) = own_book(scene, of) else { return Some(truth) };
         let is_header = matches!(topic, avss::Topic::Header(_) | avss::Topic::PostedHeader(_));
         let is_evidence = matches!(topic, avss::Topic::Carried(..));
@@ -129,6 +133,7 @@ impl Lie for LyingCarrier {
             Motion::Filers(filers::Motion::Carry(book, _)) => {
                 if Trick::at(book.entry.seat) == Trick::OtherLabel {
                     book.label = scene.lie(OTHER_LABEL);
+                    book.entry.revision = Revision::MAX;
                 }
                 let (digest, entry) = (book.digest(), book.entry);
                 self.old.insert(digest, (session.id, entry, vote.clone()));

@@ -21,7 +21,7 @@ impl Lie for WrongOutput {
         let Request::Session(session::Request::Signature(sequence)) = *request else { return None };
         if let Entry::Vacant(entry) = self.signed.entry(sequence) {
             let signature = scene.identity.sign(false_verdict(scene, sequence)?.digest());
-            entry.insert(codec::encode(&(OUTCOME, signature)).into());
+            entry.insert(codec::encode(&(OUTCOME, signature, Some(signature))).into());
         }
         scene.lie(self.signed.get(&sequence).cloned())
     }
@@ -38,6 +38,7 @@ impl Lie for WrongOutput {
             Request::Session(
                 session::Request::Outcome(_)
                 | session::Request::Results(_)
+                | session::Request::Seats(_)
                 | session::Request::Stripe { .. },
             ) => scene.spoilt(truth, 0),
             Request::Session(session::Request::Certificate(_)) => {

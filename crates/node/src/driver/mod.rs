@@ -89,6 +89,7 @@ impl RunningRoster {
         // Before the log speaks, or the engine would take these packets for lost.
         uploads.into_iter().for_each(|upload| service.tell(Input::Upload(upload.into())));
         service.tell(Input::Past(past::terms(hub, &service.identity, service.has_left)?));
+        service.tell(Input::Lineage(past::lineage(hub)?));
         if let Part::Left(leavers) = part {
             service.tell(Input::Left(leavers));
         }

@@ -47,7 +47,7 @@ impl TurnOutbox {
         for (index, state) in effects.snapshots {
             to_log(tidewater_log::Input::Snapshot { index, state });
         }
-        service.receipts.add(effects.receipts, effects.confirmations, effects.agendas);
+        service.receipts.add(effects.receipts);
         let network = &service.network;
         for (party, ticket) in effects.withdrawn {
             network.withdraw(party, ticket);

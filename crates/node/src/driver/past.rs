@@ -21,6 +21,12 @@ pub(super) fn beginning(hub: &Hub, roster: &Roster, transfers: Vec<AnyTransfer>)
     inherits(roster).then_some(Input::Inherited { listed, interrupted })
 }
 
+/// Every roster so far, whether or not this bank was a member.
+pub(super) fn lineage(hub: &Hub) -> Result<Vec<Arc<Roster>>, Error> {
+    let rosters = hub.archive.terms()?.into_iter().map(|term| term.roster.roster().map(Arc::new));
+    Ok(rosters.collect::<Result<_, _>>().map_err(DiskError)?)
+}
+
 /// The earlier rosters that had a member of this bank's name, oldest first. If the bank has left,
 /// its `present` one is the last of them.
 pub(super) fn terms(hub: &Hub, present: &Identity, has_left: bool) -> Result<Vec<Term>, Error> {

@@ -1,8 +1,8 @@
 //! What the listener's handlers share.
 
 use super::{
+    ended::Ended,
     nights::{Night, Nights, refresh},
-    older::Wanted,
     places::{Place, Places, Transfer},
     rations::{Costly, Rations},
 };
@@ -27,7 +27,7 @@ pub(super) struct Desk {
     pub address: String,
     pub spool_bytes: u64,
     pub nights: watch::Sender<Arc<Nights>>,
-    pub wanted: Arc<Wanted>,
+    pub ended: Ended,
     pub rations: Rations,
     pub uploads: Places,
     pub downloads: Places,
@@ -45,8 +45,9 @@ pub(super) struct Guest {
 pub(super) async fn keep(desk: Arc<Desk>) {
     loop {
         let known = desk.nights.borrow().clone();
-        if let Ok(nights) = refresh(desk.hub.clone(), known, desk.wanted.clone()).await {
-            desk.rations.tidy(|proposal| nights.all.contains_key(proposal));
+        if let Ok(nights) = refresh(desk.hub.clone(), known).await {
+            desk.rations
+                .tidy(|proposal| nights.all.contains_key(proposal) || desk.ended.has(*proposal));
             desk.nights.send_replace(nights.into());
         }
         tokio::time::sleep(REFRESH).await;
@@ -54,17 +55,15 @@ pub(super) async fn keep(desk: Arc<Desk>) {
 }
 
 impl Guest {
-    /// A session whose register has this filer, and its position there.
+    /// A session in the ledger whose register has this filer, and its position there. Why there is none,
+    /// the filer learns from its standing.
     pub fn night(&self, proposal: Digest) -> Result<(Night, u32), Problem> {
         let nights = self.desk.nights.borrow();
         let night = nights.all.get(&proposal).cloned();
-        if night.is_none() && nights.older.is_shelved(proposal) {
-            self.desk.wanted.join(self.key, proposal);
-            return Err(Problem::new(Code::Unavailable, "this member is looking that night up"));
-        }
         let seat = night.as_ref().and_then(|night| night.seats.get(&self.key).copied());
-        let unknown = || Problem::new(Code::NotFound, "this member knows no such night of yours");
-        night.zip(seat).ok_or_else(|| nights.doubt().unwrap_or_else(unknown))
+        let unknown =
+            || Problem::new(Code::Unavailable, "this member has no such open night of yours");
+        night.zip(seat).ok_or_else(unknown)
     }
 
     /// A place to move this many bytes in. All transfers of that kind must fit into `room`.
@@ -88,6 +87,6 @@ impl Guest {
 }
 
 pub(super) fn refusal(barred: Barred) -> Problem {
-    let is_final = !matches!(barred, Barred::Stale | Barred::WrongUndo);
+    let is_final = !matches!(barred, Barred::Taken(_) | Barred::Stale | Barred::WrongUndo);
     Problem::new(if is_final { Code::Closed } else { Code::Conflict }, barred)
 }

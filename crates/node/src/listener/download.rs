@@ -1,7 +1,7 @@
 //! Gives a filer a night's terms, which can be megabytes.
 
 use super::{desk::Guest, places::Place, rations::Costly};
-use crate::api::Problem;
+use crate::api::{Code, Problem};
 use axum::{
     Extension,
     body::{Body, HttpBody},
@@ -23,7 +23,29 @@ pub(super) async fn give(
     Path(proposal): Path<Digest>,
 ) -> Result<Body, Problem> {
     let (night, _) = guest.night(proposal)?;
-    let unsent = night.for_filing()?.proposal;
+    download(&guest, proposal, night.for_filing()?.proposal)
+}
+
+/// A folder that lacks them needs them to compare its figures with the book that counted.
+pub(super) async fn give_ended(
+    Extension(guest): Extension<Guest>,
+    Path(name): Path<String>,
+) -> Result<Body, Problem> {
+    let (hub, own) = (&guest.desk.hub, name.clone());
+    let service = hub.view().service()?.clone();
+    let unkept = || Problem::new(Code::NotFound, "this member has no terms of that night for you");
+    if !service.query(move |engine, _| engine.has_seats(&own)).await? {
+        return Err(unkept());
+    }
+    let night = guest.desk.ended.night(hub, &name).await?;
+    night.prover.prove(guest.key).leaf.ok_or_else(unkept)?;
+    let proposal = guest.desk.ended.proposal(hub, &night).await?;
+    let proposal =
+        proposal.ok_or_else(|| guest.desk.nights.borrow().doubt().unwrap_or_else(unkept))?;
+    download(&guest, night.prover.root().proposal, proposal)
+}
+
+fn download(guest: &Guest, proposal: Digest, unsent: Bytes) -> Result<Body, Problem> {
     // All copies share one buffer, so they need no room.
     let place = guest.place(proposal, Costly::Proposal, unsent.len() as u64, u64::MAX)?;
     Ok(Body::new(Download { unsent, place }))

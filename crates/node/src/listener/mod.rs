@@ -3,8 +3,8 @@
 
 mod desk;
 mod download;
+mod ended;
 mod nights;
-mod older;
 mod places;
 mod rations;
 mod routes;
@@ -71,7 +71,7 @@ impl Listener {
             address: config.address.clone().unwrap_or_else(|| address.to_string()),
             spool_bytes: config.spool_mib.saturating_mul(1 << 20),
             nights: Default::default(),
-            wanted: Default::default(),
+            ended: Default::default(),
             rations: Default::default(),
             uploads: places::Places::new(PLACES),
             downloads: places::Places::new(PLACES),

@@ -1,7 +1,6 @@
 //! What the listener knows of the sessions with filers, so that no stranger's request reaches the
 //! engine or the disk.
 
-use super::older::{Older, Wanted};
 use crate::{
     api::{Code, Problem, Term},
     hub::{Hub, blocking},
@@ -9,14 +8,14 @@ use crate::{
 };
 use bytes::Bytes;
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
 use tidewater_base::{Digest, PublicKey, codec};
 use tidewater_protocol::{
     Engine, Missing,
-    archive::{OUTCOMES, Place},
-    filers::{Barred, Counter, Seat},
+    filers::{Barred, Counter},
+    ledger::Session,
 };
 use tidewater_tables::Register;
 
@@ -26,21 +25,20 @@ pub(super) struct Nights {
     pub terms: Arc<Vec<Term>>,
     /// The fingerprint of the last of them, if each has its predecessor's signatures.
     proven: Option<Digest>,
-    /// The unfinished sessions with filers, the latest results and a few older ones, by proposal.
+    /// The sessions in the ledger, by proposal.
     pub all: BTreeMap<Digest, Night>,
-    pub older: Older,
-    /// Whether that lacks none. A node that has lost its disk must first fetch their terms.
+    /// The keys of the filers of those, and of all earlier nights.
+    known_filers: Arc<BTreeSet<PublicKey>>,
+    /// Whether that lacks none. A node that has lost its disk must first fetch their terms and roots.
     is_whole: bool,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Night {
     /// Each filer's position in the register. A session without filers has none.
     pub seats: Arc<HashMap<PublicKey, u32>>,
     /// That of its terms.
     pub cutoff_unix_s: Option<u64>,
-    /// Its seats as its result lists them, once the ledger no longer has it.
-    pub listed: Option<Arc<BTreeMap<u32, Seat>>>,
     pub unfinished: Option<Unfinished>,
     /// Whether the ledger still takes books. After a restart the engine's word follows a little later.
     is_unsealed: bool,
@@ -59,8 +57,7 @@ struct Word {
     proposal: Digest,
     counter: Option<Counter>,
     is_unsealed: bool,
-    /// Where its result is, once the ledger no longer has it.
-    place: Option<Place>,
+    has_filers: bool,
 }
 
 impl Night {
@@ -78,15 +75,7 @@ impl Night {
 
 impl Nights {
     pub fn knows(&self, key: &PublicKey) -> bool {
-        self.older.knows(key) || self.is_current(key)
-    }
-
-    /// Whether a key is in the register of an unfinished night, or of one of the latest results.
-    pub fn is_current(&self, key: &PublicKey) -> bool {
-        let has_key = |(proposal, night): (&Digest, &Night)| {
-            night.seats.contains_key(key) && self.older.recalled().all(|it| it.0 != *proposal)
-        };
-        self.all.iter().any(has_key)
+        self.known_filers.contains(key)
     }
 
     /// The disk that packets must leave free for those that are unfinished.
@@ -94,26 +83,22 @@ impl Nights {
         self.all.values().filter_map(|night| Some(night.unfinished.as_ref()?.counter.disk)).sum()
     }
 
-    /// The refusal for a key or a night that is not here, while it may yet turn up.
+    /// The refusal for a key that is not here, while it may yet turn up.
     pub fn doubt(&self) -> Option<Problem> {
         (!self.is_whole).then(|| Problem::new(Code::Unavailable, "this member is catching up"))
     }
 }
 
-pub(super) async fn refresh(
-    hub: Arc<Hub>,
-    known: Arc<Nights>,
-    wanted: Arc<Wanted>,
-) -> Result<Nights, Problem> {
+pub(super) async fn refresh(hub: Arc<Hub>, known: Arc<Nights>) -> Result<Nights, Problem> {
     let view = hub.view();
     // A node that is catching up would turn filers away as strangers.
     let service = view.service().ok().filter(|_| view.engine.active);
     let service = service.ok_or_else(Problem::interrupted)?.clone();
     let lacks_results = view.engine.lacks.iter().any(|lack| lack.what == Missing::Results);
-    let (mut words, older) =
-        service.query(|engine, _| (words(engine), engine.older_results())).await?;
+    let (words, known_filers) =
+        service.query(|engine, _| (words(engine), engine.known_filers())).await?;
     blocking(move || {
-        let mut nights = Nights { is_whole: !lacks_results, ..Nights::default() };
+        let mut nights = Nights { is_whole: !lacks_results, known_filers, ..Nights::default() };
         if known.proven == Some(service.identity.roster.id()) {
             nights.terms = known.terms.clone();
             nights.proven = known.proven;
@@ -121,20 +106,10 @@ pub(super) async fn refresh(
             nights.terms = hub.archive.terms().map_err(|cause| hub.disk_failed(cause))?.into();
             nights.proven = last_if_proven(&nights.terms);
         }
-        nights.older = known.older.clone();
-        nights.older.follow(&hub, older, &wanted)?;
-        nights.is_whole &= nights.older.is_whole();
-        words.extend(nights.older.recalled().map(|(proposal, place)| Word {
-            proposal,
-            counter: None,
-            is_unsealed: false,
-            place: Some(place),
-        }));
         for word in words {
             match night(&hub, &word, known.all.get(&word.proposal))? {
                 Some(night) => _ = nights.all.insert(word.proposal, night),
-                // A result's terms may have been discarded for good.
-                None => nights.is_whole &= word.place.is_some(),
+                None => nights.is_whole = false,
             }
         }
         Ok(nights)
@@ -144,13 +119,13 @@ pub(super) async fn refresh(
 
 fn words(engine: &Engine) -> Vec<Word> {
     let counters = engine.counters();
-    let word = |(proposal, place): (Digest, Option<Place>)| {
+    let word = |session: &Session| {
+        let proposal = session.terms.proposal;
         let counter = counters.iter().find(|it| it.opened.statement.proposal == proposal).cloned();
-        let session = engine.ledger().sessions.values().find(|it| it.terms.proposal == proposal);
-        let is_unsealed = session.is_some_and(|session| session.sequence().is_none());
-        Word { proposal, counter, is_unsealed, place: place.filter(|_| session.is_none()) }
+        let has_filers = session.terms.filers.is_some();
+        Word { proposal, counter, is_unsealed: !session.is_sealed(), has_filers }
     };
-    engine.receipted_proposals().into_iter().map(word).collect()
+    engine.ledger().sessions.values().map(word).collect()
 }
 
 fn last_if_proven(terms: &[Term]) -> Option<Digest> {
@@ -158,7 +133,7 @@ fn last_if_proven(terms: &[Term]) -> Option<Digest> {
     Some(terms.last().filter(|_| is_proven)?.roster.roster().ok()?.id())
 }
 
-/// The disk is read only for a night that is new, has newly opened, or is newly over.
+/// The disk is read only for a night with filers that is new, or has newly opened.
 fn night(hub: &Hub, word: &Word, known: Option<&Night>) -> Result<Option<Night>, Problem> {
     let counter = word.counter.clone();
     let mut night = match known.filter(|known| known.unfinished.is_some() || counter.is_none()) {
@@ -169,6 +144,7 @@ fn night(hub: &Hub, word: &Word, known: Option<&Night>) -> Result<Option<Night>,
                 ..known.clone()
             }
         }
+        None if !word.has_filers => Night::default(),
         None => {
             let Some(proposal) = proposals::stored(hub, word.proposal)? else { return Ok(None) };
             let keys = Register::of(&proposal.job).0.into_iter().map(|filer| filer.key);
@@ -177,17 +153,12 @@ fn night(hub: &Hub, word: &Word, known: Option<&Night>) -> Result<Option<Night>,
             Night {
                 seats: Arc::new(keys.zip(0..).collect()),
                 cutoff_unix_s: crate::api::cutoff_unix_s(proposal.cutoff),
-                listed: None,
                 unfinished: counter.map(opened),
                 is_unsealed: false,
             }
         }
     };
     night.is_unsealed = word.is_unsealed;
-    if let Some(place) = word.place.filter(|_| night.listed.is_none() && !night.seats.is_empty()) {
-        let outcome = hub.transact(|disk| OUTCOMES.salvage(disk, &place))?;
-        night.listed = outcome.and_then(|outcome| outcome.seats()).map(Arc::new);
-    }
     Ok(Some(night))
 }
 
@@ -198,13 +169,8 @@ mod tests {
     #[test]
     fn a_night_that_the_ledger_has_is_not_called_closed_before_the_engine_is_ready() {
         let code = |is_unsealed| {
-            let night = Night {
-                seats: Arc::default(),
-                cutoff_unix_s: None,
-                listed: None,
-                unfinished: None,
-                is_unsealed,
-            };
+            let night =
+                Night { seats: Arc::default(), cutoff_unix_s: None, unfinished: None, is_unsealed };
             night.for_filing().err().map(|problem| problem.code)
         };
         assert_eq!([true, false].map(code), [Some(Code::Unavailable), Some(Code::Closed)]);

@@ -31,27 +31,20 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub(super) fn router(desk: Arc<Desk>) -> Router {
     Router::new()
         .route("/v1/nights", get(offer))
-        .route("/v1/agendas/{challenge}", get(standing::agenda))
         .route("/v1/nights/{proposal}", get(download::give))
         .route("/v1/nights/{proposal}/books/{book}", put(upload::take))
-        .route("/v1/nights/{proposal}/seat", get(standing::seat))
-        .route("/v1/nights/{proposal}/confirmations/{challenge}", get(standing::confirmation))
+        .route("/v1/seats/{name}", get(standing::seat))
+        .route("/v1/seats/{name}/terms", get(download::give_ended))
         .layer(from_fn_with_state(desk, gate))
 }
 
-/// All strangers get one answer.
 async fn gate(
     State(desk): State<Arc<Desk>>,
     Extension(caller): Extension<Caller>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let Some(key) = registered_caller(&desk, &request) else {
-        let message = "this member has no night with that key in its register, or the address or \
-                       this machine's clock is wrong";
-        let doubt = desk.nights.borrow().doubt();
-        return Err(doubt.unwrap_or_else(|| Problem::new(Code::Unauthorized, message)));
-    };
+    let key = registered_caller(&desk, &request)?;
     desk.rations.request(key, Instant::now())?;
     caller.trust();
     caller.allow(PATIENCE);
@@ -59,12 +52,30 @@ async fn gate(
     Ok(next.run(request).await)
 }
 
-fn registered_caller(desk: &Desk, request: &Request) -> Option<PublicKey> {
-    let pass = Pass::parse(request.headers().get(AUTHORIZATION)?.to_str().ok()?)?;
-    let path = request.uri().path_and_query()?.as_str();
+/// The pass is checked first, so only the holder of a key learns whether that is registered.
+fn registered_caller(desk: &Desk, request: &Request) -> Result<PublicKey, Problem> {
+    let header = request.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok());
+    let unsigned =
+        || Problem::new(Code::Unauthorized, "this listener answers only `tidewater filer`");
+    let pass = header.and_then(Pass::parse).ok_or_else(unsigned)?;
+    let path = request.uri().path_and_query().map_or("", |path| path.as_str());
     let asked = Asked { address: &desk.address, method: request.method().as_str(), path };
-    let is_known = desk.nights.borrow().knows(&pass.key);
-    (is_known && pass.is_for(asked, tidewater_clock::unix().as_secs())).then_some(pass.key)
+    let now = tidewater_clock::unix().as_secs();
+    if !pass.is_timely(now) {
+        return Err(Problem::invalid(
+            "this machine's clock is over five minutes from the listener's",
+        ));
+    }
+    if !pass.is_for(asked, now) {
+        let address = &desk.address;
+        return Err(Problem::invalid(format_args!("--via must name this listener as {address}")));
+    }
+    let nights = desk.nights.borrow();
+    if nights.knows(&pass.key) {
+        return Ok(pass.key);
+    }
+    let message = "no night with this filer's key in its register has opened yet";
+    Err(nights.doubt().unwrap_or_else(|| Problem::new(Code::Unauthorized, message)))
 }
 
 async fn offer(Extension(guest): Extension<Guest>) -> Json<Offer> {

@@ -1,9 +1,9 @@
-//! Tells a filer where it stands.
+//! Tells a filer where it stands in the night of a name.
 
-use super::desk::Guest;
+use super::{desk::Guest, ended::fetching};
 use crate::{
     api::{Code, Problem},
-    filing::Standing,
+    filing::{Standing, State},
     service::Service,
 };
 use axum::{
@@ -12,10 +12,10 @@ use axum::{
 };
 use serde::Deserialize;
 use std::time::Duration;
-use tidewater_base::{Digest, Disk};
+use tidewater_base::{Digest, Disk, PublicKey};
 use tidewater_protocol::{
-    Attested, Engine, Input,
-    filers::{Agenda, Barred, Confirmation, Entry, FilerReceipt, Inquiry, Question},
+    Engine, Input, Usage,
+    filers::{Barred, FilerReceipt, FoldedBook},
 };
 
 /// How long a request waits for a quorum's signatures.
@@ -26,35 +26,91 @@ pub(super) struct About {
     book: Option<Digest>,
 }
 
+/// What the engine has under a name.
+enum Found {
+    /// A signed root.
+    Root,
+    /// The promise of one.
+    Promise,
+    /// A session in the ledger, with this proposal.
+    Running(Digest),
+    Otherwise(State),
+}
+
 pub(super) async fn seat(
     Extension(guest): Extension<Guest>,
-    Path(proposal): Path<Digest>,
+    Path(name): Path<String>,
     Query(About { book }): Query<About>,
 ) -> Result<Json<Standing>, Problem> {
+    let hub = &guest.desk.hub;
+    let view = hub.view();
+    // A ledger that is behind may lack a night, or still have one that is cancelled.
+    let service = view.service().ok().filter(|_| view.engine.active);
+    let service = service.ok_or_else(Problem::interrupted)?.clone();
+    let own = name.clone();
+    let state = match service.query(move |engine, _| find(engine, &own)).await? {
+        Found::Root => {
+            let night = guest.desk.ended.night(hub, &name).await?;
+            State::Ended(night.prover.prove(guest.key).into())
+        }
+        Found::Promise => return Err(fetching()),
+        Found::Running(proposal) => running(&guest, &service, proposal, book).await?,
+        Found::Otherwise(state) => state,
+    };
+    Ok(Json(Standing { roster: service.identity.roster.id(), state }))
+}
+
+fn find(engine: &Engine, name: &str) -> Found {
+    let ledger = engine.ledger();
+    match ledger.session_named(name).filter(|session| !session.is_abandoned()) {
+        _ if engine.has_seats(name) => Found::Root,
+        Some(session) => Found::Running(session.terms.proposal),
+        None if ledger.seats_roots.contains_key(name) => Found::Promise,
+        None if ledger.names.contains(name) => {
+            let is_void = ledger.names.earlier().usage(name).is_some_and(|it| it != Usage::Sealed)
+                || ledger.names.ending(name).is_some()
+                || engine.listing().iter().any(|it| it.abandoned && it.name == name);
+            Found::Otherwise(State::Unproven { has_result: !is_void })
+        }
+        None => Found::Otherwise(State::Unopened),
+    }
+}
+
+async fn running(
+    guest: &Guest,
+    service: &Service,
+    proposal: Digest,
+    book: Option<Digest>,
+) -> Result<State, Problem> {
     let key = guest.key;
-    let (night, position) = guest.night(proposal)?;
-    let service = guest.desk.hub.view().service()?.clone();
+    let night = guest.desk.nights.borrow().all.get(&proposal).cloned();
+    let new = || Problem::new(Code::Unavailable, "this member has yet to read that night's terms");
+    let Some(&position) = night.ok_or_else(new)?.seats.get(&key) else {
+        let barred = Some(Barred::NoSeat.to_string());
+        return Ok(State::Running { receipt: None, barred, is_held: false });
+    };
     // A packet goes only after its fold, so if it is gone here, the seat below shows that.
     let is_held = book.is_some_and(|book| service.spool.holds(book));
-    let read = move |engine: &Engine, _: &mut dyn Disk| {
-        let session = engine.ledger().sessions.values().find(|it| it.terms.proposal == proposal)?;
-        let seat = session.filers.seats.get(&position).copied();
-        let next = Entry { seat: position, key, replaces: seat.map(|seat| seat.book) };
-        Some((seat, engine.admits(session.id, &next).err()))
-    };
-    let (seat, barred) = match night.listed {
-        Some(seats) => (seats.get(&position).copied(), Some(Barred::Closed)),
-        // If it has just left the ledger, the next refresh will find out how it ended.
-        None => service.query(read).await?.ok_or_else(|| {
-            Problem::new(Code::Unavailable, "this member does not know yet how that night ended")
-        })?,
-    };
+    let read = move |engine: &Engine, _: &mut dyn Disk| read_seat(engine, proposal, position, key);
+    let (seat, barred) = service.query(read).await?.ok_or_else(fetching)?;
     let receipt = match seat {
-        Some(seat) => Some(receipt(&service, proposal, position, seat.count).await?),
+        Some(seat) => Some(receipt(service, proposal, position, seat.count).await?.into()),
         None => None,
     };
-    let barred = barred.map(|cause| cause.to_string());
-    Ok(Json(Standing { roster: service.identity.roster.id(), receipt, barred, is_held }))
+    Ok(State::Running { receipt, barred: barred.map(|cause| cause.to_string()), is_held })
+}
+
+/// A seat's book, and why no other can follow it, unless the session has just left the ledger.
+fn read_seat(
+    engine: &Engine,
+    proposal: Digest,
+    position: u32,
+    key: PublicKey,
+) -> Option<(Option<FoldedBook>, Option<Barred>)> {
+    let ledger = engine.ledger();
+    let session = ledger.sessions.values().find(|it| it.terms.proposal == proposal)?;
+    let barred = session.takes_from(&ledger.record, engine.limits(), position, key).err();
+    Some((session.filers.seats.get(&position).copied(), barred))
 }
 
 async fn receipt(
@@ -64,49 +120,11 @@ async fn receipt(
     count: u8,
 ) -> Result<FilerReceipt, Problem> {
     // One that is kept may be from before a correction.
-    let is_newest = |receipt: &FilerReceipt| receipt.statement.seat.count >= count;
-    let kept = |wait| service.receipts.filed.wait((proposal, seat), is_newest, wait);
+    let kept = |wait| service.receipts.wait((proposal, seat), count, wait);
     if let Some(receipt) = kept(Duration::ZERO).await {
         return Ok(receipt);
     }
     service.tell(Input::SeekReceipt { proposal, seat });
+    let unsigned = || Problem::new(Code::Unavailable, "the members are still signing the receipt");
     kept(GATHERING).await.ok_or_else(unsigned)
-}
-
-pub(super) async fn confirmation(
-    Extension(guest): Extension<Guest>,
-    Path((proposal, challenge)): Path<(Digest, Digest)>,
-) -> Result<Json<Confirmation>, Problem> {
-    let (_, seat) = guest.night(proposal)?;
-    let service = guest.desk.hub.view().service()?.clone();
-    let is_answer = |kept: &Confirmation| kept.statement.challenge == challenge;
-    let kept = |wait| service.receipts.confirmed.wait((proposal, seat), is_answer, wait);
-    if let Some(confirmation) = kept(Duration::ZERO).await {
-        return Ok(Json(confirmation));
-    }
-    service.tell(Input::Confirm(Question { proposal, seat, challenge }));
-    kept(GATHERING).await.map(Json).ok_or_else(unsigned)
-}
-
-pub(super) async fn agenda(
-    Extension(guest): Extension<Guest>,
-    Path(challenge): Path<Digest>,
-) -> Result<Json<Attested<Agenda>>, Problem> {
-    let nights = guest.desk.nights.borrow().clone();
-    if !nights.is_current(&guest.key) {
-        let former = || Problem::new(Code::Unauthorized, "no recent night has that key");
-        return Err(nights.doubt().unwrap_or_else(former));
-    }
-    let service = guest.desk.hub.view().service()?.clone();
-    let is_answer = |kept: &Attested<Agenda>| kept.statement.challenge == challenge;
-    let kept = |wait| service.receipts.agendas.wait(guest.key, is_answer, wait);
-    if let Some(agenda) = kept(Duration::ZERO).await {
-        return Ok(Json(agenda));
-    }
-    service.tell(Input::Inquire(Inquiry { filer: guest.key, challenge }));
-    kept(GATHERING).await.map(Json).ok_or_else(unsigned)
-}
-
-fn unsigned() -> Problem {
-    Problem::new(Code::Unavailable, "the members are still signing their answer")
 }

@@ -21,7 +21,7 @@ use axum::{
 use bytes::Bytes;
 use serde::Deserialize;
 use std::{future::poll_fn, io, pin::Pin, sync::Arc};
-use tidewater_base::{Digest, PublicKey};
+use tidewater_base::{Digest, PublicKey, Revision};
 use tidewater_protocol::{
     Input,
     filers::{Entry, Form},
@@ -32,20 +32,21 @@ const PIECE_BYTES: usize = 512 << 10;
 
 #[derive(Deserialize)]
 pub(super) struct Follows {
+    revision: Revision,
     replaces: Option<Digest>,
 }
 
 pub(super) async fn take(
     Extension(guest): Extension<Guest>,
     Path((proposal, book)): Path<(Digest, Digest)>,
-    Query(Follows { replaces }): Query<Follows>,
+    Query(Follows { revision, replaces }): Query<Follows>,
     body: Body,
 ) -> Result<StatusCode, Problem> {
     let (night, seat) = guest.night(proposal)?;
     let counter = night.for_filing()?.counter;
     let service = guest.desk.hub.view().service()?.clone();
     let form = counter.form;
-    let entry = Entry { seat, key: guest.key, replaces };
+    let entry = Entry { seat, key: guest.key, revision, replaces };
     let session = form.session();
     let admitted = service.query(move |engine, _| engine.admits(session, &entry)).await?;
     let needs_undo = admitted.map_err(refusal)?;

@@ -12,7 +12,9 @@ use crate::{
 use serde::{Serialize, de::DeserializeOwned};
 use std::ops::RangeInclusive;
 use tidewater_base::{Card, Digest, Disk, DiskError, Table, Upgrade};
-use tidewater_protocol::archive::{NEEDS_KEY, OUTCOMES, OWN_ROWS};
+use tidewater_program::Filer;
+use tidewater_protocol::archive::{NEEDS_KEY, OUTCOMES, OWN_ROWS, PROPOSALS};
+use tidewater_protocol::filers::KNOWN_FILERS;
 use tidewater_protocol::{AnyTransfer, Attested, Bequest, Proposal, Succession};
 use tidewater_upgrade::fourth::Logged;
 
@@ -27,6 +29,7 @@ const MIGRATIONS: &[(RangeInclusive<u32>, Migration)] = &[
     (3..=3, |_, disk| take_any_transfer::<Succession>(disk, 2)),
     (4..=4, |_, disk| take_any_transfer::<Attested<Bequest>>(disk, 3)),
     (2..=4, give_books_revision_zero),
+    (3..=4, list_known_filers),
 ];
 
 /// A fault of the disk needs no `Err`: it fails the disk, and so the upgrade.
@@ -62,6 +65,16 @@ fn file_the_sole_order(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
 /// These took unknown alerts for ones that are not raised. They are made again when needed.
 fn forget_briefs(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
     Table::<u64, ()>::public("brief", 1).clear(disk);
+    Ok(())
+}
+
+/// The listener read the registers of old results at each start, to know who may ask about them.
+fn list_known_filers(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
+    let proposals =
+        PROPOSALS.keys(disk).into_iter().filter_map(|key| PROPOSALS.salvage(disk, &key));
+    let filers = proposals.flat_map(|proposal| Vec::from_iter(Filer::all_of(&proposal.job)));
+    let keys = filers.map(|filer| filer.key).collect();
+    KNOWN_FILERS.put(disk, &(), &keys);
     Ok(())
 }
 

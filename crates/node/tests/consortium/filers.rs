@@ -9,11 +9,14 @@ use std::{
     thread,
     time::Instant,
 };
-use tidewater_base::{Entropy, Party};
-use tidewater_filer::{Carrier, Filer, FilingError, Night, Pins, Stage, Unnamed, Wishes};
-use tidewater_node::{Config, FilersConfig, Tls, api::*};
+use tidewater_base::{Entropy, Party, Revision};
+use tidewater_filer::{Accepted, Carrier, Filer, FilingError, Night, Pins, Stage, Wishes};
+use tidewater_node::{
+    Config, FilersConfig, Tls,
+    api::{filing::State, *},
+};
 use tidewater_program::library::{Disclosure, clearing_source_with_filers};
-use tidewater_protocol::filers::{Deltas, FilerReceipt, Packet, Upload};
+use tidewater_protocol::filers::{Deltas, Packet, Upload};
 use tidewater_tables::{Readers, save};
 
 pub const NIGHT: &str = "night-1";
@@ -74,6 +77,16 @@ impl Market {
         [Carrier::new(&format!("http://{}", self.address(bank)), None).unwrap()]
     }
 
+    /// Replaces a bank with a new one that listens.
+    pub fn admit(&mut self, bank: Party, name: &str) {
+        self.consortium.replace(bank, name);
+        let newcomer = &mut self.consortium.banks[3];
+        newcomer.stop();
+        listen(newcomer, anywhere());
+        newcomer.start();
+        newcomer.ready();
+    }
+
     /// Starts a bank, after stopping it if it runs, so that it does no work for a night.
     pub fn hold(&mut self, bank: Party, night: &str) {
         let bank = &mut self.consortium.banks[bank];
@@ -101,18 +114,22 @@ impl Market {
         seat: usize,
         bank: Party,
         figures: [i128; 3],
-        replace: bool,
-    ) -> Result<FilerReceipt, FilingError> {
+        revision: u64,
+    ) -> Result<Accepted, FilingError> {
         let night = self.filers[2].kept_night(NIGHT)?;
         let start = Instant::now();
-        let wishes = Wishes { replace, gives_up: Some(&|| start.elapsed() > WAIT), watches: None };
+        let revision = Revision::new(revision).unwrap();
+        let wishes = Wishes { revision, gives_up: Some(&|| start.elapsed() > WAIT), watches: None };
         self.filers[seat].file(&night, &self.via(bank), &figures, wishes)
     }
 
     fn deal(&self, seat: usize, night: &Night) -> Packet {
         let secrets = self.filers[seat].secrets();
         let entropy = Entropy::new([1; 32]);
-        night.form().deal(secrets, &entropy, None, night.seeded(), &[7, 0, 0]).unwrap().0
+        night
+            .form()
+            .deal(secrets, &entropy, Revision::FIRST, None, night.seeded(), &[7, 0, 0])
+            .unwrap()
     }
 
     fn spooled(&self, bank: Party) -> usize {
@@ -135,17 +152,17 @@ impl Market {
 #[test]
 fn a_book_is_filed_and_corrected_after_its_carrier_lost_its_disk() {
     let mut market = Market::open();
-    assert_eq!(market.file(0, 0, [500, 0, 1], false).unwrap().statement.seat.count, 1);
-    assert_eq!(market.file(0, 1, [500, 0, 1], false).unwrap().statement.seat.count, 1, "a repeat");
-    let refused = market.file(0, 1, [300, 0, 1], false).unwrap_err().to_string();
-    assert!(refused.contains("--replace"), "{refused}");
+    assert_eq!(market.file(0, 0, [500, 0, 1], 1).unwrap().seat.count, 1);
+    assert_eq!(market.file(0, 1, [500, 0, 1], 1).unwrap().seat.count, 1, "a repeat");
+    let refused = market.file(0, 1, [300, 0, 1], 1).unwrap_err().to_string();
+    assert!(refused.contains("--revision 2"), "{refused}");
 
     let bank = &mut market.consortium.banks[0];
     bank.stop();
     fs::remove_dir_all(bank.folder.data_path()).unwrap();
     bank.start();
     bank.ready();
-    assert_eq!(market.file(0, 0, [300, 0, 1], true).unwrap().statement.seat.count, 2);
+    assert_eq!(market.file(0, 0, [300, 0, 1], 2).unwrap().seat.count, 2);
     let Progress::Running(session) = market.consortium.banks[0].client().session(NIGHT).unwrap()
     else {
         panic!("it has not been cut off");
@@ -157,13 +174,9 @@ fn a_book_is_filed_and_corrected_after_its_carrier_lost_its_disk() {
     assert_eq!(market.finish(), "3.00");
     let filers = market.consortium.banks[2].table(NIGHT, "filers");
     assert_eq!(filers, "filer,status\nf0,counted\nf1,absent\nf2,absent\n");
-    assert!(matches!(market.file(1, 2, [1, 1, 1], false), Err(FilingError::Refused(_))));
+    assert!(matches!(market.file(1, 2, [1, 1, 1], 1), Err(FilingError::Refused(_))));
     fs::remove_file(market.filers[0].receipt_path(NIGHT)).unwrap();
-    assert_eq!(
-        market.file(0, 3, [300, 0, 1], false).unwrap().statement.seat.count,
-        2,
-        "from the result"
-    );
+    assert_eq!(market.file(0, 3, [300, 0, 1], 2).unwrap().seat.count, 2, "from the result");
 }
 
 #[test]
@@ -180,8 +193,12 @@ fn a_packet_outlasts_its_carriers_restart_and_a_partial_one_does_not() {
     bank.start();
     assert_eq!(market.spooled(0), 1);
     market.consortium.banks[2..].iter_mut().for_each(Bank::start);
-    let has_receipt =
-        || matches!(market.filers[0].ask(&night, &market.via(1)[0]), Ok((Some(_), _)));
+    let has_receipt = || {
+        matches!(
+            market.filers[0].ask(&night, &market.via(1)[0]),
+            Ok(State::Running { receipt: Some(_), .. })
+        )
+    };
     eventually("the book is folded", has_receipt);
     assert_eq!(market.finish(), "0.07");
 }
@@ -201,7 +218,7 @@ fn the_listener_takes_only_a_registered_filers_own_whole_packet() {
     let night = market.night_at(0);
     let via = market.via(0);
     let stranger = market.new_filer("stranger");
-    assert!(matches!(stranger.find(&via, NIGHT), Err(FilingError::NoNight(_))));
+    assert!(matches!(stranger.find(&via, NIGHT), Err(FilingError::NotYet(_))));
     assert_eq!(code(stranger.ask(&night, &via[0])), Code::Unauthorized);
     let bare =
         agent().get(format!("{}/v1/nights/{}", via[0].url(), night.proposal())).call().unwrap();
@@ -236,13 +253,11 @@ fn a_filer_finds_no_night_that_breaks_its_pins() {
     let filer = &market.filers[0];
     let via = market.via(0);
     let pins = filer.pins().unwrap();
-    let unnamed = filer.find_due(&via, Unnamed { replace: false, read: &|_| None });
-    assert!(matches!(unnamed, Err(FilingError::Ambiguous(_))), "its cut-off is manual");
     let groups = vec![Pins::program(&clearing_source_with_filers(Disclosure::Groups, false))];
     for (pins, cause) in [
         (Pins { roster: Default::default(), ..pins.clone() }, "pinned roster"),
         (Pins { programs: groups, ..pins.clone() }, "another program"),
-        (Pins { prefix: "day-".into(), ..pins.clone() }, "no night"),
+        (Pins { prefix: "day-".into(), ..pins.clone() }, "files only for nights"),
     ] {
         filer.set_pins(&pins).unwrap();
         let refused = filer.find(&via, NIGHT).err().unwrap().to_string();
@@ -260,7 +275,7 @@ fn stalled_connections_hold_up_neither_a_filer_nor_the_bank() {
     };
     let mut stalled: Vec<_> = (0..300).map(stall).collect();
     market.consortium.banks[0].file(NIGHT, "acme-fx,1");
-    market.file(0, 0, [1, 0, 0], false).unwrap();
+    market.file(0, 0, [1, 0, 0], 1).unwrap();
     stalled[0].set_read_timeout(Some(WAIT)).unwrap();
     assert!(!stalled[0].read(&mut [0]).is_ok_and(|len| len > 0));
 }
@@ -296,7 +311,7 @@ fn a_filer_deals_nothing_for_a_kept_night_once_it_knows_a_later_roster() {
     let market = Market::open();
     let filer = &market.filers[0];
     filer.set_pins(&Pins { roster: Default::default(), ..filer.pins().unwrap() }).unwrap();
-    assert!(matches!(market.file(0, 0, [1, 0, 0], false), Err(FilingError::HandedOver)));
+    assert!(matches!(market.file(0, 0, [1, 0, 0], 1), Err(FilingError::HandedOver)));
 }
 
 /// It gives no Δ until it is let go.
@@ -323,7 +338,7 @@ fn an_upload_that_stalls_holds_up_only_its_own_filer_and_is_dropped() {
         eventually("it has begun", || market.spooled(0) == 1);
         assert!(refusal(upload(book.clone())).message.contains("doing that already"));
         market.consortium.banks[0].file(NIGHT, "acme-fx,1");
-        market.file(1, 0, [1, 0, 0], false).unwrap();
+        market.file(1, 0, [1, 0, 0], 1).unwrap();
         eventually("it is dropped", || market.spooled(0) == 0);
         upload(book.clone()).unwrap();
     });
@@ -332,13 +347,13 @@ fn an_upload_that_stalls_holds_up_only_its_own_filer_and_is_dropped() {
 #[test]
 fn a_handover_waits_for_a_filers_receipt_and_the_filer_follows_it() {
     let mut market = Market::open();
-    market.file(0, 0, [500, 0, 0], false).unwrap();
+    market.file(0, 0, [500, 0, 0], 1).unwrap();
     let mut cards = market.consortium.roster.cards().to_vec();
     let rotating = &market.consortium.banks[3].folder;
     cards[3] = rotating.new_key(&cards[3].name, &cards[3].address).unwrap();
     let new = market.consortium.successor(cards);
     (0..4).for_each(|bank| market.consortium.approve_at(bank, &new));
-    market.file(0, 1, [300, 0, 0], true).unwrap();
+    market.file(0, 1, [300, 0, 0], 2).unwrap();
     assert_eq!(market.finish(), "3.00");
     market.consortium.await_switch(&new);
 
@@ -350,7 +365,7 @@ fn a_handover_waits_for_a_filers_receipt_and_the_filer_follows_it() {
     assert_eq!(filer.pins().unwrap().roster, new.id());
     let wishes = Wishes { gives_up: Some(&|| start.elapsed() > WAIT), ..Wishes::default() };
     let night = filer.kept_night("night-2").unwrap();
-    assert_eq!(filer.file(&night, &via, &[1, 0, 0], wishes).unwrap().roster, new.id());
+    assert_eq!(filer.file(&night, &via, &[1, 0, 0], wishes).unwrap().roster(), new.id());
 }
 
 #[test]
@@ -365,6 +380,6 @@ fn a_filer_that_has_used_up_its_burst_of_requests_still_files() {
         *refusals.lock().unwrap() += usize::from(is_refused);
     };
     let gives_up = || *refusals.lock().unwrap() > 2;
-    let wishes = Wishes { replace: false, gives_up: Some(&gives_up), watches: Some(&count) };
+    let wishes = Wishes { gives_up: Some(&gives_up), watches: Some(&count), ..Wishes::default() };
     market.filers[0].file(&night, &[carrier], &[1, 0, 0], wishes).unwrap();
 }

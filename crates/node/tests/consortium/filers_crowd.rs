@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_filer::{Carrier, Filer, Night, Wishes};
-use tidewater_node::api::Code;
+use tidewater_node::api::filing::State;
 
 const CROWD: usize = 200;
 /// What a filer gives a carrier that has its packet.
@@ -28,7 +28,7 @@ fn file(filer: &Filer, via: &[Carrier], night: &Night, patience: Duration) -> bo
     filer.file(night, via, &[1, 0, 0], wishes).is_ok() && start.elapsed() <= patience
 }
 
-/// Two members have joined since the crowd's night and one is down, so no quorum signs for that.
+/// Two members have joined since the crowd's night and one is down, so no quorum could sign for that.
 #[test]
 fn a_crowd_that_asks_about_a_finished_night_keeps_no_receipt_of_the_next_waiting() {
     let mut market = Market::open();
@@ -66,20 +66,17 @@ fn a_crowd_that_asks_about_a_finished_night_keeps_no_receipt_of_the_next_waiting
     let is_in_time = thread::scope(|scope| {
         for filer in &market.filers[3..] {
             scope.spawn(|| {
-                let (start, mut is_in_line) = (Instant::now(), false);
+                let (start, mut has_proof) = (Instant::now(), false);
                 while !is_over.load(Relaxed) && start.elapsed() < 3 * WAIT {
-                    let refusal = filer.ask(&old, &via[0]).err();
-                    let is_unsigned = refusal.is_some_and(|it| {
-                        it.code() == Some(Code::Unavailable) && it.to_string().contains("signing")
-                    });
-                    *asked.lock().unwrap() += usize::from(is_unsigned && !is_in_line);
-                    is_in_line |= is_unsigned;
+                    let is_proven = matches!(filer.ask(&old, &via[0]), Ok(State::Ended(it)) if it.book().is_some());
+                    *asked.lock().unwrap() += usize::from(is_proven && !has_proof);
+                    has_proof |= is_proven;
                     thread::sleep(Duration::from_secs(4));
                 }
             });
             thread::sleep(Duration::from_millis(30));
         }
-        eventually("the crowd waits in vain", || *asked.lock().unwrap() == CROWD);
+        eventually("each of the crowd has its proof", || *asked.lock().unwrap() == CROWD);
         let is_in_time = file(fund, &via, &tonight, IN_TIME);
         is_over.store(true, Relaxed);
         is_in_time

@@ -13,20 +13,11 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use tidewater_base::Digest;
-use tidewater_filer::{Carrier, Filer, FilingError, Wishes};
-use tidewater_node::api::*;
-use tidewater_protocol::{
-    Attested, Statement,
-    filers::{Current, FilerReceipt},
-};
+use tidewater_base::Revision;
+use tidewater_filer::{Accepted, Carrier, Evidence, Filer, FilingError, Wishes};
+use tidewater_node::api::{filing::State, *};
 
 pub const BOOK: [i128; 3] = [500, 0, 0];
-pub const HOUR_S: u64 = 3600;
-
-pub fn now() -> u64 {
-    tidewater_clock::unix().as_secs()
-}
 
 /// A listener that answers each path with whatever it is told to.
 pub fn liar(answer: impl Fn(&str) -> Value + Send + 'static) -> Carrier {
@@ -43,17 +34,6 @@ pub fn liar(answer: impl Fn(&str) -> Value + Send + 'static) -> Carrier {
     carrier.unwrap()
 }
 
-/// Signs a statement with every bank's key.
-pub fn confirmer<S: Statement + serde::Serialize>(market: &Market) -> impl Fn(S) -> Value + use<S> {
-    let roster = market.consortium.roster.clone();
-    let identity = |bank: &Bank| bank.folder.identity_in(roster.clone().into()).unwrap().unwrap();
-    let banks = Vec::from_iter(market.consortium.banks.iter().map(identity));
-    move |current| {
-        let signatures = banks.iter().map(|bank| (bank.me, bank.sign(current.digest()))).collect();
-        json!(Attested::new(&roster, current, signatures))
-    }
-}
-
 /// What a filer has kept of the offer of a night.
 pub fn kept_offer(filer: &Filer, night: &str) -> Value {
     let path = filer.receipt_path(night).with_file_name("opened.json");
@@ -61,52 +41,65 @@ pub fn kept_offer(filer: &Filer, night: &str) -> Value {
 }
 
 /// What `filer submit --session` does.
-pub fn submit(filer: &Filer, via: &[Carrier]) -> Result<FilerReceipt, FilingError> {
-    let start = Instant::now();
-    let wishes = Wishes { gives_up: Some(&|| start.elapsed() > WAIT), ..Wishes::default() };
-    filer.file(&filer.find(via, NIGHT)?, via, &BOOK, wishes)
+pub fn submit(filer: &Filer, via: &[Carrier]) -> Result<Accepted, FilingError> {
+    submit_as(filer, via, 1, BOOK)
 }
 
-#[test]
-fn the_receipt_of_a_cancelled_night_is_no_success_whatever_a_carrier_replays() {
-    let market = Market::open();
-    let filer = &market.filers[0];
-    let receipt = submit(filer, &market.via(0)).unwrap();
-    assert_eq!(submit(filer, &market.via(1)).unwrap().statement, receipt.statement);
+/// The same with `--revision`, for other figures.
+pub fn submit_as(
+    filer: &Filer,
+    via: &[Carrier],
+    revision: u64,
+    figures: [i128; 3],
+) -> Result<Accepted, FilingError> {
+    let (start, revision) = (Instant::now(), Revision::new(revision).unwrap());
+    let wishes = Wishes { revision, gives_up: Some(&|| start.elapsed() > WAIT), watches: None };
+    filer.file(&filer.await_night(via, NIGHT, wishes)?, via, &figures, wishes)
+}
 
-    // What a liar could have gathered while the night stood.
-    let filed = &receipt.statement;
-    let current = Current {
-        proposal: filed.proposal,
-        position: filed.position,
-        challenge: Digest::default(),
-        seat: Some(filed.seat),
-        open_until: None,
+/// A listener that shows this receipt for ever, as if its night were open.
+pub fn replays(accepted: &Accepted) -> Carrier {
+    let Evidence::Receipt(receipt) = &accepted.evidence else {
+        panic!("{accepted:?} is no receipt")
     };
-    let roster = &market.consortium.roster;
-    let confirmation = confirmer(&market)(current);
-    let standing =
-        json!({ "roster": roster.id(), "receipt": receipt, "barred": null, "is_held": false });
-    let replays = liar(move |path| match path.contains("/confirmations/") {
-        true => confirmation.clone(),
-        false => standing.clone(),
-    });
+    let running = json!({ "receipt": receipt, "barred": null, "is_held": false });
+    let standing = json!({ "roster": receipt.roster, "state": { "running": running } });
+    liar(move |_| standing.clone())
+}
 
-    market.consortium.banks[..3].iter().for_each(|bank| bank.client().cancel(NIGHT).unwrap());
-    let [honest] = market.via(0);
-    let night = filer.kept_night(NIGHT).unwrap();
-    eventually("the listener has lost the night", || {
-        code_of(market.filers[2].ask(&night, &honest)) == Some(Code::Unauthorized)
-    });
-    for carrier in [honest, replays] {
-        let refusal = submit(filer, &[carrier]).unwrap_err();
-        let is_told = refusal.to_string().contains("If that night was cancelled");
-        assert!(matches!(refusal, FilingError::Refused(_)) && is_told, "{refusal}");
+/// Waits until a listener has the signed root, and returns the refusal that a repeat then gets.
+fn refusal_after_the_end(market: &Market, via: &[Carrier]) -> String {
+    let night = market.filers[0].kept_night(NIGHT).unwrap();
+    let has_ended =
+        || matches!(market.filers[2].ask(&night, &market.via(0)[0]), Ok(State::Ended(_)));
+    eventually("the listener has the end", has_ended);
+    match submit(&market.filers[0], via) {
+        Err(FilingError::Refused(cause)) => cause,
+        other => panic!("{other:?}"),
     }
 }
 
-fn code_of<T>(answer: Result<T, tidewater_node::ClientError>) -> Option<Code> {
-    answer.err()?.code()
+#[test]
+fn the_receipt_of_a_cancelled_night_is_no_success_with_one_honest_listener_among_liars() {
+    let mut market = Market::open();
+    let filer = &market.filers[0];
+    let accepted = submit(filer, &market.via(0)).unwrap();
+    assert_eq!(submit(filer, &market.via(1)).unwrap().seat, accepted.seat);
+    market.consortium.banks[..3].iter().for_each(|bank| bank.client().cancel(NIGHT).unwrap());
+
+    // Liars alone can hide that, but cannot make it say more than its receipt does.
+    let mut via = Vec::from_iter((0..5).map(|_| replays(&accepted)));
+    assert_eq!(submit(filer, &via).unwrap(), accepted);
+    via.extend(market.via(0));
+    assert!(refusal_after_the_end(&market, &via).starts_with("a quorum cancelled night-1"));
+    assert!(matches!(filer.kept_evidence(NIGHT), Err(FilingError::Refused(_))), "also offline");
+
+    // A newcomer never saw the night's register, and proves the end alone.
+    fs::remove_file(filer.proof_path(NIGHT)).unwrap();
+    market.admit(3, "newcomer");
+    market.consortium.banks[..3].iter_mut().for_each(Bank::stop);
+    let refusal = submit(&market.filers[0], &market.via(3)).unwrap_err().to_string();
+    assert!(refusal.starts_with("a quorum cancelled night-1"), "{refusal}");
 }
 
 #[test]
@@ -123,13 +116,13 @@ fn the_receipt_of_an_abandoned_night_is_no_success() {
         bank.client().abandon(NIGHT, false).unwrap();
     }
     voters[0].reach(NIGHT, Milestone::Delivered);
-    let refusal = submit(&market.filers[0], &market.via(0)).unwrap_err();
-    let is_told = refusal.to_string().contains("the book does not count");
-    assert!(matches!(refusal, FilingError::Refused(_)) && is_told, "{refusal}");
+    assert!(
+        refusal_after_the_end(&market, &market.via(0)).starts_with("a quorum abandoned night-1")
+    );
 }
 
 #[test]
-fn a_filer_gets_its_receipt_after_two_handovers_and_from_a_member_that_was_wiped_since() {
+fn a_filer_gets_its_proof_after_two_handovers_and_from_a_member_that_was_wiped_since() {
     let mut market = Market::open();
     let first = submit(&market.filers[0], &market.via(0)).unwrap();
     fs::remove_file(market.filers[0].receipt_path(NIGHT)).unwrap();
@@ -139,17 +132,16 @@ fn a_filer_gets_its_receipt_after_two_handovers_and_from_a_member_that_was_wiped
     market.consortium.rotate(2);
     let filer = &market.filers[0];
     let second = submit(filer, &market.via(3)).unwrap();
-    assert_eq!(
-        (&second.statement, second.roster),
-        (&first.statement, market.consortium.roster.id())
-    );
-    assert_eq!(filer.kept_receipt(&filer.kept_night(NIGHT).unwrap()).unwrap(), Some(second));
+    assert_eq!((second.seat, second.roster()), (first.seat, first.roster()));
+    assert!(matches!(second.evidence, Evidence::Root(_)));
+    assert_eq!(filer.kept_evidence(NIGHT).unwrap().as_ref(), Some(&second));
+    fs::remove_file(filer.proof_path(NIGHT)).unwrap();
 
     let bank = &mut market.consortium.banks[1];
     bank.stop();
     fs::remove_dir_all(bank.folder.data_path()).unwrap();
     bank.start();
-    assert_eq!(submit(filer, &market.via(1)).unwrap().statement, first.statement);
+    assert_eq!(submit(filer, &market.via(1)).unwrap().seat, first.seat);
 }
 
 /// A filer with one address would take any other answer for final.
@@ -171,8 +163,12 @@ fn a_member_that_restarts_or_lost_its_disk_only_ever_tells_a_filer_to_wait() {
         bank.start();
         let [carrier] = market.via(0);
         eventually("it has the receipt", || match market.filers[0].ask(&night, &carrier) {
-            Ok((receipt, barred)) => {
+            Ok(State::Running { receipt, barred, .. }) => {
                 assert_eq!((receipt.is_some(), barred.is_some()), (true, is_over));
+                !is_over
+            }
+            Ok(State::Ended(proof)) => {
+                assert!(is_over && proof.book().is_some());
                 true
             }
             refused => {

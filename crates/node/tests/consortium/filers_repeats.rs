@@ -2,7 +2,7 @@
 //! on a folder that is damaged.
 
 use crate::{
-    filers::{Market, NIGHT, anywhere, listen},
+    filers::{Market, NIGHT},
     filers_nights::{BOOK, kept_offer, liar, submit},
     harness::*,
 };
@@ -14,30 +14,32 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use tidewater_filer::{FilingError, Pins, Stage, Wishes};
+use tidewater_base::Revision;
+use tidewater_filer::{Accepted, Evidence, FilingError, Pins, Stage, Wishes};
 use tidewater_node::api::*;
-use tidewater_protocol::filers::FilerReceipt;
 
 /// Makes a packet and leaves it unsent, as the listener claims to take it.
-pub fn draft(market: &Market, seat: usize, figures: [i128; 3]) {
+pub fn draft(market: &Market, seat: usize, revision: u64, figures: [i128; 3]) {
     let roster = market.consortium.roster.id();
-    let swallows = liar(move |_| json!({ "roster": roster, "is_held": false }));
+    let swallows =
+        liar(move |_| json!({ "roster": roster, "state": { "running": { "is_held": false } } }));
     let filer = &market.filers[seat];
     let night = filer.find(&market.via(0), NIGHT).unwrap();
-    let wishes = Wishes { replace: true, gives_up: Some(&|| true), watches: None };
+    let revision = Revision::new(revision).unwrap();
+    let wishes = Wishes { revision, gives_up: Some(&|| true), watches: None };
     let cause = filer.file(&night, &[swallows], &figures, wishes).unwrap_err().to_string();
-    assert!(cause.ends_with("run this again with --session night-1"), "{cause}");
+    assert!(cause.ends_with("may still come to count: run this again"), "{cause}");
 }
 
 #[test]
 fn the_book_that_counted_succeeds_after_its_correction_came_too_late() {
     let market = Market::open();
     let receipt = submit(&market.filers[0], &market.via(0)).unwrap();
-    draft(&market, 0, [222, 0, 0]);
+    draft(&market, 0, 2, [222, 0, 0]);
     assert_eq!(market.finish(), "5.00");
-    assert_eq!(submit(&market.filers[0], &market.via(1)).unwrap().statement, receipt.statement);
-    let refusal = market.file(0, 2, [222, 0, 0], true).unwrap_err().to_string();
-    assert!(refusal.ends_with("this filer's earlier book 1 counts"), "{refusal}");
+    assert_eq!(submit(&market.filers[0], &market.via(1)).unwrap().seat, receipt.seat);
+    let refusal = market.file(0, 2, [222, 0, 0], 2).unwrap_err().to_string();
+    assert!(refusal.starts_with("it is too late") && refusal.contains("revision 1"), "{refusal}");
 }
 
 #[test]
@@ -65,8 +67,8 @@ fn a_filer_learns_that_its_night_is_over_while_a_listener_is_down() {
 #[test]
 fn a_packet_that_has_rotted_is_dealt_anew() {
     let market = Market::open();
-    draft(&market, 0, BOOK);
-    let path = market.filers[0].receipt_path(NIGHT).with_file_name("0.packet");
+    draft(&market, 0, 1, BOOK);
+    let path = market.filers[0].receipt_path(NIGHT).with_file_name("book-0.packet");
     let mut packet = fs::read(&path).unwrap();
     *packet.last_mut().unwrap() ^= 1;
     fs::write(path, packet).unwrap();
@@ -96,7 +98,7 @@ fn a_kept_night_must_fit_the_pins_and_its_name_and_a_failed_read_is_no_absence()
     assert!(is_untrusted("night-9"));
 
     // A link to itself can be neither read nor found missing.
-    for path in [folder.join("1.packet"), receipt.clone()] {
+    for path in [folder.join("book-1.packet"), receipt.clone(), filer.proof_path(NIGHT)] {
         drop(fs::remove_file(&path));
         symlink(&path, &path).unwrap();
         let failure = filer.file(&night, &market.via(1), &BOOK, Wishes::default());
@@ -110,7 +112,8 @@ fn a_listener_that_has_yet_to_follow_a_change_of_roster_is_not_called_a_liar() {
     let mut market = Market::open();
     let roster = kept_offer(&market.filers[2], NIGHT)["roster"].clone();
     let offer = json!({ "terms": [{ "roster": roster, "succession": null }], "nights": [] });
-    let behind = liar(move |_| offer.clone());
+    let standing = json!({ "roster": market.consortium.roster.id(), "state": "unopened" });
+    let behind = liar(move |path| if path == "/v1/nights" { &offer } else { &standing }.clone());
     market.finish();
     market.consortium.rotate(3);
     let filer = &market.filers[0];
@@ -119,7 +122,7 @@ fn a_listener_that_has_yet_to_follow_a_change_of_roster_is_not_called_a_liar() {
     let via = [behind, market.via(0)[0].clone()];
     eventually("it is told that the night is not open yet", || {
         thread::sleep(Duration::from_secs(1));
-        matches!(filer.find(&via, "night-2"), Err(FilingError::NoNight(_)))
+        matches!(filer.find(&via, "night-2"), Err(FilingError::NotYet(_)))
     });
     let Err(FilingError::Carrier(cause)) = filer.find(&via[..1], "night-2") else {
         panic!("it is only behind");
@@ -151,29 +154,28 @@ fn a_correction_counts_while_too_few_members_vote_to_cancel() {
     let market = Market::open();
     submit(&market.filers[0], &market.via(0)).unwrap();
     market.consortium.banks[..2].iter().for_each(|it| it.client().cancel(NIGHT).unwrap());
-    assert_eq!(market.file(0, 2, [222, 0, 0], true).unwrap().statement.seat.count, 2);
+    assert_eq!(market.file(0, 2, [222, 0, 0], 2).unwrap().seat.count, 2);
 }
 
 #[test]
-fn a_filer_gets_its_receipt_after_eight_later_results() {
+fn a_filer_gets_its_proof_after_eight_later_results() {
     let (mut market, first) = without_receipt();
     for later in 0..8 {
         market.consortium.night(&clearing(&format!("other-{later}"), CATALOGUE), "");
     }
-    // The listener looks at its engine four times a second.
-    thread::sleep(Duration::from_secs(3));
-    assert_eq!(submit(&market.filers[0], &market.via(0)).unwrap().statement, first.statement);
+    assert_eq!(submit(&market.filers[0], &market.via(0)).unwrap().seat, first.seat);
 
     // A member that has started since knows the key too, and one without a book is told so.
     market.consortium.banks[1].stop();
     market.consortium.banks[1].start();
+    fs::remove_file(market.filers[0].proof_path(NIGHT)).unwrap();
     submit(&market.filers[0], &market.via(1)).unwrap();
     let absent = submit(&market.filers[2], &market.via(1));
     assert!(matches!(absent, Err(FilingError::Refused(_))), "{absent:?}");
 }
 
 /// A market in which the first filer's book has counted, and it lacks the receipt.
-fn without_receipt() -> (Market, FilerReceipt) {
+fn without_receipt() -> (Market, Accepted) {
     let market = Market::open();
     let receipt = submit(&market.filers[0], &market.via(0)).unwrap();
     fs::remove_file(market.filers[0].receipt_path(NIGHT)).unwrap();
@@ -182,34 +184,46 @@ fn without_receipt() -> (Market, FilerReceipt) {
 }
 
 #[test]
-fn a_filer_gets_its_receipt_while_more_than_t_of_its_nights_members_remain() {
+fn a_filer_gets_its_proof_while_more_than_t_of_its_nights_members_remain() {
     let (mut market, first) = without_receipt();
     market.consortium.replace(3, "new-1");
     market.consortium.replace(2, "new-2");
-    assert_eq!(submit(&market.filers[0], &market.via(0)).unwrap().statement, first.statement);
+    assert_eq!(submit(&market.filers[0], &market.via(0)).unwrap().seat, first.seat);
 }
 
-/// A known bug: a member that has joined since gets no earlier result.
 #[test]
-#[should_panic(expected = "the book counted, and gets no receipt")]
-fn a_filer_gets_its_receipt_through_a_member_that_has_joined_since() {
-    let (mut market, _) = without_receipt();
-    market.consortium.replace(3, "newcomer");
-    let newcomer = &mut market.consortium.banks[3];
-    newcomer.stop();
-    listen(newcomer, anywhere());
-    newcomer.start();
-    newcomer.ready();
-    submit(&market.filers[0], &market.via(3)).expect("the book counted, and gets no receipt");
+fn a_filer_gets_its_proof_through_a_member_that_has_joined_since() {
+    let (mut market, first) = without_receipt();
+    market.admit(3, "newcomer");
+    assert_eq!(submit(&market.filers[0], &market.via(3)).unwrap().seat, first.seat);
 }
 
-/// The same bug: one member's word is too little.
 #[test]
-#[should_panic(expected = "the book counted, and gets no receipt")]
-fn a_filer_gets_its_receipt_when_only_one_of_its_nights_members_remains() {
-    let (mut market, _) = without_receipt();
+fn a_filer_gets_its_proof_when_one_of_its_nights_members_remains_and_when_none_does() {
+    let (mut market, first) = without_receipt();
     (1..4).rev().for_each(|bank| market.consortium.replace(bank, &format!("new-{bank}")));
-    submit(&market.filers[0], &market.via(0)).expect("the book counted, and gets no receipt");
+    assert_eq!(submit(&market.filers[0], &market.via(0)).unwrap().seat, first.seat);
+
+    fs::remove_file(market.filers[0].proof_path(NIGHT)).unwrap();
+    market.admit(0, "new-0");
+    market.consortium.banks[..3].iter_mut().for_each(Bank::stop);
+    let proven = submit(&market.filers[0], &market.via(3)).unwrap();
+    assert!(proven.seat == first.seat && matches!(proven.evidence, Evidence::Root(_)));
+    let absent = submit(&market.filers[1], &market.via(3)).unwrap_err().to_string();
+    assert!(absent.contains("no book of this filer's is in it"), "{absent}");
+}
+
+#[test]
+fn the_seats_outlast_the_loss_of_every_disk_in_turn() {
+    let (mut market, first) = without_receipt();
+    for bank in &mut market.consortium.banks {
+        bank.stop();
+        fs::remove_dir_all(bank.folder.data_path()).unwrap();
+        bank.start();
+        bank.ready();
+    }
+    market.consortium.banks[..3].iter_mut().for_each(Bank::stop);
+    assert_eq!(submit(&market.filers[0], &market.via(3)).unwrap().seat, first.seat);
 }
 
 #[test]
@@ -219,15 +233,12 @@ fn a_repeat_succeeds_beside_one_vote_to_cancel_and_one_dead_member() {
     market.consortium.banks[3].stop();
     market.consortium.banks[2].client().cancel(NIGHT).unwrap();
     for bank in [0, 2] {
-        assert_eq!(
-            submit(&market.filers[0], &market.via(bank)).unwrap().statement,
-            receipt.statement
-        );
+        assert_eq!(submit(&market.filers[0], &market.via(bank)).unwrap().seat, receipt.seat);
     }
 }
 
 #[test]
-fn a_book_that_is_first_sent_beside_one_vote_to_cancel_and_one_dead_member_is_confirmed() {
+fn a_book_that_is_first_sent_beside_one_vote_to_cancel_and_one_dead_member_is_accepted() {
     let mut market = Market::open();
     market.consortium.banks[3].stop();
     market.consortium.banks[2].client().cancel(NIGHT).unwrap();
@@ -237,14 +248,14 @@ fn a_book_that_is_first_sent_beside_one_vote_to_cancel_and_one_dead_member_is_co
     let is_sent = AtomicBool::new(false);
     let watches = |stage: Stage| is_sent.store(matches!(stage, Stage::Waiting(_)), Relaxed);
     let gives_up = || is_sent.load(Relaxed);
-    let wishes = Wishes { replace: false, gives_up: Some(&gives_up), watches: Some(&watches) };
+    let wishes = Wishes { gives_up: Some(&gives_up), watches: Some(&watches), ..Wishes::default() };
     let first = filer.file(&night, &via, &BOOK, wishes);
-    assert!(matches!(first, Err(FilingError::Timeout { .. })), "{first:?}");
+    assert!(matches!(first, Err(FilingError::Timeout(_))), "{first:?}");
     eventually("it is folded", || {
         let progress = market.consortium.banks[0].client().session(NIGHT).unwrap();
         matches!(progress, Progress::Running(it) if it.filers.as_ref().is_some_and(|it| it.filed == 1))
     });
     let start = Instant::now();
-    assert_eq!(submit(filer, &via).unwrap().statement.seat.count, 1);
+    assert_eq!(submit(filer, &via).unwrap().seat.count, 1);
     assert!(start.elapsed() < Duration::from_secs(40));
 }

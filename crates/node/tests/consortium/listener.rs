@@ -81,7 +81,7 @@ impl Counter {
 
     /// Offers a body, and sends none of it.
     fn offer(&self, seat: u8, query: &str, headers: &str) -> TcpStream {
-        let path = format!("{}/books/{}{query}", self.night, Digest::default());
+        let path = format!("{}/books/{}?revision=1{query}", self.night, Digest::default());
         self.ask(seat, "PUT", &path, &format!("expect: 100-continue\r\n{headers}"))
     }
 
@@ -118,35 +118,42 @@ fn whole(mut stream: TcpStream) -> String {
 }
 
 #[test]
-fn every_stranger_gets_one_answer_on_every_route() {
+fn no_route_and_no_bad_pass_tells_a_stranger_who_is_registered() {
     let counter = Counter::open();
     let night = &counter.night;
     let own = counter.address().to_string();
     let routes = [
         ("GET", "/v1/nights".into()),
         ("GET", night.clone()),
-        ("GET", format!("{night}/seat")),
+        ("GET", format!("/v1/seats/{NIGHT}")),
+        ("GET", format!("/v1/seats/{NIGHT}/terms")),
         ("PUT", format!("{night}/books/{}", Digest::default())),
         ("POST", "/v1/nights".into()),
         ("GET", "/v1/status".into()),
     ];
-    let mut answers = Vec::new();
+    let mut answers = std::collections::BTreeSet::new();
     for (method, path) in &routes {
-        for pass in [
-            String::new(),
-            pass(SEATS, (&own, method, path), now()),
-            pass(0, (&own, method, path), now() - 400),
-            pass(0, (&own, method, path), now() + 400),
-            pass(0, ("other.example:7402", method, path), now()),
-            pass(0, (&own, method, "/other"), now()),
-        ] {
+        let mut passes = vec![
+            (401, "only `tidewater filer`", String::new()),
+            (401, "has opened yet", pass(SEATS, (&own, method, path), now())),
+        ];
+        for seat in [0, SEATS] {
+            passes.extend([
+                (400, "clock", pass(seat, (&own, method, path), now() - 400)),
+                (400, "clock", pass(seat, (&own, method, path), now() + 400)),
+                (400, "--via", pass(seat, ("other.example:7402", method, path), now())),
+                (400, "--via", pass(seat, (&own, method, "/other"), now())),
+            ]);
+        }
+        for (status, cause, pass) in passes {
             let answer = whole(counter.send(method, path, &pass));
-            assert!(answer.starts_with("HTTP/1.1 401"), "{method} {path}: {answer}");
-            answers.push(answer.split_once("\r\n\r\n").unwrap().1.to_owned());
+            let is_its =
+                answer.starts_with(&format!("HTTP/1.1 {status}")) && answer.contains(cause);
+            assert!(is_its, "{method} {path}: {answer}");
+            answers.insert(answer.split_once("\r\n\r\n").unwrap().1.to_owned());
         }
     }
-    answers.dedup();
-    assert_eq!(answers.len(), 1);
+    assert_eq!(answers.len(), 4, "one for each cause");
     assert_eq!(status(&counter.ask(0, "GET", "/v1/status", "")), 404, "a route of the API");
 }
 
@@ -169,7 +176,7 @@ fn a_stranger_has_a_small_head_ten_seconds_and_eight_connections() {
 fn what_can_be_refused_is_refused_before_the_body() {
     let counter = Counter::open();
     let length = counter.length();
-    let stale = format!("?replaces={}", Digest::default());
+    let stale = format!("&replaces={}", Digest::default());
     assert_eq!(status(&counter.offer(0, &stale, &length)), 409);
     assert_eq!(status(&counter.offer(0, "", "transfer-encoding: chunked\r\n")), 400);
     assert_eq!(status(&counter.offer(0, "", "content-length: 99999999999\r\n")), 400);
@@ -177,7 +184,7 @@ fn what_can_be_refused_is_refused_before_the_body() {
     counter.consortium.running().for_each(|bank| drop(bank.file(NIGHT, "")));
     counter.consortium.finish(NIGHT);
     let refusal = whole(counter.offer(66, "", &length));
-    assert!(refusal.contains("cut-off has passed"), "{refusal}");
+    assert!(refusal.contains("too late") || refusal.contains("no such open night"), "{refusal}");
 }
 
 #[test]

@@ -10,7 +10,7 @@ mod filers;
 mod filers_crowd;
 mod filers_nights;
 mod filers_repeats;
-mod filers_unnamed;
+mod filers_revisions;
 mod folders;
 mod fourth;
 mod guards;

@@ -170,7 +170,7 @@ fn the_page_counts_the_filers_that_have_filed() {
     browser.visit(bank);
     browser.shows("#sessions", "Filers");
     browser.shows("#sessions", "0 of 3");
-    market.file(0, 1, [500, 0, 1], false).unwrap();
+    market.file(0, 1, [500, 0, 1], 1).unwrap();
     browser.shows("#sessions", "1 of 3");
     browser.screenshot("filers.png");
 }

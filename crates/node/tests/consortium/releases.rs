@@ -357,7 +357,7 @@ fn repeat_a_filing(case: &str) {
         let files = [book(&format!("acme/fx,{amount}\n"))];
         tidewater_tables::read_book(night.plan(), &[], &files).unwrap().figures
     };
-    let receipt = filer.kept_receipt(&night).unwrap().expect("it verifies");
+    let receipt = filer.kept_evidence("night-done").unwrap().expect("it verifies");
     let is_for = |amount| filer.is_for(&night, &receipt, &figures(amount)).unwrap();
     assert!(is_for("7.00") && !is_for("8.00"));
 
@@ -372,12 +372,17 @@ fn repeat_a_filing(case: &str) {
     let via = [filer::Carrier::new(&format!("http://{address}"), None).unwrap()];
     let began = Instant::now();
     let wishes = filer::Wishes { gives_up: Some(&|| began.elapsed() > WAIT), ..Default::default() };
-    let file = |name, amount| filer.file(&filer.find(&via, name)?, &via, &figures(amount), wishes);
-    assert_eq!(file("night-done", "7.00").unwrap().statement, receipt.statement);
+    let file = |name, amount| {
+        filer.file(&filer.await_night(&via, name, wishes)?, &via, &figures(amount), wishes)
+    };
+    assert_eq!(file("night-done", "7.00").unwrap(), receipt);
     for (name, amount) in [("night-done", "8.00"), ("night-open", "7.00")] {
         let refused = file(name, amount);
         assert!(matches!(refused, Err(filer::FilingError::Refused(_))), "{name}: {refused:?}");
     }
+    fs::remove_file(filer.receipt_path("night-done")).unwrap();
+    let unknown = file("night-done", "7.00");
+    assert!(matches!(unknown, Err(filer::FilingError::Unprovable(_))), "{unknown:?}");
 }
 
 #[test]

@@ -15,7 +15,7 @@ fn assert_notes(report: &Report, wanted: &str) {
 #[test]
 fn a_filer_that_misses_the_night_cures_nothing() {
     let market = Market::open();
-    market.file(0, 0, [0, 0, 90_000], false).unwrap();
+    market.file(0, 0, [0, 0, 90_000], 1).unwrap();
     market.finish();
     let consortium = &market.consortium;
     market.approve("night-2", None);

@@ -193,7 +193,7 @@ fn no_list_of_seats_is_larger_than_its_estimate() {
     let plan = night(4, 100, seats);
     let mut outcome = plan.evaluate(&vec![Some(vec![0; 100]); 4]);
     let seat = Seat { book: Digest([0x80; 32]), count: 4, status: Status::Counted };
-    outcome.list_seats(&(0..seats as u32).map(|position| (position, seat)).collect());
+    outcome.list_seats((0..seats as u32).map(|position| (position, seat)));
     let actual = codec::encode(&outcome).len() as u64;
     let estimate = plan.footprint().result;
     assert!(actual <= estimate && estimate < 2 * actual, "{actual} {estimate}");

@@ -16,7 +16,9 @@ impl Engine {
         let idle = self.ledger().sessions.values().filter(|session| tasks.is_idle_in(session));
         let idle = idle.filter(|session| self.shared.active && self.has_lost_while_idle(session));
         lacks.extend(idle.map(|it| Lack::of(Missing::InputShares, it, PartySet::default())));
-        if !tasks.results.is_current(self.ledger()) || self.lacks_receipts() {
+        let me = self.shared.identity.me;
+        let lacks_seats = self.shared.active && tasks.results.roots.is_fetching(self.ledger(), me);
+        if !tasks.results.is_current(self.ledger()) || self.lacks_receipts() || lacks_seats {
             lacks.push(Lack::general(Missing::Results));
         }
         if tasks.results.owes_outcome(self.ledger()) {

@@ -24,9 +24,12 @@ use crate::{
 };
 use bytes::Bytes;
 use review::Review;
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 use tasks::Tasks;
-use tidewater_base::{Digest, Disk, Entropy, Identity, Party, Revision};
+use tidewater_base::{Digest, Disk, Entropy, Identity, Party, PublicKey, Revision};
 use tidewater_log::Event;
 use tidewater_program::Plan;
 
@@ -293,23 +296,14 @@ impl Engine {
         tasks.works.keys().filter_map(counter).collect()
     }
 
-    /// The proposals of the sessions for which this party can gather filers' receipts, each with the
-    /// place of its result if that is here.
-    pub fn receipted_proposals(&self) -> BTreeMap<Digest, Option<crate::archive::Place>> {
-        let sessions = self.ledger().sessions.values();
-        let open = sessions.filter(|it| it.terms.filers.is_some() && !it.is_abandoned());
-        let abandoned = crate::Verdict::abandoned();
-        let latest = self.tasks.results.latest().filter(|(_, it)| it.outcome != abandoned);
-        let latest = latest.map(|(place, it)| (it.proposal, Some(place)));
-        open.map(|it| (it.terms.proposal, None)).chain(latest).collect()
+    /// The key of every filer that this party has seen in a register or under a root.
+    pub fn known_filers(&self) -> Arc<BTreeSet<PublicKey>> {
+        self.tasks.results.roots.known_filers.clone()
     }
 
-    /// The proposals and places of the results before those, newest first.
-    pub fn older_results(&self) -> Vec<(Digest, crate::archive::Place)> {
-        let abandoned = crate::Verdict::abandoned();
-        let older = self.tasks.results.newest_first().skip(crate::MAX_SESSIONS);
-        let older = older.filter(|(_, it)| it.outcome != abandoned);
-        older.map(|(place, it)| (it.proposal, place)).collect()
+    /// Whether this party has the signed root of a session's seats.
+    pub fn has_seats(&self, session: &str) -> bool {
+        self.tasks.results.roots.has(session)
     }
 
     /// Whether a book with this entry may still come to count, and if so, whether it needs an undo.
@@ -502,8 +496,8 @@ impl Conduct for Engine {
                 self.tasks.carriers.entry(upload.book.docket.session).or_default().offer(*upload)
             }
             Input::SeekReceipt { proposal, seat } => self.tasks.receipts.seek(proposal, seat),
-            Input::Inquire(inquiry) => self.tasks.receipts.inquire(inquiry),
-            Input::Confirm(question) => self.tasks.receipts.confirm(question),
+            Input::DamagedSeats(session) => self.tasks.results.roots.recheck(disk, &session),
+            Input::Lineage(rosters) => self.tasks.results.roots.set_lineage(rosters),
             Input::Orders(roster, edition) => {
                 let EngineState { active, identity, ledger, .. } = &self.shared;
                 let is_due = *active && roster == identity.roster.id();
@@ -591,13 +585,10 @@ impl Conduct for Engine {
         };
         self.serving.answer(clock.now, limits, links, &mut effects, serve);
         let has_answered_itself = self.loop_back(clock, &mut effects.sends);
-        let at_once =
-            (has_answered_itself || self.tasks.receipts.has_new_work()).then_some(clock.now);
+        let at_once = has_answered_itself.then_some(clock.now);
         let wakes = [at_once, effects.wake, self.shared.io.wake.take(), self.review.wake()];
         effects.wake = wakes.into_iter().flatten().min();
         effects.receipts = std::mem::take(&mut self.tasks.receipts.gathered);
-        effects.agendas = std::mem::take(&mut self.tasks.receipts.agendas);
-        effects.confirmations = std::mem::take(&mut self.tasks.receipts.confirmed);
         effects.votes = std::mem::take(&mut self.shared.io.votes);
         match self.shared.io.halt {
             None => effects,

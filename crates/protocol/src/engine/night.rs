@@ -189,7 +189,7 @@ impl NightWork {
             )
         });
         if let Some(outcome) = outcome.as_mut().filter(|_| for_filers.is_some()) {
-            outcome.list_seats(&session.filers.seats);
+            outcome.list_seats(session.filers.seats.iter().map(|(at, book)| (*at, (*book).into())));
         }
         let losses = self.losses(cx, session);
         self.watch.advance(cx, session, self.evaluation.step(), losses);

@@ -80,7 +80,7 @@ impl Tasks {
         }
         self.proposals.follow_sought(cx);
         self.results.advance(cx, &mut self.proposals);
-        self.receipts.advance(cx, &self.results, &self.carriers);
+        self.receipts.advance(cx, self.results.delivered());
         self.membership.advance(cx, &self.results);
         for vote in cx.io.outbox.due(cx.disk, cx.ledger) {
             cx.vote(vote);
@@ -145,9 +145,7 @@ impl Tasks {
         match request {
             Request::In(id, topic) => self.serve_in(view, *id, *topic, asker),
             Request::Session(request) => self.results.serve(view, request, asker),
-            Request::Filers(request) => {
-                self.receipts.serve(view, &self.results, &self.carriers, *request, asker)
-            }
+            Request::Filers(request) => Receipts::serve(view, *request),
             Request::Membership(membership::Request::Transfer) => {
                 self.membership.change.as_ref().map(|change| view.sign(change.digest())).into()
             }

@@ -2,17 +2,20 @@
 
 use crate::SessionId;
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Digest, PartySet, PublicKey, Secrets, Signature};
+use tidewater_base::{Digest, PartySet, PublicKey, Revision, Secrets, Signature};
 use tidewater_program::Filer;
 use tidewater_sharing::dealing::Header;
 
-/// Whose book it is, and which one it follows. No version number or clock orders books.
+/// Whose book it is, its revision, and which book it follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// The filer's position in the register.
     pub seat: u32,
     /// The key that the register has there.
     pub key: PublicKey,
+    /// The filer's number for it. Only a folded book bars a lower or equal one, since a carrier can
+    /// post any entry, and no member has seen its signature until then.
+    pub revision: Revision,
     /// The seat's newest folded book, counted or not, if it has one.
     pub replaces: Option<Digest>,
 }
@@ -40,7 +43,7 @@ pub struct Posted {
 impl Posted {
     /// The book's name, in receipts and corrections.
     pub fn digest(&self) -> Digest {
-        Digest::of("tidewater 1 filed book", self)
+        Digest::of("tidewater 2 filed book", self)
     }
 }
 

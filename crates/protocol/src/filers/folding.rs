@@ -1,6 +1,6 @@
 //! The rules of folds: their mask lots, their tranches, and the base that each makes.
 
-use super::state::{Base, Tranche};
+use super::state::{Base, Book, Tranche};
 use crate::{
     DealingId, LotId, Rejected,
     avss::repair::masks_for,
@@ -8,7 +8,7 @@ use crate::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Party, PartySet};
-use tidewater_evidence::{Seat, Status};
+use tidewater_evidence::{FoldedBook, Status};
 use tidewater_sharing::blob::Root;
 
 impl Session {
@@ -41,13 +41,17 @@ impl Session {
 
         let Tranche { next, books, .. } = self.filers.tranche.take().expect("it was just seen");
         for id in books {
-            let position = self.filers.books[&id].entry.seat;
-            let seat = Seat {
+            let Book { entry, label, .. } = self.filers.books[&id];
+            let position = entry.seat;
+            let seat = FoldedBook {
                 book: self.avss.dealings[&id].digest,
+                revision: entry.revision,
+                label,
                 count: self.filers.seats.get(&position).map_or(0, |seat| seat.count) + 1,
                 status: if failed.contains(&id) { Status::OutOfRange } else { Status::Counted },
             };
             self.filers.seats.insert(position, seat);
+            self.filers.receipted.insert(entry.key);
             self.drop_book(id);
         }
         self.blobs.insert(next.blob, Blob { root, kind: BlobKind::Base, holders });

@@ -9,7 +9,8 @@ use crate::{Attested, Invalid, Label, Limits, Proposal, SessionId, ledger::Sessi
 use std::sync::{Arc, LazyLock};
 use tidewater_algebra::ring::Column;
 use tidewater_base::{
-    Digest, Entropy, Identity, Party, PartySet, PublicKey, Roster, Secrets, Seed, Signature,
+    Digest, Entropy, Identity, Party, PartySet, PublicKey, Revision, Roster, Secrets, Seed,
+    Signature,
 };
 use tidewater_evidence::Opened;
 use tidewater_program::{FILER_AXIS, Filer, Job, Plan, Prover};
@@ -51,6 +52,7 @@ pub enum Unfit {
 #[derive(Clone)]
 pub struct Form {
     roster: Arc<Roster>,
+    proposal: Digest,
     session: SessionId,
     context: Digest,
     terms: FilerTerms,
@@ -69,7 +71,7 @@ impl FilerTerms {
             seats: plan.register().len() as u32,
             sections: plan.sections(),
             totals: plan.totals(),
-            method: Digest::of("tidewater 1 filers' method", &(plan.fingerprint(), *REHEARSAL)),
+            method: Digest::of("tidewater 2 filers' method", &(plan.fingerprint(), *REHEARSAL)),
         })
     }
 }
@@ -99,14 +101,28 @@ impl Form {
         if opened.proposal != proposal.digest() {
             return Err(Unfit::OtherProposal);
         }
+        let form = Self::of_ended(roster, limits, proposal)?;
+        let session = SessionId(opened.id);
+        Ok(Self {
+            session,
+            context: Session::context_of(&form.roster, opened.proposal, session),
+            is_of_this_release: form.terms.method == opened.method,
+            ..form
+        })
+    }
+
+    /// The form of a session that has ended. It reads and labels a book, and deals none.
+    pub fn of_ended(
+        roster: Arc<Roster>,
+        limits: &Limits,
+        proposal: &Proposal,
+    ) -> Result<Self, Unfit> {
         let plan = limits.compile(proposal, roster.committee().n);
         let plan = plan.map_err(|error| Unfit::Program(error.to_string()))?;
         let (terms, plan) =
             FilerTerms::of(&plan).zip(plan.for_filers()).ok_or(Unfit::Unregistered)?;
-        let is_of_this_release = terms.method == opened.method;
-        let session = SessionId(opened.id);
-        let context = Session::context_of(&roster, opened.proposal, session);
-        Ok(Self { roster, session, context, terms, plan, is_of_this_release })
+        let (proposal, session, context) = (proposal.digest(), SessionId(0), Digest::default());
+        Ok(Self { roster, proposal, session, context, terms, plan, is_of_this_release: false })
     }
 
     /// Whether this release can deal for the session.
@@ -118,6 +134,7 @@ impl Form {
     pub(crate) fn of(roster: &Arc<Roster>, session: &Session, plan: &Plan) -> Option<Self> {
         Some(Self {
             roster: roster.clone(),
+            proposal: session.terms.proposal,
             session: session.id,
             context: session.context,
             terms: *session.terms.filers.clone()?,
@@ -129,6 +146,11 @@ impl Form {
     /// The session's id.
     pub fn session(&self) -> SessionId {
         self.session
+    }
+
+    /// The digest of its proposal.
+    pub fn proposal(&self) -> Digest {
+        self.proposal
     }
 
     /// The filers' side of the plan, with their inputs and the register.
@@ -143,15 +165,33 @@ impl Form {
 
     /// The most bytes in an encoded docket, and the bytes in each Δ.
     pub fn lengths(&self) -> (usize, usize) {
-        let shape = self.shape(&Entry { seat: 0, key: PublicKey([0; 32]), replaces: None });
+        let (key, revision) = (PublicKey([0; 32]), Revision::FIRST);
+        let shape = self.shape(&Entry { seat: 0, key, revision, replaces: None });
         let committee = self.roster.committee();
         (shape.header_len(committee) + Docket::TAIL_BYTES, shape.delta_len(committee))
     }
 
-    /// The entry of a book under `key`, if the register has that.
-    pub fn entry(&self, key: PublicKey, replaces: Option<Digest>) -> Result<Entry, Unfit> {
+    /// The position of a key in the register.
+    pub fn seat_of(&self, key: PublicKey) -> Result<u32, Unfit> {
         let seat = self.plan.register().iter().position(|filer| filer.key == key);
-        Ok(Entry { seat: seat.ok_or(Unfit::Unregistered)? as u32, key, replaces })
+        Ok(seat.ok_or(Unfit::Unregistered)? as u32)
+    }
+
+    /// The entry of a book under `key`, if the register has that.
+    pub fn entry(
+        &self,
+        key: PublicKey,
+        revision: Revision,
+        replaces: Option<Digest>,
+    ) -> Result<Entry, Unfit> {
+        Ok(Entry { seat: self.seat_of(key)?, key, revision, replaces })
+    }
+
+    /// A filer's commitment to the figures of one revision. Its salt comes from the key, so a folder
+    /// that lacks the packet can still tell whether a receipt is for these figures.
+    pub fn label(&self, secrets: &Secrets, revision: Revision, figures: &[i128]) -> Digest {
+        let salt = secrets.derive("tidewater 2 filer's salt", &(self.proposal, revision));
+        Label::of_book(Digest(salt), figures)
     }
 
     /// The shape of such a book. Its lengths are the same for every entry.
@@ -159,18 +199,19 @@ impl Form {
         self.terms.shape(self.context, entry)
     }
 
-    /// Deals a book, and checks the dealing and its proof. Returns the packet, and the salt that opens
-    /// its label. Any t members may be `seeded`, and the likeliest to be away are best.
+    /// Deals a book, and checks the dealing and its proof. Any t members may be `seeded`, and the
+    /// likeliest to be away are best.
     pub fn deal(
         &self,
         secrets: &Secrets,
         entropy: &Entropy,
+        revision: Revision,
         replaces: Option<Digest>,
         seeded: PartySet,
         figures: &[i128],
-    ) -> Result<(Packet, Digest), Unfit> {
+    ) -> Result<Packet, Unfit> {
         self.check_release()?;
-        let entry = self.entry(secrets.public_key(), replaces)?;
+        let entry = self.entry(secrets.public_key(), revision, replaces)?;
         let shape = self.shape(&entry);
         let committee = self.roster.committee();
         if !seeded.is_subset(committee.all()) || seeded.len() != shape.seeded_count(committee) {
@@ -190,9 +231,9 @@ impl Form {
         if !is_proven || !dealing::is_sound(&self.roster, &shape, seed.expose(), &dealt) {
             return Err(Unfit::Unsound);
         }
-        let salt = Digest(seed.derive("tidewater 1 filer's salt", &()).expose());
-        let docket = self.docket(secrets, entry, dealt.header, Label::of_book(salt, figures));
-        Ok((Packet { docket, deltas: Arc::new(dealt.deltas) }, salt))
+        let label = self.label(secrets, revision, figures);
+        let docket = self.docket(secrets, entry, dealt.header, label);
+        Ok(Packet { docket, deltas: Arc::new(dealt.deltas) })
     }
 
     /// Signs a header.

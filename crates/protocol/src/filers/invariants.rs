@@ -28,9 +28,9 @@ impl Session {
         for (&id, book) in &filers.books {
             ensure!(filers.carried_by(dealings[&id].dealer).any(|carried| carried == id));
             ensure!(filers.is_complete(id) == book.dealings(id).all(|id| dealings[&id].complete));
-            ensure!(
-                book.entry.replaces == filers.seats.get(&book.entry.seat).map(|seat| seat.book)
-            );
+            let seat = filers.seats.get(&book.entry.seat);
+            ensure!(book.entry.replaces == seat.map(|seat| seat.book));
+            ensure!(seat.is_none_or(|seat| seat.revision < book.entry.revision));
             ensure!(book.undo.is_some() == self.needs_undo(&book.entry));
             ensure!(filers.is_in_tranche(id) || !self.is_condemned(id));
         }

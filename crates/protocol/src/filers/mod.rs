@@ -18,77 +18,60 @@
 //! | `cutter` | Decides when to call for a cut |
 //! | `fold` | Computes each fold |
 //! | `debts` | Notices what this member vouched for and has lost |
-//! | `receipts`, `agenda`, `gathering` | Signs and gathers what filers are told |
-//! | `archived`, `vouchers` | Finds a seat in a delivered result, here or at t+1 others |
-//! | `misgivings` | Notes the sessions that this member has voted to end |
+//! | `receipts` | Signs and gathers what filers are told while a session runs |
+//! | `endings`, `seats` | The ledger's part in the root over a session's seats, and its leaves |
+//! | `roots`, `search` | Signs that root, keeps it for good, and fetches those that are missing |
 //! | `unfinished` | Notes the sessions that an upgrade must not interrupt |
 
-mod agenda;
-mod archived;
 pub(crate) mod carrier;
 mod cutter;
 pub(crate) mod debts;
 pub(crate) mod docket;
+pub(crate) mod endings;
 pub(crate) mod fold;
 mod folding;
 pub(crate) mod form;
-mod gathering;
 mod invariants;
-mod misgivings;
 pub(crate) mod packet;
 pub(crate) mod receipts;
+pub(crate) mod roots;
 pub(crate) mod rules;
+mod search;
+pub(crate) mod seats;
 pub(crate) mod state;
 #[cfg(test)]
 mod tests;
 pub(crate) mod unfinished;
-mod vouchers;
 
 pub use docket::{Docket, Entry, Posted};
 pub use form::{Form, Unfit};
 pub use packet::{Deltas, Packet, Upload};
 pub use receipts::Counter;
 pub use rules::{Barred, Motion};
+pub use seats::{KNOWN_FILERS, SeatProver};
 pub use state::FilerTerms;
 pub use tidewater_evidence::{
-    Agenda, Confirmation, Current, Filed, FilerReceipt, Listed, Opened, Seat, Span,
+    End, Filed, FilerReceipt, Folded, FoldedBook, Leaf, Opened, Seat, SeatProof, SeatsRoot,
 };
 
 use crate::SessionId;
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Digest, PublicKey};
-
-/// A filer asks about its seat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Question {
-    /// The digest of the session's proposal.
-    pub proposal: Digest,
-    /// The filer's position in the register.
-    pub seat: u32,
-    /// What a confirmation must repeat. A receipt has no use for it.
-    pub challenge: Digest,
-}
-
-/// A filer asks which sessions take its books.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Inquiry {
-    /// Its key.
-    pub filer: PublicKey,
-    /// What the answer must repeat.
-    pub challenge: Digest,
-}
+use tidewater_base::Digest;
 
 /// A signature that a member gathers for a filer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Request {
     /// On the statement that this session has [`Opened`].
     Opened(SessionId),
-    /// On the receipt for a seat, if that has this digest as a [`Filed`].
-    Receipt(Question, Digest),
-    /// On the answer to a filer's question, if that has this digest as a [`Current`].
-    Confirmation(Question, Digest),
-    /// On the answer to a filer's inquiry, if that has this digest as an [`Agenda`].
-    Agenda(Inquiry, Digest),
-    /// On a voucher, if a delivered result gives a receipt or a confirmation with this digest.
-    Voucher(Question, Digest),
+    /// On the receipt for a seat.
+    Receipt {
+        /// The digest of the session's proposal.
+        proposal: Digest,
+        /// The filer's position in the register.
+        seat: u32,
+        /// The digest that the receipt must have as a [`Folded`].
+        statement: Digest,
+    },
+    /// On the [`SeatsRoot`] of a session that ended unsealed, by a digest of its name.
+    Ending(Digest),
 }

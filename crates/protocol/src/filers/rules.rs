@@ -9,7 +9,7 @@ use crate::{
     ledger::{Dealing, Env, Record, Session},
 };
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Committee, Digest, Party};
+use tidewater_base::{Committee, Party, Precedence, PublicKey, Revision};
 use tidewater_evidence::Status;
 use tidewater_sharing::blob::Root;
 
@@ -31,22 +31,23 @@ pub enum Motion {
     },
     /// The author has lost something of the filers' that it vouched for, after this many losses.
     Lost(u8),
-    /// The author, who has voted to end the session, asks whether that still stands.
-    Probe(Digest),
 }
 
 /// Why a book can never count in a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Barred {
     /// The session is sealed or over.
-    #[error("the night's cut-off has passed, or it was cancelled")]
+    #[error("it is too late: the night's cut-off has passed")]
     Closed,
     /// The register is shorter, or there is none.
-    #[error("the night's register has no such seat")]
+    #[error("this filer is not in the night's register")]
     NoSeat,
     /// A book under its key was proven to be dealt inconsistently.
     #[error("this key was struck off for a bad dealing")]
     Struck,
+    /// The seat's newest book has this revision, which is no lower.
+    #[error("this filer's revision {0} stands")]
+    Taken(Revision),
     /// It does not replace the seat's newest book.
     #[error("another book of this filer's counts now; a correction must replace that one")]
     Stale,
@@ -59,23 +60,38 @@ pub enum Barred {
 }
 
 impl Session {
-    /// Whether a book with this entry may still come to count.
-    pub fn admits(&self, record: &Record, limits: &Limits, entry: &Entry) -> Result<(), Barred> {
+    /// Whether any further book from this seat and key may come to count.
+    pub fn takes_from(
+        &self,
+        record: &Record,
+        limits: &Limits,
+        position: u32,
+        key: PublicKey,
+    ) -> Result<(), Barred> {
         let seats = self.terms.filers.as_ref().map_or(0, |terms| terms.seats);
-        let seat = self.filers.seats.get(&entry.seat);
+        let seat = self.filers.seats.get(&position);
         Err(if self.is_sealed() {
             Barred::Closed
-        } else if entry.seat >= seats {
+        } else if position >= seats {
             Barred::NoSeat
-        } else if record.struck.contains(&entry.key) {
+        } else if record.struck.contains(&key) {
             Barred::Struck
-        } else if entry.replaces != seat.map(|seat| seat.book) {
-            Barred::Stale
         } else if seat.is_some_and(|seat| seat.count >= limits.filers.books_per_seat) {
             Barred::Exhausted
         } else {
             return Ok(());
         })
+    }
+
+    /// Whether a book with this entry may.
+    pub fn admits(&self, record: &Record, limits: &Limits, entry: &Entry) -> Result<(), Barred> {
+        self.takes_from(record, limits, entry.seat, entry.key)?;
+        let seat = self.filers.seats.get(&entry.seat);
+        match entry.revision.against(seat.map(|seat| seat.revision), false) {
+            Precedence::Taken(standing) => Err(Barred::Taken(standing)),
+            _ if entry.replaces != seat.map(|seat| seat.book) => Err(Barred::Stale),
+            _ => Ok(()),
+        }
     }
 
     /// Whether a book that is admitted needs an undo.
@@ -127,9 +143,6 @@ impl Session {
             Motion::Cut(lot) => self.call_cut(author, lot),
             Motion::Folded { lot, failed, root } => self.folded(env, author, lot, &failed, root),
             Motion::Lost(before) => self.log_loss(env, author, before),
-            Motion::Probe(mark) => {
-                Rejected::Repeated.unless(self.filers.probes.insert(author, mark) != Some(mark))
-            }
         }
     }
 
@@ -150,7 +163,7 @@ impl Session {
         Rejected::Malformed.unless(is_seeded)?;
 
         let id = env.record.next_id.id();
-        let live = Book { entry: book.entry, undo: undo.map(|undo| undo.entry) };
+        let live = Book { entry: book.entry, label: book.label, undo: undo.map(|undo| undo.entry) };
         self.filers.books.insert(id, live);
         self.filers.carried.entry(carrier).or_default().insert(id);
         for posted in [book].into_iter().chain(undo) {

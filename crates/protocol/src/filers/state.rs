@@ -3,10 +3,10 @@
 use super::docket::Entry;
 use crate::{AttemptId, BlobId, DealingId, IdMark, Limits, LotId};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_algebra::ring::{self, Extent};
-use tidewater_base::{Committee, Digest, Party, PartySet};
-use tidewater_evidence::{Seat, Span};
+use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
+use tidewater_evidence::FoldedBook;
 use tidewater_sharing::dealing::Shape;
 
 /// What the ledger needs to know about a job's filers.
@@ -43,19 +43,13 @@ impl FilerTerms {
     }
 }
 
-/// The last sessions with filers to be sealed, cancelled or to lapse, in that order.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Closed {
-    pub(super) last: VecDeque<Span>,
-    /// That of the last one that was dropped.
-    pub(super) older_until: Option<u64>,
-}
-
 /// A session's filers.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Filers {
     /// Each seat that has had a book folded.
-    pub seats: BTreeMap<u32, Seat>,
+    pub seats: BTreeMap<u32, FoldedBook>,
+    /// Their filers' keys.
+    pub(super) receipted: BTreeSet<PublicKey>,
     /// The *live* books, which are not folded, by the id of their dealing.
     pub books: BTreeMap<DealingId, Book>,
     /// Those of each carrier.
@@ -76,8 +70,6 @@ pub struct Filers {
     pub refold: Option<IdMark>,
     /// How many losses each member has logged.
     pub losses: BTreeMap<Party, u8>,
-    /// Each member's last probe.
-    pub probes: BTreeMap<Party, Digest>,
 }
 
 /// A live book. It is a dealing whose dealer is its carrier.
@@ -85,6 +77,8 @@ pub struct Filers {
 pub struct Book {
     /// Whose it is.
     pub entry: Entry,
+    /// Its filer's commitment to its figures.
+    pub label: Digest,
     /// The entry of the counted book that it replaces, whose dealing has the next id.
     pub undo: Option<Entry>,
 }

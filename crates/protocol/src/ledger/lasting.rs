@@ -11,6 +11,7 @@ use crate::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use tidewater_base::{Digest, Roster, codec};
 
 /// The version of the encoding. A later release reads this one's, so any change of a type within
@@ -24,6 +25,8 @@ pub struct Lasting {
     pub names: EarlierNames,
     /// Each bank's decisions, by its name.
     pub decisions: Decisions,
+    /// The sessions with a signed root over their filers' seats, each with the signers' roster.
+    pub seats_roots: BTreeMap<String, Digest>,
 }
 
 impl Lasting {
@@ -51,7 +54,9 @@ impl Ledger {
     /// Whether the epoch is over: a successor is chosen, and the last session has ended. No vote
     /// changes the lasting state from then on.
     pub fn is_closed(&self) -> bool {
-        self.successor.is_some() && self.sessions.is_empty()
+        self.successor.is_some()
+            && self.sessions.is_empty()
+            && self.record.unsigned_endings.is_empty()
     }
 
     /// What it leaves to the next epoch, once it is closed.
@@ -59,14 +64,15 @@ impl Ledger {
         self.is_closed().then(|| {
             let mut decisions = self.decisions.clone();
             decisions.end_epoch();
-            Lasting { names: self.names.all(), decisions }
+            Lasting { names: self.names.all(), decisions, seats_roots: self.seats_roots.clone() }
         })
     }
 
     /// The ledger of an empty log, in the epoch of `roster`.
-    pub fn starting_from(roster: &Roster, Lasting { names, mut decisions }: Lasting) -> Self {
+    pub fn starting_from(roster: &Roster, lasting: Lasting) -> Self {
+        let Lasting { names, mut decisions, seats_roots } = lasting;
         decisions.keep_members(roster);
-        Self { names: Names::after(names), decisions, ..Self::new(roster.committee()) }
+        Self { names: Names::after(names), decisions, seats_roots, ..Self::new(roster.committee()) }
     }
 }
 

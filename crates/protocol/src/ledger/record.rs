@@ -1,7 +1,9 @@
 //! What the ledger keeps beyond any one session, and lends to each session's rules.
 
 use super::Ration;
-use crate::{Id, IdMark, Limits, MAX_ENDED, filers::state::Closed, preprocessing::Spoilage};
+use crate::{
+    Id, IdMark, Limits, MAX_ENDED, filers::endings::UnsignedEnding, preprocessing::Spoilage,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
@@ -30,8 +32,8 @@ pub struct Record {
     pub false_complainers: BTreeMap<Party, Digest>,
     /// The keys of filers that were proven to cheat.
     pub struck: BTreeSet<PublicKey>,
-    /// The sessions that last took filers' books.
-    pub closed_to_filers: Closed,
+    /// By name, the sessions with filers that ended unsealed, until a quorum has that signed.
+    pub unsigned_endings: BTreeMap<String, UnsignedEnding>,
     /// Dealers whose last dealing was not complete in time. Lots do not wait for them.
     pub late_dealers: PartySet,
     /// Kings whose last slice was not ready in time. Lots do not wait for them.

@@ -33,6 +33,8 @@ pub struct Ledger {
     pub editions: BTreeMap<Party, Edition>,
     /// The sessions that a quorum has neither delivered nor cancelled.
     pub sessions: BTreeMap<SessionId, Session>,
+    /// Every session that has or will have a signed root over its filers' seats, with the signers' roster.
+    pub seats_roots: BTreeMap<String, Digest>,
     /// What outlives sessions.
     pub record: Record,
     /// Each party's approval of a successor roster.
@@ -57,6 +59,7 @@ impl Ledger {
             decisions: Decisions::default(),
             names: Names::default(),
             sessions: BTreeMap::new(),
+            seats_roots: BTreeMap::new(),
             record: Record { dealers: committee.n, ..Record::default() },
             handovers: Default::default(),
             caught_up: PartySet::default(),

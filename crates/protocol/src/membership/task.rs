@@ -67,6 +67,7 @@ impl Membership {
         // One that waits for a dead holder must be able to have that replaced.
         if cx.identity.roster.predecessor().is_some()
             && !cx.ledger.caught_up.contains(cx.me)
+            && !results.roots.is_fetching(cx.ledger, cx.me)
             && (results.awaited().is_empty() || own.is_some())
         {
             cx.vote(crate::Vote::CaughtUp);

@@ -3,7 +3,7 @@
 use super::{
     Results,
     chain::CERTIFICATE_BYTES,
-    signatures::{SIGNATURE_BYTES, Signing},
+    signatures::{SIGNATURE_BYTES, Signed, Signing},
 };
 use crate::{
     Attested, Certificate, Ledger, Offence, Statement, Verdict,
@@ -13,7 +13,7 @@ use crate::{
     require,
     session::{Motion, Request},
 };
-use tidewater_base::{Digest, Party, PartySet, Signature, codec};
+use tidewater_base::{Digest, Party, PartySet, codec};
 
 impl Results {
     /// Works towards the delivery of `session`, which is next in order.
@@ -30,11 +30,6 @@ impl Results {
         self.report_outcomes(cx);
         let signers = self.gather_signatures(cx, session);
         let fixed = session.outcome.map(|outcome| (outcome, signers | session.holders_of(outcome)));
-        if session.is_abandoned() && self.chain.next.is_none() {
-            let verdict = self.verdict(cx.committee, session, Verdict::abandoned());
-            let request = Request::Abandonment(sequence).into();
-            self.chain.next = self.signing.abandonment.collect(cx, request, verdict);
-        }
         if self.chain.next.is_none() && !session.done.is_empty() {
             let offers = cx.gather(Request::Certificate(sequence), cx.others(), CERTIFICATE_BYTES);
             let offers = Vec::from_iter(offers.iter().filter_map(|(_, it)| codec::decode(it)));
@@ -91,19 +86,20 @@ impl Results {
         let answers =
             cx.gather(Request::Signature(self.count()), cx.committee.all(), SIGNATURE_BYTES);
         for (signer, bytes) in answers {
-            let is_valid = |(outcome, signature): &(Digest, Signature)| {
+            let is_valid = |(outcome, signature, _): &Signed| {
                 let verdict = self.verdict(cx.committee, session, *outcome);
                 roster.verify(signer, verdict.digest(), signature)
             };
-            if let Some(signed) = codec::decode(&bytes).filter(is_valid) {
-                self.signing.signed.insert(signer, signed);
+            if let Some((outcome, signature, on_root)) = codec::decode(&bytes).filter(is_valid) {
+                self.signing.signed.insert(signer, (outcome, signature));
+                self.roots.hear(session, signer, on_root);
             } else {
                 let name = &session.terms.name;
                 let evidence = format_args!("its signature on the result of {name:?} is invalid");
                 cx.accuse(signer, Offence::WrongOutput, evidence);
             }
         }
-        let Some(outcome) = session.outcome else { return PartySet::default() };
+        let Some(outcome) = session.chosen_outcome() else { return PartySet::default() };
         let signed = &self.signing.signed;
         let same = signed.iter().filter(|(_, (of, _))| *of == outcome);
         let by: PartySet = same.map(|(signer, _)| *signer).collect();
@@ -118,12 +114,18 @@ impl Results {
         by
     }
 
-    pub(super) fn watch_late_signers(&self, cx: &mut Cx, verdict: &Verdict) {
-        for (signer, bytes) in
-            cx.gather(Request::Signature(verdict.sequence), cx.others(), SIGNATURE_BYTES)
-        {
-            let outcome = codec::decode::<(Digest, Signature)>(&bytes).map(|(outcome, _)| outcome);
-            check_signer(cx, verdict, signer, outcome.unwrap_or_default());
+    /// Goes on hearing signers after the delivery, and tells the log once nothing more is needed.
+    pub(super) fn finish(&mut self, cx: &mut Cx, session: &Session, sequence: u64) {
+        let verdict = &self.chain.verdicts[sequence as usize];
+        let request = Request::Signature(sequence);
+        for (signer, bytes) in cx.gather(request, cx.committee.all(), SIGNATURE_BYTES) {
+            let signed = codec::decode::<Signed>(&bytes);
+            check_signer(cx, verdict, signer, signed.map(|it| it.0).unwrap_or_default());
+            self.roots.hear(session, signer, signed.and_then(|it| it.2));
+        }
+        self.roots.complete(cx, session, self.chain.digests[sequence as usize], verdict.outcome);
+        if !session.done.contains(cx.me) && self.roots.is_done_with(session) {
+            cx.motion(session, Motion::Done);
         }
     }
 }

@@ -26,10 +26,10 @@ pub(crate) use signatures::Signatures;
 use crate::{
     Delivery, Ledger, SessionId, Term, Verdict,
     context::{cx::Cx, view::View},
+    filers::roots::Roots,
     ledger::Session,
     member::proposals::Proposals,
     results::archive::{CERTIFICATES, Listed},
-    session::Motion,
 };
 use bytes::Bytes;
 use chain::Chain;
@@ -43,6 +43,8 @@ pub(crate) struct Results {
     term: Term,
     chain: Chain,
     signing: Signing,
+    /// The signed roots of the filers' seats, of every roster.
+    pub roots: Roots,
     /// The earlier rosters that this bank was a member of, oldest first.
     past: Vec<Term>,
     /// Their results, and any others on the disk.
@@ -63,6 +65,7 @@ impl Results {
         }
         Self {
             chain: Chain::load(disk, roster.id()),
+            roots: Roots::load(disk, &roster),
             term: Term { roster, me, secrets: Some(secrets), last: None, unpad: None },
             signing: Signing::default(),
             past: Vec::new(),
@@ -195,6 +198,7 @@ impl Results {
     }
 
     pub fn advance(&mut self, cx: &mut Cx, proposals: &mut Proposals) {
+        self.roots.advance(cx, proposals);
         let sealed = cx.ledger.record.sealed;
         match self.next_session(cx.ledger) {
             Some(session) => {
@@ -208,11 +212,8 @@ impl Results {
         self.chain.mend(cx, &self.term, proposals);
         self.follow_past(cx, proposals);
         for session in cx.ledger.sessions.values().filter(|session| session.is_sealed()) {
-            if let Some(verdict) = self.named(&session.terms.name) {
-                self.watch_late_signers(cx, verdict);
-                if !session.done.contains(cx.me) {
-                    cx.motion(session, Motion::Done);
-                }
+            if let Some(sequence) = self.named(&session.terms.name).map(|it| it.sequence) {
+                self.finish(cx, session, sequence);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use super::{Results, chain::Chain};
 use crate::{
-    Certificate, Ledger, MAX_SESSIONS, Term, Verdict,
+    Certificate, Ledger, Term,
     context::cx::Cx,
     member::proposals::Proposals,
     results::archive::{CERTIFICATES, Place},
@@ -25,20 +25,6 @@ impl Results {
         }
         self.past = terms;
         self.listing.is_held = !self.awaited().is_empty();
-    }
-
-    /// The latest few results that are here, newest first, whichever roster made them.
-    pub fn latest(&self) -> impl Iterator<Item = (Place, &Verdict)> {
-        self.newest_first().take(MAX_SESSIONS)
-    }
-
-    /// All of them, likewise.
-    pub fn newest_first(&self) -> impl Iterator<Item = (Place, &Verdict)> {
-        let earlier = self.past.iter().map(|term| &self.earlier[&term.roster.id()]);
-        let all = earlier.chain([&self.chain]).flat_map(|chain| {
-            chain.verdicts.iter().map(|verdict| (chain.place(verdict.sequence), verdict))
-        });
-        all.rev()
     }
 
     /// Where the newest result of this name stands, with this bank's place in its roster.

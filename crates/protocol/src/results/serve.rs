@@ -1,9 +1,10 @@
 //! What a party tells its peers of results: documents, certificates and its own signatures.
 
-use super::{Results, chain::Chain, stripes};
+use super::{Results, chain::Chain, signatures::Signed, stripes};
 use crate::{
-    Statement, Verdict,
+    Statement,
     context::{serving::Serve, view::View},
+    filers::roots::Roots,
     require,
     results::archive::{CERTIFICATES, PROPOSALS},
     session::Request,
@@ -47,9 +48,7 @@ impl Results {
             Request::ReceiptCopy(place) => self.serve_receipt_copy(view, place, asker),
             Request::Versions(sequence) => self.serve_versions(view, sequence),
             Request::Signature(sequence) => self.signature(view, sequence).into(),
-            Request::Abandonment(sequence) => {
-                self.abandonment(view, sequence).map(|verdict| view.sign(verdict)).into()
-            }
+            Request::Seats(session) => Roots::serve(view, session),
             Request::Receipt { ref session, posted } => {
                 let accepted = self.accepted_input(view, session, asker);
                 match accepted.filter(|(_, accepted)| *accepted == posted.digest()) {
@@ -73,31 +72,25 @@ impl Results {
         self.earlier.get(&roster).filter(|_| term.roster.cards().iter().any(|c| c.name == *name))
     }
 
-    /// The digest of the verdict at this place, if the ledger has decided to abandon its session.
-    fn abandonment(&self, view: &View, sequence: u64) -> Option<Digest> {
-        match self.delivered().get(usize::try_from(sequence).ok()?) {
-            Some(verdict) => (verdict.outcome == Verdict::abandoned())
-                .then(|| self.chain.digests[sequence as usize]),
-            None => {
-                let session =
-                    self.next_session(view.ledger).filter(|session| session.is_abandoned())?;
-                (sequence == self.count())
-                    .then(|| self.verdict(view.committee, session, Verdict::abandoned()).digest())
-            }
-        }
-    }
-
+    /// It signs only what the ledger has chosen, and an outcome only once it has saved that.
     fn signature(&self, view: &View, sequence: u64) -> Option<Bytes> {
-        let (outcome, digest) = match self.delivered().get(usize::try_from(sequence).ok()?) {
+        let session = view.ledger.sessions.values().find(|it| it.sequence() == Some(sequence));
+        let (outcome, verdict) = match self.delivered().get(usize::try_from(sequence).ok()?) {
             Some(verdict) => (verdict.outcome, self.chain.digests[sequence as usize]),
             None => {
-                let session =
-                    self.next_session(view.ledger).filter(|_| sequence == self.count())?;
-                let outcome = session.outcome?;
-                require(self.chain.outcomes.get(&sequence) == Some(&outcome))?;
+                let session = session.filter(|_| sequence == self.count())?;
+                let outcome = session.chosen_outcome()?;
+                let is_saved = self.chain.outcomes.get(&sequence) == Some(&outcome);
+                require(is_saved || session.is_abandoned())?;
                 (outcome, self.verdict(view.committee, session, outcome).digest())
             }
         };
-        Some(codec::encode(&(outcome, view.identity.sign(digest))).into())
+        let root = match session.filter(|session| session.terms.filers.is_some()) {
+            Some(session) => Some(self.roots.statement(session, verdict, outcome)?.digest()),
+            None => None,
+        };
+        let sign = |digest| view.identity.sign(digest);
+        let signed: Signed = (outcome, sign(verdict), root.map(sign));
+        Some(codec::encode(&signed).into())
     }
 }

@@ -7,18 +7,18 @@ use crate::{
 use std::collections::BTreeMap;
 use tidewater_base::{Digest, Party, Roster, Signature, codec};
 
-/// Room for a signature and a digest.
-pub(super) const SIGNATURE_BYTES: usize = 128;
+/// Room for a [`Signed`].
+pub(super) const SIGNATURE_BYTES: usize = 192;
+
+/// An outcome's digest, and a member's signatures on the verdict and on any root of the filers' seats.
+/// Both leave together, so no root is signed for a verdict that the ledger has not chosen.
+pub(super) type Signed = (Digest, Signature, Option<Signature>);
 
 /// Gathers a quorum of signatures on one statement.
 #[derive(Default)]
 pub(crate) struct Signatures(BTreeMap<Party, Signature>);
 
 impl Signatures {
-    pub fn count(&self) -> usize {
-        self.0.len()
-    }
-
     pub fn collect<S: Statement>(
         &mut self,
         cx: &mut Cx,
@@ -53,5 +53,4 @@ pub(super) struct Signing {
     /// Each signer's outcome and signature.
     pub signed: BTreeMap<Party, (Digest, Signature)>,
     pub patience: Timer,
-    pub abandonment: Signatures,
 }

@@ -46,6 +46,11 @@ impl Session {
         self.abandons.voters()
     }
 
+    /// The digest of the outcome in its verdict, once the ledger has chosen.
+    pub(crate) fn chosen_outcome(&self) -> Option<Digest> {
+        self.outcome.or_else(|| self.is_abandoned().then(crate::Verdict::abandoned))
+    }
+
     /// The members that say that they have computed this outcome.
     pub(crate) fn holders_of(&self, outcome: Digest) -> PartySet {
         self.computed.iter().filter(|(_, own)| **own == outcome).map(|(party, _)| *party).collect()

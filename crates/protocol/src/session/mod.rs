@@ -50,7 +50,8 @@ pub enum Request {
         /// The input.
         posted: crate::avss::Posted,
     },
-    /// The outcome's digest, and a signature on the verdict, at this place in the delivery order.
+    /// The outcome's digest, a signature on the verdict at this place in the delivery order, and one
+    /// on the root of that session's seats if it has filers and is in the ledger.
     Signature(u64),
     /// The outcome at this place.
     Outcome(Place),
@@ -58,8 +59,8 @@ pub enum Request {
     Certificate(u64),
     /// As many whole results from this place on as fit in one answer.
     Results(Place),
-    /// A signature on the verdict that the session at this place in the delivery order is abandoned.
-    Abandonment(u64),
+    /// The signed root of a session's seats, with its leaves, by a digest of its name.
+    Seats(Digest),
     /// Which results of this one's roster the peer has, and which of those it has discarded.
     Horizon(Place),
     /// One of several even stripes of an outcome.
@@ -90,7 +91,11 @@ impl Request {
     pub(crate) fn is_bulk(&self) -> bool {
         matches!(
             self,
-            Self::Proposal(_) | Self::Outcome(_) | Self::Results(_) | Self::Stripe { .. }
+            Self::Proposal(_)
+                | Self::Outcome(_)
+                | Self::Results(_)
+                | Self::Seats(_)
+                | Self::Stripe { .. }
         )
     }
 }

@@ -12,6 +12,7 @@ use crate::{
 };
 use std::cmp::Reverse;
 use tidewater_base::{Committee, Roster};
+use tidewater_evidence::End;
 
 impl Session {
     pub(crate) fn has_books(&self, committee: Committee) -> bool {
@@ -88,7 +89,7 @@ impl Ledger {
                 && !session.has_receipts()
         };
         for (_, session) in self.sessions.extract_if(.., is_empty).take(excess) {
-            self.record.close_to_filers(&session);
+            self.record.end_for_filers(&session, End::Lapsed);
             self.record.note_end(session.terms.name.clone(), session.terms.proposal);
             self.names.end(session.terms.name, Ending::Lapsed);
         }

@@ -11,6 +11,7 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Committee, Digest, Party, PartySet, codec};
+use tidewater_evidence::End;
 
 impl Terms {
     /// Whether the ledger would keep them.
@@ -39,7 +40,7 @@ pub enum Vote {
 pub enum Motion {
     /// This cut-off has come.
     Seal(Cutoff),
-    /// The author has delivered the certified result.
+    /// The author has delivered the certified result, and saved any signed root of the filers' seats.
     Done,
     /// The author's clock was wrong: this cut-off has not come.
     Unseal(Cutoff),
@@ -119,7 +120,6 @@ impl Session {
         self.enter_phase(SessionPhase::Sealed(env.record.sealed));
         env.record.sealed += 1;
         env.record.spoilage.forgive(env.record.sealed);
-        env.record.close_to_filers(self);
         let late: Vec<_> = self.filings.values().filter_map(|filing| filing.pending).collect();
         late.into_iter().for_each(|id| self.remove_dealing(id));
         let contributors: PartySet = self.accepted().map(|input| input.dealer).collect();
@@ -170,7 +170,7 @@ impl Ledger {
     pub(crate) fn end_sessions(&mut self, committee: Committee) {
         for (_, session) in self.sessions.extract_if(.., |_, session| session.is_over(committee)) {
             if !session.is_sealed() {
-                self.record.close_to_filers(&session);
+                self.record.end_for_filers(&session, End::Cancelled);
                 self.record.note_end(session.terms.name.clone(), session.terms.proposal);
                 self.names.end(session.terms.name, Ending::Cancelled);
             }

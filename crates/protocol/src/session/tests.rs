@@ -243,10 +243,11 @@ impl Clerk {
         station.turn(bench, |cx, _| self.0.command(cx, &mut self.2, &self.1, command)).map(drop)
     }
 
-    /// Whether it gives a peer its signature on the first place.
+    /// Whether it gives a peer its signature on a result in the first place.
     fn signs(&self, bench: &Bench, station: &mut Station) -> bool {
         let serve = |cx: &mut Cx| self.1.serve(&mut cx.view(), &Request::Signature(0), 1);
-        matches!(station.turn(bench, |cx, _| serve(cx)), Serve::Now(_))
+        let Serve::Now(signed) = station.turn(bench, |cx, _| serve(cx)) else { return false };
+        tidewater_base::codec::decode_prefix::<Digest>(&signed).unwrap().0 != Verdict::abandoned()
     }
 }
 

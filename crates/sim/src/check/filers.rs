@@ -1,13 +1,14 @@
-//! Filers' books: who may be struck, and that a result counts each as its receipt says.
+//! Filers' books: who may be struck, and that a result counts each as its receipt and the root say.
 
 use super::{Breach, Promise, Tally};
 use crate::{Filer, Scenario, filer, world::filers::Register};
-use std::collections::BTreeSet;
-use tidewater_base::PublicKey;
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::{PublicKey, Revision};
 use tidewater_lies::Cheat;
 use tidewater_program::Status;
-use tidewater_protocol::{Delivery, Ledger, LotId, SessionId};
+use tidewater_protocol::{Delivery, Ledger, LotId, SessionId, Statement, Verdict, filers::End};
 
+#[derive(Default)]
 pub(crate) struct Filers {
     /// The keys of those who deal badly in some night.
     pub cheats: BTreeSet<PublicKey>,
@@ -16,6 +17,8 @@ pub(crate) struct Filers {
     /// Those of them that became a base.
     folded: BTreeSet<LotId>,
     losses: BTreeSet<(SessionId, usize)>,
+    /// The revision that each seat last had.
+    revisions: BTreeMap<(SessionId, u32), Revision>,
 }
 
 impl Filers {
@@ -23,7 +26,7 @@ impl Filers {
         let filers = scenario.nights.iter().flat_map(|night| (0..).zip(&night.filers));
         let cheats = filers.filter(|(_, filer)| filer.deals_badly());
         let cheats = cheats.map(|(seat, _)| Filer::secrets(seat).public_key()).collect();
-        Self { cheats, cut: BTreeSet::new(), folded: BTreeSet::new(), losses: BTreeSet::new() }
+        Self { cheats, ..Self::default() }
     }
 
     pub fn follow(&mut self, ledger: &Ledger, tally: &mut Tally) -> Result<(), Breach> {
@@ -33,6 +36,11 @@ impl Filers {
         tally.add("filers struck", struck.len() as u64 - tally.of("filers struck"));
         for session in ledger.sessions.values() {
             let filers = &session.filers;
+            for (position, seat) in &filers.seats {
+                let before = self.revisions.insert((session.id, *position), seat.revision);
+                let why = || format!("filer {position} had revision {before:?}, and has {seat:?}");
+                Promise::Acceptance.require(before <= Some(seat.revision), why)?;
+            }
             if let Some(tranche) = &filers.tranche {
                 let is_new = self.cut.insert(tranche.next.lot);
                 tally.add("cuts", is_new.into());
@@ -54,7 +62,34 @@ impl Filers {
     }
 }
 
-/// Holds a result against what the filers dealt, and against their receipts.
+/// Holds what the filers were shown of a night's end against its verdict, if it has one.
+pub(super) fn check_end(
+    name: &str,
+    register: &Register,
+    delivery: Option<&Delivery>,
+    tally: &mut Tally,
+) -> Result<(), Breach> {
+    let end = match delivery.map(|delivery| &delivery.certificate.statement) {
+        Some(it) if it.outcome == Verdict::abandoned() => End::Abandoned(it.digest()),
+        Some(it) => End::Result(it.digest()),
+        None => End::Cancelled,
+    };
+    for (position, command) in register.commands.iter().enumerate() {
+        // A night that never opened has no end.
+        let is_due = delivery.is_some() || command.receipt.is_some();
+        let shown = command.proof.as_ref().map(|proof| &proof.root.statement);
+        let holds = shown.map_or(!is_due, |root| root.session == name && root.end == end);
+        let why = || format!("{name} ended as {end:?}, and filer {position} is shown {shown:?}");
+        Promise::Acceptance.require(holds, why)?;
+        tally.add(
+            "filers shown an end with no result",
+            (shown.is_some() && !matches!(end, End::Result(_))).into(),
+        );
+    }
+    Ok(())
+}
+
+/// Holds a result against what the filers dealt, and against their receipts and proofs.
 pub(super) fn check_result(
     filers: &[Filer],
     register: &Register,
@@ -67,15 +102,29 @@ pub(super) fn check_result(
     let seats = delivery.certified.seats().ok_or_else(unlisted)?;
     let mut counted = Vec::new();
     for (position, (filer, command)) in (0..).zip(filers.iter().zip(&register.commands)) {
-        let seat = seats.get(&position).copied();
-        let why =
-            || format!("{name} has {seat:?} for filer {position}, who has {:?}", command.seat());
-        Promise::Acceptance.require(seat == command.seat(), why)?;
+        let leaf = command.proof.as_ref().and_then(|proof| proof.leaf);
+        let (listed, receipted) = (seats.get(&position).copied(), command.seat());
+        let why = || {
+            format!(
+                "{name} has {listed:?} for filer {position}, who has {leaf:?} and {receipted:?}"
+            )
+        };
+        let seat = leaf.and_then(|leaf| leaf.seat);
+        let is_listed = leaf.is_some() && seat.map(Into::into) == listed;
+        let revisions = [receipted, seat].map(|book| book.map(|book| book.revision));
+        let keeps_receipt = receipted == seat || revisions[0] < revisions[1];
+        Promise::Acceptance.require(is_listed && keeps_receipt, why)?;
+        tally.add("filers' reruns", command.reruns as u64);
         let Some(seat) = seat else {
             tally.count("filers absent");
             continue;
         };
         let (nth, _) = command.packet(seat.book).expect("a receipt names its own packet");
+        Promise::Acceptance.require(seat.revision == filer::revision_of(*nth), why)?;
+        tally.add("filers' books proven only by the root", (receipted != Some(seat)).into());
+        let is_overtaken = |(of, _): &(usize, _)| of < nth;
+        let was_held = !filer.held_back.is_zero() && command.packets.iter().any(is_overtaken);
+        tally.add("filers' drafts held back", was_held.into());
         let is_in_range = filer.cheat != Some(Cheat::OutOfRange);
         Promise::Correctness.require(is_in_range == (seat.status == Status::Counted), why)?;
         counted.extend(is_in_range.then_some(&filer.books[*nth].1[..]));

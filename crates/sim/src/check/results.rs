@@ -7,7 +7,7 @@ use crate::{
 use std::collections::BTreeMap;
 use tidewater_base::{Party, PartySet, Roster};
 use tidewater_program::{Outcome, Status as Standing};
-use tidewater_protocol::{Delivery, Statement, Status, filers::Seat};
+use tidewater_protocol::{Delivery, Statement, Status};
 
 pub(crate) struct Results {
     /// How many results each party has shown on its present disk.
@@ -16,18 +16,11 @@ pub(crate) struct Results {
     firsts: Vec<Delivery>,
     /// For each result that a test has had discarded, by whom.
     discarded: BTreeMap<u64, PartySet>,
-    /// The seats that each result with filers lists, by its name.
-    pub seats: BTreeMap<String, BTreeMap<u32, Seat>>,
 }
 
 impl Results {
     pub fn new(scenario: &Scenario) -> Self {
-        Self {
-            seen: vec![0; scenario.committee.n],
-            firsts: Vec::new(),
-            discarded: BTreeMap::new(),
-            seats: BTreeMap::new(),
-        }
+        Self { seen: vec![0; scenario.committee.n], firsts: Vec::new(), discarded: BTreeMap::new() }
     }
 
     pub fn note_loss(&mut self, party: Party) {
@@ -87,7 +80,6 @@ impl Results {
         Promise::Order.require(holds, || "its certificate does not hold".into())?;
         if sequence == self.firsts.len() {
             self.firsts.push(delivery.clone());
-            self.seats.extend(delivery.certified.seats().map(|it| (verdict.session.clone(), it)));
         }
         let same = self.firsts[sequence].certificate.statement == *verdict;
         Promise::Agreement.require(same, || "another party has another result".into())
@@ -104,6 +96,7 @@ impl Results {
         let results: BTreeMap<_, _> = self.firsts.iter().map(|d| (&d.proposal.name, d)).collect();
         for (index, night) in scenario.nights.iter().enumerate() {
             let name = Scenario::name(index);
+            filers::check_end(&name, &registers[index], results.get(&name).copied(), tally)?;
             let Some(delivery) = results.get(&name) else {
                 tally.count("nights cancelled");
                 let wanted = matches!(night.fate, Fate::Cancelled(by, _)

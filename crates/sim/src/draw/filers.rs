@@ -58,7 +58,15 @@ impl Draw {
             books.push((when, Filer::book(self.dice.random(), lanes)));
         }
         let seeded = self.one_in(2).then(|| self.some_of(self.committee.all(), self.committee.t()));
-        Filer { books, via, seeded, cheat }
+        let mut reruns = Vec::new();
+        for nth in 0..books.len() {
+            if self.one_in(2) {
+                when += self.time();
+                reruns.push((when, nth));
+            }
+        }
+        let held_back = self.pick(&[0, 0, 1, 4]) * self.time();
+        Filer { books, reruns, held_back, via, seeded, cheat }
     }
 
     fn aimed_at_filers(&mut self, step: Step, seats: usize) -> Step {

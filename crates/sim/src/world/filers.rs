@@ -1,12 +1,12 @@
 //! Lets filers talk to members, as they would through their listeners.
 
 use super::World;
-use crate::{Breach, Promise, Scenario, filer::Command, ms};
+use crate::{Breach, Filer, Machine, Promise, Scenario, filer::Command, ms};
 use std::time::Duration;
 use tidewater_base::Party;
 use tidewater_protocol::{
     Input, Limits,
-    filers::{FilerReceipt, Form, Upload},
+    filers::{FilerReceipt, Form, SeatProof, SeatProver, Upload},
 };
 
 /// How often a filer talks to its carrier.
@@ -62,21 +62,50 @@ impl World {
         filers.all(|(filer, command)| filer.cheat.is_some() || command.is_done(filer, most))
     }
 
-    /// Whether every filer has the receipt of whichever book of its a sealed night counts.
+    /// The proof of a night's end that a filer has.
+    pub fn filer_proof(&self, night: usize, seat: usize) -> Option<&SeatProof> {
+        self.registers[night].commands[seat].proof.as_ref()
+    }
+
+    /// What a member proves to a filer, if it is up and has the night's seats.
+    pub fn prove_seat(&mut self, member: Party, night: usize, seat: usize) -> Option<SeatProof> {
+        let (node, name) = (&mut self.nodes[member], Scenario::name(night));
+        node.process.as_ref().filter(|process| process.engine.engine().has_seats(&name))?;
+        let build = SeatProver::read(&mut node.disks[Machine::Engine as usize], &name)?;
+        Some(build().prove(Filer::secrets(seat as u32).public_key()))
+    }
+
+    /// Whether every filer, and every honest member that is up, has the signed root of each night that has one.
     pub(super) fn are_filers_settled(&self) -> bool {
-        let seats =
-            |night: usize| (0..self.registers[night].commands.len()).map(move |seat| (night, seat));
-        (0..self.registers.len())
-            .flat_map(seats)
-            .all(|(night, seat)| !self.lacks_receipt(night, seat))
+        let is_settled = |(night, register): (usize, &Register)| {
+            let name = Scenario::name(night);
+            let honest = self.present();
+            let mut up = honest.iter().filter_map(|member| self.nodes[member].process.as_ref());
+            !self.ledger().seats_roots.contains_key(&name)
+                || register.commands.iter().all(|command| command.proof.is_some())
+                    && up.all(|process| process.engine.engine().has_seats(&name))
+        };
+        self.registers.iter().enumerate().all(is_settled)
     }
 
     fn lacks_receipt(&self, night: usize, seat: usize) -> bool {
-        let name = Scenario::name(night);
-        let live = self.ledger().session_named(&name).map(|session| &session.filers.seats);
-        let seats = live.or(self.checkers.results.seats.get(&name));
-        let folded = seats.and_then(|seats| seats.get(&(seat as u32)).copied());
+        let live = self.ledger().session_named(&Scenario::name(night));
+        let folded = live.and_then(|session| session.filers.seats.get(&(seat as u32)).copied());
         folded.is_some() && folded != self.registers[night].commands[seat].seat()
+    }
+
+    /// Has a filer ask a member for the proof of its seat, and says whether it has one.
+    fn seek_proof(&mut self, member: Party, night: usize, seat: usize) -> Result<bool, Breach> {
+        if self.filer_proof(night, seat).is_none()
+            && let Some(proof) = self.prove_seat(member, night, seat)
+        {
+            let key = Filer::secrets(seat as u32).public_key();
+            let holds = proof.verify(&self.nodes[member].identity.roster, key).is_ok();
+            Promise::Acceptance.require(holds, || format!("party {member} proves {proof:?}"))?;
+            self.registers[night].commands[seat].proof = Some(proof);
+            self.checkers.tally.count("filers' proofs");
+        }
+        Ok(self.filer_proof(night, seat).is_some())
     }
 
     pub(super) fn poll_filers(&mut self) -> Result<(), Breach> {
@@ -96,13 +125,16 @@ impl World {
 
     fn poll_filer(&mut self, night: usize, seat: usize) -> Result<(), Breach> {
         let lacks_receipt = self.lacks_receipt(night, seat);
+        let anyone = (self.now.as_secs() as usize + seat) % self.nodes.len();
+        if self.seek_proof(anyone, night, seat)? {
+            return Ok(());
+        }
         let filer = &self.scenario.nights[night].filers[seat];
         let register = &mut self.registers[night];
+        let (command, proposal) = (&mut register.commands[seat], register.proposal);
         if filer.books.is_empty() {
             return Ok(());
         }
-        let command = &mut register.commands[seat];
-        let proposal = register.proposal;
         let carrier = command.carrier(filer, self.now);
         let node = &self.nodes[carrier];
         let Some(engine) = node.process.as_ref().map(|process| process.engine.engine()) else {
@@ -110,7 +142,7 @@ impl World {
         };
         let mut counters = engine.counters().into_iter();
         let counter = counters.find(|it| it.opened.statement.proposal == proposal && it.is_open);
-        let mut upload = None;
+        let mut uploads = Vec::new();
         if let Some(counter) = counter {
             let roster = &node.identity.roster;
             if register.form.is_none() {
@@ -121,11 +153,11 @@ impl World {
                 register.form = Some(form.map_err(unfit)?);
             }
             let form = register.form.as_ref().expect("it was just made");
-            let made =
-                command.upload(seat as u32, filer, form, counter.hint, self.now, &mut self.dice);
-            upload = made.filter(|it| engine.admits(form.session(), &it.book.docket.entry).is_ok());
+            let secrets = Filer::secrets(seat as u32);
+            uploads =
+                command.uploads(filer, &secrets, form, counter.hint, self.now, &mut self.dice);
         }
-        upload.into_iter().for_each(|upload| self.upload(carrier, upload));
+        uploads.into_iter().for_each(|upload| self.upload(carrier, upload));
         // A filer would ask in vain until then, and so keep the consortium from falling quiet.
         if lacks_receipt {
             self.tell_engine(carrier, Input::SeekReceipt { proposal, seat: seat as u32 });

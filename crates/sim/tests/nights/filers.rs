@@ -112,7 +112,7 @@ fn a_book_that_follows_a_crowd_waits_for_nobody() -> Outcome {
 }
 
 #[test]
-fn a_filer_gets_its_receipt_from_the_result_once_the_session_is_gone() -> Outcome {
+fn a_filer_gets_the_proof_of_its_seat_once_the_session_is_gone() -> Outcome {
     let mut scenario = night(4, SUMS, 1);
     scenario.nights[0].filers[0].via = vec![0];
     let mut world = World::new(scenario);
@@ -124,7 +124,7 @@ fn a_filer_gets_its_receipt_from_the_result_once_the_session_is_gone() -> Outcom
     assert!(world.filer_receipt(0, 0).is_none());
     world.play([Step::Restart(set([0]))])?;
     world.finish()?;
-    assert!(world.filer_receipt(0, 0).is_some());
+    assert!(world.prove_seat(0, 0, 0).unwrap().book().is_some(), "from the member that was away");
     Ok(())
 }
 

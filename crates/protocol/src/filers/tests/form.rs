@@ -16,8 +16,15 @@ fn two_books_have_other_pads_even_if_the_generator_repeats_or_is_known() {
     };
     assert!(pads(&rig.book(0, 1)) == pads(&rig.book(0, 1)));
     assert!(pads(&rig.book(0, 1)) != pads(&rig.book(0, 2)));
-    let fresh = rig.form.deal(&secrets(0), &Entropy::new([2; 32]), None, set(0..2), &[1; 3]);
-    assert!(pads(&rig.book(0, 1)) != pads(&fresh.unwrap().0));
+    let fresh = rig.form.deal(
+        &secrets(0),
+        &Entropy::new([2; 32]),
+        Revision::FIRST,
+        None,
+        set(0..2),
+        &[1; 3],
+    );
+    assert!(pads(&rig.book(0, 1)) != pads(&fresh.unwrap()));
 }
 
 #[test]
@@ -25,7 +32,10 @@ fn a_filer_deals_nothing_out_of_bounds_or_for_a_false_hint_or_without_a_seat() {
     let rig = Rig::new();
     let entropy = Entropy::new([1; 32]);
     let refusal = |seat, seeded, figure| {
-        rig.form.deal(&secrets(seat), &entropy, None, set(seeded), &[figure; 3]).err().unwrap()
+        rig.form
+            .deal(&secrets(seat), &entropy, Revision::FIRST, None, set(seeded), &[figure; 3])
+            .err()
+            .unwrap()
     };
     assert!(matches!(refusal(0, 0..2, 10), Unfit::Program(_)));
     assert_eq!([refusal(0, 0..3, 1), refusal(0, 6..8, 1)], [Unfit::Seeding, Unfit::Seeding]);
@@ -64,9 +74,10 @@ fn a_docket_holds_only_with_its_signature_its_seat_and_its_session() {
     assert_eq!(changed(|_| ()), None);
     assert_eq!(changed(|docket| docket.entry.seat = 4), Some(Unfit::Unregistered));
     assert_eq!(changed(|docket| docket.label.0[0] ^= 1), Some(Unfit::Unsigned));
+    assert_eq!(changed(|docket| docket.entry.revision = Revision::MAX), Some(Unfit::Unsigned));
     assert_eq!(changed(|docket| docket.session.0 += 1), Some(Unfit::Unsigned));
     // One filer cannot pass another's dealing off as its own, and then have it complained of.
-    let thief = rig.form.entry(secrets(4).public_key(), None).unwrap();
+    let thief = rig.form.entry(secrets(4).public_key(), Revision::FIRST, None).unwrap();
     let stolen = rig.form.docket(&secrets(4), thief, docket.header, docket.label);
     assert_eq!(rig.form.check(&stolen), Err(Unfit::IllFormed));
 }

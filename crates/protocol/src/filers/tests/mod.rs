@@ -1,8 +1,7 @@
 //! The rules and each task, on a [`Bench`] of seven parties: t is 2 and a quorum is 5.
 
-mod confirmations;
 mod form;
-mod gathering;
+mod roots;
 mod rules;
 mod strays;
 mod tasks;
@@ -16,7 +15,7 @@ use crate::{
 };
 use bytes::Bytes;
 use std::{ops::Range, sync::Arc};
-use tidewater_base::{Digest, Entropy, Party, Secrets, codec};
+use tidewater_base::{Digest, Entropy, Party, Revision, Secrets, codec};
 use tidewater_program::{Filer, Job, Plan, Prover, compile};
 use tidewater_sharing::{
     blob::{Encoded, Root},
@@ -68,14 +67,22 @@ impl Rig {
 
     /// An honest book that follows the seat's, with this figure in every cell.
     fn book(&self, seat: u32, figure: i128) -> Packet {
+        let standing = self.filers().seats.get(&seat).map_or(0, |seat| seat.revision.get());
+        self.revision(seat, standing + 1, figure)
+    }
+
+    /// The same with this revision.
+    fn revision(&self, seat: u32, revision: u64, figure: i128) -> Packet {
         let replaces = self.filers().seats.get(&seat).map(|seat| seat.book);
-        let entropy = Entropy::new([1; 32]);
-        self.form.deal(&secrets(seat), &entropy, replaces, set(0..2), &[figure; 3]).unwrap().0
+        let (entropy, revision) = (Entropy::new([1; 32]), Revision::new(revision).unwrap());
+        self.form
+            .deal(&secrets(seat), &entropy, revision, replaces, set(0..2), &[figure; 3])
+            .unwrap()
     }
 
     /// A first book in which the victim's shares are bad.
     fn cheat(&self, seat: u32, victim: Party) -> Packet {
-        let entry = self.form.entry(secrets(seat).public_key(), None).unwrap();
+        let entry = self.form.entry(secrets(seat).public_key(), Revision::FIRST, None).unwrap();
         let shape = self.form.shape(&entry);
         let mut prover = Prover::new(self.form.plan(), &[1; 3], [0; 32], [0; 32]);
         let mut steps = Dealer::new(&self.bench.members[0].roster, &shape, set(0..2), [1; 32]);

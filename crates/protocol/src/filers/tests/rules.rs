@@ -102,6 +102,44 @@ fn no_old_packet_replaces_a_correction_and_only_folds_use_up_a_seat() {
     assert_eq!(rig.post(0, fifth, counted.as_ref()), Err(Rejected::WrongPhase));
 }
 
+/// Has a book that follows `undo` carried, acked and folded.
+fn correct(rig: &mut Rig, book: &Packet, undo: &Packet) {
+    let id = rig.post(0, book.docket.posted(), Some(undo)).unwrap();
+    rig.filers().books[&id].dealings(id).for_each(|id| rig.ack(id, 0..7));
+    rig.fold();
+}
+
+#[test]
+fn a_job_that_runs_again_undoes_no_correction_although_it_names_the_newest_book() {
+    let (mut rig, first, _) = with_base();
+    let seventh = rig.revision(0, 7, 2);
+    correct(&mut rig, &seventh, &first);
+    for revision in [1, 6, 7] {
+        let rerun = rig.revision(0, revision, 3).docket.posted();
+        assert_eq!(rig.post(1, rerun, Some(&seventh)), Err(Rejected::WrongPhase));
+    }
+    let eighth = rig.revision(0, 8, 3);
+    correct(&mut rig, &eighth, &seventh);
+    assert_eq!(rig.filers().seats[&0].label, eighth.docket.label);
+}
+
+#[test]
+fn no_revision_that_carriers_post_unsigned_bars_a_true_book() {
+    let mut rig = Rig::new();
+    for seat in 0..SEATS {
+        let book = rig.book(seat, 1);
+        let mut forged = book.docket.posted();
+        forged.entry.revision = Revision::MAX;
+        for liar in 5..7 {
+            let id = rig.post(liar, forged, None).unwrap();
+            rig.ack(id, 5..7);
+        }
+        rig.carry(0, &book, 0..7);
+        rig.fold();
+        assert_eq!(rig.filers().seats[&seat].revision, Revision::FIRST);
+    }
+}
+
 #[test]
 fn a_carrier_has_few_incomplete_books_and_few_live_ones_once_a_tranche_is_full() {
     let mut rig = Rig::new();

@@ -1,0 +1,68 @@
+//! Reads what releases 3 and 4 left in a filer's folder, so that their receipts still verify.
+//!
+//! Their receipts name only a book's digest. What that covers is at the head of `N.packet`, and the salt
+//! of its label is in `N.salt`. The layouts here are theirs, and never change.
+
+use super::{Filer, Night, folder::read_if_there};
+use serde::{Deserialize, Serialize};
+use std::{fs::File, io::Read, path::Path};
+use tidewater_base::{Digest, PartySet, PublicKey, codec};
+use tidewater_folder::{Error, files::exists};
+use tidewater_protocol::Label;
+
+/// A packet begins with the lengths of its docket, of each Δ and of their list, in eight bytes each.
+const LENGTHS: usize = 24;
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    seeded: PartySet,
+    ephemeral: PublicKey,
+    proof: [[u8; 32]; 2],
+    /// The digests of its Δ, and its checks.
+    sections: Vec<(Vec<Digest>, Vec<u8>)>,
+}
+
+/// A seat, its key, and the book that it replaces.
+type Entry = (u32, PublicKey, Option<Digest>);
+
+impl Filer {
+    /// Whether a packet from before revisions has this digest and these figures.
+    pub(super) fn has_earlier_book(
+        &self,
+        night: &Night,
+        book: Digest,
+        figures: &[i128],
+    ) -> Result<bool, Error> {
+        for number in 0.. {
+            let path = self.night_path(night.name()).join(format!("{number}.packet"));
+            if !exists(&path)? {
+                break;
+            }
+            let damaged = || Error::file(&path, "this packet is damaged; restore it from backup");
+            let (digest, label) = read_docket(&path)?.ok_or_else(damaged)?;
+            if digest == book {
+                let salt = read_if_there(&path.with_extension("salt"))?;
+                let salt = salt.and_then(|text| serde_json::from_slice(&text).ok());
+                return Ok(Label::of_book(salt.ok_or_else(damaged)?, figures) == label);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// A packet's digest and label.
+fn read_docket(path: &Path) -> Result<Option<(Digest, Digest)>, Error> {
+    let read = || {
+        let mut file = File::open(path)?;
+        let mut lengths = [[0; 8]; LENGTHS / 8];
+        file.read_exact(lengths.as_flattened_mut())?;
+        let mut docket = Vec::new();
+        file.take(u64::from_le_bytes(lengths[0])).read_to_end(&mut docket).map(|_| docket)
+    };
+    let docket = read().map_err(|cause| Error::io(path, cause))?;
+    let docket = codec::decode_prefix::<(Header, u64, Entry, Digest)>(&docket);
+    Ok(docket.map(|((header, _session, entry, label), _)| {
+        let dealt = Digest::of("tidewater 1 dealing header", &header);
+        (Digest::of("tidewater 1 filed book", &(entry, header.seeded, dealt, label)), label)
+    }))
+}

@@ -1,0 +1,81 @@
+//! Asks listeners in turn, so that none that hangs holds a filer up.
+
+use super::{Carrier, Filer};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+use tidewater_base::{Digest, Secrets};
+
+/// After this long without an answer, the next listener is asked as well.
+const STAGGER: Duration = Duration::from_secs(1);
+
+type Question<T> = dyn Fn(&Carrier, &Secrets) -> T + Send + Sync;
+
+/// One question to several listeners. It gives each answer as it comes, with that listener's place.
+pub(super) struct Round<'a, T> {
+    via: &'a [Carrier],
+    secrets: &'a Secrets,
+    question: Arc<Question<T>>,
+    /// Asked whenever an answer is overdue, and ends the round if it says so.
+    gives_up: &'a dyn Fn() -> bool,
+    unasked: VecDeque<usize>,
+    unanswered: usize,
+    outbox: mpsc::Sender<(usize, T)>,
+    answers: mpsc::Receiver<(usize, T)>,
+}
+
+impl Filer {
+    /// The listeners in an order of this filer's own. So filers that were given the same list spread
+    /// over it, also once some of its members fail.
+    pub(super) fn in_own_order(&self, via: &[Carrier]) -> Vec<Carrier> {
+        let key = self.secrets().public_key();
+        let mut via = via.to_vec();
+        via.sort_by_cached_key(|it| Digest::of("tidewater 1 order of carriers", &(key, it.url())));
+        via.dedup_by(|one, other| one.url() == other.url());
+        via
+    }
+}
+
+impl<'a, T> Round<'a, T> {
+    /// It asks those at these `places` in `via`.
+    pub fn new(
+        via: &'a [Carrier],
+        places: impl IntoIterator<Item = usize>,
+        secrets: &'a Secrets,
+        gives_up: &'a dyn Fn() -> bool,
+        question: impl Fn(&Carrier, &Secrets) -> T + Send + Sync + 'static,
+    ) -> Self {
+        let (question, unasked) = (Arc::new(question), places.into_iter().collect());
+        let (outbox, answers) = mpsc::channel();
+        Self { via, secrets, question, gives_up, unasked, unanswered: 0, outbox, answers }
+    }
+}
+
+impl<T: Send + 'static> Iterator for Round<'_, T> {
+    type Item = (usize, T);
+
+    fn next(&mut self) -> Option<(usize, T)> {
+        loop {
+            if let Some(at) = self.unasked.pop_front() {
+                let (carrier, secrets) = (self.via[at].clone(), self.secrets.clone());
+                let (question, answers) = (self.question.clone(), self.outbox.clone());
+                // A blocked read cannot be interrupted, so nobody waits for this thread.
+                thread::spawn(move || drop(answers.send((at, question(&carrier, &secrets)))));
+                self.unanswered += 1;
+            }
+            if self.unanswered == 0 {
+                return None;
+            }
+            if let Ok(answer) = self.answers.recv_timeout(STAGGER) {
+                self.unanswered -= 1;
+                return Some(answer);
+            }
+            if self.unasked.is_empty() && (self.gives_up)() {
+                return None;
+            }
+        }
+    }
+}
