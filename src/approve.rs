@@ -1,7 +1,7 @@
 //! Approving sessions.
 
 use crate::{
-    context::{Context, printable, utc},
+    context::{Context, Numbered, printable, utc},
     failure::Kind,
     job::{Format, JobArgs},
     terms::{describe_differences, digest},
@@ -54,7 +54,6 @@ impl TermsArgs {
         eprint!("\nApprove this? [y/N] ");
         let mut answer = String::new();
         io::stdin().read_line(&mut answer)?;
-        context.note_answer();
         match answer.trim().to_lowercase().as_str() {
             "y" | "yes" => Ok(()),
             _ => Err(Kind::Failed.because("nothing was approved")),
@@ -86,6 +85,8 @@ pub struct Approve {
     /// Only show what the session reveals and costs
     #[arg(long, conflicts_with = "yes")]
     preview: bool,
+    #[command(flatten)]
+    numbered: Numbered,
 }
 
 impl Approve {
@@ -107,7 +108,7 @@ impl Approve {
             }
             self.terms.confirm(context, &show(&preview))?;
         }
-        let approved = context.ask(|node| node.approve(&request))?;
+        let approved = self.numbered.decide(context, |node| node.approve(&request))?;
         if self.terms.yes {
             text = show(&approved);
         }

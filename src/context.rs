@@ -10,7 +10,6 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::{
     io::{self, Write},
     path::{Path, PathBuf},
-    sync::Mutex,
     thread,
     time::{Duration, Instant},
 };
@@ -46,9 +45,6 @@ pub struct Context {
     /// Print JSON, one value a line, and any error as JSON on standard error
     #[arg(long, global = true)]
     pub json: bool,
-    /// When the command first asked the node, since the user last answered it. That dates each request.
-    #[arg(skip)]
-    first_try: Mutex<Option<Instant>>,
 }
 
 /// The option of every command that waits.
@@ -111,13 +107,8 @@ impl Context {
     /// Sends one request to the bank's node.
     pub fn ask<T>(&self, request: impl Fn(&Client) -> Result<T, ClientError>) -> Result<T> {
         let mut refused = None;
-        let first_try = *self
-            .first_try
-            .lock()
-            .expect("the lock is not poisoned")
-            .get_or_insert_with(Instant::now);
         loop {
-            match request(&self.client()?.retrying(first_try.elapsed())) {
+            match request(&self.client()?) {
                 Err(error)
                     if error.code() == Some(Code::Unavailable)
                         && refused.get_or_insert_with(Instant::now).elapsed() < CATCH_UP =>
@@ -160,11 +151,6 @@ impl Context {
             }
             thread::sleep(RETRY_PAUSE);
         }
-    }
-
-    /// Dates later requests from now, as the user has just answered a question.
-    pub fn note_answer(&self) {
-        *self.first_try.lock().expect("the lock is not poisoned") = None;
     }
 
     /// Sends one request, again and again while the node is away.

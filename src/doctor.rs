@@ -153,6 +153,9 @@ impl Findings {
                 format!("did not count this bank: {}", word(own)),
             );
         }
+        for prefix in &status.lost_orders {
+            self.add(Severity::Problem, "schedule", crate::progress::lost_order(prefix));
+        }
         for order in &status.orders {
             if let Some(error) = &order.error {
                 self.add(

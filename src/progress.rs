@@ -95,6 +95,7 @@ fn describe_status(status: &Status) -> String {
             format!("{} by {}: {}", terms.name, listed(&terms.approved_by), terms.proposal),
         )
     }));
+    facts.extend(status.lost_orders.iter().map(|prefix| ("Schedule", lost_order(prefix))));
     for next in status.orders.iter().filter(|_| is_member) {
         let remarks = next.error.iter().chain(&next.note).map(|remark| format!("; {remark}"));
         let remarks = printable(&remarks.collect::<String>());
@@ -241,6 +242,13 @@ pub fn describe_missing(night: &MissingNight) -> String {
     format!("{}, whose cut-off was {}", night.name, utc(night.cutoff_unix_s))
 }
 
+/// What to do about an order that stands, and that the node's disk lacks.
+pub fn lost_order(prefix: &str) -> String {
+    format!(
+        "this disk lacks the order for {prefix}, so it approves nothing; run `tidewater recover`, or \
+         set it again with a higher `--revision`"
+    )
+}
 #[cfg(test)]
 mod tests {
     use super::*;

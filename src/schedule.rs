@@ -2,7 +2,7 @@
 
 use crate::{
     approve::{TermsArgs, describe, warn},
-    context::{Context, utc},
+    context::{Context, Numbered, Patience, utc},
     failure::Kind,
     holidays::read_holidays,
 };
@@ -27,7 +27,12 @@ pub enum ScheduleCommand {
     /// Show a standing order, and what its next session reveals and costs
     Show(PrefixArg),
     /// End a standing order. Sessions that it has approved go on
-    Clear(PrefixArg),
+    Clear {
+        #[command(flatten)]
+        which: PrefixArg,
+        #[command(flatten)]
+        patience: Patience,
+    },
 }
 
 /// One of the standing orders.
@@ -58,6 +63,8 @@ pub struct Holidays {
     /// Dates that have a session after all
     #[arg(long, value_name = "DATES", value_delimiter = ',', group = "change")]
     remove: Vec<Date>,
+    #[command(flatten)]
+    patience: Patience,
 }
 
 impl Holidays {
@@ -84,7 +91,7 @@ impl Holidays {
             program: Program::Order(prefix.clone()),
             cold: order.next.cold,
         };
-        let set = context.ask(|node| node.set_schedule(&request))?;
+        let set = context.decide(&self.patience, |node| node.set_schedule(&request))?;
         for session in context.ask(|node| node.status())?.sessions {
             let name = session.name;
             if self.add.iter().any(|date| name.starts_with(&format!("{prefix}-{date}"))) {
@@ -100,17 +107,15 @@ impl Holidays {
 #[command(mut_group("job", |group| group.required(false)))]
 #[command(mut_arg("disclose", |level| level.requires("job")))]
 #[command(mut_arg("tables", |tables| tables.requires("job")))]
-#[command(group = clap::ArgGroup::new("time").required(true))]
 pub struct SetOrder {
     /// Sessions are named PREFIX-YYYY-MM-DD, by the date of their cut-off in its time zone. With
     /// several cut-offs a day, -HHMM follows
     prefix: String,
     /// The cut-off with its time zone, such as '17:00 America/New_York' or '10:00,14:00 Europe/London'
-    #[arg(long, value_name = "TIME ZONE", group = "time")]
-    cutoff: Option<String>,
-    /// The cut-off, in UTC
-    #[arg(long, value_name = "HH:MM", group = "time")]
-    cutoff_utc: Option<String>,
+    #[arg(long, value_name = "TIME ZONE")]
+    cutoff: String,
+    #[arg(long, hide = true, value_parser = |time: &str| Err::<bool, _>(format!("this option is gone; give --cutoff '{time} UTC'")))]
+    cutoff_utc: Option<bool>,
     /// The days with a cut-off, such as mon,tue,wed,thu,fri [default: every day]
     #[arg(long, value_delimiter = ',')]
     days: Vec<String>,
@@ -133,11 +138,13 @@ pub struct SetOrder {
     max_change_percent: Option<u32>,
     #[command(flatten)]
     terms: TermsArgs,
+    #[command(flatten)]
+    numbered: Numbered,
 }
 
 impl SetOrder {
     fn set(self, context: &Context) -> Result<()> {
-        let Self { prefix, cutoff, cutoff_utc, days, mut holidays, lead_minutes, .. } = self;
+        let Self { prefix, cutoff, days, mut holidays, lead_minutes, .. } = self;
         let terms = self.terms;
         let follow = self.follow;
         let max_change_percent = self.max_change_percent;
@@ -151,23 +158,15 @@ impl SetOrder {
         };
         let name = prefix.clone();
         let cold = terms.cold;
-        let timetable = Timetable {
-            prefix,
-            cutoff,
-            cutoff_utc,
-            holidays,
-            days,
-            lead_minutes,
-            follow,
-            max_change_percent,
-        };
+        let timetable =
+            Timetable { prefix, cutoff, holidays, days, lead_minutes, follow, max_change_percent };
         let request = SessionRequest { name, program, cutoff_unix_s: None, cold };
-        let preview = context.ask(|node| node.preview(&request))?;
+        let preview = context.decide(&self.numbered.patience, |node| node.preview(&request))?;
         warn(&preview);
         terms.confirm(context, &format!("{}\n\n{}", when(&timetable), preview.explanation))?;
         let request =
             ScheduleRequest { timetable, program: request.program, cold, holidays_before: None };
-        let set = context.ask(|node| node.set_schedule(&request))?;
+        let set = self.numbered.decide(context, |node| node.set_schedule(&request))?;
         context.print(&set, format!("\nThe standing order is set. {}", takes_effect(&set)))
     }
 }
@@ -177,7 +176,7 @@ fn takes_effect(order: &api::Schedule) -> String {
         return format!("It cannot approve {}: {cause}", order.next.name);
     }
     if order.pending {
-        return "It waits for the members' log, and approves nothing until that has it.".into();
+        return "It waits for the ledger, and approves nothing until that has it.".into();
     }
     let cutoff = order.next.cutoff_unix_s.map(utc).unwrap_or_default();
     let mut text = format!("It takes effect with {}, whose cut-off is {cutoff}.", order.next.name);
@@ -188,7 +187,8 @@ fn takes_effect(order: &api::Schedule) -> String {
 }
 
 fn summary(order: &api::Schedule) -> String {
-    format!("{}\n{}", when(&order.timetable), takes_effect(order))
+    let revision = order.revision.map(|it| format!(" This is revision {it}.")).unwrap_or_default();
+    format!("{}\n{}{revision}", when(&order.timetable), takes_effect(order))
 }
 
 impl ScheduleCommand {
@@ -208,8 +208,8 @@ impl ScheduleCommand {
                 let text = |own| format!("{}\n\n{}", summary(own), describe(&own.next));
                 context.print(&order, order.as_ref().map_or(no_order(which.prefix), text))
             }
-            Self::Clear(PrefixArg { prefix }) => {
-                context.ask(|node| match &prefix {
+            Self::Clear { which: PrefixArg { prefix }, patience } => {
+                context.decide(&patience, |node| match &prefix {
                     Some(prefix) => node.clear_schedule_of(prefix),
                     None => node.clear_schedule(),
                 })?;
@@ -226,10 +226,8 @@ fn no_order(prefix: Option<String>) -> String {
 }
 
 fn when(timetable: &Timetable) -> String {
-    let Timetable { prefix, cutoff, cutoff_utc, days, holidays, follow, .. } = timetable;
+    let Timetable { prefix, cutoff, days, holidays, follow, .. } = timetable;
     let days = if days.is_empty() { "day".into() } else { days.join(", ") };
-    let cutoff = cutoff.clone().or(cutoff_utc.as_ref().map(|time| format!("{time} UTC")));
-    let cutoff = cutoff.unwrap_or_default();
     let time = if cutoff.contains(',') { "-HHMM" } else { "" };
     let mut text =
         format!("A session {prefix}-YYYY-MM-DD{time} with its cut-off at {cutoff}, every {days}.");

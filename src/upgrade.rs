@@ -40,6 +40,11 @@ fn describe(check: &UpgradeCheck) -> String {
     ];
     let refusal =
         check.unsettled.as_ref().map(|cause| format!("It would refuse to start: {cause}."));
+    let unconfirmed = format!(
+        "The standing orders for {} may be a backup's. They approve nothing until you set them again \
+         after the upgrade.",
+        listed(&check.unconfirmed_orders)
+    );
     let advice = [
         (refusal.is_some(), refusal.as_deref().unwrap_or_default()),
         (
@@ -56,6 +61,7 @@ fn describe(check: &UpgradeCheck) -> String {
             check.roster_change.is_some() && refusal.is_none(),
             "Finish the change of roster first, or approve it again afterwards.",
         ),
+        (!check.unconfirmed_orders.is_empty(), &unconfirmed),
         (check.order_refused.is_some(), "Agree on a standing order that this release accepts."),
     ];
     let mut advice: Vec<_> = advice.iter().filter(|(due, _)| *due).map(|(_, text)| *text).collect();

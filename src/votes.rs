@@ -2,7 +2,7 @@
 
 use crate::{
     approve::moment,
-    context::{Context, utc},
+    context::{Context, Numbered, Patience, utc},
 };
 use anyhow::Result;
 use clap::Args;
@@ -13,25 +13,27 @@ use serde_json::json;
 pub struct NamedSession {
     /// The session's name
     session: String,
+    #[command(flatten)]
+    patience: Patience,
 }
 
 impl NamedSession {
     /// Gives this bank's word that the cut-off has come.
     pub fn cut_off(self, context: &Context) -> Result<()> {
-        context.ask(|node| node.cut_off(&self.session))?;
-        self.print(context, "cut off")
+        context.decide(&self.patience, |node| node.cut_off(&self.session))?;
+        print(context, &self.session, "cut off")
     }
 
     /// Gives this bank's vote to cancel.
     pub fn cancel(self, context: &Context) -> Result<()> {
-        context.ask(|node| node.cancel(&self.session))?;
-        self.print(context, "cancel")
+        context.decide(&self.patience, |node| node.cancel(&self.session))?;
+        print(context, &self.session, "cancel")
     }
+}
 
-    fn print(&self, context: &Context, vote: &str) -> Result<()> {
-        let text = format!("Voted to {vote} {}. It takes a quorum of such votes.", self.session);
-        context.print(&json!({ "session": self.session, "vote": vote }), text)
-    }
+fn print(context: &Context, session: &str, vote: &str) -> Result<()> {
+    let text = format!("Voted to {vote} {session}. It takes a quorum of such votes.");
+    context.print(&json!({ "session": session, "vote": vote }), text)
 }
 
 /// The arguments of `extend`.
@@ -42,13 +44,15 @@ pub struct Extend {
     /// The new cut-off, such as 2030-01-31T23:00Z
     #[arg(long, value_name = "TIME", value_parser = moment)]
     to: u64,
+    #[command(flatten)]
+    patience: Patience,
 }
 
 impl Extend {
     /// Gives this bank's vote for a later cut-off.
     pub fn run(self, context: &Context) -> Result<()> {
-        let Self { session, to } = self;
-        context.ask(|node| node.extend(&session, to))?;
+        let Self { session, to, patience } = self;
+        context.decide(&patience, |node| node.extend(&session, to))?;
         let text = format!(
             "Voted to extend {session} to {}. It takes a quorum of such votes before the seal; \
              `tidewater status` shows the cut-off in force.",
@@ -61,21 +65,24 @@ impl Extend {
 /// The arguments of `abandon`.
 #[derive(Args)]
 pub struct Abandon {
-    #[command(flatten)]
-    named: NamedSession,
+    /// The session's name
+    session: String,
     /// Withdraw this bank's vote, and go on with the session
-    #[arg(long)]
+    #[arg(long, conflicts_with = "revision")]
     withdraw: bool,
+    #[command(flatten)]
+    numbered: Numbered,
 }
 
 impl Abandon {
     /// Gives or withdraws this bank's vote to abandon.
     pub fn run(self, context: &Context) -> Result<()> {
-        let session = &self.named.session;
-        context.ask(|node| node.abandon(session, self.withdraw))?;
+        let session = &self.session;
         if !self.withdraw {
-            return self.named.print(context, "abandon");
+            self.numbered.decide(context, |node| node.abandon(session, false))?;
+            return print(context, session, "abandon");
         }
+        context.decide(&self.numbered.patience, |node| node.abandon(session, true))?;
         let text = format!("Withdrew the vote to abandon {session}.");
         context.print(&json!({ "session": session, "vote": "withdrawn" }), text)
     }

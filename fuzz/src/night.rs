@@ -78,7 +78,7 @@ fn commands(engine: &Engine, tick: usize, bank: Party) -> Vec<Command> {
     let job = Arc::new(Job { source: PROGRAM.into(), ..Job::default() });
     let proposal = Proposal { name: SESSION.into(), job, cutoff: Cutoff::Manual, cold: true };
     match tick {
-        0 => vec![Command::Approve(proposal)],
+        0 => vec![Command::Approve(proposal, Default::default())],
         1 => {
             let figures = vec![bank as i128 + 1; 8];
             let offer = engine.offer(proposal.digest(), Default::default(), figures);

@@ -77,10 +77,11 @@ impl Desk {
         names
     }
 
+    /// A `~` stands for a space within an argument.
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
         command
-            .args(line.split_whitespace())
+            .args(line.split_whitespace().map(|word| word.replace('~', " ")))
             .current_dir(&self.root)
             .env_remove("TIDEWATER_FOLDER");
         command

@@ -40,7 +40,7 @@ fn jobs_that_would_stop_the_consortium_are_refused_and_the_next_night_runs() {
     ] {
         desk.write("hog.tw", &source);
         desk.fails("-C a approve hog --program hog.tw --yes", 2, cause);
-        desk.fails("-C a schedule set hog --cutoff-utc 12:00 --program hog.tw --yes", 2, cause);
+        desk.fails("-C a schedule set hog --cutoff 12:00~UTC --program hog.tw --yes", 2, cause);
     }
     desk.each("approve night --catalogue catalogue.csv --yes");
     desk.each("submit night book.csv --timeout 60");

@@ -124,7 +124,7 @@ fn a_followers_first_night_after_the_upgrade_has_last_nights_catalogue_and_today
     }
 
     // Alder is away, and the night is past halfway. One follower gives its first file again.
-    let order = "schedule set nightly --cutoff-utc 18:00 --follow alder --yes";
+    let order = "schedule set nightly --cutoff 18:00~UTC --follow alder --yes";
     for (bank, job) in BANKS[1..].iter().zip(["--catalogue catalogue.csv", "", ""]) {
         desk.eventually(&format!("-C {bank} status"), |_, status| status.contains("caught-up"));
         desk.ok(&format!("-C {bank} {order} {job}"));

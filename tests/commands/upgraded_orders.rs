@@ -55,26 +55,24 @@ fn run(desk: &Desk, cutoff_s: u64, limit: u32, options: &str) -> String {
 #[test]
 fn an_order_from_before_the_upgrade_waits_if_a_later_night_ran_on_other_tables() {
     let (desk, _) = upgrade_after_a_night(100, "");
-    desk.eventually("-C alder status", |_, status| status.contains("set it again"));
+    desk.eventually("-C alder status", |_, status| status.contains("Confirm it"));
     assert!(desk.ok("-C alder schedule show").contains("It cannot approve"));
-    desk.fails("-C alder schedule holidays --add 2099-12-25", 4, "set it again");
-    desk.ok("-C alder schedule set nightly --cutoff-utc 18:00 --catalogue today.csv --yes");
+    desk.fails("-C alder schedule holidays --add 2099-12-25", 4, "Confirm it");
+    desk.ok("-C alder schedule set nightly --cutoff 18:00~UTC --catalogue today.csv --yes");
     assert!(desk.json("-C alder status")["scheduled"]["error"].is_null());
 }
 
 #[test]
-fn an_order_from_before_the_upgrade_goes_on_for_good_if_last_night_ran_on_its_tables() {
-    let (desk, recorded_s) = upgrade_after_a_night(275, "");
-    let night = run(&desk, recorded_s + DAY_S, 100, "");
-    desk.ok(&format!("-C alder result {night} --wait --timeout 60"));
-    desk.ok("-C alder schedule holidays --add 2099-12-25");
-    assert!(desk.json("-C alder status")["scheduled"]["error"].is_null());
+fn an_order_from_before_the_upgrade_waits_even_if_last_night_ran_on_its_tables() {
+    let (desk, _) = upgrade_after_a_night(275, "");
+    desk.eventually("-C alder status", |_, status| status.contains("Confirm it"));
+    desk.fails("-C alder schedule holidays --add 2099-12-25", 4, "Confirm it");
 }
 
 #[test]
 fn an_order_from_before_the_upgrade_waits_if_a_later_night_ran_at_another_level() {
     let (desk, _) = upgrade_after_a_night(275, " --disclose alerts");
-    desk.eventually("-C alder status", |_, status| status.contains("set it again"));
+    desk.eventually("-C alder status", |_, status| status.contains("Confirm it"));
     assert!(desk.ok("-C alder schedule show").contains("It cannot approve"));
 }
 
@@ -95,6 +93,6 @@ fn an_order_from_before_the_upgrade_waits_if_a_later_nights_result_is_discarded(
             desk.eventually(&line, |code, _| code == Some(4));
         }
     });
-    desk.eventually("-C alder status", |_, status| status.contains("no longer kept"));
+    desk.eventually("-C alder status", |_, status| status.contains("Confirm it"));
     assert!(desk.ok("-C alder schedule show").contains("It cannot approve"));
 }

@@ -46,7 +46,7 @@ def utc(form: str, seconds: float) -> str:
 
 def order(prefix: str, cutoff: float, lead_minutes: int = 1) -> list[object]:
     """The command that sets a standing order, but for its job."""
-    when = ["--cutoff-utc", utc("%T", cutoff), "--lead-minutes", lead_minutes]
+    when = ["--cutoff", utc("%T UTC", cutoff), "--lead-minutes", lead_minutes]
     return ["schedule", "set", prefix, *when, "--yes"]
 
 

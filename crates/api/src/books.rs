@@ -7,9 +7,6 @@ use tidewater_protocol::{self as protocol, OwnSubmission, Receipt};
 use tidewater_tables::{Rejects, Totals};
 use utoipa::ToSchema;
 
-/// The header in which a client that sends a decision again says how many milliseconds ago it first tried.
-pub const AGE_HEADER: &str = "tidewater-age-ms";
-
 /// Reads a book's key: a UUID, or 32 hex digits. Anything else could be guessed, and so is no key.
 pub fn parse_key(text: &str) -> Option<[u8; 16]> {
     let mut key = [0; 16];

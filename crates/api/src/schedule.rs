@@ -32,9 +32,7 @@ pub struct Timetable {
     pub prefix: String,
     /// The cut-off with its time zone, as in `17:00 America/New_York`, or several, as in
     /// `10:00,14:00 Europe/London`.
-    pub cutoff: Option<String>,
-    /// Or the cut-off in UTC, as `HH:MM` or `HH:MM:SS`.
-    pub cutoff_utc: Option<String>,
+    pub cutoff: String,
     /// Dates without a session, as `YYYY-MM-DD`.
     #[serde(default)]
     pub holidays: Vec<String>,
@@ -55,9 +53,12 @@ pub struct Timetable {
 pub struct Schedule {
     /// When its sessions are.
     pub timetable: Timetable,
+    /// Its revision, unless the ledger does not name it. An order from before 0.4.0 has 0.
+    #[serde(default)]
+    pub revision: Option<u64>,
     /// The next session that gets its terms.
     pub next: Preview,
-    /// Whether it still waits for the members' log. Until then its prefix approves nothing.
+    /// Whether it still waits for the ledger. Until then its prefix approves nothing.
     #[serde(default)]
     pub pending: bool,
     /// Why it approves nothing, as after a restore. If its job cannot run, as after a change of members,

@@ -81,6 +81,9 @@ pub struct Status {
     pub scheduled: Option<Scheduled>,
     /// The next session of each standing order, the earliest first.
     pub orders: Vec<Scheduled>,
+    /// The prefixes of the orders that stand and that this disk lacks. They approve nothing until they are recovered or set again.
+    #[serde(default)]
+    pub lost_orders: Vec<String>,
     /// A change of roster, if one is under way.
     pub handover: Option<HandoverStatus>,
 }

@@ -46,7 +46,6 @@ pub struct Client {
     place: String,
     /// The owner needs none.
     token: Option<String>,
-    age: Duration,
     limit: Duration,
     revision: Option<Revision>,
     /// How long a decision waits for the ledger.
@@ -68,13 +67,12 @@ impl Client {
     }
 
     fn over(agent: ureq::Agent, url: &str, place: String) -> Self {
-        let (age, limit) = (Duration::ZERO, Duration::MAX);
+        let limit = Duration::MAX;
         Self {
             agent,
             url: url.into(),
             place,
             token: None,
-            age,
             limit,
             revision: None,
             ledger_wait: LEDGER_WAIT,
@@ -84,12 +82,6 @@ impl Client {
     /// The same client with another token.
     pub fn with_token(self, token: &str) -> Self {
         Self { token: Some(token.into()), ..self }
-    }
-
-    /// The same client for a retry of a request that was first tried this long ago. An order that
-    /// it sends keeps that place in time, and so undoes nothing that was sent meanwhile.
-    pub fn retrying(self, age: Duration) -> Self {
-        Self { age, ..self }
     }
 
     /// The same client, whose books and decisions have this revision.
@@ -465,7 +457,6 @@ impl Client {
             // A node refuses a token before it reads the body, and hangs up. Writing on would lose that answer.
             request = request.header("expect", "100-continue");
         }
-        let request = request.header(AGE_HEADER, self.age.as_millis().to_string());
         let request = request.body(body).map_err(|cause| {
             let message = format!("the address, token or key cannot go in a request: {cause}");
             ClientError::Refused(Problem::new(Code::Invalid, message))

@@ -12,8 +12,8 @@ use tidewater_algebra::{
 };
 use tidewater_base::{Digest, Identity, Party, PartySet, PublicKey, Revision, codec};
 use tidewater_protocol::{
-    Batch, Checkpoint, Cutoff, Id, Ledger, Message, Motion, OrderTag, Part, Purpose, Request,
-    SessionId, Terms, Topic, Urgency, Vote,
+    Batch, Checkpoint, Cutoff, Id, Ledger, Message, Motion, Part, Purpose, Request, SessionId,
+    Terms, Topic, Urgency, Vote,
     archive::Place,
     avss::{self, Slot},
     decisions::{self, Decision, Subject, Value},
@@ -61,21 +61,8 @@ impl<'a> Arbitrary<'a> {
                 decisions::Vote::Decide(self.subject(), self.decision()).into()
             }
             None => match self.below(4) {
-                0 => Vote::Session(match (self.terms(), self.number()) {
-                    (terms, serial) if serial % 2 == 0 => session::Vote::Approve(terms, serial),
-                    (terms, serial) => {
-                        let votes = session::Votes { cancels: true, timing: None };
-                        session::Vote::ApproveWith(terms, serial, votes)
-                    }
-                }),
-                1 if self.below(3) == 0 => Vote::Orders(session::Edition {
-                    serial: self.number(),
-                    orders: (0..self.below(12))
-                        .map(|at| (OrderTag::of(&at), OrderTag::of(&0)))
-                        .collect(),
-                }),
-                1 if self.flip() => Vote::Session(session::Vote::Shed(self.name())),
-                1 => Vote::Session(session::Vote::Cancel(self.name(), self.number())),
+                0 => Vote::Terms(self.terms()),
+                1 => Vote::decide(Subject::Approval(self.name()), self.decision()),
                 2 => Vote::Inherit(inheritance::Vote::Names(vec![(
                     inheritance::Name::Plain(self.name()),
                     tidewater_protocol::Usage::Cancelled,
@@ -210,12 +197,9 @@ impl<'a> Arbitrary<'a> {
                 complainer: self.party(),
                 fault: if self.flip() { avss::Fault::Dealer } else { avss::Fault::Nobody },
             }),
-            6 => Motion::Session(match self.below(8) {
+            6 => Motion::Session(match self.below(6) {
                 0 => session::Motion::Unseal(session.closing.cutoff),
-                1 => session::Motion::Abandon(session::Stance(self.number() as u32)),
-                2 => session::Motion::Cancel(session::Stance(self.number() as u32)),
-                3 => session::Motion::Close(session.closing.cutoff),
-                4 => session::Motion::Extend(self.number()),
+                1 => session::Motion::Close(session.closing.cutoff),
                 _ => session::Motion::Seal(session.closing.cutoff),
             }),
             7 if self.flip() => Motion::Preprocessing(preprocessing::Motion::Foul(lot)),
@@ -365,9 +349,16 @@ impl<'a> Arbitrary<'a> {
     }
 
     fn terms(&mut self) -> Terms {
+        // Terms count only if their author approves the proposal.
+        let row = self.ledger.decisions.of(&self.identity.roster.cards()[self.identity.me].name);
+        let approved =
+            row.iter().filter_map(|(it, own)| Some((it.night()?.to_owned(), own.in_force()?)));
+        let approved = Vec::from_iter(approved);
+        let own = approved.get(self.below(4 * approved.len() + 1)).cloned();
+        let (name, proposal) = own.unwrap_or_else(|| (self.name(), self.digest()));
         Terms {
-            name: self.name(),
-            proposal: self.digest(),
+            name,
+            proposal,
             cutoff: Cutoff::At(self.number()),
             cold: self.flip(),
             sections: (0..self.below(6))

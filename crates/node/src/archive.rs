@@ -14,7 +14,7 @@ use std::{
 };
 use tidewater_base::{Digest, Disk, DiskError, Key, Party, Release, Table};
 use tidewater_protocol::{
-    Accusation, Carried, Delivery, LoggedWords,
+    Accusation, Delivery,
     archive::{self, LISTING, Listed, Place},
 };
 use tidewater_store::{Owner, Store, StoreError, released};
@@ -23,8 +23,6 @@ pub(crate) const TERMS: Table<(), Vec<Term>> = Table::public("terms", 4);
 pub(crate) const APPROVED: Table<(), Term> = Table::public("approved", 4);
 /// This bank's place and link key in each earlier roster whose key has been erased.
 const LINK_KEYS: Table<Digest, (Party, [u8; 32])> = Table::secret("link-key", 1);
-/// What this bank had said of unfinished sessions when a roster ended, for the next one to take over.
-const CARRIED: Table<(), Vec<Carried>> = Table::public("carried", 1);
 /// When each listed result became durable here, in milliseconds since the Unix epoch.
 pub(crate) const DELIVERED_AT: Table<u64, u64> = Table::public("delivered-at", 1);
 /// The lies that earlier releases had proven, by the roster that took its members over.
@@ -99,19 +97,6 @@ impl Archive {
         self.set(LINK_KEYS, roster, Some(&(me, key)))
     }
 
-    /// What this bank had said before the last roster. If no engine of this disk has left that, it is
-    /// what the transfers have of it.
-    pub fn carried(&self, bank: &str) -> Result<Vec<Carried>> {
-        match self.get(CARRIED, ())? {
-            Some(words) => Ok(words),
-            None => Ok(Carried::from_transfers(logged_words(&self.terms()?, bank))),
-        }
-    }
-
-    pub fn set_carried(&self, words: Option<Vec<Carried>>) -> Result<()> {
-        self.set(CARRIED, (), words.as_ref())
-    }
-
     /// Every result's summary, in order. One whose time was never noted gets `now_unix_ms`.
     pub fn summaries(&self, now_unix_ms: u64) -> Result<Vec<ResultSummary>> {
         self.transact(|disk| {
@@ -184,17 +169,6 @@ impl Archive {
     }
 }
 
-/// What each transfer lists of a bank's words, oldest first.
-pub(crate) fn logged_words<'a>(
-    terms: &'a [Term],
-    bank: &'a str,
-) -> impl Iterator<Item = &'a LoggedWords> {
-    terms.array_windows().filter_map(move |[old, next]| {
-        let party = old.roster.members.iter().position(|card| card.name == bank)?;
-        next.succession.as_ref()?.statement.carried().words.get(party)
-    })
-}
-
 /// The archive outlives rosters, so its real owner is checked against the lineage in it.
 pub(crate) fn owner(release: Release) -> Owner {
     Owner { roster: Digest::of("tidewater 1 archive", &()), me: 0, release }
@@ -234,7 +208,6 @@ tidewater_golden::pin!(
     table(TERMS),
     table(APPROVED),
     table(LINK_KEYS),
-    table(CARRIED),
     table(DELIVERED_AT),
     table(ACCUSATIONS),
     table(BANK)

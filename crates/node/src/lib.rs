@@ -61,7 +61,6 @@ mod series;
 mod server;
 mod service;
 mod spool;
-mod stamps;
 mod standing;
 mod stored_jobs;
 mod terms;

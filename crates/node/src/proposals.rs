@@ -6,11 +6,12 @@ use crate::{
     hub::{Hub, View, blocking},
     names::check_name,
 };
-use std::sync::Arc;
-use tidewater_base::Digest;
+use std::{sync::Arc, time::Duration};
+use tidewater_base::{Digest, Revision};
 use tidewater_program::{Job, Plan, library};
 use tidewater_protocol::{
     Command, Input, Limits, Means, Missing, Proposal, Refusal, archive::PROPOSALS,
+    decisions::Decision,
 };
 use tidewater_tables::{
     Error, Source, THE_PROGRAM, lookalikes, plain_lines, read_clearing, read_job,
@@ -127,8 +128,35 @@ fn describe(proposal: &Proposal, plan: &Plan) -> Preview {
     }
 }
 
-/// Approves a proposal, unless an earlier roster used its name.
-pub(crate) async fn approve(hub: &Arc<Hub>, proposal: Proposal) -> Result<(), Problem> {
+/// Approves a proposal under the sender's number, and waits until the ledger has that.
+pub(crate) async fn approve(
+    hub: &Arc<Hub>,
+    proposal: Proposal,
+    revision: Revision,
+    wait: Duration,
+) -> Result<(), Problem> {
+    prepare(hub, &proposal).await?;
+    let session = proposal.name.clone();
+    hub.decide(Command::Approve(proposal, revision), wait).await?;
+    tracing::info!(session, %revision, "approved");
+    Ok(())
+}
+
+/// Posts a standing order's approval, in place of the decision that it has read. Nobody waits for it.
+pub(crate) async fn approve_by_order(
+    hub: &Arc<Hub>,
+    proposal: Proposal,
+    standing: Option<Decision>,
+) -> Result<(), Problem> {
+    prepare(hub, &proposal).await?;
+    let session = proposal.name.clone();
+    hub.view().service()?.command(Command::ApproveByOrder(proposal, standing)).await?;
+    tracing::info!(session, "approved");
+    Ok(())
+}
+
+/// Refuses a name that an earlier roster used, and readies the node for an approval.
+async fn prepare(hub: &Arc<Hub>, proposal: &Proposal) -> Result<(), Problem> {
     let view = hub.view();
     let service = view.service()?;
     let name = proposal.name.clone();
@@ -142,9 +170,7 @@ pub(crate) async fn approve(hub: &Arc<Hub>, proposal: Proposal) -> Result<(), Pr
         return Err(Refusal::CatchingUp.into());
     }
     service.tell(Input::Means(hub.means(&service.identity.roster)));
-    service.command(Command::Approve(proposal.clone())).await?;
-    tracing::info!(session = name, "approved");
-    let hub = hub.clone();
+    let (hub, proposal) = (hub.clone(), proposal.clone());
     blocking(move || groupings::note(&hub, &proposal)).await
 }
 

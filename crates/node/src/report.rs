@@ -74,6 +74,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
             .map(|brief| brief.own),
         scheduled: orders.first().cloned(),
         orders,
+        lost_orders: view.lost_orders(),
         handover: handover::status(view),
     })
 }

@@ -1,7 +1,7 @@
 //! What goes into the [`Engine`](crate::Engine) and what comes out.
 
 use crate::{
-    Carried, Ending, Means, Message, Offer, Proposal, Taken, UsedNames, Vote,
+    Ending, Means, Message, Offer, Proposal, Taken, UsedNames, Vote,
     archive::Place,
     decisions::{self, Decision, Subject},
     filers::{FilerReceipt, Upload},
@@ -9,7 +9,7 @@ use crate::{
 };
 use bytes::Bytes;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tidewater_base::{Digest, Party, PartySet, Roster, Secrets};
+use tidewater_base::{Digest, Party, PartySet, Revision, Roster, Secrets};
 use tidewater_evidence::{Job, Outcome, OwnRows};
 
 /// The time, as the driver tells it.
@@ -53,9 +53,6 @@ pub enum Input {
         /// The sessions that an upgrade interrupted at this bank.
         interrupted: BTreeSet<String>,
     },
-    /// What the bank had said when the last roster ended, from [`Engine::to_carry`](crate::Engine::to_carry).
-    /// It comes before any event from the log, at every start, and is taken over once.
-    Carried(Vec<Carried>),
     /// A delivered result has lost a part, which is to be fetched again.
     Damaged(Place),
     /// A delivered result is no longer to be kept, but for its certificate.
@@ -78,9 +75,6 @@ pub enum Input {
     DamagedSeats(String),
     /// Every roster of the consortium so far. Any may have signed a root of filers' seats.
     Lineage(Vec<Arc<Roster>>),
-    /// The bank's standing orders, for the ledger of the roster with this fingerprint. The driver repeats
-    /// this until the status shows an edition of that serial.
-    Orders(Digest, crate::session::Edition),
 }
 
 /// Takes a bank's pads, which have this seed, off its private outputs.
@@ -181,9 +175,12 @@ impl Halt {
 /// A request from the bank's own client. Each is safe to repeat.
 #[derive(Clone)]
 pub enum Command {
-    /// Approve a session. Replaces this bank's approval of another proposal of the same name, if
-    /// that has not opened, and takes back its vote to cancel.
-    Approve(Proposal),
+    /// Approve a session, under the sender's number. A higher revision replaces this bank's approval of
+    /// another proposal of the same name, if that has not opened, and takes back its vote to cancel.
+    Approve(Proposal, Revision),
+    /// The same for a standing order, which gives no number. It amends the decision that the order has
+    /// read, if there was one, and so undoes no ending.
+    ApproveByOrder(Proposal, Option<Decision>),
     /// Submit or correct this bank's input to a session that it has approved. Figures that
     /// break the program's bounds are refused.
     Submit {
@@ -202,21 +199,28 @@ pub enum Command {
         /// The new cut-off, in seconds since the Unix epoch.
         until: u64,
     },
-    /// Vote to cancel a session that is not sealed.
-    Cancel(String),
-    /// The same, even if the bank has said nothing of that name under this roster.
-    Decline(String),
     /// Post a decision.
     Decide(decisions::Command),
     /// Something about the next roster.
     Membership(membership::Command),
-    /// Vote to abandon a sealed session that cannot finish, or withdraw that vote.
-    Abandon {
-        /// The session's name.
-        session: String,
-        /// Whether the vote is withdrawn.
-        withdraw: bool,
-    },
+}
+
+impl Command {
+    /// Ends this bank's approval of a session. If that has opened, this is its vote to cancel.
+    pub fn cancel(session: String) -> Self {
+        decisions::Command::End(Subject::Approval(session)).into()
+    }
+
+    /// Votes to abandon a sealed session that cannot finish.
+    pub fn abandon(session: String, revision: Revision) -> Self {
+        let subject = Subject::Abandonment(session);
+        decisions::Command::Start(subject, revision, decisions::Value::Nothing).into()
+    }
+
+    /// Withdraws that vote.
+    pub fn resume(session: String) -> Self {
+        decisions::Command::End(Subject::Abandonment(session)).into()
+    }
 }
 
 delegate!(Command: Decide(decisions::Command), Membership(membership::Command));

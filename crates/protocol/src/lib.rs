@@ -84,7 +84,7 @@ pub use results::{
     archive::{self, Delivery},
     pad_seed,
 };
-pub use session::{Ending, Names, carried::Carried, state::Terms};
+pub use session::{Ending, Names, state::Terms};
 pub use status::*;
 pub use tidewater_evidence::{
     Acceptance, AnyTransfer, Attested, Bequest, BookAcceptance, BookPosting, Certificate, Cutoff,

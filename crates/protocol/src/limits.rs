@@ -11,9 +11,6 @@ pub const MAX_NAME: usize = 128;
 pub(crate) const MAX_TERMS: usize = 4 << 10;
 /// The sessions that one bank may have approved and that have not opened.
 pub const MAX_APPROVALS: usize = 16;
-/// The words of one party that the ledger keeps on names that have not opened, besides its approvals.
-/// Once a successor is chosen, it keeps as many as the transfer holds if that is more.
-pub(crate) const MAX_IDLE_WORDS: usize = 32;
 /// The sessions that may have stock at once. Others are parked, or wait to open.
 pub const MAX_SESSIONS: usize = 8;
 /// The standing orders of one bank. Each may have a session open that wants stock.
@@ -39,8 +36,6 @@ pub(crate) const RATION: u8 = 4;
 pub(crate) const MAX_SECTIONS: usize = 4;
 /// The ids after an attempt's own that name its checkpoints' blobs before they are in the ledger.
 pub(crate) const CHECKPOINT_IDS: u64 = 1 << 20;
-/// The most words in a transfer, which all banks share evenly.
-pub(crate) const MAX_LOGGED_WORDS: usize = 4800;
 /// An approval of a roster lapses after this many sealed sessions. Otherwise liars could complete
 /// the quorum of a plan that was dropped long ago.
 pub const LAPSE: u64 = 30;
@@ -286,7 +281,7 @@ impl Limits {
     pub(crate) fn rules(&self) -> impl Serialize {
         let lengths = (MAX_NAME, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
         let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
-        let kept = (MAX_IDLE_WORDS, MAX_LOGGED_WORDS);
+        let kept = (MAX_IDLE_DECISIONS, MAX_TOKENS, MAX_IMPORTS);
         (self, lengths, caps, kept, MAX_ORDERS, MAX_ENDED)
     }
 

@@ -11,7 +11,6 @@ use crate::{
     avss::{Motion, complaints::dummy_secrets},
     filers::form::rehearse_book,
     ledger::Session,
-    session,
 };
 use std::{panic::resume_unwind, sync::LazyLock, thread};
 use tidewater_algebra::{
@@ -159,7 +158,7 @@ fn test_lot(members: &[Identity], modulus: Modulus) -> Digest {
             session.avss.dealings.keys().map(|id| Vote::In(session.id, Motion::Ack(*id).into()));
         acks.flat_map(by_all).collect()
     };
-    commit(&mut ledger, by_all(session::Vote::Approve(terms, 0).into()).collect())
+    commit(&mut ledger, Vote::approval(terms).into_iter().flat_map(by_all).collect())
         .and_then(|opened| commit(&mut ledger, headers(opened)))
         .and_then(|dealt| commit(&mut ledger, acks(dealt)))
         .filter(|sealed| sealed.preprocessing.lots.values().any(|lot| lot.cut().is_some()))

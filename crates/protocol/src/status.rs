@@ -30,8 +30,6 @@ pub struct Status {
     /// This bank's decisions.
     #[serde(skip)]
     pub decisions: OwnDecisions,
-    /// This bank's standing orders, if it has changed them under this roster.
-    pub edition: Option<crate::session::Edition>,
     /// Every name that a session has used.
     pub names: Names,
     /// The last sessions to end before their seals under this roster, oldest first.
@@ -136,8 +134,6 @@ pub struct SessionStatus {
     pub phase: Phase,
     /// Whether this bank approved it.
     pub approved: bool,
-    /// Whether that is the bank's last word on it in the log, which a restored disk may lack.
-    pub logged: bool,
     /// The banks with an accepted input.
     pub filed: Vec<Party>,
     /// Checked triples, squares, bits and bundles made so far for this attempt.
@@ -184,8 +180,6 @@ pub struct Unopened {
     pub cutoff: Cutoff,
     /// Who has approved it.
     pub by: Vec<Party>,
-    /// Whether this bank has cancelled its own approval of that name.
-    pub declined: bool,
 }
 
 /// Why a session is not moving.

@@ -1,26 +1,25 @@
 //! What parties put in the log. Every vote is safe to repeat, and to order late.
 
 use crate::{
-    SessionId, avss, decisions, dispersal, filers, inheritance, membership, online, preprocessing,
-    session,
+    SessionId, Terms, avss,
+    decisions::{self, Decision, Subject, Value},
+    dispersal, filers, inheritance, membership, online, preprocessing, session,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_base::codec;
+use tidewater_base::{Revision, codec};
 
 /// An entry of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Vote {
-    /// On which sessions there are.
-    Session(session::Vote),
+    /// The proposal that the author approves comes to these terms. A session opens once a quorum says the same.
+    Terms(Terms),
     /// On the roster.
     Membership(membership::Vote),
     /// A vote within an open session.
     In(SessionId, Motion),
     /// On what an upgraded roster inherits.
     Inherit(inheritance::Vote),
-    /// The author's standing orders.
-    Orders(session::Edition),
     /// The author has the results of earlier rosters, or has approved a successor without them.
     CaughtUp,
     /// On the author's decisions.
@@ -46,8 +45,7 @@ pub enum Motion {
     Filers(filers::Motion),
 }
 
-delegate!(Vote: Decision(decisions::Vote));
-delegate!(Vote: Session(session::Vote), Membership(membership::Vote), Inherit(inheritance::Vote));
+delegate!(Vote: Decision(decisions::Vote), Membership(membership::Vote), Inherit(inheritance::Vote));
 delegate!(
     Motion: Avss(avss::Motion),
     Dispersal(dispersal::Motion),
@@ -61,6 +59,18 @@ impl Vote {
     /// The bytes for the log.
     pub fn encode(&self) -> Bytes {
         codec::encode(self).into()
+    }
+
+    /// A bank's first approval of these terms, and their listing.
+    pub fn approval(terms: Terms) -> [Self; 2] {
+        let decision = Decision::start(Revision::FIRST, Value::Digest(terms.proposal));
+        let subject = Subject::Approval(terms.name.clone());
+        [Self::decide(subject, decision), Self::Terms(terms)]
+    }
+
+    /// The author's decision on a subject.
+    pub fn decide(subject: Subject, decision: Decision) -> Self {
+        decisions::Vote::Decide(subject, decision).into()
     }
 
     /// Decodes untrusted bytes from the log.

@@ -60,6 +60,8 @@ pub(crate) struct Diary {
     has_rerun_late: bool,
     /// How many reruns were known as repeats, and how many were refused as taken.
     pub reruns: [u64; 2],
+    /// The revision of its approval.
+    approval: Revision,
     /// The highest tag that was sent to the node.
     pub sent: usize,
     /// The highest tag whose fate is known.
@@ -225,7 +227,7 @@ impl Client {
             }
         };
         let command = match task {
-            Task::Approve => Command::Approve(scenario.proposal(night)),
+            Task::Approve => Command::Approve(scenario.proposal(night), diary.approval),
             Task::Submit(tag) => {
                 diary.sent = tag;
                 let sender = if habits.keyed { Sender::Blind } else { Sender::Reader };
@@ -238,7 +240,7 @@ impl Client {
                 Command::Submit { session, offer }
             }
             Task::CutOff => Command::CutOff(session),
-            Task::Cancel => Command::Cancel(session),
+            Task::Cancel => Command::cancel(session),
         };
         (Errand { night, task }, command)
     }
@@ -258,6 +260,15 @@ impl Client {
             (Task::Approve, Ok(_) | Err(Refusal::Closed(_) | Refusal::Ended(..))) => {
                 diary.told.approved = true
             }
+            // An operator has spoken meanwhile. The bank approves anew only if that left it without terms.
+            (Task::Approve, Err(Refusal::Overruled(_, standing))) => {
+                diary.told.approved =
+                    standing.value.digest() == Some(scenario.proposal(night).digest());
+                if !diary.told.approved {
+                    diary.approval = standing.revision.next().unwrap_or(Revision::MAX);
+                }
+            }
+            (Task::Submit(_) | Task::CutOff, Err(Refusal::Unknown(_))) if !diary.told.approved => {}
             (Task::Submit(tag), Ok(Reply::Submitted(version))) => {
                 diary.told.versions.insert(*version, tag);
             }

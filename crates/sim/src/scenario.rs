@@ -24,6 +24,8 @@ pub struct Scenario {
     pub lies: Vec<(Party, How)>,
     /// Whether their false approvals and withdrawals may have any number, which costs them their books.
     pub rash_liars: bool,
+    /// Whether the banks' jobs also take other decisions, change their minds and run again.
+    pub decides: bool,
     /// Whom a cheating dealer cheats, if not a party of its own choice.
     pub victim: Option<Party>,
     /// How the network behaves.
@@ -131,6 +133,7 @@ impl Scenario {
             corrupt: PartySet::default(),
             lies: Vec::new(),
             rash_liars: false,
+            decides: false,
             victim: None,
             weather: Weather::calm(),
             plots: Vec::new(),

@@ -6,11 +6,11 @@ import json
 import os
 import re
 import ssl
-import time
 import uuid
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import date, datetime
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias, Unpack
 from urllib.parse import quote, urlencode
@@ -30,7 +30,8 @@ class Client:
     """A bank's own node. Every request is safe to repeat.
 
     A `timeout` is in seconds, and `None` waits for ever. Passing it raises `TimeoutError`. A
-    dictionary that is returned is the API's answer as it stands.
+    dictionary that is returned is the API's answer as it stands. A decision, such as `approve` or
+    `cancel`, returns only once the ledger has it.
     """
 
     def __init__(self, url: str, token: str, *, ca: StrPath | None = None) -> None:
@@ -75,21 +76,24 @@ class Client:
         *,
         cutoff: datetime | None = None,
         cold: bool = False,
+        revision: int = 1,
+        timeout: float | None = None,
         **job: Unpack[Job],
     ) -> str:
         """Approves a session, and returns what it reveals and costs, in words.
 
         Its job is a `catalogue`, a `program` with `tables`, or the digest of another member's
         `proposal`. Without a `cutoff`, inputs close when a quorum has called `cut_off`. A likely
-        slip in the job gives a `CatalogueWarning` first, so a filter can stop the approval.
+        slip in the job gives a `CatalogueWarning` first, so a filter can stop the approval. Only
+        a higher `revision` replaces an approval, or takes a `cancel` back.
         """
         request = _request(session, describe_job(catalogue, job), cutoff, cold)
-        began = time.monotonic()
-        answer = self._line.ask("POST", "/v1/sessions?unless_warned=true", request)
+        decide = partial(self._line.decide, revision=revision, timeout=timeout)
+        answer = decide("POST", "/v1/sessions?unless_warned=true", request)
         for warning in answer["warnings"]:
             warnings.warn(warning, CatalogueWarning, stacklevel=2)
         if answer["warnings"]:
-            answer = self._line.since(began).ask("POST", "/v1/sessions", request)
+            answer = decide("POST", "/v1/sessions", request)
         return str(answer["explanation"])
 
     def terms(
@@ -129,9 +133,11 @@ class Client:
         follow: str | None = None,
         max_change_percent: int | None = None,
         cold: bool = False,
+        revision: int = 1,
+        timeout: float | None = None,
         **job: Unpack[Job],
     ) -> Json:
-        """Sets the standing order of a prefix.
+        """Sets the standing order of a prefix. Only a higher `revision` replaces one.
 
         `cutoff` is like `"17:00 America/New_York"`, or `"10:00,14:00 Europe/London"` for several.
         With `follow`, the job may be left out, if the prefix has an order or has had a night.
@@ -148,12 +154,14 @@ class Client:
         has_job = follow is None or catalogue is not None or bool(job)
         program = describe_job(catalogue, job) if has_job else {"order": prefix}
         request = {"timetable": timetable, "program": program, "cold": cold}
-        began = time.monotonic()
         # The warnings come first, so that a filter can stop the order.
         preview = self._line.ask("POST", "/v1/preview", _request(prefix, program, None, cold))
         for warning in preview["warnings"]:
             warnings.warn(warning, CatalogueWarning, stacklevel=2)
-        return dict(self._line.since(began).ask("PUT", "/v1/schedule", request))
+        order = self._line.decide(
+            "PUT", "/v1/schedule", request, revision=revision, timeout=timeout
+        )
+        return dict(order)
 
     def change_holidays(
         self,
@@ -161,9 +169,9 @@ class Client:
         *,
         add: Iterable[date | str] = (),
         remove: Iterable[date | str] = (),
+        timeout: float | None = None,
     ) -> Json:
         """Adds or removes holidays, and leaves the rest of a standing order as it is."""
-        began = time.monotonic()
         order = self.schedule(prefix)
         if order is None:
             raise ValueError("there is no such standing order")
@@ -179,7 +187,7 @@ class Client:
             # The node's newest order may lack a date that this one has.
             "holidays_before": sorted(holidays - added),
         }
-        return dict(self._line.since(began).ask("PUT", "/v1/schedule", request))
+        return dict(self._line.decide("PUT", "/v1/schedule", request, timeout=timeout))
 
     def schedules(self) -> list[Json]:
         """The standing orders, each with its next session."""
@@ -190,9 +198,9 @@ class Client:
         answer = self._line.ask("GET", _schedule(prefix))
         return None if answer is None else dict(answer)
 
-    def clear_schedule(self, prefix: str | None = None) -> None:
+    def clear_schedule(self, prefix: str | None = None, *, timeout: float | None = None) -> None:
         """Ends a standing order. Sessions that it has approved go on."""
-        self._line.ask("DELETE", _schedule(prefix))
+        self._line.decide("DELETE", _schedule(prefix), timeout=timeout)
 
     def check(
         self,
@@ -280,21 +288,30 @@ class Client:
         """Which of this bank's books counts, and what became of a later one."""
         return dict(self._line.ask("GET", f"{_session(session)}/book"))
 
-    def cut_off(self, session: str) -> None:
+    def cut_off(self, session: str, *, timeout: float | None = None) -> None:
         """Says that a manual cut-off has come, or that a late session has waited enough."""
-        self._line.ask("POST", f"{_session(session)}/cutoff")
+        self._line.decide("POST", f"{_session(session)}/cutoff", timeout=timeout)
 
-    def extend(self, session: str, to: datetime) -> None:
+    def extend(self, session: str, to: datetime, *, timeout: float | None = None) -> None:
         """Votes to move a session's timed cut-off. Its receipts stand."""
-        self._line.ask("POST", f"{_session(session)}/extend", {"cutoff_unix_s": _unix_s(to)})
+        request = {"cutoff_unix_s": _unix_s(to)}
+        self._line.decide("POST", f"{_session(session)}/extend", request, timeout=timeout)
 
-    def cancel(self, session: str) -> None:
-        """Votes to cancel a session that is not sealed."""
-        self._line.ask("POST", f"{_session(session)}/cancel")
+    def cancel(self, session: str, *, timeout: float | None = None) -> None:
+        """Ends this bank's approval of a session. If it has opened, that is a vote to cancel."""
+        self._line.decide("POST", f"{_session(session)}/cancel", timeout=timeout)
 
-    def abandon(self, session: str, *, withdraw: bool = False) -> None:
+    def abandon(
+        self,
+        session: str,
+        *,
+        withdraw: bool = False,
+        revision: int = 1,
+        timeout: float | None = None,
+    ) -> None:
         """Votes to abandon a sealed session that cannot finish, or withdraws that vote."""
-        self._line.ask("DELETE" if withdraw else "POST", f"{_session(session)}/abandon")
+        method, path = "DELETE" if withdraw else "POST", f"{_session(session)}/abandon"
+        self._line.decide(method, path, revision=None if withdraw else revision, timeout=timeout)
 
     def wait(
         self,

@@ -5,6 +5,7 @@ from __future__ import annotations
 import http.client
 import json
 import math
+import operator
 import os
 import socket
 import ssl
@@ -80,12 +81,6 @@ class Line:
     """The owner needs none."""
     trusted: ssl.SSLContext | None = None
     answer_s: float = _ANSWER_S
-    age_s: float = 0
-    """How long ago an earlier run first tried what this line sends."""
-
-    def since(self, began: float) -> Line:
-        """This line for a later request of a call that began then, by the monotonic clock."""
-        return replace(self, age_s=time.monotonic() - began)
 
     def ask(
         self, method: str, path: str, body: Body = None, headers: Mapping[str, str] | None = None
@@ -100,19 +95,48 @@ class Line:
         self, method: str, path: str, body: Body = None, headers: Mapping[str, str] | None = None
     ) -> bytes:
         """One request, with its answer as it comes."""
-        began = time.monotonic()
-        deadline = began + self.answer_s
+        deadline = time.monotonic() + self.answer_s
         while True:
-            # By this a decision that is sent again keeps its place in time.
-            age = {"Tidewater-Age-Ms": str(int((self.age_s + time.monotonic() - began) * 1000))}
             try:
-                return self._send(method, path, body, {**age, **(headers or {})})
+                return self._send(method, path, body, headers or {})
             except _NotYet:
                 # The first refusal may itself have waited through a long pause.
                 deadline = min(deadline, time.monotonic() + _CATCH_UP_S)
                 if time.monotonic() > deadline:
                     raise
                 time.sleep(_RETRY_S)
+
+    def decide(
+        self,
+        method: str,
+        path: str,
+        body: Body = None,
+        *,
+        revision: int | None = None,
+        timeout: float | None = None,
+    ) -> Any:
+        """Sends a decision, again and again until the ledger has it or refuses it.
+
+        A node that has never answered has nothing to wait for.
+        """
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        path += "&" if "?" in path else "?"
+        path += "" if revision is None else f"revision={operator.index(revision)}&"
+        has_answered = False
+        while True:
+            left = max(deadline - time.monotonic(), 0)
+            target = f"{path}wait_s={min(left, _POLL_S):.3f}"
+            try:
+                return json.loads(self.within(left)._send(method, target, body, {}) or b"null")
+            except (json.JSONDecodeError, UnicodeDecodeError):
+                raise TidewaterError("the answer is not a Tidewater node's") from None
+            except UnavailableError as error:
+                has_answered |= isinstance(error, _NotYet)
+                if not has_answered:
+                    raise
+                if time.monotonic() >= deadline:
+                    raise TimeoutError(f"after {timeout} s: {error}") from error
+            time.sleep(_RETRY_S)
 
     def poll(self, path: str, done: Callable[[Any], bool], timeout: float | None) -> Any:
         """Repeats a long poll. `path` ends where a query parameter may start."""
@@ -222,4 +246,4 @@ def _refusal(status: int, content: bytes) -> TidewaterError:
         return InvalidError(message)
     if code == "taken":
         return TakenError(message, problem["revision"])
-    return _NotYet(message) if code == "unavailable" else RefusedError(code, message)
+    return _NotYet(message) if code in ("unavailable", "pending") else RefusedError(code, message)

@@ -3,7 +3,12 @@
 use crate::scene::{Lie, Scene};
 use std::time::Duration;
 use tidewater_base::Party;
-use tidewater_protocol::{Effects, Message, Request, Urgency, Vote, avss, session};
+use tidewater_base::Revision;
+use tidewater_protocol::{
+    Effects, Message, Request, Urgency, Vote, avss,
+    decisions::{Decision, Subject},
+    session,
+};
 
 const PAUSE: Duration = Duration::from_millis(100);
 /// Far above the engine's own tickets.
@@ -108,9 +113,8 @@ impl Lie for JunkVotes {
         }
         let count = (limits.votes_per_party * scene.identity.committee().n).min(MOST_VOTES);
         let salt = scene.clock.now.as_millis();
-        effects.votes.extend(
-            (0..count).map(|at| session::Vote::Cancel(format!("{salt}.{at}"), salt as u64).into()),
-        );
+        let cancel = |name| Vote::decide(Subject::Approval(name), Decision::end(Revision::FIRST));
+        effects.votes.extend((0..count).map(|at| cancel(format!("{salt}.{at}"))));
     }
 }
 
@@ -137,7 +141,8 @@ impl Lie for Chatter {
         }
         if scene.clock.now >= self.next {
             self.next = scene.clock.now + Self::PAUSE;
-            effects.votes.push(session::Vote::Shed("-".repeat(self.length)).into());
+            let subject = Subject::Abandonment("-".repeat(self.length));
+            effects.votes.push(Vote::decide(subject, Decision::end(Revision::FIRST)));
         }
         effects.wake_at(self.next);
     }

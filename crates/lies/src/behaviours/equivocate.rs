@@ -1,8 +1,12 @@
 //! A liar whose votes contradict the honest ones. Its log's filter makes the forks.
 
 use crate::scene::{Lie, Scene};
-use tidewater_base::{Committee, Digest};
-use tidewater_protocol::{Effects, Motion, Vote, avss, membership, online, preprocessing, session};
+use tidewater_base::{Committee, Digest, Revision};
+use tidewater_protocol::{
+    Effects, Motion, Vote, avss,
+    decisions::{self, Decision, Subject, Value},
+    membership, online, preprocessing, session,
+};
 
 pub(super) struct Equivocate;
 
@@ -13,9 +17,10 @@ impl Lie for Equivocate {
         let votes = effects.votes.iter().filter_map(|vote| contradiction(committee, vote));
         let mut false_votes: Vec<_> = votes.map(|vote| scene.lie(vote)).collect();
         for vote in false_votes.iter_mut().filter(|_| scene.cast.is_rash) {
-            if let Vote::Session(session::Vote::Approve(_, serial)) = vote {
+            if let Vote::Decision(decisions::Vote::Decide(_, decision)) = vote {
                 // Above the true one, so that it counts wherever it is ordered.
-                *serial = serial.saturating_add(2);
+                decision.revision =
+                    Revision::new(decision.revision.get() + 2).unwrap_or(Revision::MAX);
             }
         }
         effects.votes.splice(..0, false_votes);
@@ -27,9 +32,11 @@ pub(crate) fn contradiction(committee: Committee, vote: &Vote) -> Option<Vote> {
     let mut vote = vote.clone();
     match &mut vote {
         // With as high a number, the liar's own engine would give way to it. Only a rash one risks that.
-        Vote::Session(session::Vote::Approve(terms, serial)) => {
-            (terms.proposal, *serial) = (Digest::default(), serial.saturating_sub(1))
+        Vote::Decision(decisions::Vote::Decide(Subject::Approval(_), decision)) => {
+            let lower = Revision::try_from(decision.revision.get().checked_sub(1)?).ok()?;
+            *decision = Decision::start(lower, Value::Digest(Digest::default()))
         }
+        Vote::Terms(terms) => terms.proposal = Digest::default(),
         Vote::Membership(own) => own.stage = membership::Stage::Approved,
         Vote::In(_, Motion::Avss(avss::Motion::Judge { fault, .. })) => {
             *fault = if *fault == avss::Fault::Nobody {

@@ -7,11 +7,8 @@ use crate::{
 use bytes::Bytes;
 use rand_chacha::ChaCha8Rng;
 use std::{ops::Range, time::Duration};
-use tidewater_base::Identity;
-use tidewater_protocol::{
-    Effects, Message, Vote,
-    session::Vote::{Approve, Cancel},
-};
+use tidewater_base::{Identity, Revision};
+use tidewater_protocol::{Effects, Message, Vote, decisions::Vote::Decide};
 
 /// Far above the engine's own tickets.
 const FIRST_TICKET: u64 = 1 << 48;
@@ -84,7 +81,12 @@ impl Noise {
         }
         let mut vote = || if self.burst.reckless { any.vote() } else { any.idle_vote() };
         let numbered = |vote| if scene.cast.is_rash { vote } else { below_own_words(vote) };
-        effects.votes.extend((0..self.burst.votes).map(|_| numbered(vote())));
+        // Terms count only behind their approval.
+        let backed = |vote| match vote {
+            Vote::Terms(terms) => Vote::approval(terms).into(),
+            other => vec![other],
+        };
+        effects.votes.extend((0..self.burst.votes).flat_map(|_| backed(vote())).map(numbered));
         self.bursts += 1;
         scene.lie(());
     }
@@ -103,10 +105,10 @@ impl Lie for Noise {
     }
 }
 
-/// A word with a higher number would make the liar's own engine drop its approval, and its book.
+/// A decision with a higher revision would make the liar's own engine drop its approval, and its book.
 fn below_own_words(mut vote: Vote) -> Vote {
-    if let Vote::Session(Approve(_, serial) | Cancel(_, serial)) = &mut vote {
-        *serial = 0;
+    if let Vote::Decision(Decide(_, decision)) = &mut vote {
+        decision.revision = Revision::IMPORTED;
     }
     vote
 }

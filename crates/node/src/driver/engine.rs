@@ -21,9 +21,7 @@ use std::{
 };
 use tidewater_base::{Disk, DiskError, Identity, fresh_entropy};
 use tidewater_net::Permit;
-use tidewater_protocol::{
-    Bequest, Clock, Conduct, Effects, Engine, Input, Limits, Message, Refusal, Reply,
-};
+use tidewater_protocol::{Clock, Conduct, Effects, Engine, Input, Limits, Message, Refusal, Reply};
 use tidewater_store::{Durable, WriteBehind};
 
 /// The status is published at most this often, since a busy engine takes thousands of turns a second.
@@ -33,7 +31,6 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 
 /// The engine with its disk and clock.
 pub(crate) struct EngineSeat {
-    bank: String,
     conduct: Box<dyn Conduct + Send>,
     disk: EngineDisk<WriteBehind>,
     start: Instant,
@@ -62,7 +59,6 @@ impl EngineSeat {
             None => Box::new(engine),
         };
         Self {
-            bank: identity.roster.cards()[identity.me].name.clone(),
             conduct,
             disk,
             start: Instant::now(),
@@ -70,14 +66,6 @@ impl EngineSeat {
             outbox: TurnOutbox::new(identity.committee()),
             throttle: MessageThrottle::new(identity.committee().n),
         }
-    }
-
-    /// Keeps the bank's words of a roster that ends. Its results are in the archive already.
-    pub fn retire(mut self, hub: &Hub, transfer: &Bequest) -> Result<(), DiskError> {
-        let earlier = hub.archive.carried(&self.bank)?;
-        let words = self.conduct.engine().to_carry(&mut self.disk, earlier, transfer);
-        self.disk.commit_new_entries()?;
-        hub.archive.set_carried(Some(words))
     }
 
     fn clock(&self) -> Clock {
@@ -171,16 +159,10 @@ impl EngineSeat {
         } else {
             Arc::new(names.opened().cloned().collect())
         };
-        let approved = status.sessions.iter().filter(|own| own.approved).map(|own| &own.name);
-        let earlier = hub.view().declined_earlier;
-        let declined = earlier.updated(approved, engine.declined().iter()).into();
-        let taking_back = engine.taking_back(|name| earlier.contains(name)).into();
         move || {
             logs::changes(&service.identity.roster, &hub.view().engine, &status);
             hub.update(|view| {
                 view.opened = opened;
-                view.declined = declined;
-                view.taking_back = taking_back;
                 if status.active {
                     view.confirmed = Some(status.decisions.clone());
                 }

@@ -95,20 +95,11 @@ impl RunningRoster {
         }
         let successions = hub.archive.terms()?.into_iter().filter_map(|term| term.succession);
         let successions = Vec::from_iter(successions.map(|signed| signed.statement));
-        let orders = successions
-            .iter()
-            .rev()
-            .find_map(|it| it.carried().orders.get(service.bank()))
-            .cloned();
         if let Some(beginning) = past::beginning(hub, &service.identity.roster, successions) {
             service.tell(beginning);
         }
         service.tell(Input::Means(hub.means(&service.identity.roster)));
-        service.tell(Input::Carried(hub.archive.carried(service.bank())?));
-        hub.update(|view| {
-            view.service = Some(service.clone());
-            view.orders.inherited = orders.map(Arc::new);
-        });
+        hub.update(|view| view.service = Some(service.clone()));
 
         let filter = host.hooks.log_filter.as_mut().map(|make| make(&service.identity));
         let shared = service.clone();

@@ -8,9 +8,8 @@ use crate::{
     Error, Folder, RosterFile,
     api::{ResultSummary, Term, upgrading, verify_lineage},
     archive::{ACCUSATIONS, BANK},
-    driver::EngineSeat,
     files,
-    hub::{Approved, Declined, Hub},
+    hub::{Approved, Hub},
     upgrade::Trial,
 };
 use std::{collections::BTreeMap, fs, sync::Arc};
@@ -192,7 +191,6 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         && !files::exists(&folder.store_path(current.id()))?
     {
         // No engine checks its words against what the bank said there.
-        hub.archive.set_carried(None)?;
         hub.archive.set_terms(&[&lineage.terms[..], &[next]].concat())?;
         return settle(hub, trial);
     }
@@ -206,7 +204,6 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         && lineage.last_place(folder)?.is_some()
         && folder.identity().is_ok()
     {
-        hub.archive.set_carried(None)?;
         hub.archive.set_terms(&[Term { roster: RosterFile::from(&written), succession: None }])?;
         return settle(hub, trial);
     }
@@ -254,9 +251,7 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
     if let Some(bank) = bank.filter(|bank| keeper.as_ref() != Some(bank)) {
         hub.archive.transact(|disk| BANK.put(disk, &(), bank))?;
     }
-    let declined = bank.map(|bank| Declined::listed(&lineage.terms, bank));
     hub.update(|view| {
-        view.declined_earlier = declined.unwrap_or_default().into();
         view.with_results = Arc::new(with_results.map(|(roster, _)| roster.clone()).collect());
         view.unlisted = Arc::new(unlisted.collect());
         view.successor = successor;
@@ -351,9 +346,8 @@ fn later_terms(folder: &Folder, terms: &[Term]) -> Vec<Term> {
 }
 
 /// Keeps what outlives the stopped engine's roster, and commits to the next term.
-pub(super) fn switch(hub: &Hub, old: Digest, seat: EngineSeat, next: Term) -> Result<(), Error> {
+pub(super) fn switch(hub: &Hub, old: Digest, next: Term) -> Result<(), Error> {
     let transfer = &next.succession.as_ref().expect("only a proven term is switched to").statement;
-    seat.retire(hub, transfer.carried())?;
     // Only now is it sure that no other roster that was founded here will ever serve.
     erase_stores(hub, |store| store != old && store != transfer.successor())?;
     let mut terms = hub.archive.terms()?;

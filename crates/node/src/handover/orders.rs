@@ -133,7 +133,8 @@ fn check_time(view: &View, at: u64, force: bool) -> Result<(), Problem> {
         ));
     }
     let [before, after] = CLEARANCE_S;
-    let mut nights = view.orders.all.values().map(|order| order.next(at.saturating_sub(before)));
+    let mut nights =
+        view.given_orders().into_values().map(|order| order.next(at.saturating_sub(before)));
     match nights.find(|night| night.cutoff_unix_s < at + after && !force) {
         Some(night) => Err(Problem::invalid(format_args!(
             "the cut-off of {:?} is less than an hour before this roster's time, or two hours after it, so \

@@ -86,12 +86,12 @@ impl Supervisor {
             let hub = node.hub.clone();
             let roster = term.lineage.current().id();
             term.approve(&node, None)?;
-            let seat = term.running.stop(&hub, &node.runtime);
+            let is_sound = term.running.stop(&hub, &node.runtime).is_some();
             hub.failure().map_or(Ok(()), Err)?;
-            match (end?, seat) {
-                (End::Stop, _) | (_, None) => return Ok(Exit::Stopped),
-                (End::Switch(next), Some(seat)) => lineage::switch(&hub, roster, seat, *next)?,
-                (End::Proven(terms), Some(_)) => hub.archive.set_terms(&terms)?,
+            match (end?, is_sound) {
+                (End::Stop, _) | (_, false) => return Ok(Exit::Stopped),
+                (End::Switch(next), true) => lineage::switch(&hub, roster, *next)?,
+                (End::Proven(terms), true) => hub.archive.set_terms(&terms)?,
             }
             let (lineage, _) = lineage::settle(&hub, &node.host.trial)?;
             let place =

@@ -95,8 +95,16 @@ impl Hub {
             let tokens = super::blocking(move || crate::tokens::imports(&hub)).await;
             let tokens = tokens.inspect_err(|cause| tracing::warn!(%cause, "the import waits"));
             if let (Some(service), Ok(tokens)) = (&view.service, tokens) {
-                // It is offered until the ledger shows it, so no refusal matters.
-                drop(service.command(decisions::Command::Import(tokens).into()).await);
+                let imports = &view.orders.imports;
+                let orders =
+                    imports.orders.iter().map(|(prefix, it)| (Subject::Order(prefix.clone()), *it));
+                let all = orders.chain(tokens).collect();
+                // The cancellations come first, as they act at once, and the orders only from the ledger.
+                let cancels = imports.cancelled.iter().cloned().map(Command::cancel);
+                for command in cancels.chain([decisions::Command::Import(all).into()]) {
+                    // The import is offered until the ledger shows it, so no refusal matters.
+                    drop(service.command(command).await);
+                }
             }
             self.view_when(10 * RETRY, |view| !is_due(view)).await;
         }

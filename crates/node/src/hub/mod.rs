@@ -1,12 +1,9 @@
 //! What the node's threads, its schedule and its API share.
 
-#[allow(dead_code)]
 mod deciding;
-mod declined;
 pub(crate) mod lanes;
 mod view;
 
-pub(crate) use declined::Declined;
 pub(crate) use tidewater_clock::unix_ms;
 pub(crate) use view::{Approved, View};
 
@@ -38,6 +35,8 @@ pub(crate) struct Hub {
     pub changes: Arc<Changes>,
     pub recent: Recent,
     pub changing_tokens: tokio::sync::Mutex<()>,
+    /// Held from reading the orders until a change of one is posted.
+    pub ordering: tokio::sync::Mutex<()>,
     writing: Mutex<()>,
     view: watch::Sender<View>,
     /// Set once, when the node must stop.
@@ -49,8 +48,11 @@ impl Hub {
         let view = View {
             results: archive.summaries(unix_ms())?.into(),
             orders: OrdersView {
-                all: archive.transact(store::all)?.into(),
-                changes: archive.transact(store::changes)?.into(),
+                documents: archive.transact(store::all)?.into(),
+                imports: archive
+                    .transact(|disk| store::IMPORTS.get(disk, &()))?
+                    .unwrap_or_default()
+                    .into(),
                 ..OrdersView::default()
             },
             fates: archive.transact(fates)?.into(),
@@ -68,6 +70,7 @@ impl Hub {
             changing_tokens: Default::default(),
             folder,
             archive,
+            ordering: Default::default(),
             writing: Mutex::default(),
             view,
             end,
@@ -104,6 +107,10 @@ impl Hub {
     pub async fn ended(&self) {
         // The sender is in `self`, so the wait cannot fail.
         let _ = self.end.subscribe().wait_for(Option::is_some).await;
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.end.borrow().is_some()
     }
 
     pub fn failure(&self) -> Option<Error> {

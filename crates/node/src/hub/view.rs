@@ -1,6 +1,5 @@
 //! The node's state as its API, its schedule and its supervisor see it.
 
-use super::Declined;
 use crate::{
     api::{ApiCertificate, Code, Problem, ResultSummary, Term},
     fates::{Fate, Fates},
@@ -14,7 +13,9 @@ use std::{
 };
 use tidewater_base::{Digest, Roster};
 use tidewater_program::Plan;
-use tidewater_protocol::{Accusation, Ending, Refusal, SessionStatus, Status, Usage};
+use tidewater_protocol::{
+    Accusation, Ending, Refusal, SessionStatus, Status, Usage, decisions::Subject,
+};
 
 /// The published state of the node. It holds only what is durable, and is cheap to clone.
 #[derive(Clone, Default)]
@@ -27,11 +28,6 @@ pub(crate) struct View {
     pub plans: Arc<BTreeMap<String, (Digest, Plan)>>,
     /// The names of all sessions that have opened under this roster.
     pub opened: Arc<BTreeSet<String>>,
-    pub declined: Arc<Declined>,
-    /// Those of them that the transfers list.
-    pub declined_earlier: Arc<Declined>,
-    /// The names on which the bank has taken back a vote to cancel or to abandon, until the log has that.
-    pub taking_back: Arc<BTreeSet<String>>,
     /// In the order in which they arrived here.
     pub results: Arc<Vec<ResultSummary>>,
     /// The fingerprints of the rosters that this node knows of, oldest first.
@@ -81,6 +77,11 @@ impl View {
 
     pub fn has_approved(&self, name: &str) -> bool {
         self.session(name).is_some_and(|session| session.approved)
+    }
+
+    /// Whether the bank's last word on a night that is not over is `cancel`.
+    pub fn has_cancelled(&self, name: &str) -> bool {
+        self.engine.decisions.has_ended(&Subject::Approval(name.to_owned()))
     }
 
     pub fn result(&self, name: &str) -> Option<&ResultSummary> {
@@ -191,6 +192,11 @@ impl View {
             let message =
                 format!("an earlier roster ran {name:?}, and this node has no result of it");
             return Problem::new(Code::Closed, message);
+        }
+        // The ledger has the approval, and the node is fetching its terms.
+        let is_approved = self.engine.decisions.approvals().any(|(own, _)| own == name);
+        if is_approved && self.session(name).is_some() {
+            return Refusal::CatchingUp.into();
         }
         let Some(when) = self.awaited_approval(name) else {
             return Refusal::Unknown(name.to_owned()).into();

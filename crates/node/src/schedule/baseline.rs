@@ -77,15 +77,6 @@ pub(super) fn before(hub: &Hub, order: &Standing, name: &str) -> Result<Option<B
     newest_of(hub, order, opened(&view, order, name).into_iter().chain(delivered).collect())
 }
 
-/// The last night before the session `name` that is running or whose result is kept, with its own program.
-pub(super) fn as_run(hub: &Hub, order: &Standing, name: &str) -> Result<Option<Baseline>, Problem> {
-    let view = hub.view();
-    let mut nights = opened(&view, order, name);
-    nights.extend(delivered(order.results_before(&view, name), &outlived(hub, &view)?));
-    let is_night = |name: &str, cutoff_s| order.is_night(name, cutoff_s);
-    newest(hub, &order.timetable.prefix, &nights, is_night, |night| renewed(hub, night).map(Some))
-}
-
 fn opened<'a>(view: &'a View, order: &Standing, name: &str) -> Nights<'a> {
     order.running_before(view, name).map(|it| (it.name.clone(), Source::Running(it))).collect()
 }

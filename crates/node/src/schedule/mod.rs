@@ -1,27 +1,23 @@
 //! What approves each session of the standing orders.
 //!
 //! `night` attends to one session. It has `scales` weigh the members' offers against the `baseline`,
-//! by the rule in `changes`, and takes the one that `choice` picks. `record` keeps the log's list of the
-//! orders, and `inherited` holds back those of an earlier release that may be a backup's.
+//! by the rule in `changes`, and takes the one that `choice` picks. `orders` says which orders stand.
 
 mod baseline;
 mod changes;
 mod choice;
 mod endings;
-mod inherited;
 mod night;
-mod record;
+mod orders;
 mod scales;
 mod status;
 mod unrun;
 
 pub(crate) use baseline::job_of;
-pub(crate) use inherited::check as check_inherited;
-pub(crate) use record::{clear, set};
-pub(crate) use status::OUTDATED;
+pub(crate) use orders::set;
 
 use crate::{
-    api::{Problem, Scheduled},
+    api::Scheduled,
     hub::{Hub, View, blocking, unix_ms},
     proposals,
     standing::{Remark, Standing},
@@ -30,47 +26,32 @@ use crate::{
 use night::DueSession;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tidewater_base::Digest;
-use tidewater_protocol::{Input, OrderTag, Phase};
+use tidewater_protocol::{Input, Phase};
 
 /// How long after its cut-off a bank that was away still joins by itself a night that has not opened.
 const LATEST_JOIN_S: u64 = 7 * 86_400;
 const PAUSE: Duration = Duration::from_secs(1);
-
-/// Makes the order that stands for the session of this name pass over it.
-pub(crate) async fn skip(hub: &Arc<Hub>, name: String) -> Result<(), Problem> {
-    let orders = hub.view().given_orders();
-    let Some(order) = orders.values().find(|order| order.named(&name).is_some()) else {
-        return Ok(());
-    };
-    record::skip(hub, order.timetable.prefix.clone(), name).await
-}
 
 /// Approves each session when it is due, for as long as the node runs.
 pub(crate) async fn keep(hub: Arc<Hub>) {
     let mut nights = BTreeMap::<String, DueSession>::new();
     let mut last_saved = BTreeMap::new();
     let mut faults = BTreeMap::new();
-    let mut doubts = inherited::Doubts::default();
     let mut is_first = true;
     loop {
-        let view = record::settled_view(&hub).await;
         // A failed disk has stopped the node.
+        drop(orders::erase_spent(&hub).await);
+        let view = hub.view();
         drop(endings::save(&hub, &view, std::mem::take(&mut is_first)).await);
         let now_s = unix_ms() / 1000;
         let mut earlier = std::mem::take(&mut nights);
         let mut remarks = BTreeMap::new();
-        for order in view.orders.all.values() {
+        for order in view.given_orders().values() {
             save_last_night(&hub, order, now_s, &mut last_saved).await;
             let next = order.upcoming(&view, now_s);
-            if view.change_of(&order.timetable.prefix).is_some() {
-                continue;
-            }
-            let objection = match view.is_outdated(order) {
-                true => Some(Remark::error(OUTDATED.into())),
-                false => doubts.of(&hub, order).await,
-            };
-            if let Some(remark) = objection {
-                remarks.insert(next.name, remark);
+            if !view.is_in_force(order) {
+                remarks
+                    .extend(view.objection(order).map(|cause| (next.name, Remark::error(cause))));
                 continue;
             }
             for due in due_sessions(&view, order, now_s) {
@@ -88,9 +69,10 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
         let offers =
             |view: &View| Vec::from_iter(view.engine.approvals.iter().map(|it| it.proposal));
         let has_news = |new: &View| {
-            !Arc::ptr_eq(&new.orders.all, &view.orders.all)
+            !Arc::ptr_eq(&new.orders.documents, &view.orders.documents)
                 || new.engine.last_ended != view.engine.last_ended
-                || new.engine.edition != view.engine.edition
+                || new.engine.decisions != view.engine.decisions
+                || new.engine.active != view.engine.active
                 || offers(new) != offers(&view)
         };
         hub.view_when(PAUSE, has_news).await;
@@ -110,8 +92,8 @@ fn seek_followed_terms(view: &View, order: &Standing, name: &str) {
     }
 }
 
-/// An order's tag, and a roster's fingerprint.
-type Case = (Option<OrderTag>, Digest);
+/// An order's digest, and a roster's fingerprint.
+type Case = (Digest, Digest);
 
 /// Why an order's job cannot run under the roster in service, if it cannot. `known` has the answer for
 /// each prefix, with the order and the roster that it is for.
@@ -123,7 +105,7 @@ async fn fault_of(
 ) -> Option<Remark> {
     let service = view.service.as_ref()?;
     let prefix = &order.timetable.prefix;
-    let case = (order.tag, service.identity.roster.id());
+    let case = (order.digest, service.identity.roster.id());
     if known.get(prefix).is_none_or(|(checked, _)| *checked != case) {
         let (proposal, banks) = (order.proposal(night), service.banks());
         let refusal = blocking(move || proposals::preview(&proposal, &banks)).await.err();
@@ -160,7 +142,7 @@ fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
     if !view.engine.active {
         return Vec::new();
     }
-    let unopened = view.engine.approvals.iter().filter(|other| !other.declined);
+    let unopened = view.engine.approvals.iter();
     let open = view.engine.sessions.iter().filter(|session| session.phase == Phase::Open);
     let mut waiting: Vec<_> =
         unopened.map(|other| &other.name).chain(open.map(|session| &session.name)).collect();
@@ -176,7 +158,7 @@ fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
     let is_settled = |name: &str| {
         let is_joined = view.has_approved(name) && terms::opened(view, name).is_some();
         is_joined
-            || view.declined.contains(name)
+            || view.has_cancelled(name)
             || view.result(name).is_some()
             || view.ran_earlier(name)
     };
@@ -211,9 +193,11 @@ fn publish(hub: &Hub, seen: &View, mut remarks: BTreeMap<String, Remark>) {
             tracing::warn!(session, cause, "the standing order cannot approve its session");
         }
     }
-    if remarks != *old.remarks || !Arc::ptr_eq(&old.attended, &old.all) {
+    let in_force = old.documents.values().filter(|order| seen.is_in_force(order));
+    let attended = Vec::from_iter(in_force.map(|order| order.digest));
+    if remarks != *old.remarks || attended != old.attended {
         hub.update(|view| {
-            view.orders.attended = old.all.clone();
+            view.orders.attended = attended;
             view.orders.remarks = Arc::new(remarks);
         });
     }

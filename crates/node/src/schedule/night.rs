@@ -19,7 +19,10 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::{Digest, PartySet};
-use tidewater_protocol::{MAX_APPROVALS, Phase, SessionStatus};
+use tidewater_protocol::{
+    MAX_APPROVALS, Phase, SessionStatus,
+    decisions::{Decision, Subject},
+};
 
 /// How long a bank that comes late waits for terms that are on their way, before it falls back.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -54,8 +57,8 @@ impl DueSession {
         Self { order, night, began, scales: None, weighed: BTreeMap::new(), refusal: None }
     }
 
-    pub fn is_of(&self, order: &Arc<Standing>) -> bool {
-        Arc::ptr_eq(&self.order, order)
+    pub fn is_of(&self, order: &Standing) -> bool {
+        self.order.digest == order.digest
     }
 
     pub async fn attend(&mut self, hub: &Arc<Hub>, now_s: u64) -> Remark {
@@ -138,7 +141,7 @@ impl DueSession {
                     && stage >= ApprovalStage::Halfway
                     && terms.kind == OfferKind::Fallback;
                 let is_usual = self.followed().is_none() && terms.digest == scales.own.digest;
-                self.approve(hub, terms, is_fallback && !is_usual).await?;
+                self.approve(hub, terms, self.standing(&view), is_fallback && !is_usual).await?;
                 Ok(Remark::default())
             }
             None => {
@@ -159,9 +162,10 @@ impl DueSession {
     ) -> Result<Remark, Problem> {
         self.read(hub, scales, digest).await?;
         let terms = self.known(scales, digest).expect("they have just been read");
-        let is_own = hub.view().session(&self.night.name).is_some_and(|session| session.logged);
+        let standing = self.standing(&hub.view());
+        let is_own = standing.and_then(Decision::in_force) == Some(digest);
         if is_own || terms.kind.is_taken_if_backed(self.followed().is_some()) {
-            self.approve(hub, terms, false).await?;
+            self.approve(hub, terms, standing, false).await?;
             return Ok(Remark::default());
         }
         let name = &self.night.name;
@@ -170,6 +174,11 @@ impl DueSession {
              {name}`, and approve them by hand"
         );
         Ok(Remark::error(error))
+    }
+
+    /// The bank's decision on this night, which the order may amend.
+    fn standing(&self, view: &View) -> Option<Decision> {
+        view.engine.decisions.latest(&Subject::Approval(self.night.name.clone()))
     }
 
     fn followed(&self) -> Option<&String> {
@@ -266,21 +275,20 @@ impl DueSession {
         &self,
         hub: &Arc<Hub>,
         terms: &Weighed,
+        standing: Option<Decision>,
         is_fallback: bool,
     ) -> Result<(), Problem> {
         let view = hub.view();
         // The bank may have changed the order, or cancelled this session, while terms were weighed.
-        let present = view.orders.all.get(&self.order.timetable.prefix);
         let session = &self.night.name;
-        let present = present.filter(|order| view.change_of(&order.timetable.prefix).is_none());
-        if !present.is_some_and(|order| self.is_of(order)) || view.declined.contains(session) {
+        if !view.is_in_force(&self.order) || view.has_cancelled(session) {
             return Ok(());
         }
         if !self.has_room(&view) {
             return Ok(());
         }
         let earlier = view.session(session).filter(|own| own.approved).map(|own| own.proposal);
-        proposals::approve(hub, terms.proposal.clone()).await?;
+        proposals::approve_by_order(hub, terms.proposal.clone(), standing).await?;
         let mut detail = format!("{session} on the terms {}", terms.digest);
         if is_fallback {
             tracing::warn!(session, "the standing order fell back on last night's tables");

@@ -11,9 +11,7 @@ use tidewater_base::Digest;
 
 /// How far back a night can be missing.
 const LOOK_BACK_S: u64 = 31 * 86_400;
-pub(crate) const OUTDATED: &str = "the bank has replaced or cleared this order, which a restore has \
-    brought back. It approves nothing, so set it again";
-const PENDING: &str = "a change of this order waits for the members' log";
+const PENDING: &str = "a change of this order waits for the ledger";
 
 impl Standing {
     /// [`Standing::next`], but for sessions that this bank or a quorum has cancelled.
@@ -78,7 +76,7 @@ impl View {
 
     /// Whether this bank has cancelled a session, or a quorum has ended it.
     pub fn is_cancelled(&self, name: &str) -> bool {
-        self.declined.contains(name) || self.ending(name).is_some()
+        self.has_cancelled(name) || self.ending(name).is_some()
     }
 
     /// Whether a standing order goes on with the night after this one.
@@ -89,18 +87,19 @@ impl View {
     /// The digest of this bank's terms for each session that is open, or that it has approved. The log has
     /// its approvals that a restored disk lacks.
     pub fn own_approvals(&self) -> BTreeMap<&str, Digest> {
-        let me = self.service.as_ref().map(|service| service.identity.me);
-        let logged = self.engine.approvals.iter().filter(|terms| {
-            me.is_some_and(|me| terms.by.contains(&me)) && !self.declined.contains(&terms.name)
-        });
+        let approvals = self.engine.decisions.approvals();
+        let logged = approvals.filter(|(name, _)| !self.has_cancelled(name));
         let held = self.engine.sessions.iter().map(|session| (&*session.name, session.proposal));
-        logged.map(|terms| (&*terms.name, terms.proposal)).chain(held).collect()
+        logged.chain(held).collect()
     }
 
     /// The remark on a session, as the token of the request in hand may see it.
     fn remark(&self, order: &Standing, name: &str) -> Remark {
         if self.is_pending(order) {
             return Remark::note(PENDING.into());
+        }
+        if let Some(cause) = self.objection(order) {
+            return Remark::error(cause);
         }
         let remark = self.orders.remarks.get(name).cloned().unwrap_or_default();
         let may_read_terms = mandate::has_any(&[Right::Read, Right::Approve]);
@@ -109,11 +108,18 @@ impl View {
 
     /// Why an order approves nothing until it is set again, if so.
     pub fn objection(&self, order: &Standing) -> Option<String> {
-        let doubt = || self.remark(order, &order.upcoming(self, unix_ms() / 1000).name).error;
-        match self.is_outdated(order) {
-            true => Some(OUTDATED.into()),
-            false => order.is_inherited.then(doubt).flatten(),
-        }
+        let prefix = &order.timetable.prefix;
+        self.is_outdated(order).then(|| match self.decision_on(prefix) {
+            Some(standing) => format!(
+                "the bank has replaced this order, which a restore has brought back, so it approves \
+                 nothing. Run `tidewater recover`, or set it again with a `--revision` above {}",
+                standing.revision
+            ),
+            None => format!(
+                "this order is from before the upgrade and may be a backup's, so it approves nothing. \
+                 Confirm it with `tidewater schedule set {prefix}` and today's file, or clear it"
+            ),
+        })
     }
 
     /// Each order's next session, the earliest first.
@@ -142,8 +148,9 @@ impl View {
         let due = jiff::Timestamp::from_second(night.approval_unix_s as i64).ok()?;
         let remark = self.remark(order, name);
         match (remark.error, remark.note) {
-            _ if self.declined.contains(name) => Some(
-                "passes over it, as the bank has cancelled it; `tidewater approve` takes that back"
+            _ if self.has_cancelled(name) => Some(
+                "passes over it, as the bank has cancelled it; `tidewater approve` with a higher \
+                 `--revision` takes that back"
                     .into(),
             ),
             (Some(error), _) => Some(format!("cannot approve it: {error}")),

@@ -15,12 +15,7 @@ use crate::{
 };
 use axum::{Router, serve::ListenerExt};
 use std::{
-    fs,
-    net::SocketAddr,
-    os::unix::fs::PermissionsExt,
-    path::PathBuf,
-    sync::Mutex,
-    time::{Duration, Instant},
+    fs, net::SocketAddr, os::unix::fs::PermissionsExt, path::PathBuf, sync::Mutex, time::Duration,
 };
 use tokio::{
     net::{TcpListener, UnixListener, UnixStream},
@@ -40,8 +35,6 @@ const RENEWAL_PERIOD: Duration = Duration::from_secs(1);
 
 /// The API's sockets and port.
 pub(crate) struct Listeners {
-    /// No request has reached this process before then.
-    pub opened: Instant,
     admin: (UnixListener, SocketFile),
     tokens: (UnixListener, SocketFile),
     port: Option<Port>,
@@ -65,13 +58,12 @@ impl Drop for SocketFile {
 impl Listeners {
     /// The caller holds the data folder's lock, so an existing socket is a dead node's.
     pub async fn open(folder: &Folder, config: &Config) -> Result<Self, Error> {
-        let opened = Instant::now();
         let port = match config.api {
             Some(api) => Some(Port::open(folder, config, api).await?),
             None => None,
         };
         let (admin, tokens) = (bind(folder.admin_socket_path())?, bind(folder.socket_path())?);
-        Ok(Self { opened, admin, tokens, port })
+        Ok(Self { admin, tokens, port })
     }
 
     /// Where the port listens.

@@ -71,7 +71,8 @@ fn node(page: &mut Page, status: &Status) {
     }
     let interrupted = status.interrupted.len() as f64;
     one("interrupted_sessions", "Sessions that an upgrade interrupted.", interrupted);
-    let refused = status.orders.iter().any(|night| night.error.is_some());
+    let refused =
+        !status.lost_orders.is_empty() || status.orders.iter().any(|night| night.error.is_some());
     one("schedule_refused", "1 if a standing order cannot approve its session.", refused.into());
     let overdue = status.orders.iter().map(|order| {
         let since_s = order.missing.as_ref().map_or(u64::MAX, |night| night.cutoff_unix_s);

@@ -12,8 +12,6 @@ mod results;
 mod schedule;
 mod sessions;
 mod status;
-mod turns;
-#[allow(dead_code)]
 mod wire;
 
 pub(crate) use self::{
@@ -45,7 +43,6 @@ pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
         .layer(from_fn(access::confirm))
         .layer(from_fn(bodies::receive))
         .layer(from_fn_with_state(hub.clone(), access::guard))
-        .layer(from_fn_with_state(turns::Turns::since(listeners.opened), turns::number))
         // These hold nothing about the consortium, so they need no token.
         .route("/", get(no_page))
         .route("/healthz", get("ok\n"))

@@ -2,14 +2,13 @@
 
 use super::{
     access::{Detail, detail},
-    turns::{Subject, Turn, word_of},
-    wire::parse,
+    wire::{LedgerWait, Numbered, parse},
 };
 use crate::{
     api::*,
     hub::{Hub, View, blocking, parsing, unix_ms},
     proposals,
-    schedule::{self, OUTDATED, job_of},
+    schedule::{self, job_of},
     standing::Standing,
     terms,
 };
@@ -20,9 +19,12 @@ use axum::{
 };
 use bytes::Bytes;
 use serde::Deserialize;
-use std::{sync::Arc, time::Duration};
-use tidewater_base::Digest;
-use tidewater_protocol::MAX_ORDERS;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tidewater_base::{Digest, Precedence, Revision, fresh_entropy};
+use tidewater_protocol::{
+    Refusal,
+    decisions::{Command, Subject, Value},
+};
 use utoipa::IntoParams;
 
 /// How long setting an order waits for it to approve a session that is due.
@@ -41,17 +43,15 @@ impl WhichOrder {
         match &self.prefix {
             Some(prefix) => Ok(all.get(prefix).cloned()),
             None if all.len() <= 1 => Ok(all.into_values().next()),
-            None => Err(Problem::invalid(format_args!("name a prefix; {}", prefixes(view)))),
+            None => {
+                Err(Problem::invalid(format_args!("name a prefix; {}", listed(all.into_keys()))))
+            }
         }
     }
 }
 
-fn prefixes(view: &View) -> String {
-    let all = Vec::from_iter(view.given_orders().into_keys());
-    if all.is_empty() {
-        return "this bank has no standing order".into();
-    }
-    format!("this bank has standing orders for {}", all.join(", "))
+fn listed(prefixes: impl IntoIterator<Item = String>) -> String {
+    format!("this bank has standing orders for {}", Vec::from_iter(prefixes).join(", "))
 }
 
 /// List the standing orders, each with its next session.
@@ -77,58 +77,21 @@ pub(super) async fn schedule(
 }
 
 /// Set the standing order of a prefix. It applies to sessions that this bank has not yet approved.
-#[utoipa::path(put, path = "/v1/schedule", request_body = ScheduleRequest,
-    responses((status = OK, body = Schedule, description = "The order is in the log, and on disk.")))]
+#[utoipa::path(put, path = "/v1/schedule", params(Numbered, LedgerWait), request_body = ScheduleRequest,
+    responses((status = OK, body = Schedule, description = "The ledger has the order.")))]
 pub(super) async fn set_schedule(
     State(hub): State<Arc<Hub>>,
-    Extension(turn): Extension<Turn>,
+    Query(numbered): Query<Numbered>,
+    Query(wait): Query<LedgerWait>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Schedule>), Problem> {
+    let (revision, wait) = (numbered.revision()?, wait.duration()?);
     hub.view().service.as_ref().map_or(Ok(()), |service| service.check_membership())?;
     let own = hub.clone();
-    let read =
-        move || Ok((read_order(&own, &body)?, Digest::of_bytes("tidewater 1 request", &body)));
-    let ((order, source), word) = parsing(read).await?;
-    let turn = turn.since_first_try(word);
-    let prefix = order.timetable.prefix.clone();
-    let holidays = match &source {
-        JobSource::Holidays(before) => Some((before.clone(), order.timetable.holidays.clone())),
-        JobSource::Request | JobSource::Kept => None,
-    };
-    let is_holidays = holidays.is_some();
-    // Each date that it changes, and whether it adds that.
-    let changed = Vec::from_iter(holidays.iter().flat_map(|(before, after)| {
-        let dates =
-            before.iter().chain(after).filter(|it| before.contains(it) != after.contains(it));
-        dates.map(|date| (date.clone(), after.contains(date)))
-    }));
-    let keeps = |later: &Standing| {
-        let own = &later.timetable.holidays;
-        is_holidays && changed.iter().all(|(date, is_added)| own.contains(date) == *is_added)
-    };
-    let turns = async {
-        let any = turn.heed(Subject::Order(None)).await?;
-        let whole = Subject::Order(Some(prefix.clone()));
-        let holidays = Subject::Holidays(prefix.clone());
-        if is_holidays {
-            let own = turn.heed(whole).await?;
-            let subject =
-                |date: &String, is_added| Subject::Holiday(prefix.clone(), date.clone(), is_added);
-            for (date, is_added) in &changed {
-                turn.heed(subject(date, !is_added)).await?;
-            }
-            for (date, is_added) in &changed {
-                turn.join(subject(date, *is_added)).await;
-            }
-            turn.join(holidays).await;
-            return Ok((any, own));
-        }
-        turn.heed(holidays).await?;
-        Ok((any, turn.take(whole).await?))
-    };
-    let earlier = hub.view().orders.all.get(&prefix).cloned();
-    let make = move |view: &View, now_ms| source.apply(&order, view, now_ms);
-    let order = schedule::set(&hub, prefix.clone(), turns, make, keeps).await?;
+    let (order, source) = parsing(move || read_order(&own, &body)).await?;
+    let earlier = hub.view().newest_order(&order.timetable.prefix).cloned();
+    let make = move |view: &View, now_ms| source.apply(&order, revision, view, now_ms);
+    let order = schedule::set(&hub, wait, make).await?;
     if let Some(earlier) = earlier {
         replace_early_approvals(&hub, earlier, order.clone()).await?;
     }
@@ -136,7 +99,8 @@ pub(super) async fn set_schedule(
     let new = order.clone();
     let schedule = blocking(move || describe(&new, &view)).await?;
     // If a session is already due, the client may file to it straight after this answer.
-    let is_attended = |view: &View| Arc::ptr_eq(&view.orders.attended, &view.orders.all);
+    let is_attended =
+        |view: &View| view.orders.attended.contains(&order.digest) || !view.is_in_force(&order);
     hub.view_when(ATTENDANCE, is_attended).await;
     let Preview { name, proposal, .. } = &schedule.next;
     Ok((detail(format_args!("from {name}, on the terms {proposal}")), Json(schedule)))
@@ -152,41 +116,73 @@ enum JobSource {
 }
 
 impl JobSource {
-    /// The order as it is to stand, in place of any other of its prefix.
-    fn apply(&self, order: &Standing, view: &View, now_ms: u64) -> Result<Standing, Problem> {
+    /// The order as it is to stand, in place of any other of its prefix, and the decision on it.
+    fn apply(
+        &self,
+        order: &Standing,
+        revision: Revision,
+        view: &View,
+        now_ms: u64,
+    ) -> Result<(Arc<Standing>, Command), Problem> {
         let conflict = |cause: String| Err(Problem::new(Code::Conflict, cause));
-        let given = view.given_orders();
-        let earlier = given.get(&order.timetable.prefix);
-        if earlier.is_none() && given.len() >= MAX_ORDERS {
-            return conflict(format!("a bank has at most {MAX_ORDERS} standing orders; clear one"));
+        let prefix = &order.timetable.prefix;
+        let (standing, current) = (view.decision_on(prefix), view.newest_order(prefix));
+        let objection = view.given_orders().get(prefix).and_then(|shown| view.objection(shown));
+        let start = |new: Arc<Standing>| {
+            let command = Command::Start(new.subject(), revision, Value::Digest(new.digest));
+            Ok((new, command))
+        };
+        if let Self::Holidays(before) = self {
+            let Some((standing, present)) = standing.zip(current) else {
+                let gone = || {
+                    Err(Problem::new(
+                        Code::NotFound,
+                        format_args!("there is no order for {prefix:?}"),
+                    ))
+                };
+                return objection.map_or_else(gone, conflict);
+            };
+            let new = present
+                .with_holidays(before, &order.timetable.holidays)
+                .map_err(Problem::invalid)?;
+            let command = Command::Amend(new.subject(), standing, Value::Digest(new.digest));
+            return Ok((new.into(), command));
         }
-        let current = view.newest_order(&order.timetable.prefix).map(Arc::as_ref);
-        let set = |order: &Standing| order.clone().set_at(now_ms, current);
-        match self {
-            Self::Request => Ok(set(order)),
-            Self::Holidays(before) => match (earlier, current) {
-                (None, _) => Err(Problem::new(Code::NotFound, "the order was cleared meanwhile")),
-                (_, None) => conflict(OUTDATED.into()),
-                (_, Some(present)) => {
-                    let new = present.with_holidays(before, &order.timetable.holidays);
-                    Ok(set(&new.map_err(Problem::invalid)?).without_own_job(current))
+        let same = current.filter(|it| it.request == order.request);
+        match (revision.against(standing.map(|it| it.revision), same.is_some()), standing, same) {
+            (Precedence::Taken(_), Some(standing), _) => {
+                let mut refusal = Problem::from(Refusal::Overruled(order.subject(), standing));
+                if current.is_none() && !standing.ended {
+                    refusal.message +=
+                        ". This disk lacks that order; `tidewater recover` brings it back";
                 }
-            },
-            Self::Kept if current.is_some_and(|current| current.job != order.job) => {
-                conflict("the order got another job meanwhile; try again".into())
+                return Err(refusal);
             }
-            Self::Kept
-                if earlier.is_some() && current.is_none() && order.timetable.follow.is_none() =>
-            {
-                conflict(OUTDATED.into())
-            }
-            Self::Kept => Ok(set(order).without_own_job(current)),
+            (Precedence::Repeat, _, Some(same)) => return start(same.clone()),
+            _ => {}
         }
+        let current = current.map(Arc::as_ref);
+        let new = order.clone().set_at(now_ms, current);
+        let new = match (self, objection) {
+            (Self::Request, _) => new,
+            _ if current.is_some_and(|current| current.job != order.job) => {
+                return conflict("the order got another job meanwhile; try again".into());
+            }
+            (_, Some(objection)) if order.timetable.follow.is_none() => return conflict(objection),
+            _ => new.without_own_job(current),
+        };
+        start(new.salted(fresh_entropy()).into())
     }
 }
 
 fn read_order(hub: &Hub, body: &Bytes) -> Result<(Standing, JobSource), Problem> {
-    let ScheduleRequest { timetable, program, cold, holidays_before } = parse(body)?;
+    let ScheduleRequest { timetable, program, cold, holidays_before } =
+        parse(body).map_err(|problem| {
+            match problem.message.contains("unknown field `cutoff_utc`") {
+                true => Problem::invalid(r#"`cutoff_utc` is gone; give `"cutoff": "HH:MM UTC"`"#),
+                false => problem,
+            }
+        })?;
     let view = hub.view();
     let service = view.service()?;
     let banks = service.banks();
@@ -199,15 +195,14 @@ fn read_order(hub: &Hub, body: &Bytes) -> Result<(Standing, JobSource), Problem>
     if !is_amended && timetable.follow.as_ref().is_some_and(is_stranger) {
         return Err(Problem::invalid("`follow` must name another member"));
     }
-    if let Some(kept) = view.newest_order(&timetable.prefix).filter(|_| !is_own_job) {
-        schedule::check_inherited(hub, kept)?;
-    }
     let blame = proposals::blame(&program);
     let (job, taken_from) = match program {
         Program::Order(prefix) if prefix == timetable.prefix => job_of(hub, &prefix)?,
         program => (proposals::job(program, &banks).map_err(&blame)?, None),
     };
-    let order = Standing::new(timetable, job, cold).map_err(Problem::invalid)?;
+    let mut order = Standing::new(timetable, job, cold).map_err(Problem::invalid)?;
+    let given = (&order.timetable, is_own_job.then_some(&order.job), cold);
+    order.request = Digest::of("tidewater 1 order request", &given);
     if let Some(name) = taken_from.filter(|name| !order.is_night(name, None)) {
         let cause = format!(
             "{name} has a time that this timetable lacks, so it may be a side run, and the order \
@@ -241,58 +236,58 @@ async fn replace_early_approvals(
             let night = order.named(&session.name).filter(|_| order.timetable.follow.is_none())?;
             let is_unopened = terms::opened(&view, &session.name).is_none();
             let is_by_order = session.proposal == earlier.proposal(&then).digest();
-            (is_unopened && is_by_order).then(|| order.proposal(&night))
+            let standing = view.engine.decisions.latest(&Subject::Approval(session.name.clone()));
+            (is_unopened && is_by_order).then(|| (order.proposal(&night), standing))
         };
         Ok(view.engine.sessions.iter().filter_map(replacement).collect::<Vec<_>>())
     });
-    for proposal in replacements.await? {
+    for (proposal, standing) in replacements.await? {
         // If the session has opened meanwhile, the answer names it as unchanged.
-        drop(proposals::approve(hub, proposal).await);
+        drop(proposals::approve_by_order(hub, proposal, standing).await);
     }
     Ok(())
 }
 
 /// End a standing order. Sessions that it has approved go on.
-#[utoipa::path(delete, path = "/v1/schedule", params(WhichOrder),
-    responses((status = NO_CONTENT, description = "There is no such order now.")))]
+#[utoipa::path(delete, path = "/v1/schedule", params(WhichOrder, LedgerWait),
+    responses((status = NO_CONTENT, description = "The ledger has the ending.")))]
 pub(super) async fn clear_schedule(
     State(hub): State<Arc<Hub>>,
-    Extension(turn): Extension<Turn>,
     Query(which): Query<WhichOrder>,
+    Query(wait): Query<LedgerWait>,
 ) -> Result<(Extension<Detail>, StatusCode), Problem> {
-    let turn = turn.since_first_try(word_of(&"clear"));
-    let _turn = turn.take(Subject::Order(which.prefix.clone())).await?;
-    let is_unnamed = which.prefix.is_none();
     let view = hub.view();
-    let is_empty = view.given_orders().is_empty();
-    let prefix = match (which.find(&view)?, which.prefix) {
-        (Some(order), _) => order.timetable.prefix.clone(),
-        // A backup may have the order that this disk has lost.
-        (None, Some(prefix)) if view.may_list(&prefix) && (is_empty || view.engine.active) => {
-            prefix
+    let mut known = BTreeSet::from_iter(view.given_orders().into_keys().chain(view.lost_orders()));
+    // A repeat waits for the ending that the first request posted.
+    known.extend(view.engine.decisions.all().filter_map(|(subject, _)| match subject {
+        Subject::Order(prefix) if view.engine.decisions.pending(subject).is_some() => {
+            Some(prefix.clone())
         }
-        // A mistyped prefix must not pass for an order that has ended.
-        (None, Some(prefix)) if !is_empty => {
-            let cause = format!("there is no order for {prefix:?}; {}", prefixes(&view));
-            return Err(Problem::new(Code::NotFound, cause));
+        _ => None,
+    }));
+    let prefix = match (which.prefix, known.first()) {
+        (Some(prefix), _) => prefix,
+        (None, Some(_)) if known.len() > 1 => {
+            return Err(Problem::invalid(format_args!("name a prefix; {}", listed(known))));
         }
-        (None, None) if !view.engine.active => {
+        (None, Some(only)) => only.clone(),
+        (None, None) if view.engine.active => {
+            return Ok((detail("there was no order"), StatusCode::NO_CONTENT));
+        }
+        (None, None) => {
             let cause = "this node is still catching up, so it cannot tell whether its disk has \
                          lost an order; name the prefix, or try again shortly";
             return Err(Problem::new(Code::Unavailable, cause));
         }
-        (None, None) if view.has_lost_an_order() => {
-            return Err(Problem::invalid(
-                "name a prefix; the bank has an order that this disk has lost",
-            ));
-        }
-        (None, _) => return Ok((detail("there was no order"), StatusCode::NO_CONTENT)),
     };
-    let _own = match is_unnamed {
-        true => Some(turn.take(Subject::Order(Some(prefix.clone()))).await?),
-        false => None,
-    };
-    schedule::clear(&hub, prefix.clone()).await?;
+    // An order may be on its way to this node, so even a prefix that has none is ended.
+    hub.decide(Command::End(Subject::Order(prefix.clone())), wait.duration()?).await?;
+    // A mistyped prefix must not pass for an order that has ended.
+    let has_stood = hub.view().decision_on(&prefix).is_some_and(|it| it.value != Value::Nothing);
+    if !known.is_empty() && !known.contains(&prefix) && !has_stood {
+        let cause = format!("there is no order for {prefix:?}; {}", listed(known));
+        return Err(Problem::new(Code::NotFound, cause));
+    }
     Ok((detail(format_args!("the order for {prefix}")), StatusCode::NO_CONTENT))
 }
 
@@ -316,6 +311,10 @@ fn describe(order: &Standing, view: &View) -> Result<Schedule, Problem> {
     let unchanged = fixed.first().filter(|first| **first < night.name).cloned();
     Ok(Schedule {
         timetable: order.timetable.clone(),
+        revision: view
+            .decision_on(&order.timetable.prefix)
+            .filter(|it| it.in_force() == Some(order.digest))
+            .map(|it| it.revision.get()),
         next,
         pending: view.is_pending(order),
         error: view.objection(order).or(error),

@@ -2,14 +2,13 @@
 
 use super::{
     access::{Detail, detail},
-    turns::{Subject, Turn, word_of},
-    wire::{Wait, parse},
+    wire::{LedgerWait, Numbered, Wait, parse},
 };
 use crate::{
     api::*,
     hub::{Hub, View, parsing, unix_ms},
     proposals, report,
-    schedule::{job_of, skip},
+    schedule::job_of,
     series::was_night_of,
     terms,
     upgrade::interrupted,
@@ -21,14 +20,12 @@ use axum::{
 };
 use bytes::Bytes;
 use serde::Deserialize;
-use std::{sync::Arc, time::Duration};
-use tidewater_protocol::{Command, Cutoff, Proposal, Refusal};
+use std::sync::Arc;
+use tidewater_protocol::{Command, Cutoff, Proposal, Refusal, decisions::Subject};
 use utoipa::IntoParams;
 
 /// A later cut-off is almost surely in milliseconds by mistake.
 const FARTHEST_CUTOFF_S: u64 = 366 * 86_400;
-/// How long a request that takes a vote back waits for the log.
-const TAKING_BACK: Duration = Duration::from_secs(10);
 
 /// Say what a session would reveal and cost, without approving it.
 #[utoipa::path(post, path = "/v1/preview", request_body = SessionRequest,
@@ -47,15 +44,17 @@ pub(super) struct Caution {
     unless_warned: Option<bool>,
 }
 
-/// Approve a session. This replaces the bank's approval of an unopened one of the same name.
-#[utoipa::path(post, path = "/v1/sessions", params(Caution), request_body = SessionRequest,
-    responses((status = OK, body = Preview, description = "The approval is on disk, and in the log if it takes a `cancel` back.")))]
+/// Approve a session. A higher revision replaces the bank's approval of an unopened one, or takes its `cancel` back.
+#[utoipa::path(post, path = "/v1/sessions", params(Caution, Numbered, LedgerWait), request_body = SessionRequest,
+    responses((status = OK, body = Preview, description = "The ledger has the approval.")))]
 pub(super) async fn approve(
     State(hub): State<Arc<Hub>>,
-    Extension(turn): Extension<Turn>,
     Query(caution): Query<Caution>,
+    Query(numbered): Query<Numbered>,
+    Query(wait): Query<LedgerWait>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Preview>), Problem> {
+    let (revision, wait) = (numbered.revision()?, wait.duration()?);
     let Previewed { proposal, preview, rerun_of, doubted } = propose(&hub, body).await?;
     if let Some(name) = doubted {
         let cause = format!(
@@ -68,40 +67,14 @@ pub(super) async fn approve(
         return Ok((detail("nothing, as there were warnings"), Json(preview)));
     }
     let name = &preview.name;
-    let turn = turn.since_first_try(preview.proposal);
-    let guard = turn.take(Subject::Session(name.clone())).await?;
-    let view = hub.view();
-    let was_declined = view.declined.contains(name);
-    if view.engine.active && view.session(name).is_none_or(|it| it.proposal != preview.proposal) {
-        turn.join(Subject::Terms(name.clone())).await;
-    }
-    proposals::approve(&hub, proposal).await?;
-    if let Some(old) = rerun_of {
+    let approved = proposals::approve(&hub, proposal, revision, wait).await;
+    // One that is still on its way may land too.
+    if let Some(old) = rerun_of.filter(|_| hub.view().has_approved(name)) {
         interrupted::note_rerun(&hub, old, name.clone()).await?;
     }
-    drop(guard);
-    if was_declined || hub.view().taking_back.contains(name) {
-        let view = await_taking_back(&hub, name, "cancel").await?;
-        if let Some(ending) = view.ending(name) {
-            return Err(Refusal::Ended(name.clone(), ending).into());
-        }
-    }
-    Ok((detail(format_args!("{name} on the terms {}", preview.proposal)), Json(preview)))
-}
-
-/// Waits until the log has it that the bank takes its vote back, or the session is over. Until then the
-/// vote may count, even if no peer has it yet, and would outlast this disk.
-async fn await_taking_back(hub: &Hub, name: &str, vote: &str) -> Result<View, Problem> {
-    let is_logged = |view: &View| view.engine.active && !view.taking_back.contains(name);
-    let view = hub.view_when(TAKING_BACK, is_logged).await;
-    if is_logged(&view) {
-        return Ok(view);
-    }
-    let cause = format!(
-        "this is saved, but the bank's vote to {vote} may count until the members' log has it. That \
-         needs a quorum, and may wait for a change of roster; try again shortly"
-    );
-    Err(Problem::new(Code::Unavailable, cause))
+    approved?;
+    let what = format!("{name} on the terms {}, revision {revision}", preview.proposal);
+    Ok((detail(what), Json(preview)))
 }
 
 /// What a request proposes.
@@ -251,36 +224,32 @@ fn unfinished(view: &View, name: &str) -> Result<(), Problem> {
 }
 
 /// Give this bank's word that a manual cut-off has come, or that a late session has waited enough.
-#[utoipa::path(post, path = "/v1/sessions/{name}/cutoff", params(("name" = String, Path)),
-    responses((status = NO_CONTENT, description = "The word is on disk.")))]
+#[utoipa::path(post, path = "/v1/sessions/{name}/cutoff", params(("name" = String, Path), LedgerWait),
+    responses((status = NO_CONTENT, description = "The ledger has the word, or the session has closed.")))]
 pub(super) async fn cut_off(
     State(hub): State<Arc<Hub>>,
-    Extension(turn): Extension<Turn>,
     Path(name): Path<String>,
+    Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
-    let turn = turn.since_first_try(word_of(&"cutoff"));
-    let _turn = turn.heed_known(Subject::Terms(name.clone())).await?;
-    let view = hub.view();
+    let wait = wait.duration()?;
     // The others' word may have been enough, also for a handover that waited for the session.
-    if unfinished(&view, &name).is_ok() {
-        view.service()?.command(Command::CutOff(name)).await?;
+    if unfinished(&hub.view(), &name).is_ok() {
+        hub.decide(Command::CutOff(name), wait).await?;
     }
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Vote to move a session's timed cut-off. Its terms do not change, so its receipts stand.
-#[utoipa::path(post, path = "/v1/sessions/{name}/extend", params(("name" = String, Path)),
+/// Vote to move a session's timed cut-off. Its terms do not change, so its receipts stand. The time is the vote's revision.
+#[utoipa::path(post, path = "/v1/sessions/{name}/extend", params(("name" = String, Path), LedgerWait),
     request_body = ExtendRequest,
-    responses((status = NO_CONTENT, description = "The vote is on disk.")))]
+    responses((status = NO_CONTENT, description = "The ledger has the vote.")))]
 pub(super) async fn extend(
     State(hub): State<Arc<Hub>>,
-    Extension(turn): Extension<Turn>,
     Path(session): Path<String>,
+    Query(wait): Query<LedgerWait>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, StatusCode), Problem> {
     let ExtendRequest { cutoff_unix_s: until } = parsing(move || parse(&body)).await?;
-    let turn = turn.since_first_try(word_of(&"extend"));
-    let _turn = turn.heed_known(Subject::Terms(session.clone())).await?;
     let view = hub.view();
     // A session that has closed is refused for that, whatever the time.
     if view.session(&session).is_some_and(|open| open.phase <= tidewater_protocol::Phase::Open) {
@@ -290,80 +259,77 @@ pub(super) async fn extend(
     } else if view.session(&session).is_none() {
         return Err(view.missing(&session));
     }
-    view.service()?.command(Command::Extend { session, until }).await?;
+    hub.decide(Command::Extend { session, until }, wait.duration()?).await?;
     Ok((detail(format_args!("to {until}")), StatusCode::NO_CONTENT))
 }
 
-/// Vote to cancel a session that is not sealed.
-#[utoipa::path(post, path = "/v1/sessions/{name}/cancel", params(("name" = String, Path)),
-    responses((status = NO_CONTENT, description = "The vote is on disk.")))]
+/// End this bank's approval of a session that is not sealed. If it has opened, that is a vote to cancel it.
+#[utoipa::path(post, path = "/v1/sessions/{name}/cancel", params(("name" = String, Path), LedgerWait),
+    responses((status = NO_CONTENT, description = "The ledger has the ending, or a quorum has cancelled the session.")))]
 pub(super) async fn cancel(
     State(hub): State<Arc<Hub>>,
-    Extension(turn): Extension<Turn>,
     Path(name): Path<String>,
+    Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
-    let turn = turn.since_first_try(word_of(&"cancel"));
-    let _turn = turn.take(Subject::Session(name.clone())).await?;
-    turn.join(Subject::Terms(name.clone())).await;
-    let was_interrupted = interrupted::discard(&hub, name.clone()).await?;
-    if was_interrupted {
+    let wait = wait.duration()?;
+    if interrupted::discard(&hub, name.clone(), wait).await? {
         return Ok(StatusCode::NO_CONTENT);
     }
     let view = hub.view();
     unfinished(&view, &name)?;
-    // First, or the schedule could approve the session again in between.
-    if view.session(&name).is_some() {
-        skip(&hub, name.clone()).await?;
+    // An approval may be on its way to this node, so even a name that nobody knows is ended.
+    hub.decide(Command::cancel(name.clone()), wait).await?;
+    if view.engine.active && !is_known(&view, &name) {
+        let cause = format!(
+            "nobody has proposed a session named {name:?}, so check the name. This bank's first \
+             revision of it is ended all the same, in case an approval is on its way"
+        );
+        return Err(Problem::new(Code::NotFound, cause));
     }
-    view.service()?.command(Command::Cancel(name)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
+/// Whether a name means anything here. A mistyped one must not pass for a night that is cancelled.
+fn is_known(view: &View, name: &str) -> bool {
+    view.engine.decisions.latest(&Subject::Approval(name.to_owned())).is_some()
+        || view.engine.approvals.iter().any(|other| other.name == name)
+        || view.has_run(name)
+        || view.ending(name).is_some()
+        || view.given_orders().values().any(|order| order.named(name).is_some())
+}
+
 /// Vote to abandon a sealed session that cannot finish. Work on it ends once a quorum has voted.
-#[utoipa::path(post, path = "/v1/sessions/{name}/abandon", params(("name" = String, Path)),
-    responses((status = NO_CONTENT, description = "The vote is on disk.")))]
+#[utoipa::path(post, path = "/v1/sessions/{name}/abandon", params(("name" = String, Path), Numbered, LedgerWait),
+    responses((status = NO_CONTENT, description = "The ledger has the vote, or a quorum has abandoned the session.")))]
 pub(super) async fn abandon(
     State(hub): State<Arc<Hub>>,
-    Extension(turn): Extension<Turn>,
-    Path(session): Path<String>,
+    Path(name): Path<String>,
+    Query(numbered): Query<Numbered>,
+    Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
-    vote_on_abandoning(&hub, turn, session, false).await
+    let command = Command::abandon(name.clone(), numbered.revision()?);
+    match hub.decide(command, wait.duration()?).await {
+        // It has its verdict, which this node may have yet to fetch.
+        Err(problem) if problem.code == Code::Closed && hub.view().ending(&name).is_none() => {
+            let is_here = |view: &View| view.result(&name).is_some() || view.engine.caught_up;
+            match hub.view_when(wait.duration()?, is_here).await.result(&name) {
+                Some(result) if result.abandoned => Ok(StatusCode::NO_CONTENT),
+                Some(_) | None => Err(problem),
+            }
+        }
+        answer => answer.map(|()| StatusCode::NO_CONTENT),
+    }
 }
 
 /// Withdraw this bank's vote to abandon a session, unless a quorum has abandoned it.
-#[utoipa::path(delete, path = "/v1/sessions/{name}/abandon", params(("name" = String, Path)),
-    responses((status = NO_CONTENT, description = "The withdrawal is in the log.")))]
+#[utoipa::path(delete, path = "/v1/sessions/{name}/abandon", params(("name" = String, Path), LedgerWait),
+    responses((status = NO_CONTENT, description = "The ledger has the withdrawal.")))]
 pub(super) async fn resume(
     State(hub): State<Arc<Hub>>,
-    Extension(turn): Extension<Turn>,
-    Path(session): Path<String>,
+    Path(name): Path<String>,
+    Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
-    vote_on_abandoning(&hub, turn, session, true).await
-}
-
-async fn vote_on_abandoning(
-    hub: &Hub,
-    turn: Turn,
-    session: String,
-    withdraw: bool,
-) -> Result<StatusCode, Problem> {
-    let turn = turn.since_first_try(word_of(&withdraw));
-    let turn = turn.take(Subject::Abandonment(session.clone())).await?;
-    let view = hub.view();
-    unfinished(&view, &session)?;
-    view.service()?.command(Command::Abandon { session: session.clone(), withdraw }).await?;
-    drop(turn);
-    if withdraw {
-        let view = await_taking_back(hub, &session, "abandon").await?;
-        match view.result(&session) {
-            Some(result) if result.abandoned => {
-                let cause = format!("session {session:?} has been abandoned by a quorum already");
-                return Err(Problem::new(Code::Conflict, cause));
-            }
-            // It has a verdict that this node has yet to fetch.
-            None if view.session(&session).is_none() => return Err(Refusal::CatchingUp.into()),
-            Some(_) | None => {}
-        }
-    }
+    unfinished(&hub.view(), &name)?;
+    hub.decide(Command::resume(name), wait.duration()?).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -31,11 +31,8 @@ pub(super) struct Calendar<'a> {
 
 impl<'a> Calendar<'a> {
     pub fn new(timetable: &'a Timetable) -> Result<Self, String> {
-        let (times, zone) = match (&timetable.cutoff, &timetable.cutoff_utc) {
-            (Some(cutoff), None) => cutoff.trim().rsplit_once(' ').unwrap_or((cutoff, "")),
-            (None, Some(times)) => (&**times, "UTC"),
-            _ => return Err("give either cutoff or cutoff_utc".into()),
-        };
+        let cutoff = timetable.cutoff.trim();
+        let (times, zone) = cutoff.rsplit_once(' ').unwrap_or((cutoff, ""));
         let times = times_of_day(times)?;
         let first_time = (times.len() > 1).then_some(times[0]);
         check_name(&session_name(&timetable.prefix, Date::constant(2000, 1, 1), first_time))?;
@@ -161,7 +158,7 @@ mod tests {
     use crate::series::date_in;
 
     fn timetable(cutoff: &str) -> Timetable {
-        Timetable { prefix: "n".into(), cutoff: Some(cutoff.into()), ..Timetable::default() }
+        Timetable { prefix: "n".into(), cutoff: cutoff.into(), ..Timetable::default() }
     }
 
     fn nights(timetable: &Timetable, from: &str) -> Vec<String> {

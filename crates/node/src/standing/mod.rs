@@ -15,47 +15,28 @@ use std::{
 };
 use tidewater_base::Digest;
 use tidewater_program::Job;
-use tidewater_protocol::{Cutoff, OrderTag, OrderTags, Proposal, ledger::Ended};
+use tidewater_protocol::{Cutoff, Proposal, ledger::Ended};
 
-/// How many cancelled sessions an order remembers. That covers a week of hourly cut-offs.
-const MAX_SKIPPED: usize = 256;
 /// How far the clock may be set back without casting doubt on an order that has just been set.
 const CLOCK_SLACK_S: u64 = 60;
-/// For how long, at least, the same request again is taken for a repeat.
-const REPEAT_S: u64 = 3600;
 
 /// A bank's standing orders, by their prefixes.
 pub(crate) type StandingOrders = BTreeMap<String, Arc<Standing>>;
 
+/// The orders on a disk, by their digests.
+pub(crate) type Documents = BTreeMap<Digest, Arc<Standing>>;
+
 /// The orders, and how they are getting on.
 #[derive(Clone, Default)]
 pub(crate) struct OrdersView {
-    pub all: Arc<StandingOrders>,
-    /// By prefix, the changes that the log has yet to list.
-    pub changes: Arc<BTreeMap<String, Arc<Change>>>,
-    /// The bank's orders by the last transfer that lists any of its own.
-    pub inherited: Option<Arc<OrderTags>>,
-    /// The newest stamps of the disk and the tokens, each once it has been held against the log's.
-    pub stamps: BTreeMap<tidewater_protocol::session::Stamped, OrderTag>,
-    /// The orders as they were when their sessions were last attended to.
-    pub attended: Arc<StandingOrders>,
+    pub documents: Arc<Documents>,
+    pub imports: Arc<store::Imports>,
+    /// The digests of the orders that were in force when their sessions were last attended to.
+    pub attended: Vec<Digest>,
     /// The last sessions to end unsealed, each with the fingerprint of its roster.
     pub ended: Arc<Vec<(Digest, Ended)>>,
     /// By the name of the session.
     pub remarks: Arc<BTreeMap<String, Remark>>,
-}
-
-/// A word of the bank's on one prefix, until the log lists it.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Change {
-    pub prefix: String,
-    pub tag: OrderTag,
-    /// What the log may list meanwhile. Any other word is later, and shows this one to be a backup's.
-    pub replaces: BTreeSet<Option<OrderTag>>,
-    /// The new order, unless the bank has cleared it.
-    pub order: Option<Arc<Standing>>,
-    /// That order's [`Standing::repeats_until_s`].
-    pub repeats_until_s: u64,
 }
 
 /// What the status says of a session that is due.
@@ -103,18 +84,13 @@ pub(crate) struct Standing {
     pub since_unix_ms: u64,
     pub job: Arc<Job>,
     pub cold: bool,
-    /// The sessions that this bank cancelled, which the order must not approve again.
-    pub skipped: Vec<String>,
-    /// What the log knows it by, once it has been saved. The store keeps this apart.
+    /// The digest of what the sender gave under this revision, by which a repeat is known after an amendment.
+    pub request: Digest,
+    /// Every member sees the digest. This keeps them from testing guesses at the order.
+    pub salt: [u8; 32],
+    /// What the ledger knows it by. It is the key in the store.
     #[serde(skip)]
-    pub tag: Option<OrderTag>,
-    /// If the bank gave its old job to change the timetable, until when the same request is a repeat of
-    /// that. The store keeps this apart too.
-    #[serde(skip)]
-    pub repeats_until_s: u64,
-    /// Whether an earlier release saved it, and it has yet to be compared with last night.
-    #[serde(skip)]
-    pub is_inherited: bool,
+    pub digest: Digest,
 }
 
 impl Standing {
@@ -123,26 +99,40 @@ impl Standing {
         if timetable.max_change_percent.is_some() && timetable.follow.is_none() {
             return Err("max_change_percent needs a member to follow".into());
         }
-        Ok(Self {
-            timetable,
-            set_unix_ms: 0,
-            since_unix_ms: 0,
-            job,
-            cold,
-            skipped: Vec::new(),
-            tag: None,
-            repeats_until_s: 0,
-            is_inherited: false,
-        })
+        Self::stored(timetable, job, cold)
     }
 
-    /// An order like this, with the holidays added and removed that make `before` into `after`.
+    /// The same without the checks for likely slips, which an order that has been running has outlived.
+    pub fn stored(timetable: Timetable, job: Arc<Job>, cold: bool) -> Result<Self, String> {
+        Calendar::new(&timetable)?;
+        let (request, salt, digest) = Default::default();
+        Ok(Self { timetable, set_unix_ms: 0, since_unix_ms: 0, job, cold, request, salt, digest })
+    }
+
+    /// The finished document, with its digest.
+    pub fn salted(self, salt: [u8; 32]) -> Self {
+        Self { salt, ..self }.hashed()
+    }
+
+    /// A decoded document, with its digest.
+    pub fn hashed(self) -> Self {
+        Self { digest: Digest::of("tidewater 1 standing order", &self), ..self }
+    }
+
+    /// The same order, with the holidays added and removed that make `before` into `after`.
     pub fn with_holidays(&self, before: &[String], after: &[String]) -> Result<Self, String> {
         let [own, before, after] =
             [&self.timetable.holidays, before, after].map(BTreeSet::from_iter);
         let holidays = &(&own - &(&before - &after)) | &(&after - &before);
-        let holidays = holidays.into_iter().cloned().collect();
-        Self::new(Timetable { holidays, ..self.timetable.clone() }, self.job.clone(), self.cold)
+        if holidays == own {
+            return Ok(self.clone());
+        }
+        let timetable = Timetable {
+            holidays: holidays.into_iter().cloned().collect(),
+            ..self.timetable.clone()
+        };
+        Calendar::new(&timetable)?;
+        Ok(Self { timetable, ..self.clone() }.hashed())
     }
 
     /// The same order, as set at this time in place of any earlier one of its prefix.
@@ -150,33 +140,23 @@ impl Standing {
         let alike = earlier.filter(|earlier| {
             let old = &earlier.timetable;
             let new = &self.timetable;
-            old.cutoff == new.cutoff && old.cutoff_utc == new.cutoff_utc && old.days == new.days
+            old.cutoff == new.cutoff && old.days == new.days
         });
         let since_unix_ms = alike.map_or(now_unix_ms, |it| it.since_unix_ms.min(now_unix_ms));
-        // A bank that gives its old file again to change the timetable says nothing of the day's. Nor
-        // does a repeat of that, which only its time tells from the next day's request.
-        let now_s = now_unix_ms / 1000;
-        let (set_unix_ms, repeats_until_s) = match earlier.filter(|it| it.job == self.job) {
-            Some(old) if old.timetable != self.timetable || old.cold != self.cold => {
-                (old.set_unix_ms, self.next(now_s + REPEAT_S).cutoff_unix_s)
-            }
-            Some(old) if now_s < old.repeats_until_s => (old.set_unix_ms, old.repeats_until_s),
-            _ => (now_unix_ms, 0),
-        };
-        Self { set_unix_ms, since_unix_ms, repeats_until_s, ..self }
+        // A bank that gives its old file again to change the timetable says nothing of the day's.
+        let amended = earlier.filter(|old| {
+            old.job == self.job && (old.timetable != self.timetable || old.cold != self.cold)
+        });
+        Self {
+            set_unix_ms: amended.map_or(now_unix_ms, |old| old.set_unix_ms),
+            since_unix_ms,
+            ..self
+        }
     }
 
-    /// The same order, where the bank gave no job of its own. If it only changes the holidays of the
-    /// earlier order, the sessions that the bank has cancelled stay so.
+    /// The same order, where the bank gave no job of its own.
     pub fn without_own_job(self, earlier: Option<&Self>) -> Self {
-        let set_unix_ms = earlier.map_or(0, |earlier| earlier.set_unix_ms);
-        let amended = earlier.filter(|earlier| {
-            let holidays = self.timetable.holidays.clone();
-            self.timetable == Timetable { holidays, ..earlier.timetable.clone() }
-        });
-        let skipped = amended.map(|earlier| earlier.skipped.clone()).unwrap_or_default();
-        let repeats_until_s = earlier.map_or(0, |earlier| earlier.repeats_until_s);
-        Self { set_unix_ms, skipped, repeats_until_s, ..self }
+        Self { set_unix_ms: earlier.map_or(0, |earlier| earlier.set_unix_ms), ..self }
     }
 
     /// Whether the bank gave its job after the session with this name and cut-off was due. If not, that
@@ -187,17 +167,6 @@ impl Standing {
         let due_s = self.named(name).map_or(usual_s, |night| night.approval_unix_s.max(usual_s));
         // A job that was given while the clock ran ahead must not count for all that time.
         (due_s..=now_unix_s + CLOCK_SLACK_S).contains(&(self.set_unix_ms / 1000))
-    }
-
-    pub fn tagged(self, tag: OrderTag) -> Self {
-        Self { tag: Some(tag), ..self }
-    }
-
-    /// The same order, also passing over the session of this name.
-    pub fn skipping(mut self, name: Option<String>) -> Self {
-        self.skipped.extend(name);
-        self.skipped.drain(..self.skipped.len().saturating_sub(MAX_SKIPPED));
-        self
     }
 
     fn calendar(&self) -> Calendar<'_> {
@@ -212,8 +181,10 @@ impl Standing {
     /// The same, among those that are wanted.
     pub fn first(&self, unix_s: u64, is_wanted: impl Fn(&str) -> bool) -> Scheduled {
         let calendar = self.calendar();
-        let mut nights = calendar.after(unix_s).filter(|night| !self.skipped.contains(&night.name));
-        nights.find(|night| is_wanted(&night.name)).expect("its holidays come to an end")
+        calendar
+            .after(unix_s)
+            .find(|night| is_wanted(&night.name))
+            .expect("its holidays come to an end")
     }
 
     /// The sessions on its calendar whose cut-offs are after `from_s`, and that are due by `until_s`.
@@ -223,11 +194,6 @@ impl Standing {
 
     /// The session of this name, if the order stands for it.
     pub fn named(&self, name: &str) -> Option<Scheduled> {
-        self.on_calendar(name).filter(|night| !self.skipped.contains(&night.name))
-    }
-
-    /// The same, also if this bank has skipped it or voted to cancel it.
-    pub fn on_calendar(&self, name: &str) -> Option<Scheduled> {
         self.calendar().named(name, date_in(name, &self.timetable.prefix)?)
     }
 
@@ -262,23 +228,21 @@ mod tests {
     use super::*;
 
     fn order(cutoff: &str) -> Result<Standing, String> {
-        let cutoff = Some(cutoff.into());
+        let cutoff = cutoff.into();
         let timetable = Timetable { prefix: "night".into(), cutoff, ..Timetable::default() };
         Standing::new(timetable, Arc::default(), false)
     }
 
     #[test]
-    fn nights_that_the_bank_has_cancelled_are_passed_over() {
+    fn nights_that_are_not_wanted_are_passed_over() {
         let daily = order("18:00 UTC").unwrap();
         let first = daily.next(0);
         assert_eq!([first.approval_unix_s, first.cutoff_unix_s], [6 * 3600, 18 * 3600]);
         let second = daily.next(first.cutoff_unix_s);
         let third = daily.next(second.cutoff_unix_s);
         assert_eq!(daily.named(&second.name), Some(second.clone()));
-        let daily = daily.skipping(Some(first.name));
-        assert_eq!(daily.next(0), second);
-        let daily = daily.skipping(Some(second.name.clone()));
-        assert_eq!((daily.next(0), daily.named(&second.name)), (third, None));
+        assert_eq!(daily.first(0, |name| name != first.name), second);
+        assert_eq!(daily.first(0, |name| name != first.name && name != second.name), third);
     }
 
     const HOUR_S: u64 = 3600;
@@ -316,16 +280,6 @@ mod tests {
         assert!(is_the_days(first.clone()));
         amended.job = Job { source: "another".into(), ..Job::default() }.into();
         assert!(is_the_days(amended));
-    }
-
-    #[test]
-    fn the_repeat_of_such_a_change_is_none_of_the_days_until_the_next_cut_off() {
-        let first = set_at_hour(order("18:00 UTC").unwrap(), 1, None);
-        let moved = || order("19:00 UTC").unwrap();
-        let changed = set_at_hour(moved(), 20, Some(&first));
-        let repeated = set_at_hour(moved(), 42, Some(&changed));
-        assert_eq!(repeated.set_unix_ms, first.set_unix_ms);
-        assert_eq!(set_at_hour(moved(), 43, Some(&repeated)).set_unix_ms, 43 * HOUR_S * 1000);
     }
 
     #[test]

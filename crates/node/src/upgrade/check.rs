@@ -1,12 +1,13 @@
 //! What an upgrade would interrupt.
 
-use super::{convert, first, guard, migrations, scratch::ScratchDisk, trial::earlier_release};
+use super::{
+    convert, first, guard, migrations, orders, scratch::ScratchDisk, trial::earlier_release,
+};
 use crate::{
     Error, Folder, RosterFile, archive,
     hub::unix_ms,
     means, proposals,
     standing::{Standing, store},
-    stored_jobs::revived,
 };
 use serde::Serialize;
 use std::sync::Arc;
@@ -33,6 +34,8 @@ pub struct UpgradeCheck {
     pub roster_change: Option<Digest>,
     /// Whether the standing order would get the mended text of its program.
     pub order_renewed: bool,
+    /// The prefixes of the standing orders that would approve nothing until the bank sets them again.
+    pub unconfirmed_orders: Vec<String>,
     /// Why this release would refuse the standing order's sessions.
     pub order_refused: Option<String>,
 }
@@ -43,6 +46,7 @@ struct EarlierFolder {
     unsettled: Option<String>,
     orders: Vec<Result<Standing, String>>,
     order_renewed: bool,
+    unconfirmed: Vec<String>,
 }
 
 /// Reads a bank's folder, whose node may be running, and changes nothing.
@@ -54,7 +58,7 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
     let read = || if from == 1 { read_first(folder) } else { read_tables(folder, from) };
     // A running node may erase a file between two reads, which looks like damage.
     let contents = (1..READS).fold(read(), |contents, _| contents.or_else(|_| read()));
-    let EarlierFolder { estate, unsettled, orders, order_renewed } = contents
+    let EarlierFolder { estate, unsettled, orders, order_renewed, unconfirmed } = contents
         .map_err(|cause| Error::Start(format!("{cause}. If the node is running, try again")))?;
     let means = means::measure(folder, &folder.config()?, &roster);
     let refusal = |order: Result<Standing, String>| {
@@ -71,6 +75,7 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
         open_sessions: estate.unfinished.into_iter().map(|open| open.proposal.name).collect(),
         roster_change: signed.or(estate.approved),
         order_renewed,
+        unconfirmed_orders: unconfirmed,
         order_refused: orders.into_iter().find_map(|order| refusal(order).err()),
     })
 }
@@ -82,24 +87,33 @@ fn read_first(folder: &Folder) -> Result<EarlierFolder, Error> {
     let roster = old.rosters.last().map(|roster| roster.id()).unwrap_or_default();
     let mut lineage = MemoryDisk::default();
     migrations::keep_rosters(&mut lineage, old.terms(), None);
-    let revive = |order: Standing| Standing { job: revived(&mut lineage, order.job), ..order };
     let contents = EarlierFolder {
         unsettled: guard::unsettled(folder, roster, &estate)?,
         estate,
         order_renewed: order.as_ref().is_some_and(|order| renewed(&order.job).is_some()),
-        orders: order.map(|order| first::standing(order).map(revive)).into_iter().collect(),
+        unconfirmed: order.iter().map(|order| order.prefix.clone()).collect(),
+        orders: order
+            .map(|order| orders::today(&mut lineage, first::standing(order)))
+            .into_iter()
+            .collect(),
     };
     old.verdict()?;
     Ok(contents)
 }
 
 fn read_tables(folder: &Folder, from: u32) -> Result<EarlierFolder, Error> {
-    let under = released::read(&folder.archive_path(), &archive::disk_name(from));
-    let mut draft = ScratchDisk::over(under);
+    let copy =
+        || ScratchDisk::over(released::read(&folder.archive_path(), &archive::disk_name(from)));
+    let order_renewed = orders::earlier_jobs(&mut copy()).iter().any(|job| renewed(job).is_some());
+    let mut draft = copy();
     let estate = convert::migrate(folder, from, &mut draft)?;
     let unsettled = convert::unsettled(folder, &estate, &mut draft)?;
-    let order_renewed = store::as_stored(&mut draft).iter().any(|it| renewed(&it.job).is_some());
-    let orders = store::all(&mut draft).into_values().map(Arc::unwrap_or_clone).map(Ok).collect();
+    let imported = store::IMPORTS.get(&mut draft, &()).unwrap_or_default().orders;
+    let orders = store::all(&mut draft);
+    let unconfirmed =
+        orders.values().filter(|order| imported.iter().all(|(_, it)| *it != order.digest));
+    let unconfirmed = unconfirmed.map(|order| order.timetable.prefix.clone()).collect();
+    let orders = orders.into_values().map(Arc::unwrap_or_clone).map(Ok).collect();
     draft.commit()?;
-    Ok(EarlierFolder { estate, unsettled, orders, order_renewed })
+    Ok(EarlierFolder { estate, unsettled, orders, order_renewed, unconfirmed })
 }

@@ -1,21 +1,15 @@
 //! Writes today's tables from a folder of the first release, which had none.
 
-use super::{migrations, submissions};
-use crate::{
-    Error, Folder,
-    api::Timetable,
-    archive::DELIVERED_AT,
-    hub::unix_ms,
-    standing::{Standing, store},
-};
+use super::{migrations, orders, submissions};
+use crate::{Error, Folder, archive::DELIVERED_AT, hub::unix_ms};
 use std::sync::Arc;
-use tidewater_base::{Disk, DiskError};
+use tidewater_base::Disk;
 use tidewater_program::Job;
 use tidewater_protocol::inheritance::Estate;
 use tidewater_tables::plain_lines;
 use tidewater_upgrade::{
     first::{Released, formats},
-    renewed,
+    fourth, renewed,
 };
 
 /// Fills `new`, and returns what is left of the roster in service.
@@ -27,7 +21,7 @@ pub(super) fn convert(folder: &Folder, new: &mut dyn Disk) -> Result<Estate, Err
     let copied = old.copy_results(new, &identities)?;
     (0..).zip(copied.delivered_at).for_each(|(index, at)| DELIVERED_AT.put(new, &index, &at));
     if let Some(order) = old.standing_order() {
-        store::put(new, &standing(order).map_err(DiskError)?);
+        orders::file(new, &standing(order));
     }
     migrations::keep_rosters(new, old.terms(), old.approved());
     let all = copied.submissions.into_iter().flat_map(|(roster, sessions)| {
@@ -48,17 +42,22 @@ fn job_today(job: &Job) -> Arc<Job> {
         .unwrap_or_else(|| Arc::new(Job { source: plain_lines(&job.source), ..job.clone() }))
 }
 
-pub(super) fn standing(order: formats::Standing) -> Result<Standing, String> {
+pub(super) fn standing(order: formats::Standing) -> fourth::Standing {
     let formats::Standing { prefix, cutoff_utc, days, lead_minutes, job, cold, skipped, .. } =
         order;
-    let timetable = Timetable {
+    let (cutoff, holidays, follow, max_change_percent) = Default::default();
+    let cutoff_utc = Some(cutoff_utc);
+    let timetable = fourth::Timetable {
         prefix,
-        cutoff_utc: Some(cutoff_utc),
+        cutoff,
+        cutoff_utc,
+        holidays,
         days,
         lead_minutes,
-        ..Timetable::default()
+        follow,
+        max_change_percent,
     };
-    let order = Standing::new(timetable, job_today(&job), cold)?.skipping(skipped);
+    let (job, skipped) = (job_today(&job), skipped.into_iter().collect());
     // That release did not note when the order was set, so no earlier night counts as missed.
-    Ok(Standing { since_unix_ms: unix_ms(), ..order })
+    fourth::Standing { timetable, set_unix_ms: 0, since_unix_ms: unix_ms(), job, cold, skipped }
 }

@@ -72,15 +72,15 @@ pub(crate) async fn note_rerun(hub: &Arc<Hub>, old: String, new: String) -> Resu
 }
 
 /// Erases an interrupted session's figures at the bank's wish. Says whether there is such a session.
-pub(crate) async fn discard(hub: &Arc<Hub>, name: String) -> Result<bool, Problem> {
+pub(crate) async fn discard(hub: &Arc<Hub>, name: String, wait: Duration) -> Result<bool, Problem> {
     let view = hub.view();
     match view.interruption(&name).filter(|_| view.fates.contains_key(&name)) {
         Some(refusal) if refusal.code != Code::Closed => Err(refusal),
         Some(_) => {
             // The others may yet open that name, and a backup must not bring the approval back.
-            match view.service()?.command(Command::Decline(name.clone())).await {
+            match hub.decide(Command::cancel(name.clone()), wait).await {
                 Err(problem) if problem.code != Code::Closed => return Err(problem),
-                Ok(_) | Err(_) => {}
+                Ok(()) | Err(_) => {}
             }
             hub.with_archive(move |hub| decide(hub, &name, Fate::Settled)).await.map(|()| true)
         }

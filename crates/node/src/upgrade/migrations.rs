@@ -23,13 +23,14 @@ use tidewater_upgrade::fourth::Logged;
 /// has written its data in today's layouts by then.
 const MIGRATIONS: &[(RangeInclusive<u32>, Migration)] = &[
     (2..=2, name_the_releases_of_upgrades),
-    (2..=2, file_the_sole_order),
+    (2..=2, super::orders::file_the_sole_order),
     (2..=3, forget_briefs),
     (2..=4, super::access::note_tokens),
     (3..=3, |_, disk| take_any_transfer::<Succession>(disk, 2)),
     (4..=4, |_, disk| take_any_transfer::<Attested<Bequest>>(disk, 3)),
     (2..=4, give_books_revision_zero),
     (3..=4, list_known_filers),
+    (1..=4, super::orders::make_documents),
 ];
 
 /// A fault of the disk needs no `Err`: it fails the disk, and so the upgrade.
@@ -54,11 +55,6 @@ pub(super) fn apply(folder: &Folder, release: u32, disk: &mut dyn Disk) -> Resul
 
 fn give_books_revision_zero(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
     super::submissions::migrate(disk);
-    Ok(())
-}
-
-fn file_the_sole_order(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
-    crate::standing::store::migrate(disk);
     Ok(())
 }
 

@@ -16,6 +16,7 @@ mod first;
 mod guard;
 pub(crate) mod interrupted;
 mod migrations;
+mod orders;
 mod scratch;
 mod submissions;
 mod trial;

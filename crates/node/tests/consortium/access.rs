@@ -73,7 +73,7 @@ fn each_token_has_only_its_rights_and_the_audit_log_says_who_did_what() {
     for expected in [
         "r POST /v1/sessions 403 ",
         "r POST /v1/sessions/night/submissions 403 ",
-        &format!("a POST /v1/sessions 200 night on the terms {terms}"),
+        &format!("a POST /v1/sessions 200 night on the terms {terms}, revision 1"),
         "f POST /v1/sessions/night/submissions 200 revision 1",
         "r GET /v1/results/night/tables/cells 200 ",
         "owner DELETE /v1/tokens/w 204 ",

@@ -128,7 +128,7 @@ fn a_vote_to_cancel_crosses_two_changes_and_an_empty_disk_unless_it_was_taken_ba
         consortium.banks[3].client().cancel(name).unwrap();
     }
     consortium.rotate(0);
-    consortium.banks[3].client().approve(&clearing("tuesday", CATALOGUE)).unwrap();
+    consortium.banks[3].client().anew().approve(&clearing("tuesday", CATALOGUE)).unwrap();
     flush(&consortium, "before");
     consortium.banks[3].stop();
     consortium.rotate(0);
@@ -246,7 +246,7 @@ fn what_a_bank_says_after_a_change_is_not_overridden_by_what_it_said_before() {
     let away = &consortium.banks[3];
     eventually("it approves under the new roster", || {
         away.client().status().is_ok_and(|own| own.roster == consortium.roster.id())
-            && away.client().approve(&corrected).is_ok()
+            && away.client().anew().approve(&corrected).is_ok()
     });
     away.ready();
     consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,1\n");
@@ -270,7 +270,7 @@ fn a_word_on_the_cut_off_ends_with_the_approval_that_it_was_given_for() {
         bank.client().cut_off("monday").unwrap();
         bank.client().cancel("monday").unwrap();
     }
-    open(&consortium, &clearing("monday", CATALOGUE));
+    consortium.approve_anew(&clearing("monday", CATALOGUE));
     consortium.running().take(3).for_each(|bank| drop(bank.file("monday", "acme-fx,1\n")));
     consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,1\n");
     consortium.banks[3].file("monday", "acme-fx,1\n");
@@ -292,7 +292,7 @@ fn a_backup_carries_no_approval_over_that_the_bank_has_since_withdrawn() {
     consortium.banks[3].restore(&backup);
     consortium.await_switch(&consortium.roster.clone());
     let left = sessions(&consortium.banks[3]).into_iter().filter(|own| own.name != "meanwhile");
-    assert_eq!(left.count(), 0);
+    assert_eq!(Vec::from_iter(left.map(|own| own.name)), ["kept"]);
     let proposals = consortium.banks[0].client().status().unwrap().proposals;
     assert_eq!(Vec::from_iter(proposals.into_iter().map(|it| it.name)), ["kept"]);
 }
@@ -322,7 +322,7 @@ fn a_backup_does_not_cast_a_vote_to_cancel_that_was_taken_back_before_a_change()
         open(&consortium, &request);
         consortium.banks[3].client().cancel("monday").unwrap();
         let backup = consortium.banks[3].back_up();
-        consortium.banks[3].client().approve(&request).unwrap();
+        consortium.banks[3].client().anew().approve(&request).unwrap();
         flush(&consortium, "before");
         if is_away {
             consortium.banks[3].stop();
@@ -371,7 +371,7 @@ fn votes_outlast_a_disk_that_is_lost_after_a_change_and_before_their_nights_open
             consortium.rotate(0);
             flush(&consortium, &format!("between-{change}"));
         }
-        consortium.banks[3].client().approve(&taken_back).unwrap();
+        consortium.banks[3].client().anew().approve(&taken_back).unwrap();
         flush(&consortium, "said");
         consortium.banks[3].stop();
         consortium.banks[1].start();
@@ -445,7 +445,7 @@ fn a_backup_does_not_cast_a_word_on_the_cut_off_that_the_bank_has_withdrawn() {
     }
     consortium.banks[..2].iter().for_each(|bank| bank.client().cut_off("cut").unwrap());
     flush(&consortium, "after");
-    consortium.banks[3].client().approve(&request).unwrap();
+    consortium.banks[3].client().anew().approve(&request).unwrap();
     consortium.banks[3].file("cut", "acme-fx,1\n");
 }
 
@@ -533,9 +533,8 @@ fn a_vote_to_cancel_is_said_to_be_taken_back_only_once_the_log_has_that() {
     client.cancel("monday").unwrap();
     eventually("the vote", || sessions(&consortium.banks[0])[0].cancelling.len() == 1);
     consortium.banks[..2].iter_mut().for_each(Bank::stop);
-    client.approve(&clearing("tuesday", CATALOGUE)).expect("a first word needs no quorum");
-    let refused = refusal(client.approve(&request));
-    assert!(refused.code == Code::Unavailable && refused.message.contains("vote to cancel"));
+    let client = client.anew();
+    assert_eq!(code(client.briefly().approve(&request)), Code::Pending);
 
     consortium.banks[..2].iter_mut().for_each(Bank::start);
     eventually("its confirmation", || client.approve(&request).is_ok());

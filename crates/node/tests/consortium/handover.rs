@@ -260,7 +260,10 @@ fn a_successor_that_is_founded_serves_nothing_until_it_is_handed_over_to() {
         assert_eq!(status.readiness, Readiness::Joining);
         let status = bank.client().wait_status(Readiness::Active, Duration::from_secs(1)).unwrap();
         assert_eq!(status.readiness, Readiness::Joining);
-        assert_eq!(code(bank.client().approve(&clearing("rival", CATALOGUE))), Code::Unavailable);
+        assert_eq!(
+            code(bank.client().briefly().approve(&clearing("rival", CATALOGUE))),
+            Code::Pending
+        );
     }
     // Those that stay carry the charter to the leaver, and the succession back.
     (1..4).for_each(|bank| consortium.approve_at(bank, &new));

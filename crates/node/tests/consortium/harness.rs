@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 use tempfile::TempDir;
-use tidewater_base::Roster;
+use tidewater_base::{Revision, Roster};
 use tidewater_node::{Client, ClientError, Config, Exit, Folder, Hooks, Node, api::*};
 use tidewater_program::library::Disclosure;
 use tidewater_tables::Source;
@@ -159,6 +159,26 @@ impl Bank {
     }
 }
 
+/// How a test's client numbers its decisions, and how long it waits for them.
+pub trait Deciding {
+    /// The same client for a change of mind, with a revision above all that it has given so.
+    fn anew(&self) -> Client;
+    /// The same client, for a decision that no quorum is up to take.
+    fn briefly(&self) -> Client;
+}
+
+impl Deciding for Client {
+    fn anew(&self) -> Client {
+        static NEXT: AtomicU32 = AtomicU32::new(2);
+        self.clone()
+            .with_revision(Revision::new(NEXT.fetch_add(1, Ordering::Relaxed).into()).unwrap())
+    }
+
+    fn briefly(&self) -> Client {
+        self.clone().deciding_within(Duration::from_secs(1))
+    }
+}
+
 pub struct Consortium {
     // Before the root, so that the nodes stop before their folders go.
     pub banks: Vec<Bank>,
@@ -193,6 +213,11 @@ impl Consortium {
 
     pub fn approve(&self, request: &SessionRequest) {
         self.running().for_each(|bank| drop(bank.client().approve(request).unwrap()));
+    }
+
+    /// The same, in place of what the banks have approved or cancelled under that name.
+    pub fn approve_anew(&self, request: &SessionRequest) {
+        self.running().for_each(|bank| drop(bank.client().anew().approve(request).unwrap()));
     }
 
     /// Gives every running bank's word for the cut-off, and waits until each has the result.

@@ -120,7 +120,7 @@ fn an_approval_by_hand_of_a_table_over_the_members_crosses_a_new_key_and_not_a_n
         assert_eq!(code(client.session("monday")), Code::NotFound);
         assert!(client.status().unwrap().proposals.is_empty());
     }
-    consortium.approve(&request(&old_rows.replace("bank-001", "bank-004")));
+    consortium.approve_anew(&request(&old_rows.replace("bank-001", "bank-004")));
     for client in consortium.running().map(Bank::client) {
         let sent = client.submit("monday", &Book::Figures(vec![5000]), None).unwrap();
         client.wait_submission("monday", sent.version, WAIT).unwrap().receipt.unwrap();
@@ -158,5 +158,5 @@ fn an_order_keeps_its_holidays_open_to_change_after_the_followed_member_has_left
     assert_eq!(code(client.set_schedule(&request)), Code::Invalid);
     request.program = Program::Order("night".into());
     request.timetable.holidays.push("2099-12-25".into());
-    assert_eq!(client.set_schedule(&request).unwrap().timetable, request.timetable);
+    assert_eq!(client.anew().set_schedule(&request).unwrap().timetable, request.timetable);
 }

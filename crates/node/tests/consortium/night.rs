@@ -10,7 +10,7 @@ use tidewater_program::library::{Disclosure, EXAMPLES};
 fn daily(cutoff: u64) -> ScheduleRequest {
     let timetable = Timetable {
         prefix: "clearing".into(),
-        cutoff_utc: Some(time_of_day(cutoff)),
+        cutoff: format!("{} UTC", time_of_day(cutoff)),
         ..Timetable::default()
     };
     let catalogue = TextFile::new("catalogue.csv", CATALOGUE);
@@ -180,7 +180,7 @@ fn a_quorum_cancels_a_session() {
     assert!(problem.message.contains("standing order approves it at"), "{problem:?}");
 
     // A schedule must not undo its own bank's cancellation.
-    let name = client.set_schedule(&daily(unix_ms() / 1000 + 3600)).unwrap().next.name;
+    let name = client.anew().set_schedule(&daily(unix_ms() / 1000 + 3600)).unwrap().next.name;
     client.check_csv(&name, &book("")).unwrap();
     client.cancel(&name).unwrap();
     assert_eq!(

@@ -30,7 +30,7 @@ fn halfway_in(seconds: u64) -> u64 {
 pub fn order(cutoff: u64, catalogue: &str, follow: Option<&str>) -> ScheduleRequest {
     let timetable = Timetable {
         prefix: "night".into(),
-        cutoff: Some(format!("{} UTC", time_of_day(cutoff))),
+        cutoff: format!("{} UTC", time_of_day(cutoff)),
         follow: follow.map(Into::into),
         lead_minutes: Some(10),
         ..Timetable::default()
@@ -45,7 +45,7 @@ pub fn order(cutoff: u64, catalogue: &str, follow: Option<&str>) -> ScheduleRequ
 
 /// Sets a bank's order, and gives the name of its next session.
 fn set(bank: &Bank, cutoff: u64, catalogue: &str, follow: Option<&str>) -> String {
-    bank.client().set_schedule(&order(cutoff, catalogue, follow)).unwrap();
+    bank.client().anew().set_schedule(&order(cutoff, catalogue, follow)).unwrap();
     scheduled(bank).name
 }
 
@@ -128,7 +128,7 @@ fn a_follower_takes_no_other_level_or_cut_off_even_from_more_members_than_can_be
     let other_level = SessionRequest { program, ..usual.clone() };
     let other_cut_off = SessionRequest { cutoff_unix_s: Some(cutoff + 60), ..usual.clone() };
     for terms in [other_level, other_cut_off] {
-        banks[..2].iter().for_each(|bank| drop(bank.client().approve(&terms).unwrap()));
+        banks[..2].iter().for_each(|bank| drop(bank.client().anew().approve(&terms).unwrap()));
         // One follower's approval would open the session.
         let opening =
             banks[0].client().wait_session(&name, Milestone::Open, Duration::from_secs(3));
@@ -137,7 +137,7 @@ fn a_follower_takes_no_other_level_or_cut_off_even_from_more_members_than_can_be
             scheduled(&banks[2]).error.is_some_and(|it| it.contains("another program or cut-off"))
         });
     }
-    banks[..2].iter().for_each(|bank| drop(bank.client().approve(&usual).unwrap()));
+    banks[..2].iter().for_each(|bank| drop(bank.client().anew().approve(&usual).unwrap()));
     assert_eq!(opened_on(&consortium, &name), catalogue());
 }
 
@@ -158,8 +158,8 @@ fn one_member_cannot_undo_a_regrouping_while_its_first_session_is_running() {
     for (bank, catalogue, follow) in [(0, catalogue(), None), (1, regrouped(), LEADER)] {
         let mut request = order(cutoff, &catalogue, follow);
         let tonight = time_of_day(cutoff + offset_s);
-        request.timetable.cutoff = Some(format!("10:00,14:00,{tonight} {zone}"));
-        consortium.banks[bank].client().set_schedule(&request).unwrap();
+        request.timetable.cutoff = format!("10:00,14:00,{tonight} {zone}");
+        consortium.banks[bank].client().anew().set_schedule(&request).unwrap();
     }
     assert_waits_for_backing(&consortium);
 }
@@ -346,8 +346,7 @@ fn each_prefix_has_its_own_order_and_an_order_may_have_several_cut_offs() {
     let first = now() + 20;
     let mut twice = order(first, CATALOGUE, None);
     twice.timetable.prefix = "intraday".into();
-    twice.timetable.cutoff =
-        Some(format!("{},{} UTC", time_of_day(first), time_of_day(first + 200)));
+    twice.timetable.cutoff = format!("{},{} UTC", time_of_day(first), time_of_day(first + 200));
     // Each waits for the log, and all must be set before the first cut-off.
     let name = std::thread::scope(|scope| {
         let start = |bank: &Bank| {
@@ -406,13 +405,13 @@ fn setting_an_order_again_replaces_what_it_approved_before_that_was_due() {
     // These are the order's own terms, as a clock that ran ahead would have approved them.
     let early = SessionRequest { cutoff_unix_s: Some(cutoff), ..clearing(&name, &catalogue()) };
     bank.client().approve(&early).unwrap();
-    let again = bank.client().set_schedule(&order(cutoff, &regrouped(), None)).unwrap();
+    let again = bank.client().anew().set_schedule(&order(cutoff, &regrouped(), None)).unwrap();
     assert_eq!((&again.next.name, again.unchanged), (&name, None));
     assert_eq!(bank.client().status().unwrap().sessions[0].proposal, again.next.proposal);
 
     // Terms that are not the order's were approved by hand, and stay.
-    bank.client().approve(&early).unwrap();
-    let again = bank.client().set_schedule(&order(cutoff, CATALOGUE, None)).unwrap();
+    bank.client().anew().approve(&early).unwrap();
+    let again = bank.client().anew().set_schedule(&order(cutoff, CATALOGUE, None)).unwrap();
     assert_eq!(again.unchanged, Some(name));
 }
 
@@ -499,7 +498,7 @@ fn a_session_of_another_program_is_not_last_night() {
     let request = ScheduleRequest { program, ..order(cutoff, "", LEADER) };
     consortium.banks[1..]
         .iter()
-        .for_each(|bank| drop(bank.client().set_schedule(&request).unwrap()));
+        .for_each(|bank| drop(bank.client().anew().set_schedule(&request).unwrap()));
     let name = scheduled(&consortium.banks[1]).name;
     eventually("a quorum's approvals", || {
         let sessions = consortium.banks[0].client().status().unwrap().sessions;

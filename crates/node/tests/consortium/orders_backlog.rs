@@ -18,7 +18,7 @@ fn an_order_does_not_approve_again_a_night_that_made_room_for_later_ones() {
     let request = |prefix: &str| {
         let mut request = order(0, CATALOGUE, None);
         request.timetable.prefix = prefix.into();
-        request.timetable.cutoff = Some(format!("{} UTC", times.join(",")));
+        request.timetable.cutoff = format!("{} UTC", times.join(","));
         request
     };
     // The other bank goes on waiting with one of the first nights.

@@ -83,7 +83,7 @@ fn an_order_takes_no_job_from_a_session_at_a_time_that_its_timetable_lacks() {
     let refused = refusal(follower.set_schedule(&request));
     assert!(refused.message.contains(&name) && refused.message.contains("give a catalogue"));
     let times = [cutoff - 3 * 3600, cutoff + 7200].map(time_of_day).join(",");
-    request.timetable.cutoff = Some(format!("{times} UTC"));
+    request.timetable.cutoff = format!("{times} UTC");
     follower.set_schedule(&request).unwrap();
 }
 
@@ -102,7 +102,7 @@ fn last_night_outlasts_a_change_of_the_cut_offs() {
     // The new cut-offs are later, and the first is past halfway.
     let mut moved = order(0, &USUAL.replace("9.00", "1.00"), LEADER);
     let times = [cutoff + 100, cutoff + 7200].map(time_of_day);
-    moved.timetable.cutoff = Some(format!("{} UTC", times.join(",")));
+    moved.timetable.cutoff = format!("{} UTC", times.join(","));
     moved.timetable.lead_minutes = Some(60);
     let name = follower.client().set_schedule(&moved).unwrap().next.name;
     eventually("the approval", || approved(follower, &name).is_some());

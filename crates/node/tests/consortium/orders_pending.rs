@@ -1,8 +1,7 @@
-//! Words on an order that the members' log has yet to list.
+//! Words on an order that the ledger has yet to take.
 
 use crate::{harness::*, orders::order};
-use std::time::Instant;
-use tidewater_node::api::*;
+use tidewater_node::{Client, ClientError, api::*};
 
 const OLD: &str = "cell,group,limit\na,g,9\nb,g,9\nc,h,9\n";
 
@@ -19,7 +18,7 @@ fn start_the_rest(consortium: &mut Consortium) {
 fn await_the_log(bank: &Bank) {
     let mut other = order(now() + 9000, OLD, None);
     other.timetable.prefix = "other".into();
-    bank.client().set_schedule(&other).unwrap();
+    bank.client().anew().set_schedule(&other).unwrap();
 }
 
 #[test]
@@ -27,22 +26,23 @@ fn an_order_that_is_set_cleared_and_set_again_in_an_outage_takes_effect() {
     let mut consortium = Consortium::found(4);
     consortium.banks[2..].iter_mut().for_each(Bank::stop);
     let client = consortium.banks[0].client();
-    assert_eq!(code(client.set_schedule(&order(now() + 3600, OLD, None))), Code::Unavailable);
-    client.clear_schedule_of("night").unwrap();
-    let last = order(now() + 7200, OLD, None);
-    assert_eq!(code(client.set_schedule(&last)), Code::Unavailable);
+    assert_eq!(code(client.briefly().set_schedule(&order(now() + 3600, OLD, None))), Code::Pending);
+    assert_eq!(code(client.briefly().clear_schedule_of("night")), Code::Pending);
+    assert!(client.schedules().unwrap().is_empty(), "an ending acts at once");
+    let (client, last) = (client.anew(), order(now() + 7200, OLD, None));
+    assert_eq!(code(client.briefly().set_schedule(&last)), Code::Pending);
     start_the_rest(&mut consortium);
-    await_the_log(&consortium.banks[0]);
+    client.set_schedule(&last).unwrap();
     assert_eq!(client.schedule_of("night").unwrap().unwrap().timetable, last.timetable);
 }
 
 /// Whether the newest backup's order stands again, after the bank has cleared it on an older disk or
 /// an empty one, before that had caught up.
-fn comes_back(is_empty: bool, clear: impl Fn(&tidewater_node::Client)) -> bool {
+fn comes_back(is_empty: bool, clear: impl Fn(&Client) -> Result<(), ClientError>) -> bool {
     let mut consortium = Consortium::found(4);
     let request = order(now() + 7200, OLD, None);
     let [older, newest] = [(); 2].map(|()| {
-        consortium.banks[0].client().set_schedule(&request).unwrap();
+        consortium.banks[0].client().anew().set_schedule(&request).unwrap();
         consortium.banks[0].back_up()
     });
     consortium.banks.iter_mut().for_each(Bank::stop);
@@ -52,36 +52,29 @@ fn comes_back(is_empty: bool, clear: impl Fn(&tidewater_node::Client)) -> bool {
         copy_folder(&older.path().join("data"), &bank.folder.data_path());
     }
     bank.start();
-    clear(&bank.client());
+    assert_eq!(code(clear(&bank.client().briefly())), Code::Pending);
     start_the_rest(&mut consortium);
     let bank = &mut consortium.banks[0];
     await_the_log(bank);
     bank.restore(&newest);
-    // Only an order that stands can be amended.
-    let amended = ScheduleRequest { program: Program::Order("night".into()), ..request };
-    let stands = bank.client().set_schedule(&amended).is_ok();
-    eventually("an order that does not stand says so", || {
-        let error = bank.client().status().unwrap().scheduled.unwrap().error;
-        stands || error.is_some_and(|it| it.contains("set it again"))
-    });
-    stands
+    bank.client().schedule_of("night").unwrap().is_some()
 }
 
 #[test]
 fn an_order_that_is_cleared_on_an_old_disk_stays_so() {
-    assert!(!comes_back(false, |client| client.clear_schedule().unwrap()));
+    assert!(!comes_back(false, Client::clear_schedule));
 }
 
 #[test]
 fn an_order_that_is_cleared_on_an_empty_disk_stays_so() {
-    assert!(!comes_back(true, |client| client.clear_schedule_of("night").unwrap()));
+    assert!(!comes_back(true, |client| client.clear_schedule_of("night")));
 }
 
-/// The log has only tags, so an empty disk does not know which prefix is meant.
+/// Only the ledger can tell an empty disk which prefix is meant.
 #[test]
-fn an_order_that_is_cleared_on_an_empty_disk_without_its_prefix_is_not_said_to_be_gone() {
+fn an_order_that_is_cleared_on_an_empty_disk_without_its_prefix_is_not_said_to_be_gone_too_soon() {
     let mut consortium = Consortium::found(4);
-    consortium.banks[0].client().set_schedule(&order(now() + 7200, OLD, None)).unwrap();
+    consortium.banks[0].client().anew().set_schedule(&order(now() + 7200, OLD, None)).unwrap();
     consortium.banks.iter_mut().for_each(Bank::stop);
     let bank = &mut consortium.banks[0];
     std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
@@ -89,10 +82,11 @@ fn an_order_that_is_cleared_on_an_empty_disk_without_its_prefix_is_not_said_to_b
     let client = bank.client();
     assert_eq!(code(client.clear_schedule()), Code::Unavailable);
     start_the_rest(&mut consortium);
-    assert!(refusal(client.clear_schedule()).message.contains("name a prefix"));
+    assert_eq!(client.status().unwrap().lost_orders, ["night"]);
+    await_the_log(&consortium.banks[0]);
+    assert!(refusal(client.clear_schedule()).message.contains("night, other"));
 
     // Its prefix ends it, also beside another order. There is then nothing left to clear.
-    await_the_log(&consortium.banks[0]);
     client.clear_schedule_of("night").unwrap();
     await_the_log(&consortium.banks[0]);
     (0..2).for_each(|_| client.clear_schedule().unwrap());
@@ -121,10 +115,11 @@ fn changes_of_holidays_that_wait_for_the_log_together_all_succeed() {
 fn a_restored_follower_that_gives_no_job_does_not_get_the_one_that_it_had_replaced() {
     let mut consortium = Consortium::found(4);
     let (cutoff, leader) = (now() + 7200, Some("bank-001"));
-    consortium.banks[0].client().set_schedule(&order(cutoff, OLD, leader)).unwrap();
+    consortium.banks[0].client().anew().set_schedule(&order(cutoff, OLD, leader)).unwrap();
     let backup = consortium.banks[0].back_up();
     let new = OLD.replace('9', "8");
-    let replaced = consortium.banks[0].client().set_schedule(&order(cutoff, &new, leader)).unwrap();
+    let replaced =
+        consortium.banks[0].client().anew().set_schedule(&order(cutoff, &new, leader)).unwrap();
     consortium.night(&clearing("night-2020-01-01", &new), "");
     consortium.banks.iter_mut().for_each(Bank::stop);
     let bank = &mut consortium.banks[0];
@@ -136,7 +131,7 @@ fn a_restored_follower_that_gives_no_job_does_not_get_the_one_that_it_had_replac
     let preview = SessionRequest { program: program.clone(), ..clearing("any", "") };
     assert_eq!(code(client.preview(&preview)), Code::Unavailable);
     start_the_rest(&mut consortium);
-    let set = client.set_schedule(&ScheduleRequest { program, ..order(cutoff, "", leader) });
+    let set = client.anew().set_schedule(&ScheduleRequest { program, ..order(cutoff, "", leader) });
     assert_eq!(set.unwrap().next.proposal, replaced.next.proposal);
 }
 
@@ -144,30 +139,28 @@ fn a_restored_follower_that_gives_no_job_does_not_get_the_one_that_it_had_replac
 fn the_retry_of_an_order_undoes_no_later_clear() {
     let consortium = Consortium::found(4);
     let (client, request) = (consortium.banks[0].client(), order(now() + 7200, OLD, None));
-    let began = Instant::now();
-    let retry = || client.clone().retrying(began.elapsed()).set_schedule(&request);
+    let retry = || client.set_schedule(&request);
     client.set_schedule(&request).unwrap();
     retry().unwrap();
     client.clear_schedule().unwrap();
-    assert_eq!(code(retry()), Code::Conflict);
+    assert_eq!(code(retry()), Code::Taken);
     assert!(client.schedule().unwrap().is_none());
-    client.set_schedule(&request).unwrap();
+    client.anew().set_schedule(&request).unwrap();
 }
 
 #[test]
 fn the_retry_of_an_order_undoes_no_clear_from_before_a_restart() {
     let mut consortium = Consortium::found(4);
     let (bank, request) = (&mut consortium.banks[0], order(now() + 7200, OLD, None));
-    let began = Instant::now();
     bank.client().set_schedule(&request).unwrap();
     bank.client().clear_schedule().unwrap();
     bank.stop();
     bank.start();
     bank.ready();
-    let refused = refusal(bank.client().retrying(began.elapsed()).set_schedule(&request));
-    assert!(refused.code == Code::Conflict && refused.message.contains("before the node started"));
+    let refused = refusal(bank.client().set_schedule(&request));
+    assert_eq!((refused.code, refused.revision), (Code::Taken, Some(1)));
     assert!(bank.client().schedule().unwrap().is_none());
-    bank.client().set_schedule(&request).unwrap();
+    bank.client().anew().set_schedule(&request).unwrap();
 }
 
 /// Whether a follower's old file vouches, if a request that gives it to move the cut-off comes twice.
@@ -182,16 +175,22 @@ fn repeat_vouches(is_pending: bool) -> bool {
         consortium.banks[2..].iter_mut().for_each(Bank::stop);
     }
     let cutoff = now() + 590;
+    let changing = if is_pending { follower.anew().briefly() } else { follower.anew() };
     for _ in 0..2 {
         let bank = &mut consortium.banks[1];
-        assert_eq!(bank.client().set_schedule(&order(cutoff, OLD, leader)).is_err(), is_pending);
+        assert_eq!(changing.set_schedule(&order(cutoff, OLD, leader)).is_err(), is_pending);
         if !is_pending {
             drop(bank.back_up());
         }
     }
     start_the_rest(&mut consortium);
-    let name =
-        consortium.banks[0].client().set_schedule(&order(cutoff, OLD, None)).unwrap().next.name;
+    let name = consortium.banks[0]
+        .client()
+        .anew()
+        .set_schedule(&order(cutoff, OLD, None))
+        .unwrap()
+        .next
+        .name;
     let has_approved = || follower.status().unwrap().sessions.iter().any(|it| it.name == name);
     eventually("its approval or its plea", || {
         let error = follower.status().unwrap().scheduled.unwrap().error;
@@ -211,16 +210,18 @@ fn the_retry_of_a_change_that_has_taken_effect_vouches_for_nothing() {
 }
 
 #[test]
-fn a_node_that_is_joining_says_that_it_has_saved_no_order_and_a_confirmed_one_is_on_disk() {
+fn a_node_that_is_joining_saves_no_order_and_a_confirmed_one_is_on_disk() {
     let mut consortium = Consortium::found(4);
     consortium.banks.iter_mut().for_each(Bank::stop);
     consortium.banks[0].start();
     let request = order(now() + 7200, OLD, None);
     let client = consortium.banks[0].client();
     eventually("its API", || client.status().is_ok());
-    let refused = refusal(client.set_schedule(&request));
-    assert_eq!(refused.code, Code::Unavailable);
-    assert!(refused.message.contains("the order was not saved"), "{refused:?}");
+    let refused = refusal(client.briefly().set_schedule(&request));
+    assert!(
+        refused.code == Code::Pending && refused.message.contains("catching up"),
+        "{refused:?}"
+    );
     start_the_rest(&mut consortium);
     assert!(client.schedules().unwrap().is_empty());
 

@@ -24,7 +24,7 @@ fn approved(bank: &Bank) -> Option<String> {
 /// Sets an order whose night is due in some seconds, and gives its cut-off.
 fn set_ahead(bank: &Bank, catalogue: &str) -> u64 {
     let cutoff = now() + 600 + 30;
-    bank.client().set_schedule(&order(cutoff, catalogue, None)).unwrap();
+    bank.client().anew().set_schedule(&order(cutoff, catalogue, None)).unwrap();
     cutoff
 }
 
@@ -61,9 +61,9 @@ fn back_up_and_cut(
         let due = now() + ahead_s;
         let cutoff = due + 600;
         let leader = &mut consortium.banks[0];
-        leader.client().set_schedule(&order(cutoff, &limit(1000), None)).unwrap();
+        leader.client().anew().set_schedule(&order(cutoff, &limit(1000), None)).unwrap();
         let backup = leader.back_up();
-        leader.client().set_schedule(&order(cutoff, &limit(100), None)).unwrap();
+        leader.client().anew().set_schedule(&order(cutoff, &limit(100), None)).unwrap();
         meanwhile(&consortium);
         consortium.banks[0].stop();
         if now() < due {
@@ -94,9 +94,9 @@ fn an_order_from_before_the_catalogue_changed_waits_to_be_set_again() {
     // A change of the timetable alone says nothing for the backup's catalogue.
     let program = Program::Order("night".into());
     let amended = ScheduleRequest { program, ..order(cutoff, "", None) };
-    assert_eq!(code(leader.client().set_schedule(&amended)), Code::Conflict);
+    assert_eq!(code(leader.client().anew().set_schedule(&amended)), Code::Conflict);
     // Even the same file is then the bank's newest word.
-    leader.client().set_schedule(&order(cutoff, &limit(1000), None)).unwrap();
+    leader.client().anew().set_schedule(&order(cutoff, &limit(1000), None)).unwrap();
     eventually("the approval", || approved(leader) == Some(limit(1000)));
 }
 
@@ -114,7 +114,9 @@ fn a_cleared_order_stays_so_after_a_restore() {
     let backup = consortium.banks[0].back_up();
     consortium.banks[0].client().clear_schedule().unwrap();
     restore_when_due(&mut consortium, &backup, cutoff);
-    assert_is_held(&consortium.banks[0]);
+    consortium.night(&clearing("meanwhile", CATALOGUE), "");
+    let status = consortium.banks[0].client().status().unwrap();
+    assert!(status.orders.is_empty() && status.proposals.is_empty(), "{status:#?}");
 }
 
 #[test]
@@ -132,9 +134,9 @@ fn changes_of_roster_that_a_bank_misses_neither_stop_its_order_nor_revive_its_ba
     let leader = &mut consortium.banks[0];
     // No night is due while this test runs.
     let cutoff = now() + 7200;
-    leader.client().set_schedule(&order(cutoff, &limit(1000), None)).unwrap();
+    leader.client().anew().set_schedule(&order(cutoff, &limit(1000), None)).unwrap();
     let old = leader.back_up();
-    leader.client().set_schedule(&order(cutoff, &limit(100), None)).unwrap();
+    leader.client().anew().set_schedule(&order(cutoff, &limit(100), None)).unwrap();
     let newest = leader.back_up();
     leader.stop();
     consortium.rotate(1);
@@ -154,7 +156,7 @@ fn changes_of_roster_that_a_bank_misses_neither_stop_its_order_nor_revive_its_ba
     // Only an order that stands can be amended.
     let program = Program::Order("night".into());
     let amended = ScheduleRequest { program, ..order(cutoff, "", None) };
-    leader.client().set_schedule(&amended).unwrap();
+    leader.client().anew().set_schedule(&amended).unwrap();
     restore(leader, &old);
     assert_is_held(leader);
 }
@@ -165,10 +167,10 @@ fn an_order_that_the_log_has_not_taken_is_not_confirmed() {
     consortium.banks[2..].iter_mut().for_each(Bank::stop);
     let client = consortium.banks[0].client();
     let request = order(now() + 7200, &limit(100), None);
-    assert_eq!(code(client.set_schedule(&request)), Code::Unavailable);
+    assert_eq!(code(client.briefly().set_schedule(&request)), Code::Pending);
     assert!(client.schedule().unwrap().unwrap().pending && client.schedules().unwrap()[0].pending);
     let note = client.status().unwrap().scheduled.unwrap().note.unwrap();
-    assert!(note.contains("waits for the members' log"), "{note}");
+    assert!(note.contains("waits for the ledger"), "{note}");
     consortium.banks[2].start();
     eventually("the retry", || client.set_schedule(&request).is_ok());
     assert!(!client.schedule().unwrap().unwrap().pending);
@@ -200,7 +202,7 @@ fn an_order_goes_on_after_a_night_that_the_bank_approved_by_hand() {
 fn an_order_that_is_older_than_a_cancellation_does_not_approve_that_night_again() {
     let mut consortium = Consortium::found(4);
     let request = order(now() + 590, &limit(1000), None);
-    consortium.banks[0].client().set_schedule(&request).unwrap();
+    consortium.banks[0].client().anew().set_schedule(&request).unwrap();
     let proposals = |bank: &Bank| bank.client().status().unwrap().proposals;
     eventually("the approval is ordered", || !proposals(&consortium.banks[1]).is_empty());
     let name = consortium.banks[0].client().status().unwrap().scheduled.unwrap().name;
@@ -212,11 +214,11 @@ fn an_order_that_is_older_than_a_cancellation_does_not_approve_that_night_again(
     std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
     bank.start();
     bank.ready();
-    bank.client().set_schedule(&request).unwrap();
+    bank.client().anew().set_schedule(&request).unwrap();
     // Orders are attended to in the order of their prefixes, so this one shows that the first has been.
     let mut later = order(now() + 590, &limit(1000), None);
     later.timetable.prefix = "other".into();
-    bank.client().set_schedule(&later).unwrap();
+    bank.client().anew().set_schedule(&later).unwrap();
     let approved =
         || Vec::from_iter(bank.client().status().unwrap().sessions.into_iter().map(|it| it.name));
     eventually("the other order's night", || approved().iter().any(|it| it.starts_with("other")));
@@ -234,7 +236,7 @@ fn an_order_that_is_set_again_says_that_it_passes_over_a_cancelled_night() {
     let name = client.status().unwrap().scheduled.unwrap().name;
     client.cancel(&name).unwrap();
     eventually("the withdrawal is ordered", || proposals(&consortium.banks[1]).is_empty());
-    client.set_schedule(&request).unwrap();
+    client.anew().set_schedule(&request).unwrap();
     assert!(client.status().unwrap().scheduled.unwrap().name > name);
     assert!(refusal(client.session(&name)).message.contains("the bank has cancelled it"));
 
@@ -264,7 +266,7 @@ fn an_order_takes_no_cancellation_back_after_a_missed_change() {
         }
         consortium.await_switch(&consortium.roster.clone());
         let client = consortium.banks[0].client();
-        client.set_schedule(&request).unwrap();
+        client.anew().set_schedule(&request).unwrap();
         assert!(client.status().unwrap().scheduled.unwrap().name > name);
         consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,1\n");
         assert!(proposals(&consortium.banks[1]).is_empty());
@@ -294,7 +296,8 @@ fn an_order_does_not_overrule_an_approval_by_hand_that_only_the_log_has() {
     let mut consortium = Consortium::found(4);
     let cutoff = now() + 590;
     let bank = &mut consortium.banks[0];
-    let name = bank.client().set_schedule(&order(cutoff, &limit(1000), None)).unwrap().next.name;
+    let name =
+        bank.client().anew().set_schedule(&order(cutoff, &limit(1000), None)).unwrap().next.name;
     eventually("the approval", || approved(bank) == Some(limit(1000)));
     let backup = bank.back_up();
     let by_hand = SessionRequest { cutoff_unix_s: Some(cutoff), ..clearing(&name, &limit(100)) };
@@ -318,7 +321,7 @@ fn a_follower_gives_back_the_terms_that_only_a_lost_disk_had_approved() {
     let cutoff = now() + 590;
     let mut following = order(cutoff, &limit(1000), Some("bank-000"));
     following.timetable.lead_minutes = Some(1);
-    let name = consortium.banks[1].client().set_schedule(&following).unwrap().next.name;
+    let name = consortium.banks[1].client().anew().set_schedule(&following).unwrap().next.name;
     let by_hand = SessionRequest { cutoff_unix_s: Some(cutoff), ..clearing(&name, &limit(100)) };
     consortium.banks[0].client().approve(&by_hand).unwrap();
     eventually("it is ordered", || {
@@ -331,7 +334,7 @@ fn a_follower_gives_back_the_terms_that_only_a_lost_disk_had_approved() {
     std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
     bank.start();
     bank.ready();
-    let set = bank.client().set_schedule(&order(cutoff, &limit(1000), None)).unwrap();
+    let set = bank.client().anew().set_schedule(&order(cutoff, &limit(1000), None)).unwrap();
     assert_eq!(set.unchanged, Some(name));
     eventually("the order acts", || approved(bank).is_some());
     assert_eq!(approved(bank), Some(limit(100)));
@@ -342,7 +345,8 @@ fn an_order_joins_a_night_that_has_opened_on_terms_that_its_bank_approved_before
     let mut consortium = Consortium::found(4);
     let cutoff = now() + 590;
     let bank = &mut consortium.banks[0];
-    let name = bank.client().set_schedule(&order(cutoff, &limit(1000), None)).unwrap().next.name;
+    let name =
+        bank.client().anew().set_schedule(&order(cutoff, &limit(1000), None)).unwrap().next.name;
     let backup = bank.back_up();
     let by_hand = SessionRequest { cutoff_unix_s: Some(cutoff), ..clearing(&name, &limit(100)) };
     // The night cannot open without this bank's word.
@@ -363,9 +367,9 @@ fn an_outdated_order_does_not_fall_back_on_its_own_job() {
         request.timetable.lead_minutes = Some(1);
         request
     };
-    leader.client().set_schedule(&with_limit(1000)).unwrap();
+    leader.client().anew().set_schedule(&with_limit(1000)).unwrap();
     let backup = leader.back_up();
-    leader.client().set_schedule(&with_limit(100)).unwrap();
+    leader.client().anew().set_schedule(&with_limit(100)).unwrap();
     leader.stop();
     eventually("it is due", || now() >= cutoff - 60);
     eventually("halfway", || now() > cutoff - 30);
@@ -377,16 +381,17 @@ fn an_outdated_order_does_not_fall_back_on_its_own_job() {
 fn a_change_of_holidays_that_fails_in_an_outage_stops_no_order() {
     let mut consortium = Consortium::found(4);
     let request = order(now() + 7200, &limit(100), None);
-    consortium.banks[0].client().set_schedule(&request).unwrap();
+    consortium.banks[0].client().anew().set_schedule(&request).unwrap();
     consortium.banks[2..].iter_mut().for_each(Bank::stop);
     let program = Program::Order("night".into());
     let mut amended = ScheduleRequest { program, holidays_before: Some(vec![]), ..request };
     amended.timetable.holidays.push("2099-12-25".into());
     let bank = &mut consortium.banks[0];
-    assert_eq!(code(bank.client().set_schedule(&amended)), Code::Unavailable);
+    assert_eq!(code(bank.client().briefly().set_schedule(&amended)), Code::Pending);
     bank.stop();
     consortium.banks.iter_mut().filter(|bank| bank.node.is_none()).for_each(Bank::start);
 
+    consortium.banks[0].ready();
     let client = consortium.banks[0].client();
     eventually("it takes effect by itself", || {
         let order = client.schedule().ok().flatten();
@@ -403,8 +408,8 @@ fn a_backups_unfinished_change_does_not_replace_a_later_order() {
     consortium.banks[2..].iter_mut().for_each(Bank::stop);
     let bank = &mut consortium.banks[0];
     assert_eq!(
-        code(bank.client().set_schedule(&order(cutoff, &limit(1000), None))),
-        Code::Unavailable
+        code(bank.client().briefly().set_schedule(&order(cutoff, &limit(1000), None))),
+        Code::Pending
     );
     bank.stop();
     let backup = tempfile::TempDir::new().unwrap();
@@ -412,23 +417,28 @@ fn a_backups_unfinished_change_does_not_replace_a_later_order() {
     consortium.banks.iter_mut().filter(|bank| bank.node.is_none()).for_each(Bank::start);
     let bank = &mut consortium.banks[0];
     bank.ready();
-    bank.client().set_schedule(&order(cutoff, &limit(100), None)).unwrap();
+    bank.client().anew().set_schedule(&order(cutoff, &limit(100), None)).unwrap();
     let newest = bank.back_up();
 
     bank.restore(&backup);
     // This waits for the log, and so for any earlier vote of that disk.
     let mut other = order(cutoff, &limit(100), None);
     other.timetable.prefix = "other".into();
-    bank.client().set_schedule(&other).unwrap();
-    assert!(bank.client().schedule_of("night").unwrap().is_none());
+    bank.client().anew().set_schedule(&other).unwrap();
+    assert!(
+        bank.client().schedule_of("night").unwrap().unwrap().error.unwrap().contains("replaced")
+    );
 
     // Neither that disk nor an empty one has struck the newest order from the log.
     bank.stop();
     std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
     bank.start();
     bank.ready();
-    bank.client().set_schedule(&other).unwrap();
+    bank.client().anew().set_schedule(&other).unwrap();
     bank.restore(&newest);
     let program = Program::Order("night".into());
-    bank.client().set_schedule(&ScheduleRequest { program, ..order(cutoff, "", None) }).unwrap();
+    bank.client()
+        .anew()
+        .set_schedule(&ScheduleRequest { program, ..order(cutoff, "", None) })
+        .unwrap();
 }

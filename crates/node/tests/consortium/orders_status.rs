@@ -1,7 +1,6 @@
 //! What the status says of the last night, and of votes to cancel.
 
 use crate::{harness::*, orders::order};
-use std::time::Instant;
 use tidewater_node::api::*;
 
 fn now() -> u64 {
@@ -94,14 +93,14 @@ fn the_status_names_no_last_result_while_the_disk_may_be_a_backup() {
 #[test]
 fn a_vote_to_cancel_is_shown_and_no_retry_of_the_approval_takes_it_back() {
     let consortium = Consortium::found(4);
-    let (request, began) = (clearing("night", CATALOGUE), Instant::now());
+    let request = clearing("night", CATALOGUE);
     consortium.approve(&request);
     let (own, other) = (consortium.banks[0].client(), &consortium.banks[1]);
     consortium.running().for_each(|bank| drop(bank.reach("night", Milestone::Open)));
     let voters = || other.client().status().unwrap().sessions.remove(0).cancelling;
     own.cancel("night").unwrap();
     eventually("the vote", || voters() == ["bank-000"]);
-    assert_eq!(code(own.clone().retrying(began.elapsed()).approve(&request)), Code::Conflict);
-    own.approve(&request).unwrap();
+    assert_eq!(code(own.approve(&request)), Code::Taken);
+    own.anew().approve(&request).unwrap();
     eventually("its withdrawal", || voters().is_empty());
 }

@@ -427,14 +427,15 @@ fn a_bank_that_upgrades_late_joins_the_night_that_it_had_approved_alone_when_tol
     let mut consortium = Consortium::found(4);
     upgrade_running(&mut consortium, &[0, 1, 2]);
     let tonight = clearing("tonight", CATALOGUE);
-    consortium.approve(&tonight);
+    consortium.running().take(3).for_each(|bank| drop(bank.client().approve(&tonight).unwrap()));
+    assert_eq!(code(consortium.banks[3].client().briefly().approve(&tonight)), Code::Pending);
     drop(consortium.banks[0].reach("tonight", Milestone::Open));
     consortium.banks[3].client().submit_csv("tonight", &book("acme-fx,7\n"), None).unwrap();
     upgrade_running(&mut consortium, &[3]);
     let late = consortium.banks[3].client();
-    // Its disk could be a backup from before a `cancel`.
+    // Its approval lands by itself, as the ledger would refuse it after a `cancel`. Its book does not.
     consortium.night(&clearing("other", CATALOGUE), "acme-fx,1\n");
-    assert_eq!(code(late.check_csv("tonight", &book("acme-fx,7\n"))), Code::NotFound);
+    assert!(late.status().unwrap().sessions.iter().all(|it| it.filed.is_empty()));
     late.approve(&tonight).unwrap();
     submit_saved(&consortium.banks[3], "tonight", "tonight");
     consortium.banks[0].stop();

@@ -238,21 +238,3 @@ fn bare_figures_by_member_are_not_filed_again_for_other_members() {
     consortium.replace(1, "newcomer");
     assert_refused(bare(&consortium.banks[0]), "in another order");
 }
-
-#[test]
-fn the_retry_of_an_approval_or_a_cancel_undoes_no_later_word() {
-    let consortium = Consortium::found(4);
-    let client = consortium.banks[0].client();
-    // A first try from before the node started would be refused for that alone.
-    let age = std::time::Duration::from_secs(20);
-    std::thread::sleep(age);
-    let earlier = client.clone().retrying(age);
-    let [old, new] =
-        [CATALOGUE, "cell,group,limit\nother,other,1\n"].map(|it| clearing("night", it));
-    client.approve(&new).unwrap();
-    assert_eq!(code(earlier.approve(&old)), Code::Conflict);
-    assert_eq!(code(earlier.cancel("night")), Code::Conflict);
-    earlier.approve(&new).unwrap();
-    client.cancel("night").unwrap();
-    assert_eq!(code(earlier.approve(&new)), Code::Conflict);
-}

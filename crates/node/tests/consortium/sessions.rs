@@ -14,7 +14,7 @@ fn banks_that_were_away_until_after_the_cut_off_join_the_night_that_still_waits(
     let minute = cutoff / 60 % 60;
     let second = cutoff % 60;
     let timetable = serde_json::json!({
-        "prefix": "night", "cutoff_utc": format!("{hour:02}:{minute:02}:{second:02}"), "lead_minutes": 1,
+        "prefix": "night", "cutoff": format!("{hour:02}:{minute:02}:{second:02} UTC"), "lead_minutes": 1,
     });
     let timetable: Timetable = serde_json::from_value(timetable).unwrap();
     let order = ScheduleRequest {

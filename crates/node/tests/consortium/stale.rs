@@ -43,18 +43,22 @@ fn a_slow_approval_or_order_does_not_undo_the_word_that_came_after_it() {
     let other = clearing("other", CATALOGUE);
     let unrelated = hold("POST /v1/sessions", serde_json::to_string(&other).unwrap());
     client.cancel("night").unwrap();
-    slow.ends_with(409, "overruled");
+    slow.ends_with(409, "taken");
     unrelated.ends_with(200, "other");
     assert!(client.status().unwrap().sessions.iter().all(|it| it.name != "night" || !it.approved));
 
     let order = order(tidewater_clock::unix().as_secs() + 3600, CATALOGUE, None);
-    for prefix in [None, Some(&*order.timetable.prefix)] {
+    // The first is ended before the node has heard of it.
+    for prefix in [Some(&*order.timetable.prefix), None] {
+        if prefix.is_none() {
+            client.anew().set_schedule(&order).unwrap();
+        }
         let slow = hold("PUT /v1/schedule", serde_json::to_string(&order).unwrap());
         prefix.map_or_else(|| client.clear_schedule(), |it| client.clear_schedule_of(it)).unwrap();
-        slow.ends_with(409, "overruled");
+        slow.ends_with(409, "taken");
     }
     assert!(client.schedules().unwrap().is_empty());
-    client.set_schedule(&order).unwrap();
+    client.anew().set_schedule(&order).unwrap();
 }
 
 #[test]
@@ -66,9 +70,9 @@ fn clearing_an_order_does_not_wait_for_a_change_that_lacks_its_quorum() {
     let (token, body) = (bank.folder.token().unwrap(), serde_json::to_string(&order).unwrap());
     let set = Held::begin(bank, &token, "PUT /v1/schedule", "", &body);
     std::thread::scope(|scope| {
-        // Had it kept its turn while it waited for the log, it would end as `unavailable`.
-        scope.spawn(|| set.ends_with(409, "conflict"));
+        // Had it kept its turn while it waited for the log, it would end as `pending`.
+        scope.spawn(|| set.ends_with(409, "taken"));
         std::thread::sleep(std::time::Duration::from_secs(2));
-        bank.client().clear_schedule().unwrap();
+        assert_eq!(code(bank.client().briefly().clear_schedule()), Code::Pending);
     });
 }

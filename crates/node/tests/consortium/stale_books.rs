@@ -116,12 +116,12 @@ fn a_correction_that_a_restore_withdrew_is_accepted_if_it_counted() {
     bank.start();
     bank.ready();
     bank.client().cancel("night").unwrap();
-    bank.client().approve(&clearing("night", CATALOGUE)).unwrap();
+    bank.numbered(2).approve(&clearing("night", CATALOGUE)).unwrap();
     // So the log has both words.
     consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,100\n");
     let bank = &mut consortium.banks[0];
     bank.restore(&backup);
-    bank.client().approve(&clearing("night", CATALOGUE)).unwrap();
+    bank.numbered(2).approve(&clearing("night", CATALOGUE)).unwrap();
     assert_eq!(states(bank)[0], (SubmissionState::Accepted, Some(2)));
     consortium.finish("night");
     let bank = &consortium.banks[0];

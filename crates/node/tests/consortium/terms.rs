@@ -46,7 +46,9 @@ fn a_member_fetches_anothers_terms_sees_the_difference_and_approves_them() {
         code(d.approve(&SessionRequest { name: "other".into(), ..request.clone() })),
         Code::NotFound
     );
-    consortium.night(&request, "c2,1\n");
+    consortium.approve_anew(&request);
+    consortium.running().for_each(|bank| drop(bank.file("day-2", "c2,1\n")));
+    consortium.finish("day-2");
     assert!(consortium.banks[3].table("day-2", "cells").contains("c2,1,4.00"));
 }
 
@@ -73,14 +75,14 @@ fn a_standing_order_follows_a_members_catalogue_only_so_far() {
     eventually("the approval", || c.submit_csv(&night.name, &book("c19,1\n"), None).is_ok());
     assert!(b.audit(9).unwrap().iter().any(|entry| entry.who.as_deref() == Some("schedule")));
 
-    let changed = a.set_schedule(&order(cutoff, &cells(23), None)).unwrap();
+    let changed = a.anew().set_schedule(&order(cutoff, &cells(23), None)).unwrap();
     assert_eq!(changed.unchanged.as_ref(), Some(&night.name));
     assert_eq!(changed.next.cutoff_unix_s, Some(cutoff + 86_400));
     [&a, &b, &c].iter().for_each(|node| node.cancel(&night.name).unwrap());
     eventually("the cancellation", || {
         a.session(&night.name).is_err_and(|it| it.code() == Some(Code::Closed))
     });
-    let again = a.set_schedule(&order(cutoff, &cells(23), None)).unwrap();
+    let again = a.anew().set_schedule(&order(cutoff, &cells(23), None)).unwrap();
     assert_eq!((again.unchanged, again.next.name), (None, changed.next.name));
 }
 

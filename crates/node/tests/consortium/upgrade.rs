@@ -116,7 +116,14 @@ pub fn assert_reads_the_same(bank: &Bank) {
         let new = get(bank, &path);
         let value = |text: &str| serde_json::from_str::<Value>(text).unwrap();
         let same = match path.rsplit('/').next().unwrap() {
-            "schedule" => covers(&value(&new)["timetable"], &value(&old)["timetable"], false),
+            "schedule" => {
+                let mut old = value(&old)["timetable"].take();
+                let utc = old.as_object_mut().and_then(|fields| fields.remove("cutoff_utc"));
+                if let Some(Value::String(time)) = utc {
+                    old["cutoff"] = format!("{time} UTC").into();
+                }
+                covers(&value(&new)["timetable"], &old, false)
+            }
             "outcome" => {
                 let outcome = |text| serde_json::from_str::<Outcome>(text).unwrap();
                 outcome(&new) == outcome(&old)

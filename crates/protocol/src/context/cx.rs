@@ -160,7 +160,6 @@ impl Cx<'_> {
     }
 
     /// The bank's decisions.
-    #[allow(dead_code)]
     pub fn decisions(&self) -> OwnDecisions {
         self.io.outbox.own(self.ledger)
     }

@@ -9,8 +9,12 @@
 //! **Departures.** The sender gives the number. With compare-and-set alone, a job that runs again
 //! would read the new number, and undo the ending that came between its runs.
 
+#[cfg(test)]
+mod night_tests;
+mod nights;
 mod outbox;
 mod own;
+mod refusals;
 mod rules;
 mod state;
 #[cfg(test)]

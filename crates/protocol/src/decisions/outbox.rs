@@ -4,7 +4,9 @@
 //! the node's votes that the log may yet order. A backup's are merely late votes. Nothing is read back
 //! from the ledger to the disk.
 
-use super::{Command, Decision, OwnDecisions, Subject, Value, Vote, own::Pending};
+use super::{
+    Command, Decision, OwnDecisions, Subject, Value, Vote, own::Pending, refusals::answer,
+};
 use crate::{Ledger, MAX_IMPORTS, MAX_NAME, Refusal, Rejected, Reply};
 use std::sync::Arc;
 use tidewater_base::{Digest, Disk, Identity, Precedence, Revision, Table};
@@ -59,9 +61,11 @@ impl Outbox {
                 (subject, decision)
             }
             Command::End(subject) => {
-                let standing = own.latest(&subject);
-                let new = Decision::end(standing.map_or(Revision::FIRST, |it| it.revision));
-                (subject, standing.filter(|it| it.ended).unwrap_or(new))
+                let ending = match own.latest(&subject) {
+                    Some(standing) => Decision { ended: true, ..standing },
+                    None => Decision::end(Revision::FIRST),
+                };
+                (subject, ending)
             }
             Command::Import(mut all) => {
                 all.truncate(MAX_IMPORTS);
@@ -80,10 +84,12 @@ impl Outbox {
         subject: Subject,
         new: Decision,
     ) -> Result<Reply, Refusal> {
-        if self.own(ledger).latest(&subject) != Some(new) {
-            let admitted = ledger.admit_decision(&self.bank, &subject, new);
-            admitted.map_err(|why| refusal(&subject, why))?;
-            self.change(disk, |it| _ = it.votes.insert(subject.clone(), new));
+        match ledger.admit_decision(&self.bank, &subject, new) {
+            Ok(()) if self.pending.votes.get(&subject) != Some(&new) => {
+                self.change(disk, |it| _ = it.votes.insert(subject.clone(), new))
+            }
+            Ok(()) | Err(Rejected::Repeated) => {}
+            Err(why) => return answer(ledger, &subject, new, why).map(|()| Reply::Done),
         }
         Ok(Reply::Posted(subject, new))
     }
@@ -141,7 +147,7 @@ impl Outbox {
                 Some(Err(Refusal::Overruled(subject.clone(), latest)))
             }
             (Ok(()), None) => Some(Err(Refusal::CatchingUp)),
-            (Err(why), _) => Some(Err(refusal(subject, why))),
+            (Err(why), _) => Some(answer(ledger, subject, posted, why)),
         }
     }
 }
@@ -180,18 +186,6 @@ fn amend(
             Ok(Decision { serial: read.serial.saturating_add(1), value, ..read })
         }
         _ => Err(Refusal::CatchingUp),
-    }
-}
-
-fn refusal(subject: &Subject, why: Rejected) -> Refusal {
-    match (why, subject.cap()) {
-        (Rejected::Full, Some(cap)) => Refusal::Conflict(format!(
-            "there is no room for the {subject}, as a bank has at most {cap} of those; end one"
-        )),
-        (Rejected::Malformed, _) => {
-            Refusal::Invalid(format!("a name has at most {MAX_NAME} bytes"))
-        }
-        _ => Refusal::Conflict(format!("the ledger does not take the {subject}: {why}")),
     }
 }
 

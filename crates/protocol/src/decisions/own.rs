@@ -56,6 +56,14 @@ impl OwnDecisions {
         subjects.filter_map(|subject| Some((subject, self.latest(subject)?)))
     }
 
+    /// The names of the nights that the bank takes books for, each with the digest of its proposal.
+    pub fn approvals(&self) -> impl Iterator<Item = (&str, Digest)> {
+        self.all().filter_map(|(subject, decision)| match subject {
+            Subject::Approval(name) => Some((&**name, decision.value.digest()?)),
+            _ => None,
+        })
+    }
+
     /// Whether the ledger has taken the bank's one import.
     pub fn has_imported(&self) -> bool {
         self.row.has_imported()

@@ -3,7 +3,7 @@
 use super::{Decision, Subject, Value};
 use crate::{Ledger, MAX_IMPORTS, MAX_NAME, MAX_ORDERS, MAX_TOKENS, Rejected};
 use serde::{Deserialize, Serialize};
-use std::mem::discriminant;
+use std::{collections::BTreeSet, mem::discriminant};
 use tidewater_base::{Digest, Party, Revision, Roster};
 
 /// A vote on the author's own row.
@@ -44,9 +44,16 @@ impl Ledger {
         match vote {
             Vote::Decide(subject, decision) => {
                 self.admit_decision(bank, &subject, decision)?;
-                let row = self.decisions.row_mut(bank);
-                row.put(subject, decision);
-                row.trim(|subject, it| it.ended || subject.night().is_some());
+                self.decisions.row_mut(bank).put(subject.clone(), decision);
+                self.enact(roster, author, &subject);
+                let open = self.sessions.values().map(|session| &session.terms);
+                let busy = BTreeSet::from_iter(
+                    open.chain(self.listed_by(author)).map(|it| it.name.clone()),
+                );
+                let is_idle = |subject: &Subject, it: Decision| {
+                    subject.night().map_or(it.ended, |name| !busy.contains(name))
+                };
+                self.decisions.row_mut(bank).trim(is_idle);
             }
             Vote::Import(all) => {
                 let is_listable = all.iter().all(|(subject, _)| subject.cap().is_some());
@@ -73,6 +80,7 @@ impl Ledger {
     ) -> Result<(), Rejected> {
         Rejected::Malformed.unless(subject.name().len() <= MAX_NAME)?;
         Rejected::WrongPhase.unless(*subject != Subject::Roster || self.successor.is_none())?;
+        self.admit_in_night(bank, subject, new)?;
         let row = self.decisions.of(bank);
         Rejected::Repeated.unless(new.replaces(row.get(subject)))?;
         let Some(cap) = subject.cap() else { return Ok(()) };

@@ -226,6 +226,22 @@ impl Decisions {
         Arc::make_mut(self.0.entry(bank.to_owned()).or_default())
     }
 
+    /// Drops a bank's words on the cut-off of a night, unless they are on these terms.
+    pub(super) fn keep_timing(&mut self, bank: &str, name: &str, terms: Value) {
+        for subject in [Subject::Cutoff, Subject::Extension].map(|kind| kind(name.to_owned())) {
+            if self.get(bank, &subject).is_some_and(|it| it.value != terms) {
+                self.row_mut(bank).entries.remove(&subject);
+            }
+        }
+    }
+
+    /// Drops the decisions on a night that is over. Its name is used, so none can come again.
+    pub(crate) fn end_night(&mut self, name: &str) {
+        for row in self.0.values_mut() {
+            Arc::make_mut(row).entries.retain(|subject, _| subject.night() != Some(name));
+        }
+    }
+
     /// Drops what means nothing under the next roster. Call it when the lasting state is fixed.
     pub fn end_epoch(&mut self) {
         for row in self.0.values_mut() {

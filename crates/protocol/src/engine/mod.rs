@@ -8,8 +8,8 @@ mod tasks;
 mod watch;
 
 use crate::{
-    Carried, Clock, Command, Delivery, Effects, Input, Ledger, Limits, Links, Message, Offer,
-    OwnBooks, Refusal, Rejected, Reply, Request, SessionId,
+    Clock, Command, Delivery, Effects, Input, Ledger, Limits, Links, Message, Offer, OwnBooks,
+    Refusal, Rejected, Reply, Request, SessionId,
     context::{
         cx::{Cx, Io, one},
         serving::{Serve, Serving},
@@ -55,10 +55,10 @@ pub trait Conduct {
 
 /// One party's protocol.
 ///
-/// A driver runs it through [`Conduct`]. Here a bank approves a session, and gets the vote for its log.
+/// A driver runs it through [`Conduct`]. Here a bank approves a session, and gets the votes for its log.
 ///
 /// ```
-/// use tidewater_base::{Identity, MemoryDisk};
+/// use tidewater_base::{Identity, MemoryDisk, Revision};
 /// use tidewater_program::Job;
 /// use tidewater_protocol::{Clock, Command, Conduct, Cutoff, Engine, Input, Limits, Links, Proposal};
 ///
@@ -73,11 +73,11 @@ pub trait Conduct {
 /// let source = "input x: integer in 0 .. 9\noutput total: integer = sum(x)".into();
 /// let job = Job { source, ..Job::default() }.into();
 /// let proposal = Proposal { name: "sum".into(), job, cutoff: Cutoff::Manual, cold: false };
-/// engine.command(clock, disk, Command::Approve(proposal))?;
+/// engine.command(clock, disk, Command::Approve(proposal, Revision::FIRST))?;
 ///
 /// // The driver commits the disk before it gives these votes to the log, or sends anything.
 /// let effects = engine.turn(clock, disk, &Links::default());
-/// assert_eq!(effects.votes.len(), 1);
+/// assert_eq!(effects.votes.len(), 2);
 /// # Ok::<(), tidewater_protocol::Refusal>(())
 /// ```
 pub struct Engine {
@@ -88,8 +88,6 @@ pub struct Engine {
     start: Option<Start>,
     review: Review,
     snapshots: Vec<(u64, Bytes)>,
-    /// The words from earlier rosters, until the ledger is current.
-    carried: Option<Vec<Carried>>,
     /// By author, the votes that the ledger has ignored since this party started.
     pub(crate) rejected: Vec<BTreeMap<Rejected, u64>>,
 }
@@ -173,7 +171,6 @@ impl Engine {
             start,
             review: Review::default(),
             snapshots: Vec::new(),
-            carried: None,
             rejected: vec![BTreeMap::new(); committee.n],
         }
     }
@@ -224,37 +221,6 @@ impl Engine {
     /// The plan of a session that this bank has approved and that is not finished.
     pub fn plan(&self, session: &str) -> Option<Plan> {
         self.tasks.proposals.plan(self.tasks.desk.orders.approvals.get(session)?.proposal).cloned()
-    }
-
-    /// The bank's words on the sessions that this roster may not have run, given those that it was left and
-    /// the transfer that ends it.
-    ///
-    /// Only the log shows whether a disk is a backup, whose words the bank may have taken back. An
-    /// engine that has not caught up since its start goes by what the transfer says of them.
-    pub fn to_carry(
-        &self,
-        disk: &mut dyn Disk,
-        earlier: Vec<Carried>,
-        transfer: &crate::Bequest,
-    ) -> Vec<Carried> {
-        let (desk, ledger) = (&self.tasks.desk, self.ledger());
-        if self.shared.active {
-            let is_free = |name: &str| ledger.successor.is_none() || !ledger.names.contains(name);
-            return desk.to_carry(disk, is_free);
-        }
-        let Some(logged) = transfer.words.get(self.shared.identity.me) else { return Vec::new() };
-        desk.to_carry_unread(disk, earlier, logged)
-    }
-
-    /// The names on which the bank's last word is `cancel`: a withdrawal, or a vote against an open session.
-    pub fn declined(&self) -> BTreeSet<String> {
-        self.tasks.desk.declined()
-    }
-
-    /// The names on which the bank has taken back such a word or a vote to abandon, until the log has that too.
-    /// `was_cancelled` says whether an earlier roster's transfer lists one.
-    pub fn taking_back(&self, was_cancelled: impl Fn(&str) -> bool) -> BTreeSet<String> {
-        self.tasks.desk.taking_back(self.ledger(), self.shared.identity.me, was_cancelled)
     }
 
     /// This bank's books for a session under any roster, and which of them counts.
@@ -317,6 +283,16 @@ impl Engine {
         self.shared.active && !self.tasks.results.is_inheriting()
     }
 
+    /// Posts the endings that came before this party had caught up, ahead of all that it does then.
+    fn number_endings(&mut self, clock: Clock, disk: &mut dyn Disk) {
+        if self.takes_commands() {
+            for subject in self.shared.io.outbox.take_unnumbered(disk) {
+                // Whoever gave it has been told to try again, and hears of any refusal then.
+                drop(self.command(clock, disk, decisions::Command::End(subject).into()));
+            }
+        }
+    }
+
     fn read_log(&mut self, clock: Clock, disk: &mut dyn Disk, event: Event) {
         let EngineState { identity, limits, ledger, io, active, changed, .. } = &mut self.shared;
         *changed = true;
@@ -352,8 +328,6 @@ impl Engine {
             }
             Event::CaughtUp => {
                 *active = true;
-                self.tasks.desk.heed_log(disk, ledger, identity.me);
-                self.tasks.desk.heed_dropped_sessions(disk, ledger, identity.me);
                 self.tasks.results.start(ledger, identity.me);
             }
         }
@@ -483,7 +457,6 @@ impl Conduct for Engine {
                     heir.names.learn(listed, interrupted);
                 }
             }
-            Input::Carried(words) => self.carried = Some(words),
             Input::Damaged(place) => {
                 self.tasks.results.note_damage(disk, &mut self.tasks.proposals, place)
             }
@@ -498,31 +471,11 @@ impl Conduct for Engine {
             Input::SeekReceipt { proposal, seat } => self.tasks.receipts.seek(proposal, seat),
             Input::DamagedSeats(session) => self.tasks.results.roots.recheck(disk, &session),
             Input::Lineage(rosters) => self.tasks.results.roots.set_lineage(rosters),
-            Input::Orders(roster, edition) => {
-                let EngineState { active, identity, ledger, .. } = &self.shared;
-                let is_due = *active && roster == identity.roster.id();
-                if is_due && ledger.admit_edition(identity.me, &edition).is_ok() {
-                    self.shared
-                        .cx(clock, disk, &Links::default())
-                        .vote(crate::Vote::Orders(edition));
-                }
-            }
             Input::Seek(proposal) => self.tasks.proposals.seek(proposal),
             Input::LinkDown(peer) => {
                 self.lose_link(clock, peer);
                 self.serving.link_reset(peer);
             }
-        }
-        if self.takes_commands() {
-            for subject in self.shared.io.outbox.take_unnumbered(disk) {
-                // Whoever gave it has been told to try again, and hears of any refusal then.
-                drop(self.command(clock, disk, decisions::Command::End(subject).into()));
-            }
-        }
-        if let Some(words) = self.carried.take_if(|_| self.shared.active) {
-            let links = Links::default();
-            let cx = &mut self.shared.cx(clock, disk, &links);
-            self.tasks.desk.take_over(cx, &mut self.tasks.proposals, words);
         }
     }
 
@@ -538,13 +491,15 @@ impl Conduct for Engine {
             }
             return Err(Refusal::CatchingUp);
         }
-        if let (Command::Approve(proposal), Some(heir)) = (&command, &self.tasks.heir) {
+        self.number_endings(clock, disk);
+        if let (Command::Approve(proposal, _) | Command::ApproveByOrder(proposal, _), Some(heir)) =
+            (&command, &self.tasks.heir)
+        {
             heir.names.refusal(self.ledger(), &proposal.name).map_or(Ok(()), Err)?;
         }
         let links = Links::default();
         let cx = &mut self.shared.cx(clock, disk, &links);
         match command {
-            Command::Decide(own) => cx.decide(own),
             Command::Membership(own) => {
                 self.tasks.membership.command(own);
                 Ok(Reply::Done)
@@ -565,6 +520,7 @@ impl Conduct for Engine {
             self.exchange_first_state(clock, disk, links, &mut effects);
             return effects;
         }
+        self.number_endings(clock, disk);
         let mut cx = self.shared.cx(clock, disk, links);
         let entries =
             cx.ledger.sessions.values().map(|s| s.avss.dealings.len() + s.blobs.len()).sum();

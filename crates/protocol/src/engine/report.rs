@@ -45,7 +45,6 @@ impl Engine {
                 .collect(),
             approvals: self.approvals(),
             decisions: self.decisions(),
-            edition: ledger.editions.get(&self.shared.identity.me).cloned(),
             names: ledger.names.clone(),
             last_ended: ledger.record.last_ended.iter().cloned().collect(),
             has_left_without_last: self.shared.has_left() && tasks.results.lacks_the_last(),
@@ -103,8 +102,6 @@ impl Engine {
             late: false,
             phase: Phase::Approving,
             approved: self.tasks.desk.approves(terms),
-            logged: (self.ledger().word_of(self.shared.identity.me, &terms.name))
-                .is_some_and(|word| word.proposal == Some(terms.proposal)),
             filed: Vec::new(),
             stock: Default::default(),
             demand: terms.demand.clone(),
@@ -144,8 +141,8 @@ impl Engine {
             step: progress.map_or(0, |progress| progress.step),
             stall: self.stall(clock, outlook.of_session(session, phase, moved)),
             parked: session.is_parked(),
-            cancelling: session.cancels.voters().iter().filter(|_| !session.is_sealed()).collect(),
-            abandoning: session.abandoners().iter().collect(),
+            cancelling: session.cancels.iter().filter(|_| !session.is_sealed()).collect(),
+            abandoning: session.abandons.iter().collect(),
             filers: session.terms.filers.as_ref().map(|terms| FilerCounts {
                 registered: terms.seats as usize,
                 filed: session.filers.seats.len(),
@@ -194,7 +191,6 @@ impl Engine {
             proposal: terms.proposal,
             cutoff: terms.cutoff,
             by: by.iter().collect(),
-            declined: self.tasks.desk.cancels(&terms.name),
         };
         self.ledger().approvals.iter().map(approval).collect()
     }

@@ -33,7 +33,7 @@ pub(crate) struct Tasks {
 
 impl Tasks {
     pub(super) fn advance(&mut self, cx: &mut Cx) {
-        self.desk.advance(cx, &self.results);
+        self.desk.advance(cx, &mut self.proposals, &self.results);
         for session in cx.ledger.sessions.values() {
             if self.may_work_on(session) {
                 self.weigh(cx, session);
@@ -82,9 +82,6 @@ impl Tasks {
         self.results.advance(cx, &mut self.proposals);
         self.receipts.advance(cx, self.results.delivered());
         self.membership.advance(cx, &self.results);
-        for vote in cx.io.outbox.due(cx.disk, cx.ledger) {
-            cx.vote(vote);
-        }
         self.desk.tidy(cx, &self.results);
         self.sweep(cx);
     }
@@ -124,6 +121,7 @@ impl Tasks {
             .map(|session| &session.terms)
             .chain(self.desk.orders.approvals.values())
             .map(|terms| terms.proposal)
+            .chain(cx.decisions().approvals().map(|(_, proposal)| proposal))
             .chain(self.proposals.sought.iter().copied())
             .collect();
         let is_over =

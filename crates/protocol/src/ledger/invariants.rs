@@ -16,9 +16,8 @@ impl Ledger {
     /// release does not: it visits everything, and a false alarm would stop all honest parties at once.
     pub fn check(&self, committee: Committee, limits: &Limits) -> Result<(), &'static str> {
         ensure!(self.heritage.names.values().all(|own| own.len() <= limits.inherited_at_once));
-        for (terms, by) in &self.approvals {
-            let approved = |bank| self.word_of(bank, &terms.name)?.proposal;
-            ensure!(by.iter().all(|bank| approved(bank) == Some(terms.proposal)));
+        for party in committee.all().iter() {
+            ensure!(self.listed_by(party).count() <= crate::MAX_APPROVALS);
         }
         // Lots are sized from this, by its distance to either end.
         ensure!((committee.quorum()..=committee.n).contains(&self.record.dealers));
@@ -34,10 +33,10 @@ impl Ledger {
             ensure!(session.preprocessing.lots.keys().all(|id| *id < self.record.next_id));
             ensure!(self.names.ending(&session.terms.name).is_none());
             ensure!(!session.is_parked() || session.accepted().count() < committee.quorum());
-            ensure!(session.is_sealed() || session.abandoners().is_empty());
+            ensure!(session.is_sealed() || session.abandons.is_empty());
             ensure!(session.is_sealed() || session.computed.is_empty());
-            ensure!(session.outcome.is_none() || session.abandoners().is_empty());
-            ensure!(session.is_abandoned() == (session.abandoners().len() >= committee.quorum()));
+            ensure!(session.outcome.is_none() || session.abandons.is_empty());
+            ensure!(session.is_abandoned() == (session.abandons.len() >= committee.quorum()));
             session.check_inputs(committee)?;
             session.avss.dealings.values().try_for_each(|d| session.check_dealing(committee, d))?;
             session

@@ -51,11 +51,10 @@ impl Ledger {
             *allowance = allowance.saturating_sub(committee.n);
         }
         match vote {
-            Vote::Session(vote) => self.apply_session(author, vote),
+            Vote::Terms(terms) => self.list_terms(author, &roster.cards()[author].name, terms),
             Vote::Decision(vote) => self.apply_decision(roster, author, vote),
             Vote::Membership(vote) => self.apply_membership(author, vote),
             Vote::Inherit(vote) => self.apply_inheritance(roster, limits, author, vote),
-            Vote::Orders(edition) => self.take_edition(author, edition),
             Vote::CaughtUp => Rejected::Repeated.unless(self.caught_up.insert(author)),
             Vote::KeptEnding(name) => self.note_kept_ending(committee, author, &name),
             Vote::In(id, motion) => {

@@ -1,17 +1,11 @@
 //! The ledger as a whole, and its snapshots.
 
 use super::{Record, Session};
-use crate::{
-    LoggedWords, Names, SessionId, Terms,
-    decisions::Decisions,
-    inheritance::Heritage,
-    membership,
-    session::{Edition, Words},
-};
+use crate::{Names, SessionId, Terms, decisions::Decisions, inheritance::Heritage, membership};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
-use tidewater_base::{Committee, Digest, Party, PartySet, codec};
+use std::collections::BTreeMap;
+use tidewater_base::{Committee, Digest, PartySet, codec};
 
 /// The version of the snapshot format.
 const FORMAT: u32 = 2;
@@ -27,10 +21,6 @@ pub struct Ledger {
     // Those above are the lasting state. The rest ends with the epoch.
     /// Proposals that have not opened, oldest first, with their approvers.
     pub approvals: Vec<(Terms, PartySet)>,
-    /// By bank: its last approval or withdrawal of each name.
-    pub words: Vec<Words>,
-    /// The standing orders of each bank that has changed them under this roster.
-    pub editions: BTreeMap<Party, Edition>,
     /// The sessions that a quorum has neither delivered nor cancelled.
     pub sessions: BTreeMap<SessionId, Session>,
     /// Every session that has or will have a signed root over its filers' seats, with the signers' roster.
@@ -43,8 +33,6 @@ pub struct Ledger {
     pub caught_up: PartySet,
     /// The successor that a quorum chose. No session opens after that.
     pub successor: Option<Digest>,
-    /// What the transfer to it says of each bank's words, once the last session has ended.
-    pub last_words: Option<Arc<Vec<LoggedWords>>>,
     /// What the members brought with them, if the roster is an upgrade.
     pub heritage: Heritage,
 }
@@ -54,8 +42,6 @@ impl Ledger {
     pub fn new(committee: Committee) -> Self {
         Self {
             approvals: Vec::new(),
-            words: vec![Words::default(); committee.n],
-            editions: BTreeMap::new(),
             decisions: Decisions::default(),
             names: Names::default(),
             sessions: BTreeMap::new(),
@@ -64,7 +50,6 @@ impl Ledger {
             handovers: Default::default(),
             caught_up: PartySet::default(),
             successor: None,
-            last_words: None,
             heritage: Heritage::default(),
         }
     }

@@ -38,7 +38,7 @@ impl Bench {
     fn open(triples: u64) -> Self {
         let member = Identity::for_tests(7, 1).remove(0);
         let mut bench = Self { ledger: Ledger::new(member.committee()), member };
-        bench.vote(0..5, &Vote::Session(session::Vote::Approve(terms("night", triples), 0)));
+        Vote::approval(terms("night", triples)).iter().for_each(|vote| bench.vote(0..5, vote));
         bench
     }
 
@@ -175,7 +175,9 @@ fn a_dealer_that_never_completes_holds_up_only_one_lot() {
 fn one_party_cannot_fill_the_ledger_with_approvals() {
     let mut bench = Bench::open(0);
     (0..100).for_each(|name| {
-        bench.vote(6..7, &Vote::Session(session::Vote::Approve(terms(&name.to_string(), 0), 0)))
+        Vote::approval(terms(&format!("{name:03}"), 0))
+            .iter()
+            .for_each(|vote| bench.vote(6..7, vote))
     });
     assert_eq!(bench.ledger.approvals.len(), MAX_APPROVALS);
 }
@@ -207,7 +209,7 @@ fn an_ignored_vote_has_a_named_reason() {
     let id = bench.session().id;
     let votes = [
         vec![0xff].into(),
-        Vote::from(session::Vote::Cancel("night".into(), 0)).encode(),
+        Vote::approval(terms("night", 0))[0].encode(),
         Vote::In(SessionId(id.0 + 1), session::Motion::Seal(Cutoff::Manual).into()).encode(),
         Vote::In(id, session::Motion::Seal(Cutoff::Manual).into()).encode(),
         Vote::In(id, avss::Motion::Ack(DealingId(id.0)).into()).encode(),

@@ -102,7 +102,7 @@ impl Outlook<'_> {
         let is_queued = (ledger.sessions.values()).any(|other| {
             other.is_sealed() && other.sequence() < session.sequence() && other.done.is_empty()
         });
-        let abandoners = session.abandoners();
+        let abandoners = session.abandons;
         let (reason, parties) = match phase {
             Phase::Open | Phase::Evaluating if self.desk.room.holds_up(session) => (
                 "this node has no disk for its books beside those that it already holds",

@@ -12,7 +12,6 @@
 //! while it is linked to a quorum of the successor. A quorum of votes includes an honest one that stays.
 
 mod endings;
-mod last_words;
 mod library;
 mod rules;
 mod start;

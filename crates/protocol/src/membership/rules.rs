@@ -88,7 +88,6 @@ impl Ledger {
         if self.successor.is_none() {
             self.choose(committee);
         }
-        self.fix_last_words();
     }
 
     /// Lets approvals lapse, and chooses the successor if it is time to.
@@ -104,13 +103,6 @@ impl Ledger {
         for (_, session) in self.sessions.extract_if(.., |_, open| !open.is_sealed()) {
             // It has promised nothing, and may open again under the successor.
             self.names.release(&session.terms.name);
-            for bank in session.cancels.voters().iter() {
-                self.words[bank].opposed.insert(session.terms.name.clone());
-            }
-            for (bank, words) in self.words.iter_mut().enumerate() {
-                let timing = session.closing.votes_of(bank, session.terms.proposal);
-                words.timings.extend(timing.map(|timing| (session.terms.name.clone(), timing)));
-            }
         }
     }
 }

@@ -141,8 +141,8 @@ impl Membership {
                 last,
                 names: Some(Default::default()),
                 trails: Default::default(),
-                orders: ledger.orders_by_bank(roster).into(),
-                words: ledger.last_words.clone()?,
+                orders: Default::default(),
+                words: Default::default(),
             },
         };
         STATES.put_bytes(cx.disk, &(roster.id(), successor), state);

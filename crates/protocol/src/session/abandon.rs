@@ -9,43 +9,13 @@
 //! others can fetch and sign it, even those that do no work for the session. And until one is fixed,
 //! every honest member may vote to abandon.
 
-use super::{Motion, Stance, Stances};
 use crate::{
-    Refusal, Rejected,
-    context::cx::Cx,
+    Rejected,
     ledger::{Env, Session, SessionPhase},
 };
 use tidewater_base::{Committee, Digest, Party, PartySet};
 
-impl Stance {
-    /// The stance after the bank's own client has asked for `abandon`, or for its withdrawal.
-    pub(crate) fn told(self, session: &Session, me: Party, abandon: bool) -> Result<Self, Refusal> {
-        let why = if !session.is_sealed() {
-            "is not sealed; cancel it instead"
-        } else if session.is_abandoned() && !abandon {
-            "has been abandoned by a quorum already"
-        } else if session.outcome.is_some() && abandon {
-            "has been computed, and its result is being signed"
-        } else {
-            return Ok(self.max(session.abandons.of(me)).turned(abandon));
-        };
-        Err(Refusal::Conflict(format!("session {:?} {why}", session.terms.name)))
-    }
-
-    /// Votes until the ledger has this stance, or has chosen.
-    pub(crate) fn follow(self, cx: &mut Cx, session: &Session) {
-        if session.is_undecided() && self > session.abandons.of(cx.me) {
-            cx.motion(session, Motion::Abandon(self));
-        }
-    }
-}
-
 impl Session {
-    /// The members whose votes to abandon it stand.
-    pub fn abandoners(&self) -> PartySet {
-        self.abandons.voters()
-    }
-
     /// The digest of the outcome in its verdict, once the ledger has chosen.
     pub(crate) fn chosen_outcome(&self) -> Option<Digest> {
         self.outcome.or_else(|| self.is_abandoned().then(crate::Verdict::abandoned))
@@ -73,14 +43,14 @@ impl Session {
         self.computed.insert(author, outcome);
         if self.outcome.is_none() && self.holders_of(outcome).len() > committee.t() {
             self.outcome = Some(outcome);
-            self.abandons = Stances::default();
+            self.abandons = PartySet::default();
         }
         Ok(())
     }
 
     pub(crate) fn settle_abandonment(&mut self, env: &mut Env) {
         if let SessionPhase::Sealed(place) = self.phase()
-            && self.abandoners().len() >= env.committee.quorum()
+            && self.abandons.len() >= env.committee.quorum()
         {
             self.enter_phase(SessionPhase::Abandoned(place));
         }

@@ -1,84 +1,67 @@
-//! The rules of approvals, and of the [`Word`]s that give and withdraw them.
+//! The terms that banks' approvals come to under this roster.
+//!
+//! An approval is a [decision](crate::decisions), which names a proposal and outlasts the roster. Terms
+//! depend on the members, so each approver derives them, and lists them anew under each roster.
 
-use super::{Word, state::Terms};
-use crate::{Ledger, MAX_APPROVALS, MAX_NAME, Rejected, limits::MAX_IDLE_WORDS};
-use std::collections::BTreeSet;
-use tidewater_base::Party;
+use super::state::Terms;
+use crate::{Cutoff, Ledger, MAX_APPROVALS, Rejected, decisions::Subject};
+use tidewater_base::{Digest, Party};
+
+impl Terms {
+    /// Of too many approvals the earliest give way, as they may be stale ones that never open.
+    fn lateness(&self) -> (u64, &str) {
+        (if let Cutoff::At(time) = self.cutoff { time } else { u64::MAX }, &self.name)
+    }
+}
 
 impl Ledger {
-    /// A bank's last word on a name that is not closed.
-    pub fn word_of(&self, bank: Party, name: &str) -> Option<Word> {
-        self.words[bank].last.get(name).copied().filter(|_| self.takes_words_on(name))
+    /// The proposal that a bank stands by under a name. A vote to cancel an open session leaves that, so a
+    /// change of roster that drops the session does not turn a few such votes into its end.
+    pub fn approval_of(&self, bank: &str, name: &str) -> Option<Digest> {
+        self.decisions.get(bank, &Subject::Approval(name.to_owned()))?.value.digest()
     }
 
-    /// Whether a session of this name may still open or take books.
-    pub(crate) fn takes_words_on(&self, name: &str) -> bool {
-        !self.names.contains(name) || self.session_named(name).is_some_and(|it| !it.is_sealed())
+    pub(crate) fn listed_by(&self, party: Party) -> impl Iterator<Item = &Terms> + Clone {
+        self.approvals.iter().filter(move |(_, by)| by.contains(party)).map(|(terms, _)| terms)
     }
 
-    /// Makes this the author's last word on a name, unless it has a later one.
-    ///
-    /// A new word ends the votes that were kept with the last, even on the same terms: the bank may have
-    /// withdrawn in between, in a word that was never ordered. An approval brings those that still stand.
-    pub(crate) fn take_word(
+    /// Whether the list would take these terms from a party that approves them. If so, it gives the
+    /// name of the party's approval that would make way, if one must.
+    pub(crate) fn admit_terms(
+        &self,
+        party: Party,
+        terms: &Terms,
+    ) -> Result<Option<String>, Rejected> {
+        Rejected::NameTaken.unless(!self.names.contains(&terms.name))?;
+        Rejected::Repeated.unless(self.listed_by(party).all(|own| own != terms))?;
+        let others = self.listed_by(party).filter(|own| own.name != terms.name);
+        let is_full = others.clone().count() >= MAX_APPROVALS;
+        let earliest = others.min_by_key(|own| own.lateness()).filter(|_| is_full);
+        Rejected::Full.unless(earliest.is_none_or(|own| own.lateness() < terms.lateness()))?;
+        Ok(earliest.map(|own| own.name.clone()))
+    }
+
+    pub(crate) fn list_terms(
         &mut self,
         author: Party,
-        name: &str,
-        word: Word,
+        bank: &str,
+        terms: Terms,
     ) -> Result<(), Rejected> {
-        Rejected::Malformed.unless(name.len() <= MAX_NAME)?;
-        Rejected::NameTaken.unless(self.takes_words_on(name))?;
-        Rejected::Repeated.unless(self.words[author].admits(name, word))?;
-        let words = &mut self.words[author];
-        if words.last.insert(name.to_owned(), word) != Some(word) {
-            words.opposed.remove(name);
-            words.timings.remove(name);
+        Rejected::Malformed.unless(terms.fit())?;
+        let in_the_way = self.admit_terms(author, &terms)?;
+        Rejected::WrongPhase.unless(self.approval_of(bank, &terms.name) == Some(terms.proposal))?;
+        self.unlist(author, |own| own.name == terms.name || Some(&own.name) == in_the_way.as_ref());
+        match self.approvals.iter_mut().find(|(known, _)| *known == terms) {
+            Some((_, by)) => _ = by.insert(author),
+            None => self.approvals.push((terms, [author].into_iter().collect())),
         }
         Ok(())
     }
 
-    /// Drops a bank's words on closed names, and its oldest idle ones.
-    pub(crate) fn trim_words(&mut self, bank: Party) {
-        let mut words = std::mem::take(&mut self.words[bank]);
-        words.last.retain(|name, _| self.takes_words_on(name));
-        words.opposed.retain(|name| self.takes_words_on(name));
-        words.timings.retain(|name, _| self.takes_words_on(name));
-        let standing = self.approvals.iter().filter(|(_, by)| by.contains(bank));
-        let standing: BTreeSet<_> = standing.map(|(terms, _)| &terms.name).collect();
-        let is_idle = |name: &String| !standing.contains(name) && !self.names.contains(name);
-        let idle = words.last.iter().filter(|(name, _)| is_idle(name));
-        let mut idle: Vec<_> = idle.map(|(name, word)| (word.serial, name.clone())).collect();
-        idle.sort();
-        // The sessions that a handover has dropped are idle too, and their words must reach the transfer.
-        let for_transfer = self.successor.map_or(0, |_| self.words_in_transfer());
-        for (serial, name) in idle.iter().rev().skip(MAX_IDLE_WORDS.max(for_transfer)) {
-            words.last.remove(name);
-            words.opposed.remove(name);
-            words.timings.remove(name);
-            words.floor = words.floor.max(serial.saturating_add(1));
-        }
-        self.words[bank] = words;
-    }
-
-    pub(crate) fn approve(&mut self, author: Party, terms: Terms) {
-        self.withdraw(author, &terms.name);
-        let own: Vec<_> = self.approvals.iter().filter(|(_, by)| by.contains(author)).collect();
-        if own.len() >= MAX_APPROVALS {
-            let oldest = own[0].0.name.clone();
-            self.withdraw(author, &oldest);
-        }
-        match self.approvals.iter_mut().find(|(known, _)| *known == terms) {
-            Some((_, by)) => {
-                by.insert(author);
-            }
-            None => self.approvals.push((terms, [author].into_iter().collect())),
-        }
-    }
-
-    pub(crate) fn withdraw(&mut self, author: Party, name: &str) {
+    pub(crate) fn unlist(&mut self, party: Party, is_meant: impl Fn(&Terms) -> bool) {
         self.approvals.retain_mut(|(terms, by)| {
-            if terms.name == name {
-                by.remove(author);
+            if is_meant(terms) {
+                by.remove(party);
             }
             !by.is_empty()
         });

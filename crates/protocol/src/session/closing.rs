@@ -11,8 +11,7 @@
 use crate::{Cutoff, Rejected};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewater_base::{Committee, Digest, Party, PartySet};
-use tidewater_evidence::LoggedTiming;
+use tidewater_base::{Committee, Party, PartySet};
 
 /// The cut-off in force, and the votes on it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,33 +45,12 @@ impl Closing {
         Ok(self)
     }
 
-    /// What a member has said of this cut-off, which is that of this proposal, if anything.
-    pub(crate) fn votes_of(&self, bank: Party, proposal: Digest) -> Option<LoggedTiming> {
-        let told = if self.cutoff == Cutoff::Manual { self.seals } else { self.closes };
-        let cutoff = told.contains(bank).then_some(self.cutoff);
-        let extension = self.extensions.get(&bank).copied();
-        (cutoff.is_some() || extension.is_some()).then_some(LoggedTiming {
-            proposal,
-            cutoff,
-            extension,
-        })
-    }
-
-    /// Whether a member's vote for this time would be news.
-    pub(crate) fn takes_extension(&self, author: Party, time: u64) -> bool {
-        let is_later = matches!(self.cutoff, Cutoff::At(present) if present < time);
-        is_later && self.extensions.get(&author).is_none_or(|asked| *asked < time)
-    }
-
     /// A vote for a time is also one for any earlier time. So the cut-off moves to the earliest that
     /// a quorum has asked for, which no liar can put past an honest member's.
-    pub(crate) fn extend(
-        &mut self,
-        committee: Committee,
-        author: Party,
-        time: u64,
-    ) -> Result<(), Rejected> {
-        Rejected::Repeated.unless(self.takes_extension(author, time))?;
+    pub(crate) fn extend(&mut self, committee: Committee, author: Party, time: u64) {
+        if !matches!(self.cutoff, Cutoff::At(present) if present < time) {
+            return;
+        }
         self.extensions.insert(author, time);
         if self.extensions.len() >= committee.quorum() {
             let mut extensions = std::mem::take(&mut self.extensions);
@@ -83,7 +61,6 @@ impl Closing {
             let is_late = self.is_late;
             *self = Self { is_late, extensions, ..Self::new(Cutoff::At(agreed)) };
         }
-        Ok(())
     }
 
     /// Notes whether the session is late. A withdrawn vote does not undo that, or a liar could.

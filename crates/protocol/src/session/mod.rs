@@ -11,28 +11,20 @@
 
 mod abandon;
 mod approvals;
-pub(crate) mod carried;
 mod closing;
-mod edition;
-mod editions;
 mod ending;
 mod names;
 mod places;
 mod recent;
 pub(crate) mod rules;
-mod stance;
 pub(crate) mod state;
 #[cfg(test)]
 pub(crate) mod tests;
-mod words;
 
 pub use closing::Closing;
-pub use edition::{Edition, Stamped};
 pub use ending::Ending;
 pub use names::{EarlierNames, Names};
-pub use rules::{Motion, Vote};
-pub use stance::{Stance, Stances};
-pub use words::{Votes, Word, Words};
+pub use rules::Motion;
 
 use crate::results::archive::Place;
 use serde::{Deserialize, Serialize};

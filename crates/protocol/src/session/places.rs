@@ -67,7 +67,9 @@ impl Ledger {
             let session = Session::new(roster, &mut self.record, terms.clone());
             self.approvals.retain(|(terms, _)| terms.name != session.terms.name);
             self.names.take(&session.terms.name);
+            let (name, proposal) = (session.terms.name.clone(), session.terms.proposal);
             self.sessions.insert(session.id, session);
+            self.enact_at_opening(roster, &name, proposal);
         }
         if self.record.next_id > first_new {
             self.lapse(committee);
@@ -89,6 +91,7 @@ impl Ledger {
                 && !session.has_receipts()
         };
         for (_, session) in self.sessions.extract_if(.., is_empty).take(excess) {
+            self.decisions.end_night(&session.terms.name);
             self.record.end_for_filers(&session, End::Lapsed);
             self.record.note_end(session.terms.name.clone(), session.terms.proposal);
             self.names.end(session.terms.name, Ending::Lapsed);

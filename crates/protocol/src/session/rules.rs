@@ -1,7 +1,7 @@
 //! The rules of a session: its approval, its inputs and its seal.
 
 use super::{
-    Ending, Stance, Votes, Word,
+    Ending,
     state::{Session, SessionPhase, Terms},
 };
 use crate::{
@@ -22,19 +22,6 @@ impl Terms {
     }
 }
 
-/// A vote on which sessions there are.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Vote {
-    /// Open a session on these terms. It is the author's [`Word`] with this serial number.
-    Approve(Terms, u64),
-    /// Cancel the author's approval of this name, likewise. It does not end a session that has opened.
-    Cancel(String, u64),
-    /// Drop the author's approval of this name to make room. That is no word of the bank's.
-    Shed(String),
-    /// The same as `Approve`, from a bank that has voted on this session already, as under an earlier roster.
-    ApproveWith(Terms, u64, Votes),
-}
-
 /// A vote on a session itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Motion {
@@ -44,14 +31,8 @@ pub enum Motion {
     Done,
     /// The author's clock was wrong: this cut-off has not come.
     Unseal(Cutoff),
-    /// The author is for, or no longer for, abandoning the sealed session.
-    Abandon(Stance),
-    /// The author is for, or no longer for, cancelling the session before its seal.
-    Cancel(Stance),
     /// The session is late for this cut-off, and the remaining books have had their time.
     Close(Cutoff),
-    /// Move the cut-off to this many seconds since the Unix epoch, or to any earlier time.
-    Extend(u64),
     /// The author has saved the outcome with this digest, and would sign it.
     Computed(Digest),
     /// Later sessions should give their stock up, as some member has no disk for this one beside it.
@@ -60,7 +41,7 @@ pub enum Motion {
 
 impl Session {
     fn is_over(&self, committee: Committee) -> bool {
-        let votes = if self.is_sealed() { self.done } else { self.cancels.voters() };
+        let votes = if self.is_sealed() { self.done } else { self.cancels };
         votes.len() >= committee.quorum()
     }
 
@@ -77,18 +58,6 @@ impl Session {
             Motion::Unseal(cutoff) => self.closing.about(cutoff)?.seals.remove(author),
             Motion::Close(cutoff) => {
                 self.closing.about(cutoff)?.closes.insert(author);
-            }
-            Motion::Extend(time) => {
-                Rejected::WrongPhase.unless(!self.is_sealed())?;
-                self.closing.extend(env.committee, author, time)?;
-            }
-            Motion::Abandon(stance) => {
-                Rejected::WrongPhase.unless(self.is_undecided())?;
-                self.abandons.take(author, stance)?;
-            }
-            Motion::Cancel(stance) => {
-                Rejected::WrongPhase.unless(!self.is_sealed())?;
-                self.cancels.take(author, stance)?;
             }
             Motion::Computed(outcome) => self.note_computed(env.committee, author, outcome)?,
             Motion::MakeWay => {
@@ -130,45 +99,10 @@ impl Session {
 }
 
 impl Ledger {
-    pub(crate) fn apply_session(&mut self, author: Party, vote: Vote) -> Result<(), Rejected> {
-        match vote {
-            Vote::Approve(terms, serial) => {
-                self.take_approval(author, terms, serial, Votes::default())?
-            }
-            Vote::ApproveWith(terms, serial, votes) => {
-                self.take_approval(author, terms, serial, votes)?
-            }
-            Vote::Cancel(name, serial) => {
-                self.take_word(author, &name, Word { serial, proposal: None })?;
-                self.withdraw(author, &name);
-            }
-            Vote::Shed(name) => self.withdraw(author, &name),
-        }
-        self.trim_words(author);
-        Ok(())
-    }
-
-    fn take_approval(
-        &mut self,
-        author: Party,
-        terms: Terms,
-        serial: u64,
-        votes: Votes,
-    ) -> Result<(), Rejected> {
-        Rejected::Malformed.unless(terms.fit())?;
-        self.take_word(author, &terms.name, Word { serial, proposal: Some(terms.proposal) })?;
-        let words = &mut self.words[author];
-        words.opposed.extend(votes.cancels.then(|| terms.name.clone()));
-        words.timings.extend(votes.timing.map(|timing| (terms.name.clone(), timing)));
-        if !self.names.contains(&terms.name) {
-            self.approve(author, terms);
-        }
-        Ok(())
-    }
-
     /// Drops the sessions that a quorum has delivered or cancelled.
     pub(crate) fn end_sessions(&mut self, committee: Committee) {
         for (_, session) in self.sessions.extract_if(.., |_, session| session.is_over(committee)) {
+            self.decisions.end_night(&session.terms.name);
             if !session.is_sealed() {
                 self.record.end_for_filers(&session, End::Cancelled);
                 self.record.note_end(session.terms.name.clone(), session.terms.proposal);

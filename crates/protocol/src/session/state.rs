@@ -1,6 +1,6 @@
 //! A session as the ledger has it.
 
-use super::{Closing, Stances};
+use super::Closing;
 use crate::{
     BlobId, Cutoff, DealingId, SessionId,
     filers::FilerTerms,
@@ -62,8 +62,8 @@ pub struct Session {
     pub online: Online,
     /// Its filers' books.
     pub filers: Filers,
-    /// Where the members stand on cancelling it, which they can until it is sealed.
-    pub cancels: Stances,
+    /// Who has ended its approval, and so votes to cancel it. That counts until it is sealed.
+    pub cancels: PartySet,
     /// The digest of the outcome that each member says it has computed.
     pub computed: BTreeMap<Party, Digest>,
     /// The one that t+1 have named. Members sign only this, and it can no longer be abandoned.
@@ -71,8 +71,8 @@ pub struct Session {
     /// Who has delivered its result.
     pub done: PartySet,
     parked: bool,
-    /// Where they stand on abandoning it, which they can from its seal until it has an outcome.
-    pub abandons: Stances,
+    /// Who votes to abandon it, which they can from its seal until it has an outcome.
+    pub abandons: PartySet,
     abandoned: bool,
 }
 
@@ -117,12 +117,12 @@ impl Session {
             preprocessing: Preprocessing::new(id),
             online: Online::new(record),
             filers: Filers::default(),
-            cancels: Stances::default(),
+            cancels: PartySet::default(),
             computed: BTreeMap::new(),
             outcome: None,
             done: PartySet::default(),
             parked: false,
-            abandons: Stances::default(),
+            abandons: PartySet::default(),
             abandoned: false,
         }
     }

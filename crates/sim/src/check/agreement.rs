@@ -6,7 +6,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Digest, Party, PartySet, Roster};
 use tidewater_log::Event;
 use tidewater_protocol::{
-    Ledger, Limits, LotId, Motion, SessionId, Vote, ledger::LotPhase, preprocessing, session,
+    Ledger, Limits, LotId, Motion, SessionId, Vote,
+    decisions::{self, Subject},
+    ledger::LotPhase,
+    preprocessing,
 };
 
 pub(crate) struct Agreement {
@@ -56,7 +59,12 @@ impl Agreement {
             self.votes.push(votes.clone());
             let receipted = self.receipted(votes);
             let convicts = self.ledger.record.convicts.len();
+            let (decided, was_closed) = (self.ledger.decisions.clone(), self.ledger.is_closed());
             self.apply(votes);
+            let is_lost = was_closed && decided != self.ledger.decisions;
+            Promise::Decisions
+                .require(!is_lost, || "a decision came too late for the next epoch".into())?;
+            super::decisions::follow(&self.roster, &decided, &self.ledger)?;
             self.check_kept(&receipted, self.ledger.record.convicts.len() - convicts)?;
             let sound = self.ledger.check(self.roster.committee(), &Limits::tiny());
             sound.map_err(|rule| {
@@ -77,9 +85,10 @@ impl Agreement {
         let kept = open.filter(|session| {
             let cancels = votes.iter().filter(|(_, vote)| {
                 let vote = Vote::decode(vote);
-                matches!(vote, Some(Vote::In(id, Motion::Session(session::Motion::Cancel(_)))) if id == session.id)
+                matches!(vote, Some(Vote::Decision(decisions::Vote::Decide(Subject::Approval(name), it)))
+                    if it.ended && name == session.terms.name)
             });
-            let against = session.cancels.voters() | cancels.map(|(author, _)| *author).collect();
+            let against = session.cancels | cancels.map(|(author, _)| *author).collect();
             against.len() < self.roster.committee().quorum()
         });
         kept.map(|it| (it.terms.name.clone(), it.accepted().count() + it.filers.seats.len()))

@@ -1,6 +1,7 @@
 //! The checkers. They see everything, trust only honest parties, and never change a run.
 
 mod agreement;
+mod decisions;
 mod filers;
 mod masks;
 mod privacy;
@@ -34,6 +35,8 @@ pub enum Promise {
     Correctness,
     /// An input with a receipt counts, unaltered, unless a later one of its bank does.
     Acceptance,
+    /// A decision that the ledger has gives way only to a higher revision, its amendment or its ending.
+    Decisions,
     /// Results are delivered in session order, each with a valid certificate.
     Order,
     /// Every session completes.

@@ -157,6 +157,7 @@ impl Draw {
             nights: (0..self.nights).map(|_| self.night(living, spare)).collect(),
             corrupt,
             lies,
+            decides: seed % 4 < 2,
             rash_liars: seed % 3 == 2,
             victim: starved.iter().next().filter(|_| self.theme == Theme::Ambush || self.one_in(2)),
             weather: self.weather(corrupt),

@@ -205,6 +205,7 @@ impl World {
         assert!(self.nodes[party].process.is_none(), "party {party} must be down to lose a disk");
         self.nodes[party].lose(loss);
         self.clients[party].note_loss();
+        self.deciders[party].note_loss();
         self.checkers.note_loss(party, loss);
     }
 

@@ -1,5 +1,6 @@
 //! The world: every party, the network between them, and one queue of what happens next.
 
+mod deciders;
 pub(crate) mod filers;
 mod hosts;
 mod links;
@@ -56,6 +57,7 @@ pub struct World {
     pub(crate) scenario: Scenario,
     pub(crate) nodes: Vec<Node>,
     pub(crate) clients: Vec<Client>,
+    deciders: Vec<deciders::Decider>,
     pub(crate) registers: Vec<filers::Register>,
     pub(crate) plots: Vec<Plot>,
     pub(crate) dams: Vec<Dam>,
@@ -107,6 +109,7 @@ impl World {
         let mut world = Self {
             nodes: (0..n).map(|party| Node::new(&scenario, party)).collect(),
             clients: (0..n).map(|party| Client::new(&scenario, party)).collect(),
+            deciders: (0..n).map(|party| deciders::Decider::new(&scenario, party)).collect(),
             registers: (0..scenario.nights.len())
                 .map(|night| filers::Register::new(&scenario, night))
                 .collect(),
@@ -215,6 +218,7 @@ impl World {
             && self.ledger().sessions.is_empty()
             && !self.queue.values().any(|event| matches!(event, Event::Restart(_)))
             && self.present().iter().all(has_all)
+            && self.are_deciders_settled()
             && self.are_filers_settled()
     }
 
@@ -253,6 +257,7 @@ impl World {
                 self.schedule(POLL, Event::Poll);
                 self.poll_filers()?;
                 (0..self.nodes.len()).try_for_each(|party| self.poll(party))?;
+                (0..self.nodes.len()).try_for_each(|party| self.poll_decider(party))?;
             }
         }
         self.advance_plots();

@@ -2,8 +2,12 @@
 
 use super::World;
 use crate::Scenario;
-use tidewater_base::Party;
-use tidewater_protocol::{Command, Refusal, ledger::Session, session::Stance};
+use tidewater_base::{Party, Revision};
+use tidewater_protocol::{
+    Command, Refusal,
+    decisions::{Decision, Subject},
+    ledger::Session,
+};
 
 impl World {
     /// Whether a night has opened, and can no longer be cancelled.
@@ -18,8 +22,15 @@ impl World {
         engine.ledger().session_named(&Scenario::name(night))
     }
 
-    fn cancellation_of(&self, party: Party, night: usize) -> Stance {
-        self.session(night).map(|session| session.cancels.of(party)).unwrap_or_default()
+    /// What the ledger has of a party's decisions on a night.
+    pub fn decision(
+        &self,
+        party: Party,
+        night: usize,
+        kind: fn(String) -> Subject,
+    ) -> Option<Decision> {
+        let bank = &self.identity(party).roster.cards()[party].name;
+        self.ledger().decisions.get(bank, &kind(Scenario::name(night)))
     }
 
     /// Has a party vote to cancel a night that it sees open. Says whether that is done, or too late.
@@ -27,22 +38,30 @@ impl World {
         if self.is_closed(night) || self.session_at(party, night).is_none() {
             return self.is_closed(night);
         }
-        self.command(party, Command::Cancel(Scenario::name(night))) != Err(Refusal::CatchingUp)
+        self.command(party, Command::cancel(Scenario::name(night))) != Err(Refusal::CatchingUp)
     }
 
     /// Has a party approve a night again, once its vote to cancel stands. Says as much.
     pub(crate) fn relent(&mut self, night: usize, party: Party) -> bool {
-        if self.is_closed(night) || self.cancellation_of(party, night) == Stance::default() {
-            return self.is_closed(night);
-        }
-        let approval = Command::Approve(self.scenario.proposal(night));
+        let standing = self.decision(party, night, Subject::Approval);
+        let Some(standing) = standing.filter(|it| it.ended && !self.is_closed(night)) else {
+            return self.is_closed(night)
+                || standing.is_some_and(|it| it.revision > Revision::FIRST);
+        };
+        // The job that it cancelled runs again first, which must change nothing.
+        let proposal = self.scenario.proposal(night);
+        let rerun = self.command(party, Command::Approve(proposal.clone(), standing.revision));
+        self.checkers
+            .tally
+            .add("reruns refused", matches!(rerun, Err(Refusal::Overruled(..))).into());
+        let approval = Command::Approve(proposal, standing.revision.next().expect("it is small"));
         self.command(party, approval) != Err(Refusal::CatchingUp)
     }
 
     /// Whether the log has ordered that a party takes its vote to cancel back, or it is too late.
     pub(crate) fn has_relented(&mut self, night: usize, party: Party) -> bool {
-        let stance = self.cancellation_of(party, night);
-        let has_relented = stance != Stance::default() && !stance.is_for();
+        let standing = self.decision(party, night, Subject::Approval);
+        let has_relented = standing.is_some_and(|it| !it.ended && it.revision > Revision::FIRST);
         self.checkers.tally.add("cancellations taken back", has_relented.into());
         has_relented || self.is_closed(night)
     }
@@ -50,7 +69,14 @@ impl World {
     /// Has a party vote to abandon a night, or withdraw that, unless its node refuses.
     pub(crate) fn abandon(&mut self, night: usize, party: Party, withdraw: bool) {
         let session = Scenario::name(night);
-        let reply = self.command(party, Command::Abandon { session, withdraw });
+        let standing = self.decision(party, night, Subject::Abandonment);
+        let revision =
+            standing.and_then(|it| if it.ended { it.revision.next() } else { Some(it.revision) });
+        let command = match withdraw {
+            true => Command::resume(session),
+            false => Command::abandon(session, revision.unwrap_or_default()),
+        };
+        let reply = self.command(party, command);
         let is_sealed = self.session_at(party, night).is_some_and(|it| it.is_sealed());
         let is_restored = self.nodes[party].has_lost_disk;
         if is_sealed && is_restored && matches!(reply, Err(Refusal::Conflict(_))) {

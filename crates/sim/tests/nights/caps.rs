@@ -72,7 +72,10 @@ fn a_name_that_is_too_long_is_refused() -> Outcome {
     proposal.name = "n".repeat(MAX_NAME + 1);
     let mut world = World::new(scenario);
     await_receipts(&mut world, everyone(4))?;
-    assert!(matches!(world.command(0, Command::Approve(proposal)), Err(Refusal::Invalid(_))));
+    assert!(matches!(
+        world.command(0, Command::Approve(proposal, Revision::FIRST)),
+        Err(Refusal::Invalid(_))
+    ));
     world.finish().map(drop)
 }
 

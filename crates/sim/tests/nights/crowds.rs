@@ -96,7 +96,7 @@ fn memory_for_one_night_is_spent_on_one_ahead_of_the_seals() -> Outcome {
 fn a_night_that_would_not_fit_beside_the_stock_of_an_open_one_is_refused() -> Outcome {
     let mut scenario = crowd(2);
     scenario.nights[1].banks.iter_mut().for_each(|bank| bank.approves = None);
-    let later = || Command::Approve(scenario.proposal(1));
+    let later = || Command::Approve(scenario.proposal(1), Revision::FIRST);
     let mut world = world_with(scenario.clone(), set([0]), &disk_for(&scenario, 3));
     world.run_for(seconds(30))?;
     let refusal: Refusal = world.command(0, later()).map(drop).unwrap_err();

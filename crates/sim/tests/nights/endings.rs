@@ -3,13 +3,13 @@
 use crate::*;
 use tidewater_protocol::{
     Command, Refusal, Vote,
-    session::{Motion, Stance},
+    decisions::{Decision, Subject, Value},
 };
 use tidewater_sim::{Machine, Milestone, Traffic};
 
 fn abandon(world: &mut World, party: Party) -> Result<(), Refusal> {
     let session = Scenario::name(0);
-    world.command(party, Command::Abandon { session, withdraw: false }).map(drop)
+    world.command(party, Command::abandon(session, Revision::FIRST)).map(drop)
 }
 
 /// Parties 0, 1 and 2 sign the outcome, and only 0 gets the signatures. From then on its log runs,
@@ -42,11 +42,11 @@ fn restored_signers_do_not_give_one_place_two_verdicts() -> Outcome {
         assert!(matches!(abandon(&mut world, party), Err(Refusal::Conflict(_))));
     }
     // The ledger takes no vote from a node that would cast one, either.
-    let session = world.session(0).unwrap().id;
-    (1..4)
-        .for_each(|party| world.cast(party, &Vote::In(session, Motion::Abandon(Stance(1)).into())));
+    let vote = Decision::start(Revision::FIRST, Value::Nothing);
+    let vote = Vote::decide(Subject::Abandonment(Scenario::name(0)), vote);
+    (1..4).for_each(|party| world.cast(party, &vote));
     world.run_for(seconds(20))?;
-    assert!(world.session(0).unwrap().abandoners().is_empty());
+    assert!(world.session(0).unwrap().abandons.is_empty());
     world.set_snare(|_| false);
     world.play([Step::Feed(set([3]))])?;
     world.finish()?;
@@ -148,18 +148,18 @@ fn a_cancellation_that_was_taken_back_does_not_count() -> Outcome {
     world.reach(0, Milestone::Opened)?;
     for party in [0, 1] {
         world.run_for(seconds(10))?;
-        world.command(party, Command::Cancel(Scenario::name(0))).unwrap();
+        world.command(party, Command::cancel(Scenario::name(0))).unwrap();
         world.play([Step::Wait(seconds(10)), Step::Backup(party)])?;
-        assert_eq!(world.session(0).unwrap().cancels.voters(), set([party]));
-        world.command(party, Command::Approve(proposal.clone())).unwrap();
+        assert_eq!(world.session(0).unwrap().cancels, set([party]));
+        world.command(party, Command::Approve(proposal.clone(), Revision::SECOND)).unwrap();
     }
     await_receipts(&mut world, set(0..3))?;
-    let session = world.session(0).unwrap().id;
-    world.cast(3, &Vote::In(session, Motion::Cancel(Stance(1)).into()));
+    let ending = Decision::end(Revision::FIRST);
+    world.cast(3, &Vote::decide(Subject::Approval(Scenario::name(0)), ending));
     // The backup has the vote, and not its withdrawal.
     world.play(replace(0, Loss::Old))?;
     world.run_for(seconds(30))?;
     let session = world.session(0).expect("one liar's vote has discarded three honest receipts");
-    assert_eq!(session.cancels.voters(), set([3]));
+    assert_eq!(session.cancels, set([3]));
     world.finish().map(drop)
 }

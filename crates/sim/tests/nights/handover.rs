@@ -132,7 +132,7 @@ fn a_liars_book_holds_a_handover_up_until_a_quorum_cancels_its_night() -> Outcom
         }
         assert_eq!(world.ledger().successor, None);
         for party in 0..3 {
-            world.command(party, tidewater_protocol::Command::Cancel(Scenario::name(0))).unwrap();
+            world.command(party, tidewater_protocol::Command::cancel(Scenario::name(0))).unwrap();
         }
         world.play([Step::Wait(seconds(5))])?;
         assert_eq!(world.ledger().successor, Some(NEXT));

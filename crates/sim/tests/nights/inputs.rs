@@ -126,7 +126,7 @@ fn a_bank_deals_nothing_to_a_program_that_it_did_not_approve() -> Outcome {
     let rival = long_night(4, SUMS, 20).proposal(0);
     let mut world = World::new(scenario);
     world.run_for(seconds(2))?;
-    assert_eq!(world.command(1, Command::Approve(rival)), Ok(Reply::Done));
+    world.command(1, Command::Approve(rival, Revision::FIRST)).unwrap();
     assert_eq!(world.submit(1, 0, 1, book(1)), Ok(Reply::Submitted(1)));
     world.reach(0, Milestone::Filed(3))?;
     world.run_for(seconds(5))?;

@@ -45,9 +45,11 @@ fn a_liar_that_outvotes_its_own_approval_harms_no_honest_bank() -> Outcome {
         let honest = scenario.committee.quorum();
         scenario.rash_liars = true;
         let mut world = World::new(with_liars(scenario, set(honest..n), how));
-        // An honest engine numbers this word 1.
+        // An honest engine gives it revision 1.
         world.run_until(|world| {
-            world.ledger().word_of(n - 1, &Scenario::name(0)).is_some_and(|word| word.serial > 1)
+            let approval =
+                world.decision(n - 1, 0, tidewater_protocol::decisions::Subject::Approval);
+            approval.is_some_and(|it| it.revision > Revision::FIRST)
         })?;
         world.finish().inspect_err(|_| eprintln!("with {how}"))?;
         assert_eq!(tags(&mut world, 0)[..honest], vec![1; honest], "{how} shut an honest bank out");

@@ -164,7 +164,7 @@ fn garbage_is_refused_and_its_votes_are_rationed() -> Outcome {
         assert!(world.log_status(server).unwrap().forkers.is_empty());
     }
     let name = |vote: &bytes::Bytes| match Vote::decode(vote)? {
-        Vote::Session(session::Vote::Approve(terms, _)) => Some(terms.name),
+        Vote::Terms(terms) => Some(terms.name),
         _ => None,
     };
     let names = BTreeSet::from_iter(tap.votes().iter().filter_map(name));

@@ -49,7 +49,7 @@ fn terms_that_their_approver_had_lost_come_once_it_has_them_again() -> Outcome {
     for is_lost in [true, false] {
         world.run_for(seconds(30))?;
         assert!(PROPOSALS.keys(world.disk(1)).is_empty());
-        world.command(0, Command::Approve(proposal.clone())).unwrap();
+        world.command(0, Command::Approve(proposal.clone(), Revision::FIRST)).unwrap();
         world.run_for(seconds(10))?;
         if is_lost {
             world.play(replace(0, Loss::Empty))?;

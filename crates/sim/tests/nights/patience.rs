@@ -1,7 +1,7 @@
 //! Lies in the log that stay under every threshold.
 
 use crate::*;
-use tidewater_protocol::{Vote, session};
+use tidewater_protocol::Vote;
 use tidewater_sim::Milestone;
 
 /// Honest party 2 is restarted every twenty seconds, so that it skips rounds. After `span` the liars
@@ -26,7 +26,7 @@ fn vote_after_patient_forks(span: u64) -> Result<Duration, Breach> {
     // Its number is taken, so each party counts this vote as refused once it is ordered.
     let mut terms = world.session(0).unwrap().terms.clone();
     terms.proposal = Default::default();
-    world.cast(3, &Vote::from(session::Vote::Approve(terms, 0)));
+    Vote::approval(terms).iter().for_each(|vote| world.cast(3, vote));
     world.run_until(|world| (0..5).all(|party| refused(world, party) > before[party]))?;
     let took = world.now() - began;
     println!("after {span} s of forks, a vote takes {took:.2?}");

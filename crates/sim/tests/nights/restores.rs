@@ -106,8 +106,11 @@ fn more_than_t_lost_disks_are_made_good_while_each_book_has_enough_holders() -> 
 
 #[test]
 fn a_book_with_too_few_holders_is_named_and_a_quorum_can_abandon_its_night() -> Outcome {
-    let lost = set([0, 1]);
     let mut world = with_receipts(4)?;
+    // A lottery says who is seeded, and so which two lost disks leave a book with too few holders.
+    let mut pairs = (0..4).flat_map(|one| (0..one).map(move |other| set([one, other])));
+    let is_fatal = |lost: &PartySet| lost.iter().any(|bank| lacking(&world, *lost, bank) == *lost);
+    let lost = pairs.find(is_fatal).expect("two such banks");
     lose(&mut world, lost)?;
     let gone = Vec::from_iter(lost.iter().filter(|bank| lacking(&world, lost, *bank) == lost));
     assert!(!gone.is_empty());

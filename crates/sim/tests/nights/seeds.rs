@@ -37,6 +37,10 @@ fn crashes_and_lost_disks_break_no_promise() {
     let endings =
         ["nights abandoned", "restored parties that would not abandon", "cancellations taken back"];
     assert_seen(&tally, &endings);
+    assert_seen(
+        &tally,
+        &["reruns refused", "reruns repeated", "decisions amended", "endings before catching up"],
+    );
 }
 
 #[test]
@@ -52,7 +56,7 @@ fn restores_in_turn_break_no_promise_among_four_or_beside_a_liar_among_seven() {
         all_pass(seeds, |seed| World::new(Scenario::draw(seed, Mix::Restores, n..=n)).finish())
     };
     assert_seen(&among(4, 0..16), &["old disks", "empty disks"]);
-    assert_seen(&among(7, 0..8), &["old disks", "liars caught"]);
+    assert_seen(&among(7, 0..8), &["old disks", "liars caught", "reruns refused"]);
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use crate::*;
 use tidewater_base::Disk;
-use tidewater_protocol::{Command, MAX_SESSIONS, Phase, Refusal, SessionStatus};
+use tidewater_protocol::{
+    Command, MAX_SESSIONS, Phase, Refusal, SessionStatus, decisions::Subject,
+};
 use tidewater_sim::{Milestone, Traffic};
 
 /// Nights that are approved ten seconds apart, and close five seconds later. Only the last has books.
@@ -30,7 +32,11 @@ fn reason(world: &World, party: Party, night: usize) -> Option<(String, Vec<Part
 }
 
 fn abandon(world: &mut World, party: Party, withdraw: bool) -> Result<(), Refusal> {
-    world.command(party, Command::Abandon { session: Scenario::name(0), withdraw }).map(drop)
+    let ended = world.decision(party, 0, Subject::Abandonment).filter(|it| it.ended);
+    let revision = ended.and_then(|it| it.revision.next()).unwrap_or_default();
+    let name = Scenario::name(0);
+    let command = if withdraw { Command::resume(name) } else { Command::abandon(name, revision) };
+    world.command(party, command).map(drop)
 }
 
 fn is_abandoned(world: &mut World, party: Party) -> bool {
@@ -184,7 +190,7 @@ fn a_member_that_voted_to_abandon_signs_once_the_ledger_has_fixed_the_outcome() 
     world.set_snare(|packet| packet.from == 3);
     world.play([Step::Crash(set([3]))])?;
     world.run_until(|world| {
-        let stands = world.session(0).is_some_and(|session| session.abandoners().contains(0));
+        let stands = world.session(0).is_some_and(|session| session.abandons.contains(0));
         let signers = |world: &mut World| Some(world.delivery(1, 0)?.certificate.signatures);
         let signers = signers(world);
         assert!(!stands || signers.iter().flatten().all(|(party, _)| *party != 0));

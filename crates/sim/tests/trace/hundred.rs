@@ -7,7 +7,7 @@ use tidewater_algebra::{
 };
 use tidewater_base::{Digest, Identity, Party, Roster};
 use tidewater_protocol::{
-    Cutoff, Ledger, Limits, Purpose, Terms, Vote, avss, ledger::Session, preprocessing, session,
+    Cutoff, Ledger, Limits, Purpose, Terms, Vote, avss, ledger::Session, preprocessing,
 };
 
 const PARTIES: usize = 100;
@@ -50,7 +50,7 @@ impl Script<'_> {
             method: Digest::default(),
             filers: None,
         };
-        self.agree(vec![session::Vote::Approve(terms, 0).into()]);
+        self.agree(Vote::approval(terms).into());
     }
 
     /// Takes the session's first lot as far as its cut.

@@ -217,7 +217,7 @@ fn a_parked_session_asks_for_no_book_until_the_log_names_it() {
     assert_eq!(rig.station.awaits(Topic::Header(SLOT)), set(0..7));
     rig.bench.cast(0..5, session::Motion::Seal(Cutoff::Manual));
     let next = Terms { name: "next".into(), ..rig.bench.session().terms.clone() };
-    rig.bench.commit((0..5).map(|bank| (bank, session::Vote::Approve(next.clone(), 0).into())));
+    rig.bench.approve_terms(0..5, &next);
     rig.run(0);
     assert!(rig.bench.session().is_parked());
     assert!(

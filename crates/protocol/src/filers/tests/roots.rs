@@ -117,7 +117,7 @@ fn a_night_that_is_abandoned_after_its_seal_has_no_root_but_one_that_says_so() {
     rig.seal();
     let mut members = Vec::from_iter((0..5).map(|me| Member::new(&rig, me)));
     assert!(members.iter_mut().all(|member| member.signs(&rig).is_none()));
-    assert_eq!(rig.bench.cast(0..5, session::Motion::Abandon(session::Stance(1))), None);
+    assert_eq!(rig.bench.abandon(0..5, "night", 1), None);
     let signed = Vec::from_iter(members.iter_mut().map(|member| member.signs(&rig).unwrap()));
     let member = &mut members[0];
     member.turn(&rig);

@@ -309,8 +309,7 @@ fn a_session_with_only_a_filers_receipt_is_parked_with_its_base_and_never_lapses
             filers: None,
             ..rig.bench.session().terms.clone()
         };
-        rig.bench
-            .commit((0..5).map(|author| (author, session::Vote::Approve(terms.clone(), 0).into())));
+        rig.bench.approve_terms(0..5, &terms);
     }
     assert!(
         rig.bench.session().is_parked()
@@ -404,8 +403,7 @@ fn a_late_vote_for_a_cancelled_blob_does_not_count_for_the_one_after_a_loss() {
 fn an_open_night_takes_filers_books_while_a_handover_waits_for_another() {
     let (mut rig, ..) = with_base();
     let terms = Terms { name: "next".into(), ..rig.bench.session().terms.clone() };
-    rig.bench
-        .commit((0..5).map(|author| (author, session::Vote::Approve(terms.clone(), 0).into())));
+    rig.bench.approve_terms(0..5, &terms);
     let next = rig.bench.ledger.session_named("next").unwrap().id;
     rig.bench.choose_successor();
     let motion = Motion::Carry(rig.book(1, 1).docket.posted().into(), None);

@@ -4,6 +4,7 @@ use super::Desk;
 use crate::{
     Offer, Refusal, avss,
     context::cx::Cx,
+    ledger::Session,
     member::{filing::Filings, proposals::Proposals},
     results::Results,
 };
@@ -30,7 +31,16 @@ impl Desk {
         let terms = self.orders.approvals.get(&name);
         let terms = terms.filter(|terms| session.is_none_or(|session| session.terms == **terms));
         let Some((terms, filings)) = terms.zip(self.filings.get_mut(&name)) else {
-            return Err(Refusal::Unknown(name));
+            // The ledger may have an approval whose terms this disk is still fetching.
+            let is_fetching = |it: &Session| {
+                !self.unfit.contains(&it.terms.proposal)
+                    && cx.decisions().approvals().any(|own| own == (&name, it.terms.proposal))
+            };
+            return Err(if session.is_some_and(is_fetching) {
+                Refusal::CatchingUp
+            } else {
+                Refusal::Unknown(name)
+            });
         };
         // Figures go by position, so under other terms or members they would be another book.
         if (offer.roster, offer.proposal) != (cx.identity.roster.id(), terms.proposal) {

@@ -2,16 +2,17 @@
 
 use super::{Desk, times::Times};
 use crate::{
-    Cutoff, Refusal, Terms,
+    Cutoff, Refusal, Reply, Terms,
     context::{
         cx::{Cx, Timer},
         waits::Wait,
     },
+    decisions::{self, Decision, Subject, Value},
     ledger::Session,
-    session::{Motion, carried::Timing},
+    session::Motion,
 };
 use std::{collections::BTreeMap, time::Duration};
-use tidewater_base::Party;
+use tidewater_base::Revision;
 
 /// The longest that a party waits before it reads the wall clock again for a cut-off.
 const CLOCK_POLL: Duration = Duration::from_secs(10);
@@ -24,62 +25,64 @@ pub(crate) fn has_reached_cutoff(cx: &mut Cx, session: &Session) -> bool {
     cx.has_cast(session, Motion::Seal(session.closing.cutoff))
 }
 
+/// A timed cut-off is the revision of the bank's word on it, so a word on a later one replaces it.
+fn revision_of(cutoff: Cutoff) -> Revision {
+    match cutoff {
+        Cutoff::Manual => Revision::FIRST,
+        Cutoff::At(time) => Revision::try_from(time).unwrap_or(Revision::MAX),
+    }
+}
+
+/// Whether the bank has given its word that this cut-off of these terms has come.
+fn is_told(cx: &Cx, terms: &Terms, cutoff: Cutoff) -> bool {
+    let word = Decision::start(revision_of(cutoff), Value::Digest(terms.proposal));
+    cx.decisions().latest(&Subject::Cutoff(terms.name.clone())) == Some(word)
+}
+
 impl Desk {
-    pub(super) fn timing(&self, terms: &Terms) -> Timing {
-        let proposal = terms.proposal;
-        let said = self.orders.timings.get(&terms.name).filter(|own| own.proposal == proposal);
-        said.copied().unwrap_or(Timing { proposal, cutoff: None, extension: None })
-    }
-
-    /// Takes up the bank's words on a cut-off that the log has and this disk has lost, since a change
-    /// of roster carries only those on the disk. Says whether there were any.
-    pub(super) fn heed_timing(&mut self, session: &Session, me: Party) -> bool {
-        let Some(logged) = session.closing.votes_of(me, session.terms.proposal) else {
-            return false;
-        };
-        let own = self.timing(&session.terms);
-        let timing = Timing::joined(Some(own), logged);
-        if timing != own {
-            self.orders.timings.insert(session.terms.name.clone(), timing);
+    /// The cut-off in force of a session that is open, or that the bank has approved, and its proposal.
+    fn cutoff_of(&self, cx: &Cx, name: &str) -> Result<(Cutoff, Value), Refusal> {
+        if let Some(open) = cx.ledger.session_named(name) {
+            return Ok((open.closing.cutoff, Value::Digest(open.terms.proposal)));
         }
-        timing != own
-    }
-
-    /// The cut-off in force of a session that is open, or that the bank has approved, with its words so far.
-    fn cutoff_of(&self, cx: &Cx, name: &str) -> Result<(Cutoff, Timing), Refusal> {
-        let open = cx.ledger.session_named(name).map(|open| (open.closing.cutoff, &open.terms));
-        let approved = self.orders.approvals.get(name).map(|terms| (terms.cutoff, terms));
-        let (cutoff, terms) = open.or(approved).ok_or_else(|| Refusal::Unknown(name.to_owned()))?;
-        Ok((cutoff, self.timing(terms)))
+        let own = cx.decisions();
+        let subject = Subject::Approval(name.to_owned());
+        match self.orders.approvals.get(name) {
+            // The ledger takes a word on the cut-off only of terms that it knows the bank to approve.
+            Some(_) if own.pending(&subject).is_some() => Err(Refusal::CatchingUp),
+            Some(terms) => Ok((terms.cutoff, Value::Digest(terms.proposal))),
+            None => Err(Refusal::Unknown(name.to_owned())),
+        }
     }
 
     /// Takes the bank's word that a manual cut-off has come, or that a late session has waited enough.
-    pub(super) fn cut_off(&mut self, cx: &Cx, name: String) -> Result<(), Refusal> {
+    pub(super) fn cut_off(&self, cx: &mut Cx, name: String) -> Result<Reply, Refusal> {
         if self.closure(cx, &name).is_some() {
-            return Ok(());
+            return Ok(Reply::Done);
         }
-        let (cutoff, timing) = self.cutoff_of(cx, &name)?;
+        let (cutoff, terms) = self.cutoff_of(cx, &name)?;
         let is_late = cx.ledger.session_named(&name).is_some_and(|open| open.is_late(cx.committee));
         if cutoff != Cutoff::Manual && !is_late {
             return Err(Refusal::Conflict(format!("session {name:?} closes at its agreed time")));
         }
-        self.orders.timings.insert(name, Timing { cutoff: Some(cutoff), ..timing });
-        Ok(())
+        cx.decide(decisions::Command::Start(Subject::Cutoff(name), revision_of(cutoff), terms))
     }
 
     /// Takes the bank's vote to move a timed cut-off.
-    pub(super) fn extend(&mut self, cx: &Cx, name: String, until: u64) -> Result<(), Refusal> {
+    pub(super) fn extend(&self, cx: &mut Cx, name: String, until: u64) -> Result<Reply, Refusal> {
         if let Some(refusal) = self.closure(cx, &name) {
             return Err(refusal);
         }
-        let (cutoff, timing) = self.cutoff_of(cx, &name)?;
-        let why = match cutoff {
-            Cutoff::Manual => "has a manual cut-off, which comes only when a quorum says so",
-            Cutoff::At(present) if until < present => "has a later cut-off already",
-            Cutoff::At(_) => {
-                let extension = timing.extension.max(Some(until));
-                self.orders.timings.insert(name, Timing { extension, ..timing });
-                return Ok(());
+        let why = match self.cutoff_of(cx, &name)? {
+            (Cutoff::Manual, _) => "has a manual cut-off, which comes only when a quorum says so",
+            (Cutoff::At(present), _) if until < present => "has a later cut-off already",
+            (Cutoff::At(_), terms) => {
+                let revision = revision_of(Cutoff::At(until));
+                return cx.decide(decisions::Command::Start(
+                    Subject::Extension(name),
+                    revision,
+                    terms,
+                ));
             }
         };
         Err(Refusal::Conflict(format!("session {name:?} {why}")))
@@ -105,13 +108,6 @@ impl Desk {
     fn follow_cutoff(&self, cx: &mut Cx, session: &Session) -> Times {
         let name = &session.terms.name;
         let closing = &session.closing;
-        let timing = self.timing(&session.terms);
-        if let Some(until) = timing.extension
-            && closing.takes_extension(cx.me, until)
-        {
-            cx.motion(session, Motion::Extend(until));
-        }
-
         let has_voted = closing.seals.contains(cx.me);
         let is_due = self.has_come(cx, &session.terms, closing.cutoff);
         let mut times = self.times(name).next(cx.now(), is_due);
@@ -128,7 +124,7 @@ impl Desk {
             times.latecomers = Timer::default();
             false
         };
-        let is_told = timing.cutoff == Some(closing.cutoff);
+        let is_told = is_told(cx, &session.terms, closing.cutoff);
         if closing.is_late && (has_waited || is_told) && !closing.closes.contains(cx.me) {
             cx.motion(session, Motion::Close(closing.cutoff));
         }
@@ -138,7 +134,7 @@ impl Desk {
     /// Whether a cut-off has come for this bank. There is another turn when a timed one does.
     pub(super) fn has_come(&self, cx: &mut Cx, terms: &Terms, cutoff: Cutoff) -> bool {
         let Cutoff::At(time) = cutoff else {
-            return self.timing(terms).cutoff == Some(cutoff);
+            return is_told(cx, terms, cutoff);
         };
         let left = Duration::from_secs(time).saturating_sub(cx.clock.unix);
         if !left.is_zero() {

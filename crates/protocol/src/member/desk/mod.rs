@@ -1,13 +1,11 @@
-//! The bank's own instructions: what it approved, submitted, cut off and cancelled.
+//! The bank's own part in sessions: the terms that it approves, its books, and its votes on cut-offs.
 
+mod approvals;
 mod books;
-mod carried;
 mod commands;
 mod cutoffs;
 mod times;
-mod votes;
 mod weighing;
-mod words;
 
 pub(crate) use cutoffs::has_reached_cutoff;
 
@@ -17,52 +15,27 @@ use super::{
     lost_receipts::LostReceipts,
     room::Room,
 };
-use crate::{
-    Means, Refusal, SessionId, Terms,
-    context::cx::Cx,
-    ledger::Session,
-    results::Results,
-    session::{
-        Stance, Word,
-        carried::{Carried, Timing},
-    },
-};
+use crate::{Means, Refusal, SessionId, Terms, context::cx::Cx, ledger::Session, results::Results};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Disk, Table};
+use tidewater_base::{Digest, Disk, Revision, Table};
 use tidewater_program::Plan;
 use times::Times;
 
-const ORDERS: Table<(), Orders> = Table::public("desk", 1);
+const ORDERS: Table<(), Orders> = Table::public("desk", 2);
 
-/// The instructions that stand until their sessions finish.
+/// The terms that the bank takes books for, until their sessions finish.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Orders {
     pub approvals: BTreeMap<String, Terms>,
-    /// The bank's last approval or withdrawal of each name.
-    words: BTreeMap<String, Word>,
-    timings: BTreeMap<String, Timing>,
-    cancels: BTreeMap<String, Stance>,
-    abandons: BTreeMap<String, Stance>,
-    /// The votes from earlier rosters whose names this disk has yet to hear.
-    nameless: Vec<Carried>,
-    /// Whether they include what the bank said under earlier rosters.
-    has_taken_over: bool,
-}
-
-impl Orders {
-    /// The orders that name a session.
-    fn count(&self) -> usize {
-        self.approvals.len()
-            + self.words.len()
-            + self.timings.len()
-            + self.cancels.len()
-            + self.abandons.len()
-    }
+    /// The revision and serial of the last decision on each that this disk has seen.
+    seen: BTreeMap<String, (Revision, u32)>,
 }
 
 pub(crate) struct Desk {
     pub orders: Orders,
+    /// The proposals that the bank has approved, and that this node cannot run under this roster.
+    unfit: BTreeSet<Digest>,
     filings: BTreeMap<String, Filings>,
     receipts: OwnReceipts,
     pub lost_receipts: LostReceipts,
@@ -84,6 +57,7 @@ impl Desk {
             orders.approvals.keys().map(|name| (name.clone(), Filings::load(disk, name))).collect();
         Self {
             orders,
+            unfit: BTreeSet::new(),
             filings,
             receipts: OwnReceipts::default(),
             lost_receipts: LostReceipts::default(),
@@ -110,10 +84,6 @@ impl Desk {
         self.times.get(name).copied().unwrap_or_default()
     }
 
-    fn stance(&self, name: &str) -> Stance {
-        self.orders.abandons.get(name).copied().unwrap_or_default()
-    }
-
     /// The refusal for a session that takes no more books, if this is one.
     fn closure(&self, cx: &Cx, name: &str) -> Option<Refusal> {
         let closed = || Refusal::Closed(name.to_owned());
@@ -124,16 +94,6 @@ impl Desk {
             Some(ending) => Some(Refusal::Ended(name.to_owned(), ending)),
             None => cx.ledger.names.contains(name).then(closed),
         }
-    }
-
-    /// Whether the bank's last word on a session was to cancel it.
-    pub fn cancels(&self, name: &str) -> bool {
-        self.orders.cancels.get(name).is_some_and(|stance| stance.is_for())
-    }
-
-    /// The names of all such sessions.
-    pub fn declined(&self) -> BTreeSet<String> {
-        self.orders.cancels.keys().filter(|name| self.cancels(name)).cloned().collect()
     }
 
     pub fn set_means(&mut self, means: Means) {
@@ -173,7 +133,7 @@ impl Desk {
 
     /// Erases the figures and orders of finished sessions.
     pub fn tidy(&mut self, cx: &mut Cx, results: &Results) {
-        let before = self.orders.count();
+        let before = self.orders.approvals.len();
         self.affords.retain(|id, _| cx.ledger.sessions.contains_key(id));
         let live = |name: &String| !results.is_finished(cx.ledger, name);
         self.filings.retain(|name, filings| {
@@ -183,11 +143,8 @@ impl Desk {
             live(name) || filings.awaits_receipt()
         });
         self.orders.approvals.retain(|name, _| self.filings.contains_key(name));
-        self.orders.timings.retain(|name, _| live(name));
-        self.orders.words.retain(|name, _| live(name));
-        self.orders.cancels.retain(|name, _| live(name));
-        self.orders.abandons.retain(|name, _| live(name));
-        if before != self.orders.count() {
+        self.orders.seen.retain(|name, _| self.filings.contains_key(name));
+        if before != self.orders.approvals.len() {
             ORDERS.put(cx.disk, &(), &self.orders);
         }
     }

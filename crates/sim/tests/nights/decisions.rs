@@ -1,7 +1,7 @@
 //! Approvals and withdrawals that meet a restored disk.
 
 use crate::*;
-use tidewater_protocol::{Command, Proposal, Refusal};
+use tidewater_protocol::{Command, MAX_IDLE_DECISIONS, Proposal, Refusal, decisions::Subject};
 
 /// The banks' clients do nothing. Party 0 has approved the night and filed for it, and has a backup.
 fn approved_by_one() -> Result<(World, Proposal), Breach> {
@@ -11,7 +11,7 @@ fn approved_by_one() -> Result<(World, Proposal), Breach> {
     let figures = scenario.nights[0].banks[0].books[0].1.clone();
     let mut world = World::new(scenario);
     world.play([Step::Joined(0)])?;
-    world.command(0, Command::Approve(proposal.clone())).unwrap();
+    world.command(0, Command::Approve(proposal.clone(), Revision::FIRST)).unwrap();
     world.submit(0, 0, 1, figures).unwrap();
     world.play([Step::Wait(seconds(5)), Step::Backup(0)])?;
     assert_eq!(approvers(&world, &proposal), set([0]));
@@ -34,20 +34,21 @@ fn restore(world: &mut World, loss: Loss) -> Outcome {
 }
 
 fn cancel() -> Command {
-    Command::Cancel(Scenario::name(0))
+    Command::cancel(Scenario::name(0))
 }
 
 #[test]
 fn a_backup_does_not_approve_again_what_the_bank_has_withdrawn() -> Outcome {
     let (mut world, proposal) = approved_by_one()?;
     tell(&mut world, set([0]), cancel)?;
-    tell(&mut world, set(1..3), || Command::Approve(proposal.clone()))?;
+    tell(&mut world, set(1..3), || Command::Approve(proposal.clone(), Revision::FIRST))?;
     restore(&mut world, Loss::Old)?;
     assert_eq!(approvers(&world, &proposal), set(1..3));
-    assert!(world.status(0).unwrap().approvals[0].declined);
+    let rerun = world.command(0, Command::Approve(proposal.clone(), Revision::FIRST));
+    assert!(matches!(rerun, Err(Refusal::Overruled(_, standing)) if standing.ended));
 
     // The bank can still change its mind, and the book that it withdrew stays out.
-    tell(&mut world, set([0]), || Command::Approve(proposal.clone()))?;
+    tell(&mut world, set([0]), || Command::Approve(proposal.clone(), Revision::SECOND))?;
     assert!(world.session(0).expect("it has opened").filings.is_empty());
     Ok(())
 }
@@ -58,12 +59,12 @@ fn a_backup_does_not_deal_a_withdrawn_book_to_a_night_that_the_others_have_opene
         let (mut world, proposal) = approved_by_one()?;
         tell(&mut world, set([0]), cancel)?;
         tell(&mut world, set(usize::from(!approves_again)..4), || {
-            Command::Approve(proposal.clone())
+            Command::Approve(proposal.clone(), Revision::SECOND)
         })?;
         restore(&mut world, Loss::Old)?;
         let session = world.session(0).expect("it has opened");
         assert!(session.filings.is_empty());
-        assert_eq!(session.cancels.voters().contains(0), !approves_again);
+        assert_eq!(session.cancels.contains(0), !approves_again);
     }
     Ok(())
 }
@@ -72,7 +73,7 @@ fn a_backup_does_not_deal_a_withdrawn_book_to_a_night_that_the_others_have_opene
 fn a_backup_does_not_go_back_to_terms_that_the_bank_has_replaced() -> Outcome {
     let (mut world, first) = approved_by_one()?;
     let second = Proposal { cutoff: Cutoff::Manual, ..first.clone() };
-    tell(&mut world, set([0]), || Command::Approve(second.clone()))?;
+    tell(&mut world, set([0]), || Command::Approve(second.clone(), Revision::SECOND))?;
     restore(&mut world, Loss::Old)?;
     assert_eq!([&first, &second].map(|it| approvers(&world, it)), [set([]), set([0])]);
     Ok(())
@@ -80,18 +81,15 @@ fn a_backup_does_not_go_back_to_terms_that_the_bank_has_replaced() -> Outcome {
 
 #[test]
 fn a_withdrawal_stands_although_the_ledger_has_dropped_it_for_room() -> Outcome {
-    let (mut world, proposal) = approved_by_one()?;
+    let (mut world, _) = approved_by_one()?;
     tell(&mut world, set([0]), cancel)?;
-    for other in 0..40 {
-        let name = format!("other-{other}");
-        world
-            .command(0, Command::Approve(Proposal { name: name.clone(), ..proposal.clone() }))
-            .unwrap();
-        world.command(0, Command::Cancel(name)).unwrap();
+    for other in 0..MAX_IDLE_DECISIONS {
+        assert!(world.decision(0, 0, Subject::Approval).is_some());
+        world.command(0, Command::cancel(format!("other-{other}"))).unwrap();
+        world.run_for(ms(100))?;
     }
-    world.run_for(seconds(30))?;
-    assert_eq!(world.ledger().word_of(0, &proposal.name), None);
-    assert!(world.ledger().word_of(0, "other-39").is_some());
+    world.run_for(seconds(60))?;
+    assert_eq!(world.decision(0, 0, Subject::Approval), None);
     restore(&mut world, Loss::Old)?;
     assert!(world.ledger().approvals.is_empty());
     assert!(world.status(0).unwrap().sessions.is_empty());
@@ -107,6 +105,5 @@ fn a_backup_keeps_an_approval_that_stands_and_an_empty_disk_can_withdraw_it() ->
     assert_eq!(approvers(&world, &proposal), set([0]));
     tell(&mut world, set([0]), cancel)?;
     assert_eq!(approvers(&world, &proposal), set([]));
-    assert!(matches!(world.command(0, Command::Cancel("other".into())), Err(Refusal::Unknown(_))));
     Ok(())
 }

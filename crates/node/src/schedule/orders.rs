@@ -1,0 +1,177 @@
+//! Which of the orders on this disk stand.
+//!
+//! The disk has only documents. The ledger has the digest of the one in force for each prefix, so a
+//! backup's order is just a document that it does not name.
+
+use crate::{
+    api::{Code, Problem},
+    hub::{Hub, View, blocking, unix_ms},
+    mandate,
+    standing::{Standing, StandingOrders, store::DOCUMENTS},
+};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tidewater_base::Digest;
+use tidewater_protocol::{
+    Refusal,
+    decisions::{Command, Decision, Subject},
+};
+
+/// The longest between two tries of an order that the ledger has yet to take.
+const RETRY: Duration = Duration::from_secs(1);
+
+impl Standing {
+    pub fn subject(&self) -> Subject {
+        Subject::Order(self.timetable.prefix.clone())
+    }
+}
+
+impl View {
+    /// The bank's last decision on a prefix, in the ledger or on its way there.
+    pub fn decision_on(&self, prefix: &str) -> Option<Decision> {
+        self.engine.decisions.latest(&Subject::Order(prefix.to_owned()))
+    }
+
+    /// The order that the bank gave last for a prefix, if this disk has it. It may not be in force yet.
+    pub fn newest_order(&self, prefix: &str) -> Option<&Arc<Standing>> {
+        self.orders.documents.get(&self.decision_on(prefix)?.in_force()?)
+    }
+
+    /// Whether this order approves nights. None of a prefix does while a change of it is on its way.
+    pub fn is_in_force(&self, order: &Standing) -> bool {
+        let (decisions, subject) = (&self.engine.decisions, order.subject());
+        self.engine.active
+            && decisions.in_force(&subject) == Some(order.digest)
+            && decisions.pending(&subject).is_none()
+    }
+
+    /// Whether this order waits for the ledger.
+    pub fn is_pending(&self, order: &Standing) -> bool {
+        let decisions = &self.engine.decisions;
+        let is_import = self.orders.imports.orders.iter().any(|(_, it)| *it == order.digest);
+        decisions.pending(&order.subject()).and_then(Decision::in_force) == Some(order.digest)
+            || is_import && !decisions.has_imported()
+    }
+
+    /// Whether the ledger is known not to name this order.
+    pub fn is_outdated(&self, order: &Standing) -> bool {
+        let named = self.decision_on(&order.timetable.prefix).and_then(Decision::in_force);
+        self.engine.active && named != Some(order.digest) && !self.is_pending(order)
+    }
+
+    /// The order that users see for each prefix that has not been cleared. If the disk lacks the bank's
+    /// newest, it is the one that the disk has, so that the status can say which nights go unapproved.
+    pub fn given_orders(&self) -> StandingOrders {
+        let documents = self.orders.documents.values();
+        let mut shown =
+            Vec::from_iter(documents.filter(|it| !self.engine.decisions.has_ended(&it.subject())));
+        shown.sort_by_key(|it| {
+            let named = self.decision_on(&it.timetable.prefix).and_then(Decision::in_force);
+            (named == Some(it.digest), it.set_unix_ms)
+        });
+        shown.into_iter().map(|it| (it.timetable.prefix.clone(), it.clone())).collect()
+    }
+
+    /// The prefixes of the orders that stand, and that this disk lacks.
+    pub fn lost_orders(&self) -> Vec<String> {
+        let lost = self.engine.decisions.all().filter_map(|(subject, decision)| match subject {
+            Subject::Order(prefix) if self.engine.active && !decision.ended => {
+                self.newest_order(prefix).is_none().then(|| prefix.clone())
+            }
+            _ => None,
+        });
+        lost.collect()
+    }
+
+    /// Whether nothing can put this document in force again, and the status has no use for it.
+    fn is_spent(&self, order: &Standing) -> bool {
+        let logged = self.engine.decisions.logged(&order.subject());
+        let is_here =
+            |digest| digest != order.digest && self.orders.documents.contains_key(&digest);
+        self.service.is_some()
+            && self.is_outdated(order)
+            && logged.is_some_and(|it| it.in_force().is_none_or(is_here))
+    }
+}
+
+/// Posts an order, and waits until the ledger has it. `make` gives the document and the command for the
+/// present orders and the time. It is asked again until then, and must take its own order for a repeat.
+pub(crate) async fn set(
+    hub: &Arc<Hub>,
+    wait: Duration,
+    make: impl Fn(&View, u64) -> Result<(Arc<Standing>, Command), Problem> + Send + Sync + 'static,
+) -> Result<Arc<Standing>, Problem> {
+    let (make, deadline) = (Arc::new(make), Instant::now() + wait);
+    loop {
+        let turn = hub.ordering.lock().await;
+        let (seen, make) = (hub.view(), make.clone());
+        let answer = match seen.engine.active {
+            true => post(hub, move |view| make(view, unix_ms())).await,
+            false => Err(Problem::new(Code::Pending, Refusal::CatchingUp)),
+        };
+        drop(turn);
+        let left = deadline.saturating_duration_since(Instant::now());
+        match answer {
+            Err(problem)
+                if problem.code == Code::Pending && !left.is_zero() && !hub.has_ended() =>
+            {
+                let has_news = |view: &View| {
+                    view.engine.active
+                        && (!seen.engine.active || view.engine.decisions != seen.engine.decisions)
+                };
+                hub.view_when(left.min(RETRY), has_news).await;
+            }
+            answer => return answer,
+        }
+    }
+}
+
+/// The document is on disk before its decision leaves, so the ledger never names one that no disk had.
+async fn post(
+    hub: &Arc<Hub>,
+    make: impl FnOnce(&View) -> Result<(Arc<Standing>, Command), Problem> + Send + 'static,
+) -> Result<Arc<Standing>, Problem> {
+    let view = hub.view();
+    let (order, command) = blocking(move || make(&view)).await?;
+    mandate::exercise().await?;
+    save(hub, order.clone()).await?;
+    let answer = hub.decide(command, Duration::ZERO).await;
+    let view = hub.view();
+    if answer.is_err() && view.is_outdated(&order) && view.service.is_some() {
+        erase(hub, order.digest).await?;
+    }
+    answer.map(|()| order)
+}
+
+/// Puts a document on this disk, which by itself orders nothing.
+pub(crate) async fn save(hub: &Arc<Hub>, order: Arc<Standing>) -> Result<(), Problem> {
+    if hub.view().orders.documents.contains_key(&order.digest) {
+        return Ok(());
+    }
+    let saved = order.clone();
+    hub.with_archive(move |hub| {
+        hub.archive.transact(|disk| DOCUMENTS.put(disk, &saved.digest, &saved))
+    })
+    .await?;
+    hub.update(|view| _ = Arc::make_mut(&mut view.orders.documents).insert(order.digest, order));
+    Ok(())
+}
+
+async fn erase(hub: &Arc<Hub>, digest: Digest) -> Result<(), Problem> {
+    hub.with_archive(move |hub| hub.archive.transact(|disk| DOCUMENTS.remove(disk, &digest)))
+        .await?;
+    hub.update(|view| _ = Arc::make_mut(&mut view.orders.documents).remove(&digest));
+    Ok(())
+}
+
+/// Erases the documents of orders that the bank has replaced or cleared.
+pub(super) async fn erase_spent(hub: &Arc<Hub>) -> Result<(), Problem> {
+    let _turn = hub.ordering.lock().await;
+    let view = hub.view();
+    for order in view.orders.documents.values().filter(|order| view.is_spent(order)) {
+        erase(hub, order.digest).await?;
+    }
+    Ok(())
+}

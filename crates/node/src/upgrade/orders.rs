@@ -1,0 +1,107 @@
+//! Turns earlier releases' standing orders into documents, and lists those that the ledger is to import.
+//!
+//! Only the fourth release's ledger said which orders stood. Any other may be a backup's, which the bank
+//! has replaced or cleared since. It is kept, and approves nothing until the bank sets it again.
+
+use super::migrations::Earlier;
+use crate::{
+    Error,
+    api::Timetable,
+    archive::TERMS,
+    standing::{
+        Standing,
+        store::{DOCUMENTS, IMPORTS, Imports},
+    },
+    stored_jobs::revived,
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tidewater_base::{Digest, Disk, Table, fresh_entropy};
+use tidewater_program::Job;
+use tidewater_upgrade::fourth;
+
+/// The one order that the second release kept.
+const SOLE_ORDER: Table<(), SoleOrder> = Table::public("schedule", 1);
+
+#[derive(Serialize, Deserialize)]
+struct SoleOrder {
+    timetable: fourth::Timetable,
+    set_unix_ms: u64,
+    job: Arc<Job>,
+    cold: bool,
+    skipped: Option<String>,
+}
+
+/// Puts the order of either of the first two releases where the third kept its orders.
+pub(super) fn file(disk: &mut dyn Disk, order: &fourth::Standing) {
+    let key = tidewater_protocol::name_digest(&order.timetable.prefix);
+    Table::public("orders", 1).put(disk, &key, order);
+}
+
+pub(super) fn file_the_sole_order(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
+    if let Some(SoleOrder { timetable, set_unix_ms, job, cold, skipped }) =
+        SOLE_ORDER.get(disk, &())
+    {
+        let (since_unix_ms, skipped) = (set_unix_ms, skipped.into_iter().collect());
+        file(disk, &fourth::Standing { timetable, set_unix_ms, since_unix_ms, job, cold, skipped });
+    }
+    SOLE_ORDER.clear(disk);
+    Ok(())
+}
+
+/// The orders' jobs in an archive that has not been migrated.
+pub(super) fn earlier_jobs(disk: &mut dyn Disk) -> Vec<Arc<Job>> {
+    let orders = fourth::orders(disk, &Default::default()).into_values().map(|it| it.standing.job);
+    orders.chain(SOLE_ORDER.get(disk, &()).map(|order| order.job)).collect()
+}
+
+/// It needs the lineage in today's layout.
+pub(super) fn make_documents(earlier: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
+    let salt = salt(earlier, disk)?;
+    let withdrawn = earlier.logged.words.iter().filter(|(_, word)| word.proposal.is_none());
+    let cancelled = withdrawn.map(|(name, _)| name.clone()).collect();
+    let mut imports = Imports { cancelled, ..Imports::default() };
+    for (prefix, old) in fourth::orders(disk, &earlier.logged) {
+        let is_unused = |name: &&String| !earlier.logged.names.contains_key(*name);
+        imports.cancelled.extend(old.standing.skipped.iter().filter(is_unused).cloned());
+        let order = today(disk, old.standing).map_err(Error::Start)?.salted(salt);
+        DOCUMENTS.put(disk, &order.digest, &order);
+        imports
+            .orders
+            .extend((old.is_current && !old.is_inherited).then_some((prefix, order.digest)));
+    }
+    IMPORTS.put(disk, &(), &imports);
+    for name in ["orders", "order-tags", "order-changes"] {
+        Table::<Digest, ()>::public(name, 1).clear(disk);
+    }
+    for name in ["disk-stamps", "carried"] {
+        Table::<(), ()>::public(name, 1).clear(disk);
+    }
+    Ok(())
+}
+
+/// Each upgrade of one folder gives its order the same digest, so a backup's still stands if the order does.
+fn salt(earlier: &Earlier, disk: &mut dyn Disk) -> Result<[u8; 32], Error> {
+    let roster = TERMS.get(disk, &()).and_then(|terms| terms.last()?.roster.roster().ok());
+    let own = roster.map(|it| earlier.folder.identity_in(it.into())).transpose()?.flatten();
+    Ok(own.map_or_else(fresh_entropy, |it| it.secrets.derive("tidewater 1 imported order", &())))
+}
+
+/// An order with its job as it is to run today.
+pub(super) fn today(disk: &mut dyn Disk, old: fourth::Standing) -> Result<Standing, String> {
+    let fourth::Timetable {
+        prefix,
+        cutoff,
+        cutoff_utc,
+        holidays,
+        days,
+        lead_minutes,
+        follow,
+        max_change_percent,
+    } = old.timetable;
+    let cutoff = cutoff.or(cutoff_utc.map(|times| format!("{times} UTC"))).unwrap_or_default();
+    let timetable =
+        Timetable { prefix, cutoff, holidays, days, lead_minutes, follow, max_change_percent };
+    let order = Standing::stored(timetable, revived(disk, old.job), old.cold)?;
+    Ok(Standing { set_unix_ms: old.set_unix_ms, since_unix_ms: old.since_unix_ms, ..order })
+}

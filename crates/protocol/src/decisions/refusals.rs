@@ -1,0 +1,40 @@
+//! What a bank is told of a decision that the ledger does not take.
+
+use super::{Decision, Subject};
+use crate::{Ending, Ledger, MAX_NAME, Refusal, Rejected};
+
+/// The answer to a decision that was rejected, and not for its revision. One whose end the others have
+/// reached without it succeeds: the last bank to cancel a night finds it cancelled.
+pub(super) fn answer(
+    ledger: &Ledger,
+    subject: &Subject,
+    decision: Decision,
+    why: Rejected,
+) -> Result<(), Refusal> {
+    let name = subject.name().to_owned();
+    let conflict = |how: &str| Refusal::Conflict(format!("session {name:?} {how}"));
+    Err(match (subject, why) {
+        (_, Rejected::Malformed) => {
+            Refusal::Invalid(format!("a name has at most {MAX_NAME} bytes"))
+        }
+        (_, Rejected::Full) => Refusal::Conflict(format!(
+            "there is no room for the {subject}, as a bank has at most {} of those; end one",
+            subject.cap().unwrap_or_default()
+        )),
+        (_, Rejected::NoSession) => Refusal::Unknown(name),
+        (Subject::Cutoff(_), _) => return Ok(()),
+        (Subject::Abandonment(_), _) if let Some(session) = ledger.session_named(&name) => {
+            match (session.is_sealed(), session.is_abandoned(), decision.ended) {
+                (false, ..) => conflict("is not sealed; cancel it instead"),
+                (_, true, true) => conflict("has been abandoned by a quorum already"),
+                (_, false, false) => conflict("has been computed, and its result is being signed"),
+                (_, true, false) | (_, false, true) => return Ok(()),
+            }
+        }
+        _ => match (subject, ledger.names.ending(&name)) {
+            (Subject::Approval(_), Some(Ending::Cancelled)) if decision.ended => return Ok(()),
+            (_, Some(ending)) => Refusal::Ended(name, ending),
+            (_, None) => Refusal::Closed(name),
+        },
+    })
+}

@@ -1,0 +1,240 @@
+//! The terms that the bank's approvals come to, which are the ones that it takes books for.
+//!
+//! The ledger says which proposals the bank approves. The desk only follows that: it drops the terms and
+//! the figures of any other, and fetches the proposals that its disk lacks.
+
+use super::{Desk, ORDERS};
+use crate::{
+    Cutoff, MAX_APPROVALS, MAX_DOCUMENT, MAX_NAME, Means, Proposal, Refusal, Reply, Terms, Vote,
+    context::cx::Cx,
+    decisions::{self, Decision, Subject, Value},
+    filers::FilerTerms,
+    member::{filing::Filings, proposals::Proposals},
+    results::{Results, archive::PROPOSALS},
+};
+use tidewater_base::{Digest, Disk, Revision, codec};
+
+impl Desk {
+    /// Posts an approval. `decide` gives the command for its subject and value.
+    pub(super) fn approve(
+        &mut self,
+        cx: &mut Cx,
+        proposals: &mut Proposals,
+        proposal: &Proposal,
+        decide: impl FnOnce(Subject, Value) -> decisions::Command,
+    ) -> Result<Reply, Refusal> {
+        let (terms, encoded) = self.check_approval(cx, proposal)?;
+        let in_the_way = self.in_the_way(cx, &terms.name)?;
+        let subject = Subject::Approval(terms.name.clone());
+        let reply = cx.decide(decide(subject, Value::Digest(terms.proposal)))?;
+        if let Some((oldest, standing)) = in_the_way {
+            tracing::warn!(%oldest, "dropped the approval of a session that never opened");
+            // If it has changed meanwhile, the ledger's list makes room by itself.
+            drop(cx.decide(decisions::Command::Amend(oldest, standing, Value::Nothing)));
+        }
+        proposals.put(cx.disk, terms.proposal, encoded.into());
+        self.keep(cx, proposals, terms);
+        Ok(reply)
+    }
+
+    /// The terms and the encoding of a proposal that the bank may approve.
+    fn check_approval(&self, cx: &Cx, proposal: &Proposal) -> Result<(Terms, Vec<u8>), Refusal> {
+        let name = &proposal.name;
+        let (terms, encoded) = terms_of(cx, &self.means_for(cx, name), proposal)?;
+        match cx.ledger.session_named(name) {
+            Some(session) if session.terms.proposal == terms.proposal && session.terms != terms => {
+                return Err(Refusal::Conflict(format!(
+                    "a quorum has opened {name:?} with another release; install theirs"
+                )));
+            }
+            Some(session) if session.terms != terms => {
+                return Err(Refusal::Conflict(format!(
+                    "a quorum has opened {name:?} on other terms, with digest {}",
+                    session.terms.proposal
+                )));
+            }
+            Some(_) => {}
+            None if let Some(refusal) = self.closure(cx, name) => return Err(refusal),
+            None => {}
+        }
+        Ok((terms, encoded))
+    }
+
+    /// The approval that must go before one more may await a quorum. It is the one whose cut-off is
+    /// longest past, or nights that never opened would block all later ones.
+    fn in_the_way(&self, cx: &Cx, name: &str) -> Result<Option<(Subject, Decision)>, Refusal> {
+        let approvals = self.orders.approvals.values();
+        let waiting =
+            approvals.filter(|own| own.name != name && !cx.ledger.names.contains(&own.name));
+        let is_known = self.orders.approvals.contains_key(name) || cx.ledger.names.contains(name);
+        if is_known || waiting.clone().count() < MAX_APPROVALS {
+            return Ok(None);
+        }
+        let overdue = waiting.filter_map(|terms| match terms.cutoff {
+            Cutoff::At(time) if time <= cx.clock.unix.as_secs() => Some((time, terms.name.clone())),
+            _ => None,
+        });
+        let (_, oldest) = overdue.min().ok_or_else(|| {
+            let full =
+                format!("{MAX_APPROVALS} approved sessions await a quorum already; cancel one");
+            Refusal::Invalid(full)
+        })?;
+        let subject = Subject::Approval(oldest);
+        let own = cx.decisions();
+        let settled = own.logged(&subject).filter(|_| own.pending(&subject).is_none());
+        Ok(Some((subject, settled.ok_or(Refusal::CatchingUp)?)))
+    }
+
+    /// Takes books on these terms from now on, under the bank's latest decision on them.
+    fn keep(&mut self, cx: &mut Cx, proposals: &mut Proposals, terms: Terms) {
+        let name = terms.name.clone();
+        if self.orders.approvals.get(&name).is_some_and(|earlier| *earlier != terms) {
+            self.forget(cx.disk, &name);
+        }
+        proposals.compile(cx.disk, cx.limits, terms.proposal, cx.committee.n);
+        self.filings.entry(name.clone()).or_insert_with(|| Filings::load(cx.disk, &name));
+        self.orders.approvals.insert(name.clone(), terms);
+        self.note_decision(cx, &name);
+    }
+
+    /// Notes that this disk has made, or followed, the latest decision on a night whose terms it has.
+    fn note_decision(&mut self, cx: &mut Cx, name: &str) {
+        let latest = cx.decisions().latest(&Subject::Approval(name.to_owned()));
+        if let Some(latest) = latest.filter(|_| self.orders.approvals.contains_key(name)) {
+            self.orders.seen.insert(name.to_owned(), (latest.revision, latest.serial));
+            ORDERS.put(cx.disk, &(), &self.orders);
+        }
+    }
+
+    /// Drops the terms of a session, with the figures that have no receipt.
+    fn forget(&mut self, disk: &mut dyn Disk, name: &str) {
+        self.orders.approvals.remove(name);
+        self.orders.seen.remove(name);
+        if let Some(mut filings) = self.filings.remove(name) {
+            filings.withdraw(disk);
+        }
+        ORDERS.put(disk, &(), &self.orders);
+    }
+
+    /// Ends the bank's approval. Once the session has opened that is only a vote, and the bank keeps
+    /// its terms and its book.
+    pub(super) fn cancel(&mut self, cx: &mut Cx, name: String) -> Result<Reply, Refusal> {
+        let subject = Subject::Approval(name.clone());
+        let standing = cx.decisions().latest(&subject);
+        let ending = standing.filter(|it| it.ended).unwrap_or_else(|| {
+            // An order's approval has no sender's number, and a job that has yet to land has the first.
+            let revision = standing.map_or(Revision::FIRST, |it| it.revision.max(Revision::FIRST));
+            let kept = standing.filter(|_| cx.ledger.session_named(&name).is_some());
+            Decision {
+                value: kept.map_or(Value::Nothing, |it| it.value),
+                ..Decision::end(revision)
+            }
+        });
+        let reply = cx.io.outbox.post(cx.disk, cx.ledger, subject, ending)?;
+        self.note_decision(cx, &name);
+        Ok(reply)
+    }
+
+    /// Drops the terms that the bank no longer approves. A decision that this disk has not seen shows it
+    /// to be a backup, whose figures the bank may have withdrawn even if it has returned to those terms.
+    pub(super) fn drop_outdated(&mut self, cx: &mut Cx) {
+        let own = cx.decisions();
+        let is_outdated = |terms: &&Terms| match own.latest(&Subject::Approval(terms.name.clone()))
+        {
+            Some(it) => {
+                let has_seen = self.orders.seen.get(&terms.name) >= Some(&(it.revision, it.serial));
+                !has_seen || it.value != Value::Digest(terms.proposal)
+            }
+            // A night's decisions go with it, and its receipt may be still to come.
+            None => !cx.ledger.names.contains(&terms.name),
+        };
+        let outdated = self.orders.approvals.values().filter(is_outdated);
+        for name in Vec::from_iter(outdated.map(|terms| terms.name.clone())) {
+            tracing::info!(session = name, "dropped terms that the bank has since left");
+            self.forget(cx.disk, &name);
+        }
+    }
+
+    /// Derives the terms of the approvals that were given on a lost disk, or under an earlier roster.
+    pub(super) fn take_up(&mut self, cx: &mut Cx, proposals: &mut Proposals, results: &Results) {
+        for (name, digest) in cx.decisions().approvals() {
+            let is_due = !self.orders.approvals.contains_key(name)
+                && !self.unfit.contains(&digest)
+                && !results.is_finished(cx.ledger, name);
+            if !is_due || !proposals.obtain(cx, digest) {
+                continue;
+            }
+            let Some(proposal) = PROPOSALS.salvage(cx.disk, &digest) else {
+                proposals.recount(cx.disk);
+                continue;
+            };
+            match self.check_approval(cx, &proposal) {
+                Ok((terms, _)) if terms.name == name && terms.proposal == digest => {
+                    self.keep(cx, proposals, terms)
+                }
+                refused => {
+                    let cause = refused.err().map(tracing::field::display);
+                    tracing::warn!(session = name, cause, "this node cannot act on an approval");
+                    self.unfit.insert(digest);
+                }
+            }
+        }
+    }
+
+    /// Casts the terms that the ledger's list lacks. They go out behind their approval.
+    pub(super) fn list_terms(&self, cx: &mut Cx) {
+        let own = cx.decisions();
+        for terms in self.orders.approvals.values() {
+            let latest = own.latest(&Subject::Approval(terms.name.clone()));
+            if latest.and_then(|it| it.value.digest()) == Some(terms.proposal)
+                && cx.ledger.takes_decisions()
+                && cx.ledger.admit_terms(cx.me, terms).is_ok()
+            {
+                cx.vote(Vote::Terms(terms.clone()));
+            }
+        }
+    }
+}
+
+/// Checks a proposal, and returns its terms and its encoding.
+fn terms_of(cx: &Cx, means: &Means, proposal: &Proposal) -> Result<(Terms, Vec<u8>), Refusal> {
+    if !(1..=MAX_NAME).contains(&proposal.name.len()) || proposal.name.chars().any(char::is_control)
+    {
+        return Err(Refusal::Invalid(format!(
+            "a session's name has 1 to {MAX_NAME} bytes, and no control characters"
+        )));
+    }
+    let encoded = codec::encode(proposal);
+    if encoded.len() > MAX_DOCUMENT {
+        return Err(Refusal::Invalid(format!(
+            "a proposal may have at most {} MiB",
+            MAX_DOCUMENT >> 20
+        )));
+    }
+    let members: Vec<_> = cx.identity.roster.cards().iter().map(|card| card.name.clone()).collect();
+    let plan =
+        cx.limits.admit(proposal, &members).map_err(|error| Refusal::Invalid(error.to_string()))?;
+    if let Some(cause) = means.shortfall(&plan.footprint().when(proposal.cold)) {
+        return Err(Refusal::Invalid(format!(
+            "this node cannot run session {:?}: {cause}",
+            proposal.name
+        )));
+    }
+    let terms = Terms {
+        name: proposal.name.clone(),
+        proposal: Digest::of_bytes(Proposal::DOMAIN, &encoded),
+        cutoff: proposal.cutoff,
+        cold: proposal.cold,
+        sections: plan.sections(),
+        demand: plan.cost().demand,
+        method: cx.limits.method(&plan),
+        filers: FilerTerms::of(&plan).map(Box::new),
+    };
+    if !terms.fit() {
+        return Err(Refusal::Invalid(format!(
+            "the program needs {} kinds of stock, and a session takes about 400; split it",
+            terms.demand.iter().count()
+        )));
+    }
+    Ok((terms, encoded))
+}
