@@ -1,7 +1,7 @@
 # Simpler rules for attempts, audits and repairs
 
 > **Since then.** A lot now holds many kinds of item. A king picks no set of members, as its masks are [dealt](dealt-masks.md), and an audit
-> [no longer needs a debtor's seed](spoilt-lots.md). The other rules hold.
+> [no longer needs a debtor's seed](spoilt-lots.md). Corrections are ordered by [revisions](revisions-of-books.md), not by versions. The other rules hold.
 
 These were settled by argument, and then tested in the simulator. None of the alternatives was built.
 

@@ -49,7 +49,7 @@ def test_a_night_is_exact_to_the_cent(folders: list[Path], tmp_path: Path) -> No
     banks[0].submit("night", saved, timeout=60)
     banks[1].submit("night", book(1), key="draft", timeout=60)
     # A float holds 80000000000000.01 only as ...0.015625.
-    corrected = banks[1].submit("night", book(Decimal("80000000000000.01")), timeout=60)
+    corrected = banks[1].submit("night", book(Decimal("80000000000000.01")), revision=2, timeout=60)
     assert banks[1].submit("night", book(1), key="draft", timeout=60).version < corrected.version
     banks[2].submit("night", book("0.10", "0.20").set_index("cell"), timeout=60)
     with pytest.raises(TimeoutError):

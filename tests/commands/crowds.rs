@@ -141,7 +141,8 @@ impl Siege {
         let start = Instant::now();
         self.desk.write("book.csv", &format!("cell,amount\nx,{figure}\n"));
         for bank in &BANKS[..2] {
-            self.desk.ok(&format!("-C {bank} submit night book.csv --timeout 60"));
+            self.desk
+                .ok(&format!("-C {bank} submit night book.csv --revision {figure} --timeout 60"));
         }
         println!("beside {beside}: filed in {:.1?}, {:?} MiB", start.elapsed(), self.peaks_mib());
     }

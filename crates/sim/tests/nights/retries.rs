@@ -266,6 +266,20 @@ fn a_book_gets_no_receipt_for_another_of_its_revision() -> Outcome {
 }
 
 #[test]
+fn a_holders_lost_disk_between_a_book_and_its_correction_makes_neither_incomplete() -> Outcome {
+    let mut world = filed()?;
+    DRAFT.strand(&mut world)?;
+    let accepted = world.session(0).unwrap().accepted_of(BANK).unwrap();
+    let holder = (set(0..BANK) - accepted.seeded).iter().next().unwrap();
+    world.play(replace(holder, Loss::Empty))?;
+    world.play([Step::Joined(holder), Step::Wait(seconds(5))])?;
+    assert_eq!(inputs(&world), [Some(1), Some(2)]);
+    world.play([Step::Feed(set([BANK])), Step::CaughtUp(holder)])?;
+    DRAFT.file(&mut world)?;
+    run_to_the_result(&mut world)
+}
+
+#[test]
 fn a_forgotten_correction_does_not_outlast_the_book_that_follows_it() -> Outcome {
     let mut world = filed()?;
     DRAFT.file(&mut world)?;
