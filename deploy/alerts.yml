@@ -25,10 +25,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "A cut-off of {{ $labels.prefix }} has had no result for half an hour. Run tidewater status."}
       - alert: TidewaterOrderGone
-        expr: max_over_time(tidewater_order_overdue_seconds[1d]) unless tidewater_order_overdue_seconds
+        expr: (max_over_time(tidewater_order_overdue_seconds[1d]) unless tidewater_order_overdue_seconds) and on (job, instance) tidewater_caught_up == 1
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "The standing order for {{ $labels.prefix }} has gone. After a restore, set it again."}
+        annotations: {summary: "The standing order for {{ $labels.prefix }} has gone. If it was not cleared on purpose, run tidewater status."}
       - alert: TidewaterStalled
         expr: tidewater_log_stall_seconds > 120 or tidewater_session_stall_seconds > 120
         labels: {severity: critical}

@@ -66,6 +66,7 @@ cmp unpacked/deploy/tidewater.service "$repository/deploy/tidewater.service"
 grep -q '^rustls v' unpacked/THIRD-PARTY.txt
 PATH=$PWD/unpacked:$PATH
 if command -v dpkg; then
+    dpkg-deb --field packages/*.deb Maintainer | grep -E '^.+ <.+@.+>$'
     dpkg-deb --extract packages/*.deb installed
     cmp installed/usr/lib/systemd/system/tidewater.service unpacked/deploy/tidewater.service
     cmp installed/usr/share/doc/tidewater/docs/deployment.md "$repository/docs/deployment.md"

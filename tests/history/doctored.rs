@@ -47,6 +47,10 @@ const FORGERIES: &[Forgery] = &[
         polled["input"] = polled["fate"]["accepted"]["statement"]["input"].clone();
         history.push(polled);
     }),
+    ("Tokens", false, |history| {
+        let step = |step| json!({"ms": 0, "event": "token", "number": 0, "step": step});
+        history.extend(["ended", "works"].map(step));
+    }),
     ("Certificates", false, |history| signatures(history).truncate(2)),
     ("Certificates", false, |history| {
         let one = signatures(history)[0].clone();

@@ -30,7 +30,8 @@ fn every_promise_holds_across_a_handover_that_one_member_sleeps_through() {
         "--banks 8 --nights 5 --overlap 2 --cells 100 --seed 3 --abandoned 0 --cancelled 1 \
          --handover 3 --faults kills,pauses,outages,disks,lies,sleeper",
     );
-    assert!(run.finish().contains("Handover: kept"));
+    let report = run.finish();
+    assert!(report.contains("Handover: kept") && report.contains("Tokens: kept"), "{report}");
 }
 
 #[test]

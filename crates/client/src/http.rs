@@ -118,9 +118,12 @@ pub fn exchange(
     if response.status().is_success() {
         return expected.check(&response).map(|()| body);
     }
-    let problem =
-        parse(&body).or_else(|malformed| of_a_proxy(response.status()).ok_or(malformed))?;
-    Err(ClientError::Refused(problem))
+    Err(ClientError::Refused(match (parse::<Problem>(&body), of_a_proxy(response.status())) {
+        // A gateway's refusal may have our form, and a word of ours that means something else.
+        (Ok(own), Some(proxys)) if own.code == proxys.code || own.code == Code::Pending => own,
+        (_, Some(proxys)) => proxys,
+        (own, None) => own?,
+    }))
 }
 
 /// An agent for a server on another host. Plain HTTP is refused beyond loopback.

@@ -161,6 +161,10 @@ pub(crate) enum Event {
         filer: usize,
         is_taken: bool,
     },
+    Token {
+        number: usize,
+        step: TokenStep,
+    },
     /// The node says that it holds all that it should.
     CaughtUp {
         disk: usize,
@@ -271,6 +275,19 @@ pub(crate) enum Vote {
     Abandon,
     /// Takes back the vote to abandon.
     Withdraw,
+}
+
+/// What a token's owner has done, in order, or what its holder has found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum TokenStep {
+    Made,
+    /// It is about to be revoked or replaced.
+    Ending,
+    /// That has succeeded, and a backup of the tokens is back in place.
+    Ended,
+    Works,
+    Refused,
 }
 
 /// A result as a node gave it.

@@ -14,6 +14,7 @@ mod report;
 mod retries;
 mod rosters;
 mod signatures;
+mod tokens;
 
 use crate::{
     event::{self, Delivery, Entry, Event, Note},
@@ -110,6 +111,7 @@ pub(crate) fn check(dir: &Path) -> Result<Report> {
     records.honest().for_each(|bank| nodes::check(&records, bank, &mut report));
     records.honest().for_each(|bank| identity::check(&records, bank, &mut report));
     records.honest().for_each(|bank| retries::check(&records, bank, &mut report));
+    records.honest().for_each(|bank| tokens::check(&records, bank, &mut report));
     filers::check_progress(&records, &mut report);
     nodes::check_stalls(&records, &mut report);
     records.honest().try_for_each(|bank| logs::check(&records, dir, bank, &mut report))?;

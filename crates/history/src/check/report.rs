@@ -61,6 +61,8 @@ pub(super) enum Promise {
     Filers,
     /// A private output reaches its own bank, exactly, and no other. No node logs a figure.
     Privacy,
+    /// A token works until it is ended, and never again, whatever is restored.
+    Tokens,
     /// A stalled node names whom it waits for.
     Stalls,
 }

@@ -35,6 +35,7 @@ pub(super) struct Journal<'a> {
     /// The results fetched from the present disk.
     pub fetched: usize,
     pub struck: BTreeSet<usize>,
+    pub tokens_ended: usize,
     /// When the last fault ends, in milliseconds since the Unix epoch.
     pub fault_ends_ms: u64,
     pub lie: Option<How>,
@@ -101,6 +102,7 @@ impl<'a> Journal<'a> {
             caught_up: false,
             fetched: 0,
             struck: BTreeSet::new(),
+            tokens_ended: 0,
             fault_ends_ms: 0,
             lie: None,
             accused: BTreeSet::new(),
@@ -194,6 +196,7 @@ impl<'a> Journal<'a> {
                 past.for_each(|night| self.nights[*night].over = true);
             }
             Event::ApprovedRoster { disk } => self.approved_roster = Some(disk),
+            Event::Token { step: event::TokenStep::Ended, .. } => self.tokens_ended += 1,
             Event::Stranded => self.stranded = true,
             Event::Timed { night, unix_s } => self.nights[night].cutoff_unix_s = Some(unix_s),
             Event::Extended { night, unix_s } => self.nights[night].extended_unix_s = Some(unix_s),

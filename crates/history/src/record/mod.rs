@@ -10,6 +10,7 @@ mod journal;
 mod keeper;
 mod reader;
 mod retries;
+mod tokens;
 mod votes;
 
 use crate::{
@@ -154,6 +155,10 @@ pub(crate) fn run(args: &RecordArgs) -> Result<()> {
             let switchboard = rig.switchboard();
             let end =
                 move |outcome: Result<()>| run.end_with(outcome.context(bank_name(bank.index)));
+            if !plan.is_liar(bank.index) {
+                let owners = rig.switchboard();
+                workers.push(scope.spawn(move || end(tokens::work(run, bank, &owners))));
+            }
             workers.push(scope.spawn(move || end(keeper::Keeper::work(run, bank, rig))));
             workers.push(scope.spawn(move || end(client::Client::work(run, bank, &switchboard))));
             for filer in (0..plan.load.filers).filter(|filer| plan.patron(*filer) == bank.index) {
