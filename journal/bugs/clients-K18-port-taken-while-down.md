@@ -1,5 +1,7 @@
 # Another local user took a stopped node's port, and got the token and a book
 
+> Outdated by [owner-and-tokens](../owner-and-tokens.md), which fixes this at its root.
+
 **Fixed for the command and the Python and Rust clients.** [Other programs](open-port-taken-from-a-browser.md) cannot make the check.
 
 **Found by** a model acting as a tester of 0.2.0, on real processes.

@@ -1,5 +1,7 @@
 # Behind a loopback proxy that defers accepting, each request waited 30 s
 
+> Outdated by [owner-and-tokens](../owner-and-tokens.md), which fixes this at its root.
+
 **Found by** a model acting as a tester of the check on who holds a port, on real processes.
 
 **Cause.** The clients sent nothing until a trusted user had accepted the connection. With `TCP_DEFER_ACCEPT` the kernel hands it over only once data come.

@@ -1,5 +1,7 @@
 # A browser or Prometheus sends its token to whoever has a stopped node's port
 
+> Outdated by [owner-and-tokens](../owner-and-tokens.md), which fixes this at its root.
+
 **Still open.** It is what [the clients' check](clients-K18-port-taken-while-down.md) leaves.
 
 **Found by** a model, by reading.

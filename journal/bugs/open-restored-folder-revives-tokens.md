@@ -1,5 +1,7 @@
 # Restoring a whole folder brings back the tokens that were revoked since the backup
 
+> Outdated by [owner-and-tokens](../owner-and-tokens.md), which fixes this at its root.
+
 **Fixed for named tokens.**
 
 A model acting as a tester left this as a lead, and a developer reproduced it on real nodes.

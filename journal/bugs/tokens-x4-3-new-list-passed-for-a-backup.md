@@ -1,5 +1,7 @@
 # Tokens that were made before a node caught up ended after a restart
 
+> Outdated by [owner-and-tokens](../owner-and-tokens.md), which fixes this at its root.
+
 - **Found by** a model acting as a tester of the fixes.
 - **How it showed.** A bank moved to a new folder, made its tokens, and restarted before the change of roster. Then all got 401.
 - **Cause.** The stamps that tell a backup, which were new. The log had the old folder's stamp, and only memory knew that the tokens were new.

@@ -133,6 +133,9 @@ def test_a_reading_token_cannot_approve(folders: list[Path]) -> None:
     assert (reader.audit(1)[0]["who"], reader.audit(1)[0]["status"]) == ("reader", 403)
     owner.revoke_token("reader")
     assert [token["name"] for token in owner.tokens()] == ["token"]
+    with pytest.raises(RefusedError, match="revision 1"):
+        owner.new_token("reader", "read")
+    assert Client(url.strip(), owner.new_token("reader", "read", revision=2)).audit(1)
 
 
 def test_a_proxys_502_is_waited_out() -> None:

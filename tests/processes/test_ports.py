@@ -3,19 +3,21 @@
 import http.client
 import json
 import os
+import shutil
 import socket
 import ssl
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from urllib.parse import SplitResult, urlsplit
 
 import pytest
-from consortium import PATIENCE, Consortium, Node, soon
+from consortium import PATIENCE, Consortium, Node, soon, start
 
-from tidewater import Client, TidewaterError
+from tidewater import Client, RefusedError, TidewaterError, UnavailableError
 
 AS_ANOTHER_USER = """
 import os, socket, sys
@@ -153,3 +155,131 @@ def test_a_browser_gets_only_a_secret_that_ends_with_its_command(consortium: Con
         assert soon(lambda: browse(first, first.path + "v1/status")[0] == 200, PATIENCE)
     with page(alder) as second:
         assert browse(second, first.path + "v1/status")[0] == 401
+
+
+def certify(consortium: Consortium, node: Node) -> None:
+    """Gives a node a certificate from an authority below a root, as plain `openssl` makes them."""
+
+    def openssl(name: str, *options: str) -> None:
+        key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
+        files = ["-subj", f"/CN={name}", "-keyout", f"{name}.key", "-out", f"{name}.crt"]
+        subprocess.run(
+            ["openssl", "req", "-x509", *key, *files, *options], cwd=node.folder, check=True
+        )
+
+    openssl("root")
+    openssl("issuer", "-CA", "root.crt", "-CAkey", "root.key")
+    own = ["basicConstraints=CA:FALSE", "-addext", f"subjectAltName=IP:{consortium.host}"]
+    openssl("node", "-CA", "issuer.crt", "-CAkey", "issuer.key", "-addext", *own)
+    chain = [(node.folder / name).read_text() for name in ["node.crt", "issuer.crt"]]
+    (node.folder / "chain.crt").write_text("".join(chain))
+    node.kill()
+    node.configure(tls='{certificate = "chain.crt", key = "node.key"}')
+    node.start()
+    node.ok("status")
+
+
+@pytest.mark.parametrize("ca", ["root.crt", "issuer.crt", "node.crt"])
+def test_both_clients_trust_any_certificate_of_the_chain(
+    consortium: Consortium, ca: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    usual = ssl.create_default_context
+
+    def as_in_python_3_13(cafile: Path) -> ssl.SSLContext:
+        context = usual(cafile=cafile)
+        context.verify_flags |= ssl.VERIFY_X509_STRICT
+        return context
+
+    monkeypatch.setattr(ssl, "create_default_context", as_in_python_3_13)
+    at = consortium.free_address()
+    alder = lone(consortium, "--api", at)
+    certify(consortium, alder)
+    alder.ok("--url", f"https://{at}", "--ca", alder.folder / ca, "status")
+    token = (alder.folder / "token").read_text()
+    assert Client(f"https://{at}", token, ca=alder.folder / ca).status()["bank"] == "alder"
+
+
+def test_a_wrong_token_is_named_over_tls_however_large_the_book(consortium: Consortium) -> None:
+    at = consortium.free_address()
+    alder = lone(consortium, "--api", at)
+    certify(consortium, alder)
+    stranger = Client(f"https://{at}", "wrong", ca=alder.folder / "root.crt")
+    for rows in [1, 100_000, 500_000, 3_000_000] * 3:
+        book = consortium.write("book.csv", "cell,amount\n" + "acme/fx,1.00\n" * rows)
+        with pytest.raises(RefusedError, match="Bearer"):
+            stranger.check("night", book)
+
+
+def test_https_to_a_plain_port_is_not_tried_again(consortium: Consortium) -> None:
+    alder = consortium.found()[0]
+    url = "https://{}:{}".format(*alder.endpoint())
+    assert alder.run("--url", url, "result", "night", "--wait", "--timeout", 20).returncode == 1
+    with pytest.raises(TidewaterError, match="cannot trust") as failure:
+        Client(url, "token").result("night", timeout=20)
+    assert not isinstance(failure.value, UnavailableError)
+
+
+def test_a_keyed_retry_goes_on_after_the_host_was_suspended(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("XDG_STATE_HOME", str(consortium.root / "state"))
+    alder, *_ = nodes = consortium.found()
+    consortium.open("night", nodes)
+    job, book, key = Client.from_folder(alder.folder), consortium.book("1.00"), "5e" * 16
+    alder.kill()
+    with pytest.raises(UnavailableError):
+        job.submit("night", book, key=key)
+    start([alder])
+    awake = time.monotonic
+    monkeypatch.setattr(time, "monotonic", lambda: awake() - 10)
+    assert job.submit("night", book, key=key, timeout=PATIENCE).receipt
+
+
+@pytest.mark.usefixtures("own_network")
+def test_a_port_behind_address_translation_is_reached(consortium: Consortium) -> None:
+    alder = consortium.found()[0]
+    host, port = alder.endpoint()
+    rules = (
+        "add table ip nat; add chain ip nat out { type nat hook output priority -100; }; "
+        f"add rule ip nat out ip daddr 127.0.0.1 tcp dport 7401 dnat to {host}:{port}"
+    )
+    subprocess.run(["nft", rules], check=True)
+    url, token = "http://127.0.0.1:7401", (alder.folder / "token").read_text()
+    assert ask(http.client.HTTPConnection("127.0.0.1", 7401), "/healthz")[0] == 200
+    assert alder.run("--url", url, "status").returncode == 0
+    assert Client(url, token).status()["bank"] == "alder"
+
+
+def test_a_node_that_is_down_is_named_by_the_socket_that_was_dialled(
+    consortium: Consortium,
+) -> None:
+    alder = consortium.add("alder")
+    for token, name in [([], "admin.sock"), (["--token-file", alder.folder / "token"], "api.sock")]:
+        done = alder.run(*token, "submit", "night", consortium.book("1.00"), "--timeout", 0)
+        assert done.returncode == 3 and f"{alder.folder / name}: " in done.stderr, done
+        assert consortium.host not in done.stderr
+
+
+def test_only_wrong_contents_keep_a_service_down(consortium: Consortium) -> None:
+    alder = consortium.found()[0]
+    alder.kill()
+    kept = alder.folder.rename(consortium.root / "kept")
+    alder.folder.mkdir()
+    disk = ["-t", "tmpfs", "-o", "size=64m,mode=700", "tmpfs", alder.folder]
+    subprocess.run(["mount", *map(str, disk)], check=True)
+    try:
+        shutil.copytree(
+            kept, alder.folder, ignore=shutil.ignore_patterns("*.sock"), dirs_exist_ok=True
+        )
+        with suppress(OSError):
+            (alder.folder / "filler").write_bytes(bytes(64 << 20))
+        done = alder.run("node")
+        assert done.returncode == 1 and "space" in done.stderr, done
+        (alder.folder / "filler").unlink()
+        start([alder])
+        alder.kill()
+        alder.configure(mbit_s="0")
+        assert alder.run("node").returncode == 2
+    finally:
+        alder.kill()
+        subprocess.run(["umount", alder.folder], check=True)

@@ -5,7 +5,7 @@ from __future__ import annotations
 import json
 import os
 import re
-import ssl
+import secrets
 import uuid
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
@@ -17,7 +17,7 @@ from urllib.parse import quote, urlencode
 
 from ._errors import CatalogueWarning, InvalidError, RefusedError, TakenError
 from ._files import BookReading, Data, load
-from ._http import Line, safe_address
+from ._http import Line, safe_address, trusting
 from ._jobs import Job, describe_job
 from ._saving import Part, StrPath, replace_result, save
 from ._values import Report, Result, Submission, Totals, read_report, read_table, read_totals
@@ -37,7 +37,7 @@ class Client:
     def __init__(self, url: str, token: str, *, ca: StrPath | None = None) -> None:
         """`url` is like `https://node:7401`, and `ca` is a PEM file to trust for it."""
         address = safe_address(url)
-        trusted = None if ca is None else ssl.create_default_context(cafile=ca)
+        trusted = trusting(ca) if address.scheme == "https" else None
         self._line = Line(address, token.strip(), trusted)
 
     @classmethod
@@ -409,17 +409,26 @@ class Client:
         if padded:
             raise RefusedError(padded.code, f"all is saved but the private tables: {padded}")
 
-    def new_token(self, name: str, *rights: Literal["read", "file", "approve"]) -> str:
-        """Makes a token, in place of any with that name."""
-        return str(self._line.ask("POST", "/v1/tokens", {"name": name, "rights": rights})["token"])
+    def new_token(
+        self,
+        name: str,
+        *rights: Literal["read", "file", "approve"],
+        revision: int | None = None,
+        timeout: float | None = None,
+    ) -> str:
+        """Makes a token, in place of one with that name and a lower `revision`."""
+        # The secret is made here, so that this call's own retries are repeats.
+        request = {"name": name, "rights": rights, "token": f"tw1_{secrets.token_hex(32)}"}
+        made = self._line.decide("POST", "/v1/tokens", request, revision=revision, timeout=timeout)
+        return str(made["token"])
 
     def tokens(self) -> list[Json]:
-        """The named tokens, with their rights."""
+        """The tokens, with their rights and revisions."""
         return list(self._line.ask("GET", "/v1/tokens"))
 
-    def revoke_token(self, name: str) -> None:
-        """Ends a named token at once."""
-        self._line.ask("DELETE", f"/v1/tokens/{quote(name, safe='')}")
+    def revoke_token(self, name: str, *, timeout: float | None = None) -> None:
+        """Ends a token at once, and waits until no restore can revive it."""
+        self._line.decide("DELETE", f"/v1/tokens/{quote(name, safe='')}", timeout=timeout)
 
     def audit(self, last: int = 100) -> list[Json]:
         """The newest lines of the audit log, oldest first."""

@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import SplitResult, urlsplit
 
+from . import _answers
 from ._errors import InvalidError, RefusedError, TakenError, TidewaterError, UnavailableError
 
 _ANSWER_S = 120.0
@@ -181,26 +182,21 @@ class Line:
             headers["Content-Type"], body = "application/json", json.dumps(body).encode()
         connection, where, prefix = self._connection()
         try:
-            try:
+            _connect(connection, where)
+            # A refusal may have come before the whole body was sent.
+            with suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
                 connection.request(method, prefix + path, body, headers)
-            except (BrokenPipeError, ConnectionResetError):
-                # A refusal may have come before the whole body was sent.
-                if connection.sock is None:
-                    raise
             response = connection.getresponse()
             status, content = response.status, response.read()
-        except ssl.SSLCertVerificationError as error:
-            raise TidewaterError(
-                f"cannot trust {where}: {error}; name its authority as ca="
-            ) from None
         except (OSError, http.client.HTTPException) as error:
             message = f"no answer from the node at {where}: {error}; check that it runs"
             raise UnavailableError(message) from error
         finally:
             connection.close()
-        if 200 <= status < 300:
-            return content
-        raise _refusal(status, content)
+        if not 200 <= status < 300:
+            raise _refusal(status, content)
+        _answers.check(f"{method} {path}", status, response.getheader("Content-Type", ""), content)
+        return content
 
     def _connection(self) -> tuple[http.client.HTTPConnection, str, str]:
         if isinstance(self.address, Path):
@@ -213,6 +209,26 @@ class Line:
             self.address.geturl(),
             self.address.path.rstrip("/"),
         )
+
+
+def trusting(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
+    """Trusts what the command does: each certificate in `ca`, be it a root or not."""
+    context = ssl.create_default_context(cafile=ca)
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    # It refuses the roots that `openssl req -x509` makes, as they name no use for their keys.
+    context.verify_flags &= ~ssl.VERIFY_X509_STRICT
+    return context
+
+
+def _connect(connection: http.client.HTTPConnection, where: str) -> None:
+    try:
+        connection.connect()
+    except ssl.SSLError as error:
+        # A node that goes away in the handshake may come back. A port without TLS stays so.
+        if error.errno != ssl.SSL_ERROR_SSL:
+            raise
+        advice = "check the address, and give ca= the node's api.crt or its authority"
+        raise TidewaterError(f"cannot trust {where}: {error}; {advice}") from None
 
 
 def persist(attempt: Callable[[float], T | None], timeout: float | None) -> T:
@@ -237,10 +253,13 @@ def _refusal(status: int, content: bytes) -> TidewaterError:
         problem = json.loads(content)
         code, message = problem["code"], problem["message"]
     except (ValueError, TypeError, KeyError):
-        if status in (429, 502, 503, 504):
-            return _NotYet(f"a proxy answered {status}; check that the node runs")
-        if status == 413:
-            return InvalidError("a proxy answered 413; raise its limit on bodies to 256 MiB")
+        code = message = None
+    # A gateway's refusal may have our form, and a word of ours that means something else.
+    if status in (429, 502, 503, 504) and code not in ("unavailable", "pending"):
+        return _NotYet(f"a proxy answered {status}; check that the node runs")
+    if status == 413 and code != "too-large":
+        return InvalidError("a proxy answered 413; raise its limit on bodies to 256 MiB")
+    if not isinstance(code, str) or not isinstance(message, str):
         return TidewaterError(f"the answer, HTTP {status}, is not a Tidewater node's")
     if code in ("invalid", "too-large"):
         return InvalidError(message)

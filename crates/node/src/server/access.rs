@@ -133,10 +133,6 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
         caller.trust();
     }
     let admitted = holder.clone().and_then(|holder| admit(&hub, &holder, &method, &route));
-    // A book keeps its place in time even so. `confirm` refuses it once that is noted.
-    let is_book = method == Method::POST && route.ends_with("/submissions");
-    let admitted = admitted
-        .or_else(|it| if is_book && it.code == Code::Unavailable { Ok(()) } else { Err(it) });
     let is_secret =
         route.starts_with("/v1/results/") || route.ends_with("/proof") || route.ends_with("/saved");
     let is_audited = admitted.is_err() || method != Method::GET || is_secret;
