@@ -13,7 +13,7 @@ use tidewater_api::{
     Code,
     filing::{Offer, Offered, State},
 };
-use tidewater_base::{Roster, Secrets};
+use tidewater_base::{Digest, Roster, Secrets};
 use tidewater_client::ClientError;
 use tidewater_folder::files::write_json;
 use tidewater_protocol::filers::{End, SeatProof};
@@ -41,6 +41,17 @@ enum Lead {
     Unproven {
         has_result: bool,
     },
+}
+
+impl Lead {
+    /// Whether it claims this roster's signatures.
+    fn is_signed_by(&self, roster: Digest) -> bool {
+        match self {
+            Self::Open(signers, _) => signers.id() == roster,
+            Self::Ended(proof) => proof.root.roster == roster,
+            Self::Unproven { .. } => false,
+        }
+    }
 }
 
 impl Filer {
@@ -101,13 +112,13 @@ impl<'a> Search<'a> {
         let via = self.via.clone();
         let own = name.to_owned();
         let question = move |carrier: &Carrier, secrets: &Secrets| ask(carrier, secrets, &own);
-        // These are tried once every listener has answered.
+        // These are tried once every listener has answered. Neither a liar's word nor a retired roster's
+        // keys must end a night that the roster in service has opened.
         let mut later = VecDeque::new();
         for (at, answer) in Round::new(&via, 0..via.len(), filer.secrets(), gives_up, question) {
             match self.read(&via[at], answer) {
-                // A retired roster's keys must not end a night that the one in service has opened.
-                Ok(Lead::Ended(proof)) if proof.root.roster != filer.pins()?.roster => {
-                    later.push_back((at, via[at].clone(), Lead::Ended(proof)));
+                Ok(lead) if !lead.is_signed_by(filer.pins()?.roster) => {
+                    later.push_back((at, via[at].clone(), lead));
                 }
                 Ok(lead) => match self.follow(at, via[at].clone(), lead, &mut later)? {
                     None => {}

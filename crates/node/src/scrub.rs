@@ -1,8 +1,11 @@
-//! Reads every result now and then, so that damage is mended while peers still have good copies.
+//! Reads every result and every night's seats now and then, so that damage is mended while peers still have good copies.
 
-use crate::hub::{Hub, View};
+use crate::{
+    api::Problem,
+    hub::{Hub, View, blocking},
+};
 use std::{sync::Arc, time::Duration};
-use tidewater_protocol::Phase;
+use tidewater_protocol::{Input, Phase, filers::SeatProver};
 use tokio::time::{Instant, sleep};
 
 /// The time between two passes. There is also one at each start and each change of roster.
@@ -29,6 +32,20 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
             }
             sleep(began.elapsed() * REST).await;
         }
+        // It fails only if the node is stopping or changing roster, and that starts another pass.
+        drop(read_seats(&hub).await);
         hub.view_when(PERIOD, |now| roster(now) != roster(&view)).await;
     }
+}
+
+async fn read_seats(hub: &Arc<Hub>) -> Result<(), Problem> {
+    let service = hub.view().service()?.clone();
+    for name in service.query(|engine, _| engine.ledger().seats_roots.clone()).await?.into_keys() {
+        let (began, hub, own) = (Instant::now(), hub.clone(), name.clone());
+        if blocking(move || hub.transact(|disk| SeatProver::read(disk, &own).is_none())).await? {
+            service.tell(Input::DamagedSeats(name));
+        }
+        sleep(began.elapsed() * REST).await;
+    }
+    Ok(())
 }

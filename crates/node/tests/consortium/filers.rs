@@ -9,7 +9,7 @@ use std::{
     thread,
     time::Instant,
 };
-use tidewater_base::{Entropy, Party, Revision};
+use tidewater_base::{Digest, Entropy, Party, Revision, Secrets};
 use tidewater_filer::{Accepted, Carrier, Filer, FilingError, Night, Pins, Stage, Wishes};
 use tidewater_node::{
     Config, FilersConfig, Tls,
@@ -24,6 +24,8 @@ pub const NIGHT: &str = "night-1";
 /// Four banks that all listen, with an open night whose register has three filers.
 pub struct Market {
     pub filers: Vec<Filer>,
+    /// How many further keys the next register gets.
+    pub strangers: u32,
     pub consortium: Consortium,
 }
 
@@ -43,7 +45,7 @@ impl Market {
         consortium.banks.iter().for_each(|bank| listen(bank, anywhere()));
         consortium.banks.iter_mut().for_each(Bank::start);
         consortium.banks.iter().for_each(Bank::ready);
-        let mut market = Self { filers: Vec::new(), consortium };
+        let mut market = Self { filers: Vec::new(), strangers: 0, consortium };
         market.filers = (0..3).map(|seat| market.new_filer(&format!("f{seat}"))).collect();
         market.approve(NIGHT, None);
         (0..4).for_each(|bank| drop(market.night_at(bank)));
@@ -53,7 +55,9 @@ impl Market {
     pub fn approve(&self, name: &str, cutoff_unix_s: Option<u64>) {
         let row =
             |(seat, filer): (_, &Filer)| format!("f{seat},{}\n", filer.secrets().public_key());
-        let rows: String = self.filers.iter().enumerate().map(row).collect();
+        let key = |nth| Secrets::from_seed(Digest::of("test stranger", &nth).0).public_key();
+        let strangers = (0..self.strangers).map(|nth| format!("s{nth},{}\n", key(nth)));
+        let rows: String = self.filers.iter().enumerate().map(row).chain(strangers).collect();
         let program = Program::Clearing {
             currency: None,
             catalogue: TextFile::new("catalogue.csv", CATALOGUE),

@@ -179,19 +179,60 @@ fn a_member_that_restarts_or_lost_its_disk_only_ever_tells_a_filer_to_wait() {
     }
 }
 
-/// A session that it holds is one whose terms it never fetches.
+/// A session that it holds, and has not approved, is one whose terms it never fetches.
 #[test]
 fn a_member_that_lacks_a_nights_terms_calls_no_filer_a_stranger() {
     let mut market = Market::open();
-    let night = market.night_at(0);
-    let bank = &mut market.consortium.banks[0];
-    bank.stop();
-    fs::remove_dir_all(bank.folder.data_path()).unwrap();
-    market.hold(0, NIGHT);
+    market.consortium.banks[0].stop();
+    market.filers.push(market.new_filer("new"));
+    market.approve("night-2", None);
+    let night = market.filers[3].await_night(&market.via(1), "night-2", Wishes::default()).unwrap();
+    market.hold(0, "night-2");
     let [carrier] = market.via(0);
     // The listener looks at its engine four times a second.
     for _ in 0..8 {
         thread::sleep(Duration::from_millis(250));
-        assert_eq!(code(market.filers[0].ask(&night, &carrier)), Code::Unavailable);
+        assert_eq!(code(market.filers[3].ask(&night, &carrier)), Code::Unavailable);
     }
+}
+
+/// Opens a night that is then late, and has the first filer find it.
+fn open_late(market: &Market, name: &str, via: &[Carrier]) {
+    let cutoff = tidewater_clock::unix().as_secs() + SOON_S;
+    market.approve(name, Some(cutoff));
+    market.filers[0].await_night(via, name, Wishes::default()).unwrap();
+    eventually("the cut-off", || tidewater_clock::unix().as_secs() > cutoff);
+}
+
+#[test]
+fn a_late_night_takes_a_book_although_a_member_holds_it_and_a_liar_calls_it_over() {
+    let mut market = Market::open();
+    market.hold(0, "night-late");
+    open_late(&market, "night-late", &market.via(1));
+    let kept = kept_offer(&market.filers[2], NIGHT);
+    let offer =
+        json!({ "terms": [{ "roster": kept["roster"], "succession": null }], "nights": [] });
+    let over = json!({ "unproven": { "has_result": true } });
+    let standing = json!({ "roster": market.consortium.roster.id(), "state": over });
+    let hides = liar(move |path| if path == "/v1/nights" { &offer } else { &standing }.clone());
+    let via = [hides, market.via(0)[0].clone(), market.via(1)[0].clone()];
+    let night = market.filers[1].await_night(&via, "night-late", Wishes::default()).unwrap();
+    market.filers[1].file(&night, &via, &BOOK, Wishes::default()).unwrap();
+}
+
+#[test]
+fn a_night_that_lapsed_has_a_signed_ending() {
+    let market = Market::open();
+    open_late(&market, "night-late", &market.via(0));
+    let mut others = 0..;
+    eventually("it lapses", || {
+        let name = format!("other-{}", others.next().unwrap());
+        market.consortium.approve(&clearing(&name, CATALOGUE));
+        let progress = market.consortium.banks[0].client().session("night-late");
+        !matches!(progress, Ok(Progress::Running(_)))
+    });
+    let filer = &market.filers[1];
+    let refusal = filer.await_night(&market.via(0), "night-late", Wishes::default()).err().unwrap();
+    assert!(refusal.to_string().starts_with("night-late has lapsed"), "{refusal}");
+    assert!(fs::exists(filer.proof_path("night-late")).unwrap());
 }

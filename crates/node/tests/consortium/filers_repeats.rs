@@ -2,6 +2,7 @@
 //! on a folder that is damaged.
 
 use crate::{
+    archive::packs,
     filers::{Market, NIGHT},
     filers_nights::{BOOK, kept_offer, liar, submit},
     harness::*,
@@ -258,4 +259,36 @@ fn a_book_that_is_first_sent_beside_one_vote_to_cancel_and_one_dead_member_is_ac
     let start = Instant::now();
     assert_eq!(submit(filer, &via).unwrap().seat.count, 1);
     assert!(start.elapsed() < Duration::from_secs(40));
+}
+
+/// The register is so long that its leaves have a file of their own.
+#[test]
+fn damaged_seats_are_fetched_again_before_any_filer_asks() {
+    let mut market = Market::open();
+    market.finish();
+    market.strangers = 2000;
+    market.approve("night-2", None);
+    market.consortium.running().for_each(|bank| drop(bank.file("night-2", "")));
+    market.consortium.finish("night-2");
+    let key = market.filers[0].secrets().public_key().0;
+    let with_leaves = |bank: &Bank| {
+        packs(bank).into_iter().find_map(|path| {
+            let bytes = fs::read(&path).ok()?;
+            let name = bytes.windows(7).position(|it| it == b"night-2")?;
+            Some((name + bytes[name..].windows(32).position(|it| it == key)?, bytes, path))
+        })
+    };
+    let bank = &mut market.consortium.banks[0];
+    eventually("it has the leaves", || with_leaves(bank).is_some());
+    bank.stop();
+    let (at, mut bytes, path) = with_leaves(bank).unwrap();
+    bytes[at] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert!(with_leaves(bank).is_none());
+    bank.start();
+    eventually("the scrub has them back", || with_leaves(bank).is_some());
+    bank.ready();
+    market.consortium.banks[1..].iter_mut().for_each(Bank::stop);
+    let absent = market.filers[0].await_night(&market.via(0), "night-2", Wishes::default()).err();
+    assert!(absent.unwrap().to_string().contains("no book of this filer's is in it"));
 }

@@ -52,21 +52,25 @@ struct Draft {
 
 impl Roots {
     pub fn load(disk: &mut dyn Disk, roster: &Arc<Roster>) -> Self {
-        let kept = SEATS.keys(disk);
-        let known_filers = KNOWN_FILERS.salvage(disk, &()).unwrap_or_else(|| {
-            let all = kept.iter().filter_map(|key| SEATS.salvage(disk, key));
-            all.flat_map(|seats| seats.leaves.seats).map(|(key, _)| key).collect()
-        });
-        Self {
+        let known_filers = KNOWN_FILERS.salvage(disk, &());
+        let is_lost = known_filers.is_none();
+        let mut roots = Self {
             kept: SEATS.keys(disk).into_iter().collect(),
-            known_filers: Arc::new(known_filers),
+            known_filers: Arc::new(known_filers.unwrap_or_default()),
             rosters: [(roster.id(), roster.clone())].into(),
             drafts: BTreeMap::new(),
             unchecked: BTreeMap::new(),
             endings: BTreeMap::new(),
             missing: BTreeMap::new(),
             listed: 0,
+        };
+        for key in if is_lost { SEATS.keys(disk) } else { Vec::new() } {
+            match SEATS.salvage(disk, &key) {
+                Some(seats) => roots.learn(disk, seats.leaves.keys()),
+                None => _ = roots.kept.remove(&key),
+            }
         }
+        roots
     }
 
     /// Takes note of the rosters that may have signed a root.

@@ -88,4 +88,5 @@ fn filers_and_their_cheats_break_no_promise() {
     let paths = ["filers struck", "filers out of range", "filers' corrections counted"];
     assert_seen(&tally, &paths);
     assert_seen(&tally, &["losses of filers' shares", "liars caught"]);
+    assert_seen(&tally, &["filers' reruns", "filers' drafts held back", "filers' proofs"]);
 }

@@ -185,6 +185,7 @@ fn a_member_has_not_caught_up_until_it_has_the_true_leaves_under_a_quorums_root(
     }
     assert!(!member.is_told(&rig, told, codec::encode(&seats)));
     assert_eq!(member.proof(0).root.statement.end, End::Cancelled);
+    crate::filers::KNOWN_FILERS.remove(&mut member.0.disk, &());
     let reloaded = Roots::load(&mut member.0.disk, &rig.bench.members[0].roster);
     assert!(reloaded.has("night") && reloaded.known_filers.contains(&key(0)));
 
