@@ -22,7 +22,7 @@ const NAMED_ALERTS: usize = 5;
 /// The arguments of `result`.
 #[derive(Args)]
 pub struct Fetch {
-    /// The session's name, or `latest`
+    /// The session's name, or `latest`, or NAME@ROSTER if two rosters have used that name
     session: String,
     /// Write every table as CSV into this folder, with the certificate and the evidence for it
     #[arg(long, value_name = "DIR")]
@@ -74,7 +74,8 @@ impl ResultReader<'_> {
     pub fn find(&self, name: &str) -> Result<String> {
         let poll = |node: &Client, wait| {
             node.wait_session(name, Milestone::Delivered, wait).map(|progress| match progress {
-                Progress::Delivered(summary) => Some(summary.name),
+                Progress::Delivered(summary) if name == "latest" => Some(summary.name),
+                Progress::Delivered(_) => Some(name.to_owned()),
                 Progress::Running(_) => None,
             })
         };

@@ -1,6 +1,9 @@
 //! Looking a folder of an earlier release over before its upgrade.
 
-use crate::context::{Context, aligned, listed};
+use crate::{
+    context::{Context, aligned, listed},
+    failure::Kind,
+};
 use anyhow::Result;
 use clap::Args;
 use tidewater_node::{UpgradeCheck, check_upgrade};
@@ -14,10 +17,16 @@ pub struct Upgrade {
 }
 
 impl Upgrade {
-    /// Prints what should be finished first.
+    /// Prints what should be finished first, and fails if anything must be.
     pub fn run(self, context: &Context) -> Result<()> {
         let check = check_upgrade(&context.folder())?;
-        context.print(&check, describe(&check))
+        context.print(&check, describe(&check))?;
+        if check.unsettled.is_some() || !check.held_by_receipts.is_empty() {
+            return Err(
+                Kind::Refused.because("this release would refuse to start with this folder")
+            );
+        }
+        Ok(())
     }
 }
 
@@ -45,6 +54,11 @@ fn describe(check: &UpgradeCheck) -> String {
          after the upgrade.",
         listed(&check.unconfirmed_orders)
     );
+    let held = format!(
+        "Banks or filers may hold receipts for open sessions. The node refuses to start until those are \
+         finished or cancelled, or node.toml has may_interrupt = {:?}, which voids the receipts.",
+        check.held_by_receipts
+    );
     let advice = [
         (refusal.is_some(), refusal.as_deref().unwrap_or_default()),
         (
@@ -52,11 +66,7 @@ fn describe(check: &UpgradeCheck) -> String {
             "Finish or cancel the open sessions first, or they are interrupted, and a book counts only if it is \
              submitted anew.",
         ),
-        (
-            !check.held_by_filers.is_empty(),
-            "Filers may hold receipts for some of them. The node refuses to start until those are \
-             finished, or `may_interrupt` in node.toml lists them.",
-        ),
+        (!check.held_by_receipts.is_empty(), held.as_str()),
         (
             check.roster_change.is_some() && refusal.is_none(),
             "Finish the change of roster first, or approve it again afterwards.",

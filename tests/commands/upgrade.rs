@@ -39,7 +39,23 @@ pub fn unpack(case: &str) -> Desk {
         let new = old.replace(listen, &format!("listen = \"{at}\""));
         desk.write(&format!("{bank}/node.toml"), &format!("{new}[addresses]\n{addresses}"));
     }
+    // Dogwood was stopped in mid-night, and a quorum may need it.
+    if case.ends_with("settled") {
+        let missed = "may_interrupt = [\"missed\", \"missed-last\", \"missed-too\"]";
+        desk.write("dogwood/node.toml", &format!("{missed}\n{}", desk.read("dogwood/node.toml")));
+    }
     desk
+}
+
+/// Has each operator let the upgrade interrupt the open nights.
+fn let_go(desk: &Desk) {
+    for bank in BANKS {
+        let path = format!("{bank}/node.toml");
+        desk.write(
+            &path,
+            &format!("may_interrupt = [\"lonely\", \"open\", \"sealed\"]\n{}", desk.read(&path)),
+        );
+    }
 }
 
 fn start(desk: &mut Desk, bank: &str) {
@@ -71,12 +87,16 @@ fn an_operator_checks_upgrades_verifies_old_receipts_and_runs_an_open_night_agai
 fn upgrade_in_mid_night(case: &str) {
     let mut desk = unpack(case);
     let before = files(&desk.path("alder"));
-    let advice = desk.ok("-C alder upgrade --check");
+    let (code, advice, _) = desk.run("-C alder upgrade --check");
     assert!(
-        advice.contains("lonely, open, sealed") && advice.contains("Finish or cancel"),
+        code == Some(4)
+            && advice.contains("lonely, open, sealed")
+            && advice.contains("Finish or cancel"),
         "{advice}"
     );
     assert!(files(&desk.path("alder")) == before);
+    let_go(&desk);
+    desk.ok("-C alder upgrade --check");
 
     BANKS.iter().for_each(|bank| start(&mut desk, bank));
     for bank in BANKS {
@@ -271,6 +291,7 @@ fn a_folder_that_has_lost_its_engine_is_not_upgraded() {
 #[test]
 fn an_interrupted_night_is_listed_again_once_its_rerun_is_withdrawn() {
     let mut desk = unpack("third-midnight");
+    let_go(&desk);
     BANKS.iter().for_each(|bank| start(&mut desk, bank));
     let listed = |wanted| {
         desk.eventually("-C alder status", |code, status| {

@@ -99,6 +99,12 @@ class Node:
         host, port = (self.folder / "endpoint").read_text().strip().split(":")
         return host, int(port)
 
+    def let_go(self) -> "Node":
+        """Lets an upgrade interrupt whatever is open under the node's roster."""
+        roster = self.ok("roster", "fingerprint").strip()
+        self.configure(may_interrupt=f'["{roster}"]')
+        return self
+
     def configure(self, **settings: str) -> None:
         """Sets top-level keys of `node.toml` to these TOML values."""
         path = self.folder / "node.toml"
@@ -210,13 +216,14 @@ class Consortium:
         with tarfile.open(RECORDED / f"{case}.tar.xz") as tar:
             tar.extraction_filter = getattr(tarfile, "fully_trusted_filter", None)
             tar.extractall(self.root)
-        return [self.adopt(name) for name in BANKS]
+        return [self.adopt(name).let_go() for name in BANKS]
 
     def upgrade(self) -> None:
-        """Starts every node again, with today's binary."""
+        """Starts every node again, with today's binary, which may interrupt any night."""
         for node in self.nodes:
             node.kill()
             node.binary = "tidewater"
+            node.let_go()
         start(self.nodes)
 
     def propose(self, proposer: Node, *change: object) -> list[object]:

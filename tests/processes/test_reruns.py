@@ -17,6 +17,14 @@ def interrupt(consortium: Consortium) -> list[Node]:
     return nodes
 
 
+def test_no_member_upgrades_beside_a_banks_receipt(consortium: Consortium) -> None:
+    for node in interrupt(consortium):
+        node.kill()
+        node.binary = "tidewater"
+        check = node.run("upgrade", "--check")
+        assert check.returncode == 4 and 'may_interrupt = ["night"]' in check.stdout
+
+
 def rerun(name: str, nodes: list[Node]) -> None:
     for node in nodes:
         node.ok("approve", name, "--from", "night", "--yes")

@@ -94,9 +94,6 @@ pub struct Transfer {
     state: Option<String>,
     /// Its length.
     state_bytes: Option<u64>,
-    /// What the lasting state does not hold yet.
-    #[schema(value_type = Option<Object>)]
-    carried: Option<()>,
     /// By the tag of each name that the old roster used: `sealed`, `cancelled`, `lapsed`, `given-up`
     /// or `interrupted`. Only a change under 0.3.0 has this and the next three.
     names: Option<std::collections::BTreeMap<String, String>>,

@@ -20,18 +20,10 @@ pub struct EpochChange {
     pub state: Digest,
     /// Its length, which bounds what a peer can make a node hold while it fetches that.
     pub state_bytes: u64,
-    /// What the lasting state does not hold yet.
-    pub carried: Bequest,
 }
 
 impl Statement for EpochChange {
     const DOMAIN: &'static str = "tidewater 1 epoch change";
-
-    fn digest(&self) -> Digest {
-        let Self { successor, release, rulebook, last, state, state_bytes, carried } = self;
-        let fields = (successor, release, rulebook, last, state, state_bytes, carried.digest());
-        Digest::of(Self::DOMAIN, &fields)
-    }
 }
 
 /// What a quorum has signed to end its roster, under any release.
@@ -92,14 +84,6 @@ impl AnyTransfer {
         match self {
             Self::Earlier(own) => own.last,
             Self::Epoch(own) => own.last,
-        }
-    }
-
-    /// What the lasting state does not hold yet.
-    pub fn carried(&self) -> &Bequest {
-        match self {
-            Self::Earlier(own) => own,
-            Self::Epoch(own) => &own.carried,
         }
     }
 }

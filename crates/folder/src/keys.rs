@@ -40,9 +40,12 @@ impl Folder {
 
     /// This bank's place in the roster in service.
     pub fn identity(&self) -> Result<Identity, Error> {
-        self.identity_in(Arc::new(self.roster()?))?.ok_or_else(|| {
-            Error::file(self.roster_path(), "no card in it matches a key in this bank's folder")
-        })
+        self.identity_in(Arc::new(self.roster()?))?.ok_or_else(|| self.no_card())
+    }
+
+    /// The refusal of a roster that this bank is not in.
+    pub fn no_card(&self) -> Error {
+        Error::file(self.roster_path(), "no card in it matches a key in this bank's folder")
     }
 
     /// This bank's last place in the history, if it has left. One that the roster still names has not.

@@ -419,7 +419,6 @@ pub(crate) struct Epoch {
     pub rulebook: String,
     pub state: String,
     pub state_bytes: u64,
-    pub carried: Box<Transfer>,
 }
 
 #[derive(Serialize, Deserialize)]

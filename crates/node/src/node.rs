@@ -89,7 +89,8 @@ impl Node {
         folder.token_if_any()?;
         let release = hooks.release.map_or_else(this_release, Ok)?;
         private_folder(&folder.data_path())?;
-        let (trial, archive) = Trial::open(folder, release)?;
+        let has_ended = |roster| crate::handover::has_ended(folder, release, roster);
+        let (trial, archive) = Trial::open(folder, release, &has_ended)?;
         folder.exclude_group();
         let hub = Arc::new(Hub::new(folder.clone(), archive)?);
         let runtime = runtime::Builder::new_multi_thread()

@@ -25,6 +25,8 @@ pub(crate) enum Notice {
     WantLineage(Digest),
     /// The last of those terms, oldest first.
     Lineage(Vec<Term>),
+    /// The sender has begun the upgrade of the link's roster, and will send its proof.
+    Upgrading,
 }
 
 pub(crate) fn is_notice(bytes: &[u8]) -> bool {

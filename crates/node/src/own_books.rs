@@ -61,6 +61,7 @@ pub(crate) struct OwnBooks {
 
 impl OwnBooks {
     pub async fn of(hub: &Arc<Hub>, name: &str) -> Result<Self, Problem> {
+        hub.view().named_result(name)?;
         let (service, session) = (hub.view().service()?.clone(), name.to_owned());
         let protocol::OwnBooks { submissions, counted, is_sure } =
             service.query(move |engine, disk| engine.books(disk, &session)).await?;

@@ -74,7 +74,7 @@ pub(crate) async fn fetch_patiently(
 async fn settled(hub: &Arc<Hub>, name: &str) -> Result<Option<Digest>, Problem> {
     let view = hub.view();
     let hub = hub.clone();
-    let Some(summary) = view.result(name).cloned() else { return Ok(opened(&view, name)) };
+    let Some(summary) = view.named_result(name)?.cloned() else { return Ok(opened(&view, name)) };
     let certificate = blocking(move || results::certificate(&hub, &summary)).await?;
     Ok(certificate.map(|certificate| certificate.statement.proposal))
 }

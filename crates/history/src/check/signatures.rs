@@ -83,21 +83,10 @@ pub(super) fn verdict_digest(said: &Verdict) -> String {
 
 pub(super) fn transfer_digest(said: &Transfer) -> String {
     let Transfer { successor, last, epoch, names, trails, orders, words } = said;
-    if let Some(Epoch { release, rulebook, state, state_bytes, carried }) = epoch {
+    if let Some(Epoch { release, rulebook, state, state_bytes }) = epoch {
         let [successor, rulebook, last, state] =
             [successor, rulebook, last, state].map(|it| bytes(it));
-        return digest(
-            "epoch change",
-            &(
-                successor,
-                release,
-                rulebook,
-                last,
-                state,
-                state_bytes,
-                bytes(&transfer_digest(carried)),
-            ),
-        );
+        return digest("epoch change", &(successor, release, rulebook, last, state, state_bytes));
     }
     let Some(names) = names else { return digest("succession", &(bytes(successor), bytes(last))) };
     let code = |usage| USAGES.iter().position(|known| *known == usage).unwrap_or(USAGES.len());

@@ -2,7 +2,7 @@
 
 use crate::{Config, Error, Folder, hooks::Hooks, upgrade::Trial};
 use std::sync::Arc;
-use tidewater_base::{Digest, Identity, Party, Roster};
+use tidewater_base::{Digest, Identity, Party, Release, Roster};
 use tidewater_net::{Event, Membership, Network, Port, SigningKey};
 use tidewater_store::{Owner, Store};
 
@@ -15,13 +15,7 @@ pub(crate) struct Host {
 
 impl Host {
     pub fn open(config: Config, hooks: Hooks, trial: Trial, members: usize) -> Result<Self, Error> {
-        let settings = tidewater_net::Config {
-            listen: config.listen,
-            members,
-            mbit_s: config.mbit_s,
-            mtu: config.mtu,
-        };
-        let port = hooks.open_port(settings).map_err(Error::start)?;
+        let port = hooks.open_port(port_settings(&config, members)).map_err(Error::start)?;
         Ok(Self { port, config, hooks, trial: trial.into() })
     }
 
@@ -34,11 +28,7 @@ impl Host {
 
     /// The address to dial for each member.
     pub fn addresses(&self, roster: &Roster) -> Vec<String> {
-        let cards = roster.cards().iter();
-        cards
-            .map(|card| self.config.addresses.get(&card.name).unwrap_or(&card.address))
-            .cloned()
-            .collect()
+        addresses(&self.config, roster)
     }
 
     /// Links up with a roster's members, as the party that has this link key.
@@ -49,10 +39,30 @@ impl Host {
         link_key: SigningKey,
         sink: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Network, Error> {
-        let addresses = self.addresses(roster);
-        // With the release's number, or a node could follow its peers into a later one's roster.
-        let rules = Digest::of("tidewater 3 link's rules", &self.trial.release);
-        let membership = Membership { roster: roster.clone(), me, link_key, addresses, rules };
+        let membership = membership(&self.config, self.trial.release, roster, me, link_key);
         self.port.join(membership, sink).map_err(Error::start)
     }
+}
+
+/// The settings of a node's port, among this many members.
+pub(crate) fn port_settings(config: &Config, members: usize) -> tidewater_net::Config {
+    tidewater_net::Config { listen: config.listen, members, mbit_s: config.mbit_s, mtu: config.mtu }
+}
+
+fn addresses(config: &Config, roster: &Roster) -> Vec<String> {
+    let cards = roster.cards().iter();
+    cards.map(|card| config.addresses.get(&card.name).unwrap_or(&card.address)).cloned().collect()
+}
+
+/// What the party with this link key needs to link up with a roster's members.
+pub(crate) fn membership(
+    config: &Config,
+    release: Release,
+    roster: &Arc<Roster>,
+    me: Party,
+    link_key: SigningKey,
+) -> Membership {
+    // With the release's number, or a node could follow its peers into a later one's roster.
+    let rules = Digest::of("tidewater 3 link's rules", &release);
+    Membership { roster: roster.clone(), me, link_key, addresses: addresses(config, roster), rules }
 }

@@ -2,11 +2,7 @@
 //! ends only a moment before, and the bank must still be able to read its result. If it was away, it
 //! first fetches that from the members that stay. It keeps its links to them, as its disk may lose a result later.
 
-use super::{
-    lineage::{self, Lineage},
-    retired::Retired,
-    state::NodeState,
-};
+use super::{lineage::Lineage, retired::Retired, settle::settle, state::NodeState};
 use crate::{
     Error, Exit,
     driver::{Part, RunningRoster},
@@ -34,7 +30,7 @@ impl LeftRoster {
         // It has no part in an upgrade to wait for. Only then may it write its roster and its history.
         if lineage.inherits() {
             node.host.trial.erase_earlier()?;
-            lineage::settle(&node.hub, &node.host.trial)?;
+            settle(&node.hub, &node.host.trial)?;
         }
         let (part, ear) = (Part::Left(unhelpful), node.ear(own));
         let running = RunningRoster::start(&node.hub, &mut node.host, last, part, ear)?;

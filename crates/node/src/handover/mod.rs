@@ -12,11 +12,15 @@ mod absentees;
 mod left;
 mod lineage;
 mod orders;
+mod reconcile;
 mod retired;
 mod serving;
+mod settle;
 mod state;
 mod supervisor;
+mod upgrading;
 
 pub(crate) use lineage::proven_terms;
 pub(crate) use orders::{Approving, approve, status, withdraw};
 pub(crate) use supervisor::Supervisor;
+pub(crate) use upgrading::has_ended;

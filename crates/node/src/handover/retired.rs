@@ -20,7 +20,8 @@ use tidewater_protocol::membership::Readers;
 
 pub(super) struct Retired {
     network: Network,
-    news: Vec<Term>,
+    news: Option<Term>,
+    asks: bool,
     readers: Readers,
     _library: Option<RunningLibrary>,
 }
@@ -40,20 +41,18 @@ impl Retired {
     pub fn answer(
         hub: &Arc<Hub>,
         host: &Host,
-        Retirement { roster, like, news, readers }: Retirement,
+        Retirement { roster, news, asks, readers }: Retirement,
         ear: RosterEar,
     ) -> Result<Option<Self>, Error> {
         let whole = hub.folder.identity_in(roster.clone())?;
         let whole = whole.map(|own| (own.me, own.secrets.link_key()));
-        let kept = hub.archive.link_key(like)?.map(|(me, key)| (me, key.into()));
+        let kept = hub.archive.link_key(roster.id())?.map(|(me, key)| (me, key.into()));
         let Some((me, link_key)) = whole.or(kept) else { return Ok(None) };
-        // Callers under a stray upgrade may know that it was certified after all.
-        let listens = like != roster.id();
         let (library, calls) = mpsc::channel();
         let (to_library, leavers) = (library.clone(), readers.clone());
         let network = host.join(&roster, me, link_key, move |event| match event {
             Event::Up(peer) => ear.link_up(peer),
-            Event::Message { from, bytes, permit, .. } if listens && is_notice(&bytes) => {
+            Event::Message { from, bytes, permit, .. } if asks && is_notice(&bytes) => {
                 ear.notice(from, bytes, permit)
             }
             Event::Message { from, lane: Lane::Prompt, .. } | Event::Down(from)
@@ -63,28 +62,31 @@ impl Retired {
             }
             _ => {}
         })?;
-        network.retire();
+        if !asks {
+            network.retire();
+        }
         let start =
             || start_library(hub, network.clone(), roster.committee(), readers.clone(), calls);
         let thread = (!readers.is_empty()).then(start).transpose()?;
         let _library = thread.map(|thread| RunningLibrary(library, Some(thread)));
-        Ok(Some(Self { network, news, readers, _library }))
+        Ok(Some(Self { network, news, asks, readers, _library }))
     }
 
     /// Answers over the links of a bank that has left, under its last roster.
-    pub fn over(network: Network, news: Vec<Term>) -> Self {
-        Self { network, news, readers: BTreeMap::new(), _library: None }
+    pub fn over(network: Network, news: Option<Term>) -> Self {
+        Self { network, news, asks: false, readers: BTreeMap::new(), _library: None }
     }
 
     /// Whether it does all that it should, and no more.
     pub fn serves(&self, now: &Retirement) -> bool {
-        self.news == now.news && self.readers == now.readers
+        self.news == now.news && self.asks == now.asks && self.readers == now.readers
     }
 
     pub fn greet(&self, caller: Party) {
-        for term in &self.news {
-            Notice::Successor(term.clone()).send(&self.network, [caller]);
-        }
+        self.news
+            .clone()
+            .map_or(Notice::Upgrading, Notice::Successor)
+            .send(&self.network, [caller]);
     }
 
     pub async fn close(self) {

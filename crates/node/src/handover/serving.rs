@@ -1,6 +1,9 @@
 //! One roster's term: it follows the engine and the peers until there is a successor to switch to.
 
-use super::{absentees::absentees, lineage::Lineage, orders::proven, retired, state::NodeState};
+use super::{
+    absentees::absentees, lineage::Lineage, orders::proven, retired, state::NodeState,
+    upgrading::amended,
+};
 use crate::{
     Error,
     api::{Term, stayers},
@@ -158,7 +161,7 @@ impl ServingRoster {
             succession: Some(signed.into()),
         });
         let brought = view.successor.as_ref().map(|approved| &approved.term);
-        certified.iter().chain(brought).find_map(|term| self.lineage.amended(term, &view.results))
+        certified.iter().chain(brought).find_map(|term| amended(&self.lineage, term, &view.results))
     }
 
     /// Returns the next term once it is time to switch.
@@ -210,9 +213,12 @@ impl ServingRoster {
             let links = service.network.peers();
             is_patient && (peers - next.stayers - next.informed).iter().any(|peer| links[peer].up)
         } else {
-            // It may hold the only honest copy of the succession, so it waits for an honest heir.
+            // It may hold the only honest copy of the succession, so it waits for an honest heir. If it was
+            // only shown that, the heirs may be long gone, and its shares and figures must not wait for them.
             let heirs = next.stayers.len().min(service.identity.committee().t() + 1);
-            (next.stayers & next.informed).len() < heirs && !self.lineage.is_behind
+            (next.stayers & next.informed).len() < heirs
+                && !self.lineage.is_behind
+                && (has_results || next.learnt.elapsed() < LEAVERS_PATIENCE)
         };
         (!is_needed).then(|| next.term.clone())
     }
@@ -295,13 +301,13 @@ impl ServingRoster {
                 self.charter = Some((roster, charter));
             }
             RosterNews::Notice(from, bytes, _permit) if self.lineage.inherits() => {
-                // It may come under a stray upgrade, whose members have other numbers.
+                // It may come under an earlier roster, whose members have other numbers.
                 let now = self.began.elapsed();
                 let from = from % self.lineage.current().cards().len();
                 let notice = self.admit(now, from, &bytes);
                 if let Some(Notice::Successor(term)) = notice {
                     self.throttle.charge(now, from, bytes.len() * CHECK_FACTOR);
-                    return Ok(self.lineage.amended(&term, &node.hub.view().results));
+                    return Ok(amended(&self.lineage, &term, &node.hub.view().results));
                 }
             }
             _ if roster != self.lineage.current().id() => {}
@@ -335,12 +341,7 @@ impl ServingRoster {
             (Some(next), _) if next.is_told => Notice::Successor(next.term.clone()),
             (Some(_), _) => return,
             (None, Some((successor, None))) => Notice::WantCharter(*successor),
-            (None, _) => match self.lineage.terms.last() {
-                Some(own) if own.roster.is_upgrade() && own.succession.is_some() => {
-                    Notice::Successor(own.clone())
-                }
-                _ => return,
-            },
+            (None, _) => return,
         };
         notice.send(&self.service().network, [peer]);
     }

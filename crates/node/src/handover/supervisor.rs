@@ -2,8 +2,9 @@
 
 use super::{
     left::LeftRoster,
-    lineage::{self, Lineage},
+    lineage::Lineage,
     serving::{End, ServingRoster},
+    settle::{settle, switch},
     state::NodeState,
 };
 use crate::{
@@ -44,7 +45,7 @@ impl Supervisor {
         trial: Trial,
         runtime: &Handle,
     ) -> Result<Self, Error> {
-        let (lineage, identity) = lineage::settle(hub, &trial)?;
+        let (lineage, identity) = settle(hub, &trial)?;
         let identity = match identity {
             Some(identity) => identity,
             None => {
@@ -90,10 +91,10 @@ impl Supervisor {
             hub.failure().map_or(Ok(()), Err)?;
             match (end?, is_sound) {
                 (End::Stop, _) | (_, false) => return Ok(Exit::Stopped),
-                (End::Switch(next), true) => lineage::switch(&hub, roster, *next)?,
+                (End::Switch(next), true) => switch(&hub, roster, *next)?,
                 (End::Proven(terms), true) => hub.archive.set_terms(&terms)?,
             }
-            let (lineage, _) = lineage::settle(&hub, &node.host.trial)?;
+            let (lineage, _) = settle(&hub, &node.host.trial)?;
             let place =
                 lineage.last_place(&hub.folder)?.map_or_else(|| hub.folder.identity(), Ok)?;
             // It is about links that are closed, and holds permits of theirs.

@@ -83,8 +83,8 @@ pub(crate) fn keep_book(
     })
 }
 
-/// Erases the books of sessions that have ended, once any report is made.
-pub(super) fn settle_books(hub: &Arc<Hub>) -> Result<(), Problem> {
+/// Erases the books of sessions that have ended, once any report is made or the node `has_given_up` on it.
+pub(super) fn settle_books(hub: &Arc<Hub>, has_given_up: bool) -> Result<(), Problem> {
     // Listed first, so that the view knows every session that they are for.
     let books = hub.transact(|disk| BOOKS.keys(disk))?;
     let view = hub.view();
@@ -97,7 +97,7 @@ pub(super) fn settle_books(hub: &Arc<Hub>) -> Result<(), Problem> {
         match view.results.iter().rfind(|result| is_named(&result.name)) {
             Some(result) if has_expired(hub, result)? => {}
             Some(result) => drop(report(hub, result.clone())?),
-            None if is_sure => {}
+            None if is_sure || has_given_up => {}
             None => continue,
         }
         hub.transact(|disk| BOOKS.remove(disk, &key))?;

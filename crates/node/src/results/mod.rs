@@ -19,17 +19,57 @@ use crate::{
     hub::{Hub, View, blocking},
     loaded::Brief,
 };
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tidewater_protocol::Missing;
 
+/// Fewer digits after an `@` are part of a name.
+const MIN_ROSTER_DIGITS: usize = 8;
+/// How long a bank that has left keeps a book for the report on a result that it lacks. Those who could
+/// serve that may all be gone, and nothing would tell it so.
+const LAST_RESULTS: Duration = Duration::from_secs(15);
 /// How long a result stays in memory. A client asks for its parts one after another.
 const LINGER: Duration = Duration::from_secs(20);
 
 impl View {
-    /// The result of this name. `latest` is the newest, unless a session has that name.
-    pub fn result_or_latest(&self, name: &str) -> Option<&ResultSummary> {
+    /// The result that a client means by a name, or by `NAME@ROSTER` with the start of a roster's fingerprint.
+    ///
+    /// A name from before an upgrade is used again if too few members knew of it. Neither result may
+    /// then pass for the other.
+    pub fn named_result(&self, name: &str) -> Result<Option<&ResultSummary>, Problem> {
+        let mut found = Vec::from_iter(self.results.iter().filter(|result| result.name == name));
+        if let Some((name, roster)) = name.rsplit_once('@').filter(|_| found.is_empty()) {
+            let is_of = |result: &ResultSummary| result.roster.to_string().starts_with(roster);
+            let is_meant = |result: &&ResultSummary| result.name == name && is_of(result);
+            found.extend(
+                self.results.iter().filter(is_meant).filter(|_| roster.len() >= MIN_ROSTER_DIGITS),
+            );
+        }
+        let is_running = found.first().is_some_and(|it| {
+            let serving = self.service.as_ref().map(|service| service.identity.roster.id());
+            it.name == name && Some(it.roster) != serving && self.opened.contains(name)
+        });
+        if found.len() < 2 && !is_running {
+            return Ok(found.pop());
+        }
+        let choices =
+            found.iter().map(|it| format!("{}@{}", it.name, &it.roster.to_string()[..16]));
+        let message = format!(
+            "more than one roster has run a session named {:?}; say which result you mean: {}",
+            found[0].name,
+            Vec::from_iter(choices).join(" or ")
+        );
+        Err(Problem::new(Code::Conflict, message))
+    }
+
+    /// The same, and `latest` is the newest, unless a session has that name.
+    pub fn result_or_latest(&self, name: &str) -> Result<Option<&ResultSummary>, Problem> {
         let is_latest = name == "latest" && self.session(name).is_none();
-        self.result(name).or(self.latest().filter(|_| is_latest && self.knows_the_latest()))
+        Ok(self
+            .named_result(name)?
+            .or(self.latest().filter(|_| is_latest && self.knows_the_latest())))
     }
 
     pub fn knows_the_latest(&self) -> bool {
@@ -66,7 +106,7 @@ impl View {
 
     pub fn delivered(&self, name: &str) -> Result<ResultSummary, Problem> {
         let not_yet = |cause| Problem::new(Code::NotFound, cause);
-        self.result_or_latest(name).cloned().ok_or_else(|| match self.session(name) {
+        self.result_or_latest(name)?.cloned().ok_or_else(|| match self.session(name) {
             Some(_) => {
                 not_yet(format!("session {name:?} has no result yet; wait until it is delivered"))
             }
@@ -121,16 +161,19 @@ pub(crate) async fn with_verdict<T: Send + 'static>(
 
 /// Prepares each new result's summary and report, and erases the books that are done with.
 pub(crate) async fn keep(hub: Arc<Hub>) {
+    let mut left_since = None;
     loop {
         let own = hub.clone();
+        left_since = left_since.or(hub.view().has_left().then(Instant::now));
+        let has_given_up = left_since.is_some_and(|since: Instant| since.elapsed() >= LAST_RESULTS);
         let seen = hub.view().results.len();
         // A result that cannot be read now is tried again at the next turn.
-        drop(blocking(move || tend(&own)).await);
+        drop(blocking(move || tend(&own, has_given_up)).await);
         hub.view_when(LINGER / 2, |view| view.results.len() != seen).await;
     }
 }
 
-fn tend(hub: &Arc<Hub>) -> Result<(), Problem> {
+fn tend(hub: &Arc<Hub>, has_given_up: bool) -> Result<(), Problem> {
     let view = hub.view();
     let recent = hub.recent.result.lock();
     drop(recent.expect("the lock is not poisoned").take_if(|last| last.at.elapsed() > LINGER));
@@ -142,5 +185,5 @@ fn tend(hub: &Arc<Hub>) -> Result<(), Problem> {
             hub.update(|view| view.last_brief = Some((last.index, Arc::new(brief))));
         }
     }
-    member::settle_books(hub)
+    member::settle_books(hub, has_given_up)
 }

@@ -12,7 +12,7 @@ use crate::{
 };
 use std::collections::BTreeSet;
 use tidewater_base::Digest;
-use tidewater_protocol::{NameTag, Usage};
+use tidewater_protocol::{AnyTransfer, NameTag, Usage};
 
 /// What stands for the name of a session that this node knows only by a tag.
 const UNSEEN: &str = "a session that this node missed";
@@ -81,7 +81,9 @@ fn has_missed_one(
     let terms = hub.archive.terms().map_err(|cause| hub.disk_failed(cause))?;
     let transfers = terms.into_iter().filter_map(|term| term.succession);
     for earlier in transfers.take_while(|it| last_roster.is_some_and(|last| it.roster != last)) {
-        known.extend(earlier.statement.carried().names.iter().flat_map(|names| names.keys()));
+        if let AnyTransfer::Earlier(listed) = earlier.statement {
+            known.extend(listed.names.iter().flat_map(|names| names.keys()));
+        }
     }
     let mut names = view.engine.names.earlier().hashed.iter();
     Ok(names.any(|(tag, usage)| *usage != Usage::Sealed && !known.contains(tag)))

@@ -191,7 +191,7 @@ pub(super) async fn progress(
     Query(UntilMilestone { until }): Query<UntilMilestone>,
     Query(wait): Query<Wait>,
 ) -> Result<Json<Progress>, Problem> {
-    let find = |view: &View| match view.result_or_latest(&name) {
+    let find = |view: &View| match view.result_or_latest(&name).ok()? {
         Some(summary) => Some(Progress::Delivered(summary.clone())),
         None => {
             Some(Progress::Running(report::session(view.service.as_ref()?, view.session(&name)?)))
@@ -209,9 +209,11 @@ pub(super) async fn progress(
             view.ending(&name).is_some()
                 || view.interruption(&name).is_some_and(|it| it.code == Code::Closed)
                 || (seen && !view.opened.contains(&name))
+                || view.named_result(&name).is_err()
         }
     };
     let view = hub.view_when(wait.duration()?, ready).await;
+    view.named_result(&name)?;
     find(&view).map(Json).ok_or_else(|| view.no_result(&name))
 }
 

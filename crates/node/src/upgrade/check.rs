@@ -26,8 +26,8 @@ pub struct UpgradeCheck {
     pub needed: bool,
     /// The sessions that the bank has approved and has no result of. They would be interrupted.
     pub open_sessions: Vec<String>,
-    /// The sessions that filers may hold receipts for. The node would refuse to start.
-    pub held_by_filers: Vec<String>,
+    /// The sessions that banks or filers may hold receipts for. The node would refuse to start.
+    pub held_by_receipts: Vec<String>,
     /// A result or a change of roster that is under way, for which the node would refuse to start.
     pub unsettled: Option<String>,
     /// The fingerprint of a roster that a change is under way to.
@@ -43,7 +43,8 @@ pub struct UpgradeCheck {
 /// What the check reads of a folder.
 struct EarlierFolder {
     estate: Estate,
-    unsettled: Option<String>,
+    /// The fingerprint of the roster that it serves.
+    serving: Digest,
     orders: Vec<Result<Standing, String>>,
     order_renewed: bool,
     unconfirmed: Vec<String>,
@@ -58,7 +59,7 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
     let read = || if from == 1 { read_first(folder) } else { read_tables(folder, from) };
     // A running node may erase a file between two reads, which looks like damage.
     let contents = (1..READS).fold(read(), |contents, _| contents.or_else(|_| read()));
-    let EarlierFolder { estate, unsettled, orders, order_renewed, unconfirmed } = contents
+    let EarlierFolder { estate, serving, orders, order_renewed, unconfirmed } = contents
         .map_err(|cause| Error::Start(format!("{cause}. If the node is running, try again")))?;
     let means = means::measure(folder, &folder.config()?, &roster);
     let refusal = |order: Result<Standing, String>| {
@@ -70,8 +71,8 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
     let signed = estate.succession.as_ref().map(|succession| succession.statement.successor());
     Ok(UpgradeCheck {
         needed: true,
-        unsettled,
-        held_by_filers: guard::unreleased(folder, from, &estate)?,
+        unsettled: guard::unsettled(folder, serving, &estate)?,
+        held_by_receipts: guard::unreleased(folder, from, serving, &estate)?,
         open_sessions: estate.unfinished.into_iter().map(|open| open.proposal.name).collect(),
         roster_change: signed.or(estate.approved),
         order_renewed,
@@ -88,7 +89,7 @@ fn read_first(folder: &Folder) -> Result<EarlierFolder, Error> {
     let mut lineage = MemoryDisk::default();
     migrations::keep_rosters(&mut lineage, old.terms(), None);
     let contents = EarlierFolder {
-        unsettled: guard::unsettled(folder, roster, &estate)?,
+        serving: roster,
         estate,
         order_renewed: order.as_ref().is_some_and(|order| renewed(&order.job).is_some()),
         unconfirmed: order.iter().map(|order| order.prefix.clone()).collect(),
@@ -107,7 +108,7 @@ fn read_tables(folder: &Folder, from: u32) -> Result<EarlierFolder, Error> {
     let order_renewed = orders::earlier_jobs(&mut copy()).iter().any(|job| renewed(job).is_some());
     let mut draft = copy();
     let estate = convert::migrate(folder, from, &mut draft)?;
-    let unsettled = convert::unsettled(folder, &estate, &mut draft)?;
+    let serving = convert::serving(folder, &mut draft)?;
     let imported = store::IMPORTS.get(&mut draft, &()).unwrap_or_default().orders;
     let orders = store::all(&mut draft);
     let unconfirmed =
@@ -115,5 +116,5 @@ fn read_tables(folder: &Folder, from: u32) -> Result<EarlierFolder, Error> {
     let unconfirmed = unconfirmed.map(|order| order.timetable.prefix.clone()).collect();
     let orders = orders.into_values().map(Arc::unwrap_or_clone).map(Ok).collect();
     draft.commit()?;
-    Ok(EarlierFolder { estate, unsettled, orders, order_renewed, unconfirmed })
+    Ok(EarlierFolder { estate, serving, orders, order_renewed, unconfirmed })
 }

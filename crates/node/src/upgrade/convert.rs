@@ -6,7 +6,7 @@ use crate::{
     api::{Term, verify_lineage},
     archive::{self, ACCUSATIONS, APPROVED, BANK, TERMS},
 };
-use tidewater_base::{Disk, DiskError, MemoryDisk, Roster, Upgrade};
+use tidewater_base::{Digest, Disk, DiskError, MemoryDisk, Roster, Upgrade};
 use tidewater_protocol::{
     archive::{CERTIFICATES, OUTCOMES, holds},
     import_submissions,
@@ -17,8 +17,13 @@ use tidewater_upgrade::{first::Released, fourth, second, third};
 
 /// What the keys of the tables with whole books start with.
 pub(super) const BOOKS: &[&str] = &["secret/interrupted-figures", "secret/report-book"];
+/// What the keys of open sessions' shares and headers start with, from the second release on.
+const SHELVES: [&str; 2] = ["secret/shares/", "blobs/"];
 /// The bytes that are copied between two commits.
 const BATCH_BYTES: usize = 16 << 20;
+
+/// Whether it is proven that a quorum has ended a roster.
+pub(crate) type HasEnded<'a> = &'a dyn Fn(Roster) -> bool;
 
 /// Converts the folder of release `from`, and ends its lineage with the upgrade to release `to`.
 pub(super) fn convert(
@@ -26,6 +31,7 @@ pub(super) fn convert(
     from: u32,
     to: u32,
     new: &mut dyn Disk,
+    has_ended: HasEnded,
 ) -> Result<(), Error> {
     let estate = if from == 1 {
         let estate = first::convert(folder, new)?;
@@ -36,8 +42,11 @@ pub(super) fn convert(
         migrate(folder, from, new)?
     };
     name_keeper(folder, new)?;
-    guard::check(folder, from, &estate)?;
-    if let Some(cause) = unsettled(folder, &estate, new)? {
+    let roster = last_roster(&lineage(folder, new)?)?;
+    // Once the others have gone on, this node has nothing left to protect.
+    if let Some(cause) = guard::objection(folder, from, roster.id(), &estate)?
+        && !has_ended(roster)
+    {
         return Err(Error::file(folder.path(), cause));
     }
     if from <= 3 {
@@ -79,14 +88,9 @@ pub(super) fn recall_books(folder: &Folder, from: u32, new: &mut dyn Disk) -> Re
     Ok(())
 }
 
-/// What the earlier release must finish before its last roster may end.
-pub(super) fn unsettled(
-    folder: &Folder,
-    estate: &Estate,
-    new: &mut dyn Disk,
-) -> Result<Option<String>, Error> {
-    let roster = last_roster(&lineage(folder, new)?)?;
-    guard::unsettled(folder, roster.id(), estate)
+/// The fingerprint of the earlier release's last roster.
+pub(super) fn serving(folder: &Folder, new: &mut dyn Disk) -> Result<Digest, Error> {
+    Ok(last_roster(&lineage(folder, new)?)?.id())
 }
 
 /// A damaged part of a result is left out, and the node then fetches it from its peers.
@@ -119,6 +123,7 @@ pub(super) fn migrate(folder: &Folder, from: u32, new: &mut dyn Disk) -> Result<
             4 => fourth::estate(&mut engine, new, &roster),
             _ => Estate::read(&mut engine, new, &roster),
         };
+        estate.holds_shares = SHELVES.iter().any(|shelf| !engine.keys(shelf).is_empty());
         engine.failure().map_or(Ok(()), Err)?;
     }
     let mut outcomes = OUTCOMES.keys(new).into_iter().filter(|place| place.roster == roster.id());

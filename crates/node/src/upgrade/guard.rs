@@ -1,10 +1,8 @@
 //! What an upgrade interrupts only on the operator's word.
 //!
-//! A member files its own book again when an interrupted session is run again. A filer runs no node:
-//! it would keep a receipt for a night that never ends, and not know.
-//!
-//! A result or a handover that this bank may have signed can be certified at other members. Every
-//! quorum has an honest signer of it, so as long as those hold back, none upgrades past it.
+//! A quorum has acked each book that has a receipt, and a quorum has signed each certified result or
+//! change of roster. So every quorum has an honest member that knows of it, and as long as those hold
+//! back, none upgrades past it.
 
 use crate::{Error, Folder};
 use std::collections::BTreeSet;
@@ -18,18 +16,23 @@ fn may_hold_filers_receipts(from: u32, proposal: &Proposal) -> bool {
     from > 2 && proposal.job.axes.contains_key(FILER_AXIS)
 }
 
-/// The unfinished sessions that hold an upgrade up, since `node.toml` does not list them. They are
-/// those that the node knows to be open, and those that its bank has approved, which may be by now.
+/// The unfinished sessions that banks or filers may hold receipts for, unless `node.toml` lists them.
+///
+/// The shares on a disk do not name their session. So any of them stands for every session that the bank
+/// has approved, or for the roster if there is none.
 pub(super) fn unreleased(
     folder: &Folder,
     from: u32,
+    roster: Digest,
     estate: &Estate,
 ) -> Result<Vec<String>, Error> {
     let released = folder.config()?.may_interrupt;
+    let holds_shares = estate.holds_shares && !released.contains(&roster.to_string());
     let proposals = estate.unfinished.iter().map(|session| &session.proposal);
-    let guarded = proposals.filter(|proposal| may_hold_filers_receipts(from, proposal));
+    let guarded = proposals.filter(|it| holds_shares || may_hold_filers_receipts(from, it));
     let approved = guarded.map(|proposal| &proposal.name);
-    let names = BTreeSet::from_iter(approved.chain(&estate.with_filers).cloned());
+    let mut names = BTreeSet::from_iter(approved.chain(&estate.with_filers).cloned());
+    names.extend((holds_shares && names.is_empty()).then(|| roster.to_string()));
     Ok(names.into_iter().filter(|name| !released.contains(name)).collect())
 }
 
@@ -50,24 +53,29 @@ pub(super) fn unsettled(
         return Ok(None);
     };
     let cause = format!(
-        "this node {what}, as other members may hold it certified. If a quorum has upgraded \
-         already, or no member has it, set may_interrupt = [\"{roster}\"] in node.toml instead"
+        "this node {what}, as other members may hold it certified. If no member has it, \
+         set may_interrupt = [\"{roster}\"] in node.toml instead"
     );
     Ok((!folder.config()?.may_interrupt.contains(&roster.to_string())).then_some(cause))
 }
 
-/// Refuses an upgrade that would drop filers' receipts.
-pub(super) fn check(folder: &Folder, from: u32, estate: &Estate) -> Result<(), Error> {
-    let names = unreleased(folder, from, estate)?;
-    if names.is_empty() {
-        return Ok(());
-    }
-    let cause = format!(
-        "filers may hold receipts for {names:?}, which an upgrade would void. Finish or cancel \
-         those sessions with the release that opened them. To void the receipts all the same, set \
-         may_interrupt = {names:?} in node.toml"
-    );
-    Err(Error::file(folder.path(), cause))
+/// Why the earlier release must go on with the `roster` that it serves, if it must.
+pub(super) fn objection(
+    folder: &Folder,
+    from: u32,
+    roster: Digest,
+    estate: &Estate,
+) -> Result<Option<String>, Error> {
+    let names = unreleased(folder, from, roster, estate)?;
+    let receipts = (!names.is_empty()).then(|| {
+        format!(
+            "banks or filers may hold receipts for {names:?}, which an upgrade would void. Finish or cancel \
+             the open sessions with the release that opened them. If the others have, start this node again \
+             once a quorum has upgraded. To void the receipts all the same, set may_interrupt = {names:?} in node.toml"
+        )
+    });
+    let causes = [receipts, unsettled(folder, roster, estate)?].into_iter().flatten();
+    Ok(causes.reduce(|first, second| format!("{first}. Also, {second}")))
 }
 
 #[cfg(test)]
@@ -89,12 +97,20 @@ mod tests {
         let folder = Folder::create(root.path().join("bank"), "", "", &Config::default()).unwrap();
         let unfinished = vec![session("monday", FILER_AXIS), session("plain", "cell")];
         let open = Estate { unfinished, ..Estate::default() };
-        let refusal = check(&folder, RELEASE, &open).unwrap_err().to_string();
+        let refusal = objection(&folder, RELEASE, Digest::default(), &open).unwrap().unwrap();
         assert!(refusal.contains(r#"may_interrupt = ["monday"]"#), "{refusal}");
         // There, an axis of that name was a program's own.
-        check(&folder, 2, &open).unwrap();
+        assert_eq!(objection(&folder, 2, Digest::default(), &open).unwrap(), None);
         let may_interrupt = ["monday".into()].into();
         folder.set_config(&Config { may_interrupt, ..Config::default() }).unwrap();
-        check(&folder, RELEASE, &open).unwrap();
+        assert_eq!(objection(&folder, RELEASE, Digest::default(), &open).unwrap(), None);
+    }
+
+    #[test]
+    fn shares_hold_an_upgrade_up_although_the_bank_has_approved_nothing() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::create(root.path().join("bank"), "", "", &Config::default()).unwrap();
+        let (roster, open) = (Digest([7; 32]), Estate { holds_shares: true, ..Estate::default() });
+        assert_eq!(unreleased(&folder, RELEASE, roster, &open).unwrap(), [roster.to_string()]);
     }
 }

@@ -1,6 +1,9 @@
 //! Opens the data folder for one release, and keeps an upgrade reversible for as long as that is safe.
 
-use super::{convert, scratch::ScratchDisk};
+use super::{
+    convert::{self, HasEnded},
+    scratch::ScratchDisk,
+};
 use crate::{
     Error, Folder,
     archive::{self, Archive},
@@ -37,14 +40,18 @@ struct Loan {
 impl Trial {
     /// Opens the archive. If an earlier release owns it, this is a converted copy, and the trial is
     /// on. A folder of a later release, or of other rules, is refused and left as it is.
-    pub fn open(folder: &Folder, release: Release) -> Result<(Self, Archive), Error> {
+    pub fn open(
+        folder: &Folder,
+        release: Release,
+        has_ended: HasEnded,
+    ) -> Result<(Self, Archive), Error> {
         let path = folder.archive_path();
         let mut trial = Self { release, folder: folder.clone(), borrowed: Mutex::default() };
         if earlier_release(folder, release)?.is_some() {
             let borrowed = archive::patiently(|| Borrowed::lock(&path))?;
             // The process that held the lock may have ended its own trial.
             if let Some(from) = earlier_release(folder, release)? {
-                let copy = Arc::new(Mutex::new(trial.copy(&borrowed, from)?));
+                let copy = Arc::new(Mutex::new(trial.copy(&borrowed, from, has_ended)?));
                 let archive = Archive::on(copy.clone())?;
                 trial.borrowed = Mutex::new(Some(Loan { store: borrowed, copy }));
                 return Ok((trial, archive));
@@ -90,7 +97,12 @@ impl Trial {
 
     /// The converted copy of the archive. One from an earlier start is kept, with what the bank has
     /// saved in it since, unless the earlier release has run again.
-    fn copy(&self, borrowed: &Borrowed, from: u32) -> Result<ScratchDisk, Error> {
+    fn copy(
+        &self,
+        borrowed: &Borrowed,
+        from: u32,
+        has_ended: HasEnded,
+    ) -> Result<ScratchDisk, Error> {
         let name = archive::disk_name(self.release.number);
         let mut states =
             vec![released::state(&self.folder.archive_path(), &archive::disk_name(from))];
@@ -115,7 +127,8 @@ impl Trial {
         tracing::info!(from, to = self.release.number, "copying the archive for the upgrade");
         released::erase(&self.folder.archive_path(), &name).map_err(Error::start)?;
         let mut disk = open();
-        let converted = convert::convert(&self.folder, from, self.release.number, &mut disk);
+        let converted =
+            convert::convert(&self.folder, from, self.release.number, &mut disk, has_ended);
         if let Err(cause) = converted {
             drop(disk);
             released::erase(&self.folder.archive_path(), &name).map_err(Error::start)?;

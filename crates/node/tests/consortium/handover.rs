@@ -320,6 +320,27 @@ fn a_bank_that_leaves_erases_its_book_of_a_night_that_never_ran() {
     eventually("the book is erased", || !has_book());
 }
 
+/// Nobody answers it, so it can never learn that no result will come.
+#[test]
+fn a_bank_that_has_left_erases_its_book_although_no_member_gives_it_the_result() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("monday", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.file("monday", "acme-fx,987654321.23\n")));
+    consortium.banks[3].stop();
+    let mut leaver = Bank { folder: consortium.banks[3].folder.clone(), node: None };
+    consortium.finish("monday");
+    consortium.replace(3, "elm");
+    let history = consortium.banks[0].client().rosters().unwrap();
+    consortium.banks.iter_mut().for_each(Bank::stop);
+    let data = leaver.folder.data_path();
+    let has_book = || has_bytes(&data, &tidewater_base::codec::encode(&98_765_432_123_i128));
+    assert!(has_book());
+    leaver.folder.set_history(&history).unwrap();
+    leaver.start();
+    eventually("it has left", || stage(&leaver) == Some(HandoverStage::Left));
+    eventually("the book is erased", || !has_book());
+}
+
 #[test]
 fn a_newcomer_that_had_started_under_a_dropped_roster_serves_the_one_that_it_joins() {
     let mut consortium = Consortium::found(4);

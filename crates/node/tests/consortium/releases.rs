@@ -215,6 +215,7 @@ fn a_bank_that_tries_the_next_release_alone_goes_back_and_later_upgrades_with_th
     consortium.running().for_each(|bank| drop(bank.file("open", "acme-fx,3\n")));
 
     consortium.banks[..3].iter_mut().for_each(Bank::stop);
+    let_go(&consortium.banks);
     consortium.banks.iter_mut().for_each(|bank| bank.start_with(next_release()));
     eventually("the upgrade", || consortium.running().all(is_caught_up));
     let program = Program::Interrupted("open".into());
@@ -302,7 +303,6 @@ fn a_night_with_filers_holds_an_upgrade_up_until_the_operator_lets_it_go() {
     let key = tidewater_base::Secrets::from_seed([7; 32]).card("", "").signing_key;
     let job = library::with_filers(job, level, &[Filer { name: "fund".into(), key }]);
     consortium.approve(&SessionRequest { program: Program::Job(job), ..clearing("monday", "") });
-    consortium.approve(&clearing("plain", CATALOGUE));
     let bank = &mut consortium.banks[0];
     bank.stop();
 
@@ -328,7 +328,7 @@ fn the_fourth_releases_nights_with_filers_are_kept_and_an_open_one_holds_the_upg
 fn upgrade_with_filers(case: &str) {
     let mut consortium = unpack(case);
     for bank in &consortium.banks {
-        assert_eq!(check_upgrade(&bank.folder).unwrap().held_by_filers, ["night-open"]);
+        assert_eq!(check_upgrade(&bank.folder).unwrap().held_by_receipts, ["night-open"]);
         let may_interrupt = ["night-open".into()].into();
         let config = Config { may_interrupt, filers: None, ..bank.folder.config().unwrap() };
         bank.folder.set_config(&config).unwrap();
@@ -558,4 +558,88 @@ fn a_later_roster_that_opens_an_interrupted_name_gets_no_saved_book() {
     consortium.banks[1..].iter().for_each(|bank| bank.client().cut_off("year-end").unwrap());
     consortium.banks[0].reach("year-end", Milestone::Delivered);
     assert!(consortium.banks[0].table("year-end", "cells").contains("acme-fx,0,3.00,"));
+}
+
+#[test]
+fn a_night_with_a_banks_receipt_holds_the_upgrade_up_at_every_member() {
+    std::thread::scope(|scope| {
+        for case in ["midnight", "second-midnight", "third-midnight", "fourth-midnight"] {
+            scope.spawn(move || {
+                let mut consortium = unpack_as_recorded(case);
+                for bank in &consortium.banks {
+                    let held = check_upgrade(&bank.folder).unwrap().held_by_receipts;
+                    assert!(
+                        held.contains(&"open".into()) && held.contains(&"sealed".into()),
+                        "{case}"
+                    );
+                }
+                let alder = &mut consortium.banks[0];
+                let before = files(alder.folder.path());
+                let refusal = Node::start(&alder.folder).err().unwrap().to_string();
+                assert!(
+                    refusal.contains(r#"may_interrupt = ["lonely", "open", "sealed"]"#),
+                    "{refusal}"
+                );
+                assert!(files(alder.folder.path()) == before, "{case}");
+                let may_interrupt = ["lonely", "open", "sealed"].map(String::from).into();
+                alder
+                    .folder
+                    .set_config(&Config { may_interrupt, ..alder.folder.config().unwrap() })
+                    .unwrap();
+                alder.start();
+            });
+        }
+    });
+}
+
+#[test]
+fn a_member_that_was_down_in_mid_night_upgrades_once_a_quorum_has() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("monday", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.file("monday", "acme-fx,1\n")));
+    consortium.banks[3].stop();
+    consortium.finish("monday");
+    let refusal = Node::start_with(&consortium.banks[3].folder, next_release()).err().unwrap();
+    assert!(refusal.to_string().contains("may hold receipts"), "{refusal}");
+    // It starts together with the others, before any proof exists.
+    consortium.banks[..3].iter_mut().for_each(Bank::stop);
+    consortium.banks[0].start_with(next_release());
+    std::thread::scope(|scope| {
+        for bank in consortium.banks[1..].iter_mut().rev() {
+            scope.spawn(|| bank.start_with(next_release()));
+        }
+    });
+    eventually("the upgrade", || consortium.running().all(is_caught_up));
+    assert_eq!(names(&consortium.banks[3]), ["monday"]);
+}
+
+/// Three disks go back at once, so that only the fourth knows the name at the upgrade.
+#[test]
+fn a_name_that_two_rosters_have_used_means_neither_result_until_the_roster_is_named() {
+    let mut consortium = Consortium::found(4);
+    let backups = Vec::from_iter(consortium.banks[..3].iter_mut().map(Bank::back_up));
+    consortium.night(&clearing("monday", CATALOGUE), "acme-fx,1\n");
+    consortium.banks.iter_mut().for_each(Bank::stop);
+    for (bank, backup) in consortium.banks.iter_mut().zip(&backups) {
+        fs::remove_dir_all(bank.folder.data_path()).unwrap();
+        copy_folder(&backup.path().join("data"), &bank.folder.data_path());
+        bank.start_with(next_release());
+    }
+    eventually("the upgrade", || consortium.running().all(is_caught_up));
+    consortium.night(&clearing("monday", CATALOGUE), "acme-fx,2\n");
+    let late = &mut consortium.banks[3];
+    late.start_with(next_release());
+    eventually("both results", || is_caught_up(late) && names(late) == ["monday", "monday"]);
+
+    let client = late.client();
+    assert_eq!(code(client.session("monday")), Code::Conflict);
+    assert_eq!(code(client.certificate("monday")), Code::Conflict);
+    assert_eq!(code(client.own_book("monday")), Code::Conflict);
+    let refused = refusal(client.table_csv("monday", "cells")).message;
+    let results = client.results(0, Default::default()).unwrap();
+    for (result, net) in results.iter().zip(["acme-fx,0,4.00,", "acme-fx,0,6.00,"]) {
+        let name = format!("monday@{}", &result.roster.to_string()[..16]);
+        assert!(refused.contains(&name), "{refused}");
+        assert!(late.table(&name, "cells").contains(net));
+    }
 }

@@ -21,6 +21,25 @@ pub const OLD_CATALOGUE: &str = "cell,group,limit\nacme/fx,acme,1000.00\nzen/fx,
 
 /// The recorded folders, on ports that are free now.
 pub fn unpack(case: &str) -> Consortium {
+    let consortium = unpack_as_recorded(case);
+    // These have votes for a roster, alder's alone or those of a handover, or nights that are open.
+    match case.rsplit('-').next().unwrap() {
+        "settled" if ["settled", "fourth-settled"].contains(&case) => {
+            let_go(&consortium.banks[..1])
+        }
+        "handover" if case == "handover" => let_go(&consortium.banks),
+        "midnight" | "netting" | "restored" => let_go(&consortium.banks),
+        _ => {}
+    }
+    // Dogwood was stopped in mid-night, and a quorum may need it.
+    if case.ends_with("settled") || case.ends_with("alone") {
+        let_go(&consortium.banks[3..]);
+    }
+    consortium
+}
+
+/// The same, with no leave to interrupt anything.
+pub fn unpack_as_recorded(case: &str) -> Consortium {
     let root = TempDir::new().unwrap();
     let archive = format!("../../tests/golden/folders/{case}.tar.xz");
     run(Command::new("tar").args(["-xf", &archive, "-C"]).arg(root.path()));
@@ -34,16 +53,10 @@ pub fn unpack(case: &str) -> Consortium {
         folder.set_config(&config).unwrap();
         Bank { folder, node: None }
     });
-    // In these, the folders have votes for a roster: alder's alone, or those of a handover.
-    match case {
-        "settled" | "fourth-settled" => let_go(&banks[..1]),
-        "handover" => let_go(&banks),
-        _ => {}
-    }
     Consortium { roster: banks[3].folder.roster().unwrap(), banks: banks.into(), root }
 }
 
-/// Lets each bank upgrade although it has a result or a change of roster under way.
+/// Lets each bank upgrade although it has a night or a change of roster under way.
 pub fn let_go(banks: &[Bank]) {
     for Bank { folder, .. } in banks {
         let may_interrupt = [folder.roster().unwrap().id().to_string()].into();
@@ -175,6 +188,8 @@ pub fn assert_runs_the_next_night(consortium: &Consortium) {
 pub fn upgrade_with_dogwood_last(consortium: &mut Consortium) {
     start(consortium, &[0, 1, 2]);
     assert_runs_the_next_night(consortium);
+    let Bank { folder, .. } = &consortium.banks[3];
+    folder.set_config(&Config { may_interrupt: [].into(), ..folder.config().unwrap() }).unwrap();
     start(consortium, &[3]);
     consortium.running().for_each(assert_reads_the_same);
     let away = &consortium.banks[3];

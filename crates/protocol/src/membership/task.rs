@@ -5,7 +5,7 @@ use super::{
     Approval, Change, Command, Endings, Handover, HandoverPhase, Request, STATES, Stage, Vote,
 };
 use crate::{
-    Attested, Bequest, EpochChange, Ledger,
+    Attested, EpochChange, Ledger,
     context::cx::Cx,
     decisions::{self, OwnDecisions, Subject},
     ledger::Lasting,
@@ -128,22 +128,13 @@ impl Membership {
         let (ledger, roster) = (cx.ledger, &cx.identity.roster);
         let successor = ledger.successor.filter(|_| results.count() == ledger.record.sealed)?;
         let (state, release) = (ledger.lasting()?.encode(), this_release().ok()?);
-        let last = results.last_digest();
         let change = EpochChange {
             successor,
             release: release.number,
             rulebook: release.rulebook,
-            last,
+            last: results.last_digest(),
             state: Lasting::digest_of(&state),
             state_bytes: state.len() as u64,
-            carried: Bequest {
-                successor,
-                last,
-                names: Some(Default::default()),
-                trails: Default::default(),
-                orders: Default::default(),
-                words: Default::default(),
-            },
         };
         STATES.put_bytes(cx.disk, &(roster.id(), successor), state);
         tracing::info!(%successor, bytes = change.state_bytes, "the epoch is closed");

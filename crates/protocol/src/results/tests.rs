@@ -85,16 +85,6 @@ fn a_party_gives_a_roster_up_once_an_honest_member_serves_its_key_no_more() {
     assert!(!absentee.holds_back_at(0) && absentee.results.awaited().is_empty());
 }
 
-/// A known issue: these could all be liars, and the members that have retired never answer.
-#[test]
-#[should_panic(expected = "it still waits")]
-fn a_party_gives_a_roster_up_once_all_that_are_left_of_it_serve_its_key_no_more() {
-    let mut absentee = Absentee::new(7);
-    assert!(absentee.holds_back_at(0));
-    (1..=2).for_each(|peer| absentee.hear_a_refusal(peer));
-    assert!(!(absentee.holds_back_at(1) && absentee.holds_back_at(1_000_000)), "it still waits");
-}
-
 /// A pad that served two nights would show everyone how a bank's private outputs differ.
 #[test]
 fn private_outputs_have_other_pads_for_each_bank_roster_and_proposal() {

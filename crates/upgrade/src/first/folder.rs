@@ -118,6 +118,9 @@ impl Released {
             submissions: Vec::new(),
             unfinished: self.unfinished(),
             with_filers: Default::default(),
+            holds_shares: self.engine().is_some_and(|engine| {
+                ["session/shares/", "public/"].iter().any(|shelf| !engine.keys(shelf).is_empty())
+            }),
             has_uncertified_outcome: self.has_uncertified_outcome(),
             accusations: accusations.into_iter().map(Into::into).collect(),
             approved: self.orders().handover,

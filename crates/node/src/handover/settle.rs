@@ -1,0 +1,140 @@
+//! Makes the archive, the folder and the view agree on the rosters.
+//!
+//! A switch has one commit point, when the new term enters the archive. [`settle`] repeats
+//! whatever follows it at every start.
+
+use super::{
+    lineage::{Lineage, proven_terms},
+    reconcile::{Found, Misfit, Reconciled},
+};
+use crate::{
+    Error, Folder,
+    api::Term,
+    archive::{ACCUSATIONS, BANK},
+    hub::{Approved, Hub},
+    upgrade::Trial,
+};
+use std::{collections::BTreeSet, fs, sync::Arc};
+use tidewater_base::{Digest, Identity, Roster};
+use tidewater_protocol::AnyTransfer;
+
+/// Returns the lineage, and this bank's place in the roster in service.
+pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identity>), Error> {
+    let (folder, view) = (&hub.folder, hub.view());
+    let name_of = |own: &Identity| own.roster.cards()[own.me].name.clone();
+    let found = Found {
+        written: folder.roster()?.into(),
+        // A damaged history proves nothing, and is written anew.
+        history: folder.history().unwrap_or_default(),
+        keeper: hub.archive.transact(|disk| BANK.get(disk, &()))?,
+        results: &view.results,
+        stores: stores(folder)?,
+        name_in: &|roster| Ok(folder.identity_in(roster.clone())?.as_ref().map(name_of)),
+    };
+    let saved = hub.archive.terms()?;
+    let Reconciled { lineage, next, is_older_than_files } =
+        found.reconcile(saved.clone()).map_err(|misfit| refusal(folder, misfit))?;
+
+    if lineage.terms != saved {
+        hub.archive.set_terms(&lineage.terms)?;
+    }
+    if !lineage.inherits() {
+        trial.erase_earlier()?;
+        erase_stores(folder, |store| lineage.past().any(|(roster, _)| roster.id() == store))?;
+    }
+    let identity = folder.identity_in(lineage.current().clone())?;
+    // The earlier release could not read them.
+    if !trial.is_on() && !is_older_than_files {
+        let terms = if identity.is_some() { &lineage.terms } else { proven_terms(&lineage.terms) };
+        let last = &lineage.rosters[terms.len() - 1];
+        if found.written.id() != last.id() {
+            folder.set_roster(last)?;
+        }
+        folder.set_history(terms)?;
+    }
+    let bank = identity.as_ref().map(name_of);
+    if let Some(bank) = bank.as_ref().filter(|_| bank != found.keeper) {
+        hub.archive.transact(|disk| BANK.put(disk, &(), bank))?;
+    }
+    publish(hub, &lineage, next)?;
+    Ok((lineage, identity))
+}
+
+fn refusal(folder: &Folder, misfit: Misfit) -> Error {
+    let cause = match misfit {
+        Misfit::Unreadable(cause) => return cause,
+        Misfit::NoCard => return folder.no_card().into(),
+        Misfit::Keeper(keeper) => format!(
+            "it belongs to the member {keeper:?}. Restore this bank's own, or move it away to start afresh"
+        ),
+        Misfit::Roster(roster) => format!(
+            "it belongs to roster {} of {:?}, not to the one in roster.json. Restore that file, or \
+             move this folder away to start afresh",
+            roster.id(),
+            roster.name()
+        ),
+    };
+    Error::file(folder.data_path(), cause)
+}
+
+/// Shows the rest of the node the lineage, and the roster that is to follow it.
+fn publish(hub: &Hub, lineage: &Lineage, next: Option<Term>) -> Result<(), Error> {
+    let current = lineage.current().id();
+    let old_liars = hub.archive.transact(|disk| ACCUSATIONS.get(disk, &current))?;
+    let approved = next.or(hub.archive.approved_term()?);
+    let successor = approved.filter(|term| term.roster.predecessor == Some(current));
+    let successor = successor.and_then(|term| {
+        let roster = Arc::new(term.roster.roster().ok()?);
+        Some(Arc::new(Approved { roster, term }))
+    });
+    let ended = |is_wanted: fn(&Roster, Option<&AnyTransfer>) -> bool| {
+        let transfers = lineage.past().map(|(old, next)| (old, next.succession.as_ref()));
+        let wanted =
+            transfers.filter(move |(old, end)| is_wanted(old, end.map(|it| &it.statement)));
+        wanted.map(|(old, _)| old.clone())
+    };
+    let with_results = ended(|old, end| end.is_none_or(|end| end.last() != old.id()));
+    let unlisted = ended(|_, end| match end {
+        Some(AnyTransfer::Earlier(own)) => own.names.is_none(),
+        end => end.is_none(),
+    });
+    hub.update(|view| {
+        view.with_results = Arc::new(with_results.collect());
+        view.unlisted = Arc::new(unlisted.map(|roster| roster.id()).collect());
+        view.successor = successor;
+        view.awaits_transfer = lineage.awaits_transfer();
+        view.rosters = Arc::new(lineage.rosters.iter().map(|roster| roster.id()).collect());
+        view.old_liars = old_liars.unwrap_or_default().into();
+    });
+    Ok(())
+}
+
+/// Commits to the next term.
+pub(super) fn switch(hub: &Hub, old: Digest, next: Term) -> Result<(), Error> {
+    let transfer = &next.succession.as_ref().expect("only a proven term is switched to").statement;
+    // Only now is it sure that no other roster that was founded here will ever serve.
+    erase_stores(&hub.folder, |store| store != old && store != transfer.successor())?;
+    let mut terms = hub.archive.terms()?;
+    terms.push(next);
+    Ok(hub.archive.set_terms(&terms)?)
+}
+
+/// The rosters that have a store in the data folder.
+fn stores(folder: &Folder) -> Result<BTreeSet<Digest>, Error> {
+    let data = folder.data_path();
+    let mut stores = BTreeSet::new();
+    for entry in fs::read_dir(&data).map_err(|cause| Error::io(&data, cause))? {
+        let name = entry.map_err(|cause| Error::io(&data, cause))?.file_name();
+        let mut roster = Digest::default();
+        let decoded = hex::decode_to_slice(name.as_encoded_bytes(), &mut roster.0);
+        stores.extend(decoded.ok().map(|()| roster).filter(|it| name == *it.to_string()));
+    }
+    Ok(stores)
+}
+
+fn erase_stores(folder: &Folder, is_spent: impl Fn(Digest) -> bool) -> Result<(), Error> {
+    let spent = stores(folder)?.into_iter().filter(|roster| is_spent(*roster));
+    spent
+        .map(|roster| folder.store_path(roster))
+        .try_for_each(|store| fs::remove_dir_all(&store).map_err(|cause| Error::io(&store, cause)))
+}
