@@ -224,6 +224,20 @@ fn the_next_ledger_has_the_names_and_the_decisions_of_those_that_stay_and_no_lat
     assert_eq!(next.decisions.get("bank-001", &Subject::Roster), None);
 }
 
+/// The fourth release's transfer had room for 685 words of each of seven banks.
+#[test]
+fn a_vote_crosses_a_change_that_drops_hundreds_of_nights() {
+    let mut bench = Bench::open(0);
+    bench.cancel("night", 1..2);
+    let names = Vec::from_iter((0..700).map(|day| format!("night-{day}")));
+    names.iter().for_each(|name| drop(bench.approve(name, 0..5)));
+    bench.choose_successor();
+    let next = Ledger::starting_from(&successor_of(&bench), bench.ledger.lasting().unwrap());
+    let approval = |name: &str| next.decisions.get("bank-001", &Subject::Approval(name.into()));
+    assert!(approval("night").is_some_and(|it| it.ended), "the vote is lost");
+    assert!(names.iter().all(|name| approval(name).is_some_and(|it| !it.ended)));
+}
+
 #[test]
 fn a_member_signs_only_what_it_has_saved_and_a_newcomer_takes_no_other_state() {
     let mut bench = Bench::open(0);
