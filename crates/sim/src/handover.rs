@@ -13,17 +13,27 @@ use tidewater_protocol::{
     membership::{Change, Command, HandoverPhase, Stage},
 };
 
-const SUCCESSOR: Digest = Digest([7; 32]);
 /// How often operators look at their nodes.
 const POLL: Duration = ms(500);
 
 /// Runs a scenario as a roster's term. Odd seeds start with the founding.
 pub fn term(mut scenario: Scenario) -> Result<Report, Breach> {
     scenario.founding = scenario.seed % 2 == 1;
+    let change = Change { successor: Digest([7; 32]), at: None };
+    end_epoch(&mut World::new(scenario), change, &mut |_| Ok(true))
+}
+
+/// Runs a world until it has certified a change. `look` has a turn whenever the operators do, and says
+/// whether the epoch may end.
+pub(crate) fn end_epoch(
+    world: &mut World,
+    change: Change,
+    look: &mut dyn FnMut(&mut World) -> Result<bool, Breach>,
+) -> Result<Report, Breach> {
+    let scenario = &world.scenario;
     let nights = scenario.nights.len();
     let honest = scenario.honest();
     let at_once = scenario.committee.quorum() - scenario.corrupt.len() - 1;
-    let mut world = World::new(scenario);
     let mut wavering = PartySet::default();
     let mut turns = honest.iter().cycle();
     let mut withdrawals = 0;
@@ -32,7 +42,7 @@ pub fn term(mut scenario: Scenario) -> Result<Report, Breach> {
         Some(session) => session.accepted().any(|input| honest.contains(input.dealer)),
         None => Milestone::Over.is_reached(world.ledger(), night),
     };
-    while !(0..nights).all(|night| is_safe(&world, night)) {
+    while !look(world)? || !(0..nights).all(|night| is_safe(world, night)) {
         let logged = |party: &Party| {
             world.ledger().handovers.of(*party).is_some_and(|own| own.stage == Stage::Ready)
         };
@@ -45,17 +55,18 @@ pub fn term(mut scenario: Scenario) -> Result<Report, Breach> {
         }
         withdrawals += (wavering & counted).len() as u64;
         wavering = wavering - counted;
-        world.operate(wavering | world.scenario.corrupt)?;
+        world.operate(change, wavering | world.scenario.corrupt)?;
         let early = || "a successor was chosen that no quorum approved at once".into();
         Promise::Agreement.require(world.ledger().successor.is_none(), early)?;
     }
     let is_signed =
         |world: &World, party| matches!(world.stage(party), Some(HandoverPhase::Certified(_)));
-    while !world.plots.is_empty() || !world.present().iter().all(|party| is_signed(&world, party)) {
-        world.operate(world.scenario.committee.all())?;
+    while !world.plots.is_empty() || !world.present().iter().all(|party| is_signed(world, party)) {
+        world.operate(change, world.scenario.committee.all())?;
+        look(world)?;
     }
     let mut report = world.finish()?;
-    world.present().iter().try_for_each(|party| world.check_succession(party))?;
+    world.present().iter().try_for_each(|party| world.check_succession(party, change.successor))?;
     report.tally.add("rosters founded", world.scenario.founding.into());
     report.tally.add("approvals withdrawn", withdrawals);
     report.tally.count("handovers");
@@ -63,7 +74,7 @@ pub fn term(mut scenario: Scenario) -> Result<Report, Breach> {
 }
 
 impl World {
-    fn stage(&self, party: Party) -> Option<HandoverPhase> {
+    pub(crate) fn stage(&self, party: Party) -> Option<HandoverPhase> {
         Some(self.status(party)?.handover?.stage)
     }
 
@@ -75,21 +86,21 @@ impl World {
         drop(self.command(party, start.into()));
     }
 
-    fn keeps_disk(&self, party: Party) -> bool {
+    pub(crate) fn keeps_disk(&self, party: Party) -> bool {
         let mut steps = self.scenario.plots.iter().flatten();
         !steps.any(|step| matches!(step, crate::Step::Lose(whose, _) if *whose == party))
     }
 
     /// Has these parties approve the successor, and the others withdraw, and then waits a little.
-    fn operate(&mut self, willing: PartySet) -> Result<(), Breach> {
+    fn operate(&mut self, change: Change, willing: PartySet) -> Result<(), Breach> {
         for party in self.scenario.committee.all().iter() {
             // A node that is down or catching up is asked again.
             match (willing.contains(party), self.stage(party)) {
                 (true, None) => {
-                    self.approve_change(party, Change { successor: SUCCESSOR, at: None })
+                    self.approve_change(party, change)
                 }
                 (true, Some(HandoverPhase::Founding)) => {
-                    drop(self.command(party, Command::Founded(SUCCESSOR).into()))
+                    drop(self.command(party, Command::Founded(change.successor).into()))
                 }
                 (false, Some(HandoverPhase::Founding | HandoverPhase::Proposed)) => {
                     drop(self.command(party, decisions::Command::End(Subject::Roster).into()))
@@ -100,7 +111,7 @@ impl World {
         self.run_for(POLL)
     }
 
-    fn check_succession(&mut self, party: Party) -> Result<(), Breach> {
+    fn check_succession(&mut self, party: Party, successor: Digest) -> Result<(), Breach> {
         let roster = self.identity(party).roster.clone();
         let results =
             (0..self.scenario.nights.len()).filter_map(|night| self.delivery(party, night));
@@ -108,7 +119,7 @@ impl World {
         let last = last.map_or(roster.id(), |verdict| verdict.digest());
         let holds = matches!(self.stage(party), Some(HandoverPhase::Certified(signed))
             if signed.verify(&roster).is_ok()
-                && (signed.statement.successor, signed.statement.last) == (SUCCESSOR, last));
+                && (signed.statement.successor, signed.statement.last) == (successor, last));
         Promise::Order.require(holds, || format!("party {party} lacks the right succession"))
     }
 }

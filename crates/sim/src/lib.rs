@@ -9,6 +9,7 @@ mod check;
 mod client;
 mod diagnosis;
 mod draw;
+pub mod epochs;
 mod filer;
 mod founding;
 pub mod handover;

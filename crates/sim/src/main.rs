@@ -2,7 +2,7 @@
 
 use clap::{Parser, Subcommand};
 use std::{ops::Range, process::ExitCode, time::Instant};
-use tidewater_sim::{Breach, Mix, Report, Scenario, World, campaign, handover};
+use tidewater_sim::{Breach, Mix, Report, Scenario, World, campaign, epochs};
 
 /// Runs simulated nights, and prints those that break a promise.
 #[derive(Parser)]
@@ -32,7 +32,7 @@ enum Campaign {
         /// The largest consortium.
         #[arg(long, default_value_t = 13, value_parser = clap::value_parser!(u8).range(4..))]
         largest: u8,
-        /// End each run with a change of roster, and start every other one with the founding.
+        /// Make each run four epochs, each with its own founding and faults.
         #[arg(long)]
         handover: bool,
     },
@@ -52,9 +52,9 @@ impl Arguments {
 
     fn run(&self, case: u64) -> Result<Report, Breach> {
         match self.campaign {
-            Campaign::Seeds { mix, largest, handover } => {
-                let scenario = Scenario::draw(case, mix, 4..=largest.into());
-                if handover { handover::term(scenario) } else { World::new(scenario).finish() }
+            Campaign::Seeds { mix, largest, handover: true } => epochs::drawn(case, mix, 4..=largest.into()),
+            Campaign::Seeds { mix, largest, handover: false } => {
+                World::new(Scenario::draw(case, mix, 4..=largest.into())).finish()
             }
             Campaign::Writes => campaign::crash_at_write(case),
         }

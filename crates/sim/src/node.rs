@@ -1,6 +1,6 @@
 //! One party's host: its two disks, and the process that runs on them while it is up.
 
-use crate::{Scenario, client::Errand, founding::founded, ms, spool::Spool, uplink::Uplink};
+use crate::{Scenario, client::Errand, epochs::Epoch, founding::founded, ms, spool::Spool, uplink::Uplink};
 use bytes::Bytes;
 use std::{cell::Cell, time::Duration};
 use tidewater_base::{Disk, Identity, MemoryDisk, Party, PartySet, Secrets};
@@ -86,12 +86,12 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn new(scenario: &Scenario, party: Party) -> Self {
-        let (identity, image) = founded(scenario.committee.n)[party].clone();
+    pub fn new(scenario: &Scenario, epoch: &Epoch, party: Party) -> Self {
+        let image = founded(scenario.committee.n)[party].1.clone();
         let log_disk = if scenario.founding { MemoryDisk::default() } else { image };
-        let disks = [log_disk, MemoryDisk::default()];
+        let disks = [log_disk, epoch.disks[party].clone()];
         Self {
-            identity,
+            identity: epoch.members[party].clone(),
             backup: disks.clone(),
             disks,
             spool: Spool::default(),
@@ -111,7 +111,7 @@ impl Node {
         }
     }
 
-    pub fn start(&mut self, scenario: &Scenario, now: Duration, entropy: [[u8; 32]; 2]) {
+    pub fn start(&mut self, scenario: &Scenario, epoch: &Epoch, now: Duration, entropy: [[u8; 32]; 2]) {
         let [log_disk, engine_disk] = &mut self.disks;
         let own = &self.identity;
         let mut known = own.clone();
@@ -130,6 +130,8 @@ impl Node {
                 Box::new(scenario.victim.into_iter().fold(liar, Liar::against))
             }
         };
+        let mut engine_inbox = epoch.preamble(own.me);
+        engine_inbox.extend(self.spool.refill(self.spool.uploads()));
         self.process = Some(Process {
             log: FoundedLog::new(own.clone(), Config::tiny(), entropy[1], log_disk),
             engine,
@@ -139,7 +141,7 @@ impl Node {
             started: now,
             wall: Cell::default(),
             log_inbox: Vec::new(),
-            engine_inbox: self.spool.refill(self.spool.uploads()),
+            engine_inbox,
             commands: Vec::new(),
             due: [None; 2],
         });

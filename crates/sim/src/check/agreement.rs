@@ -29,9 +29,9 @@ pub(crate) struct Agreement {
 }
 
 impl Agreement {
-    pub fn new(roster: Arc<Roster>) -> Self {
+    pub fn new(roster: Arc<Roster>, ledger: Ledger) -> Self {
         Self {
-            ledger: Ledger::new(roster.committee()),
+            ledger,
             roster,
             sealed: Vec::new(),
             ids: BTreeMap::new(),

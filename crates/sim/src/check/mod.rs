@@ -9,7 +9,7 @@ mod results;
 mod revisions;
 
 use crate::{
-    Loss, Machine, Scenario, client::Client, founding::founded, node::Node, world::filers::Register,
+    Loss, Machine, Scenario, client::Client, epochs::Epoch, node::Node, world::filers::Register,
 };
 use agreement::Agreement;
 use bytes::Bytes;
@@ -125,12 +125,12 @@ pub(crate) struct Checkers {
 }
 
 impl Checkers {
-    pub fn new(scenario: &Scenario) -> Self {
-        let roster = founded(scenario.committee.n)[0].0.roster.clone();
+    pub fn new(scenario: &Scenario, epoch: &Epoch) -> Self {
+        let roster = epoch.members[0].roster.clone();
         let filers = filers::Filers::new(scenario);
         Self {
             honest: scenario.honest(),
-            agreement: Agreement::new(roster),
+            agreement: Agreement::new(roster, epoch.ledger.clone()),
             privacy: Privacy::new(scenario, filers.cheats.clone()),
             filers,
             revisions: Default::default(),

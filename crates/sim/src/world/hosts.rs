@@ -214,7 +214,7 @@ impl World {
         if self.nodes[party].outages > 0 {
             return;
         }
-        self.nodes[party].start(&self.scenario, self.now, self.dice.random());
+        self.nodes[party].start(&self.scenario, &self.epoch, self.now, self.dice.random());
         self.rouse(party, Machine::Log, self.now);
         for peer in self.peers(party) {
             let delay = self.network.delay(&mut self.dice, party, peer);

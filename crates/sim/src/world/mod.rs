@@ -12,13 +12,14 @@ use crate::{
     check::Checkers,
     client::Client,
     diagnosis::diagnose,
+    epochs::Epoch,
     ms,
     network::Network,
     node::Node,
     plot::{Dam, Plot},
 };
 use rand::SeedableRng;
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tidewater_base::{Digest, Party, PartySet};
 use tidewater_protocol::{Ledger, Status};
 
@@ -55,6 +56,7 @@ type Snare = Box<dyn FnMut(&Packet) -> bool>;
 /// A run in progress.
 pub struct World {
     pub(crate) scenario: Scenario,
+    pub(crate) epoch: Arc<Epoch>,
     pub(crate) nodes: Vec<Node>,
     pub(crate) clients: Vec<Client>,
     deciders: Vec<deciders::Decider>,
@@ -103,11 +105,16 @@ pub struct Report {
 impl World {
     /// Starts every party.
     pub fn new(scenario: Scenario) -> Self {
+        let epoch = Epoch::first(scenario.committee.n);
+        Self::starting(scenario, epoch.into())
+    }
+
+    pub(crate) fn starting(scenario: Scenario, epoch: Arc<Epoch>) -> Self {
         let n = scenario.committee.n;
         let mut dice = Dice::seed_from_u64(scenario.seed);
         let plot = |steps: &Vec<_>| Plot { steps: steps.clone().into(), since: Duration::ZERO };
         let mut world = Self {
-            nodes: (0..n).map(|party| Node::new(&scenario, party)).collect(),
+            nodes: (0..n).map(|party| Node::new(&scenario, &epoch, party)).collect(),
             clients: (0..n).map(|party| Client::new(&scenario, party)).collect(),
             deciders: (0..n).map(|party| deciders::Decider::new(&scenario, party)).collect(),
             registers: (0..scenario.nights.len())
@@ -116,7 +123,7 @@ impl World {
             plots: scenario.plots.iter().map(plot).collect(),
             dams: Vec::new(),
             silent: PartySet::default(),
-            checkers: Checkers::new(&scenario),
+            checkers: Checkers::new(&scenario, &epoch),
             network: Network::new(n, scenario.weather, &mut dice),
             dice,
             now: Duration::ZERO,
@@ -133,6 +140,7 @@ impl World {
             writes: 0,
             trace: Digest::hasher("tidewater 1 simulation trace"),
             scenario,
+            epoch,
         };
         (0..n).for_each(|party| world.restart(party));
         // A scenario's times count from when its consortium is ready, unless it has to be founded.
@@ -213,8 +221,9 @@ impl World {
                 && status.delivered == self.checkers.agreement.sealed
                 && self.clients[party].is_settled()
         };
+        let has_opened = |night| self.ledger().names.contains(&Scenario::name(night));
         self.plots.is_empty()
-            && self.ledger().names.opened().len() == self.scenario.nights.len()
+            && (0..self.scenario.nights.len()).all(has_opened)
             && self.ledger().sessions.is_empty()
             && !self.queue.values().any(|event| matches!(event, Event::Restart(_)))
             && self.present().iter().all(has_all)

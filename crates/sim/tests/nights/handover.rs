@@ -4,10 +4,10 @@ use crate::*;
 use tidewater_base::Digest;
 use tidewater_protocol::{
     Ending,
-    decisions::{self, Subject},
+    decisions::{self, Row, Subject},
     membership::{Change, Command, HandoverPhase, LAPSE, Stage},
 };
-use tidewater_sim::{Milestone, Mix, Traffic, campaign, handover::term};
+use tidewater_sim::{Milestone, Mix, Traffic, campaign, epochs, handover::term};
 
 const NEXT: Digest = Digest([7; 32]);
 const CHANGE: Change = Change { successor: NEXT, at: None };
@@ -149,4 +149,31 @@ fn whole_terms_under_every_fault_break_no_promise() {
     for path in ["rosters founded", "approvals withdrawn", "empty disks", "liars caught"] {
         assert!(summary.tally.of(path) > 0, "no {path} in {:?}", summary.tally);
     }
+}
+
+#[test]
+fn epochs_under_every_fault_never_overlap_and_lower_no_revision() {
+    let summary = campaign::run(0..8, 2, |seed| epochs::drawn(seed, Mix::All, 4..=5), |_, _| ());
+    assert!(summary.failed.is_empty(), "{:#?}", summary.failed);
+    for path in [
+        "switches without the state",
+        "endings in a closed epoch",
+        "changes with a time",
+        "old jobs refused",
+        "empty disks",
+        "old disks",
+        "liars caught",
+    ] {
+        assert!(summary.tally.of(path) > 0, "no {path} in {:?}", summary.tally);
+    }
+}
+
+#[test]
+fn a_thousand_decisions_of_each_bank_cross_three_epochs() -> Outcome {
+    let (report, ledger) = epochs::run(vec![Scenario::calm(4, 1, &[SUMS]); 4], 1000, 8)?;
+    assert_eq!(report.tally.of("handovers"), 3);
+    let tokens = |(_, row): (_, &Row)| row.iter().filter(|(it, _)| matches!(it, Subject::Token(_))).count();
+    // The newcomer may have had no epoch to take its own in.
+    assert!(ledger.decisions.rows().map(tokens).filter(|count| *count == 1000).count() >= 3);
+    Ok(())
 }

@@ -1,0 +1,320 @@
+//! A consortium through several epochs, each of which is a [`World`] with faults of its own.
+//!
+//! A party takes its archive into the next epoch at its own moment: with its own certificate, or as soon as
+//! any party has one, as a node does that hears of it. The old world runs on regardless, as it would for
+//! laggards and liars, and is tempted to serve. All along, operators grant and end tokens, and repeat old jobs.
+
+use crate::{
+    Breach, Dice, Fate, Machine, Mix, Night, Promise, Report, Scenario, Step, Tally, World,
+    founding::founded, handover::end_epoch, ms, network::up_to, set,
+};
+use rand::{Rng, SeedableRng};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use tidewater_base::{Digest, Disk, Identity, MemoryDisk, Party, Revision, Roster};
+use tidewater_protocol::{
+    Command, Cutoff, EpochChange, Input, Ledger, Proposal, Reply, Statement, Term,
+    decisions::{self, Decision, Subject, Value},
+    ledger::Lasting,
+    membership::{Change, HandoverPhase},
+};
+
+/// What a world starts from.
+pub(crate) struct Epoch {
+    pub members: Vec<Identity>,
+    /// Each member's disk for its engine.
+    pub disks: Vec<MemoryDisk>,
+    pub ledger: Ledger,
+    /// Each earlier roster with its end, oldest first.
+    pub past: Vec<(Arc<Roster>, EpochChange)>,
+}
+
+impl Epoch {
+    pub fn first(n: usize) -> Self {
+        let members = Vec::from_iter(founded(n).iter().map(|(own, _)| own.clone()));
+        let ledger = Ledger::new(members[0].committee());
+        Self { members, disks: vec![MemoryDisk::default(); n], ledger, past: Vec::new() }
+    }
+
+    /// What a member's driver tells its engine of the earlier epochs, at each start.
+    pub fn preamble(&self, party: Party) -> Vec<Input> {
+        let Some((_, change)) = self.past.last() else { return Vec::new() };
+        let term = |(roster, end): &(Arc<Roster>, EpochChange)| {
+            let Identity { roster, me, secrets, .. } =
+                Identity::new(roster.clone(), self.members[party].secrets.clone())?;
+            Some(Term { roster, me, secrets: Some(secrets), last: Some(end.last), unpad: None })
+        };
+        let past = self.past.iter().filter_map(term).collect();
+        let rosters = self.past.iter().map(|(roster, _)| roster).chain([&self.members[0].roster]);
+        let lineage = Input::Lineage(rosters.cloned().collect());
+        vec![lineage, Input::Past(past), Input::Begin(change.clone().into())]
+    }
+}
+
+/// The operators of all banks, and what the checks remember from one epoch to the next.
+struct Operators {
+    dice: Dice,
+    /// How many tokens' names each bank uses.
+    names: usize,
+    /// How many commands each gives at a look.
+    pace: usize,
+    /// By bank, how many it has given.
+    given: BTreeMap<String, usize>,
+    /// The last that any ledger has had of each bank's decisions.
+    logged: BTreeMap<(String, Subject), Decision>,
+    /// The endings that nodes have taken, and whose disks have not been lost since.
+    ended: BTreeMap<(String, Subject), Revision>,
+    /// By bank, its archive as it was when it left the present epoch.
+    archives: BTreeMap<String, MemoryDisk>,
+    tally: Tally,
+}
+
+/// What a seed draws: three changes of roster, of which one replaces a member, with the faults of `mix`.
+pub fn drawn(seed: u64, mix: Mix, sizes: RangeInclusive<usize>) -> Result<Report, Breach> {
+    let n = Scenario::draw(seed, mix, sizes).committee.n;
+    let scenarios = (0..4).map(|epoch| Scenario::draw(4 * seed + epoch, mix, n..=n));
+    run(scenarios.collect(), 4, 1).map(|(report, _)| report)
+}
+
+/// Runs each scenario as an epoch, and returns the last ledger too. Each bank decides on so many
+/// `names` in the first, at this `pace`, and on the same again in the others.
+pub fn run(scenarios: Vec<Scenario>, names: usize, pace: usize) -> Result<(Report, Ledger), Breach> {
+    let (n, count) = (scenarios[0].committee.n, scenarios.len());
+    let mut dice = Dice::seed_from_u64(scenarios[0].seed);
+    let replaces_at = dice.random_range(0..count - 1);
+    let (given, logged, ended, archives, tally) = Default::default();
+    let mut operators = Operators { dice, names, pace, given, logged, ended, archives, tally };
+    let (mut epoch, mut nights) = (Epoch::first(n), Vec::new());
+    for (number, scenario) in scenarios.into_iter().enumerate() {
+        let scenario = operators.after(scenario, &nights, number > 0);
+        nights = scenario.nights.clone();
+        let epoch_now = Arc::new(epoch);
+        let mut world = World::starting(scenario, epoch_now.clone());
+        if number + 1 == count {
+            let mut report = world.finish()?;
+            operators.check(&mut world)?;
+            operators.check_endings(&world)?;
+            operators.add(&report.tally);
+            report.tally = operators.tally;
+            return Ok((report, world.ledger().clone()));
+        }
+        let members = successors(&epoch_now.members, number == replaces_at);
+        epoch = operators.hand_over(&mut world, &epoch_now, members)?;
+    }
+    unreachable!("there is a last epoch")
+}
+
+/// The members of the next roster. If one is replaced it is the first, so that every position moves.
+fn successors(old: &[Identity], replaces: bool) -> Vec<Identity> {
+    let (roster, n) = (&old[0].roster, old.len());
+    let newcomer = Identity::for_tests(n + 1, 0).pop().filter(|_| replaces);
+    let members = Vec::from_iter(old[usize::from(replaces)..].iter().cloned().chain(newcomer));
+    let cards = members.iter().map(|own| own.roster.cards()[own.me].clone()).collect();
+    let next = Arc::new(Roster::new(roster.name(), Some(roster.id()), cards).expect("distinct cards"));
+    members.into_iter().map(|own| Identity::new(next.clone(), own.secrets).expect("a member")).collect()
+}
+
+fn bank(world: &World, party: Party) -> String {
+    world.identity(party).roster.cards()[party].name.clone()
+}
+
+/// Whether a decision is as late as another.
+fn reaches(now: Decision, before: Decision) -> bool {
+    (now.revision, now.ended) >= (before.revision, before.ended)
+}
+
+impl Operators {
+    fn add(&mut self, tally: &Tally) {
+        tally.0.iter().for_each(|(what, count)| self.tally.add(what, *count));
+    }
+
+    /// A scenario whose nights come after those that are over, and whose parties arrive one by one.
+    fn after(&mut self, mut scenario: Scenario, earlier: &[Night], is_later: bool) -> Scenario {
+        let all = scenario.committee.all();
+        let over = |night: &Night| Night {
+            fate: Fate::Cancelled(all, ms(0)),
+            banks: vec![Default::default(); night.banks.len()],
+            filers: Vec::new(),
+            ..night.clone()
+        };
+        scenario.nights.splice(..0, earlier.iter().map(over));
+        for step in scenario.plots.iter_mut().flatten() {
+            if let Step::Until(night, _)
+            | Step::Cancel(night, _)
+            | Step::Relent(night, _)
+            | Step::Relented(night, _)
+            | Step::Abandon(night, _)
+            | Step::Resume(night, _) = step
+            {
+                *night += earlier.len();
+            }
+        }
+        scenario.founding = is_later || scenario.seed % 8 == 4;
+        // Those jobs forget all at the end of a world.
+        scenario.decides = false;
+        for party in all.iter().filter(|_| is_later) {
+            let (own, late) = (set([party]), up_to(&mut self.dice, ms(10_000)));
+            scenario.plots.push(vec![Step::Crash(own), Step::Wait(late), Step::Restart(own)]);
+        }
+        scenario
+    }
+
+    /// Runs an epoch to its end, and returns the next.
+    fn hand_over(&mut self, world: &mut World, old: &Epoch, members: Vec<Identity>) -> Result<Epoch, Breach> {
+        let (roster, next) = (old.members[0].roster.clone(), members[0].roster.clone());
+        let mut signed: Option<EpochChange> = None;
+        let at = self.dice.random_ratio(1, 3).then(|| self.dice.random_range(0..240));
+        self.tally.add("changes with a time", at.is_some().into());
+        let report = end_epoch(world, Change { successor: next.id(), at }, &mut |world| {
+            self.check(world)?;
+            self.decide(world);
+            self.follow(world, &mut signed)?;
+            Ok(self.given.values().all(|given| *given >= self.names || self.pace == 1))
+        })?;
+        self.add(&report.tally);
+        self.follow(world, &mut signed)?;
+        let change = signed.expect("the epoch has ended");
+        world.scenario.committee.all().iter().for_each(|party| self.switch(world, party));
+        tempt(world, &change)?;
+
+        let lasting = Lasting::decode(&world.ledger().lasting().expect("it is closed").encode());
+        let ledger = Ledger::starting_from(&next, lasting.expect("it decodes"));
+        let mut archives = std::mem::take(&mut self.archives);
+        let disks = next.cards().iter().map(|card| archives.remove(&card.name).unwrap_or_default());
+        let disks = Vec::from_iter(disks);
+        let stays = |bank: &String| next.cards().iter().any(|card| card.name == *bank);
+        self.logged.retain(|(bank, _), _| stays(bank));
+        self.ended.retain(|(bank, _), _| stays(bank));
+        Ok(Epoch { members, disks, ledger, past: [&old.past[..], &[(roster, change)]].concat() })
+    }
+
+    /// Has each honest bank that is still in this epoch give its next commands.
+    fn decide(&mut self, world: &mut World) {
+        for party in world.scenario.honest().iter() {
+            let bank = bank(world, party);
+            for _ in 0..self.pace {
+                let given = self.given.entry(bank.clone()).or_default();
+                // An idle log must end a run whose nights have stalled.
+                let is_due = *given < self.names || world.ledger().successor.is_some() || self.dice.random_ratio(1, 50);
+                if !is_due || self.archives.contains_key(&bank) {
+                    break;
+                }
+                let subject = Subject::Token(format!("token-{}", *given % self.names));
+                // A number that is drawn afresh is as often an old job's as a new one's.
+                let revision = Revision::new(self.dice.random_range(1..=2 + *given as u64 / 8));
+                let grant = Value::Digest(Digest::of("tidewater 1 simulated token", given));
+                let command = match self.dice.random_bool(0.5) && *given % self.names < 8 {
+                    true => decisions::Command::Start(subject, revision.expect("not 0"), grant),
+                    false => decisions::Command::End(subject),
+                };
+                match world.command(party, command.into()) {
+                    Ok(Reply::Posted(subject, posted)) => {
+                        *given += 1;
+                        if posted.ended && world.keeps_disk(party) {
+                            let revision = self.ended.entry((bank.clone(), subject)).or_default();
+                            *revision = posted.revision.max(*revision);
+                            self.tally.add("endings in a closed epoch", world.ledger().is_closed().into());
+                        }
+                    }
+                    Err(tidewater_protocol::Refusal::Overruled(..)) => self.tally.count("old jobs refused"),
+                    Ok(_) | Err(_) => {}
+                }
+            }
+        }
+    }
+
+    /// No ledger lowers a revision or undoes an ending, and no node that takes commands shows less than the last epoch had.
+    fn check(&mut self, world: &mut World) -> Result<(), Breach> {
+        let decisions = &world.ledger().decisions;
+        for ((bank, subject), before) in &self.logged {
+            let is_kept = decisions.get(bank, subject).is_some_and(|now| reaches(now, *before));
+            Promise::Agreement.require(is_kept, || format!("the {subject} of {bank} is lower than {before:?}"))?;
+        }
+        for party in world.scenario.honest().iter() {
+            let bank = bank(world, party);
+            let tokens = decisions.of(&bank);
+            let tokens = tokens.iter().filter(|(subject, _)| matches!(subject, Subject::Token(_)));
+            self.logged.extend(tokens.map(|(subject, it)| ((bank.clone(), subject.clone()), it)));
+            if !world.keeps_disk(party) {
+                self.ended.retain(|(whose, _), _| *whose != bank);
+            }
+            let Some(status) = world.status(party).filter(|status| status.active) else { continue };
+            let first = world.epoch.ledger.decisions.of(&bank);
+            for (subject, before) in first.iter().filter(|(it, _)| matches!(it, Subject::Token(_))) {
+                let is_kept = status.decisions.logged(subject).is_some_and(|now| reaches(now, before));
+                Promise::Agreement.require(is_kept, || format!("party {party} has lost its {subject}"))?;
+            }
+        }
+        // A liar's engine is its own business.
+        self.ended.retain(|(whose, _), _| world.scenario.corrupt.iter().all(|it| bank(world, it) != *whose));
+        self.logged.retain(|(whose, _), _| world.scenario.corrupt.iter().all(|it| bank(world, it) != *whose));
+        Ok(())
+    }
+
+    /// Every ending that a node took is in the ledger, once that node has nothing left to do.
+    fn check_endings(&self, world: &World) -> Result<(), Breach> {
+        let present = Vec::from_iter(world.present().iter().map(|party| bank(world, party)));
+        self.ended.iter().filter(|((bank, _), _)| present.contains(bank)).try_for_each(|((bank, subject), revision)| {
+            let logged = world.ledger().decisions.get(bank, subject);
+            let has_it = logged.is_some_and(|now| reaches(now, Decision::end(*revision)));
+            Promise::Acceptance.require(has_it, || format!("{bank} ended its {subject}, which is {logged:?}"))
+        })
+    }
+
+    /// Checks that every certificate is for the closed ledger's state, and lets parties follow one.
+    fn follow(&mut self, world: &mut World, signed: &mut Option<EpochChange>) -> Result<(), Breach> {
+        for party in world.scenario.committee.all().iter() {
+            let has_own = match world.stage(party) {
+                Some(HandoverPhase::Certified(own)) => {
+                    let first = signed.get_or_insert_with(|| own.statement.clone());
+                    let is_same = first.digest() == own.statement.digest();
+                    Promise::Agreement.require(is_same, || "an epoch has two ends".into())?;
+                    true
+                }
+                _ => false,
+            };
+            if signed.is_some() && self.dice.random_ratio(if has_own { 2 } else { 1 }, 3) {
+                self.switch(world, party);
+            }
+        }
+        signed.as_ref().map_or(Ok(()), |change| check_closed(world, change))
+    }
+
+    /// Copies what outlives the epoch from a party's disk, unless it has switched already.
+    fn switch(&mut self, world: &mut World, party: Party) {
+        let bank = bank(world, party);
+        if self.archives.contains_key(&bank) {
+            return;
+        }
+        let mut old = world.nodes[party].disks[Machine::Engine as usize].clone();
+        old.crash();
+        let mut archive = MemoryDisk::default();
+        for key in old.keys("").into_iter().filter(|key| tidewater_protocol::archive::holds(key)) {
+            archive.put(&key, old.get(&key).expect("it is listed"));
+        }
+        archive.commit().expect("memory does not fail");
+        let own = world.identity(party).roster.id();
+        let has_state = tidewater_protocol::membership::STATES.keys(&mut archive).iter().any(|it| it.0 == own);
+        self.tally.add("switches without the state", (!has_state).into());
+        self.archives.insert(bank, archive);
+    }
+}
+
+/// From its first certificate on, an epoch has no session, and its lasting state is the signed one.
+fn check_closed(world: &World, change: &EpochChange) -> Result<(), Breach> {
+    let state = world.ledger().lasting().map(|state| Lasting::digest_of(&state.encode()));
+    Promise::Agreement.require(state == Some(change.state), || "two epochs serve".into())
+}
+
+/// Has every party that is left in an ended epoch approve a night and end a token there.
+fn tempt(world: &mut World, change: &EpochChange) -> Result<(), Breach> {
+    let night = world.scenario.proposal(world.scenario.nights.len() - 1);
+    let night = Proposal { name: "too late".into(), cutoff: Cutoff::Manual, ..night };
+    let ending = (Subject::Token("too late".into()), Decision::end(Revision::FIRST));
+    for party in world.scenario.committee.all().iter() {
+        drop(world.command(party, Command::Approve(night.clone(), Revision::FIRST)));
+        // A liar does not ask whether the ledger still takes decisions.
+        world.cast(party, &decisions::Vote::Decide(ending.0.clone(), ending.1).into());
+    }
+    world.play([Step::Wait(ms(20_000))])?;
+    check_closed(world, change)
+}
