@@ -77,7 +77,11 @@ pub fn drawn(seed: u64, mix: Mix, sizes: RangeInclusive<usize>) -> Result<Report
 
 /// Runs each scenario as an epoch, and returns the last ledger too. Each bank decides on so many
 /// `names` in the first, at this `pace`, and on the same again in the others.
-pub fn run(scenarios: Vec<Scenario>, names: usize, pace: usize) -> Result<(Report, Ledger), Breach> {
+pub fn run(
+    scenarios: Vec<Scenario>,
+    names: usize,
+    pace: usize,
+) -> Result<(Report, Ledger), Breach> {
     let (n, count) = (scenarios[0].committee.n, scenarios.len());
     let mut dice = Dice::seed_from_u64(scenarios[0].seed);
     let replaces_at = dice.random_range(0..count - 1);
@@ -109,8 +113,12 @@ fn successors(old: &[Identity], replaces: bool) -> Vec<Identity> {
     let newcomer = Identity::for_tests(n + 1, 0).pop().filter(|_| replaces);
     let members = Vec::from_iter(old[usize::from(replaces)..].iter().cloned().chain(newcomer));
     let cards = members.iter().map(|own| own.roster.cards()[own.me].clone()).collect();
-    let next = Arc::new(Roster::new(roster.name(), Some(roster.id()), cards).expect("distinct cards"));
-    members.into_iter().map(|own| Identity::new(next.clone(), own.secrets).expect("a member")).collect()
+    let next =
+        Arc::new(Roster::new(roster.name(), Some(roster.id()), cards).expect("distinct cards"));
+    members
+        .into_iter()
+        .map(|own| Identity::new(next.clone(), own.secrets).expect("a member"))
+        .collect()
 }
 
 fn bank(world: &World, party: Party) -> String {
@@ -159,7 +167,12 @@ impl Operators {
     }
 
     /// Runs an epoch to its end, and returns the next.
-    fn hand_over(&mut self, world: &mut World, old: &Epoch, members: Vec<Identity>) -> Result<Epoch, Breach> {
+    fn hand_over(
+        &mut self,
+        world: &mut World,
+        old: &Epoch,
+        members: Vec<Identity>,
+    ) -> Result<Epoch, Breach> {
         let (roster, next) = (old.members[0].roster.clone(), members[0].roster.clone());
         let mut signed: Option<EpochChange> = None;
         let at = self.dice.random_ratio(1, 3).then(|| self.dice.random_range(0..240));
@@ -194,7 +207,9 @@ impl Operators {
             for _ in 0..self.pace {
                 let given = self.given.entry(bank.clone()).or_default();
                 // An idle log must end a run whose nights have stalled.
-                let is_due = *given < self.names || world.ledger().successor.is_some() || self.dice.random_ratio(1, 50);
+                let is_due = *given < self.names
+                    || world.ledger().successor.is_some()
+                    || self.dice.random_ratio(1, 50);
                 if !is_due || self.archives.contains_key(&bank) {
                     break;
                 }
@@ -212,10 +227,15 @@ impl Operators {
                         if posted.ended && world.keeps_disk(party) {
                             let revision = self.ended.entry((bank.clone(), subject)).or_default();
                             *revision = posted.revision.max(*revision);
-                            self.tally.add("endings in a closed epoch", world.ledger().is_closed().into());
+                            self.tally.add(
+                                "endings in a closed epoch",
+                                world.ledger().is_closed().into(),
+                            );
                         }
                     }
-                    Err(tidewater_protocol::Refusal::Overruled(..)) => self.tally.count("old jobs refused"),
+                    Err(tidewater_protocol::Refusal::Overruled(..)) => {
+                        self.tally.count("old jobs refused")
+                    }
                     Ok(_) | Err(_) => {}
                 }
             }
@@ -227,7 +247,8 @@ impl Operators {
         let decisions = &world.ledger().decisions;
         for ((bank, subject), before) in &self.logged {
             let is_kept = decisions.get(bank, subject).is_some_and(|now| reaches(now, *before));
-            Promise::Agreement.require(is_kept, || format!("the {subject} of {bank} is lower than {before:?}"))?;
+            Promise::Agreement
+                .require(is_kept, || format!("the {subject} of {bank} is lower than {before:?}"))?;
         }
         for party in world.scenario.honest().iter() {
             let bank = bank(world, party);
@@ -239,29 +260,43 @@ impl Operators {
             }
             let Some(status) = world.status(party).filter(|status| status.active) else { continue };
             let first = world.epoch.ledger.decisions.of(&bank);
-            for (subject, before) in first.iter().filter(|(it, _)| matches!(it, Subject::Token(_))) {
-                let is_kept = status.decisions.logged(subject).is_some_and(|now| reaches(now, before));
-                Promise::Agreement.require(is_kept, || format!("party {party} has lost its {subject}"))?;
+            for (subject, before) in first.iter().filter(|(it, _)| matches!(it, Subject::Token(_)))
+            {
+                let is_kept =
+                    status.decisions.logged(subject).is_some_and(|now| reaches(now, before));
+                Promise::Agreement
+                    .require(is_kept, || format!("party {party} has lost its {subject}"))?;
             }
         }
         // A liar's engine is its own business.
-        self.ended.retain(|(whose, _), _| world.scenario.corrupt.iter().all(|it| bank(world, it) != *whose));
-        self.logged.retain(|(whose, _), _| world.scenario.corrupt.iter().all(|it| bank(world, it) != *whose));
+        self.ended.retain(|(whose, _), _| {
+            world.scenario.corrupt.iter().all(|it| bank(world, it) != *whose)
+        });
+        self.logged.retain(|(whose, _), _| {
+            world.scenario.corrupt.iter().all(|it| bank(world, it) != *whose)
+        });
         Ok(())
     }
 
     /// Every ending that a node took is in the ledger, once that node has nothing left to do.
     fn check_endings(&self, world: &World) -> Result<(), Breach> {
         let present = Vec::from_iter(world.present().iter().map(|party| bank(world, party)));
-        self.ended.iter().filter(|((bank, _), _)| present.contains(bank)).try_for_each(|((bank, subject), revision)| {
-            let logged = world.ledger().decisions.get(bank, subject);
-            let has_it = logged.is_some_and(|now| reaches(now, Decision::end(*revision)));
-            Promise::Acceptance.require(has_it, || format!("{bank} ended its {subject}, which is {logged:?}"))
-        })
+        self.ended.iter().filter(|((bank, _), _)| present.contains(bank)).try_for_each(
+            |((bank, subject), revision)| {
+                let logged = world.ledger().decisions.get(bank, subject);
+                let has_it = logged.is_some_and(|now| reaches(now, Decision::end(*revision)));
+                Promise::Acceptance
+                    .require(has_it, || format!("{bank} ended its {subject}, which is {logged:?}"))
+            },
+        )
     }
 
     /// Checks that every certificate is for the closed ledger's state, and lets parties follow one.
-    fn follow(&mut self, world: &mut World, signed: &mut Option<EpochChange>) -> Result<(), Breach> {
+    fn follow(
+        &mut self,
+        world: &mut World,
+        signed: &mut Option<EpochChange>,
+    ) -> Result<(), Breach> {
         for party in world.scenario.committee.all().iter() {
             let has_own = match world.stage(party) {
                 Some(HandoverPhase::Certified(own)) => {
@@ -293,7 +328,8 @@ impl Operators {
         }
         archive.commit().expect("memory does not fail");
         let own = world.identity(party).roster.id();
-        let has_state = tidewater_protocol::membership::STATES.keys(&mut archive).iter().any(|it| it.0 == own);
+        let has_state =
+            tidewater_protocol::membership::STATES.keys(&mut archive).iter().any(|it| it.0 == own);
         self.tally.add("switches without the state", (!has_state).into());
         self.archives.insert(bank, archive);
     }

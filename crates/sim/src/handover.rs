@@ -96,9 +96,7 @@ impl World {
         for party in self.scenario.committee.all().iter() {
             // A node that is down or catching up is asked again.
             match (willing.contains(party), self.stage(party)) {
-                (true, None) => {
-                    self.approve_change(party, change)
-                }
+                (true, None) => self.approve_change(party, change),
                 (true, Some(HandoverPhase::Founding)) => {
                     drop(self.command(party, Command::Founded(change.successor).into()))
                 }

@@ -52,7 +52,9 @@ impl Arguments {
 
     fn run(&self, case: u64) -> Result<Report, Breach> {
         match self.campaign {
-            Campaign::Seeds { mix, largest, handover: true } => epochs::drawn(case, mix, 4..=largest.into()),
+            Campaign::Seeds { mix, largest, handover: true } => {
+                epochs::drawn(case, mix, 4..=largest.into())
+            }
             Campaign::Seeds { mix, largest, handover: false } => {
                 World::new(Scenario::draw(case, mix, 4..=largest.into())).finish()
             }

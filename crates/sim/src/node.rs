@@ -1,6 +1,8 @@
 //! One party's host: its two disks, and the process that runs on them while it is up.
 
-use crate::{Scenario, client::Errand, epochs::Epoch, founding::founded, ms, spool::Spool, uplink::Uplink};
+use crate::{
+    Scenario, client::Errand, epochs::Epoch, founding::founded, ms, spool::Spool, uplink::Uplink,
+};
 use bytes::Bytes;
 use std::{cell::Cell, time::Duration};
 use tidewater_base::{Disk, Identity, MemoryDisk, Party, PartySet, Secrets};
@@ -111,7 +113,13 @@ impl Node {
         }
     }
 
-    pub fn start(&mut self, scenario: &Scenario, epoch: &Epoch, now: Duration, entropy: [[u8; 32]; 2]) {
+    pub fn start(
+        &mut self,
+        scenario: &Scenario,
+        epoch: &Epoch,
+        now: Duration,
+        entropy: [[u8; 32]; 2],
+    ) {
         let [log_disk, engine_disk] = &mut self.disks;
         let own = &self.identity;
         let mut known = own.clone();

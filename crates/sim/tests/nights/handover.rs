@@ -172,7 +172,8 @@ fn epochs_under_every_fault_never_overlap_and_lower_no_revision() {
 fn a_thousand_decisions_of_each_bank_cross_three_epochs() -> Outcome {
     let (report, ledger) = epochs::run(vec![Scenario::calm(4, 1, &[SUMS]); 4], 1000, 8)?;
     assert_eq!(report.tally.of("handovers"), 3);
-    let tokens = |(_, row): (_, &Row)| row.iter().filter(|(it, _)| matches!(it, Subject::Token(_))).count();
+    let tokens =
+        |(_, row): (_, &Row)| row.iter().filter(|(it, _)| matches!(it, Subject::Token(_))).count();
     // The newcomer may have had no epoch to take its own in.
     assert!(ledger.decisions.rows().map(tokens).filter(|count| *count == 1000).count() >= 3);
     Ok(())
