@@ -1,0 +1,34 @@
+//! A layout's text, and after a zero byte a book that is read with it.
+
+#![no_main]
+
+use libfuzzer_sys::fuzz_target;
+use std::sync::LazyLock;
+use tidewater_program::{Plan, compile, library::Disclosure};
+use tidewater_tables::{Layout, Occasion, Source, draft_layout, read_book_for, read_catalogue};
+
+static PLAN: LazyLock<Plan> = LazyLock::new(|| {
+    let catalogue = Source::new("catalogue", "cell,group,limit\na,g,1\nb,g,1\n7,h,1\n");
+    compile(read_catalogue(&catalogue, Disclosure::Alerts).unwrap().into(), 4).unwrap()
+});
+
+fuzz_target!(|input: &str| {
+    let (text, book) = input.split_once('\0').unwrap_or((input, "cell,amount\na,5\n"));
+    let Ok(layout) = Layout::parse("layout", text) else { return };
+    assert_eq!(Layout::parse("layout", &layout.to_string()).as_ref(), Ok(&layout));
+    // The Parquet library refuses by panicking, which the fuzzer would not let the reader catch.
+    if book.starts_with("PAR1") {
+        return;
+    }
+    let files = vec![Source::new("book", book)];
+    let session = Some("night-2030-01-31");
+    let occasion = Occasion { session, layout: Some(&layout), was_filed: false };
+    if let Ok(book) = read_book_for(&PLAN, &[], files.clone(), occasion) {
+        let is_nil = book.totals[0].rows == 0;
+        let sets_aside = book.totals[0].set_aside.is_some();
+        assert!(is_nil || sets_aside || layout.check_figures(&PLAN, &book.figures).is_ok());
+    }
+    if let Ok(draft) = draft_layout(&PLAN, &[], files, layout, None) {
+        assert!(Layout::parse("layout", &draft.text).is_ok());
+    }
+});
