@@ -12,6 +12,7 @@ use crate::{
 use foldhash::{HashMap, HashSet};
 use std::cell::{Cell, OnceCell};
 use tidewater_program::label_fault;
+use unicode_normalization::UnicodeNormalization;
 
 /// The current row's identifier in a column, which defines or repeats a label.
 pub(crate) fn new_label<'a>(rows: &'a Rows, column: usize, axis: &str) -> Result<&'a str, Error> {
@@ -49,6 +50,7 @@ struct Index<'a> {
     labels: &'a [String],
     expected: Cell<usize>,
     places: OnceCell<HashMap<&'a str, u32>>,
+    composed: OnceCell<HashMap<String, Option<u32>>>,
     /// The labels by how they look, for hints.
     looks: OnceCell<HashMap<String, &'a str>>,
     /// The values of those that are numbers.
@@ -60,10 +62,25 @@ impl Index<'_> {
         let mut place = self.expected.get();
         if self.labels.get(place).is_none_or(|expected| expected != label) {
             let build = || self.labels.iter().map(String::as_str).zip(0..).collect();
-            place = *self.places.get_or_init(build).get(label)? as usize;
+            let found = self.places.get_or_init(build).get(label).copied();
+            place = found.or_else(|| self.find_composed(label))? as usize;
         }
         self.expected.set(place + 1);
         Some(place)
+    }
+
+    /// Unicode spells `é` as one character or as two, and both are the same text. It names a label
+    /// only if the job has just one of its spellings.
+    fn find_composed(&self, label: &str) -> Option<u32> {
+        let build = || {
+            let mut composed = HashMap::default();
+            for (label, place) in self.labels.iter().zip(0..).filter(|(it, _)| !it.is_ascii()) {
+                composed.entry(label.nfc().collect()).and_modify(|it| *it = None).or_insert(Some(place));
+            }
+            composed
+        };
+        let label: String = Some(label).filter(|label| !label.is_ascii())?.nfc().collect();
+        *self.composed.get_or_init(build).get(&label)?
     }
 
     /// Whether this may be the same number as one of the labels.

@@ -14,6 +14,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from datetime import date, datetime, time
 from decimal import Decimal
 from itertools import chain
+from operator import itemgetter
 from typing import Any, Protocol
 
 from ._errors import InvalidError
@@ -40,10 +41,10 @@ def encode(data: Any) -> bytes:
         return _parquet(_arrow().table(data))
     if isinstance(data, Mapping):
         if any(isinstance(own, str) or not isinstance(own, Iterable) for own in data.values()):
-            return _csv([_BOOK, *data.items()])
-        return _csv([list(data), *zip(*data.values(), strict=True)])
+            return _csv(_BOOK, [data.keys(), data.values()])
+        return _csv(data.keys(), data.values())
     if isinstance(data, Iterable):
-        return _csv(_with_header(list(data)))
+        return _from_rows(list(data))
     raise TypeError(f"expected a path, a file, a frame or rows, not {type(data).__name__}")
 
 
@@ -95,37 +96,50 @@ def _column(column: Any) -> Any:
     return arrow.array(_spelled(column.astype(object).where(column.notna(), "").tolist()), "string")
 
 
-def _with_header(rows: list[Any]) -> list[Sequence[Any]]:
+def _from_rows(rows: list[Any]) -> bytes:
     """Mappings, named tuples, sequences below a header, or cells with their numbers."""
     if not rows:
         raise InvalidError('there are no rows; a nil return is [("cell", "amount")]')
-    if isinstance(rows[0], Mapping):
-        names = list(dict.fromkeys(chain.from_iterable(rows)))
-        return [names, *([row.get(name) for name in names] for row in rows)]
-    if isinstance(rows[0], str | bytes):
+    first = rows[0]
+    if isinstance(first, Mapping):
+        names = dict.fromkeys(chain.from_iterable(rows))
+        return _csv(names, ([row.get(name) for row in rows] for name in names))
+    if isinstance(first, str | bytes):
         raise TypeError("a row is a mapping or a sequence of values; give several files one by one")
-    if hasattr(rows[0], "_fields"):
-        return [rows[0]._fields, *rows]
-    is_pair = len(rows[0]) == len(_BOOK) and not isinstance(rows[0][1], str)
-    return [_BOOK, *rows] if is_pair else rows
+    if len(set(map(len, rows))) > 1:
+        raise InvalidError("the rows are not all of one length")
+    is_pair = len(first) == len(_BOOK) and not isinstance(first[1], str)
+    header = getattr(first, "_fields", _BOOK if is_pair else None) or rows.pop(0)
+    return _csv(header, (map(itemgetter(at), rows) for at in range(len(first))))
 
 
-def _csv(rows: Iterable[Sequence[Any]]) -> bytes:
+def _csv(names: Iterable[Any], columns: Iterable[Iterable[Any]]) -> bytes:
     text = io.StringIO()
     # Quotes show that 1 and 234.50 in two columns are no 1,234.50.
     writer = csv.writer(text, quoting=csv.QUOTE_ALL)
-    writer.writerows([it if type(it) is str else spell(it) for it in row] for row in rows)
+    writer.writerow(names)
+    writer.writerows(zip(*(_spelled(list(column)) for column in columns), strict=True))
     # Its byte-order mark overrides any encoding in a layout.
     return text.getvalue().encode("utf-8-sig")
 
 
 def _spelled(values: list[Any]) -> list[str]:
+    """A column of one usual type is spelled without a call for each value."""
+    kinds = set(map(type, values))
+    if kinds <= {str, int, Decimal}:
+        texts = list(map(str, values))
+        if Decimal not in kinds or "E" not in "".join(texts):
+            return texts
+    if kinds == {float} and sum(map(abs, values)) < _COARSE:
+        return [text.removesuffix(".0") for text in map(repr, values)]
     if _are_days(values):
         values = [it.date() if isinstance(it, datetime) else it for it in values]
-    return [it if type(it) is str else spell(it) for it in values]
+    return list(map(spell, values))
 
 
 def spell(value: object) -> str:
+    if isinstance(value, str):
+        return str(value)
     if isinstance(value, Decimal):
         # Its zeros stay, since `1.10` and `1.1` are two identifiers.
         return f"{value:f}" if abs(value.adjusted()) < 100 else str(value)
