@@ -140,8 +140,9 @@ For the shape of the whole, start with [pull-exchange](pull-exchange.md), [ring]
 | Entry | Decided | Gained | Today |
 | --- | --- | --- | --- |
 | [reading-files](reading-files.md) | The reader guesses only what can be read one way, and refuses the rest. | No misread in 189 variants of three files. 200,000 rows take 0.09 s. | In part. See [typed-cells](typed-cells.md) |
-| [typed-cells](typed-cells.md) | A workbook's cells keep their types, and a column of sides is noticed. | Eleven kinds of file no longer give a wrong sum in silence. | Holds |
-| [unusual-books](unusual-books.md) | A node refuses a book that is unlike its last counted one. | A slip of units no longer gives a book away. | Holds |
+| [typed-cells](typed-cells.md) | A workbook's cells keep their types, and a column of sides is noticed. | Eleven kinds of file no longer give a wrong sum in silence. | In part. See [layouts](layouts.md) |
+| [unusual-books](unusual-books.md) | A node refuses a book that is unlike its last counted one. | A slip of units no longer gives a book away. | Replaced by [layouts](layouts.md), but for what a bank is told |
+| [layouts](layouts.md) | Every other column has a role, and an unattended job declares its currency and size. | No guess decides a night, and no book is compared with an earlier one. | Holds |
 | [members-report](members-report.md) | The node keeps a copy of the book until the result comes, and then only the report's rows. | Each bank sees its own part in a breach. A summary takes 0.02 s in place of 1.3. | Holds |
 | [approval-summary](approval-summary.md) | The summary tracks whether a program treats all banks alike. | It warns of a program that publishes one bank's input. | Holds |
 

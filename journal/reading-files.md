@@ -1,7 +1,7 @@
 # Reading books and catalogues
 
-> **Since then.** A workbook's cells now [keep their types](typed-cells.md), since plain CSV text lost what the sheet had said. Dates are now known by
-> [their values](bugs/files-6-reversals-and-unknown-dates.md) too. The rest holds.
+> **Since then.** A workbook's cells now [keep their types](typed-cells.md), since plain CSV text lost what the sheet had said. [Layouts](layouts.md)
+> have replaced the guesses at other columns. The rest holds.
 
 ## Problem
 

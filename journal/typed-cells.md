@@ -1,7 +1,7 @@
 # Typed cells, sides and control totals
 
 > **Since then.** The rules on sides, further sheets, notices, formulas and copies below let wrong sums through, and were replaced.
-> The entries `files-*` in [bugs](bugs/) say how.
+> The entries `files-*` in [bugs](bugs/) say how, and [layouts](layouts.md) has since ended the guesses at sides.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # A book unlike the last, and what a bank is told
 
+> **Since then.** A [layout's range](layouts.md) has replaced the comparison with the last book.
+
 ## Problem
 
 In a model's trial one bank filed its book 1,000 times too large. From two nights' published totals another bank read 2,321 of
