@@ -40,6 +40,11 @@ impl TermsArgs {
         self.job.program(&self.format)
     }
 
+    /// The currency that the command names.
+    pub fn currency(&self) -> Option<&str> {
+        self.job.currency.as_deref()
+    }
+
     /// Shows the terms, and returns only if the bank agrees to them.
     pub fn confirm(&self, context: &Context, terms: &str) -> Result<()> {
         if !context.json {

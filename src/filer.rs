@@ -1,9 +1,9 @@
 //! Filing a book without running a node.
 
 use crate::{
-    context::{Context, Patience, names, printable},
+    context::{Context, Patience, names, printable, write_file},
     failure::Kind,
-    job::BookFormat,
+    job::{BookFormat, open_layout},
 };
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -26,7 +26,7 @@ use tidewater_program::{
     Status,
     library::{Disclosure, clearing_source_with_filers},
 };
-use tidewater_tables::{Book, Source, plain_lines, read_book};
+use tidewater_tables::{Book, Layout, Occasion, Readers, Source, plain_lines, read_book_for};
 
 /// Takes a terminal's cursor to the start of its line, and erases that.
 const CLEAR_LINE: &str = "\r\x1b[K";
@@ -62,6 +62,9 @@ pub struct Init {
     /// File only for this program instead
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
+    /// The layout of its books, which `layout new` makes. It is kept as layout.txt in the folder
+    #[arg(long, value_name = "FILE")]
+    layout: Option<PathBuf>,
 }
 
 /// The arguments of `filer submit`.
@@ -125,7 +128,12 @@ impl Init {
         };
         let programs = sources.iter().map(|source| Pins::program(source)).collect();
         let pins = Pins { roster: self.roster, programs, prefix: self.prefix };
-        let key = Filer::create(context.folder().path(), &pins)?.secrets().public_key();
+        let layout = self.layout.as_deref().map(open_layout).transpose()?;
+        let filer = Filer::create(context.folder().path(), &pins)?;
+        if let Some(layout) = layout {
+            write_file(&filer.layout_path(), layout.to_string().as_bytes(), Readers::Owner)?;
+        }
+        let key = filer.secrets().public_key();
         let row = tidewater_program::Filer { name: self.name.clone(), key };
         let register = tidewater_tables::to_csv(&tidewater_tables::Register(vec![row]));
         context.print(&json!({ "filer": self.name, "key": key }), String::from_utf8(register)?)
@@ -138,6 +146,14 @@ impl Submit {
                        version 0.4.0 no night is guessed";
         let name = self.session.as_ref().ok_or_else(|| Kind::Invalid.because(unnamed))?;
         let filer = Filer::open(context.folder().path())?;
+        let layout = saved_layout(&filer, &self.format)?;
+        if layout.is_none() && !self.format.has_layout() {
+            return Err(Kind::Invalid.because(format!(
+                "a filer's book needs a layout, which states its currency and size. Make one from a \
+                 usual book: `tidewater layout new BOOK --currency CODE --gross LOW..HIGH --out {}`",
+                filer.layout_path().display()
+            )));
+        }
         let (start, timeout) = (Instant::now(), self.patience.duration());
         let ca = context.authorities()?;
         let via = self.via.iter().map(|url| Carrier::new(url, ca.as_deref()));
@@ -162,7 +178,7 @@ impl Submit {
         };
         // The files are opened only for a night that a quorum has signed.
         let night = filer.await_night(&via, name, wishes).map_err(classify)?;
-        let book = read(&night, &self.format.open_all(&self.files)?)?;
+        let book = read(&night, self.format.open_all(&self.files)?, layout.as_ref(), false)?;
         let accepted = filer.file(&night, &via, &book.figures, wishes);
         if is_watched {
             eprint!("{CLEAR_LINE}");
@@ -193,7 +209,9 @@ impl Verify {
         let mut text = describe(name, &accepted)?;
         if !self.files.is_empty() {
             let night = filer.kept_night(name).map_err(classify)?;
-            let figures = read(&night, &self.format.open_all(&self.files)?)?.figures;
+            let layout = saved_layout(&filer, &self.format)?;
+            let files = self.format.open_all(&self.files)?;
+            let figures = read(&night, files, layout.as_ref(), true)?.figures;
             if !filer.is_for(&night, &accepted, &figures)? {
                 return Err(Kind::Unsound.because("the accepted book has other figures than these"));
             }
@@ -204,8 +222,20 @@ impl Verify {
     }
 }
 
-fn read(night: &Night, files: &[Source]) -> Result<Book> {
-    Ok(read_book(night.plan(), &names(night.form().roster()), files)?)
+/// The layout in the folder, unless the command names another.
+fn saved_layout(filer: &Filer, format: &BookFormat) -> Result<Option<Layout>> {
+    let path = filer.layout_path();
+    (!format.has_layout() && path.try_exists()?).then(|| open_layout(&path)).transpose()
+}
+
+fn read(
+    night: &Night,
+    files: Vec<Source>,
+    layout: Option<&Layout>,
+    was_filed: bool,
+) -> Result<Book> {
+    let occasion = Occasion { session: Some(night.name()), layout, was_filed };
+    Ok(read_book_for(night.plan(), &names(night.form().roster()), files, occasion)?)
 }
 
 fn progress(stage: Stage) -> String {

@@ -241,6 +241,11 @@ impl BookFormat {
         self.format.for_another(sheet)
     }
 
+    /// Whether the command names a layout.
+    pub fn has_layout(&self) -> bool {
+        self.layout.is_some()
+    }
+
     /// Loads a book's files.
     pub fn open_all(&self, paths: &[PathBuf]) -> Result<Vec<Source>> {
         let reading = Reading {

@@ -5,6 +5,7 @@ use crate::{
     context::{Context, Numbered, Patience, utc},
     failure::Kind,
     holidays::read_holidays,
+    job::open_layout,
 };
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -13,6 +14,7 @@ use std::{collections::BTreeSet, path::PathBuf};
 use tidewater_node::api::{
     self, DEFAULT_MAX_CHANGE_PERCENT, Program, ScheduleRequest, SessionRequest, Timetable,
 };
+use tidewater_program::library::split_currency;
 use tidewater_tables::Source;
 
 /// The `schedule` commands.
@@ -87,6 +89,7 @@ impl Holidays {
         before.retain(|text| self.add.iter().all(|date| date.to_string() != *text));
         let request = ScheduleRequest {
             holidays_before: Some(before),
+            layout: None,
             timetable: Timetable { holidays, ..order.timetable },
             program: Program::Order(prefix.clone()),
             cold: order.next.cold,
@@ -136,6 +139,10 @@ pub struct SetOrder {
     /// [default: 10]
     #[arg(long, value_name = "PERCENT", requires = "follow")]
     max_change_percent: Option<u32>,
+    /// The layout of this bank's books, which `layout new` makes. No other member sees it [default:
+    /// the order's present one]
+    #[arg(long, value_name = "FILE")]
+    layout: Option<PathBuf>,
     #[command(flatten)]
     terms: TermsArgs,
     #[command(flatten)]
@@ -151,6 +158,7 @@ impl SetOrder {
         if let Some(path) = &self.holidays_file {
             holidays.extend(read_holidays(&Source::open(path)?)?);
         }
+        let layout = self.layout.as_deref().map(open_layout).transpose()?.map(|it| it.to_string());
         let followed = follow.as_ref().map(|_| Program::Order(prefix.clone()));
         let Some(program) = terms.program_if_any()?.or(followed) else {
             let cause = "give --catalogue or --program; only an order with --follow needs neither";
@@ -162,10 +170,19 @@ impl SetOrder {
             Timetable { prefix, cutoff, holidays, days, lead_minutes, follow, max_change_percent };
         let request = SessionRequest { name, program, cutoff_unix_s: None, cold };
         let preview = context.decide(&self.numbered.patience, |node| node.preview(&request))?;
+        if terms.currency().is_some_and(|code| split_currency(&preview.source).0 != Some(code)) {
+            return Err(Kind::Invalid
+                .because("the series has other terms; give --currency beside --catalogue"));
+        }
         warn(&preview);
         terms.confirm(context, &format!("{}\n\n{}", when(&timetable), preview.explanation))?;
-        let request =
-            ScheduleRequest { timetable, program: request.program, cold, holidays_before: None };
+        let request = ScheduleRequest {
+            timetable,
+            program: request.program,
+            cold,
+            holidays_before: None,
+            layout,
+        };
         let set = self.numbered.decide(context, |node| node.set_schedule(&request))?;
         context.print(&set, format!("\nThe standing order is set. {}", takes_effect(&set)))
     }
@@ -180,6 +197,9 @@ fn takes_effect(order: &api::Schedule) -> String {
     }
     let cutoff = order.next.cutoff_unix_s.map(utc).unwrap_or_default();
     let mut text = format!("It takes effect with {}, whose cut-off is {cutoff}.", order.next.name);
+    if !order.has_layout {
+        text += "\nIt has no layout, so its nights take a book only with `--layout`.";
+    }
     for name in &order.all_unchanged {
         text += &format!("\n{name} keeps the terms that it already has.");
     }
@@ -205,7 +225,15 @@ impl ScheduleCommand {
             }
             Self::Show(which) => {
                 let order = which.find(context)?;
-                let text = |own| format!("{}\n\n{}", summary(own), describe(&own.next));
+                let text = |own: &api::Schedule| {
+                    let layout = own.layout.iter().map(|text| format!("Its layout:\n{text}\n"));
+                    format!(
+                        "{}\n\n{}{}",
+                        summary(own),
+                        String::from_iter(layout),
+                        describe(&own.next)
+                    )
+                };
                 context.print(&order, order.as_ref().map_or(no_order(which.prefix), text))
             }
             Self::Clear { which: PrefixArg { prefix }, patience } => {

@@ -46,6 +46,7 @@ fn describe(check: &UpgradeCheck) -> String {
             check.roster_change.map_or("none".into(), |id| format!("to {id}")),
         ],
         ["Standing order".into(), order],
+        ["Without a layout".into(), listed(&check.orders_without_layout)],
     ];
     let refusal =
         check.unsettled.as_ref().map(|cause| format!("It would refuse to start: {cause}."));
@@ -72,6 +73,11 @@ fn describe(check: &UpgradeCheck) -> String {
             "Finish the change of roster first, or approve it again afterwards.",
         ),
         (!check.unconfirmed_orders.is_empty(), &unconfirmed),
+        (
+            !check.orders_without_layout.is_empty(),
+            "No layout can be drafted for those orders, as no book of theirs is noted. Make each with \
+             `tidewater layout new`, and give it to `schedule set --layout` after the upgrade.",
+        ),
         (check.order_refused.is_some(), "Agree on a standing order that this release accepts."),
     ];
     let mut advice: Vec<_> = advice.iter().filter(|(due, _)| *due).map(|(_, text)| *text).collect();

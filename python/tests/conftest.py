@@ -5,8 +5,12 @@ import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 import pytest
+
+SERIES: dict[str, Any] = {"currency": "USD", "layout": Path(__file__).with_name("layout.txt")}
+"""What a new series needs beside its catalogue."""
 
 
 def tidewater(folder: Path, *arguments: str | Path) -> str:

@@ -5,6 +5,7 @@ from typing import Any
 
 import pandas
 import pytest
+from conftest import SERIES
 
 from tidewater import Client
 
@@ -14,7 +15,7 @@ def test_two_changes_of_holidays_at_once_are_both_kept(
 ) -> None:
     first, second = Client.from_folder(folders[3]), Client.from_folder(folders[3])
     catalogue = pandas.DataFrame({"cell": ["c"], "group": ["g"], "limit": ["1"]})
-    first.set_schedule("overlap", catalogue, cutoff="17:00 UTC", lead_minutes=1)
+    first.set_schedule("overlap", catalogue, cutoff="17:00 UTC", lead_minutes=1, **SERIES)
 
     def overtaken(prefix: str | None = None) -> dict[str, Any] | None:
         order = second.schedule(prefix)
@@ -35,7 +36,7 @@ def test_a_holiday_is_added_even_if_the_order_that_was_read_has_it(
     client, day = Client.from_folder(folders[3]), "2099-12-25"
     catalogue = pandas.DataFrame({"cell": ["c"], "group": ["g"], "limit": ["1"]})
     read = client.set_schedule(
-        "stale", catalogue, cutoff="17:00 UTC", lead_minutes=1, holidays=[day]
+        "stale", catalogue, cutoff="17:00 UTC", lead_minutes=1, holidays=[day], **SERIES
     )
     try:
         client.change_holidays("stale", remove=[day])

@@ -10,7 +10,7 @@ from time import sleep
 
 import pandas
 import pytest
-from conftest import tidewater
+from conftest import SERIES, tidewater
 
 from tidewater import Client, RefusedError, UnsoundError, verify
 
@@ -81,7 +81,9 @@ def test_a_program_of_ones_own_is_saved_and_verified(folders: list[Path], tmp_pa
 def test_a_schedule_and_a_cancellation(folders: list[Path]) -> None:
     node = Client.from_folder(folders[1])
     time, holidays = "17:00 America/New_York", [date(2030, 12, 25)]
-    order = node.set_schedule("n", CATALOGUE, cutoff=time, holidays=holidays, lead_minutes=1)
+    order = node.set_schedule(
+        "n", CATALOGUE, cutoff=time, holidays=holidays, lead_minutes=1, **SERIES
+    )
     assert order["timetable"]["holidays"] == ["2030-12-25"]
     assert json.loads(tidewater(folders[1], "schedule", "show", "--json")) == node.schedule()
     changed = node.change_holidays(add=[date(2031, 1, 1)], remove=holidays)
@@ -89,7 +91,8 @@ def test_a_schedule_and_a_cancellation(folders: list[Path]) -> None:
     leader = Client.from_folder(folders[0]).status()["bank"]
     following = node.set_schedule("n", cutoff=time, lead_minutes=1, follow=leader)
     assert following["next"]["source"] == order["next"]["source"]
-    other = node.set_schedule("m", CATALOGUE, cutoff="10:00,14:00 UTC", lead_minutes=1)
+    assert following["layout"].startswith(SERIES["layout"].read_text())
+    other = node.set_schedule("m", CATALOGUE, cutoff="10:00,14:00 UTC", lead_minutes=1, **SERIES)
     assert other["next"]["name"][-5:] in ("-1000", "-1400")
     assert node.schedules() == [node.schedule("m"), node.schedule("n")]
     assert json.loads(tidewater(folders[1], "schedule", "list", "--json")) == node.schedules()

@@ -1,6 +1,6 @@
 //! A node whose wall clock is wrong. A preloaded library moves it for that one process.
 
-use crate::desk::Desk;
+use crate::desk::{Desk, SERIES};
 use std::{
     fs::File,
     process::{Child, Command, Stdio},
@@ -64,7 +64,7 @@ fn a_wrong_clock_neither_discards_a_result_nor_approves_a_later_night() {
     let cutoff =
         (jiff::Timestamp::UNIX_EPOCH + Duration::from_secs(now + 3 * 3600)).strftime("%H:%M");
     desk.ok(&format!(
-        "-C a schedule set n --cutoff {cutoff}~UTC --lead-minutes 120 --catalogue catalogue.csv --yes"
+        "-C a schedule set n --cutoff {cutoff}~UTC --lead-minutes 120 --catalogue catalogue.csv {SERIES} --yes"
     ));
     let is_unharmed = |desk: &Desk| {
         sleep(Duration::from_secs(3));
@@ -86,7 +86,8 @@ fn an_order_joins_an_open_night_however_long_that_has_waited() {
     let mut desk = Desk::running();
     let cutoff = jiff::Timestamp::UNIX_EPOCH + tidewater_clock::unix() + Duration::from_secs(3600);
     let (time, night) = (cutoff.strftime("%H:%M"), format!("n-{}", cutoff.strftime("%F")));
-    let order = format!("schedule set n --cutoff {time}~UTC --catalogue catalogue.csv --yes");
+    let order =
+        format!("schedule set n --cutoff {time}~UTC --catalogue catalogue.csv {SERIES} --yes");
     desk.vote(&order);
     desk.eventually(&format!("-C a submit {night} book.csv --timeout 60"), |code, _| {
         code == Some(0)

@@ -64,7 +64,9 @@ impl Siege {
 
         let mut register = "filer,key\n".to_owned();
         for name in ["first", "second"] {
-            let row = desk.ok(&format!("-C {name} filer init {name} --roster {roster} --prefix n"));
+            let row = desk.ok(&format!(
+                "-C {name} filer init {name} --roster {roster} --prefix n --layout layout.txt"
+            ));
             register += row.strip_prefix("filer,key\n").unwrap();
         }
         register.extend((0..CHEATS).map(|it| format!("f{it},{}\n", secrets(it).public_key())));

@@ -13,6 +13,9 @@ use tempfile::TempDir;
 
 pub const BANKS: [&str; 4] = ["a", "b", "c", "d"];
 
+/// What a new series needs beside its catalogue.
+pub const SERIES: &str = "--currency USD --layout layout.txt";
+
 pub struct Desk {
     root: TempDir,
     pub nodes: Vec<Child>,
@@ -23,6 +26,7 @@ impl Desk {
         let desk = Self { root: tempfile::tempdir().unwrap(), nodes: Vec::new() };
         desk.write("catalogue.csv", "cell,group,limit\nx,g,1\ny,g,1\n");
         desk.write("book.csv", "cell,amount\nx,1.50\ny,-0.25\n");
+        desk.write("layout.txt", "currency = USD\ngross = 1..99\n");
         desk
     }
 

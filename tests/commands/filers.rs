@@ -20,7 +20,9 @@ fn a_filer_files_by_the_manual_and_reads_no_book_for_terms_that_no_quorum_signed
         desk.start(bank, "roster.json");
     }
     let fingerprint = desk.ok("roster fingerprint roster.json");
-    let init = format!("filer init fund --roster {fingerprint} --prefix ni --disclose cells");
+    let init = format!(
+        "filer init fund --roster {fingerprint} --prefix ni --disclose cells --layout layout.txt"
+    );
     desk.write("register.csv", &desk.ok(&format!("-C fund {init}")));
     desk.fails(&format!("-C fund {init}"), 2, "already holds a filer");
     for bank in ["a", "b", "c", "d"] {

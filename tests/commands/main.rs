@@ -132,7 +132,7 @@ fn a_night_needs_consent_and_its_result_cannot_be_altered() {
     assert!(desk.ok("-C a check book.csv --session night").contains("gross 1.75"));
     desk.write("days.csv", "key,as_of,usd\nx,1,1.0049\nx,2,9\n");
     let export = "-C a check days.csv --session night --column cell=key --column amount=usd";
-    desk.fails(&format!("{export} --round floor"), 2, "several dates");
+    desk.fails(&format!("{export} --round floor"), 2, "no role");
     assert!(desk.ok(&format!("{export} --round floor --where as_of=1")).contains("net 1.00"));
     desk.each("submit night book.csv --timeout 60");
     desk.ok("-C b receipt night --out receipt.json");
@@ -201,7 +201,7 @@ fn private_tables_are_kept_private_and_are_verified() {
     assert_eq!(desk.json(verify)["vouched"], json!(["own.csv"]));
 
     desk.ok("-C a receipt night --proof proof.json");
-    desk.write("same.csv", "note;X\r\nsaved again;1 234 567 890 123\r\n");
+    desk.write("same.csv", "note;X\r\n;1 234 567 890 123\r\n");
     desk.write("other.csv", "x\n1234567890124\n");
     assert!(desk.ok("-C b verify proof.json --book same.csv").contains("the book of a"));
     desk.fails("-C b verify proof.json --book other.csv", 6, "other figures");
@@ -291,7 +291,7 @@ fn a_book_of_several_files_sets_rows_aside_and_meets_its_control_totals() {
     let totals = desk.json(&format!("{check} --rejects r.csv --expect-rows 3 --expect-net -3"));
     assert_eq!(totals["totals"][0]["net"], "-7.00");
     assert_eq!(desk.read("r.csv"), "cell,amount,file,line\nnew,4.00,a.csv,3\n");
-    desk.fails(&format!("{check} --expect-net 3"), 2, "its net differs");
+    desk.fails(&format!("{check} --expect-net 3"), 2, "differ from --expect-net");
     desk.fails(&format!("{check} --rejects ./b.csv"), 2, "would overwrite");
 }
 

@@ -1,6 +1,6 @@
 //! Changing a standing order without giving its job again.
 
-use crate::desk::Desk;
+use crate::desk::{Desk, SERIES};
 use serde_json::json;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ fn holidays_change_and_the_rest_of_the_order_stays() {
     let cutoff = jiff::Timestamp::UNIX_EPOCH + tidewater_clock::unix() + Duration::from_secs(3600);
     let today = cutoff.strftime("%F");
     let time = cutoff.strftime("%H:%M");
-    let order = format!("-C a schedule set n --cutoff {time}~UTC --yes");
+    let order = format!("-C a schedule set n --cutoff {time}~UTC {SERIES} --yes");
     desk.fails(&order, 2, "only an order with --follow");
     desk.fails(&format!("{order} --follow b --disclose cells"), 2, "--catalogue");
     desk.ok(&format!("{order} --catalogue catalogue.csv --cold --holidays 2099-1-1,2099-05-01"));

@@ -1,6 +1,6 @@
 //! Changes of roster beside a late night or a slow member.
 
-use crate::desk::Desk;
+use crate::desk::{Desk, SERIES};
 use rustix::process::{Pid, Signal, kill_process};
 use std::{thread::sleep, time::Duration};
 
@@ -51,7 +51,8 @@ fn those_that_stay_give_a_slow_leaver_its_last_result() {
     desk.ok("-C d report night");
     desk.fails("-C d roster wait next.json", 4, "has left");
     desk.fails("-C d status --wait --timeout 60", 4, "has left");
-    let order = "schedule set n --cutoff 10:00~UTC --catalogue catalogue.csv --yes";
+    let order =
+        format!("schedule set n --cutoff 10:00~UTC --catalogue catalogue.csv {SERIES} --yes");
     desk.fails(&format!("-C d {order}"), 4, "has left");
     let status = desk.ok("-C d status");
     assert!(status.contains(": has left") && !status.contains("Margin"), "{status}");

@@ -19,6 +19,8 @@ Done = subprocess.CompletedProcess[str]
 BANKS = ["alder", "birch", "cedar", "dogwood"]
 CATALOGUE = "cell,group,limit\nacme/fx,acme,1000.00\nzen/fx,zen,250.00\n"
 RECORDED = Path(__file__).parent.parent / "golden" / "folders"
+LAYOUT = Path(__file__).parent / "layout.txt"
+"""For books from 10.00 to 999.00, in dollars."""
 UNAVAILABLE = 3
 """The exit status that means "try again"."""
 PATIENCE = 180
@@ -44,10 +46,12 @@ def utc(form: str, seconds: float) -> str:
     return time.strftime(form, time.gmtime(seconds))
 
 
-def order(prefix: str, cutoff: float, lead_minutes: int = 1) -> list[object]:
+def order(
+    prefix: str, cutoff: float, lead_minutes: int = 1, layout: Path | None = LAYOUT
+) -> list[object]:
     """The command that sets a standing order, but for its job."""
     when = ["--cutoff", utc("%T UTC", cutoff), "--lead-minutes", lead_minutes]
-    return ["schedule", "set", prefix, *when, "--yes"]
+    return ["schedule", "set", prefix, *when, *(["--layout", layout] if layout else []), "--yes"]
 
 
 class Node:
@@ -61,7 +65,11 @@ class Node:
         self.process: subprocess.Popen[bytes] | None = None
 
     def command(self, *arguments: object) -> list[str]:
-        return [self.binary, "--folder", str(self.folder), *map(str, arguments)]
+        words = list(map(str, arguments))
+        # An earlier release has no such option.
+        if self.binary != "tidewater" and "--layout" in words:
+            del words[words.index("--layout") : words.index("--layout") + 2]
+        return [self.binary, "--folder", str(self.folder), *words]
 
     def run(self, *arguments: object) -> Done:
         return subprocess.run(
@@ -153,7 +161,16 @@ class Consortium:
         # An address for each process, so that none takes the port of another's stopped node.
         self.host = socket.inet_ntoa((0x7F40_0000 + os.getpid()).to_bytes(4, "big"))
         self.ports = iter(range(8200, 9000))
-        self.clearing = ["--catalogue", self.write("catalogue.csv", CATALOGUE)]
+        self.catalogue = self.write("catalogue.csv", CATALOGUE)
+
+    @property
+    def currency(self) -> list[object]:
+        """The option for the terms' currency, unless an earlier release began their series."""
+        return ["--currency", "USD"] if self.binary == "tidewater" else []
+
+    @property
+    def clearing(self) -> list[object]:
+        return ["--catalogue", self.catalogue, *self.currency]
 
     def write(self, name: str, text: str) -> Path:
         path = self.root / name
@@ -205,6 +222,7 @@ class Consortium:
         carrier.configure(filers=f'{{listen = "{listener}"}}')
         start([carrier])
         pins = ["--roster", carrier.json("status")["roster"], "--prefix", "night-"]
+        pins += ["--layout", LAYOUT]
         funds = [self.adopt(f"fund-{number}") for number in range(count)]
         seats = [fund.ok("filer", "init", fund.folder.name, *pins).splitlines() for fund in funds]
         register = "\n".join([*seats[0][:-1], *(seat[-1] for seat in seats), ""])

@@ -21,6 +21,10 @@ pub struct ScheduleRequest {
     /// that differ from these are then added or removed, so a change made meanwhile is kept.
     #[serde(default)]
     pub holidays_before: Option<Vec<String>>,
+    /// The text of the layout of this bank's books, which no other member sees. Without it, the order
+    /// keeps the one that it has. A new series of the clearing job needs one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub layout: Option<String>,
 }
 
 /// When scheduled sessions are. Banks with the same prefix and cut-off derive the same sessions.
@@ -58,6 +62,12 @@ pub struct Schedule {
     pub revision: Option<u64>,
     /// The next session that gets its terms.
     pub next: Preview,
+    /// Whether it has a layout. If not, each book must come with one.
+    #[serde(default)]
+    pub has_layout: bool,
+    /// That layout, to a token with the right `read`.
+    #[serde(default)]
+    pub layout: Option<String>,
     /// Whether it still waits for the ledger. Until then its prefix approves nothing.
     #[serde(default)]
     pub pending: bool,

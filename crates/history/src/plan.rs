@@ -231,7 +231,10 @@ pub(crate) fn filer_command(folder: &Path) -> Result<Command> {
 /// Makes a filer's folder, and returns its key. It must follow the rosters from the first by itself.
 fn make_filer(dir: &Path, filer: usize, roster: &str) -> Result<String> {
     let init = ["init", &filer_name(filer), "--roster", roster, "--prefix", "night-"];
-    let output = filer_command(&dir.join("filers").join(filer_name(filer)))?.args(init).output()?;
+    let layout = dir.join("layout.txt");
+    fs::write(&layout, "gross = 1..99\n")?;
+    let mut command = filer_command(&dir.join("filers").join(filer_name(filer)))?;
+    let output = command.args(init).arg("--layout").arg(layout).output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let answer: serde_json::Value = serde_json::from_slice(&output.stdout)?;
     Ok(answer["key"].as_str().context("`filer init` gave no key")?.to_owned())

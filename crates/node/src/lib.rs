@@ -43,6 +43,7 @@ mod groupings;
 mod handover;
 mod hooks;
 mod hub;
+mod layouts;
 mod listener;
 mod loaded;
 mod logs;

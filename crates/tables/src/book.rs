@@ -60,7 +60,7 @@ pub fn read_book_for(
         let own = file.reading.layout.take().map(|text| Layout::parse("the layout", &text));
         let layout = own.transpose()?.or_else(|| occasion.layout.cloned());
         if let Some(layout) = &layout {
-            layout.check_terms(plan).map_err(|cause| file.error(cause))?;
+            layout.check_terms(plan.declarations()).map_err(|cause| file.error(cause))?;
             layout.apply(&mut file.reading);
         }
         set_date(file, occasion.session)?;

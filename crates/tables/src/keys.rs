@@ -75,7 +75,10 @@ impl Index<'_> {
         let build = || {
             let mut composed = HashMap::default();
             for (label, place) in self.labels.iter().zip(0..).filter(|(it, _)| !it.is_ascii()) {
-                composed.entry(label.nfc().collect()).and_modify(|it| *it = None).or_insert(Some(place));
+                composed
+                    .entry(label.nfc().collect())
+                    .and_modify(|it| *it = None)
+                    .or_insert(Some(place));
             }
             composed
         };

@@ -11,7 +11,7 @@ use crate::{DecimalMark, Error, Reading, Source, decimal, format_decimal, plain_
 use ethnum::I256;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt};
-use tidewater_program::{InputDeclaration, Plan, is_currency_code};
+use tidewater_program::{Declarations, InputDeclaration, Plan, is_currency_code};
 
 /// The longest layout.
 pub const MAX_LAYOUT_BYTES: usize = 64 << 10;
@@ -136,8 +136,7 @@ impl Layout {
     }
 
     /// Refuses terms that name another currency, or lack an input that it names.
-    pub fn check_terms(&self, plan: &Plan) -> Result<(), String> {
-        let declared = plan.declarations();
+    pub fn check_terms(&self, declared: &Declarations) -> Result<(), String> {
         match (&declared.currency, &self.currency) {
             (Some(terms), Some(own)) if terms != own => {
                 return Err(format!(

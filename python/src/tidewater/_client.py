@@ -16,7 +16,7 @@ from typing import Any, Literal, Self, TypeAlias, Unpack
 from urllib.parse import quote, urlencode
 
 from ._errors import CatalogueWarning, InvalidError, RefusedError, TakenError
-from ._files import BookReading, Data, load
+from ._files import BookReading, Data, layout_text, load
 from ._http import Line, safe_address, trusting
 from ._jobs import Job, describe_job
 from ._saving import Part, StrPath, replace_result, save
@@ -132,6 +132,7 @@ class Client:
         lead_minutes: int | None = None,
         follow: str | None = None,
         max_change_percent: int | None = None,
+        layout: StrPath | None = None,
         cold: bool = False,
         revision: int = 1,
         timeout: float | None = None,
@@ -140,6 +141,7 @@ class Client:
         """Sets the standing order of a prefix. Only a higher `revision` replaces one.
 
         `cutoff` is like `"17:00 America/New_York"`, or `"10:00,14:00 Europe/London"` for several.
+        `layout` is the file of this bank's books' layout, which stays if none is given.
         With `follow`, the job may be left out, if the prefix has an order or has had a night.
         """
         timetable = {
@@ -151,9 +153,10 @@ class Client:
             "follow": follow,
             "max_change_percent": max_change_percent,
         }
-        has_job = follow is None or catalogue is not None or bool(job)
+        has_job = follow is None or catalogue is not None or bool(job.keys() - {"currency"})
         program = describe_job(catalogue, job) if has_job else {"order": prefix}
-        request = {"timetable": timetable, "program": program, "cold": cold}
+        request: Json = {"timetable": timetable, "program": program, "cold": cold}
+        request["layout"] = None if layout is None else layout_text(layout)
         # The warnings come first, so that a filter can stop the order.
         preview = self._line.ask("POST", "/v1/preview", _request(prefix, program, None, cold))
         for warning in preview["warnings"]:

@@ -209,7 +209,9 @@ impl<'a> Client<'a> {
             }
             Job::Products => {
                 let source = json!({"name": "products.tw", "text": PRODUCTS});
-                json!({"custom": {"source": source, "tables": [catalogue]}})
+                let mut table = catalogue;
+                table["ignore"] = json!(["group", "limit"]);
+                json!({"custom": {"source": source, "tables": [table]}})
             }
         };
         let plan = self.run.plan;

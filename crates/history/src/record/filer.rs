@@ -180,7 +180,8 @@ impl Filer<'_> {
         let path = run.dir.join("filers").join(format!("{}-{night}-{book}.csv", filer_name(index)));
         fs::write(&path, catalogue.book_csv(catalogue.as_bank(index), book))?;
         let mut command = filer_command(folder)?;
-        command.arg("submit").arg(path).args(["--session", &night_name(night)]);
+        // Its books are of any size.
+        command.arg("submit").arg(path).args(["--unusual", "--session", &night_name(night)]);
         command.args(["--timeout", TIMEOUT_S]).args((book > 0).then_some("--replace"));
         for bank in carriers {
             command.args(["--via", &format!("http://{}", run.plan.listener(*bank))]);

@@ -9,7 +9,7 @@ use super::{
 use crate::{
     api::*,
     hub::{Hub, blocking, parsing},
-    mandate,
+    layouts, mandate,
     own_books::{self, OwnBooks},
     proposals, results,
     upgrade::interrupted,
@@ -277,7 +277,8 @@ async fn read(
     let is_json = kind.is_some_and(|kind| kind.starts_with(b"application/json"));
     let session = name.to_owned();
     // Once there is a result, a book can only be a repeat.
-    let was_filed = hub.view().result(name).is_some();
+    let view = hub.view();
+    let was_filed = view.result(name).is_some();
     parsing(move || {
         let stated = upload(options.clone(), Bytes::new())?.reading;
         let layout = stated.layout.map(|text| Layout::parse("the layout", &text)).transpose()?;
@@ -286,6 +287,13 @@ async fn read(
             false => Given::Files(vec![upload(options, body)?]),
         };
         let is_bare = matches!(given, Given::Figures(_));
+        let is_laid_out = |file: &Source| file.reading.layout.is_some();
+        let layout = match (layout, &given) {
+            (Some(own), _) => Some(own),
+            (None, Given::Files(files)) if files.iter().all(is_laid_out) => None,
+            (None, _) if was_filed => layouts::of_series(&view, &session).unwrap_or_default(),
+            (None, _) => layouts::of_series(&view, &session)?,
+        };
         let book = match given {
             Given::Files(mut files) => {
                 files.iter_mut().for_each(|file| file.reading.unusual |= stated.unusual);
@@ -297,7 +305,7 @@ async fn read(
                 let refuse = |cause| Problem::invalid(format_args!("the program, {cause}"));
                 plan.check_figures(&figures).map_err(refuse)?;
                 if let Some(layout) = &layout {
-                    layout.check_terms(&plan).map_err(Problem::invalid)?;
+                    layout.check_terms(plan.declarations()).map_err(Problem::invalid)?;
                     let checked = (!stated.unusual && !was_filed)
                         .then(|| layout.check_figures(&plan, &figures));
                     checked.transpose().map_err(Problem::invalid)?;

@@ -7,7 +7,7 @@ use super::{
 use crate::{
     api::*,
     hub::{Hub, View, blocking, parsing, unix_ms},
-    proposals,
+    layouts, mandate, proposals,
     schedule::{self, job_of},
     standing::Standing,
     terms,
@@ -19,7 +19,11 @@ use axum::{
 };
 use bytes::Bytes;
 use serde::Deserialize;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tidewater_base::{Digest, Precedence, Revision, fresh_entropy};
 use tidewater_protocol::{
     Refusal,
@@ -59,8 +63,10 @@ fn listed(prefixes: impl IntoIterator<Item = String>) -> String {
     responses((status = OK, body = Vec<Schedule>, description = "In the order of their prefixes.")))]
 pub(super) async fn schedules(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Schedule>>, Problem> {
     let view = hub.view();
-    let all =
-        blocking(move || view.given_orders().values().map(|own| describe(own, &view)).collect());
+    let may_read = mandate::has_any(&[Right::Read]);
+    let all = blocking(move || {
+        view.given_orders().values().map(|own| describe(own, &view, may_read)).collect()
+    });
     all.await.map(Json)
 }
 
@@ -73,7 +79,8 @@ pub(super) async fn schedule(
 ) -> Result<Json<Option<Schedule>>, Problem> {
     let view = hub.view();
     let order = which.find(&view)?;
-    blocking(move || order.map(|own| describe(&own, &view)).transpose()).await.map(Json)
+    let may_read = mandate::has_any(&[Right::Read]);
+    blocking(move || order.map(|own| describe(&own, &view, may_read)).transpose()).await.map(Json)
 }
 
 /// Set the standing order of a prefix. It applies to sessions that this bank has not yet approved.
@@ -90,14 +97,19 @@ pub(super) async fn set_schedule(
     let own = hub.clone();
     let (order, source) = parsing(move || read_order(&own, &body)).await?;
     let earlier = hub.view().newest_order(&order.timetable.prefix).cloned();
-    let make = move |view: &View, now_ms| source.apply(&order, revision, view, now_ms);
-    let order = schedule::set(&hub, wait, make).await?;
+    let began = Instant::now();
+    let is_begun = earlier.is_some() || layouts::is_begun(&hub, order.subject(), wait).await?;
+    let make = move |view: &View, now_ms| {
+        source.apply(&layouts::declare(order.clone(), is_begun, view)?, revision, view, now_ms)
+    };
+    let order = schedule::set(&hub, wait.saturating_sub(began.elapsed()), make).await?;
     if let Some(earlier) = earlier {
         replace_early_approvals(&hub, earlier, order.clone()).await?;
     }
     let view = hub.view();
     let new = order.clone();
-    let schedule = blocking(move || describe(&new, &view)).await?;
+    let may_read = mandate::has_any(&[Right::Read]);
+    let schedule = blocking(move || describe(&new, &view, may_read)).await?;
     // If a session is already due, the client may file to it straight after this answer.
     let is_attended =
         |view: &View| view.orders.attended.contains(&order.digest) || !view.is_in_force(&order);
@@ -176,12 +188,10 @@ impl JobSource {
 }
 
 fn read_order(hub: &Hub, body: &Bytes) -> Result<(Standing, JobSource), Problem> {
-    let ScheduleRequest { timetable, program, cold, holidays_before } =
-        parse(body).map_err(|problem| {
-            match problem.message.contains("unknown field `cutoff_utc`") {
-                true => Problem::invalid(r#"`cutoff_utc` is gone; give `"cutoff": "HH:MM UTC"`"#),
-                false => problem,
-            }
+    let ScheduleRequest { timetable, program, cold, holidays_before, layout } = parse(body)
+        .map_err(|problem| match problem.message.contains("unknown field `cutoff_utc`") {
+            true => Problem::invalid(r#"`cutoff_utc` is gone; give `"cutoff": "HH:MM UTC"`"#),
+            false => problem,
         })?;
     let view = hub.view();
     let service = view.service()?;
@@ -201,6 +211,7 @@ fn read_order(hub: &Hub, body: &Bytes) -> Result<(Standing, JobSource), Problem>
         program => (proposals::job(program, &banks).map_err(&blame)?, None),
     };
     let mut order = Standing::new(timetable, job, cold).map_err(Problem::invalid)?;
+    order.layout = layout;
     let given = (&order.timetable, is_own_job.then_some(&order.job), cold);
     order.request = Digest::of("tidewater 1 order request", &given);
     if let Some(name) = taken_from.filter(|name| !order.is_night(name, None)) {
@@ -291,7 +302,8 @@ pub(super) async fn clear_schedule(
     Ok((detail(format_args!("the order for {prefix}")), StatusCode::NO_CONTENT))
 }
 
-fn describe(order: &Standing, view: &View) -> Result<Schedule, Problem> {
+/// A layout shows the size of the bank's books, so it takes the right `read`.
+fn describe(order: &Standing, view: &View, may_read: bool) -> Result<Schedule, Problem> {
     let now_s = unix_ms() / 1000;
     let mut fixed = Vec::new();
     for (name, terms) in view.own_approvals() {
@@ -311,6 +323,8 @@ fn describe(order: &Standing, view: &View) -> Result<Schedule, Problem> {
     let unchanged = fixed.first().filter(|first| **first < night.name).cloned();
     Ok(Schedule {
         timetable: order.timetable.clone(),
+        has_layout: order.layout.is_some(),
+        layout: order.layout.clone().filter(|_| may_read),
         revision: view
             .decision_on(&order.timetable.prefix)
             .filter(|it| it.in_force() == Some(order.digest))

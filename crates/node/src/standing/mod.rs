@@ -84,6 +84,8 @@ pub(crate) struct Standing {
     pub since_unix_ms: u64,
     pub job: Arc<Job>,
     pub cold: bool,
+    /// The text of the layout of the bank's books. It is the bank's secret, and no part of the terms.
+    pub layout: Option<String>,
     /// The digest of what the sender gave under this revision, by which a repeat is known after an amendment.
     pub request: Digest,
     /// Every member sees the digest. This keeps them from testing guesses at the order.
@@ -105,8 +107,18 @@ impl Standing {
     /// The same without the checks for likely slips, which an order that has been running has outlived.
     pub fn stored(timetable: Timetable, job: Arc<Job>, cold: bool) -> Result<Self, String> {
         Calendar::new(&timetable)?;
-        let (request, salt, digest) = Default::default();
-        Ok(Self { timetable, set_unix_ms: 0, since_unix_ms: 0, job, cold, request, salt, digest })
+        let (layout, request, salt, digest) = Default::default();
+        Ok(Self {
+            timetable,
+            set_unix_ms: 0,
+            since_unix_ms: 0,
+            job,
+            cold,
+            layout,
+            request,
+            salt,
+            digest,
+        })
     }
 
     /// The finished document, with its digest.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_base::{Digest, Disk, Table};
 
-pub(crate) const DOCUMENTS: Table<Digest, Standing> = Table::public("order-documents", 1);
+pub(crate) const DOCUMENTS: Table<Digest, Standing> = Table::secret("order-documents", 1);
 pub(crate) const IMPORTS: Table<(), Imports> = Table::public("order-imports", 1);
 
 /// What an upgrade found the old ledger to list. It counts only if it is the bank's first import.

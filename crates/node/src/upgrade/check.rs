@@ -36,6 +36,8 @@ pub struct UpgradeCheck {
     pub order_renewed: bool,
     /// The prefixes of the standing orders that would approve nothing until the bank sets them again.
     pub unconfirmed_orders: Vec<String>,
+    /// Those for which no layout can be drafted. Their nights take no book until the bank gives one.
+    pub orders_without_layout: Vec<String>,
     /// Why this release would refuse the standing order's sessions.
     pub order_refused: Option<String>,
 }
@@ -69,6 +71,7 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
             .map_err(|problem| problem.message)
     };
     let signed = estate.succession.as_ref().map(|succession| succession.statement.successor());
+    let unlaid = orders.iter().flatten().filter(|order| order.layout.is_none());
     Ok(UpgradeCheck {
         needed: true,
         unsettled: guard::unsettled(folder, serving, &estate)?,
@@ -77,6 +80,7 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
         roster_change: signed.or(estate.approved),
         order_renewed,
         unconfirmed_orders: unconfirmed,
+        orders_without_layout: unlaid.map(|order| order.timetable.prefix.clone()).collect(),
         order_refused: orders.into_iter().find_map(|order| refusal(order).err()),
     })
 }

@@ -8,6 +8,7 @@ use crate::{
     Error,
     api::Timetable,
     archive::TERMS,
+    series::date_in,
     standing::{
         Standing,
         store::{DOCUMENTS, IMPORTS, Imports},
@@ -17,8 +18,12 @@ use crate::{
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_base::{Digest, Disk, Table, fresh_entropy};
-use tidewater_program::Job;
-use tidewater_upgrade::fourth;
+use tidewater_program::{Job, is_currency_code};
+use tidewater_tables::{Layout, format_decimal};
+use tidewater_upgrade::fourth::{
+    self,
+    archive::{Note, USUAL_BOOKS},
+};
 
 /// The one order that the second release kept.
 const SOLE_ORDER: Table<(), SoleOrder> = Table::public("schedule", 1);
@@ -58,13 +63,16 @@ pub(super) fn earlier_jobs(disk: &mut dyn Disk) -> Vec<Arc<Job>> {
 /// It needs the lineage in today's layout.
 pub(super) fn make_documents(earlier: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
     let salt = salt(earlier, disk)?;
+    let notes = USUAL_BOOKS.salvage(disk, &()).unwrap_or_default();
+    USUAL_BOOKS.clear(disk);
     let withdrawn = earlier.logged.words.iter().filter(|(_, word)| word.proposal.is_none());
     let cancelled = withdrawn.map(|(name, _)| name.clone()).collect();
     let mut imports = Imports { cancelled, ..Imports::default() };
     for (prefix, old) in fourth::orders(disk, &earlier.logged) {
         let is_unused = |name: &&String| !earlier.logged.names.contains_key(*name);
         imports.cancelled.extend(old.standing.skipped.iter().filter(is_unused).cloned());
-        let order = today(disk, old.standing).map_err(Error::Start)?.salted(salt);
+        let order = today(disk, old.standing).map_err(Error::Start)?;
+        let order = Standing { layout: draft_layout(&notes, &prefix), ..order }.salted(salt);
         DOCUMENTS.put(disk, &order.digest, &order);
         imports
             .orders
@@ -78,6 +86,29 @@ pub(super) fn make_documents(earlier: &Earlier, disk: &mut dyn Disk) -> Result<(
         Table::<(), ()>::public(name, 1).clear(disk);
     }
     Ok(())
+}
+
+/// A layout for plain files, from the note of a series' last book. Its range runs from a tenth of the
+/// power of ten that is nearest the gross to just under ten times that, so it shows little of that book.
+fn draft_layout(notes: &[Note], prefix: &str) -> Option<String> {
+    let dated = notes.iter().filter_map(|note| Some((date_in(&note.session, prefix)?, note)));
+    let (_, note) = dated.max_by_key(|(date, _)| *date)?;
+    // No note says how the file ended, and a job whose files have no last line end must go on.
+    let mut layout = Layout::default();
+    layout.final_newline = false;
+    for input in &note.inputs {
+        let below = 10u128.pow(input.least.checked_ilog10()?);
+        // Halfway between two powers, by ratio, is the root of ten.
+        let is_nearer_below = input.least as f64 / (below as f64) < 10f64.sqrt();
+        let power =
+            i128::try_from(below).ok()?.checked_mul(if is_nearer_below { 1 } else { 10 })?;
+        let low = format_decimal(power, input.scale + 1);
+        let high = format_decimal(power.checked_mul(10)? - 1, input.scale);
+        layout.set("gross", &format!("{}={low}..{high}", input.name)).ok()?;
+        layout.currency =
+            layout.currency.take().or(input.currency.clone().filter(|it| is_currency_code(it)));
+    }
+    (!note.inputs.is_empty()).then(|| layout.to_string())
 }
 
 /// Each upgrade of one folder gives its order the same digest, so a backup's still stands if the order does.

@@ -22,6 +22,8 @@ pub const WAIT: Duration = Duration::from_secs(60);
 /// A cut-off that a test waits for is this far ahead. Each bank must have approved it by then, also on a
 /// busy machine.
 pub const SOON_S: u64 = 15;
+/// A series' layout. A [`book`] may be of any size.
+pub const LAYOUT: &str = "currency = USD\ngross = 1..99\n";
 pub const CATALOGUE: &str =
     "cell,group,limit\nacme-fx,acme,100.00\nacme-rates,acme,50\nbolt-fx,bolt,10\n";
 
@@ -134,14 +136,13 @@ impl Bank {
         assert_eq!(status.readiness, Readiness::CaughtUp, "{status:#?}");
     }
 
-    /// Submits a book, however unlike the last one, and waits for its receipt.
+    /// Submits a book, whatever its size, and waits for its receipt.
     pub fn file(&self, session: &str, rows: &str) -> Submission {
         self.revise(session, 1, rows)
     }
 
     pub fn revise(&self, session: &str, revision: u64, rows: &str) -> Submission {
-        let mut book = book(rows);
-        book.reading.unusual = true;
+        let book = book(rows);
         let version = self.numbered(revision).submit_csv(session, &book, None).unwrap().version;
         let submission = self.client().wait_submission(session, version, WAIT).unwrap();
         assert_eq!(submission.state, SubmissionState::Accepted, "{:#?}", self.client().status());
@@ -244,7 +245,7 @@ pub fn clearing(name: &str, catalogue: &str) -> SessionRequest {
         catalogue,
         disclose: Disclosure::Cells,
         register: None,
-        currency: None,
+        currency: dollars(),
     };
     SessionRequest { name: name.to_owned(), program, cutoff_unix_s: None, cold: false }
 }
@@ -253,8 +254,11 @@ pub fn time_of_day(unix_s: u64) -> String {
     format!("{:02}:{:02}:{:02}", unix_s / 3600 % 24, unix_s / 60 % 60, unix_s % 60)
 }
 
+/// A book that is taken whatever its size.
 pub fn book(rows: &str) -> Source {
-    Source::new("book.csv", format!("cell,amount\n{rows}"))
+    let mut book = Source::new("book.csv", format!("cell,amount\n{rows}"));
+    book.reading.unusual = true;
+    book
 }
 
 pub fn refusal<T>(answer: Result<T, ClientError>) -> Problem {
@@ -282,4 +286,9 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 pub fn agent() -> ureq::Agent {
     let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
     config.timeout_global(Some(WAIT)).build().into()
+}
+
+/// The currency of the tests' terms.
+pub fn dollars() -> Option<String> {
+    Some("USD".into())
 }

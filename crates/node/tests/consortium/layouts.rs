@@ -2,13 +2,13 @@
 
 use crate::{access::with_rights, harness::*};
 use tidewater_node::api::*;
-use tidewater_tables::Source;
+use tidewater_tables::{Reading, Source};
 
 const USUAL: &str = "currency = USD\ngross = 100..9999\n";
 
 fn laid_out(rows: &str, layout: &str) -> Source {
     let mut book = book(rows);
-    book.reading.layout = Some(layout.into());
+    book.reading = Reading { layout: Some(layout.into()), ..Reading::default() };
     book
 }
 

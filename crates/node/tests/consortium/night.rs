@@ -18,9 +18,15 @@ fn daily(cutoff: u64) -> ScheduleRequest {
         catalogue,
         disclose: Disclosure::Alerts,
         register: None,
-        currency: None,
+        currency: dollars(),
     };
-    ScheduleRequest { timetable, program, cold: false, holidays_before: None }
+    ScheduleRequest {
+        timetable,
+        program,
+        cold: false,
+        holidays_before: None,
+        layout: Some(LAYOUT.into()),
+    }
 }
 
 #[test]

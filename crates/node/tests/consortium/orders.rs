@@ -40,6 +40,7 @@ pub fn order(cutoff: u64, catalogue: &str, follow: Option<&str>) -> ScheduleRequ
         program: clearing("", catalogue).program,
         cold: false,
         holidays_before: None,
+        layout: Some(LAYOUT.into()),
     }
 }
 
@@ -123,7 +124,7 @@ fn a_follower_takes_no_other_level_or_cut_off_even_from_more_members_than_can_be
         catalogue: file,
         disclose: Disclosure::Alerts,
         register: None,
-        currency: None,
+        currency: dollars(),
     };
     let other_level = SessionRequest { program, ..usual.clone() };
     let other_cut_off = SessionRequest { cutoff_unix_s: Some(cutoff + 60), ..usual.clone() };

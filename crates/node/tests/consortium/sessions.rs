@@ -22,6 +22,7 @@ fn banks_that_were_away_until_after_the_cut_off_join_the_night_that_still_waits(
         program: clearing("", CATALOGUE).program,
         cold: false,
         holidays_before: None,
+        layout: Some(LAYOUT.into()),
     };
     let name = consortium.banks[0].client().set_schedule(&order).unwrap().next.name;
     consortium.banks[1].client().set_schedule(&order).unwrap();

@@ -209,7 +209,11 @@ fn a_refusal_lists_up_to_twenty_faults_and_names_the_cells() {
     let three = "cell,amount\nacme/fxx,1\n5493001KJTIIGC8Y1R12,2\nzenith/fx,3.0051\n";
     refused(three, "", &["2: unknown cell \"acme/fxx\"", "3: unknown cell \"5493", "line 4"]);
     gives("cell,amount\nSocie\u{301}te\u{301}/fx,1\n", "", "1.00");
-    refused("cell,amount\nSoci\u{e9}t\u{e9}/\u{ff46}x,1\n", "", &["Soci\u{e9}t\u{e9}/fx", "Unicode form"]);
+    refused(
+        "cell,amount\nSoci\u{e9}t\u{e9}/\u{ff46}x,1\n",
+        "",
+        &["Soci\u{e9}t\u{e9}/fx", "Unicode form"],
+    );
     let many = format!("cell,amount\n{}", "nope,1\n".repeat(50));
     assert_eq!(totals(&catalogue(CATALOGUE).unwrap(), many, "").unwrap_err().more.len(), 19);
 }

@@ -1,0 +1,114 @@
+//! The layout that a standing order keeps for its nights' books.
+//!
+//! Nobody watches a series' job, so its books are taken only with a layout. The ledger says whether the
+//! bank has an order and which, so no lost or restored disk lets a book in without one, or with an old one.
+
+use crate::{
+    api::{Code, Problem},
+    hub::{Hub, View},
+    series::{Series, date_in},
+    standing::Standing,
+};
+use std::{sync::Arc, time::Duration};
+use tidewater_base::Digest;
+use tidewater_program::{
+    Job, declarations,
+    library::{level, split_currency, with_currency},
+};
+use tidewater_protocol::{
+    Refusal,
+    decisions::{Row, Subject},
+};
+use tidewater_tables::Layout;
+
+const NAME: &str = "the layout";
+
+/// Whether the ledger has any bank's order for a prefix. If not, its series is new.
+pub(crate) async fn is_begun(hub: &Hub, order: Subject, wait: Duration) -> Result<bool, Problem> {
+    hub.view_when(wait, |view| view.engine.active).await;
+    let view = hub.view();
+    if !view.engine.active {
+        return Err(Problem::new(Code::Pending, Refusal::CatchingUp));
+    }
+    let has_it = move |row: &Row| row.get(&order).is_some_and(|it| it.in_force().is_some());
+    view.service()?
+        .query(move |engine, _| engine.ledger().decisions.rows().any(|it| has_it(it.1)))
+        .await
+}
+
+/// Settles a new order's layout and currency: those of the request, or else those that it had.
+pub(crate) fn declare(
+    mut order: Standing,
+    is_begun: bool,
+    view: &View,
+) -> Result<Standing, Problem> {
+    let prefix = &order.timetable.prefix;
+    // An order that the ledger has replaced is a backup's. One that it never knew awaits confirmation.
+    let unconfirmed =
+        view.decision_on(prefix).is_none().then(|| view.given_orders().remove(prefix));
+    let earlier = view.newest_order(prefix).cloned().or(unconfirmed.flatten());
+    let is_new = earlier.is_none() && !is_begun;
+    let is_clearing = level(&order.job).is_some();
+    let had = earlier.as_ref().and_then(|it| split_currency(&it.job.source).0);
+    if is_clearing && had.is_some() && split_currency(&order.job.source).0.is_none() {
+        let source = with_currency(&order.job.source, had);
+        order.job = Job { source, ..Arc::unwrap_or_clone(order.job) }.into();
+    }
+    let layout = order.layout.take().or_else(|| earlier?.layout.clone());
+    let layout = layout.map(|text| Layout::parse(NAME, &text)).transpose()?;
+    let lacks_currency = split_currency(&order.job.source).0.is_none();
+    if is_new && is_clearing && (lacks_currency || layout.is_none()) {
+        return Err(Problem::invalid(match (lacks_currency, layout) {
+            (true, Some(_)) => {
+                "a new series names its currency; give --currency, such as USD, beside its catalogue"
+            }
+            (true, None) => {
+                "a new series names its currency, and the layout of this bank's books; give --currency, \
+                 such as USD, and the --layout that `tidewater layout new` makes from a usual book"
+            }
+            (false, _) => {
+                "a new series needs the layout of this bank's books; give the --layout that `tidewater \
+                 layout new` makes from a usual book"
+            }
+        }));
+    }
+    // A program that does not parse is refused for that.
+    if let Some((layout, declared)) = layout.as_ref().zip(declarations(&order.job.source).ok()) {
+        layout.check_terms(&declared).map_err(Problem::invalid)?;
+    }
+    order.layout = layout.map(|layout| layout.to_string());
+    order.request = Digest::of("tidewater 1 order request", &(order.request, &order.layout));
+    Ok(order)
+}
+
+/// The layout for a session's book that comes with none. A session of no series needs none.
+pub(crate) fn of_series(view: &View, session: &str) -> Result<Option<Layout>, Problem> {
+    // A restored node's ledger may be as old as its orders.
+    if !view.engine.active && Series::of(session).date.is_some() {
+        return Err(Refusal::CatchingUp.into());
+    }
+    let listed = view.engine.decisions.all().filter_map(|(subject, decision)| match subject {
+        Subject::Order(prefix) => decision.in_force().map(|_| prefix.clone()),
+        _ => None,
+    });
+    let prefixes = listed.chain(view.given_orders().into_keys());
+    let ours = prefixes.filter(|prefix| date_in(session, prefix).is_some());
+    let Some(prefix) = ours.max_by_key(String::len) else { return Ok(None) };
+    let order = match view.decision_on(&prefix) {
+        Some(_) => view.newest_order(&prefix).cloned(),
+        None => view.given_orders().remove(&prefix),
+    };
+    let cause = match order.as_ref().map(|order| &order.layout) {
+        Some(Some(text)) => return Ok(Some(Layout::parse(NAME, text)?)),
+        Some(None) => {
+            "its order has none. Make one from a usual book with `tidewater layout new`, and give it \
+             to `schedule set --layout`, or with the book"
+        }
+        None => {
+            "this disk lacks its order. Run `tidewater recover`, or give --layout with the book"
+        }
+    };
+    Err(Problem::invalid(format_args!(
+        "{session} is of the series {prefix}, whose books need a layout, and {cause}"
+    )))
+}

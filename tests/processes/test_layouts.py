@@ -1,0 +1,183 @@
+"""In a series' night and for a filer, a book means what its layout says, or is refused."""
+
+import time
+
+import pytest
+from consortium import Consortium, Node, each, order, soon, start, utc
+
+USUAL = "currency = USD\ngross = 100..9999\n"
+INVALID = 2
+
+
+class Series:
+    """Four banks with an order each. Tonight's night is open, and its cut-off is an hour away."""
+
+    def __init__(self, consortium: Consortium, *job: object, layout: str = USUAL) -> None:
+        self.consortium = consortium
+        self.alder, self.birch, *_ = self.nodes = consortium.nodes[:4] or consortium.found()
+        cutoff = time.time() + 3600
+        self.day, self.night = utc("%F", cutoff), f"night-{utc('%F', cutoff)}"
+        self.order = [*order("night", cutoff, 120, None), *consortium.clearing, *job]
+        self.set = [*self.order, "--layout", consortium.write("usual.txt", layout)]
+        each(lambda node: node.ok(*self.set), self.nodes)
+        each(lambda node: node.ok("watch", self.night, "--until", "open"), self.nodes)
+
+    def refuses(self, text: str, cause: str, *options: object, node: Node | None = None) -> None:
+        book = self.consortium.write("faulty.csv", text)
+        filed = (node or self.alder).answer("submit", self.night, book, *options)
+        assert (filed.returncode, cause in filed.stderr) == (INVALID, True), filed
+
+    def takes(self, text: str, net: str, *options: object, node: Node | None = None) -> None:
+        book = self.consortium.write("sound.csv", text)
+        said = (node or self.alder).ok("submit", self.night, book, *options)
+        assert f"net {net}," in said and "accepted" in said
+
+
+def book(amount: str) -> str:
+    return f"cell,amount\nacme/fx,{amount}\n"
+
+
+def test_a_slip_of_units_is_refused_on_the_first_night(consortium: Consortium) -> None:
+    series = Series(consortium)
+    series.refuses(book("300000.00"), "above its layout's range")
+    series.refuses(book("0.30"), "below its layout's range")
+    series.takes(book("300.00"), "300.00")
+    series.takes(book("300000.00"), "300000.00", "--unusual", node=series.birch)
+
+
+@pytest.mark.parametrize("level", ["alerts", "groups"])
+def test_a_slip_of_units_is_refused_after_a_lost_disk(consortium: Consortium, level: str) -> None:
+    series = Series(consortium, "--disclose", level)
+    series.alder.lose_disk()
+    start([series.alder])
+    series.alder.ok("watch", series.night, "--until", "open")
+    # The order went with the disk, and the ledger still says that the bank has one.
+    series.refuses(book("300000.00"), "layout")
+    layout = ["--layout", consortium.root / "usual.txt"]
+    series.refuses(book("300000.00"), "above its layout's range", *layout)
+    series.takes(book("300.00"), "300.00", *layout)
+
+
+def test_a_restore_brings_back_no_layout_that_was_replaced(consortium: Consortium) -> None:
+    series = Series(consortium)
+    alder = series.alder
+    alder.back_up()
+    start([alder])
+    larger = consortium.write("larger.txt", USUAL.replace("100..9999", "100000..9999000"))
+    alder.ok(*series.order, "--layout", larger, "--revision", 2)
+    alder.lose_disk()
+    start([alder])
+    series.refuses(book("300.00"), "layout")
+
+
+def test_a_slip_of_units_in_one_cell_is_refused(consortium: Consortium) -> None:
+    series = Series(consortium, layout=f"{USUAL}totals = options\n")
+    text = "cell,amount\nacme/fx,300.00\nzen/fx,{}\n"
+    series.refuses(text.format("2000.00"), "needs control totals")
+    series.refuses(text.format("2000.00"), "differ from --expect-gross", "--expect-gross", 302)
+    series.takes(text.format("2.00"), "302.00", "--expect-gross", 302)
+
+
+def test_a_faulty_file_that_looks_sound_is_refused(consortium: Consortium) -> None:
+    series = Series(consortium, layout=f"{USUAL}totals = last-line\n")
+    rows = "cell,amount\nacme/fx,100\nacme/fx,200\nacme/fx,300\n"
+    series.refuses(rows, "lacks the last line")
+    series.refuses(f"{rows}rows=2,net=300\n", "differ")
+    series.refuses("cell,amount,qty\nacme/fx,500,7\nzen/fx,1,234\nrows=2\n", "no role")
+    series.refuses("cell,amount,London,USD\nacme/fx,100,acme/fx,900\nrows=1\n", "no role")
+    series.takes(f"{rows}rows=3,net=600\n", "600.00")
+
+
+def test_a_file_that_was_cut_short_is_refused(consortium: Consortium) -> None:
+    series = Series(consortium)
+    whole = "cell,amount\nzen/fx,-250.00\nacme/fx,1234.56\n"
+    series.refuses(whole[:-5], "ends in mid-line")
+    series.refuses(whole[:12], "the export may have failed")
+    series.takes(whole, "984.56")
+    series.takes(whole[:12], "0.00", "--expect-rows", 0, node=series.birch)
+
+
+def test_a_stale_export_is_refused(consortium: Consortium) -> None:
+    series = Series(consortium, layout=f"{USUAL}date = as_of\n")
+    text = "cell,as_of,amount\nacme/fx,{},300.00\n"
+    for day in ["2019-01-31", utc("%F", time.time() + 3600 - 86_400)]:
+        series.refuses(text.format(day), "may be an old export")
+    series.takes(text.format(series.day), "300.00")
+
+
+def test_banks_in_different_currencies_are_not_added_up(consortium: Consortium) -> None:
+    series = Series(consortium)
+    yen = ["--layout", consortium.write("yen.txt", "currency = JPY\ngross = 10000..999999\n")]
+    cause = "amounts are in JPY, and the terms are in USD"
+    series.refuses(book("150000"), cause, *yen, "--unusual", node=series.birch)
+    assert cause in series.birch.answer(*series.order, *yen, "--revision", 2).stderr
+    series.takes(book("1000.00"), "1000.00")
+
+
+def test_an_order_keeps_its_layout_across_a_set_and_a_change_of_roster(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    cutoff = time.time() + 3600
+    when = order("night", cutoff, 1, None)
+    bare = [*when, "--catalogue", consortium.catalogue]
+    usual = ["--layout", consortium.write("usual.txt", USUAL)]
+    assert "--currency" in alder.answer(*bare, *usual).stderr
+    assert "--layout" in alder.answer(*bare, "--currency", "USD").stderr
+    alder.ok(*bare, "--currency", "USD", *usual)
+    alder.ok(*bare, "--revision", 2)
+    alder.ok("schedule", "holidays", "--add", "2099-12-25")
+    consortium.rotate(alder, nodes)
+    shown = alder.json("schedule", "show")
+    assert "gross = 100..9999" in shown["layout"] and "in USD" in shown["next"]["explanation"]
+    job = ["--token-file", alder.token("file", "approve")]
+    assert "9999" not in alder.run("--json", "schedule", "show", *job).stdout
+
+    # A rerun is of the series too, and another session is not.
+    slip = consortium.book("300000.00")
+    for name, code in [(f"night-{utc('%F', cutoff)}-rerun", INVALID), ("what-if", 0)]:
+        consortium.open(name, [alder])
+        checked = alder.answer("check", slip, "--session", name, *job)
+        assert checked.returncode == code and "9999" not in checked.stderr
+
+
+def test_a_filers_slip_of_units_is_refused(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    (fund,), register, (*_, via) = consortium.admit_filers(1, alder)
+    series = Series(consortium, *register)
+    file = ["filer", "submit", "--session", series.night, "--via", via]
+    slip, layout = consortium.book("900000.00"), fund.folder / "layout.txt"
+    assert "above its layout's range" in fund.run(*file, slip).stderr
+
+    layout.unlink()
+    unlaid = fund.run(*file, consortium.book("900.00"))
+    assert (unlaid.returncode, "layout new" in unlaid.stderr) == (INVALID, True)
+    new = ["layout", "new", consortium.book("900.00"), "--gross", "100..9999", "--out", layout]
+    fund.ok(*new, "--currency", "JPY")
+    assert "the terms are in USD" in fund.run(*file, consortium.book("900.00")).stderr
+    fund.ok(*new, "--currency", "USD")
+    assert "net 900000.00" in fund.ok(*file, slip, "--unusual")
+    assert "these figures" in fund.ok("filer", "verify", series.night, "--book", slip)
+
+
+@pytest.mark.usefixtures("old_release")
+def test_a_plain_job_goes_on_after_the_upgrade_with_a_drafted_layout(
+    consortium: Consortium,
+) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    consortium.night("night-2020-01-01", nodes[:1] + nodes[2:], book=consortium.book("400.00"))
+    cutoff = time.time() + 3600
+    each(lambda node: node.ok(*order("night", cutoff, 1, None), *consortium.clearing), nodes)
+    for node, unlaid in [(alder, []), (birch, ["night"])]:
+        check = Node(node.folder, "tidewater")
+        assert check.json("upgrade", "--check")["orders_without_layout"] == unlaid
+        assert ("layout new" in check.ok("upgrade", "--check")) == bool(unlaid)
+    consortium.upgrade()
+
+    night = f"night-{utc('%F', cutoff)}-rerun"
+    assert soon(lambda: alder.json("schedule", "show")["pending"] is False, 60)
+    assert "gross = amount=100..9999.99\n" in alder.json("schedule", "show")["layout"]
+    consortium.open(night, nodes)
+    assert "above its layout" in alder.answer("submit", night, consortium.book("10000.00")).stderr
+    alder.ok("submit", night, consortium.write("unended.csv", "cell,amount\nacme/fx,9999.99"))
+    assert "layout new" in birch.answer("submit", night, consortium.book("400.00")).stderr
