@@ -16,9 +16,8 @@ use tidewater_program::{
     name_members,
 };
 use tidewater_sharing::dealing::Shape;
-use tidewater_tables::{
-    Lines, Night, differences, job_files, lookalikes, tabulate, to_csv, to_json,
-};
+use tidewater_report::{Lines, Night};
+use tidewater_tables::{differences, job_files, lookalikes, tabulate, to_csv, to_json};
 
 const NAMES: [&str; 11] = [
     "bank",

@@ -2,7 +2,7 @@
 
 use super::{Contribution, ResultSummary};
 use serde::{Deserialize, Serialize};
-pub use tidewater_tables::{Change, Hidden, Level};
+pub use tidewater_report::{Change, Hidden, Level};
 use utoipa::{IntoParams, ToSchema};
 
 /// A member's report. The node works it out alone, and it is as secret as a book.

@@ -8,7 +8,8 @@ use std::{
 };
 use tidewater_program::Status;
 use tidewater_protocol::Delivery;
-use tidewater_tables::{Night, Table, tabulate};
+use tidewater_report::Night;
+use tidewater_tables::{Table, tabulate};
 
 /// A result, from the archive.
 pub(crate) struct Loaded {

@@ -1,9 +1,8 @@
 //! Reads a program's public data: the labels of its axes, its maps and its parameters.
 
 use crate::{
-    Error, Labels, Source,
-    breaches::by_group,
-    cells,
+    Error, Labels, Source, cells,
+    clearing::by_group,
     decimal::is_number,
     footing::Footing,
     keys::{Keys, new_label},

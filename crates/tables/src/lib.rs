@@ -8,8 +8,8 @@
 //! columns `cell` and `limit`, and an output `cells.net[cell]` is written to the table `cells`.
 
 mod book;
-mod breaches;
 mod cells;
+mod clearing;
 mod control;
 mod days;
 mod decimal;
@@ -44,7 +44,7 @@ mod workbook;
 
 pub use self::parquet::is_decoding_parquet;
 pub use book::{Book, Occasion, read_book, read_book_for};
-pub use breaches::{Change, Hidden, Level, Line, Lines, Night, is_clearing, sort_lines};
+pub use clearing::{CENTS, by_group, is_clearing};
 pub use decimal::{DecimalMark, format_decimal};
 pub use folder::{InputFolder, bank_name, bank_names};
 pub use grid::{Field, Grid, to_csv, to_xlsx};

@@ -25,25 +25,6 @@ fn csv(job: &Job, outcome: &Outcome) -> String {
 }
 
 #[test]
-fn a_report_reads_no_limit_that_the_program_does_not() {
-    for planted in [vec![], vec![99_999_900, 1]] {
-        let mut job = clearing();
-        job.params.insert("group_limit".into(), planted);
-        let (outcome, banks) = (run(&job, &[0, 0]), banks());
-        let lines = Night::new(&job, &outcome, &banks).unwrap().lines(Some(&[0, 0]), None);
-        assert_eq!(Vec::from_iter(lines.iter().map(|line| line.limit)), [1000, 1000]);
-    }
-}
-
-#[test]
-fn numbered_groups_have_no_report_whatever_labels_the_job_has() {
-    let mut job = clearing();
-    job.source = job.source.replace("axis group", "axis group = 2");
-    job.axes.insert("group".into(), names("only"));
-    assert!(Night::new(&job, &run(&job, &[0, 0]), &banks()).is_none());
-}
-
-#[test]
 fn no_job_renames_the_members() {
     let source = "input owes[peer]: integer in 0 .. 9  output o[peer]: integer = sum(owes, bank)";
     for planted in ["b,a,c,d", "a"] {

@@ -18,7 +18,7 @@ use std::{collections::HashMap, sync::Arc};
 use tidewater_base::{Digest, Table};
 use tidewater_program::{Status, nets_plain_amounts};
 use tidewater_protocol::name_digest;
-use tidewater_tables::{Line, sort_lines};
+use tidewater_report::{Line, sort_lines};
 
 /// This bank's figures, by the digest of the session's name and a number for each submission.
 const BOOKS: Table<(Digest, u64), Vec<i128>> = Table::secret("report-book", 1);

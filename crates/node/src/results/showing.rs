@@ -5,7 +5,8 @@ use crate::{api::*, hub::Hub};
 use std::{cmp::Reverse, collections::HashSet};
 use tidewater_base::Committee;
 use tidewater_program::Status;
-use tidewater_tables::{Line, Lines, format_decimal};
+use tidewater_report::{Line, Lines};
+use tidewater_tables::format_decimal;
 
 impl WholeReport {
     /// The lines that match, and those of them that are asked for.

@@ -1,14 +1,11 @@
 //! What a clearing night means for one member. It uses only the result and the member's own book.
 
-use crate::{Book, Field, Grid, Register};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
-use tidewater_program::{Declarations, Job, Outcome, Status, declarations};
+use tidewater_program::{Job, Outcome, Status, declarations};
+use tidewater_tables::{CENTS, Field, Grid, Register, by_group, is_clearing};
 use utoipa::ToSchema;
-
-/// The places of money.
-const CENTS: u32 = 2;
 
 /// A cell or a group.
 #[derive(
@@ -80,22 +77,6 @@ pub struct Night<'a> {
     group_of: &'a [u32],
     cell_limits: &'a [i128],
     group_limits: Vec<i128>,
-}
-
-/// Whether a program has the clearing job's catalogue and book, so that it has a report.
-pub fn is_clearing(declared: &Declarations) -> bool {
-    let is = |array: &tidewater_program::ArrayDeclaration, name: &str, axis: &str| {
-        array.name == name && array.axes == [axis] && array.scale == CENTS
-    };
-    let group_limit = declared.params.iter().find(|param| param.name == "group_limit");
-    let is_listed = |name| declared.axes.iter().any(|axis| axis.name == name && axis.len.is_none());
-    matches!(&declared.inputs[..], [input] if is(&input.array, "amount", "cell"))
-        && is_listed("cell")
-        && is_listed("group")
-        && declared.params.iter().any(|param| is(param, "limit", "cell"))
-        && group_limit.is_none_or(|param| is(param, "group_limit", "group"))
-        && (declared.maps.iter())
-            .any(|map| map.name == "group_of" && map.from == "cell" && map.to == "group")
 }
 
 impl<'a> Night<'a> {
@@ -257,21 +238,6 @@ pub fn sort_lines(lines: &mut [Line]) {
         // `false` sorts first: breaches, and then what has just stopped being one.
         (!line.breach, line.change.is_none(), line.level(), Reverse(size))
     });
-}
-
-impl Book {
-    /// The net in each group, for a book of the clearing job.
-    pub fn group_positions(&self, job: &Job) -> Option<Vec<i128>> {
-        Some(by_group(job.axes.get("group")?.len(), job.maps.get("group_of")?, &self.figures))
-    }
-}
-
-pub(crate) fn by_group(groups: usize, group_of: &[u32], values: &[i128]) -> Vec<i128> {
-    let mut sums = vec![0i128; groups];
-    for (group, value) in group_of.iter().zip(values) {
-        sums[*group as usize] = sums[*group as usize].saturating_add(*value);
-    }
-    sums
 }
 
 impl Level {

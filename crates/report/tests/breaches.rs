@@ -8,6 +8,7 @@ use tidewater_program::{
     Filer, Job, Outcome, Status, compile,
     library::{Disclosure, with_filers},
 };
+use tidewater_report::*;
 use tidewater_tables::*;
 
 fn banks() -> [String; 4] {
@@ -153,4 +154,23 @@ fn a_suppressed_alert_is_neither_cured_nor_new() {
     assert_eq!(changes(&hidden, Some(&shown())), ["g unconfirmed", "gx unconfirmed"]);
     assert_eq!(changes(&hidden, None), ["g unconfirmed"]);
     assert_eq!(changes(&shown(), Some(&hidden)), ["g ", "gx "]);
+}
+
+#[test]
+fn a_report_reads_no_limit_that_the_program_does_not() {
+    for planted in [vec![], vec![99_999_900, 1]] {
+        let catalogue = "cell,group,limit\nx,g,10\ny,h,10\n";
+        let mut run = night(catalogue, Disclosure::Alerts, [Some(&[0, 0]); 4]);
+        run.0.params.insert("group_limit".into(), planted);
+        assert_eq!(report(&run, None, None).matches(",10.00,").count(), 2);
+    }
+}
+
+#[test]
+fn numbered_groups_have_no_report_whatever_labels_the_job_has() {
+    let (mut job, _) = night("cell,group,limit\nx,g,10\ny,h,10\n", Disclosure::Alerts, [None; 4]);
+    job.source = job.source.replace("axis group", "axis group = 2");
+    job.axes.insert("group".into(), vec!["only".into()]);
+    let outcome = compile(job.clone().into(), 4).unwrap().evaluate(&[None, None, None, None]);
+    assert!(Night::new(&job, &outcome, &banks()).is_none());
 }
