@@ -144,6 +144,11 @@ For the shape of the whole, start with [pull-exchange](pull-exchange.md), [ring]
 | [unusual-books](unusual-books.md) | A node refuses a book that is unlike its last counted one. | A slip of units no longer gives a book away. | Replaced by [layouts](layouts.md), but for what a bank is told |
 | [layouts](layouts.md) | Every other column has a role, and an unattended job declares its currency and size. | No guess decides a night, and no book is compared with an earlier one. | Holds |
 | [members-report](members-report.md) | The node keeps a copy of the book until the result comes, and then only the report's rows. | Each bank sees its own part in a breach. A summary takes 0.02 s in place of 1.3. | Holds |
+| [typed-cells](typed-cells.md) | A workbook's cells keep their types, and a column of sides is noticed. | Eleven kinds of file no longer give a wrong sum in silence. | Holds |
+| [unusual-books](unusual-books.md) | A node refuses a book that is unlike its last counted one. | A slip of units no longer gives a book away. | Holds |
+| [no-false-comfort](no-false-comfort.md) | A breach is held against the night on which it last showed. The node keeps the book that counted, and notes what no result records. | No absence or catalogue cures a breach, and every form has the warnings. | Holds |
+| [daily-job](daily-job.md) | `night` keeps no state but a key, and "not yet" has a code of its own. | One command, which may be run again at any point. | Holds |
+| [members-report](members-report.md) | The node keeps a copy of the book until the result comes, and then only the report's rows. | Each bank sees its own part in a breach. A summary takes 0.02 s in place of 1.3. | In part |
 | [approval-summary](approval-summary.md) | The summary tracks whether a program treats all banks alike. | It warns of a program that publishes one bank's input. | Holds |
 
 ## Testing

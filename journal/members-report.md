@@ -1,5 +1,7 @@
 # The member's report
 
+*In part outdated: the node now keeps the whole book that counted, and compares more than two nights. See [no false comfort](no-false-comfort.md).*
+
 ## Problem
 
 The default night gave every bank the same flags and nothing about itself. With one bank absent, a quarter of a trial

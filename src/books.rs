@@ -9,6 +9,7 @@ use anyhow::{Context as _, Result};
 use clap::Args;
 use serde_json::json;
 use std::{
+    cell::Cell,
     fs,
     io::{self, ErrorKind, IsTerminal},
     path::{Path, PathBuf},
@@ -27,7 +28,7 @@ use tidewater_tables::{Readers, Source, Totals, read_book};
 
 /// A book's files, and how to read them.
 #[derive(Args)]
-struct BookArgs {
+pub struct BookArgs {
     /// The book, or - for standard input. The rows of several files add up, and each input is found by its columns
     #[arg(required = true, value_name = "BOOK")]
     files: Vec<PathBuf>,
@@ -39,7 +40,7 @@ struct BookArgs {
 }
 
 impl BookArgs {
-    fn open(&self) -> Result<Vec<Source>> {
+    pub fn open(&self) -> Result<Vec<Source>> {
         let mut files = self.format.open_all(&self.files)?;
         if let Some(rejects) = self.rejects.as_ref().and_then(|path| path.canonicalize().ok())
             && self.files.iter().any(|file| file.canonicalize().is_ok_and(|own| own == rejects))
@@ -103,7 +104,7 @@ fn as_book(files: &[Source]) -> Book {
     Book::Files(files.iter().map(TextFile::from).collect())
 }
 
-fn describe(totals: &[Totals]) -> String {
+pub fn describe(totals: &[Totals]) -> String {
     totals.iter().map(|totals| format!("{totals}\n")).collect()
 }
 
@@ -127,36 +128,22 @@ pub struct Submit {
     #[arg(long, conflicts_with_all = ["receipt", "timeout"])]
     no_wait: bool,
     #[command(flatten)]
-    patience: Patience,
+    pub patience: Patience,
 }
 
 impl Submit {
+    /// A submission that waits, and asks nobody for another revision.
+    pub fn unattended(session: String, book: BookArgs, revision: Revision, key: String) -> Self {
+        let (revision, key, patience) = (Some(revision), Some(key), Patience::default());
+        Self { session, book, revision, key, receipt: None, no_wait: false, patience }
+    }
+
     /// Hands the book to the node, and waits for its receipt.
     pub fn run(self, context: &Context, default: Revision) -> Result<()> {
         let name = &self.session;
         let files = self.book.open()?;
-        // With a key, the command's own retries are known as repeats, whatever its token.
-        let key = self.key.clone().filter(|key| parse_key(key).is_some());
-        let key = key.unwrap_or_else(|| Digest(fresh_entropy()).to_string()[..32].to_owned());
-        let mut revision = self.revision.unwrap_or(default);
-        let (submitted, submission) = loop {
-            let submitted = match self.send(context, &files, revision, &key) {
-                Ok(submitted) => submitted,
-                Err(refusal) => {
-                    revision = self.ask_for_next(context, refusal)?;
-                    continue;
-                }
-            };
-            self.book.save_rejects(&submitted.book)?;
-            match self.follow(context, &submitted) {
-                // The node has lost it with its disk. Its revision makes it safe to send again.
-                Err(lost) if problem_of(&lost).is_some_and(|it| it.code == Code::NotFound) => {}
-                submission => break (submitted, submission?),
-            }
-        };
-        if submission.state == SubmissionState::Replaced && !submission.withdrawn {
-            return Err(overtaken(context, name, &submission));
-        }
+        let (submitted, submission) =
+            self.file(context, &files, self.revision.unwrap_or(default))?;
         let mut text = conclude(name, &submission)?;
         let Submission { revision, version, state, later, receipt, .. } = submission;
         if let Some((path, receipt)) = self.receipt.zip(receipt.as_ref()) {
@@ -176,6 +163,37 @@ impl Submit {
         )
     }
 
+    /// Sends the book until the node keeps it, and follows it until it is settled.
+    pub fn file(
+        &self,
+        context: &Context,
+        files: &[Source],
+        mut revision: Revision,
+    ) -> Result<(Submitted, Submission)> {
+        // With a key, the command's own retries are known as repeats, whatever its token.
+        let key = self.key.clone().filter(|key| parse_key(key).is_some());
+        let key = key.unwrap_or_else(|| Digest(fresh_entropy()).to_string()[..32].to_owned());
+        let (submitted, submission) = loop {
+            let submitted = match self.send(context, files, revision, &key) {
+                Ok(submitted) => submitted,
+                Err(refusal) => {
+                    revision = self.ask_for_next(context, refusal)?;
+                    continue;
+                }
+            };
+            self.book.save_rejects(&submitted.book)?;
+            match self.follow(context, &submitted) {
+                // The node has lost it with its disk. Its revision makes it safe to send again.
+                Err(lost) if problem_of(&lost).is_some_and(|it| it.code == Code::NotFound) => {}
+                submission => break (submitted, submission?),
+            }
+        };
+        if submission.state == SubmissionState::Replaced && !submission.withdrawn {
+            return Err(overtaken(context, &self.session, &submission));
+        }
+        Ok((submitted, submission))
+    }
+
     fn send(
         &self,
         context: &Context,
@@ -186,13 +204,31 @@ impl Submit {
         let book = (files.len() != 1).then(|| as_book(files));
         let bytes = files.iter().map(|file| file.bytes.len()).sum();
         let start = Instant::now();
+        let early = Cell::new(None);
         let send = |node: &Client| {
             let limit = self.patience.for_sending(bytes).saturating_sub(start.elapsed());
             let node = node.clone().within(limit).with_revision(revision);
-            match &book {
+            // The wait for a night may take hours, in which the book is not sent again and again.
+            if let Some(refusal) = early.take() {
+                let is_early = match node.session(&self.session) {
+                    Ok(progress) => {
+                        matches!(progress, Progress::Running(it) if !it.approved && it.phase <= Phase::Open)
+                    }
+                    Err(error) => error.is_transient(),
+                };
+                if is_early {
+                    early.set(Some(Problem::clone(&refusal)));
+                    return Err(ClientError::Refused(refusal));
+                }
+            }
+            let sent = match &book {
                 Some(book) => node.submit(&self.session, book, Some(key)),
                 None => node.submit_csv(&self.session, &files[0], Some(key)),
+            };
+            if let Err(ClientError::Refused(refusal @ Problem { code: Code::NotYet, .. })) = &sent {
+                early.set(Some(refusal.clone()));
             }
+            sent
         };
         let sent = match self.no_wait {
             true => context.ask(send),
@@ -249,7 +285,7 @@ fn problem_of(error: &anyhow::Error) -> Option<&Problem> {
 }
 
 /// The refusal of a book whose place another took while it was being dealt.
-fn overtaken(context: &Context, session: &str, own: &Submission) -> anyhow::Error {
+pub fn overtaken(context: &Context, session: &str, own: &Submission) -> anyhow::Error {
     let book = context.ask(|node| node.own_book(session)).ok();
     let others = book.into_iter().flat_map(|book| [book.counted, book.later]).flatten();
     let standing = others.map(|other| other.revision).fold(own.revision, Revision::max);
@@ -280,26 +316,30 @@ fn holds_later_receipt(path: &Path, receipt: &Receipt) -> Result<bool> {
 }
 
 /// Says where a submission stands.
-fn conclude(session: &str, submission: &Submission) -> Result<String> {
+pub fn conclude(session: &str, submission: &Submission) -> Result<String> {
     use SubmissionState::{Accepted, Dealing, Interrupted, Late, Replaced};
     let subject = format!("{} of the book for {session}", submission.title());
-    let refusal = match (submission.state, submission.later) {
+    let (code, refusal) = match (submission.state, submission.later) {
         (Accepted, None) => return Ok(format!("{subject} is accepted.")),
         (Accepted, Some(_)) => {
             return Ok(format!("{subject} had its receipt, and a later one corrects it."));
         }
         (Dealing, _) => return Ok(format!("{subject} is saved, and not yet accepted.")),
-        (Replaced, None) => {
-            "was withdrawn, as the bank left the terms that it was read with; submit it again"
-        }
-        (Replaced | Interrupted, Some(_)) => "was replaced by a later one",
-        (Interrupted, None) => {
+        (Replaced, None) => (
+            Code::NotYet,
+            "was withdrawn, as the night no longer has the terms that it was read with; submit it again",
+        ),
+        (Replaced | Interrupted, Some(_)) => (Code::Conflict, "was replaced by a later one"),
+        (Interrupted, None) => (
+            Code::Conflict,
             "has no receipt, as its roster or its session ended first; submit it again, or if the \
-             session has a result, `tidewater receipt` says whether it counted"
+             session has a result, `tidewater receipt` says whether it counted",
+        ),
+        (Late, _) => {
+            (Code::Closed, "missed the cut-off; `tidewater receipt` shows if an earlier one counts")
         }
-        (Late, _) => "missed the cut-off; `tidewater receipt` shows if an earlier one counts",
     };
-    Err(Kind::Refused.because(format!("{subject} {refusal}")))
+    Err(ClientError::Refused(Problem::new(code, format_args!("{subject} {refusal}"))).into())
 }
 
 /// The arguments of `receipt`.

@@ -48,7 +48,7 @@ pub struct Context {
 }
 
 /// The option of every command that waits.
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct Patience {
     /// Stop waiting after this long [default: never]
     #[arg(long, value_name = "SECONDS")]
@@ -59,6 +59,12 @@ impl Patience {
     /// How long to wait.
     pub fn duration(&self) -> Duration {
         self.timeout.map_or(Duration::MAX, |s| Duration::from_secs(s.into()))
+    }
+
+    /// What is left of it, for a command that waits more than once.
+    pub fn since(&self, start: Instant) -> Self {
+        let spent = u32::try_from(start.elapsed().as_secs()).unwrap_or(u32::MAX);
+        Self { timeout: self.timeout.map(|all| all.saturating_sub(spent)) }
     }
 
     /// How long the node may be silent about so many bytes. It has a second more for each MiB, so that a
@@ -232,7 +238,9 @@ impl Context {
 
 /// Names and reasons come from other banks, and must not be able to steer a terminal.
 pub fn printable(text: &str) -> String {
-    text.replace(|c: char| c.is_control() && !matches!(c, '\n' | '\t'), "\u{fffd}")
+    // An override or an isolate would also reverse the figures that follow a name.
+    let turns = |c| matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    text.replace(|c: char| turns(c) || c.is_control() && !matches!(c, '\n' | '\t'), "\u{fffd}")
 }
 
 /// Writes to standard output. A reader such as `head` may stop early.

@@ -8,7 +8,10 @@ use std::{
     process::ExitCode,
 };
 use tidewater_folder::Error::File;
-use tidewater_node::{ClientError, api::Code};
+use tidewater_node::{
+    ClientError,
+    api::{Code, Problem},
+};
 
 /// The end of `--help`.
 pub const EXIT_CODES: &str = "\
@@ -16,7 +19,7 @@ Exit codes:
   0  done
   1  failed for a reason not listed here
   2  an argument or file is invalid
-  3  the node is not running or not ready; try again
+  3  not yet: the node, the night or its result is not ready; try again
   4  the node refused, or the book came too late
   5  --timeout passed first
   6  a verification or a check by doctor failed";
@@ -81,6 +84,10 @@ pub fn report(error: &anyhow::Error, context: &Context) -> ExitCode {
             _ => (None, None),
         };
         let mut json = json!({ "error": kind, "message": message, "file": file, "line": line });
+        if let Some(ClientError::Refused(Problem { code: Code::NotYet, .. })) = error.downcast_ref()
+        {
+            json["error"] = json!(Code::NotYet);
+        }
         if let Some(problem) = taken {
             (json["error"], json["revision"]) = (json!(problem.code), json!(problem.revision));
         }

@@ -13,6 +13,10 @@ pub const CERTIFICATE: &str = "certificate.json";
 pub const EVIDENCE: &str = "evidence.json";
 /// The file in which the bank's node vouches for the private tables.
 pub const PRIVATE: &str = "private.json";
+/// The bank's report, which the daily job saves beside the result.
+pub const REPORT: &str = "report.json";
+/// Its rows.
+pub const REPORT_ROWS: &str = "report.csv";
 
 /// A file of a result.
 pub struct Part {
@@ -27,16 +31,19 @@ pub fn replace(folder: &Path, session: &str, parts: &[Part]) -> Result<()> {
     let is_new = |name: &String| parts.iter().any(|part| part.name == *name);
     for name in files_of_another(folder, session) {
         if name == CERTIFICATE || !is_new(&name) {
-            let path = folder.join(name);
-            let removed = fs::remove_file(&path);
-            removed
-                .or_else(
-                    |error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) },
-                )
-                .with_context(|| format!("cannot remove {}", path.display()))?;
+            remove(folder, &name)?;
         }
     }
     parts.iter().try_for_each(|it| write_file(&folder.join(&it.name), &it.bytes, it.readers))
+}
+
+/// Removes a file, if it is there.
+pub fn remove(folder: &Path, name: &str) -> Result<()> {
+    let path = folder.join(name);
+    match fs::remove_file(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.with_context(|| format!("cannot remove {}", path.display())),
+    }
 }
 
 /// The files of another session's result, as its evidence names them. The user's own are not among them.

@@ -2,6 +2,7 @@
 
 use crate::{
     context::{Context, Patience, aligned, listed, pretty, utc, write_out},
+    report::warnings,
     result_folder::{self, CERTIFICATE, EVIDENCE, PRIVATE, Part},
 };
 use anyhow::{Error, Result};
@@ -12,7 +13,7 @@ use std::{
 };
 use tidewater_node::{
     Client, ClientError,
-    api::{Alerts, Code, Contribution, Milestone, Overview, Progress, ResultSummary, word},
+    api::{Alerts, Code, Contribution, ListedResult, Milestone, Overview, Progress, word},
 };
 use tidewater_tables::Readers;
 
@@ -84,7 +85,9 @@ impl ResultReader<'_> {
         }
         match self.context.ask(|node| poll(node, Duration::ZERO)) {
             // The request for the result says better why there is none.
-            Err(error) if code_of(&error) == Some(Code::NotFound) => Ok(name.to_owned()),
+            Err(error) if matches!(code_of(&error), Some(Code::NotFound | Code::NotYet)) => {
+                Ok(name.to_owned())
+            }
             found => Ok(found?.unwrap_or_else(|| name.to_owned())),
         }
     }
@@ -103,7 +106,7 @@ fn code_of(error: &Error) -> Option<Code> {
 }
 
 /// Fetches all of a result before it writes any. Without tables it saves what there is, and fails.
-fn save(reader: &ResultReader, name: &str, folder: &Path) -> Result<Overview> {
+pub fn save(reader: &ResultReader, name: &str, folder: &Path) -> Result<Overview> {
     let is_gone = |error: &Error| matches!(code_of(error), Some(Code::Closed | Code::NotFound));
     let mut parts = Vec::new();
     let mut add =
@@ -181,24 +184,18 @@ fn describe(overview: &Overview) -> String {
     let defines = overview.alerts.iter().any(|alerts| alerts.output == "groups.concentrated");
     let definition =
         "\nIn the clearing job a group is concentrated if its Herfindahl index is above 1/4.";
-    aligned(&rows) + if defines { definition } else { "" }
+    aligned(&rows) + &warnings(&overview.warnings) + if defines { definition } else { "" }
 }
 
 /// Lists the delivered results, oldest first.
 pub fn list(context: &Context) -> Result<()> {
-    let mut all: Vec<ResultSummary> = Vec::new();
-    loop {
-        let from = all.last().map_or(0, |last| last.index + 1);
-        let page = context.ask(|node| node.results(from, Duration::ZERO))?;
-        if page.is_empty() {
-            break;
-        }
-        all.extend(page);
-    }
-    let row = |result: &ResultSummary| {
-        let mark = if result.abandoned { " (abandoned)" } else { "" };
-        vec![utc(result.delivered_unix_ms / 1000), format!("{}{mark}", result.name)]
+    let all = context.ask(Client::listed_results)?;
+    let row = |ListedResult { summary, cutoff_unix_s }: &ListedResult| {
+        let mark = if summary.abandoned { " (abandoned)" } else { "" };
+        let cutoff = cutoff_unix_s.map_or("-".into(), utc);
+        vec![cutoff, utc(summary.delivered_unix_ms / 1000), format!("{}{mark}", summary.name)]
     };
-    let text = aligned(&all.iter().map(row).collect::<Vec<_>>());
+    let header = ["cut-off", "delivered", "session"].map(String::from).to_vec();
+    let text = aligned(&[header].into_iter().chain(all.iter().map(row)).collect::<Vec<_>>());
     context.print(&all, if all.is_empty() { "No result has been delivered yet." } else { &text })
 }

@@ -91,8 +91,8 @@ fn the_guide_founds_runs_three_nights_and_changes_the_roster() {
     assert_eq!(rows("monday/groups.csv"), "acme,0,1,300.15, zenith,0,1,,");
     assert_eq!(rows("monday/cells.csv"), "acme/fx,1 acme/rates,1 zenith/fx,0");
 
-    assert_eq!(rows("tuesday/contributors.csv"), format!("{stayers} dogwood,absent"));
-    assert_eq!(rows("tuesday/groups.csv"), "acme,0,1,, zenith,0,1,,");
+    assert_eq!(rows("tuesday/birch/contributors.csv"), format!("{stayers} dogwood,absent"));
+    assert_eq!(rows("tuesday/birch/groups.csv"), "acme,0,1,, zenith,0,1,,");
 
     assert_eq!(rows("wednesday/contributors.csv"), format!("{stayers} elm,counted"));
     assert_eq!(rows("wednesday/groups.csv"), "acme,0,1,-200.00, zenith,1,1,,");

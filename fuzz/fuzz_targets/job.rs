@@ -16,8 +16,8 @@ use tidewater_program::{
     name_members,
 };
 use tidewater_sharing::dealing::Shape;
-use tidewater_report::{Lines, Night};
-use tidewater_tables::{differences, job_files, lookalikes, tabulate, to_csv, to_json};
+use tidewater_report::{Before, Night, Positions};
+use tidewater_tables::{differences, job_files, lookalikes, tabulate, to_json};
 
 const NAMES: [&str; 11] = [
     "bank",
@@ -108,9 +108,13 @@ fn report(plan: &Plan, usual: Option<&Plan>, banks: &[String]) {
     let earlier = usual.map(|usual| (usual.job(), run(usual)));
     let before = earlier.as_ref().and_then(|(job, outcome)| Night::new(job, outcome, banks));
     if let Some(night) = Night::new(plan.job(), &outcome, banks) {
-        let lines = night.lines(Some(&vec![1; plan.input_len()]), before.as_ref());
-        to_csv(&Lines(lines.iter().collect()));
-        _ = before.map(|before| before.lines(None, Some(&night)));
+        let since = |night| Before { name: "before", night, unconfirmed: &[] };
+        let positions = Positions::of_book(&night, &vec![1; plan.input_len()]);
+        for mut line in night.compare(before.as_ref().map(since).as_ref()).lines {
+            positions.fill(&mut line);
+            _ = line.fields();
+        }
+        _ = before.as_ref().map(|before| before.compare(Some(&since(&night))));
     }
 }
 

@@ -5,7 +5,7 @@ use crate::{
     chain::ChainLink,
     context::{listed, names},
     failure::Kind,
-    result_folder::{CERTIFICATE, EVIDENCE, PRIVATE},
+    result_folder::{CERTIFICATE, EVIDENCE, PRIVATE, REPORT, REPORT_ROWS},
 };
 use anyhow::Result;
 use serde::{
@@ -15,7 +15,7 @@ use serde::{
 use serde_json::{Value, json};
 use std::{fs, path::Path};
 use tidewater_base::{Digest, Roster};
-use tidewater_node::api::{BookProof, Evidence, PrivateProof};
+use tidewater_node::api::{BookProof, Evidence, PrivateProof, Report};
 use tidewater_program::{Status, compile};
 use tidewater_protocol::{Attested, Certificate, Receipt, Statement, Verdict};
 use tidewater_tables::{Occasion, Source, read_book_for, tabulate};
@@ -211,7 +211,11 @@ impl FileJudge<'_> {
         }
         if !files.unchecked.is_empty() {
             let unchecked = listed(&files.unchecked);
-            if !self.partial {
+            // The daily job saves the bank's report beside the result. It claims to be no table.
+            let report = folder.and_then(|folder| read_if_there::<Report>(folder, REPORT).ok()?);
+            let has_report = report.is_some_and(|report| report.summary.name == *name);
+            let is_report = |file: &String| has_report && [REPORT, REPORT_ROWS].contains(&&**file);
+            if !self.partial && !files.unchecked.iter().all(is_report) {
                 return Err(self.unsound(&format!(
                     "nothing vouches for {unchecked}; fetch the result into an empty folder, \
                      or check the rest with --certified-only"

@@ -104,3 +104,49 @@ def test_an_old_report_no_longer_compares_two_series(consortium: Consortium) -> 
     consortium.upgrade()
     changes = [row["change"] for row in alder.json("report", "tier2-1", "--show", "all")["rows"]]
     expect("cured" not in changes, "it calls the other series' breach cured")
+
+
+def test_a_trend_and_a_group_are_alike_in_the_command_and_in_python(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    for night, amount in enumerate(["100.00", "300.00", "200.00"]):
+        consortium.night(f"night-{night}", nodes, book=consortium.book(amount))
+    text = alder.ok("report", "--nights", 3, "--search", "acme/")
+    rows = [row.split() for row in text.splitlines() if "acme/fx" in row]
+    assert [(row[0], row[-4]) for row in rows] == [
+        ("night-0", "100.00"),
+        ("night-1", "300.00"),
+        ("night-2", "200.00"),
+    ]
+    node = Client.from_folder(alder.folder)
+    trend = node.report(nights=3, search="acme/")
+    assert [(row["night"], str(row["own"])) for row in trend.table.rows] == [
+        (row[0], row[-4]) for row in reversed(rows)
+    ]
+    assert [night.tally["cells"] for night in (trend, *trend.earlier)] == [0, 1, 0]
+
+    assert "acme/fx" not in alder.ok("report", "night-0", "--show", "all")
+    assert "acme/fx" in alder.ok("report", "night-0", "--group", "acme")
+    assert [row["cell"] for row in node.report("night-0", group="acme").table.rows] == [
+        None,
+        "acme/fx",
+    ]
+    assert alder.run("report", "--group", "acm").returncode == 2
+    assert "no earlier night to compare with" in alder.ok("report", "night-0", "--show", "changes")
+
+
+@pytest.mark.usefixtures("old_release")
+def test_an_upgrade_keeps_a_reports_positions_and_mends_its_changes(consortium: Consortium) -> None:
+    alder, *_, dogwood = nodes = consortium.found()
+    consortium.night("night-1", nodes)
+    dogwood.kill()
+    for name in ("night-2", "night-3"):
+        consortium.night(name, nodes[:3])
+    assert alder.json("report", "night-3")["rows"] == []
+    before = alder.json("report", "night-2", "--show", "all")["rows"]
+
+    consortium.upgrade()
+    assert alder.json("report", "night-2", "--show", "all")["rows"] == before
+    rows = alder.json("report", "night-3")["rows"]
+    assert [row["change"] for row in rows] == ["unconfirmed"] * 2 and rows[0]["own"] == "300.00"
+    warnings = alder.json("report", "night-1", "--group", "acme")["warnings"]
+    assert [warning["kind"] for warning in warnings] == ["unknown-positions"]

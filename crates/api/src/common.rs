@@ -46,8 +46,10 @@ pub enum Code {
     Unauthorized,
     /// The token lacks the right (403).
     Forbidden,
-    /// There is no such thing, or not yet (404).
+    /// There is no such thing (404).
     NotFound,
+    /// The night or its result is still to come. Send the request again later (404).
+    NotYet,
     /// The request clashes with what is already recorded (409).
     Conflict,
     /// A higher revision stands, or the same one with other contents, or it has been ended (409).

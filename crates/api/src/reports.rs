@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 pub use tidewater_report::{Change, Hidden, Level};
 use utoipa::{IntoParams, ToSchema};
 
+/// The most nights of a trend.
+pub const MAX_NIGHTS: usize = 400;
+
 /// A member's report. The node works it out alone, and it is as secret as a book.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct Report {
@@ -19,19 +22,51 @@ pub struct Report {
     /// The banks that counted on that night, and do not count on this one.
     pub missing_since_previous: Vec<String>,
     /// The banks that count on this night, and did not on that one.
-    #[serde(default)]
     pub joined_since_previous: Vec<String>,
-    /// What a reader must know, in words: who was left out, and why values are blank.
+    /// Why it may not show what the bank thinks it does.
+    pub warnings: Vec<Warning>,
+    /// What a reader must know, in words: the warnings, who was left out, and why values are blank.
     pub notes: Vec<String>,
     /// The whole night in numbers, whatever is asked for. It is null if this is no clearing job.
     pub tally: Option<Tally>,
-    /// How many rows match what was asked for.
+    /// How many rows match what was asked for. In a trend, on any of its nights.
     pub matching: u64,
     /// Those of them from `offset` on.
     pub rows: Vec<ReportRow>,
     /// What else a search has found.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub elsewhere: Option<Elsewhere>,
+    /// With `nights`, the nights before it, newest first. Their rows are for the same cells and groups.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(no_recursion)]
+    pub earlier: Vec<Report>,
+}
+
+/// Why a result or a report may not show what the bank thinks it does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Warning {
+    /// Its kind, for programs.
+    pub kind: WarningKind,
+    /// The same for people. It may quote the book's totals.
+    pub text: String,
+}
+
+/// The kinds of warning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum WarningKind {
+    /// No book of this bank's counts.
+    NotCounted,
+    /// An earlier book counts, as its correction came too late.
+    LateCorrection,
+    /// Rows of the book that counts were left out, as the catalogue lacks their cells.
+    SetAside,
+    /// The standing orders fell back on an earlier night's tables.
+    OlderTables,
+    /// Changes were asked for, and there is no night before.
+    NoEarlierNight,
+    /// Rows were asked for by this bank's positions, which the node lacks.
+    UnknownPositions,
 }
 
 /// What has a search's text, and is not among the matching rows.
@@ -59,14 +94,14 @@ pub struct Tally {
     /// Rows whose alerts are suppressed, and breaches that do not show while a bank or filer is missing.
     pub unconfirmed: u64,
     /// Breaches that do not show, under a higher limit.
-    #[serde(default)]
     pub limit_raised: u64,
     /// Breaches that have left the catalogue.
-    #[serde(default)]
     pub removed: u64,
+    /// Breaches of groups that do not show, on other cells.
+    pub regrouped: u64,
 }
 
-/// A group, or a cell that is or was in breach.
+/// A group or a cell.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct ReportRow {
     /// Which of the two it is.
@@ -133,8 +168,12 @@ pub enum Sort {
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct Selection {
-    /// Which rows: `breaches` by default.
+    /// Which rows: `breaches` by default, and `all` of a group.
     pub show: Option<Show>,
+    /// Only the group of this name. It then has a row for every cell in which this bank has a position.
+    pub group: Option<String>,
+    /// A trend over so many nights, this one included. Whatever matches on one has a row on each.
+    pub nights: Option<usize>,
     /// Only rows whose cell or group has this text, in any letter case.
     pub search: Option<String>,
     /// Their order. By default breaches come first, and among them this bank's largest positions.
@@ -143,4 +182,11 @@ pub struct Selection {
     pub offset: Option<usize>,
     /// The most rows to give: all by default.
     pub limit: Option<usize>,
+}
+
+impl Selection {
+    /// Which rows it asks for.
+    pub fn shown(&self) -> Show {
+        self.show.unwrap_or(if self.group.is_some() { Show::All } else { Show::Breaches })
+    }
 }

@@ -13,7 +13,7 @@ impl IntoResponse for Problem {
             Code::Invalid => StatusCode::BAD_REQUEST,
             Code::Unauthorized => StatusCode::UNAUTHORIZED,
             Code::Forbidden => StatusCode::FORBIDDEN,
-            Code::NotFound => StatusCode::NOT_FOUND,
+            Code::NotFound | Code::NotYet => StatusCode::NOT_FOUND,
             Code::Conflict | Code::Closed | Code::Taken => StatusCode::CONFLICT,
             Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Code::Unavailable | Code::Pending => StatusCode::SERVICE_UNAVAILABLE,

@@ -41,6 +41,17 @@ pub struct ResultSummary {
     pub abandoned: bool,
 }
 
+/// A result in the list of all.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ListedResult {
+    /// Which result it is.
+    #[serde(flatten)]
+    pub summary: ResultSummary,
+    /// The cut-off in its terms, in seconds since the Unix epoch. It is null if that was manual, or if
+    /// this node has only ever had the certificate.
+    pub cutoff_unix_s: Option<u64>,
+}
+
 /// A result in brief.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Overview {
@@ -52,6 +63,8 @@ pub struct Overview {
     pub private_tables: Vec<String>,
     /// What became of this bank's input.
     pub contribution: Contribution,
+    /// Why it may not show what this bank thinks it does.
+    pub warnings: Vec<super::Warning>,
     /// The banks whose input was counted.
     pub counted: Vec<String>,
     /// The banks whose input was out of range.

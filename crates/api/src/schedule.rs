@@ -80,3 +80,10 @@ pub struct Schedule {
     /// Every coming session that keeps other terms, before `next` or after it.
     pub all_unchanged: Vec<String>,
 }
+
+/// The session of today's date, in an order's time zone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Tonight {
+    /// Its name.
+    pub name: String,
+}

@@ -59,7 +59,7 @@ impl ClientError {
     /// Whether the same request may succeed if it is sent again later.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unreachable { .. })
-            || matches!(self.code(), Some(Code::Unavailable | Code::Pending))
+            || matches!(self.code(), Some(Code::Unavailable | Code::Pending | Code::NotYet))
     }
 }
 

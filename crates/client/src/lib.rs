@@ -270,6 +270,16 @@ impl Client {
         self.poll(&format!("/v1/results?from={from}&"), wait)
     }
 
+    /// The session of today's date in an order's time zone, even if it is sealed.
+    pub fn tonight(&self, prefix: &str) -> Result<Tonight> {
+        self.get(&format!("/v1/tonight/{}", escape(prefix)))
+    }
+
+    /// Every result, with its cut-off.
+    pub fn listed_results(&self) -> Result<Vec<ListedResult>> {
+        self.get("/v1/results")
+    }
+
     /// A result in brief: its contributors, its alerts and the names of its tables.
     pub fn overview(&self, name: &str) -> Result<Overview> {
         self.get(&result(name, ""))
@@ -484,9 +494,11 @@ fn result(name: &str, rest: impl Display) -> String {
 }
 
 fn report(name: &str, kind: &str, wanted: &Selection) -> String {
-    let Selection { show, search, sort, offset, limit } = wanted;
+    let Selection { show, group, nights, search, sort, offset, limit } = wanted;
     let pairs = [
         show.map(|show| format!("show={}", word(show))),
+        group.as_ref().map(|group| format!("group={}", escape(group))),
+        nights.map(|nights| format!("nights={nights}")),
         search.as_ref().map(|search| format!("search={}", escape(search))),
         sort.map(|sort| format!("sort={}", word(sort))),
         offset.map(|offset| format!("offset={offset}")),

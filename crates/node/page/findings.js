@@ -3,19 +3,25 @@
 import { capital, count, make } from "./shared.js";
 
 const HEAD = ["Group", "Cell", "State", "Limit", "Own position", "Of limit", "Net", "Share"];
+const SHORT_NAME = 24;
 const HIDDEN = { "few-holders": "few holders, or a dominant one", "not-disclosed": "not disclosed" };
-const CHANGE_TONES = { "new": "bad", "cured": "good", "unconfirmed": "warn", "limit-raised": "warn" };
+const CHANGE_TONES = { "new": "bad", "cured": "good", "unconfirmed": "warn", "limit-raised": "warn", "regrouped": "warn" };
+// These are about the choice of rows, and so stand beside them.
+const ABOUT_ROWS = ["no-earlier-night", "unknown-positions"];
 
 // Amounts stay text, since a float would lose their cents.
 const money = (text) => text.replace(/\B(?=(\d{3})+\.)/g, ",");
 const percent = (text) => text === null ? "–" : `${money(text)}%`;
 const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
+export const warnings = (report) =>
+  report.warnings.filter(({ kind }) => !ABOUT_ROWS.includes(kind)).map(({ text }) => make("p.notice.bad", text));
+
 export function summary({ tally, previous, missing_since_previous: missing, joined_since_previous: joined }) {
   if (!tally) return make("p", make("strong", "This session has no report."));
   const own = tally.own === null ? ". This bank's positions in them are unknown."
     : `, and this bank has a position in ${count(tally.own)} of them.`;
-  const changes = ["new", "cured", "unconfirmed", "limit_raised", "removed"]
+  const changes = ["new", "cured", "unconfirmed", "limit_raised", "regrouped", "removed"]
     .filter((change, index) => index < 2 || tally[change] > 0)
     .map((change) => `${count(tally[change])} ${change.replace("_", "-")}`);
   const isUneven = missing.length + joined.length > 0;
@@ -25,6 +31,9 @@ export function summary({ tally, previous, missing_since_previous: missing, join
     isUneven && make("strong.warn", " The two nights did not count the same banks."));
 }
 
+// A name may break anywhere, so the table would give the longest the least room.
+const name = (label) => make(label.length > SHORT_NAME ? "span.long" : "span", label);
+
 function row(line) {
   const flags = [
     line.breach && make("li.bad", "Breach"),
@@ -32,8 +41,8 @@ function row(line) {
     line.concentrated && make("li.faint", "Concentrated"),
   ];
   const fields = [
-    make("td", line.group),
-    line.cell === null ? make("td.faint", "whole group") : make("td", line.cell),
+    make("td", name(line.group)),
+    line.cell === null ? make("td.faint", "whole group") : make("td", name(line.cell)),
     make("td", make("ul.chips", flags)),
     make("td", money(line.limit)),
     make("td", line.own === null ? "–" : money(line.own)),
@@ -47,9 +56,10 @@ function row(line) {
 }
 
 // Says why there are no rows, and what else a search has found.
-function beyond({ tally, rows, elsewhere }, show) {
+function beyond({ warnings, rows, elsewhere }) {
   const { other_rows: others = 0, cells_within_limit: within = 0 } = elsewhere ?? {};
-  if (show === "own" && tally.own === null) return "This bank's positions are unknown, so no rows can be chosen by them.";
+  const lack = warnings.find(({ kind }) => ABOUT_ROWS.includes(kind));
+  if (lack) return lack.text;
   if (elsewhere && rows.length + others + within === 0) return "No cell or group in this night's catalogue has that text in its name.";
   return [
     rows.length === 0 && "No rows.",
@@ -58,9 +68,9 @@ function beyond({ tally, rows, elsewhere }, show) {
   ].filter(Boolean).join(" ");
 }
 
-export function findings(report, show) {
+export function findings(report) {
   if (!report.tally) return [];
-  const remark = beyond(report, show);
+  const remark = beyond(report);
   return [
     remark && make("p.remark", remark),
     report.rows.length > 0 && make("table",

@@ -5,7 +5,7 @@ import { onFirstAnswer } from "./details.js";
 import { followResults } from "./report.js";
 import { byId, utc } from "./shared.js";
 import { show } from "./status.js";
-import { owesABook } from "./tonight.js";
+import { lacksAReceipt } from "./tonight.js";
 
 const REFRESH_MS = 1000;
 // A node answers for its status at once, so one that takes this long has stopped.
@@ -16,14 +16,20 @@ function showFault(fault) {
   if (byId("fault").textContent !== (fault ?? "")) byId("fault").textContent = fault;
 }
 
+// What the tab's title says, for a reader who is looking at another.
+function alarms(status) {
+  const isStalled = status.stall || status.sessions.some((session) => session.stall);
+  return [isStalled && "Stalled", lacksAReceipt(status) && "No receipt"];
+}
+
 // `last` is the newest status that the page has had.
 async function refresh(last) {
   const { status = last, error } = await ask("v1/status", SILENCE_MS).then((status) => ({ status }), (error) => ({ error }));
   setTimeout(() => refresh(status), REFRESH_MS);
   const age = status ? ` This page shows how things stood at ${utc(status.now_unix_ms)}.` : "";
   showFault(error && `No status from the node: ${error.message}.${age}`);
-  const alarm = error ? "No answer" : owesABook(status) && "No receipt";
-  document.title = [alarm, status?.bank, "Tidewater"].filter(Boolean).join(" · ");
+  const alarm = error ? "No answer" : alarms(status);
+  document.title = [alarm, status?.bank, "Tidewater"].flat().filter(Boolean).join(" · ");
   if (!status) return;
   byId("status").hidden = false;
   byId("status").classList.toggle("stale", Boolean(error));

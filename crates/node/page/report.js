@@ -1,7 +1,7 @@
 // The member's report. The node searches and pages it, so its size does not matter here.
 
 import { ask, request, resultPath } from "./api.js";
-import { findings, summary } from "./findings.js";
+import { findings, summary, warnings } from "./findings.js";
 import { byId, count, fill, make } from "./shared.js";
 
 const TYPING_MS = 150;
@@ -41,11 +41,10 @@ function onClick(id, act) {
 }
 
 function draw(report) {
-  const [warning, notes] = report.contribution === "counted" ? [null, report.notes] : [report.notes[0], report.notes.slice(1)];
   matching = report.matching;
-  fill("summary", [warning && make("p.notice.bad", warning), summary(report)]);
-  fill("notes", notes.map((note) => make("li", note)));
-  fill("findings", findings(report, byId("show").value));
+  fill("summary", [...warnings(report), summary(report)]);
+  fill("notes", report.notes.slice(report.warnings.length).map((note) => make("li", note)));
+  fill("findings", findings(report));
   fill("rows", [`${count(offset + 1)} to ${count(offset + report.rows.length)} of ${count(matching)}`]);
   Object.assign(byId("page"), { value: offset / pageRows() + 1, max: Math.ceil(matching / pageRows()) });
   byId("paging").hidden = matching === 0;

@@ -7,19 +7,23 @@ export const utc = (ms) => ms >= Date.UTC(10000, 0) ? "after the year 9999"
   : `${new Date(ms).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 export const capital = (word) => word[0].toUpperCase() + word.slice(1).replaceAll("-", " ");
 
+// A name with one of these would reverse itself, and the figures after it.
+const TURNS = /[\u202a-\u202e\u2066-\u2069]/g;
+const plain = (child) => typeof child === "string" ? child.replace(TURNS, "\ufffd") : child;
+
 // `name` is a tag followed by classes, such as "p.notice.bad". Falsy children are left out.
 export function make(name, ...children) {
   const [tag, ...classes] = name.split(".");
   const element = document.createElement(tag);
   element.classList.add(...classes);
-  element.append(...children.flat().filter(Boolean));
+  element.append(...children.flat().filter(Boolean).map(plain));
   return element;
 }
 
 // Leaves an unchanged part alone, so that text in it can be selected and copied. The part itself
 // always stays, and so keeps its focus and how far it is scrolled.
 export function fill(id, children, otherwise) {
-  const [target, present] = [byId(id), children.filter(Boolean)];
+  const [target, present] = [byId(id), children.filter(Boolean).map(plain)];
   const fresh = target.cloneNode();
   fresh.append(...(present.length || !otherwise ? present : [make("p.card.faint", otherwise)]));
   if (!fresh.isEqualNode(target)) target.replaceChildren(...fresh.childNodes);

@@ -2,7 +2,7 @@
 
 import { bookOf, cancelled, overviewOf, whyUnknown } from "./details.js";
 import { capital, count, fill, make, span, tile, utc } from "./shared.js";
-import { nights, tonightCard } from "./tonight.js";
+import { correctionState, nights, tonightCard } from "./tonight.js";
 
 const NAMED = 5;
 const SLOW_MS = 5000;
@@ -13,6 +13,7 @@ const READINESS = {
   "active": ["Catching up", "warn", "voting, and still fetching"],
   "caught-up": ["Ready", "good", "holds all that it should"],
 };
+const WARNED = { "late-correction": "Correction not counted", "set-aside": "Counted in part", "older-tables": "On older tables" };
 const HANDOVER = {
   "founding": "This bank has approved it, and a quorum of its members has yet to make its key.",
   "proposed": "This bank has approved it, and awaits a quorum and the sessions with receipts or an extension.",
@@ -102,6 +103,8 @@ function lastNight({ last_result: last, last_contribution: own, orders, readines
   if (!book) return tile(label, "Some version counted", "plain", `in ${last.name}; ${whyUnknown(error)}`);
   if (book.later?.state === "late" || (book.later && book.counted)) return tile(label, "Correction not counted", "bad", book.note);
   if (!book.counted) return tile(label, "Some version counted", "warn", book.note);
+  const [warning] = overviewOf(last.name).answer?.warnings ?? [];
+  if (warning) return tile(label, WARNED[warning.kind] ?? "Counted", "bad", `see the report of ${last.name}`);
   return tile(label, "Counted", "good", `${book.counted.revision ? `revision ${book.counted.revision}` : `version ${book.counted.version}`} in ${last.name}`);
 }
 
@@ -126,7 +129,14 @@ function steps(phase) {
   }));
 }
 
-function sessionCard(session, { peers, now_unix_ms }) {
+// This bank's own is green only if its last book is known to be the accepted one.
+function filedChip(session, name, bank) {
+  const state = name === bank ? correctionState(session) : "none";
+  if (state === "pending") return make("li.warn", `${name}: its correction has no receipt`);
+  return make(state === "none" ? "li.good" : "li.faint", name);
+}
+
+function sessionCard(session, { bank, peers, now_unix_ms }) {
   const cutoff = session.cutoff_unix_s * 1000;
   const left = cutoff > now_unix_ms ? `, in ${span(cutoff - now_unix_ms)}` : "";
   const missing = peers.map((peer) => peer.name).filter((name) => !session.filed.includes(name));
@@ -143,7 +153,7 @@ function sessionCard(session, { peers, now_unix_ms }) {
     kinds.map((kind) => meter(capital(kind), session.stock[kind], session.demand[kind])),
     session.extending?.length > 0 && make("p.notice.warn", `Voting for a later cut-off: ${session.extending.join(", ")}.`),
     meter("Receipts", session.filed.length, peers.length),
-    chips(session.filed, "good"),
+    session.filed.length > 0 && make("ul.chips", session.filed.map((name) => filedChip(session, name, bank))),
     missing.length > 0 && make("p.faint", sealed ? "No accepted book" : "No accepted book yet"),
     chips(missing, "faint"),
     session.filers && meter("Filers", session.filers.filed, session.filers.registered),
@@ -157,7 +167,7 @@ function proposalCard({ name, proposal, approved_by }, { quorum }) {
     chips(approved_by, "good"));
 }
 
-function resultCard({ summary, counted, out_of_range, absent, alerts, needs_key, in_doubt }) {
+function resultCard({ summary, counted, out_of_range, absent, alerts, warnings, needs_key, in_doubt }) {
   const excluded = (label, names) => names.length > 0 && make("p.warn", `${label}: ${names.join(", ")}`);
   const alert = ({ output, raised, checked, unknown, first }) => [
     make("div.row", make("strong", output),
@@ -169,6 +179,7 @@ function resultCard({ summary, counted, out_of_range, absent, alerts, needs_key,
   return make("article.card",
     make("div.row", make("h3", summary.name), make("span.faint", `delivered ${utc(summary.delivered_unix_ms)}`)),
     make("p", summary.abandoned ? "A quorum abandoned it." : `Counted: ${counted.length} of ${counted.length + out_of_range.length + absent.length} banks`),
+    warnings.map(({ text }) => make("p.bad", text)),
     excluded("Out of range", out_of_range),
     excluded("Absent", absent),
     needs_key && make("p.warn", "Its private tables, and their alerts, need the bank's key of that day."),
@@ -216,7 +227,7 @@ function sessionCards(status) {
   const isProposed = ({ name, phase }) => phase === "approving" && status.proposals.some((terms) => terms.name === name);
   return [
     ...status.sessions.filter((session) => !isProposed(session)).map((session) => sessionCard(session, status)),
-    ...status.proposals.map((terms) => proposalCard(terms, status)),
+    ...status.proposals.toSorted((a, b) => b.approved_by.length - a.approved_by.length).map((terms) => proposalCard(terms, status)),
   ];
 }
 

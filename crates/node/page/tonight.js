@@ -6,14 +6,17 @@ import { make, span, tile, utc } from "./shared.js";
 // With less time than this left, what this bank has yet to do is shown as a fault.
 const URGENT_MS = 3_600_000;
 
-// Each name once, the nearest cut-off first.
+// Each name once. Any bank can propose any name, so the nights that a quorum has opened, or that this
+// bank's orders stand for, come first, the nearest cut-off first. Then come those with most approvals.
 export function nights(status) {
   const proposed = status.proposals.map(({ name, cutoff_unix_s, approved_by }) =>
     ({ name, cutoff_unix_s, phase: "approving", approved: approved_by.includes(status.bank), filed: [] }));
   const scheduled = status.orders.map((order) => ({ ...order, phase: "scheduled", approved: false, filed: [] }));
   const all = [...status.sessions, ...proposed.filter((terms) => terms.approved), ...proposed, ...scheduled];
   const first = all.filter((night, index) => all.findIndex(({ name }) => name === night.name) === index);
-  return first.sort((a, b) => (a.cutoff_unix_s ?? 0) - (b.cutoff_unix_s ?? 0));
+  const backing = ({ name, phase }) => phase !== "approving" || status.orders.some((order) => order.name === name) ? status.peers.length
+    : Math.max(0, ...status.proposals.filter((terms) => terms.name === name).map((terms) => terms.approved_by.length));
+  return first.sort((a, b) => backing(b) - backing(a) || (a.cutoff_unix_s ?? 0) - (b.cutoff_unix_s ?? 0));
 }
 
 const isSealed = ({ phase }) => phase === "evaluating" || phase === "certifying";
@@ -75,6 +78,13 @@ export function tonightCard(night, status) {
     tile("Cut-off", ...timeLeft(night, status))));
 }
 
-export function owesABook(status) {
-  return nights(status).some((night) => night.phase === "open" && !night.filed.includes(status.bank));
+// Whether a correction of this bank's accepted book lacks its receipt.
+export function correctionState(night) {
+  const { answer: book } = bookOf(night.name, false);
+  return !book ? "unknown" : book.later ? "pending" : "none";
+}
+
+export function lacksAReceipt(status) {
+  return status.sessions.some((night) => night.filed.includes(status.bank)
+    ? correctionState(night) === "pending" : night.phase === "open");
 }

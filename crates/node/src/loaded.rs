@@ -1,6 +1,6 @@
 //! Results as the node holds them in memory.
 
-use crate::api::{Alerts, Contribution, Overview, ResultSummary, RosterFile};
+use crate::api::{Alerts, Contribution, Overview, ResultSummary, RosterFile, Warning};
 use serde::{Deserialize, Serialize};
 use std::{
     sync::{Arc, Mutex},
@@ -43,8 +43,10 @@ pub(crate) struct LastRead {
 pub(crate) struct Recent {
     /// Its lock lets only one result be decoded at a time.
     pub result: Mutex<Option<LastRead>>,
-    /// Held while a report is worked out, which uses up the book.
+    /// Held while a report is worked out.
     pub reporting: Mutex<()>,
+    /// Held while positions are taken from a book, which may then be erased.
+    pub positions: Mutex<()>,
 }
 
 /// A result in brief.
@@ -81,13 +83,14 @@ impl Brief {
         })
     }
 
-    pub fn overview(self, summary: ResultSummary) -> Overview {
+    pub fn overview(self, summary: ResultSummary, warnings: Vec<Warning>) -> Overview {
         let tables = |all: bool| {
             let wanted = self.tables.iter().filter(|(_, private)| all || *private);
             wanted.map(|(name, _)| name.clone()).collect()
         };
         Overview {
             summary,
+            warnings,
             tables: tables(true),
             private_tables: tables(false),
             contribution: self.own,

@@ -27,6 +27,8 @@ pub(crate) async fn submit(
         Ok(Reply::Submitted(version)) => version,
         Ok(_) => unreachable!("the engine answers a submission with its version"),
         Err(closed) if closed.code == Code::Closed => {
+            let (own, name) = (hub.clone(), session.to_owned());
+            blocking(move || results::note_refused(&own, &name, revision)).await?;
             return Err(OwnBooks::of(hub, session).await?.explain(closed));
         }
         Err(problem) => return Err(problem),

@@ -88,13 +88,6 @@ impl<'a> Series<'a> {
     }
 }
 
-/// Whether release 3 took two names for one series that are of two. It cut every digit off their ends.
-pub(crate) fn were_confused(one: &str, other: &str) -> bool {
-    let stem = |name: &str| name.trim_end_matches(|c: char| !c.is_alphabetic()).to_owned();
-    let [own, others] = [one, other].map(Series::of);
-    own.date.or(others.date).is_none() && !own.is_with(others) && stem(one) == stem(other)
-}
-
 /// The start of a text, if it has that shape.
 fn start<'a>(text: &'a str, shape: &str) -> Option<&'a str> {
     let fits = |(own, wanted): (u8, u8)| own == wanted || (wanted == b'0' && own.is_ascii_digit());

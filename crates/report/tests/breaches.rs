@@ -25,13 +25,114 @@ fn night(catalogue: &str, level: Disclosure, books: [Option<&[i128]>; 4]) -> Run
     (job, outcome)
 }
 
-fn report(tonight: &Run, book: Option<&[i128]>, before: Option<&Run>) -> String {
+struct Rows(Vec<Line>);
+
+impl Grid for Rows {
+    fn name(&self) -> &str {
+        "report"
+    }
+
+    fn header(&self) -> Vec<&str> {
+        Line::HEADER.into()
+    }
+
+    fn each_row(&self, visit: &mut dyn FnMut(&[Field])) {
+        self.0.iter().for_each(|line| visit(&line.fields()));
+    }
+}
+
+/// The last of these nights, each compared with the one before. They are named by their numbers.
+fn compare(runs: &[&Run]) -> Comparison {
     let banks = banks();
-    let [tonight, before] = [Some(tonight), before]
-        .map(|run| run.map(|(job, outcome)| Night::new(job, outcome, &banks).unwrap()));
-    let lines = tonight.unwrap().lines(book, before.as_ref());
-    let csv = String::from_utf8(to_csv(&Lines(lines.iter().collect()))).unwrap();
+    let nights = runs.iter().map(|(job, outcome)| Night::new(job, outcome, &banks).unwrap());
+    let nights = Vec::from_iter(nights);
+    let mut last = nights[0].compare(None);
+    for (at, [night, next]) in nights.array_windows().enumerate() {
+        let (name, unconfirmed) = (&at.to_string(), &last.unconfirmed);
+        assert!(unconfirmed.is_empty() || !night.is_complete());
+        last = next.compare(Some(&Before { name, night, unconfirmed }));
+    }
+    last
+}
+
+fn report(tonight: &Run, book: Option<&[i128]>, before: Option<&Run>) -> String {
+    let mut lines = compare(&Vec::from_iter(before.into_iter().chain([tonight]))).lines;
+    if let Some(book) = book {
+        let banks = banks();
+        let positions =
+            Positions::of_book(&Night::new(&tonight.0, &tonight.1, &banks).unwrap(), book);
+        lines.iter_mut().for_each(|line| positions.fill(line));
+    }
+    sort_lines(&mut lines);
+    let csv = String::from_utf8(to_csv(&Rows(lines))).unwrap();
     csv.split_once('\n').unwrap().1.to_owned()
+}
+
+/// The name and the change of each row that has one, on the last of these nights.
+fn marks(runs: &[&Run]) -> Vec<String> {
+    let mark = |line: &Line| Some(format!("{} {}", line.label(), line.change?.word()));
+    compare(runs).lines.iter().filter_map(mark).collect()
+}
+
+/// A night on which each bank files so many cents in the only cell, or nothing.
+fn holding(books: [Option<i128>; 4]) -> Run {
+    let books = books.map(|book| book.map(|cents| [cents]));
+    night(
+        "cell,group,limit\nx,g,1\n",
+        Disclosure::Alerts,
+        books.each_ref().map(|it| Some(&it.as_ref()?[..])),
+    )
+}
+
+#[test]
+fn a_breach_stays_unconfirmed_for_as_long_as_its_holder_may_be_away() {
+    let held = holding([0, 0, 0, 500].map(Some));
+    let away = holding([Some(0), Some(0), Some(0), None]);
+    let sold = holding([Some(0); 4]);
+    assert_eq!(marks(&[&held, &away, &away, &away]), ["g unconfirmed", "x unconfirmed"]);
+    let absences = compare(&[&held, &away, &away]).absences;
+    assert_eq!((absences.len(), &*absences[0].night, &*absences[0].who.banks[0]), (1, "0", "d"));
+    assert_eq!(marks(&[&held, &away, &away, &held]), ["g continuing", "x continuing"]);
+    assert_eq!(marks(&[&held, &away, &away, &sold]), ["g cured", "x cured"]);
+    assert_eq!(marks(&[&held, &away, &away, &sold, &away]), [""; 0]);
+}
+
+#[test]
+fn two_holders_that_are_away_in_turn_cure_nothing() {
+    let both = holding([0, 0, 60, 60].map(Some));
+    let [third, fourth] = [[Some(0), Some(0), Some(60), None], [Some(0), Some(0), None, Some(60)]];
+    assert_eq!(
+        marks(&[&both, &holding(third), &holding(fourth)]),
+        ["g unconfirmed", "x unconfirmed"]
+    );
+}
+
+#[test]
+fn a_bank_that_was_away_when_a_breach_last_showed_is_not_waited_for() {
+    let [held, sold] = [500, 0].map(|cents| holding([Some(0), Some(0), Some(cents), None]));
+    assert_eq!(marks(&[&holding([0, 0, 500, 0].map(Some)), &held, &sold]), ["g cured", "x cured"]);
+}
+
+#[test]
+fn a_breach_that_the_catalogue_takes_out_of_a_group_does_not_cure_the_group() {
+    let run = |rows: &str, book: &[i128]| {
+        let catalogue = format!("cell,group,limit\n{rows}");
+        let nil = &vec![0; book.len()];
+        night(&catalogue, Disclosure::Alerts, [book, nil, nil, nil].map(Some))
+    };
+    let monday = run("x,g,1\ny,g,1\nz,h,9\n", &[500, 0, 0]);
+    let moved = run("x,h,1\ny,g,1\nz,h,9\n", &[500, 0, 0]);
+    assert_eq!(marks(&[&monday, &moved]), ["g regrouped", "x continuing"]);
+    let dropped = run("y,g,1\nz,h,9\n", &[0, 0]);
+    assert_eq!(marks(&[&monday, &dropped]), ["g regrouped", "x removed"]);
+    let reordered = run("z,h,9\ny,g,1\nx,g,1\n", &[0, 0, 0]);
+    assert_eq!(marks(&[&monday, &reordered]), ["g cured", "x cured"]);
+
+    // The catalogue changes while the holder is away.
+    let catalogue = "cell,group,limit\nx,h,1\ny,g,1\nz,h,9\n";
+    let away =
+        night(catalogue, Disclosure::Alerts, [None, Some(&[0; 3]), Some(&[0; 3]), Some(&[0; 3])]);
+    assert_eq!(marks(&[&monday, &away, &moved]), ["g regrouped", "x continuing"]);
 }
 
 #[test]
@@ -140,6 +241,10 @@ fn a_breach_is_not_cured_by_a_filer_that_does_not_count() {
     let unconfirmed = ["g unconfirmed", "gx unconfirmed"];
     assert_eq!(after(with(&["idle", "fund"], &["idle"], 0)), unconfirmed);
     assert_eq!(after(with(&["idle"], &["idle"], 0)), unconfirmed);
+    let (away, gone) = (with(&["idle", "fund"], &["idle"], 0), with(&["idle"], &["idle"], 0));
+    assert_eq!(marks(&[&monday, &away, &away]), ["g unconfirmed", "x unconfirmed"]);
+    // One that has left the register is not waited for.
+    assert_eq!(marks(&[&monday, &away, &gone, &gone]), [""; 0]);
     assert_eq!(
         after(night("cell,group,limit\nx,g,1\n", Disclosure::Alerts, [Some(&[0]); 4])),
         unconfirmed
@@ -154,6 +259,7 @@ fn a_suppressed_alert_is_neither_cured_nor_new() {
     assert_eq!(changes(&hidden, Some(&shown())), ["g unconfirmed", "gx unconfirmed"]);
     assert_eq!(changes(&hidden, None), ["g unconfirmed"]);
     assert_eq!(changes(&shown(), Some(&hidden)), ["g ", "gx "]);
+    assert_eq!(marks(&[&shown(), &hidden, &hidden, &shown()]), ["g continuing", "x continuing"]);
 }
 
 #[test]

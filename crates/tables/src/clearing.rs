@@ -1,7 +1,6 @@
 //! The shape of the clearing job.
 
-use crate::Book;
-use tidewater_program::{Declarations, Job};
+use tidewater_program::Declarations;
 
 /// The places of money.
 pub const CENTS: u32 = 2;
@@ -20,13 +19,6 @@ pub fn is_clearing(declared: &Declarations) -> bool {
         && group_limit.is_none_or(|param| is(param, "group_limit", "group"))
         && (declared.maps.iter())
             .any(|map| map.name == "group_of" && map.from == "cell" && map.to == "group")
-}
-
-impl Book {
-    /// The net in each group, for a book of the clearing job.
-    pub fn group_positions(&self, job: &Job) -> Option<Vec<i128>> {
-        Some(by_group(job.axes.get("group")?.len(), job.maps.get("group_of")?, &self.figures))
-    }
 }
 
 /// Adds up the cells' values by their groups.

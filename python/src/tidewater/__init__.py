@@ -8,6 +8,7 @@ from ._client import Client
 from ._errors import (
     CatalogueWarning,
     InvalidError,
+    NotYetError,
     RefusedError,
     TakenError,
     TidewaterError,
@@ -18,7 +19,7 @@ from ._files import BookReading, Reading
 from ._jobs import Job
 from ._saving import verify
 from ._tables import Table
-from ._values import Report, Result, SetAside, Submission, Totals
+from ._values import Night, Report, Result, SetAside, Submission, Totals
 
 __all__ = [
     "BookReading",
@@ -26,6 +27,8 @@ __all__ = [
     "Client",
     "InvalidError",
     "Job",
+    "Night",
+    "NotYetError",
     "Reading",
     "RefusedError",
     "Report",

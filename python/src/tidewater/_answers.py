@@ -24,6 +24,7 @@ FIELDS = {
     "GET /v1/status": {"readiness"},
     "POST /v1/(preview|sessions)": {"explanation"},
     "(GET|PUT) /v1/schedule": {"timetable"},
+    "GET /v1/tonight/[^/]+": {"name"},
     "POST /v1/tokens": {"grant"},
     f"GET {_SESSION}": {"running", "delivered"},
     f"POST {_SESSION}/terms": {"rivals"},

@@ -9,21 +9,25 @@ import secrets
 import uuid
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from datetime import date, datetime
 from functools import partial
 from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias, Unpack
 from urllib.parse import quote, urlencode
 
-from ._errors import CatalogueWarning, InvalidError, RefusedError, TakenError
-from ._files import BookReading, Data, layout_text, load
-from ._http import Line, safe_address, trusting
+from ._errors import CatalogueWarning, InvalidError, NotYetError, RefusedError, TakenError
+from ._files import BookReading, Data, File, layout_text, load
+from ._http import Line, persist, safe_address, trusting
 from ._jobs import Job, describe_job
+from ._night import DailyJob
 from ._saving import Part, StrPath, replace_result, save
-from ._values import Report, Result, Submission, Totals, read_report, read_table, read_totals
+from ._values import Night, Report, Result, Submission, Totals, read_report, read_table, read_totals
 
 Show: TypeAlias = Literal["breaches", "own", "changes", "groups", "all"]
 Json: TypeAlias = dict[str, Any]
+
+_UNSEALED = ("approving", "open")
 
 
 class Client:
@@ -214,9 +218,8 @@ class Client:
         **reading: Unpack[BookReading],
     ) -> tuple[Totals, ...]:
         """Checks a book for an approved session, and returns its totals. Nothing is shared."""
-        return read_totals(
-            self._send_book(f"{_session(session)}/check", (book, *more), reading, rejects, {})
-        )
+        files = _load_book((book, *more), reading, rejects)
+        return read_totals(self._send_book(f"{_session(session)}/check", files, rejects, {}))
 
     def submit(
         self,
@@ -236,15 +239,69 @@ class Client:
         `read`, and after a lost disk. The rows of several tables add up, and each input is found by
         its columns. `rejects` is a file for the rows that `unknown="set-aside"` leaves out.
         """
+        files = _load_book((book, *more), reading, rejects)
+        saved, answer = self._file(session, files, revision, key, timeout, rejects)
+        return self._conclude(session, revision, saved, answer)
+
+    def night(
+        self,
+        prefix: str,
+        book: Data,
+        *more: Data,
+        out: StrPath,
+        session: str | None = None,
+        revision: int = 1,
+        timeout: float | None = None,
+        rejects: StrPath | None = None,
+        **reading: Unpack[BookReading],
+    ) -> Night:
+        """The daily job: waits for tonight's session, files, and saves its files in `out`.
+
+        It returns only if this book counted, and is safe to call again at any point. Tonight's is
+        the session of today's date in the order's zone. A night that ran without this book is
+        saved all the same, and then raises `RefusedError`. The `timeout` is for the whole job.
+        """
+        files = _load_book((book, *more), reading, rejects)
+        return DailyJob(self, files, Path(out), revision, rejects, timeout).run(prefix, session)
+
+    def _file(
+        self,
+        session: str,
+        files: list[File],
+        revision: int,
+        key: str | uuid.UUID | None,
+        timeout: float | None,
+        rejects: StrPath | None,
+    ) -> tuple[Json, Json]:
+        """Sends a book until the node keeps it. Gives that answer, and what became of the book."""
         path = f"{_session(session)}/submissions"
+        numbered = f"{path}?{urlencode({'revision': revision})}"
         # With a key, this call's own retries are known as repeats, whatever its token.
         is_key = re.fullmatch("[0-9a-fA-F]{32}", str(key).replace("-", ""))
         headers = {"Idempotency-Key": str(key if is_key else uuid.uuid4())}
-        answer = None
-        while answer is None:
-            numbered = f"{path}?{urlencode({'revision': revision})}"
-            saved = self._send_book(numbered, (book, *more), reading, rejects, headers, timeout)
-            answer = self._follow(path, saved, timeout)
+
+        early: NotYetError | None = None
+
+        def send(left: float) -> Json:
+            nonlocal early
+            # The wait for a night may take hours, in which the book is not sent again and again.
+            if early:
+                with suppress(RefusedError):
+                    running = self._line.ask("GET", _session(session)).get("running")
+                    if running and not running["approved"] and running["phase"] in _UNSEALED:
+                        raise early.with_traceback(None)
+            try:
+                return self._send_book(numbered, files, rejects, headers, left)
+            except NotYetError as refusal:
+                early = refusal
+                raise
+
+        while True:
+            saved = persist(send, timeout, NotYetError)
+            if answer := self._follow(path, saved, timeout):
+                return saved, answer
+
+    def _conclude(self, session: str, revision: int, saved: Json, answer: Json) -> Submission:
         state, subject = answer["state"], f"revision {revision} for {session!r}"
         if state == "replaced" and not answer["withdrawn"]:
             own = self.own_book(session)
@@ -253,6 +310,9 @@ class Client:
             raise TakenError(
                 f"another book has replaced {subject}, as revision {standing}", standing
             )
+        if answer["withdrawn"]:
+            cause = "the night no longer has the terms that it was read with"
+            raise NotYetError(f"{subject} was withdrawn, as {cause}; submit it again")
         if state != "accepted":
             raise RefusedError(state, f"{subject} {_fate(answer)}")
         totals = read_totals(saved["book"])
@@ -328,7 +388,7 @@ class Client:
         return dict(self._line.poll(path, lambda answer: _has_reached(answer, until), timeout))
 
     def results(self) -> list[Json]:
-        """The delivered results, oldest first."""
+        """The delivered results, oldest first, each with its cut-off."""
         return list(self._line.ask("GET", "/v1/results"))
 
     def summary(self, session: str = "latest") -> Json:
@@ -346,23 +406,37 @@ class Client:
         self,
         session: str = "latest",
         *,
-        show: Show = "breaches",
+        show: Show | None = None,
         search: str = "",
+        group: str | None = None,
+        nights: int | None = None,
         sort: Literal["name", "limit", "own", "use", "net"] | None = None,
         timeout: float | None = None,
     ) -> Report:
-        """Waits for a session's result, and returns what it means for this bank."""
+        """Waits for a session's result, and returns what it means for this bank.
+
+        It shows the breaches, or with `group` that group and every cell of it in which the bank
+        has a position. With `nights` it is a trend: the same rows on so many nights up to this.
+        """
         path = _result(self._delivered(session, timeout))
-        query = {"show": show, "search": search} | ({"sort": sort} if sort else {})
-        return read_report(self._patiently(f"{path}/report?{urlencode(query)}", timeout))
+        query = _query(show=show, search=search, group=group, nights=nights, sort=sort)
+        answer = self._patiently(f"{path}/report?{query}", timeout)
+        return read_report(answer, is_trend=nights is not None)
 
     def save_report(
-        self, session: str, file: StrPath, *, show: Show | None = None, search: str = ""
+        self,
+        session: str,
+        file: StrPath,
+        *,
+        show: Show | None = None,
+        search: str = "",
+        group: str | None = None,
+        nights: int | None = None,
     ) -> None:
         """Saves the report's rows as `.csv`, or the report and every table as `.xlsx`."""
         if (kind := Path(file).suffix.lower()) not in (".csv", ".xlsx"):
             raise InvalidError("name a file that ends in .xlsx or .csv")
-        query = urlencode({"search": search} | ({"show": show} if show else {}))
+        query = _query(show=show, search=search, group=group, nights=nights)
         save(
             file, self._line.fetch("GET", f"{_result(session)}/report{kind}?{query}"), private=True
         )
@@ -449,16 +523,11 @@ class Client:
     def _send_book(
         self,
         path: str,
-        tables: tuple[Data, ...],
-        reading: BookReading,
+        files: list[File],
         rejects: StrPath | None,
         headers: Mapping[str, str],
         timeout: float | None = None,
     ) -> Json:
-        files = [load(table, reading, rejects=rejects is not None) for table in tables]
-        paths = [Path(t).resolve() for t in tables if isinstance(t, str | os.PathLike)]
-        if rejects is not None and Path(rejects).resolve() in paths:
-            raise InvalidError("rejects would overwrite a file of the book")
         line = self._line.within(timeout, sum(len(file.content) for file in files))
         if len(files) > 1:
             answer = line.ask("POST", path, {"files": [f.as_json() for f in files]}, headers)
@@ -470,6 +539,17 @@ class Client:
         return dict(answer)
 
 
+def _load_book(
+    tables: tuple[Data, ...], reading: BookReading, rejects: StrPath | None
+) -> list[File]:
+    """A stream can be read only once, and a book may have to be sent again."""
+    files = [load(table, reading, rejects=rejects is not None) for table in tables]
+    paths = [Path(t).resolve() for t in tables if isinstance(t, str | os.PathLike)]
+    if rejects is not None and Path(rejects).resolve() in paths:
+        raise InvalidError("rejects would overwrite a file of the book")
+    return files
+
+
 def _session(name: str) -> str:
     return f"/v1/sessions/{quote(name, safe='')}"
 
@@ -478,11 +558,13 @@ def _result(name: str) -> str:
     return f"/v1/results/{quote(name, safe='')}"
 
 
+def _query(**given: object) -> str:
+    return urlencode({name: value for name, value in given.items() if value is not None})
+
+
 def _fate(submission: Json) -> str:
     if submission["state"] == "late":
         return "missed the cut-off"
-    if submission.get("later") is None and submission.get("withdrawn"):
-        return "was withdrawn, as the bank left the terms that it was read with; submit it again"
     return f"was {submission['state']}"
 
 

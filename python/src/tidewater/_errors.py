@@ -32,6 +32,10 @@ class UnavailableError(TidewaterError, ConnectionError):
     """The node is not running or not ready. The request is safe to send again."""
 
 
+class NotYetError(UnavailableError):
+    """The night or its result is still to come, or the night wants the book again."""
+
+
 class UnsoundError(TidewaterError):
     """A receipt, a certificate or a result does not verify."""
 

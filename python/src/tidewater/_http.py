@@ -20,7 +20,14 @@ from typing import Any, TypeVar
 from urllib.parse import SplitResult, urlsplit
 
 from . import _answers
-from ._errors import InvalidError, RefusedError, TakenError, TidewaterError, UnavailableError
+from ._errors import (
+    InvalidError,
+    NotYetError,
+    RefusedError,
+    TakenError,
+    TidewaterError,
+    UnavailableError,
+)
 
 _ANSWER_S = 120.0
 _POLL_S = 10.0
@@ -36,7 +43,7 @@ T = TypeVar("T")
 Body = bytes | Mapping[str, object] | None
 
 
-class _NotYet(UnavailableError):
+class _Busy(UnavailableError):
     """Something answered, and said to come again."""
 
 
@@ -100,7 +107,7 @@ class Line:
         while True:
             try:
                 return self._send(method, path, body, headers or {})
-            except _NotYet:
+            except _Busy:
                 # The first refusal may itself have waited through a long pause.
                 deadline = min(deadline, time.monotonic() + _CATCH_UP_S)
                 if time.monotonic() > deadline:
@@ -132,7 +139,7 @@ class Line:
             except (json.JSONDecodeError, UnicodeDecodeError):
                 raise TidewaterError("the answer is not a Tidewater node's") from None
             except UnavailableError as error:
-                has_answered |= isinstance(error, _NotYet)
+                has_answered |= isinstance(error, _Busy)
                 if not has_answered:
                     raise
                 if time.monotonic() >= deadline:
@@ -231,7 +238,11 @@ def _connect(connection: http.client.HTTPConnection, where: str) -> None:
         raise TidewaterError(f"cannot trust {where}: {error}; {advice}") from None
 
 
-def persist(attempt: Callable[[float], T | None], timeout: float | None) -> T:
+def persist(
+    attempt: Callable[[float], T | None],
+    timeout: float | None,
+    passing: type[UnavailableError] = UnavailableError,
+) -> T:
     """Tries with the time that is left until there is a value, also if the node restarts."""
     deadline = time.monotonic() + (math.inf if timeout is None else timeout)
     while True:
@@ -239,7 +250,7 @@ def persist(attempt: Callable[[float], T | None], timeout: float | None) -> T:
         try:
             if (value := attempt(left)) is not None:
                 return value
-        except UnavailableError:
+        except passing:
             if not left:
                 raise
             time.sleep(_RETRY_S)
@@ -256,13 +267,15 @@ def _refusal(status: int, content: bytes) -> TidewaterError:
         code = message = None
     # A gateway's refusal may have our form, and a word of ours that means something else.
     if status in (429, 502, 503, 504) and code not in ("unavailable", "pending"):
-        return _NotYet(f"a proxy answered {status}; check that the node runs")
+        return _Busy(f"a proxy answered {status}; check that the node runs")
     if status == 413 and code != "too-large":
         return InvalidError("a proxy answered 413; raise its limit on bodies to 256 MiB")
     if not isinstance(code, str) or not isinstance(message, str):
         return TidewaterError(f"the answer, HTTP {status}, is not a Tidewater node's")
     if code in ("invalid", "too-large"):
         return InvalidError(message)
+    if code == "not-yet":
+        return NotYetError(message)
     if code == "taken":
         return TakenError(message, problem["revision"])
-    return _NotYet(message) if code in ("unavailable", "pending") else RefusedError(code, message)
+    return _Busy(message) if code in ("unavailable", "pending") else RefusedError(code, message)

@@ -91,11 +91,25 @@ class Report:
     contribution: Literal["counted", "out-of-range", "absent"]
     previous: str | None
     """The night that it is compared with."""
-    notes: list[str]
-    """Who was not counted, and why values are blank."""
+    notes: list[str] = field(repr=False)
+    """The warnings, who was not counted, and why values are blank."""
     tally: dict[str, int | None] | None = field(repr=False)
     """The counts of breaches, in a clearing job. Its `own` is None if positions are unknown."""
     table: Table = field(repr=False)
+    """Its rows. In a trend they are all the nights', with the column `night`."""
+    warnings: dict[str, str] = field(default_factory=dict, repr=False)
+    """Why it may not show what the bank thinks it does, by kind, such as `set-aside`."""
+    earlier: tuple[Report, ...] = field(default=(), repr=False)
+    """In a trend, the nights before it, newest first."""
+
+
+@dataclass(frozen=True)
+class Night:
+    """A night that counted the book."""
+
+    session: str
+    submission: Submission
+    report: Report
 
 
 def read_totals(check: dict[str, Any]) -> tuple[Totals, ...]:
@@ -124,11 +138,22 @@ def read_table(columns: list[dict[str, Any]]) -> Table:
     return Table([Column(own["name"], own["places"], own["values"]) for own in columns])
 
 
-def read_report(report: dict[str, Any]) -> Report:
+def read_report(report: dict[str, Any], *, is_trend: bool = False) -> Report:
+    nights = [report, *report.get("earlier", ())]
+    rows = [{"night": it["summary"]["name"], **row} for it in nights for row in it["rows"]]
+
     def column(name: str, places: int | None) -> Column:
-        values = (row[name] for row in report["rows"])
+        values = (row[name] for row in rows)
         return Column(name, places, [str(int(v)) if isinstance(v, bool) else v for v in values])
 
-    table = Table([column(name, places) for name, places in _REPORT_COLUMNS.items()])
-    name, notes, tally = report["summary"]["name"], report["notes"], report["tally"]
-    return Report(name, report["contribution"], report["previous"], notes, tally, table)
+    columns = ({"night": None} if is_trend else {}) | _REPORT_COLUMNS
+    return Report(
+        report["summary"]["name"],
+        report["contribution"],
+        report["previous"],
+        report["notes"],
+        report["tally"],
+        Table([column(name, places) for name, places in columns.items()]),
+        {warning["kind"]: warning["text"] for warning in report["warnings"]},
+        tuple(map(read_report, nights[1:])),
+    )

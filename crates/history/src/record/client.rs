@@ -184,7 +184,7 @@ impl<'a> Client<'a> {
                     Err(error) if code(&error) == "closed" => {
                         self.bank.note(Event::Cancelled { night })
                     }
-                    Err(error) if code(&error) != "not-found" => Err(error),
+                    Err(error) if !["not-found", "not-yet"].contains(&code(&error)) => Err(error),
                     _ => Ok(()),
                 }
             }

@@ -146,7 +146,7 @@ impl<'a> Reader<'a> {
                 continue;
             }
             match receipts(line, night) {
-                Err(error) if ["not-found", "closed"].contains(&code(&error)) => {}
+                Err(error) if ["not-found", "not-yet", "closed"].contains(&code(&error)) => {}
                 // After a lost disk, a receipt may name a higher version than its submission has.
                 answer => held.extend(answer?.iter().map(|receipt| (night, receipt.version))),
             }

@@ -19,7 +19,9 @@ pub(super) struct Retries {
 /// An answer, or nothing for a refusal that is final.
 fn unless_refused<T>(answer: Result<T>) -> Result<Option<T>> {
     match answer {
-        Err(error) if ["taken", "conflict", "closed", "not-found"].contains(&code(&error)) => {
+        Err(error)
+            if ["taken", "conflict", "closed", "not-found", "not-yet"].contains(&code(&error)) =>
+        {
             Ok(None)
         }
         answer => answer.map(Some),

@@ -157,7 +157,9 @@ impl Clerk<'_> {
         let is_dead = |line: &Line| self.switchboard.line().is_none_or(|now| now.life != line.life);
         let answer = self.switchboard.call(|line| match ask(line) {
             // A node that is catching up may not know of a session or a result yet.
-            Err(error) if code(&error) == "not-found" || is_dead(line) => Ok(None),
+            Err(error) if ["not-found", "not-yet"].contains(&code(&error)) || is_dead(line) => {
+                Ok(None)
+            }
             answer => answer,
         });
         let answer = answer?.flatten();

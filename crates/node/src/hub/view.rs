@@ -198,10 +198,11 @@ impl View {
         if is_approved && self.session(name).is_some() {
             return Refusal::CatchingUp.into();
         }
-        let Some(when) = self.awaited_approval(name) else {
+        let Some((when, may_come)) = self.awaited_approval(name) else {
             return Refusal::Unknown(name.to_owned()).into();
         };
         let message = format!("this bank has approved no session named {name:?} yet");
-        Problem::new(Code::NotFound, format_args!("{message}; its standing order {when}"))
+        let code = if may_come { Code::NotYet } else { Code::NotFound };
+        Problem::new(code, format_args!("{message}; its standing order {when}"))
     }
 }

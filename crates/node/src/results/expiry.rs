@@ -4,9 +4,8 @@
 //! goes only once it has been due for a while, with t+1 peers' clocks agreeing all along.
 
 use super::{
-    brief::BRIEFS,
-    member::{CONVERTED, GAPS, REPORTS},
-    read::is_discarded,
+    brief::BRIEFS, cutoffs::cutoff, member::REPORTS, own::POSITIONS, read::is_discarded,
+    warnings::NOTED,
 };
 use crate::{
     api::{AuditEntry, Problem, ResultSummary},
@@ -20,10 +19,10 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::{Disk, Table};
-use tidewater_protocol::{Input, archive::LISTING};
+use tidewater_protocol::{Input, archive::LISTING, name_digest};
 
 /// How many results have had their time of delivery confirmed, or else replaced.
-const CONFIRMED: Table<(), u64> = Table::public("times-confirmed", 1);
+pub(crate) const CONFIRMED: Table<(), u64> = Table::public("times-confirmed", 1);
 /// When a result's term began, if the peers did not agree with the clock at its delivery.
 const LATE_STARTS: Table<u64, u64> = Table::public("kept-since", 1);
 
@@ -87,8 +86,8 @@ impl Sweeper {
             hub.transact(|disk| {
                 BRIEFS.remove(disk, &summary.index);
                 REPORTS.remove(disk, &summary.index);
-                CONVERTED.remove(disk, &summary.index);
-                GAPS.remove(disk, &summary.index);
+                POSITIONS.remove(disk, &summary.index);
+                NOTED.remove(disk, &name_digest(&summary.name));
                 LATE_STARTS.remove(disk, &summary.index);
             })?;
             self.discarded += 1;
@@ -143,10 +142,7 @@ fn clock_agrees(service: &Service) -> bool {
 /// A result that came while the clock was years behind would be due as soon as that is set. So a
 /// term begins when the clock first agrees with the peers', at `agreed_ms`.
 fn confirm_times(disk: &mut dyn Disk, results: &[ResultSummary], agreed_ms: Option<u64>) {
-    let Some(confirmed) = CONFIRMED.get(disk, &()) else {
-        // Nothing more can be learnt of the results that an earlier release delivered.
-        return CONFIRMED.put(disk, &(), &(results.len() as u64));
-    };
+    let confirmed = CONFIRMED.get(disk, &()).unwrap_or(0);
     let new = results.get(confirmed as usize..).unwrap_or_default();
     let Some(agreed_ms) = agreed_ms.filter(|_| !new.is_empty()) else { return };
     for summary in new {
@@ -181,6 +177,8 @@ async fn audit(hub: &Hub, summary: &ResultSummary) {
 }
 
 fn have_discarded(hub: &Hub, summary: &ResultSummary) -> Result<(), Problem> {
+    // It is saved while the terms are still here.
+    cutoff(hub, summary)?;
     if let Some(listed) = hub.transact(|disk| LISTING.get(disk, &summary.index))? {
         hub.view().service()?.tell(Input::Expire(listed.place));
     }
@@ -222,7 +220,7 @@ mod tests {
     fn a_term_begins_only_once_the_clock_is_right() {
         let disk = &mut MemoryDisk::default();
         let results = [delivered(0, 20_000), delivered(1, 0)];
-        confirm_times(disk, &results[..1], None);
+        confirm_times(disk, &results[..1], Some(20_000 * DAY_MS));
         confirm_times(disk, &results, None);
         confirm_times(disk, &results, Some(20_005 * DAY_MS));
         let due = [20_005, 20_008, 20_013].map(|day| count_due(disk, &results, WEEK, day * DAY_MS));

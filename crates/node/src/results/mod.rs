@@ -2,16 +2,23 @@
 
 mod brief;
 mod counted;
+mod cutoffs;
 mod expiry;
 mod member;
+mod notes;
+mod own;
 mod read;
 mod showing;
+mod warnings;
 
 pub(crate) use self::{
     brief::{brief, night_before},
-    expiry::discard_old,
-    member::{keep_book, report},
+    cutoffs::cutoff,
+    expiry::{CONFIRMED, discard_old},
+    own::{Own, POSITIONS, keep_book},
     read::{certificate, load},
+    showing::choose,
+    warnings::{note_fallback, note_refused, note_set_aside, warnings},
 };
 
 use crate::{
@@ -83,7 +90,7 @@ impl View {
     pub fn no_result(&self, name: &str) -> Problem {
         match name {
             "latest" if self.knows_the_latest() => {
-                Problem::new(Code::NotFound, "no result has been delivered yet")
+                Problem::new(Code::NotYet, "no result has been delivered yet")
             }
             "latest" if self.engine.has_left_without_last => Problem::new(
                 Code::Conflict,
@@ -105,7 +112,7 @@ impl View {
     }
 
     pub fn delivered(&self, name: &str) -> Result<ResultSummary, Problem> {
-        let not_yet = |cause| Problem::new(Code::NotFound, cause);
+        let not_yet = |cause| Problem::new(Code::NotYet, cause);
         self.result_or_latest(name)?.cloned().ok_or_else(|| match self.session(name) {
             Some(_) => {
                 not_yet(format!("session {name:?} has no result yet; wait until it is delivered"))
@@ -182,8 +189,14 @@ fn tend(hub: &Arc<Hub>, has_given_up: bool) -> Result<(), Problem> {
     {
         let made = brief(hub, last);
         if let Ok(brief) = made {
+            let is_clearing = brief.is_clearing;
             hub.update(|view| view.last_brief = Some((last.index, Arc::new(brief))));
+            // While the night before is still kept. If this fails, the first reader makes it.
+            if is_clearing && view.knows_the_latest() {
+                drop(member::kept(hub, last));
+            }
         }
     }
-    member::settle_books(hub, has_given_up)
+    own::settle_books(hub, has_given_up)?;
+    warnings::forget_ended(hub)
 }

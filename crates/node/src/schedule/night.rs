@@ -7,7 +7,7 @@ use super::{
 use crate::{
     api::{AuditEntry, Code, Problem, Scheduled},
     hub::{Hub, View, blocking, unix_ms},
-    proposals,
+    proposals, results,
     service::{Service, names},
     standing::{Remark, Standing},
     terms,
@@ -80,6 +80,9 @@ impl DueSession {
     async fn advance(&mut self, hub: &Arc<Hub>, now_s: u64) -> Result<Remark, Problem> {
         let scales = self.scales(hub).await?;
         let view = hub.view();
+        if scales.has_own_tables {
+            self.note_fallback(hub, &scales).await?;
+        }
         if let Some(digest) = terms::opened(&view, &self.night.name) {
             return self.join(hub, &scales, digest).await;
         }
@@ -111,6 +114,9 @@ impl DueSession {
             let undoes = self.known(&scales, offer.digest).is_some_and(|terms| terms.undoes);
             OfferedTerms { kind: if undoes { OfferKind::Major } else { offer.kind }, ..*offer }
         });
+        if leaders.is_some_and(|offer| offer.digest != scales.fallback.digest) {
+            self.note_fallback(hub, &scales).await?;
+        }
         let situation = Situation {
             committee,
             role: match self.followed() {
@@ -141,6 +147,9 @@ impl DueSession {
                     && stage >= ApprovalStage::Halfway
                     && terms.kind == OfferKind::Fallback;
                 let is_usual = self.followed().is_none() && terms.digest == scales.own.digest;
+                if is_fallback && !is_usual && leaders.is_none() {
+                    self.note_fallback(hub, &scales).await?;
+                }
                 self.approve(hub, terms, self.standing(&view), is_fallback && !is_usual).await?;
                 Ok(Remark::default())
             }
@@ -179,6 +188,12 @@ impl DueSession {
     /// The bank's decision on this night, which the order may amend.
     fn standing(&self, view: &View) -> Option<Decision> {
         view.engine.decisions.latest(&Subject::Approval(self.night.name.clone()))
+    }
+
+    /// Has the report say so if the night runs on last night's tables, as others were expected.
+    async fn note_fallback(&self, hub: &Arc<Hub>, scales: &Scales) -> Result<(), Problem> {
+        let (hub, name, terms) = (hub.clone(), self.night.name.clone(), scales.fallback.digest);
+        blocking(move || results::note_fallback(&hub, &name, terms)).await
     }
 
     fn followed(&self) -> Option<&String> {

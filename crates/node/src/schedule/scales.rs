@@ -25,6 +25,8 @@ pub(super) struct Scales {
     pub is_sure: bool,
     /// Whether the bank has no last night, and may have joined after the others had one.
     pub is_newcomer: bool,
+    /// Whether the bank has given tables for this night that are not last night's.
+    pub has_own_tables: bool,
     /// The jobs that this bank has vouched for itself.
     vouched: Vec<Arc<Job>>,
     /// The later nights than the last that ran, if a quorum may have opened them with another grouping.
@@ -86,6 +88,7 @@ impl Scales {
         let mut unrun = unrun::since(hub, order, last.as_ref().map(|it| &*it.name), &night.name)?;
         let usual = Some(groupings::of(&fallback.job));
         unrun.retain(|night| night.grouping != usual);
+        let has_own_tables = vouched.contains(&order.job) && order.job != fallback.job;
         let digest = fallback.digest();
         let fallback = Weighed {
             proposal: fallback,
@@ -100,6 +103,7 @@ impl Scales {
             fallback,
             is_sure,
             is_newcomer,
+            has_own_tables,
             vouched,
             unrun,
             banks,

@@ -140,26 +140,29 @@ impl View {
         all
     }
 
-    /// When a standing order will approve the session of this name, to follow "its standing order".
-    pub fn awaited_approval(&self, name: &str) -> Option<String> {
+    /// When a standing order will approve the session of this name, to follow "its standing order",
+    /// and whether waiting for that may help.
+    pub fn awaited_approval(&self, name: &str) -> Option<(String, bool)> {
         let now_s = unix_ms() / 1000;
         let orders = self.given_orders();
         let (order, night) = orders.values().find_map(|it| Some((it, it.named(name)?)))?;
         let due = jiff::Timestamp::from_second(night.approval_unix_s as i64).ok()?;
         let remark = self.remark(order, name);
-        match (remark.error, remark.note) {
-            _ if self.has_cancelled(name) => Some(
-                "passes over it, as the bank has cancelled it; `tidewater approve` with a higher \
-                 `--revision` takes that back"
-                    .into(),
-            ),
-            (Some(error), _) => Some(format!("cannot approve it: {error}")),
-            (None, Some(note)) => Some(format!("has not yet: {note}")),
-            _ if now_s < night.approval_unix_s => {
-                Some(format!("approves it at {due} at the earliest, so try again then"))
+        let is_ahead = now_s < night.cutoff_unix_s;
+        Some(match (remark.error, remark.note) {
+            _ if self.has_cancelled(name) => {
+                let cause = "passes over it, as the bank has cancelled it; `tidewater approve` with a \
+                             higher `--revision` takes that back";
+                (cause.into(), false)
             }
-            _ if now_s < night.cutoff_unix_s => Some("is about to, so try again shortly".into()),
-            _ => None,
-        }
+            // Until the cut-off the order may fall back, or somebody may mend it.
+            (Some(error), _) => (format!("cannot approve it: {error}"), is_ahead),
+            (None, Some(note)) => (format!("has not yet: {note}"), true),
+            _ if now_s < night.approval_unix_s => {
+                (format!("approves it at {due} at the earliest, so try again then"), true)
+            }
+            _ if is_ahead => ("is about to, so try again shortly".into(), true),
+            _ => return None,
+        })
     }
 }

@@ -41,7 +41,7 @@ fn needs(method: &Method, route: &str) -> Option<&'static [Right]> {
     let parts = route.split('/').skip(1).collect::<Vec<_>>();
     Some(match parts[..] {
         [] | ["metrics"] | ["v1", "status"] => return None,
-        ["v1", "sessions", _] if reads => return None,
+        ["v1", "sessions" | "tonight", _] if reads => return None,
         ["v1", "tokens", ..] => &[],
         // A proof has the terms, and tells whether a guess at the book is right.
         ["v1", "sessions", _, "proof"] => &[Read],

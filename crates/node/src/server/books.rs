@@ -153,8 +153,9 @@ pub(super) async fn submit(
     if named.iter().any(|(named, present)| named.is_some_and(|named| named != *present)) {
         return Err(Refusal::OtherTerms(session).into());
     }
-    let Read { book, is_bare } = read(&hub, &session, terms, options, &headers, body).await?;
-    let is_bare = is_bare && named.iter().any(|(named, _)| named.is_none());
+    let Read { book, is_bare: has_figures } =
+        read(&hub, &session, terms, options, &headers, body).await?;
+    let is_bare = has_figures && named.iter().any(|(named, _)| named.is_none());
     let found = BookCheck::of(&book);
     let sender = match mandate::has_any(&[Right::Read]) {
         _ if mandate::is_owner() => Sender::Owner,
@@ -162,7 +163,16 @@ pub(super) async fn submit(
         false => Sender::Blind,
     };
     let offer = Offer { revision, key, sender, figures: book.figures, roster, proposal, is_bare };
-    let Submission { revision, version, id, .. } = own_books::submit(&hub, &session, offer).await?;
+    // A file that names no terms is simply read again, with the new ones.
+    let may_repeat = !has_figures && named.iter().all(|(named, _)| named.is_none());
+    let outdated = Problem::from(Refusal::OtherTerms(session.clone()));
+    let filed = own_books::submit(&hub, &session, offer).await.map_err(|problem| {
+        let code = if may_repeat && problem == outdated { Code::NotYet } else { problem.code };
+        Problem { code, ..problem }
+    });
+    let Submission { revision, version, id, .. } = filed?;
+    let (book, totals) = (id.clone(), found.totals.clone());
+    blocking(move || results::note_set_aside(&hub, &session, &book, &totals)).await?;
     let submitted = Submitted { revision, version, id, book: found };
     Ok((detail(format_args!("revision {revision}")), Json(submitted)))
 }

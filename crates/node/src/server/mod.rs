@@ -12,6 +12,7 @@ mod results;
 mod schedule;
 mod sessions;
 mod status;
+mod tonight;
 mod wire;
 
 pub(crate) use self::{
@@ -71,6 +72,7 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(sessions::abandon, sessions::resume))
         .routes(routes!(schedule::schedule, schedule::set_schedule, schedule::clear_schedule))
         .routes(routes!(schedule::schedules))
+        .routes(routes!(tonight::tonight))
         .routes(routes!(books::check))
         .routes(routes!(books::submit, books::submissions))
         .routes(routes!(books::submission))

@@ -21,12 +21,12 @@ pub(super) async fn report(
     Query(wanted): Query<Selection>,
 ) -> Result<Response, Problem> {
     results::with(&hub, &name, move |hub, summary| {
-        Ok(json(&results::report(hub, summary)?.part(hub, &wanted)?))
+        Ok(json(&results::choose(hub, summary, &wanted)?.into_report()))
     })
     .await
 }
 
-/// Give the report's rows as CSV.
+/// Give the report's rows as CSV. Its warnings come first, as rows of the level `warning`.
 #[utoipa::path(get, path = "/v1/results/{name}/report.csv",
     params(("name" = String, Path), Selection),
     responses((status = OK, body = String, content_type = "text/csv", description = "The rows.")))]
@@ -36,15 +36,15 @@ pub(super) async fn report_csv(
     Query(wanted): Query<Selection>,
 ) -> Result<Response, Problem> {
     results::with(&hub, &name, move |hub, summary| {
-        let report = results::report(hub, summary)?;
+        let chosen = results::choose(hub, summary, &wanted)?;
         // A bare header would pass for a night without breaches.
-        if !report.brief.is_clearing {
-            let name = report.summary.name;
+        if chosen.newest().tally.is_none() {
+            let name = &chosen.newest().summary.name;
             return Err(Problem::invalid(format_args!(
                 "{name} is not the clearing job, so it has no report; name a night, or save its tables"
             )));
         }
-        let csv = to_csv(&report.select(&wanted).1);
+        let csv = to_csv(&chosen);
         Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())
     })
     .await
@@ -77,15 +77,14 @@ pub(super) async fn workbook(
     Query(wanted): Query<Selection>,
 ) -> Result<Response, Problem> {
     results::with(&hub, &name, move |hub, summary| {
-        let report = results::report(hub, summary.clone())?;
+        let wanted = Selection { show: wanted.show.or(Some(Show::All)), ..wanted };
+        let chosen = results::choose(hub, summary.clone(), &wanted)?;
         let loaded = results::load(hub, &summary)?;
         super::results::require_own_rows(&loaded)?;
         let title = format!("The report of {} for {}.", hub.view().service()?.bank(), summary.name);
-        let notes = Notes([title].into_iter().chain(report.notes()).collect());
-        let (_, lines) =
-            report.select(&Selection { show: wanted.show.or(Some(Show::All)), ..wanted });
+        let notes = Notes([title].into_iter().chain(chosen.newest().notes.clone()).collect());
         let tables = loaded.tables();
-        let mut sheets: Vec<&dyn Grid> = vec![&notes, &lines];
+        let mut sheets: Vec<&dyn Grid> = vec![&notes, &chosen];
         sheets.extend(tables.iter().map(|table| table as &dyn Grid));
         let workbook = to_xlsx(&sheets, &hub.folder.data_path()).map_err(|cause| {
             Problem::new(Code::Conflict, format_args!("the workbook cannot be made: {cause}"))

@@ -59,7 +59,7 @@ pub(super) struct Since {
 
 /// List results in delivery order, once there is one to list or the wait is over.
 #[utoipa::path(get, path = "/v1/results", params(Since, Wait),
-    responses((status = OK, body = Vec<ResultSummary>, description = "Oldest first.")))]
+    responses((status = OK, body = Vec<ListedResult>, description = "Oldest first.")))]
 pub(super) async fn results(
     State(hub): State<Arc<Hub>>,
     Query(since): Query<Since>,
@@ -72,7 +72,15 @@ pub(super) async fn results(
     if wait.is_zero() && view.results.is_empty() && !view.knows_the_latest() {
         return Err(tidewater_protocol::Refusal::CatchingUp.into());
     }
-    Ok(json(&view.results.get(from..).unwrap_or_default()))
+    blocking(move || {
+        let listed = |summary: &ResultSummary| {
+            let cutoff_unix_s = results::cutoff(&hub, summary)?;
+            Ok(ListedResult { summary: summary.clone(), cutoff_unix_s })
+        };
+        let all = view.results.get(from..).unwrap_or_default().iter().map(listed);
+        Ok(json(&all.collect::<Result<Vec<_>, Problem>>()?))
+    })
+    .await
 }
 
 /// Show a result in brief: its contributors, its alerts and the names of its tables.
@@ -83,7 +91,9 @@ pub(super) async fn overview(
     Path(name): Path<String>,
 ) -> Result<Response, Problem> {
     results::with(&hub, &name, |hub, summary| {
-        Ok(json(&results::brief(hub, &summary)?.overview(summary)))
+        let brief = results::brief(hub, &summary)?;
+        let warnings = results::warnings(hub, &summary, &brief)?;
+        Ok(json(&brief.overview(summary, warnings)))
     })
     .await
 }

@@ -104,6 +104,13 @@ impl<'a> Calendar<'a> {
         first.filter(|night| night.name == name)
     }
 
+    /// The date of this moment in its zone, whether that day has sessions, and what they would be called.
+    pub fn today(&self, unix_s: u64) -> (Date, bool, Vec<String>) {
+        let now = Timestamp::from_second(unix_s as i64).unwrap_or_default();
+        let date = self.zone.to_datetime(now).date();
+        (date, self.is_listed(date), self.on(date).into_values().collect())
+    }
+
     /// Whether a session on this date would have this name, were that no holiday.
     pub fn has_time_of(&self, name: &str, date: Date) -> bool {
         self.on(date).values().any(|own| own == name)

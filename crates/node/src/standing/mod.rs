@@ -199,6 +199,11 @@ impl Standing {
             .expect("its holidays come to an end")
     }
 
+    /// [`Calendar::today`].
+    pub fn today(&self, unix_s: u64) -> (jiff::civil::Date, bool, Vec<String>) {
+        self.calendar().today(unix_s)
+    }
+
     /// The sessions on its calendar whose cut-offs are after `from_s`, and that are due by `until_s`.
     pub fn due_between(&self, from_s: u64, until_s: u64) -> Vec<Scheduled> {
         self.calendar().after(from_s).take_while(|it| it.approval_unix_s <= until_s).collect()

@@ -25,6 +25,7 @@ const MIGRATIONS: &[(RangeInclusive<u32>, Migration)] = &[
     (2..=2, name_the_releases_of_upgrades),
     (2..=2, super::orders::file_the_sole_order),
     (2..=3, forget_briefs),
+    (1..=4, |_, disk| super::reports::migrate(disk)),
     (2..=4, super::access::note_tokens),
     (3..=3, |_, disk| take_any_transfer::<Succession>(disk, 2)),
     (4..=4, |_, disk| take_any_transfer::<Attested<Bequest>>(disk, 3)),

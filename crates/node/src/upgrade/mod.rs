@@ -17,6 +17,7 @@ mod guard;
 pub(crate) mod interrupted;
 mod migrations;
 mod orders;
+mod reports;
 mod scratch;
 mod submissions;
 mod trial;

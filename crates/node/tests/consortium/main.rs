@@ -29,6 +29,7 @@ mod orders_pending;
 mod orders_restored;
 mod orders_status;
 mod page;
+mod page_report;
 mod receipts_kept;
 mod releases;
 mod reports;

@@ -59,7 +59,7 @@ fn a_night_is_exact_through_a_correction_a_restart_and_an_absence() {
     consortium.banks[1].stop();
     consortium.banks[1].start();
     consortium.banks[1].ready();
-    assert_eq!(code(client.overview("night")), Code::NotFound);
+    assert_eq!(code(client.overview("night")), Code::NotYet);
     let before = unix_ms();
     consortium.finish("night");
     let results = client.results(0, Duration::ZERO).unwrap();
@@ -182,7 +182,7 @@ fn a_quorum_cancels_a_session() {
     // A book that comes before the schedule's approval is told when to come back.
     let early = client.set_schedule(&daily(unix_ms() / 1000 + 20 * 3600)).unwrap().next.name;
     let problem = refusal(client.submit_csv(&early, &book(""), None));
-    assert_eq!(problem.code, Code::NotFound);
+    assert_eq!(problem.code, Code::NotYet);
     assert!(problem.message.contains("standing order approves it at"), "{problem:?}");
 
     // A schedule must not undo its own bank's cancellation.

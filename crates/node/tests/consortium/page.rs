@@ -339,7 +339,7 @@ fn token_with(bank: &Bank, rights: &[Right]) -> String {
 }
 
 /// Whether a part of the page has these words in green.
-fn is_green(browser: &Browser, part: &str, words: &str) -> bool {
+pub fn is_green(browser: &Browser, part: &str, words: &str) -> bool {
     let script = format!(
         "return [...document.querySelectorAll('{part} .good')]
             .some((own) => own.textContent.includes('{words}'))"
@@ -348,7 +348,7 @@ fn is_green(browser: &Browser, part: &str, words: &str) -> bool {
 }
 
 /// The first bank has a receipt for `night`, and a correction that no quorum can accept.
-fn with_a_pending_correction(mut consortium: Consortium) -> Consortium {
+pub fn with_a_pending_correction(mut consortium: Consortium) -> Consortium {
     consortium.approve(&clearing("night", CATALOGUE));
     consortium.banks.iter().for_each(|bank| drop(bank.file("night", "bolt-fx,950\n")));
     consortium.banks[1..].iter_mut().for_each(Bank::stop);

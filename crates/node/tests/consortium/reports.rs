@@ -17,7 +17,7 @@ fn each_bank_gets_its_own_report_and_an_absent_bank_cures_nothing() {
     wary.set_config(&Config { keep_positions: false, ..wary.config().unwrap() }).unwrap();
     consortium.banks.iter_mut().for_each(Bank::start);
     consortium.banks.iter().for_each(Bank::ready);
-    assert_eq!(code(consortium.banks[0].client().overview("latest")), Code::NotFound);
+    assert_eq!(code(consortium.banks[0].client().overview("latest")), Code::NotYet);
 
     consortium.approve(&clearing("night-1", CATALOGUE));
     consortium.banks[0].file("night-1", "bolt-fx,999\n");
@@ -28,7 +28,8 @@ fn each_bank_gets_its_own_report_and_an_absent_bank_cures_nothing() {
     let first = "group,bolt,,1,,1,10.00,4.00,40.0,16.00,25.0,\ncell,bolt,bolt-fx,1,,,10.00,4.00,40.0,16.00,25.0,\n";
     assert_eq!(rows(&consortium.banks[0], "latest", Show::Own), first);
     assert!(rows(&consortium.banks[1], "latest", Show::Own).contains("-2.00,20.0,16.00,-12.5"));
-    assert_eq!(rows(&consortium.banks[2], "latest", Show::Own), "");
+    let unknown = rows(&consortium.banks[2], "latest", Show::Own);
+    assert!(unknown.starts_with("warning,unknown-positions,") && unknown.lines().count() == 1);
 
     consortium.approve(&clearing("night-2", CATALOGUE));
     consortium.banks[..3].iter().for_each(|bank| drop(bank.file("night-2", "acme-fx,34\n")));
@@ -105,7 +106,7 @@ fn other_programs_get_no_false_figures() {
 }
 
 #[test]
-fn a_report_that_the_disk_has_damaged_says_that_it_was_made_again() {
+fn a_report_whose_positions_the_disk_has_damaged_says_so() {
     let mut consortium = Consortium::found(4);
     consortium.approve(&clearing("monday", CATALOGUE));
     let rows = |bank| if bank == 0 { "bolt-fx,7654321.23\n" } else { "bolt-fx,1\n" };
@@ -114,17 +115,18 @@ fn a_report_that_the_disk_has_damaged_says_that_it_was_made_again() {
     let bank = &mut consortium.banks[0];
     let is_remade = |bank: &Bank| {
         let report = bank.client().report("monday", &Selection::default()).unwrap();
-        report.notes.iter().any(|note| note.contains("damaged the saved report"))
+        report.notes.iter().any(|note| note.contains("damaged the bank's saved positions"))
     };
     assert!(!is_remade(bank));
     bank.stop();
-    let position = tidewater_base::codec::encode(&Some(765_432_123_i128));
+    // Also in the book's copy, from which they would be taken again if it has yet to be erased.
+    let position = tidewater_base::codec::encode(&765_432_123_i128);
     for pack in crate::archive::packs(bank) {
         let mut bytes = std::fs::read(&pack).unwrap();
-        if let Some(at) = bytes.windows(position.len()).position(|it| it == position) {
+        while let Some(at) = bytes.windows(position.len()).position(|it| it == position) {
             bytes[at + 1] ^= 1;
-            std::fs::write(pack, bytes).unwrap();
         }
+        std::fs::write(pack, bytes).unwrap();
     }
     for _ in 0..2 {
         bank.start();
@@ -150,4 +152,69 @@ fn another_program_has_no_rows_to_save_and_its_axis_is_no_alert() {
     assert_eq!(Vec::from_iter(alerts.iter().map(|it| it.raised)), [1]);
     let problem = refusal(client.report_csv("latest", &Selection::default()));
     assert!(problem.message.contains("side is not the clearing job"), "{problem}");
+}
+
+#[test]
+fn a_group_has_a_row_for_each_cell_that_the_bank_holds() {
+    let consortium = Consortium::found(4);
+    let catalogue = format!("{CATALOGUE}acme-credit,acme,1\n");
+    consortium.night(&clearing("night", &catalogue), "acme-fx,40\nacme-rates,-1.50\nbolt-fx,1\n");
+    let client = consortium.banks[0].client();
+    let of = |group: &str| Selection { group: Some(group.into()), ..Selection::default() };
+    assert_eq!(
+        String::from_utf8(client.report_csv("night", &of("acme")).unwrap())
+            .unwrap()
+            .split_once('\n')
+            .unwrap()
+            .1,
+        "group,acme,,1,,0,151.00,38.50,25.5,154.00,25.0,\n\
+         cell,acme,acme-fx,1,,,100.00,40.00,40.0,160.00,25.0,\n\
+         cell,acme,acme-rates,0,,,50.00,-1.50,3.0,-6.00,25.0,\n"
+    );
+    assert_eq!(client.report("night", &of("bolt")).unwrap().matching, 2);
+    assert!(refusal(client.report("night", &of("acm"))).message.contains("no group named \"acm\""));
+}
+
+#[test]
+fn a_trend_follows_a_cell_through_the_nights_on_which_it_was_within_its_limit() {
+    let consortium = Consortium::found(4);
+    for (night, amount) in [1, 2, 3, 1, 2].iter().enumerate() {
+        consortium
+            .night(&clearing(&format!("n-{night}"), CATALOGUE), &format!("bolt-fx,{amount}\n"));
+    }
+    consortium.night(&clearing("other", CATALOGUE), "");
+    let client = consortium.banks[0].client();
+    let trend = |nights, limit| Selection { nights: Some(nights), limit, ..Selection::default() };
+    let report = client.report("n-4", &trend(4, None)).unwrap();
+    let cell = |night: &Report| {
+        let ReportRow { own, breach, change, .. } = &night.rows[1];
+        format!("{} {} {breach} {}", night.summary.name, own.as_ref().unwrap(), word(change))
+    };
+    assert_eq!(
+        Vec::from_iter([&report].into_iter().chain(&report.earlier).map(cell)),
+        ["n-4 2.00 false ", "n-3 1.00 false cured", "n-2 3.00 true new", "n-1 2.00 false "]
+    );
+    assert_eq!(report.matching, 2);
+    let csv = String::from_utf8(client.report_csv("n-4", &trend(30, Some(1))).unwrap()).unwrap();
+    let nights = Vec::from_iter(csv.lines().map(|row| row.split(',').next().unwrap()));
+    assert_eq!(nights, ["night", "n-4", "n-3", "n-2", "n-1", "n-0"]);
+    for nights in [0, MAX_NIGHTS + 1] {
+        assert_eq!(code(client.report("n-4", &trend(nights, None))), Code::Invalid);
+    }
+}
+
+#[test]
+fn a_new_disk_finds_the_breaches_that_are_still_unconfirmed() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("night-1", CATALOGUE), "bolt-fx,3\n");
+    consortium.banks[3].stop();
+    for name in ["night-2", "night-3", "night-4"] {
+        consortium.night(&clearing(name, CATALOGUE), "bolt-fx,3\n");
+    }
+    let bank = &mut consortium.banks[3];
+    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    bank.start();
+    bank.ready();
+    let report = bank.client().report("night-4", &Selection::default()).unwrap();
+    assert_eq!(report.tally.map(|tally| (tally.unconfirmed, tally.cured)), Some((2, 0)));
 }

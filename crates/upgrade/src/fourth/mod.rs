@@ -8,6 +8,7 @@ pub mod archive;
 mod engine;
 mod ledger;
 mod orders;
+pub mod reports;
 mod tokens;
 
 pub use engine::{Book, BookState, books, estate};

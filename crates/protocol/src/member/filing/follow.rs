@@ -92,15 +92,14 @@ impl Filings {
                 return Some(State::Replaced);
             }
         }
-        let is_closed = match session {
-            Some(session) => {
-                session.is_sealed()
-                    || self.draft.is_some_and(|it| it.proposal != session.terms.proposal)
-            }
-            None => results.is_finished(cx.ledger, &self.name),
-        };
+        let is_closed =
+            session.map_or_else(|| results.is_finished(cx.ledger, &self.name), Session::is_sealed);
         if is_closed {
             return (!awaits_receipt).then_some(State::Late);
+        }
+        // The night has opened on other terms, and takes a book that is read with those.
+        if session.zip(self.draft).is_some_and(|(it, draft)| draft.proposal != it.terms.proposal) {
+            return Some(State::Withdrawn);
         }
         if self.decided(cx) > Some(revision) {
             return Some(State::Replaced);

@@ -1,0 +1,119 @@
+//! The bank's own positions in each result.
+//!
+//! The engine erases a book when its session ends. So the node keeps a copy of each clearing book
+//! until the result is here, saves the positions of the one that counted, and erases them all.
+
+use super::{
+    counted::Counted,
+    read::{has_expired, load},
+};
+use crate::{
+    api::{Problem, ResultSummary},
+    hub::Hub,
+};
+use serde::{Deserialize, Serialize};
+use tidewater_base::{Digest, Table};
+use tidewater_program::{Status, nets_plain_amounts};
+use tidewater_protocol::name_digest;
+use tidewater_report::Positions;
+
+/// This bank's figures, by the digest of the session's name and a number for each submission.
+const BOOKS: Table<(Digest, u64), Vec<i128>> = Table::secret("report-book", 1);
+/// By the result's index.
+pub(crate) const POSITIONS: Table<u64, Own> = Table::secret("positions", 1);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Own {
+    pub positions: Positions,
+    /// Whether these take the place of some that the disk has damaged.
+    pub was_damaged: bool,
+}
+
+/// Keeps a submitted book. A repeat has its copy already.
+pub(crate) fn keep_book(
+    hub: &Hub,
+    session: &str,
+    roster: Digest,
+    version: u32,
+    figures: &Vec<i128>,
+) -> Result<(), Problem> {
+    let Digest(submission) = Digest::of("tidewater 1 kept book", &(roster, version));
+    let number = submission.first_chunk().expect("a digest is longer than a number");
+    let key = (name_digest(session), u64::from_le_bytes(*number));
+    hub.transact(|disk| {
+        if !BOOKS.contains(disk, &key) {
+            BOOKS.put(disk, &key, figures);
+        }
+    })
+}
+
+/// Erases the books of sessions that have ended, once any positions are saved or the node `has_given_up`.
+pub(super) fn settle_books(hub: &Hub, has_given_up: bool) -> Result<(), Problem> {
+    // Listed first, so that the view knows every session that they are for.
+    let books = hub.transact(|disk| BOOKS.keys(disk))?;
+    let view = hub.view();
+    let is_sure = view.engine.caught_up && view.engine.awaited.is_empty();
+    for key @ (session, _) in books {
+        let is_named = |name: &str| name_digest(name) == session;
+        if view.engine.sessions.iter().any(|own| is_named(&own.name)) {
+            continue;
+        }
+        match view.results.iter().rfind(|result| is_named(&result.name)) {
+            Some(result) if result.abandoned || has_expired(hub, result)? => {}
+            Some(result) => drop(positions(hub, result)?),
+            None if is_sure || has_given_up => {}
+            None => continue,
+        }
+        hub.transact(|disk| BOOKS.remove(disk, &key))?;
+    }
+    Ok(())
+}
+
+/// What is known of the positions in a result. It takes them from a copy of the book, if one is here.
+pub(super) fn positions(hub: &Hub, summary: &ResultSummary) -> Result<Own, Problem> {
+    let _alone = hub.recent.positions.lock().expect("the lock is not poisoned");
+    let index = &summary.index;
+    let mut own = hub.transact(|disk| {
+        let was_saved = POSITIONS.contains(disk, index);
+        POSITIONS.salvage(disk, index).unwrap_or_else(|| {
+            let own = Own { was_damaged: was_saved, ..Own::default() };
+            if was_saved {
+                POSITIONS.put(disk, index, &own);
+            }
+            own
+        })
+    })?;
+    if !own.positions.is_whole()
+        && let Some(positions) = of_counted_book(hub, summary)?
+    {
+        own = Own { positions, was_damaged: false };
+        hub.transact(|disk| POSITIONS.put(disk, index, &own))?;
+    }
+    Ok(own)
+}
+
+/// Those of the copy that opens the commitment of the input that the certificate counts.
+fn of_counted_book(hub: &Hub, summary: &ResultSummary) -> Result<Option<Positions>, Problem> {
+    let name = name_digest(&summary.name);
+    let copies: Vec<u64> = hub.transact(|disk| BOOKS.keys_under(disk, &name))?;
+    if copies.is_empty() {
+        return Ok(None);
+    }
+    let loaded = load(hub, summary)?;
+    let status = loaded.me.and_then(|me| loaded.record.outcome.statuses.get(me));
+    let is_plain = nets_plain_amounts(&loaded.record.proposal.job.source);
+    let night = loaded.night().filter(|_| is_plain && status == Some(&Status::Counted));
+    let Some((night, counted)) = night.zip(Counted::in_result(hub, summary)?) else {
+        return Ok(None);
+    };
+    for number in copies {
+        let copy = hub.transact(|disk| BOOKS.salvage(disk, &(name, number)))?;
+        if let Some(copy) = copy.filter(|copy| counted.has(copy)) {
+            return Ok(Some(Positions::of_book(&night, &copy)));
+        }
+    }
+    Ok(None)
+}
+
+#[cfg(test)]
+tidewater_golden::pin!(table(BOOKS), table(POSITIONS));

@@ -1,0 +1,181 @@
+//! How the breaches have changed.
+//!
+//! A breach that no longer shows is held against the night on which it last did, however long ago
+//! that was. It has ended only if the books that made it could have made it again: everybody who
+//! counted then counts now, on the same cells, and under no higher limit.
+
+use crate::{Change, Contributors, Hidden, Level, Line, Night};
+use foldhash::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+use tidewater_base::Digest;
+
+/// The breaches that last showed on one night.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sighting {
+    night: String,
+    counted: Contributors,
+    breaches: Vec<Breach>,
+}
+
+/// A breach, as the catalogue had it on its night.
+#[derive(Clone, Serialize, Deserialize)]
+struct Breach {
+    group: String,
+    cell: Option<String>,
+    limit: i128,
+    /// For a group, the digest of its cells' names.
+    cells: Option<Digest>,
+}
+
+/// The night before.
+pub struct Before<'a> {
+    /// Its session's name.
+    pub name: &'a str,
+    /// Its result.
+    pub night: &'a Night<'a>,
+    /// What its own [`Comparison`] left unconfirmed.
+    pub unconfirmed: &'a [Sighting],
+}
+
+/// Those that counted on an earlier night, and do not now.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Absence {
+    /// That night.
+    pub night: String,
+    /// They.
+    pub who: Contributors,
+}
+
+/// A night, held against those before it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Comparison {
+    /// Every group, and the cells that are or were in breach, in the catalogue's order.
+    pub lines: Vec<Line>,
+    /// Who is missing since the night before, and since each night whose breaches are still unconfirmed.
+    pub absences: Vec<Absence>,
+    /// Those that count now, and did not on the night before.
+    pub joined: Contributors,
+    /// The breaches that the next night must still account for.
+    pub unconfirmed: Vec<Sighting>,
+}
+
+impl Night<'_> {
+    /// Its lines, each with its change.
+    pub fn compare(&self, before: Option<&Before>) -> Comparison {
+        let last = before.map(|before| before.night.sighting(before.name));
+        let older = before.iter().flat_map(|before| before.unconfirmed);
+        let sightings: Vec<_> = last.iter().chain(older).collect();
+        let (counted, invited) = (self.counted(), self.invited());
+        let missing: Vec<_> = sightings.iter().map(|it| it.counted.without(&counted)).collect();
+        // One that has left the roster or the register will not count again, so none waits for it.
+        let left: Vec<_> = missing.iter().map(|who| who.without(&invited)).collect();
+        let mut open = vec![Vec::new(); sightings.len()];
+        let members = self.members();
+        let mut lines = Vec::new();
+        for level in [Level::Group, Level::Cell] {
+            let seen = || {
+                let all = sightings.iter().enumerate();
+                let all = all.flat_map(|(at, it)| it.breaches.iter().map(move |one| (at, one)));
+                all.filter(|(_, breach)| breach.cell.is_some() == (level == Level::Cell))
+            };
+            let mut old: HashMap<_, _> = seen().map(|seen| (seen.1.label(), seen)).collect();
+            let unknown: HashSet<_> =
+                before.iter().flat_map(|before| before.night.suppressed(level)).collect();
+            for (at, (label, alert)) in
+                self.labels(level).iter().zip(self.alerts(level)).enumerate()
+            {
+                let was = old.remove(&**label);
+                if level == Level::Cell && *alert != Some(1) && was.is_none() {
+                    continue;
+                }
+                let line = self.line(level, at);
+                let change = match (line.breach, was) {
+                    (true, Some(_)) => Some(Change::Continuing),
+                    (true, None) => {
+                        before.filter(|_| !unknown.contains(&**label)).map(|_| Change::New)
+                    }
+                    (false, None) => alert.is_none().then_some(Change::Unconfirmed),
+                    (false, Some((on, breach))) => {
+                        if alert.is_none() || missing[on] != left[on] {
+                            open[on].push(breach.clone());
+                        }
+                        Some(if alert.is_none() || !missing[on].is_empty() {
+                            Change::Unconfirmed
+                        } else if line.limit > breach.limit {
+                            Change::LimitRaised
+                        } else if breach.cells.is_some_and(|cells| cells != digest(&members[at])) {
+                            Change::Regrouped
+                        } else {
+                            Change::Cured
+                        })
+                    }
+                };
+                lines.push(Line { change, ..line });
+            }
+            let gone = seen().filter(|(_, breach)| old.contains_key(breach.label()));
+            lines.extend(gone.map(|(_, breach)| breach.removed()));
+        }
+        let joined = last.as_ref().map(|last| counted.without(&last.counted)).unwrap_or_default();
+        let mut comparison = Comparison { lines, joined, ..Comparison::default() };
+        for (at, (who, breaches)) in missing.into_iter().zip(open).enumerate() {
+            let night = sightings[at].night.clone();
+            if !who.is_empty() && (at == 0 || !breaches.is_empty()) {
+                comparison.absences.push(Absence { night: night.clone(), who });
+            }
+            if !breaches.is_empty() {
+                let counted = sightings[at].counted.without(&left[at]);
+                comparison.unconfirmed.push(Sighting { night, counted, breaches });
+            }
+        }
+        comparison
+    }
+
+    fn sighting(&self, name: &str) -> Sighting {
+        let members = self.members();
+        let mut breaches = Vec::new();
+        for level in [Level::Group, Level::Cell] {
+            for (at, _) in self.alerts(level).iter().enumerate().filter(|(_, it)| **it == Some(1)) {
+                let Line { group, cell, limit, .. } = self.line(level, at);
+                let cells = cell.is_none().then(|| digest(&members[at]));
+                breaches.push(Breach { group, cell, limit, cells });
+            }
+        }
+        Sighting { night: name.to_owned(), counted: self.counted(), breaches }
+    }
+
+    /// Each group's cells.
+    fn members(&self) -> Vec<Vec<&str>> {
+        let mut members = vec![Vec::new(); self.labels(Level::Group).len()];
+        for (cell, group) in self.labels(Level::Cell).iter().zip(self.group_of) {
+            members[*group as usize].push(&**cell);
+        }
+        members
+    }
+}
+
+/// It does not depend on the order of the catalogue's rows.
+fn digest(cells: &[&str]) -> Digest {
+    let mut sorted = cells.to_vec();
+    sorted.sort_unstable();
+    Digest::of("tidewater 1 a group's cells", &sorted)
+}
+
+impl Breach {
+    fn label(&self) -> &str {
+        self.cell.as_ref().unwrap_or(&self.group)
+    }
+
+    /// What is known of it once it has left the catalogue.
+    fn removed(&self) -> Line {
+        Line {
+            group: self.group.clone(),
+            cell: self.cell.clone(),
+            breach: false,
+            concentrated: None,
+            change: Some(Change::Removed),
+            limit: self.limit,
+            own: None,
+            net: Err(Hidden::NotDisclosed),
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Reads a result of the clearing job.
+
+use crate::{Hidden, Level, Line};
+use foldhash::HashSet;
+use serde::{Deserialize, Serialize};
+use tidewater_program::{Job, Outcome, Status, declarations};
+use tidewater_tables::{CENTS, Register, by_group, is_clearing};
+
+/// A result of the clearing job, or of a program that has kept its names.
+pub struct Night<'a> {
+    job: &'a Job,
+    outcome: &'a Outcome,
+    banks: &'a [String],
+    pub(crate) group_of: &'a [u32],
+    cell_limits: &'a [i128],
+    group_limits: Vec<i128>,
+}
+
+/// Banks and filers, by name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contributors {
+    /// In the roster's order.
+    pub banks: Vec<String>,
+    /// In the register's order.
+    pub filers: Vec<String>,
+}
+
+impl Contributors {
+    /// Whether it names nobody.
+    pub fn is_empty(&self) -> bool {
+        self.banks.is_empty() && self.filers.is_empty()
+    }
+
+    /// Those of them that are not among the others.
+    pub fn without(&self, others: &Self) -> Self {
+        let without = |own: &[String], others: &[String]| {
+            let others = HashSet::from_iter(others);
+            own.iter().filter(|name| !others.contains(name)).cloned().collect()
+        };
+        Self {
+            banks: without(&self.banks, &others.banks),
+            filers: without(&self.filers, &others.filers),
+        }
+    }
+}
+
+impl<'a> Night<'a> {
+    /// `banks` are the members' names. Other programs' results give nothing.
+    pub fn new(job: &'a Job, outcome: &'a Outcome, banks: &'a [String]) -> Option<Self> {
+        let declared = declarations(&job.source).ok().filter(is_clearing)?;
+        job.axes.get("cell")?;
+        let group_of = job.maps.get("group_of")?;
+        let cell_limits = job.params.get("limit")?;
+        let summed = by_group(job.axes.get("group")?.len(), group_of, cell_limits);
+        // A certified job may have entries that its program never read.
+        let given = job.params.get("group_limit").filter(|_| declared.takes_param("group_limit"));
+        let group_limits = given.cloned().unwrap_or(summed);
+        let night = Self { job, outcome, banks, group_of, cell_limits, group_limits };
+        [Level::Cell, Level::Group]
+            .iter()
+            .all(|l| night.output(*l, "alert").is_some())
+            .then_some(night)
+    }
+
+    /// Those that could have filed.
+    pub fn invited(&self) -> Contributors {
+        let register = self.outcome.seats().map(|_| Register::of(self.job).0).unwrap_or_default();
+        let filers = register.into_iter().map(|filer| filer.name).collect();
+        Contributors { banks: self.banks.to_vec(), filers }
+    }
+
+    /// Those whose books count.
+    pub fn counted(&self) -> Contributors {
+        let Contributors { banks, filers } = self.invited();
+        let banks = banks.into_iter().zip(&self.outcome.statuses);
+        let banks = banks.filter(|(_, status)| **status == Status::Counted);
+        let seats = self.outcome.seats().unwrap_or_default();
+        let counts = |at: &u32| seats.get(at).is_some_and(|seat| seat.status == Status::Counted);
+        let filers = filers.into_iter().zip(0..).filter(|(_, at)| counts(at));
+        Contributors {
+            banks: banks.map(|(bank, _)| bank).collect(),
+            filers: filers.map(|(filer, _)| filer).collect(),
+        }
+    }
+
+    /// Whether every book counts and every alert shows. Such a night leaves no breach unconfirmed for
+    /// the next, whatever came before it.
+    pub fn is_complete(&self) -> bool {
+        let hides = |level| self.suppressed(level).next().is_some();
+        self.counted() == self.invited() && !hides(Level::Cell) && !hides(Level::Group)
+    }
+
+    /// The cells or groups whose alerts the program suppresses.
+    pub fn suppressed(&self, level: Level) -> impl Iterator<Item = &'a str> {
+        let all = self.labels(level).iter().zip(self.alerts(level));
+        all.filter(|(_, alert)| alert.is_none()).map(|(label, _)| &**label)
+    }
+
+    /// The catalogue's cells or groups, in its order.
+    pub fn labels(&self, level: Level) -> &'a [String] {
+        &self.job.axes[level.word()]
+    }
+
+    /// The group of the cell at this place.
+    pub fn group_at(&self, cell: usize) -> &'a str {
+        &self.labels(Level::Group)[self.group_of[cell] as usize]
+    }
+
+    /// What the result says of the cell or group at this place.
+    pub fn line(&self, level: Level, at: usize) -> Line {
+        let label = &self.labels(level)[at];
+        let is_cell = level == Level::Cell;
+        let nets = self.output(level, "net").ok_or(Hidden::NotDisclosed);
+        Line {
+            group: if is_cell { self.group_at(at).to_owned() } else { label.clone() },
+            cell: is_cell.then(|| label.clone()),
+            breach: self.alerts(level)[at] == Some(1),
+            concentrated: self.output(level, "concentrated").and_then(|it| Some(it[at]? == 1)),
+            change: None,
+            limit: if is_cell { self.cell_limits[at] } else { self.group_limits[at] },
+            own: None,
+            net: nets.and_then(|nets| nets[at].ok_or(Hidden::FewHolders)),
+        }
+    }
+
+    pub(crate) fn alerts(&self, level: Level) -> &'a [Option<i128>] {
+        self.output(level, "alert").expect("a night has both kinds of alert")
+    }
+
+    fn output(&self, level: Level, column: &str) -> Option<&'a [Option<i128>]> {
+        let table = if level == Level::Cell { "cells" } else { "groups" };
+        let scale = if column == "net" { CENTS } else { 0 };
+        let found = self.outcome.outputs.iter().find(|own| {
+            own.name.split_once('.') == Some((table, column))
+                && own.axes == [level.word()]
+                && own.scale == scale
+        });
+        found.map(|output| &output.values[..])
+    }
+}

@@ -1,0 +1,25 @@
+# The daily job is one command
+
+## The problem
+
+With 0.3.0 a bank's script had to work out the night's name, retry on exit code 4 before the order's approval, give up on the same code after the cut-off, file again after a fallback,
+and see for itself whether it was counted. In a trial a restored bank missed a night that way. After a fallback `submit` even said "missed the cut-off", 30 s before it:
+the engine took a night that had opened on other terms for a closed one.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| The node keeps the file, and files it again by itself | Both clients would be thinner. But the node would store raw exports, and a refusal under the new terms would reach nobody |
+| Python runs the command | The package would need the binary, and frames a temporary file |
+| The job keeps a journal of its steps | A restore of the node would make it wrong. Revisions already make each step safe to repeat |
+| **The node names tonight's session, and each client asks where things stand** | Chosen |
+
+The node decides all that could differ: the name, whether a book repeats another, which book counts, and the warnings. A client is a loop of about 100 lines, and one suite of tests runs both.
+
+The folder keeps one random key. Without it, a node that is restored from before the book answers its repeat with `taken`.
+
+## Not yet
+
+`not-yet` is a code of its own, with exit code 3. It keeps HTTP's 404, since proxies and clients retry 503 by themselves within seconds, and this wait takes hours.
+A name that no order stands for stays `not-found`, so that a slip fails at once. The first draft sent the whole book at each retry, five times a second, each with a line in the audit log. A client now asks for the session until that is approved.

@@ -1,0 +1,148 @@
+"""The daily job. It takes the steps of `tidewater night`, and leaves the same folder."""
+
+from __future__ import annotations
+
+import json
+import math
+import re
+import time
+import uuid
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypeVar
+from urllib.parse import quote
+
+from ._errors import RefusedError, TakenError
+from ._files import File
+from ._http import persist
+from ._saving import StrPath, replace_result, save
+from ._values import Night, Report, Submission, read_report
+
+if TYPE_CHECKING:
+    from ._client import Client
+
+T = TypeVar("T")
+
+
+class DailyJob:
+    """Each step asks the node where things stand, so the job may be run again at any point."""
+
+    def __init__(
+        self,
+        node: Client,
+        files: list[File],
+        out: Path,
+        revision: int,
+        rejects: StrPath | None,
+        timeout: float | None,
+    ) -> None:
+        self.node, self.files, self.out = node, files, out
+        self.revision, self.rejects = revision, rejects
+        self.deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+
+    def run(self, prefix: str, session: str | None) -> Night:
+        name = session or str(self.get(f"/v1/tonight/{quote(prefix, safe='')}")["name"])
+        key = _key(self.out)
+        _clear_other_night(self.out, name)
+        try:
+            submission = self.count(name, key)
+        except RefusedError as refusal:
+            with suppress(RefusedError, TimeoutError, ConnectionError):
+                if self.is_sealed(name):
+                    self.save(name)
+                    refusal.add_note(f"This book did not count. The result is in {self.out}.")
+            raise
+        report = self.save(name)
+        if report.contribution != "counted":
+            raise RefusedError(report.contribution, f"{name}: {report.notes[0]}")
+        return Night(name, submission, report)
+
+    def left(self) -> float:
+        return max(self.deadline - time.monotonic(), 0)
+
+    def get(self, path: str) -> dict[str, Any]:
+        return self.node._patiently(path, self.left())
+
+    def insist(self, step: Callable[[], T]) -> T:
+        """Takes a step, again and again while the node is away."""
+        return persist(lambda _: [step()], self.left())[0]
+
+    def count(self, name: str, key: str) -> Submission:
+        """Files the book, and waits until the result counts it."""
+        submission, filed = self.file(name, key)
+        self.node._delivered(name, self.left())
+        counted = self.get(f"/v1/sessions/{quote(name, safe='')}/book")["counted"]
+        if not counted or _identity(counted) != _identity(filed):
+            # Another book counts, or a restore has lost this one. Its repeat tells which.
+            submission, _ = self.file(name, key)
+            if counted and submission.later is not None:
+                standing = counted["revision"]
+                raise TakenError(f"revision {standing} counts in {name!r}", standing)
+        return submission
+
+    def file(self, name: str, key: str) -> tuple[Submission, dict[str, Any]]:
+        """Files the book until it has its receipt: again after a fallback or a change of roster."""
+        node, last = self.node, None
+        while True:
+            saved, own = self.insist(
+                lambda: node._file(name, self.files, self.revision, key, self.left(), self.rejects)
+            )
+            has_lapsed = own["withdrawn"] or own["state"] == "interrupted"
+            # The same submission again means that the node has taken no new one.
+            if not has_lapsed or last == _identity(own):
+                break
+            last = _identity(own)
+        submission = node._conclude(name, self.revision, saved, own)
+        if submission.later is None:
+            save(self.out / "receipt.json", _pretty(submission.receipt), private=False)
+        return submission, own
+
+    def is_sealed(self, name: str) -> bool:
+        running = self.get(f"/v1/sessions/{quote(name, safe='')}").get("running")
+        return not running or running["phase"] not in ("approving", "open")
+
+    def save(self, name: str) -> Report:
+        self.node.wait(name, timeout=self.left())
+        self.insist(lambda: self.node.save_result(name, self.out))
+        path = f"/v1/results/{quote(name, safe='')}"
+        summary, report = self.get(path), self.get(f"{path}/report")
+        save(self.out / "report.json", _pretty(report), private=True)
+        # A program's own table has the first claim on the name.
+        if summary["has_report"] and "report" not in summary["tables"]:
+            self.insist(lambda: self.node.save_report(name, self.out / "report.csv"))
+        return read_report(report)
+
+
+def _identity(submission: dict[str, Any]) -> tuple[str | None, int]:
+    return submission["id"], submission["version"]
+
+
+def _pretty(value: object) -> bytes:
+    return f"{json.dumps(value, indent=2)}\n".encode()
+
+
+def _key(folder: Path) -> str:
+    """The folder's key, with which a node that has lost its disk still knows the book again."""
+    with suppress(FileNotFoundError):
+        if re.fullmatch("[0-9a-fA-F]{32}", key := (folder / ".key").read_text().strip()):
+            return key
+    key = uuid.uuid4().hex
+    save(folder / ".key", key.encode(), private=True)
+    return key
+
+
+def _clear_other_night(folder: Path, session: str) -> None:
+    """Removes another night's files, so that after a failure none passes for tonight's."""
+
+    def is_another(file: str, part: str, field: str) -> bool:
+        with suppress(OSError, ValueError, LookupError, TypeError):
+            return bool(json.loads((folder / file).read_bytes())[part][field] != session)
+        return False
+
+    if is_another("report.json", "summary", "name"):
+        (folder / "report.csv").unlink(missing_ok=True)
+        (folder / "report.json").unlink()
+    if is_another("receipt.json", "statement", "session"):
+        (folder / "receipt.json").unlink()
+    replace_result(folder, session, [])

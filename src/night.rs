@@ -1,0 +1,204 @@
+//! The daily job.
+//!
+//! It keeps no state of its own but a key. Each step asks the node where things stand, and a book is
+//! known again by its revision and that key. So it may be stopped and run again at any point.
+
+use crate::{
+    books::{self, BookArgs, Submit},
+    context::{Context, Patience, pretty, write_file, write_json},
+    failure::Kind,
+    report::{self, SHOWN_ROWS},
+    result_folder::{self, REPORT, REPORT_ROWS},
+    results::{self, ResultReader},
+};
+use anyhow::{Context as _, Result};
+use clap::Args;
+use serde_json::{Value, json};
+use std::{
+    fs,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    time::Instant,
+};
+use tidewater_base::{Digest, Revision, fresh_entropy};
+use tidewater_node::api::{
+    Contribution, Phase, Progress, Report, Selection, Submission, SubmissionState, parse_key,
+};
+use tidewater_tables::{Readers, Source, Totals};
+
+const KEY: &str = ".key";
+const RECEIPT: &str = "receipt.json";
+
+/// The arguments of `night`.
+#[derive(Args)]
+pub struct Night {
+    /// The prefix of the standing order
+    prefix: String,
+    #[command(flatten)]
+    book: BookArgs,
+    /// The folder for the receipt, the result and the report. They replace any other night's
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// The session [default: that of today's date in the order's zone]
+    #[arg(long, value_name = "NAME")]
+    session: Option<String>,
+    /// This book's number. A correction needs a higher one
+    #[arg(long, value_name = "N", default_value_t)]
+    revision: Revision,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Night {
+    /// Succeeds only if this book counted. A night that ran without it is saved all the same.
+    pub fn run(self, context: &Context) -> Result<()> {
+        let Self { prefix, book, out, session, revision, patience } = self;
+        let start = Instant::now();
+        let files = book.open()?;
+        let tonight = || context.insist(&patience, |node| node.tonight(&prefix)).map(|it| it.name);
+        let name = session.map_or_else(tonight, Ok)?;
+        let submit = Submit::unattended(name.clone(), book, revision, key(&out)?);
+        clear_other_night(&out, &name)?;
+        let mut job = Job { context, name, out, files, revision, submit, patience, start };
+        let outcome = job.count();
+        if outcome.as_ref().is_err_and(|error| Kind::of(error) != Kind::Refused || !job.is_sealed())
+        {
+            return outcome.map(drop);
+        }
+        let (totals, report) = match (outcome, job.save()) {
+            (Ok(totals), report) => (totals, report?),
+            (Err(error), Ok(_)) => {
+                let out = job.out.display();
+                return Err(
+                    error.context(format!("this book did not count; the result is in {out}"))
+                );
+            }
+            (Err(error), Err(_)) => return Err(error),
+        };
+        let Job { name, out, .. } = job;
+        if report.contribution != Contribution::Counted {
+            return Err(Kind::Refused.because(format!("{name}: {}", report.notes[0])));
+        }
+        let text = format!(
+            "{}Revision {revision} of the book for {name} counted. Its files are in {}.\n\n{}",
+            books::describe(&totals),
+            out.display(),
+            report::describe(&report)
+        );
+        let Report { warnings, tally, .. } = report;
+        let summary = json!({
+            "session": name, "revision": revision, "totals": totals, "warnings": warnings, "tally": tally,
+        });
+        context.print(&summary, text)
+    }
+}
+
+struct Job<'a> {
+    context: &'a Context,
+    name: String,
+    out: PathBuf,
+    files: Vec<Source>,
+    revision: Revision,
+    submit: Submit,
+    /// For the whole job.
+    patience: Patience,
+    start: Instant,
+}
+
+impl Job<'_> {
+    fn left(&self) -> Patience {
+        self.patience.since(self.start)
+    }
+
+    /// Files the book, and waits until the result counts it.
+    fn count(&mut self) -> Result<Vec<Totals>> {
+        let (totals, filed) = self.file()?;
+        ResultReader { context: self.context, patience: Some(&self.left()) }.find(&self.name)?;
+        let own = self.context.insist(&self.left(), |node| node.own_book(&self.name))?;
+        if own.counted.is_none_or(|it| (&it.id, it.version) != (&filed.id, filed.version)) {
+            // Another book counts, or a restore has lost this one. Its repeat tells which.
+            let (_, again) = self.file()?;
+            if again.later.is_some() {
+                return Err(books::overtaken(self.context, &self.name, &again));
+            }
+        }
+        Ok(totals)
+    }
+
+    /// Files the book until it has its receipt: again after a fallback or a change of roster.
+    fn file(&mut self) -> Result<(Vec<Totals>, Submission)> {
+        let mut last = None;
+        loop {
+            self.submit.patience = self.left();
+            let (submitted, own) = self.submit.file(self.context, &self.files, self.revision)?;
+            let has_lapsed = own.withdrawn || own.state == SubmissionState::Interrupted;
+            // The same submission again means that the node has taken no new one.
+            if has_lapsed && last.replace((own.version, own.id.clone())) != last {
+                continue;
+            }
+            books::conclude(&self.name, &own)?;
+            if let Some(receipt) = own.receipt.as_ref().filter(|_| own.later.is_none()) {
+                write_json(&self.out.join(RECEIPT), receipt)?;
+            }
+            return Ok((submitted.book.totals, own));
+        }
+    }
+
+    /// Whether the night takes no more books, and so has its result soon.
+    fn is_sealed(&self) -> bool {
+        match self.context.ask(|node| node.session(&self.name)) {
+            Ok(Progress::Running(session)) => session.phase > Phase::Open,
+            progress => progress.is_ok(),
+        }
+    }
+
+    /// Saves the result and the report, and gives the report's first rows.
+    fn save(&self) -> Result<Report> {
+        let (name, patience) = (&self.name, self.left());
+        let reader = ResultReader { context: self.context, patience: Some(&patience) };
+        reader.find(name)?;
+        let overview = results::save(&reader, name, &self.out)?;
+        let all = Selection::default();
+        let mut report = reader.ask(|node| node.report(name, &all))?;
+        write_file(&self.out.join(REPORT), &pretty(&report)?, Readers::Owner)?;
+        // A program's own table has the first claim on the name.
+        if overview.has_report && !overview.tables.iter().any(|table| table == "report") {
+            let rows = reader.ask(|node| node.report_csv(name, &all))?;
+            write_file(&self.out.join(REPORT_ROWS), &rows, Readers::Owner)?;
+        }
+        report.rows.truncate(SHOWN_ROWS);
+        Ok(report)
+    }
+}
+
+/// The folder's key, with which a node that has lost its disk still knows the book again.
+fn key(folder: &Path) -> Result<String> {
+    let path = folder.join(KEY);
+    let saved = match fs::read_to_string(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+        saved => saved.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    if parse_key(saved.trim()).is_some() {
+        return Ok(saved.trim().to_owned());
+    }
+    let key = Digest(fresh_entropy()).to_string()[..32].to_owned();
+    write_file(&path, key.as_bytes(), Readers::Owner)?;
+    Ok(key)
+}
+
+/// Removes another night's files, so that a job which fails leaves none that pass for tonight's.
+fn clear_other_night(folder: &Path, session: &str) -> Result<()> {
+    let is_another = |file: &str, pointer: &str| {
+        let saved =
+            serde_json::from_slice::<Value>(&fs::read(folder.join(file)).unwrap_or_default());
+        saved.is_ok_and(|saved| saved.pointer(pointer).is_some_and(|name| name != session))
+    };
+    if is_another(REPORT, "/summary/name") {
+        result_folder::remove(folder, REPORT_ROWS)?;
+        result_folder::remove(folder, REPORT)?;
+    }
+    if is_another(RECEIPT, "/statement/session") {
+        result_folder::remove(folder, RECEIPT)?;
+    }
+    result_folder::replace(folder, session, &[])
+}

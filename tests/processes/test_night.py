@@ -1,0 +1,300 @@
+"""The daily job, as a command and as a call in Python."""
+
+import json
+import re
+import subprocess
+import sys
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from zipfile import ZipFile
+from zoneinfo import ZoneInfo
+
+import pytest
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, soon, start
+
+import tidewater
+
+NOT_YET, REFUSED, TIMEOUT = 3, 4, 5
+FILES = ".key cells.csv certificate.json contributors.csv evidence.json groups.csv receipt.json"
+FILES += " report.csv report.json"
+# The call, with the command's arguments, output and exit codes.
+PYTHON = """
+import argparse, json, sys, tidewater
+parser = argparse.ArgumentParser()
+for name in "folder prefix book --out --session --unknown".split():
+    parser.add_argument(name)
+parser.add_argument("--revision", type=int, default=1)
+parser.add_argument("--timeout", type=int)
+given = vars(parser.parse_args())
+node = tidewater.Client.from_folder(given.pop("folder"))
+try:
+    with open(given.pop("book"), "rb") as book:
+        night = node.night(given.pop("prefix"), book, **given)
+except (tidewater.TidewaterError, TimeoutError) as error:
+    print(getattr(error, "code", ""), error, file=sys.stderr)
+    kinds = {"InvalidError": 2, "UnavailableError": 3, "NotYetError": 3, "TimeoutError": 5}
+    sys.exit(kinds.get(type(error).__name__, 4))
+print(json.dumps({"session": night.session}))
+"""
+
+both = pytest.mark.parametrize("client", ["command", "python"])
+
+
+class Job:
+    """One run of the daily job."""
+
+    def __init__(self, client: str, node: Node, book: Path, *options: object) -> None:
+        self.out = node.folder.with_suffix(".out")
+        arguments = [*map(str, ["night", book, "--out", self.out, *options])]
+        command = node.command("--json", "night", *arguments)
+        if client == "python":
+            command = [sys.executable, "-c", PYTHON, str(node.folder), *arguments]
+        pipe = subprocess.PIPE
+        self.process = subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True)
+
+    def ends(self, code: int, said: str = "") -> "Job":
+        try:
+            output = "".join(self.process.communicate(timeout=PATIENCE))
+        finally:
+            self.process.kill()
+        assert self.process.returncode == code, output
+        assert said in output
+        return self
+
+    def files(self) -> str:
+        return " ".join(sorted(path.name for path in self.out.iterdir()))
+
+    def saved(self, name: str) -> dict:
+        return json.loads((self.out / name).read_text())
+
+    def awaits_the_result(self) -> None:
+        assert soon((self.out / "receipt.json").exists, PATIENCE)
+        assert self.process.poll() is None
+
+
+def far_zone() -> ZoneInfo:
+    """A zone whose date is not that of UTC, and does not change within the hour."""
+    now = datetime.now(UTC)
+    zones = map(ZoneInfo, ["Pacific/Kiritimati", "Pacific/Pago_Pago", "UTC"])
+    zones = [zone for zone in zones if now.astimezone(zone).hour < 23]
+    return max(zones, key=lambda zone: now.astimezone(zone).date() != now.date())
+
+
+def set_order(consortium: Consortium, nodes: list[Node], cutoff: datetime, *options: object) -> str:
+    layout = consortium.write("layout.txt", "currency = USD\ngross = 10..9999\n")
+    when = ["--cutoff", f"{cutoff:%T} {cutoff.tzinfo}", "--lead-minutes", 1]
+    terms = [*(options or consortium.clearing), "--currency", "USD", "--layout", layout]
+    each(lambda node: node.ok("schedule", "set", "night", *when, *terms, "--yes"), nodes)
+    return f"night-{cutoff:%F}"
+
+
+def soon_in(seconds: int) -> datetime:
+    return datetime.now(far_zone()) + timedelta(seconds=seconds)
+
+
+@both
+def test_it_waits_for_tonight_and_succeeds_only_for_the_book_that_counted(
+    consortium: Consortium, client: str
+) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    book, correction = consortium.book("300.00"), consortium.book("400.00")
+    name = set_order(consortium, nodes, soon_in(80))
+    Job(client, dogwood, book, "--timeout", 0).ends(NOT_YET, "its standing order")
+    jobs = [Job(client, node, book) for node in (alder, birch, cedar)]
+    jobs[2].awaits_the_result()
+    Job(client, cedar, correction).ends(REFUSED, "taken")
+    corrected = Job(client, cedar, correction, "--revision", 2)
+
+    for job in (*jobs[:2], corrected):
+        assert job.ends(0, name).files() == FILES
+    jobs[2].ends(REFUSED, "taken")
+    assert corrected.saved("receipt.json")["statement"]["revision"] == 2
+    assert "cell,acme,acme/fx,0," not in (jobs[0].out / "report.csv").read_text()
+    verified = alder.json("verify", jobs[0].out)
+    assert "receipt.json" in verified["checked"]
+    assert verified["unchecked"] == ["report.csv", "report.json"]
+    assert (jobs[0].out / "report.json").stat().st_mode & 0o077 == 0
+
+    # A retry stays with tonight, though the order has moved on.
+    Job(client, alder, book).ends(0, name)
+    late = Job(client, dogwood, book).ends(REFUSED, "closed" if client == "python" else "not count")
+    assert late.files() == FILES.replace(" receipt.json", "")
+    assert "warning,not-counted," in (late.out / "report.csv").read_text()
+    too_late = Job(client, birch, correction, "--revision", 2).ends(REFUSED)
+    assert [it["kind"] for it in too_late.saved("report.json")["warnings"]] == ["late-correction"]
+    assert too_late.saved("receipt.json")["statement"]["revision"] == 1
+
+
+@both
+def test_it_outlasts_a_restart_a_restore_and_its_own_death(
+    consortium: Consortium, client: str
+) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    alder.back_up()
+
+    def job(*options: object) -> Job:
+        return Job(client, alder, consortium.book("300.00"), "--session", "monday", *options)
+
+    first = job()
+    start([alder])
+    first.awaits_the_result()
+    first.process.kill()
+    first.ends(-9)
+    job("--timeout", 1).ends(TIMEOUT)
+
+    # The backup has never seen the book.
+    alder.lose_disk()
+    (first.out / "receipt.json").unlink()
+    second = job()
+    start([alder])
+    second.awaits_the_result()
+    alder.lose_disk()
+    consortium.file("monday", others)
+    consortium.finish("monday", others)
+    start([alder])
+    assert second.ends(0).files() == FILES
+    alder.lose_disk()
+    start([alder])
+    job().ends(0)
+    Job(client, alder, consortium.book("1.00"), "--session", "monday").ends(REFUSED)
+
+
+@both
+def test_it_follows_its_night_to_a_new_roster(consortium: Consortium, client: str) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.open("monday", [alder])
+    book = consortium.book("300.00")
+    job = Job(client, alder, book, "--session", "monday")
+    node = tidewater.Client.from_folder(alder.folder)
+    assert soon(lambda: node.own_book("monday")["later"], PATIENCE)
+    consortium.rotate(others[0], nodes)
+    consortium.open("monday", others)
+    job.awaits_the_result()
+    consortium.file("monday", others)
+    consortium.finish("monday", nodes)
+    job.ends(0)
+    consortium.rotate(alder, nodes)
+    Job(client, alder, book, "--session", "monday").ends(0)
+
+
+@both
+def test_a_job_that_fails_leaves_no_other_nights_files(consortium: Consortium, client: str) -> None:
+    alder, *others = nodes = consortium.found()
+    book = consortium.book("300.00")
+    consortium.night("monday", nodes)
+    out = Job(client, alder, book, "--session", "monday").ends(0).out
+    (out / "mine.txt").touch()
+
+    consortium.open("tuesday", nodes)
+    Job(client, alder, consortium.book("1.234"), "--session", "tuesday").ends(2)
+    assert sorted(path.name for path in out.iterdir()) == [".key", "mine.txt"]
+    job = Job(client, alder, book, "--session", "tuesday")
+    job.awaits_the_result()
+    each(lambda node: node.ok("cancel", "tuesday"), others)
+    job.ends(REFUSED, "cancelled")
+
+
+@both
+def test_it_guesses_no_night(consortium: Consortium, client: str) -> None:
+    alder, *_ = consortium.found()
+    book, cutoff = consortium.book("300.00"), soon_in(1800)
+    Job(client, alder, book).ends(REFUSED, "no standing order")
+    set_order(consortium, [alder], cutoff, *consortium.clearing, "--holidays", f"{cutoff:%F}")
+    Job(client, alder, book).ends(REFUSED, "a holiday")
+    twice = ["--cutoff", f"00:00,{cutoff:%T} {cutoff.tzinfo}", "--currency", "USD", "--yes"]
+    alder.ok("schedule", "set", "night", *twice, *consortium.clearing, "--revision", 2)
+    Job(client, alder, book).ends(2, f"name one: night-{cutoff:%F}-0000")
+
+
+@both
+def test_after_a_fallback_it_files_again_and_every_form_of_the_report_warns(
+    consortium: Consortium, client: str
+) -> None:
+    alder, *followers = nodes = consortium.found()
+    consortium.night("night-2020-01-01", nodes, [*consortium.clearing, "--currency", "USD"])
+    newer = consortium.write("newer.csv", CATALOGUE + "new/fx,new,1000.00\n")
+    book = consortium.write("book.csv", "cell,amount\nacme/fx,100.00\nnew/fx,900.00\n")
+    # Nobody vouches for the new cell, so the orders fall back half a minute before the cut-off.
+    cutoff = soon_in(60)
+    name = set_order(consortium, [alder], cutoff, "--catalogue", newer)
+    set_order(consortium, followers, cutoff, *consortium.clearing, "--follow", "alder")
+    jobs = [Job(client, node, book, "--unknown", "set-aside") for node in nodes]
+    if client == "python":
+        with pytest.raises(tidewater.NotYetError, match="submit it again"):
+            tidewater.Client.from_folder(alder.folder).submit(name, book)
+    else:
+        withdrawn = alder.run("--json", "submit", name, book)
+        error = json.loads(withdrawn.stderr)
+        assert (withdrawn.returncode, error["error"]) == (NOT_YET, "not-yet")
+        assert "submit it again" in error["message"]
+
+    for job, node in zip(jobs, nodes, strict=True):
+        job.ends(0)
+        assert_warns_in_every_form(node, name, ["set-aside", "older-tables"], "a gross of 900.00")
+    assert alder.json("report", "night-2020-01-01")["warnings"] == []
+
+
+def assert_warns_in_every_form(node: Node, name: str, kinds: list[str], words: str) -> None:
+    warnings = node.json("report", name)["warnings"]
+    assert [warning["kind"] for warning in warnings] == kinds
+    assert words in warnings[0]["text"]
+    in_python = tidewater.Client.from_folder(node.folder).report(name)
+    assert list(in_python.warnings) == kinds and words not in repr(in_python)
+    rows, workbook = (node.folder.with_suffix(kind) for kind in (".csv", ".xlsx"))
+    for path in (rows, workbook):
+        node.ok("report", name, "--out", path)
+    with ZipFile(workbook) as sheets:
+        sheets = [sheets.read(f"xl/worksheets/sheet{at}.xml").decode() for at in (1, 2)]
+    forms = [node.ok("report", name), node.ok("result", name), rows.read_text(), *sheets]
+    for warning in warnings:
+        assert all(warning["text"] in form for form in [*forms, in_python.notes])
+
+
+def test_a_late_correction_shows_in_every_form_of_its_nights_report(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    consortium.night("night-1", nodes)
+    assert alder.run("correct", "night-1", consortium.book("1.00")).returncode == REFUSED
+    birch.ok("submit", "night-1", consortium.book("300.00"))
+    consortium.night("night-2", nodes)
+    assert_warns_in_every_form(alder, "night-1", ["late-correction"], "Revision 2 of alder's")
+    assert alder.json("report")["warnings"] == birch.json("report", "night-1")["warnings"] == []
+
+
+def test_a_result_that_is_to_come_and_one_that_never_will_have_two_codes(
+    consortium: Consortium,
+) -> None:
+    alder, *others = nodes = consortium.found()
+    node = tidewater.Client.from_folder(alder.folder)
+    consortium.open("monday", nodes)
+    for command in ("result", "report"):
+        done = alder.run("--json", command, "monday")
+        assert (done.returncode, json.loads(done.stderr)["error"]) == (NOT_YET, "not-yet")
+    with pytest.raises(tidewater.NotYetError):
+        node.summary("monday")
+    each(lambda node: node.ok("cancel", "monday"), others)
+    assert soon(lambda: alder.run("result", "monday").returncode == REFUSED, PATIENCE)
+
+
+def test_the_manuals_daily_job_runs(consortium: Consortium) -> None:
+    manual = (Path(__file__).parents[2] / "docs" / "timetable.md").read_text()
+    setup, job, correction = re.findall(r"```sh\n(.*?)```", manual, re.DOTALL)
+    cutoff = soon_in(45)
+    setup = setup.replace("17:00 Europe/London", f"{cutoff:%T} {cutoff.tzinfo}")
+    setup = setup.replace("mon,tue,wed,thu,fri", "mon,tue,wed,thu,fri,sat,sun")
+    nodes = consortium.found()
+
+    def day(node: Node) -> None:
+        (node.folder / "catalogue.csv").write_text(CATALOGUE)
+        for name in ("book.csv", "corrected.csv"):
+            (node.folder / name).write_text("cell,amount\nacme/fx,300000000.00\n")
+        script = setup + (correction if node is nodes[0] else job)
+        subprocess.run(["sh", "-ec", script], cwd=node.folder, check=True, timeout=PATIENCE)
+        assert len(list(node.folder.glob("nights/*/report.csv"))) == 1
+
+    each(day, nodes)
+    listed = nodes[0].json("results")
+    assert [it["cutoff_unix_s"] for it in listed] == [int(cutoff.timestamp())]
+    nodes[0].lose_disk()
+    start(nodes[:1])
+    assert f"{cutoff.astimezone(UTC):%FT%TZ}  " in nodes[0].ok("results").splitlines()[1][:22]
