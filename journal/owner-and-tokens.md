@@ -48,6 +48,13 @@ Only the last of each table was built. The others lost on paper.
 Both clients took any 2xx for success, so a maintenance page "revoked" a token. A header of the node's own would have been the shortest test, but a gateway that passes only known headers
 would then break every request. So each request has the status, the media type or the field that the API describes. A test holds Python's table against the OpenAPI description.
 
+## Tests that passed without their rule
+
+Each rule was taken out once. Two tests then passed all the same, and were made stricter.
+
+- A restored node's refusal was tried on `GET /v1/results`, which a node that is catching up refuses to anyone. It now asks for the audit log.
+- Revocations one after another seldom fell between the commit that closes an epoch and the switch. With four at a time, five runs of seven failed without that rule.
+
 ## What is left
 
 - A whole backup that 0.3.0 never ran after its restore, and that is the bank's first folder to be upgraded, has a ledger as old as its tokens. The import takes those.

@@ -114,11 +114,12 @@ def test_a_restored_folder_revives_no_revoked_token(
     alder.ok("--token-file", token, "status")
     bearer = {"Authorization": f"Bearer {token.read_text().strip()}"}
     with closing(http.client.HTTPConnection(*alder.endpoint(), timeout=PATIENCE)) as api:
-        api.request("GET", "/v1/results", headers=bearer)
-        expect(api.getresponse().status == 503, "the token reads results meanwhile")
+        api.request("GET", "/v1/audit", headers=bearer)
+        expect(api.getresponse().status == 503, "the token reads meanwhile")
     fresh = consortium.root / "fresh.token"
     new = ["token", "new", "fresh", "--allow", "read", "--out", fresh]
     assert alder.run(*new, "--timeout", 1).returncode == TIMEOUT
+    alder.ok("audit")
 
     start(nodes[1:])
     if roster:
@@ -256,26 +257,36 @@ def test_a_revocation_acts_at_once_and_succeeds_only_once_no_restore_undoes_it(
 
 
 def test_no_token_that_is_revoked_during_a_change_of_roster_returns(consortium: Consortium) -> None:
-    alder, birch, *_ = nodes = consortium.found()
-    owner = Client.from_folder(alder.folder)
-    tokens = [owner.new_token(f"job-{number}", "read") for number in range(200)]
+    alder, birch, *others = nodes = consortium.found()
+    owner, names = Client.from_folder(alder.folder), [f"job-{number}" for number in range(1000)]
+    with ThreadPoolExecutor(32) as pool:
+        kept, *tokens = pool.map(lambda name: owner.new_token(name, "read"), ["kept", *names])
     back_up_folder(alder)
-    with ThreadPoolExecutor(1) as pool:
-        birch.ok("rotate-key")
-        roster = consortium.propose(birch, "--replace", birch.card)
-        change, ended = pool.submit(switch, roster, nodes, nodes), 0
-        # One follows another, so that some are on their way at each commit of the change.
-        while not change.done() and ended < len(tokens) - 1:
-            owner.revoke_token(f"job-{ended}")
-            ended += 1
-        change.result()
+    birch.ok("rotate-key")
+    roster = consortium.propose(birch, "--replace", birch.card)
+    each(lambda node: node.ok("roster", "approve", *roster), [alder, birch])
+    before, due, ended = owner.status()["roster"], iter(zip(names, tokens, strict=True)), []
+
+    def revoke_until_the_switch() -> None:
+        for name, token in due:
+            owner.revoke_token(name)
+            ended.append(token)
+            if owner.status()["roster"] != before:
+                return
+
+    # Several are on their way at each commit of the change.
+    with ThreadPoolExecutor() as pool:
+        jobs = [pool.submit(revoke_until_the_switch) for _ in range(4)]
+        switch(roster, others[:1], nodes)
+        [job.result() for job in jobs]
+    assert len(ended) < len(tokens), "the revocations were over before the change"
     restore_folder(alder)
     start([alder])
     url = "http://{}:{}".format(*alder.endpoint())
-    for token in tokens[:ended]:
+    for token in ended:
         with pytest.raises(RefusedError, match="Bearer"):
             Client(url, token).results()
-    assert ended and Client(url, tokens[ended]).results() == []
+    assert Client(url, kept).results() == []
 
 
 def test_a_replaced_token_is_in_its_file_at_once_and_a_later_revocation_stands(

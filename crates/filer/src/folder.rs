@@ -88,11 +88,11 @@ impl Filer {
         let advice = "it is no filer's folder; make one with `tidewater filer init`";
         let lock = File::open(path.join(KEY)).map_err(|cause| match cause.kind() {
             io::ErrorKind::NotFound => Error::file(path, advice),
-            _ => Error::file(path.join(KEY), cause),
+            _ => Error::io(path.join(KEY), cause),
         })?;
         lock.try_lock().map_err(|cause| match cause {
             TryLockError::WouldBlock => Error::file(path, "another command is using this folder"),
-            TryLockError::Error(cause) => Error::file(path.join(KEY), cause),
+            TryLockError::Error(cause) => Error::io(path.join(KEY), cause),
         })?;
         Ok(Self { path: path.into(), secrets: read_key(&path.join(KEY))?, _lock: lock })
     }

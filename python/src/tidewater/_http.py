@@ -197,6 +197,8 @@ class Line:
             status, content = response.status, response.read()
         except (OSError, http.client.HTTPException) as error:
             message = f"no answer from the node at {where}: {error}; check that it runs"
+            if not isinstance(self.address, Path):
+                message += ", and that its node.toml sets `api`"
             raise UnavailableError(message) from error
         finally:
             connection.close()
