@@ -146,7 +146,9 @@ fn a_lone_node_says_whom_it_waits_for() {
     let metrics = client.metrics().unwrap();
     assert!(metrics.contains("\ntidewater_peer_up{peer=\"bank-001\"} 0\n"));
     let rules = include_str!("../../../../deploy/alerts.yml");
-    for name in rules.split([' ', '\n', '(', '[']).filter(|word| word.starts_with("tidewater_")) {
+    for name in
+        rules.split([' ', '\n', '(', ')', '[']).filter(|word| word.starts_with("tidewater_"))
+    {
         assert!(metrics.contains(&format!("# TYPE {name} ")), "{name}");
     }
     for name in metrics.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()) {
