@@ -112,6 +112,7 @@ For the shape of the whole, start with [pull-exchange](pull-exchange.md), [ring]
 | [late-sessions](late-sessions.md) | A late session waits five minutes for the remaining books. A quorum can move a cut-off. | A feed that is late everywhere no longer shuts out t banks. | Holds |
 | [forgotten-words](forgotten-words.md) | A restored node refuses to abandon. Cancelling and approving a roster can be taken back. | Restores no longer give one session two verdicts, but for one stated case. | In part |
 | [roster-changes](roster-changes.md) | The next roster is founded while the old one serves. | A change needs only a quorum, and a member that was away follows by itself. | In part. See [identity-across-rosters](identity-across-rosters.md) |
+| [epochs](epochs.md) | Names and decisions cross a change of roster by one digest, and the change may name a time. | No vote is lost, and no cap on sessions or words is left. | Holds |
 | [identity-across-rosters](identity-across-rosters.md) | A book is known by its input's digest, and the next roster recalls the names of ended sessions. | Reports and receipts are right after a handover or a restore. | In part |
 | [results-and-archive](results-and-archive.md) | The engine writes results straight into the archive, which outlives a roster. | A member that was away loses no result, and fetches up to 32 at a time. | In part. See [identity-across-rosters](identity-across-rosters.md) |
 | [upgrade](upgrade.md) | An upgrade is a handover to the same cards. | No old vote is replayed. | In part. See [upgrade-path](upgrade-path.md) |

@@ -1,5 +1,7 @@
 # A session and a book keep their identity
 
+> The carried words, recalls and postponement that this describes were replaced by [epochs](epochs.md).
+
 > **Since then.** The transfer now [lists the used names](bugs/record-13-cancelled-name-reopens.md), and recalls serve only for those from before an upgrade.
 > [No timer](bugs/rosters-absentee-loses-results-in-steps.md) ends the wait for an earlier roster's results.
 

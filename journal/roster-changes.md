@@ -1,5 +1,7 @@
 # Changing the roster
 
+> The carried words, recalls and postponement that this describes were replaced by [epochs](epochs.md).
+
 > **Since then.** The name of a cancelled session [can no longer come back](identity-across-rosters.md#names). A handover also waits for an
 > [extended](late-sessions.md) session, and [gives up none that has a receipt](bugs/record-10-roster-change-voids-receipts.md). The founding
 > before a change is [only a rehearsal](bugs/rosters-two-charters.md).

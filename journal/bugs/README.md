@@ -211,8 +211,8 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [old-report-keeps-a-wrong-cure](old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still called another series' breach cured |
 | [one-cut-off-a-day-goes-back-a-catalogue](one-cut-off-a-day-goes-back-a-catalogue.md) | When several cut-offs a day became one, the morning was last night |
 | [open-K16-lost-disk-loses-receipts](open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, the proofs of its books and its positions in past reports |
-| [open-absent-node-lengthens-a-held-night](open-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
-| [open-change-drops-very-many-nights](open-change-drops-very-many-nights.md) | A change of roster that dropped over 32 nights lost the oldest approvals and votes |
+| [rosters-absent-node-lengthens-a-held-night](rosters-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
+| [rosters-change-drops-very-many-nights](rosters-change-drops-very-many-nights.md) | A change of roster that dropped over 32 nights lost the oldest approvals and votes |
 | [open-change-waits-for-an-absent-member](open-change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |
 | [open-clients-K21-file-token-finds-gross](open-clients-K21-file-token-finds-gross.md) | A token that may only `file` finds the size of last night's gross |
 | [open-fifth-loss-of-stock](open-fifth-loss-of-stock.md) | A fifth loss of stock or of filers' data in one night is not made good |
@@ -230,7 +230,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-night-beside-acked-books](open-night-beside-acked-books.md) | A night can wait behind one whose receipts needed a small disk |
 | [open-nights-with-few-books-pile-up](open-nights-with-few-books-pile-up.md) | Nothing limits the nights that stay open with a few books |
 | [open-no-change-between-stalls](open-no-change-between-stalls.md) | A node that never runs for a second between stalls takes no change |
-| [open-old-name-with-few-witnesses](open-old-name-with-few-witnesses.md) | A name from before 0.3.0 can be used again if t or fewer members know it |
+| [rosters-old-name-with-few-witnesses](rosters-old-name-with-few-witnesses.md) | A name from before 0.3.0 can be used again if t or fewer members know it |
 | [open-order-restored-before-the-upgrade](open-order-restored-before-the-upgrade.md) | An order that was restored before the upgrade passed for the bank's newest |
 | [open-pauses-in-every-layer](open-pauses-in-every-layer.md) | A pause in every layer adds 44% to the time after the cut-off |
 | [open-port-taken-from-a-browser](open-port-taken-from-a-browser.md) | A browser or Prometheus sends its token to whoever has a stopped node's port |

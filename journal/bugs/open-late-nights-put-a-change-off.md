@@ -7,3 +7,4 @@
   among the new members. Each is a new protocol, and neither was built.
 - **Way out.** `status` names the nights. Finish or cancel them, and approve no further one until the change is chosen.
 - **Test.** `nights_that_keep_lacking_books_do_not_put_a_change_off`, expected to fail.
+- **Since [epochs](../epochs.md).** Any nights that overlap put off a change that names no time. One that names a time lapses if a night is still in the way half an hour later.

@@ -7,4 +7,5 @@
 - **Not taken.** A timer, or a count of those that lack it. Either would make an ordinary leaver give up a result whose only holder is down.
 - **Tests.** `a_party_gives_a_roster_up_once_an_honest_member_serves_its_key_no_more`, and `test_the_old_node_of_a_bank_that_rejoined_waits_for_no_retired_member`, which was an expected failure.
 - **Cost.** One more byte in an answer.
-- **Left.** It still waits while t or fewer members of its last roster answer, since those could all be liars. Stop it then, save the results that it has, and erase its `data/`. `a_party_gives_a_roster_up_once_all_that_are_left_of_it_serve_its_key_no_more` is expected to fail.
+- **Left.** It still waits while t or fewer members of its last roster answer, since those could all be liars. Stop it then, save the results that it has, and erase its `data/`.
+- **Since [epochs](../epochs.md).** It still waits for the result, but erases its books: `test_a_bank_that_has_left_erases_its_book_although_no_member_answers`.

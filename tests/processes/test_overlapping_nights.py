@@ -2,21 +2,26 @@
 
 import time
 
-from consortium import Consortium, Node, each, soon
+from consortium import Consortium, Node, each, order, soon, utc
 
 
-def approve_rotation(consortium: Consortium, nodes: list[Node]) -> object:
-    """Gives the fingerprint of a roster that has its quorum, and waits for a night."""
-    nodes[0].ok("rotate-key")
-    roster = consortium.propose(nodes[0], "--replace", nodes[0].card)
+def rotation(consortium: Consortium, node: Node, at: float | None = None) -> list[object]:
+    node.ok("rotate-key")
+    when = ["--at", utc("%FT%TZ", at)] if at else []
+    return consortium.propose(node, "--replace", node.card, *when)
+
+
+def approve(roster: list[object], nodes: list[Node]) -> None:
+    """Returns once the roster has its quorum, and waits for a night."""
     each(lambda node: node.ok("roster", "approve", *roster), nodes)
     assert soon(lambda: nodes[0].json("status")["handover"]["sessions"], 120)
-    return roster[-1]
 
 
-def test_no_filer_puts_a_change_off_and_a_held_night_waits_for_its_filer(
-    consortium: Consortium,
-) -> None:
+def serve(roster: list[object], nodes: list[Node]) -> bool:
+    return bool(soon(lambda: all(it.json("status")["roster"] == roster[-1] for it in nodes), 120))
+
+
+def test_no_filer_puts_off_a_change_that_names_a_time(consortium: Consortium) -> None:
     alder, birch, *_ = nodes = consortium.found()
     (fund,), register, file = consortium.admit_filers(1, birch)
     job = [*consortium.clearing, *register]
@@ -26,46 +31,43 @@ def test_no_filer_puts_a_change_off_and_a_held_night_waits_for_its_filer(
 
     consortium.open("night-0", nodes, job)
     assert soon(lambda: files("night-0"), 120)
-    roster = approve_rotation(consortium, nodes)
+    roster = rotation(consortium, alder, time.time())
+    approve(roster, nodes)
     consortium.open("night-1", nodes, job)
-    assert soon(lambda: files("night-1"), 120)
+    assert not soon(lambda: files("night-1"), 20), "the change now waits for a second night"
     consortium.file("night-0", nodes)
     consortium.finish("night-0", nodes)
-
-    consortium.open("night-2", nodes, job)
-    assert not soon(lambda: files("night-2"), 20), "the change now waits for a third night"
-    consortium.file("night-1", nodes)
-    consortium.finish("night-1", nodes)
-    assert soon(lambda: all(node.json("status")["roster"] == roster for node in nodes), 120)
+    assert serve(roster, nodes)
 
     each(Node.ready, nodes)
-    consortium.file("night-2", nodes)
-    each(lambda node: node.ok("cutoff", "night-2"), nodes)
-    time.sleep(2)
-    assert soon(lambda: files("night-2"), 60), "the night was sealed without its filer"
-    for night in ("night-0", "night-1", "night-2"):
+    assert soon(lambda: files("night-1"), 120)
+    consortium.file("night-1", nodes)
+    consortium.finish("night-1", nodes)
+    for night in ("night-0", "night-1"):
         assert "fund-0,counted" in alder.ok("result", night, "--wait", "--table", "filers")
 
 
-def test_one_book_in_a_forgotten_night_holds_no_night_past_its_cut_off(
+def test_one_book_in_a_forgotten_night_holds_up_the_change_and_no_night(
     consortium: Consortium,
 ) -> None:
-    alder, *_ = nodes = consortium.found()
-    consortium.open("first", nodes)
-    consortium.file("first", nodes)
-    approve_rotation(consortium, nodes)
+    alder, *others = nodes = consortium.found()
     consortium.open("forgotten", nodes)
     consortium.file("forgotten", [alder])
-    consortium.finish("first", nodes)
-
-    held_at = time.monotonic()
-    consortium.open("next", nodes)
-    assert alder.run("watch", "next", "--until", "open", "--timeout", 3).returncode == 5
-    each(lambda node: node.ok("cutoff", "next"), nodes)
-    consortium.file("next", nodes[:3])
-    # Longer than it was held: the last bank is waited for as in a late night.
-    time.sleep(time.monotonic() - held_at + 3)
-    consortium.file("next", nodes[3:])
-    assert alder.ok("result", "next", "--wait", "--table", "contributors").count("counted") == 4
-    consortium.night("later", nodes)
+    roster = rotation(consortium, alder)
+    approve(roster, nodes)
+    consortium.night("next", nodes)
     assert alder.json("status")["handover"]["sessions"] == ["forgotten"]
+    each(lambda node: node.ok("cancel", "forgotten"), others)
+    assert serve(roster, nodes)
+
+
+def test_a_time_near_the_cut_off_of_a_series_needs_force(consortium: Consortium) -> None:
+    alder, birch, *_ = consortium.found()
+    cutoff = time.time() + 6 * 3600
+    alder.ok(*order("nightly", cutoff), *consortium.clearing)
+    roster = rotation(consortium, alder, cutoff + 1800)
+    refused = alder.run("roster", "approve", *roster)
+    assert refused.returncode != 0
+    assert "nightly-" in refused.stderr
+    alder.ok("roster", "approve", *roster, "--force")
+    birch.ok("roster", "approve", *roster)

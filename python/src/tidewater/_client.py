@@ -515,7 +515,8 @@ class Client:
         result = self.wait(session, timeout=timeout)["delivered"]
         if result["abandoned"]:
             raise RefusedError("abandoned", f"a quorum abandoned {result['name']!r}")
-        return str(result["name"])
+        # NAME@ROSTER must stay, as the bare name may have two results.
+        return session if "@" in session else str(result["name"])
 
     def _patiently(self, path: str, timeout: float | None) -> Json:
         return self._line.insist(lambda line, _: dict(line.ask("GET", path)), timeout)

@@ -7,4 +7,4 @@
   witnesses are slow is the same as one in which the name was never used and the t are dead. They must open the night in the second, so they do in the first.
 - **What would narrow it.** A witness that is heard in time could prove a name with its receipt. Its bare word will not do, or a liar could bar tomorrow's name every day, so a cancelled name could never be barred. That was not built.
   The witnesses themselves approve no such night.
-- **Test.** `a_name_from_before_an_upgrade_is_barred_although_only_t_members_have_its_result`, expected to fail.
+- **Since [epochs](../epochs.md).** This is a stated limit. A node with both results refuses the bare name, and takes `NAME@ROSTER`.

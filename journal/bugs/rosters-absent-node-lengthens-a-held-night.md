@@ -6,4 +6,4 @@
 - **Why it is open.** There was no time, and no fix was tried in code. Two short ones fail on paper. Owing nothing for a session that is already open at a start also hits a member that is merely slow to switch rosters.
   Counting only until the node last saw it held leaves out the switch itself. Both could seal a night before a bank or filer has had its time. A third fails too: joining the seal once t+1 have voted for it. Those could be t liars and a member that approved only after the change, and so owes no time.
   The members' votes would have to carry when the session opened.
-- **Test.** `test_a_node_that_is_down_when_a_held_night_opens_does_not_lengthen_it`, expected to fail. It asks for the result within 25 s of the cut-off, so a fix must save the time.
+- **Since [epochs](../epochs.md).** No node counts held time, and `test_a_node_that_is_down_when_a_held_night_opens_does_not_lengthen_it` passes.
