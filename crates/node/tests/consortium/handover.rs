@@ -612,7 +612,7 @@ fn a_quorum_changes_the_roster_although_an_absent_member_lacks_an_old_result() {
     assert!(is_chosen_soon(&consortium, &new), "a quorum is not enough");
 }
 
-/// A known issue: each night's cut-off comes while the one before it has a single book.
+/// A known issue: the change names no time, and each night has a book before the one before it ends.
 #[test]
 #[should_panic(expected = "the change is put off")]
 fn nights_that_keep_lacking_books_do_not_put_a_change_off() {
@@ -631,7 +631,7 @@ fn nights_that_keep_lacking_books_do_not_put_a_change_off() {
         consortium.running().for_each(|bank| bank.client().cut_off(&next).unwrap());
         consortium.banks[0].file(&next, "acme-fx,1\n");
         consortium.banks[1..3].iter().for_each(|bank| drop(bank.file(&today, "acme-fx,1\n")));
-        // A night that was held back waits for the last book, and any other may have sealed.
+        // The night may have sealed.
         let mut last = book("acme-fx,1\n");
         last.reading.unusual = true;
         let filed = consortium.banks[3].client().submit_csv(&today, &last, None);

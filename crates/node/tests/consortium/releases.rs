@@ -439,7 +439,8 @@ fn a_bank_that_upgrades_late_joins_the_night_that_it_had_approved_alone_when_tol
     late.approve(&tonight).unwrap();
     submit_saved(&consortium.banks[3], "tonight", "tonight");
     consortium.banks[0].stop();
-    consortium.night(&tonight, "acme-fx,1\n");
+    consortium.banks[1..3].iter().for_each(|bank| drop(bank.file("tonight", "acme-fx,1\n")));
+    consortium.finish("tonight");
     assert!(late.status().unwrap().interrupted.is_empty());
 }
 
