@@ -229,7 +229,7 @@ fn besiege(cells: usize, cap_mib: u64) {
         });
     }
 
-    desk.each("submit night book.csv --timeout 60");
+    desk.each("submit night book.csv --revision 5 --timeout 60");
     desk.vote("cutoff night");
     desk.ok("-C a result night --wait --timeout 60 --out out");
     assert_eq!(desk.read("out/filers.csv").matches(",counted").count(), 2);

@@ -189,6 +189,23 @@ def test_a_correction_of_an_unopened_night_outlasts_a_lost_disk_and_a_change_of_
     expect_the_correction_to_count(consortium, nodes)
 
 
+def test_a_correction_of_an_unopened_night_outlasts_a_cancel_and_a_lost_disk(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    open_night(consortium, [alder])
+    for job in KEYS:
+        alder.ok(*submit(consortium, job), "--no-wait")
+    alder.ok("cancel", "night")
+    consortium.night("later", nodes)
+    alder.lose_disk()
+    start([alder])
+    consortium.open("night", nodes, [*consortium.clearing, "--disclose", "cells", "--revision", 2])
+    assert alder.answer(*submit(consortium, "draft")).returncode == REFUSED
+    alder.ok(*submit(consortium, "final"))
+    expect_222_to_count(consortium, nodes)
+
+
 def test_a_job_that_may_only_file_repeats_its_book_with_its_key_after_a_lost_disk(
     consortium: Consortium,
 ) -> None:

@@ -50,7 +50,7 @@ impl CheatingDealer {
         scene: &Scene,
         session: &Session,
         purpose: Purpose,
-        revision: Revision,
+        (revision, label): (Revision, tidewater_base::Digest),
     ) -> Option<Motion> {
         let (name, committee) = (&session.terms.name, scene.identity.committee());
         let book = match purpose {
@@ -74,7 +74,7 @@ impl CheatingDealer {
         let header = forgery.header.digest();
         self.forgeries.insert((session.id, lot_of(purpose)), forgery);
         self.poisoned.extend(lot_of(purpose).is_none().then_some(session.id));
-        Some(Motion::Avss(avss::Motion::Deal { purpose, seeded, header, label: header, revision }))
+        Some(Motion::Avss(avss::Motion::Deal { purpose, seeded, header, label, revision }))
     }
 }
 
@@ -114,8 +114,8 @@ impl Lie for CheatingDealer {
         let Vote::In(id, motion) = &vote else { return Some(vote) };
         let session = &scene.engine.ledger().sessions[id];
         match *motion {
-            Motion::Avss(avss::Motion::Deal { purpose, revision, .. }) => {
-                match self.forge(scene, session, purpose, revision) {
+            Motion::Avss(avss::Motion::Deal { purpose, revision, label, .. }) => {
+                match self.forge(scene, session, purpose, (revision, label)) {
                     Some(forged) => scene.lie(Some(Vote::In(*id, forged))),
                     // The engine finds a stranger's input under its name, and would deal again.
                     None if lot_of(purpose).is_none() && self.poisoned.contains(id) => None,

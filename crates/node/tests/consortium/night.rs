@@ -76,7 +76,10 @@ fn a_night_is_exact_through_a_correction_a_restart_and_an_absence() {
     assert_eq!(overview.tables, ["contributors", "cells", "groups"]);
     assert_eq!(overview.absent, ["bank-003"]);
     assert_eq!((overview.alerts[0].raised, &*overview.alerts[0].first[0]), (1, "acme-fx"));
-    assert_eq!(code(client.submit_csv("night", &book(""), None)), Code::Closed);
+    assert_eq!(
+        code(consortium.banks[0].numbered(3).submit_csv("night", &book(""), None)),
+        Code::Closed
+    );
     assert_eq!(code(draft()), Code::Taken);
     assert!(client.metrics().unwrap().contains("\ntidewater_results_total 1\n"));
     assert_eq!(client.status().unwrap().liars, []);
