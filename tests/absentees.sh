@@ -49,7 +49,7 @@ each roster approve 2.json --fingerprint $(tidewater roster fingerprint 2.json)
 # Five of the new eight cannot found it, so the old roster goes on, and minds can change.
 night third
 tidewater -C birch roster withdraw
-tidewater -C birch roster approve 2.json --fingerprint $(tidewater roster fingerprint 2.json)
+tidewater -C birch roster approve 2.json --fingerprint $(tidewater roster fingerprint 2.json) --revision 2
 tidewater -C hazel join 2.json --fingerprint $(tidewater roster fingerprint 2.json)
 start hazel
 harry 2.json alder birch cedar fir gum hazel
