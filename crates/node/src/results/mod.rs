@@ -56,7 +56,9 @@ impl View {
         }
         let is_running = found.first().is_some_and(|it| {
             let serving = self.service.as_ref().map(|service| service.identity.roster.id());
-            it.name == name && Some(it.roster) != serving && self.opened.contains(name)
+            it.name == name
+                && serving.is_some_and(|serving| serving != it.roster)
+                && self.opened.contains(name)
         });
         if found.len() < 2 && !is_running {
             return Ok(found.pop());
