@@ -35,6 +35,7 @@ For the shape of the whole, start with [pull-exchange](pull-exchange.md), [ring]
 | [bank-supplied-products](bank-supplied-products.md) | A bank deals and proves whatever depends on its input alone. | The level `cells` needs no stock, where it took 61 million items. | Holds |
 | [claims-in-a-ring](claims-in-a-ring.md) | The compiler works out the digits in which each claim is checked. Three squares show that a value is not negative. | A book deals 2.1 MB in place of 4.2. | Holds |
 | [revisions-of-books](revisions-of-books.md) | The sender numbers a bank's books, and the ledger takes only higher numbers. | No rerun undoes a correction. Trails, key tables, ages and the ration of guesses are gone. | Holds |
+| [decisions](decisions.md) | The ledger holds each bank's approvals, votes, orders and tokens, under the sender's revision. | No rerun or restore undoes an ending. Nothing is merged into a disk. | Holds |
 | [filers](filers.md) | Members fold filers' books into one masked total, and forget them. | No node keeps 20 GB of books (calculated), and a lost disk repairs none. | Holds |
 | [filers-rate](filers-rate.md) | The next tranche is carried while one is folded, and a crowd's last books wait for nobody. | 1,000 filers at 16 members take about 10 s less. | Holds |
 | [filers-held-up](filers-held-up.md) | A quorum confirms an old receipt afresh. Transfers are compared with each other, and have no minimum rate. | An honest upload beside 500 cheats takes 66 s in a model, where 62 could stop it for hours. | In part. See [signed-seats](signed-seats.md) |

@@ -1,5 +1,6 @@
 # Words that a restore or a change of mind must undo
 
+> Taking a vote back is now a [decision](decisions.md) with a higher revision.
 > The first part is outdated. The log now [chooses before anybody signs](bugs/record-2-result-and-abandonment.md), and nothing doubts a disk.
 > A change of roster [no longer gives up an overdue night](bugs/record-10-roster-change-voids-receipts.md).
 

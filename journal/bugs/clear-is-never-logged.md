@@ -1,5 +1,7 @@
 # A `schedule clear` was forgotten before the log had it
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model acting as a tester of the orders' log, on real processes.
 - **How it showed.** A bank set an order in an outage, cleared it, and set it again. It was told that the order was saved, and then had none. And a restore revived an order that had been cleared just after an upgrade, on an old disk, or on an empty one.
 - **Cause.** A `clear` counted as done if the log had no word on the prefix, although an earlier vote was on its way, or an old release's backup had the order. On an old disk it passed for a backup's change, and on an empty one it was not saved.

@@ -1,5 +1,7 @@
 # An order that was restored before the upgrade passed for the bank's newest
 
+> Outdated by [decisions](../decisions.md).
+
 Open only if the order was set, replaced, restored and upgraded with no night in between.
 
 - **Found by** a model that [put the orders in the log](restored-order-heeds-an-old-catalogue.md), by reading.

@@ -1,5 +1,7 @@
 # A restore after the upgrade revived an order that the bank had cleared before it
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model acting as a tester, on real processes.
 - **How it showed.** Under 0.2.0 a bank was backed up and cleared its only order. It upgraded, ran a night, and was restored. The order approved the next night.
 - **Cause.** A bank with no orders logged no list, so any later disk's orders passed for the newest.

@@ -1,5 +1,7 @@
 # The log's list of orders stopped good orders, and let an outdated one act
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model acting as a tester of [that fix](restored-order-heeds-an-old-catalogue.md), on real processes.
 - **How it showed.** A `schedule holidays` that failed in an outage stopped the order, and each repeat was refused. One start on an empty `data/` struck the bank's newest order from the log. An outdated order with no last night "fell back" on its own old job. Adding a holiday made a follower's outdated order current. The first three ended in a night on an old limit.
 - **Cause.** The vote went out before anything was on the disk, so it could win with no order behind it. The list had no prefixes, so the node could express a `clear` only by dropping whatever its disk lacked. And an outdated order was still allowed some of its work.

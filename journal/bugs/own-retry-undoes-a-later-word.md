@@ -1,5 +1,7 @@
 # A command's own retry undid the `approve` or `cancel` that followed it
 
+> Outdated by [decisions](../decisions.md).
+
 **Found by** a model acting as a tester, on real processes.
 
 **How it showed.** While a node caught up, a job ran `approve`, and two seconds later the operator ran `approve` with other limits, or `cancel`. Both exited 0, and in 3 of 12 restarts the earlier word stood.

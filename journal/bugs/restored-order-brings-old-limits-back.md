@@ -1,5 +1,7 @@
 # A restored order brought old limits back
 
+> Outdated by [decisions](../decisions.md).
+
 This fix has been [replaced](restored-order-heeds-an-old-catalogue.md).
 
 - **Found by** a model acting as a tester, on real processes.

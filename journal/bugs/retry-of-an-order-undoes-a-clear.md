@@ -1,5 +1,7 @@
 # The retry of a `schedule set` undid a later `clear`
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model acting as a tester, by reading. Another noted that the list of subjects grew for ever.
 - **How it showed.** A `set` is answered `unavailable`, and its client tries again. A `clear` that came between two tries was confirmed, and the order was back.
 - **Cause.** Each try took a new place in the order of arrival.

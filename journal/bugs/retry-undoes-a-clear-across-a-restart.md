@@ -1,5 +1,7 @@
 # After a restart, the retry of an order undid a later `clear`
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model acting as a tester, by reading.
 - **How it showed.** An order was set and cleared, and the node restarted. A retry of the first request, with its true age, set the order again.
 - **Cause.** [The order of requests](retry-of-an-order-undoes-a-clear.md) is kept in memory, and a new process took its empty list to mean that nothing had been said.

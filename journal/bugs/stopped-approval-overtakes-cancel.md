@@ -1,5 +1,7 @@
 # An `approve` that was stopped with Ctrl-C undid the `cancel` that followed it
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model acting as a tester.
 - **How it showed.** With 200,000 cells, the approval took effect after the withdrawal had been confirmed, and the night opened on it. `schedule set` overtook `schedule clear` alike.
 - **Cause.** A change runs on after its client has gone, and took effect when its reading ended. Only books had been given a place by their arrival.

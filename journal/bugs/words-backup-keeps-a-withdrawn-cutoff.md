@@ -1,5 +1,7 @@
 # A backup without an approval cast a `cutoff` that the bank had withdrawn
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model, by reading.
 - **How it showed.** A bank ran `cutoff` for a night that it had not approved. A change of roster dropped the night, and the node was backed up. The bank approved the night and withdrew, which drops that vote. After the restore, two more `cutoff`s closed the night without its book.
 - **Cause.** A later word in the log ended the disk's vote on the cut-off only along with an approval.

@@ -1,5 +1,7 @@
 # A bank's votes were lost if its node missed a change of roster and its backup lacked them
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model acting as a tester, on real processes.
 - **How it showed.** A bank voted to cancel an open night, lost its disk, and was restored after a change from a backup older than its approval. Two more votes did not end the night. Its votes to extend or cut off since the backup were lost in the same way.
 - **Cause.** The transfer had only a tag of the name, and nothing on cut-offs. [The words that crossed](words-lost-by-a-node-that-missed-the-change.md) were those on the disk.

@@ -1,5 +1,7 @@
 # After a change of roster, a backup cast a vote or an approval that its bank had taken back
 
+> Outdated by [decisions](../decisions.md).
+
 A model acting as a tester of this round's fixes found both. A second one also found the approval.
 
 **How it showed.** A bank voted to cancel a night, was backed up, and took the vote back. The roster changed, and all four got receipts. Once restored, the bank voted again, and two others

@@ -1,5 +1,7 @@
 # A node that was down at a change of roster carried no approval or cancellation over
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** the model that fixed [the opposite bug](words-backup-revives-word-across-rosters.md), as that fix's cost. It had narrowed a promise.
 - **How it showed.** The bank had to approve its open nights again by hand. An order that was restored or set again approved a night that the bank had cancelled.
 - **Cause.** Such a node never reads the old log again, so nothing told it whether its disk was a backup.

@@ -1,5 +1,7 @@
 # An order passed over a cancelled night while every tool said that it would approve it
 
+> Outdated by [decisions](../decisions.md).
+
 A model acting as a tester of this round's fixes found it. It was a regression.
 
 **How it showed.** A bank cancelled tonight's night and set its order again. `schedule set`, `status` and `submit` all said that the order would take tonight. It never did.

@@ -1,5 +1,7 @@
 # At a change of roster, a standing order took a cancellation back
 
+> Outdated by [decisions](../decisions.md).
+
 A model acting as a tester of this round's fixes found it, with 100 to 200 ms of delay on each link.
 
 **How it showed.** A bank cancelled a night and set its order again. After a change of roster the order approved the night, and it opened.

@@ -1,5 +1,7 @@
 # A restored node did not learn its vote to cancel, and a change of roster dropped the vote
 
+> Outdated by [decisions](../decisions.md).
+
 A model acting as a tester of this round's fixes found it.
 
 **How it showed.** A bank was backed up, voted to cancel an open night, and was restored. After a change of roster two more banks voted, and the night stayed open.

@@ -1,5 +1,7 @@
 # `approve` said that it had taken back a vote to cancel which the log still had
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model, by reading.
 - **How it showed.** Without a quorum, `approve` after `cancel` exited 0. The vote still stood in the log. If the disk was then lost, the restored node kept it, under the next roster too.
 - **Cause.** The answer came once the approval was on one disk.

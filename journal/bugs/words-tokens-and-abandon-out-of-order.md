@@ -1,5 +1,7 @@
 # After a pause, `token new` or `abandon` could outlast the command that took it back
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model, by reading. Two models acting as testers showed it on real processes.
 - **How it showed.** The retry of `token new` was taken after the `token revoke` that had followed its first try, and the token worked. So it was for `abandon` and `--withdraw`, and for `cutoff` after `cancel`.
 - **Cause.** A paused node has each waiting change sent again, with its age. [Only some endpoints](own-retry-undoes-a-later-word.md) heeded that age.

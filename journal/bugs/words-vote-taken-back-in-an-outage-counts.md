@@ -1,5 +1,7 @@
 # A vote that was taken back during an outage still ended the night
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model acting as a tester, on real processes.
 - **How it showed.** A bank that was cut off ran `cancel` and then `approve`, and both exited 0. Two others voted later. When its link was back, the night was cancelled. `abandon --withdraw` had the same fault.
 - **Cause.** The vote was already in a block that the node had signed. The log ordered it before its withdrawal, and saw a quorum in between.

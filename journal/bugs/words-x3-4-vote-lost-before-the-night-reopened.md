@@ -1,5 +1,7 @@
 # A carried vote was lost with a disk that went before its night had opened again
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model acting as a tester, on real processes.
 - **How it showed.** A bank voted to cancel an open night. The roster changed while another approver was down, and the bank lost its disk. The night opened again on its carried approval, and two more votes did not end it.
 - **Cause.** The carried approval went into the new log at once, but the votes waited for the session to open. The restored node took that approval for a later word, and dropped the transfer's votes on every name. A second change lost them too.

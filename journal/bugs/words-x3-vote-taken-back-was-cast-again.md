@@ -1,5 +1,7 @@
 # A vote that was taken back just before a switch of roster was cast again after a lost disk
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model acting as a tester, by reading. It then repeated on real processes at the first try.
 - **How it showed.** A paused leaver kept a change at `certified`. A bank approved a night again, which takes its vote to cancel back, and lost its disk before the switch. The restored node cast the vote, and two more ended the night.
 - **Cause.** The old roster went on taking words after the transfer's were fixed. Nobody reads its log again, and [a restored node trusts the transfer](words-backup-lacks-a-cancelled-night.md).

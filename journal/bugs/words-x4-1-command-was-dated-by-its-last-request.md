@@ -1,5 +1,7 @@
 # After a pause, `schedule set` outlasted the `clear` that followed it
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model acting as a tester of the fixes.
 - **How it showed.** With the node paused, `schedule set` and then `schedule clear` both exited 0, and the order stood. So did `approve --proposed-by` before a `cancel`. The tester's other cases, of a plain `cancel` and of words on a roster, had been fixed since its build.
 - **Cause.** Those commands first ask for a preview or for terms. That request waited, and the real one was dated after the pause.

@@ -1,5 +1,7 @@
 # A `cutoff` that the bank had withdrawn was cast again after a lost disk
 
+> Outdated by [decisions](../decisions.md).
+
 - **Found by** a model acting as a tester, on real processes.
 - **How it showed.** A bank's `cutoff` was carried over a change of roster, and the night awaited its quorum. During an outage the bank ran `cancel`, which drops that vote, approved again and restarted. Later it lost its disk. Two more `cutoff`s closed the night, without its book.
 - **Cause.** Only the bank's last word, the approval, reached the log. The ledger kept a vote on the cut-off until it saw a withdrawal or other terms, and it saw neither. Since [an earlier fix](words-x3-4-vote-lost-before-the-night-reopened.md), a restored node reads such votes back.

@@ -178,7 +178,7 @@ def test_a_job_that_does_not_wait_is_told_the_real_state(
 
     bank.approve("unopened", CATALOGUE, disclose="alerts")
     assert submit(100, "submit") == (1, "dealing")
-    bank.approve("unopened", CATALOGUE)
+    bank.approve("unopened", CATALOGUE, revision=2)
     assert submit(100, "submit") == (2, "dealing")
     assert submit(200, "correct") == (3, "dealing")
     with pytest.raises(subprocess.CalledProcessError, match="exit status 4"):

@@ -76,6 +76,11 @@ const FORGERIES: &[Forgery] = &[
         history
             .push(json!({"ms": 0, "event": "refused", "night": 0, "closed": false, "message": ""}))
     }),
+    ("Decisions", false, |history| {
+        history.push(json!({"ms": 0, "event": "order-cleared"}));
+        history
+            .push(json!({"ms": 0, "event": "order-reran", "is_listed": true, "is_accepted": false}))
+    }),
     ("Completion", false, |history| history.retain(|line| line["result"]["index"] != 1)),
     ("Completion", false, |history| {
         history.push(json!({"ms": 0, "event": "crashed", "cause": ""}))

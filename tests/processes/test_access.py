@@ -95,6 +95,20 @@ def test_a_restore_revives_no_only_token_that_was_revoked_before_the_upgrade(
     assert "Bearer" in alder.answer("--token-file", token, "results").stderr
 
 
+@pytest.mark.usefixtures("old_release")
+def test_a_backup_that_is_upgraded_at_once_revives_no_token(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    token = alder.token("read")
+    consortium.night("first", nodes)
+    back_up_folder(alder)
+    alder.ok("token", "revoke", "weak")
+    consortium.night("second", nodes)
+    restore_folder(alder)
+    consortium.upgrade()
+    consortium.night("third", nodes)
+    assert "Bearer" in alder.answer("--token-file", token, "results").stderr
+
+
 @pytest.mark.parametrize("changes_roster", [False, True])
 def test_a_restored_folder_revives_no_revoked_token(
     consortium: Consortium, changes_roster: bool

@@ -1,8 +1,9 @@
 """Changes of an order's holidays that wait for the members' log."""
 
+import subprocess
 import time
 
-from consortium import Consortium, order, start
+from consortium import PATIENCE, Consortium, order, start
 from expected import expect
 
 DAY, OTHER = "2099-12-25", "2099-12-26"
@@ -15,9 +16,10 @@ def is_holiday_after(consortium: Consortium, first: str, second: str) -> bool:
     alder.ok(*order("nightly", time.time() + 7200), *listed, *consortium.clearing)
     for node in away:
         node.kill()
-    assert "is saved" in alder.run("schedule", "holidays", first, DAY).stderr
-    alder.run("schedule", "holidays", second, DAY)
-    start(away)
+    assert alder.run("schedule", "holidays", first, DAY, "--timeout", 1).returncode == 5
+    with subprocess.Popen(alder.command("schedule", "holidays", second, DAY)) as job:
+        start(away)
+        assert job.wait(PATIENCE) == 0
     # This is confirmed only once the log has it, and so all that came before.
     return DAY in alder.json("schedule", "holidays", "--add", OTHER)["timetable"]["holidays"]
 

@@ -81,6 +81,20 @@ def upgrade_a_backup(timetable: Timetable, has_run: bool) -> None:
 
 
 @pytest.mark.usefixtures("old_release")
+def test_an_order_that_is_set_replaced_restored_and_upgraded_between_two_nights_waits(
+    consortium: Consortium,
+) -> None:
+    upgrade_a_backup(Timetable(consortium), has_run=False)
+
+
+@pytest.mark.usefixtures("old_release")
+def test_an_order_that_is_restored_before_the_upgrade_does_not_bring_back_an_old_limit(
+    consortium: Consortium,
+) -> None:
+    upgrade_a_backup(Timetable(consortium), has_run=True)
+
+
+@pytest.mark.usefixtures("old_release")
 def test_one_member_cannot_undo_a_regrouping_that_the_upgrade_interrupted(
     consortium: Consortium,
 ) -> None:

@@ -87,7 +87,7 @@ def test_an_order_passes_over_an_interrupted_night(consortium: Consortium) -> No
     assert soon(lambda: alder.session(tonight), 30)
     consortium.upgrade()
     assert soon(lambda: tonight in alder.json("status")["interrupted"], 30)
-    assert utc("night-%F", cutoff + 86_400) in alder.ok("schedule", "list")
+    assert soon(lambda: utc("night-%F", cutoff + 86_400) in alder.ok("schedule", "list"), 30)
     assert tonight not in alder.ok("schedule", "list")
 
 

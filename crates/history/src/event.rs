@@ -192,6 +192,20 @@ pub(crate) enum Event {
         vote: Vote,
         refused: bool,
     },
+    /// The bank's first approval ran again after its `cancel`. Just before, the node showed that vote
+    /// or not, if the night was open.
+    ApprovalReran {
+        night: usize,
+        cancels: Option<bool>,
+        is_accepted: bool,
+    },
+    /// The job that sets the bank's order has run. Just before, the node listed an order or not.
+    OrderReran {
+        is_listed: bool,
+        is_accepted: bool,
+    },
+    /// The node has confirmed that the order is cleared.
+    OrderCleared,
     Parked {
         night: usize,
     },
@@ -244,6 +258,7 @@ impl Event {
             | Self::Timed { night, .. }
             | Self::Voting { night, .. }
             | Self::Voted { night, .. }
+            | Self::ApprovalReran { night, .. }
             | Self::Parked { night }
             | Self::Cancelled { night }
             | Self::Evaluating { night, .. }

@@ -57,6 +57,11 @@ impl<'a> Arbitrary<'a> {
                     Vec::from_iter((0..self.below(12)).map(|_| (self.subject(), self.digest())));
                 decisions::Vote::Import(all).into()
             }
+            None if self.below(32) == 0 => {
+                let lists = (0..self.below(6)).map(|at| (format!("bank-{at:03}"), u64::MAX));
+                let extent = decisions::Extent { lists: lists.collect(), roster: self.digest() };
+                decisions::Vote::Extent(extent).into()
+            }
             None if self.below(3) == 0 => {
                 decisions::Vote::Decide(self.subject(), self.decision()).into()
             }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 use subtle::ConstantTimeEq;
 use tidewater_base::{Digest, Revision, Table};
-use tidewater_protocol::decisions::{Command, OwnDecisions, Subject, Value};
+use tidewater_protocol::decisions::{Command, Import, OwnDecisions, Subject, Value};
 use tidewater_tables::{DraftFile, Readers};
 use tokio::time::{Instant, timeout_at};
 
@@ -190,14 +190,16 @@ pub(crate) fn list(hub: &Hub) -> Result<Vec<ListedToken>, Problem> {
 
 /// What the bank's one import lists: the file `token`, and the tokens that an upgrade found in force.
 /// To list that file at any later time would revive whatever a backup had put there.
-pub(crate) fn imports(hub: &Hub) -> Result<Vec<(Subject, Digest)>, Problem> {
+pub(crate) fn imports(hub: &Hub) -> Result<Import, Problem> {
     let kept = hub.transact(|disk| TO_IMPORT.get(disk, &()))?.unwrap_or_default();
-    let mut tokens = Vec::from_iter(folder_token(&hub.folder).map_err(unusable)?);
+    let entry = |token: &Token| (token.subject(), token.value());
+    let unlisted = folder_token(&hub.folder).map_err(unusable)?.iter().map(entry).collect();
+    let mut import = Import { unlisted, ..Import::default() };
     if !kept.is_empty() {
         let others = others(&hub.folder).map_err(unusable)?;
-        tokens.extend(others.into_iter().filter(|token| kept.contains(&token.digest)));
+        import.listed.extend(others.iter().filter(|it| kept.contains(&it.digest)).map(entry));
     }
-    Ok(tokens.iter().map(|token| (token.subject(), token.value())).collect())
+    Ok(import)
 }
 
 /// Makes a token in place of any with that name, and waits for the ledger to list it.

@@ -1,6 +1,7 @@
 //! Checks the histories of a run against each promise.
 
 mod columns;
+mod decisions;
 mod disclosure;
 mod endings;
 mod filers;
@@ -112,6 +113,7 @@ pub(crate) fn check(dir: &Path) -> Result<Report> {
     records.honest().for_each(|bank| identity::check(&records, bank, &mut report));
     records.honest().for_each(|bank| retries::check(&records, bank, &mut report));
     records.honest().for_each(|bank| tokens::check(&records, bank, &mut report));
+    records.honest().for_each(|bank| decisions::check(&records, bank, &mut report));
     filers::check_progress(&records, &mut report);
     nodes::check_stalls(&records, &mut report);
     records.honest().try_for_each(|bank| logs::check(&records, dir, bank, &mut report))?;

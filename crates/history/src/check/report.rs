@@ -29,6 +29,8 @@ pub(super) enum Promise {
     Once,
     /// No job that runs again undoes a correction, from whichever host.
     Reruns,
+    /// No rerun, restore or change of roster undoes a `cancel` or a `schedule clear` that was confirmed.
+    Decisions,
     /// A quorum signed each receipt and certificate, on the approved terms and the exact result.
     Certificates,
     /// Results come in the order of their seals, each certificate naming the last.
@@ -164,6 +166,8 @@ fn tallies(records: &Records) -> Vec<String> {
                 Event::Voted { vote: Vote::Reprieve, .. } => ("votes", "to cancel taken back"),
                 Event::Voted { vote: Vote::Extend, .. } => ("votes", "to extend"),
                 Event::Voted { vote: Vote::Abandon, .. } => ("votes", "to abandon"),
+                Event::ApprovalReran { .. } => ("votes", "approvals run again"),
+                Event::OrderReran { .. } => ("votes", "orders run again"),
                 Event::Reused { answer: None, .. } => ("used names", "accepted"),
                 Event::Reused { .. } => ("used names", "refused"),
                 Event::FilerSent { .. } => ("filers' books", "sent"),

@@ -45,6 +45,8 @@ pub(super) struct Session {
     pub parked: bool,
     #[serde(default)]
     pub late: bool,
+    #[serde(default)]
+    pub cancelling: Vec<String>,
     pub extended_from_unix_s: Option<u64>,
     pub filers: Option<FilerCounts>,
 }

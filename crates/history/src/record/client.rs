@@ -3,6 +3,7 @@
 use super::{
     Bank, Run, TICK,
     api::{Session, Status},
+    decisions::Reruns,
     reader::{Reader, receipts},
     retries::Retries,
     votes::Wait,
@@ -33,13 +34,20 @@ pub(super) struct Client<'a> {
     /// When each night's waits began.
     pub waits: BTreeMap<(usize, Wait), Instant>,
     pub retries: Retries,
+    pub reruns: Reruns,
 }
 
 impl<'a> Client<'a> {
     pub fn work(run: &'a Run<'a>, bank: &'a Bank<'a>, switchboard: &Switchboard) -> Result<()> {
         let reader = Reader::new(run, bank);
-        let mut client =
-            Self { run, bank, reader, waits: BTreeMap::new(), retries: Retries::default() };
+        let mut client = Self {
+            run,
+            bank,
+            reader,
+            waits: BTreeMap::new(),
+            retries: Retries::default(),
+            reruns: Reruns::default(),
+        };
         while !run.has_ended() {
             switchboard.call(|line| client.step(line))?;
             thread::sleep(TICK);
@@ -49,6 +57,7 @@ impl<'a> Client<'a> {
 
     fn step(&mut self, line: &Line) -> Result<()> {
         let Some(status) = self.reader.read(line)? else { return Ok(()) };
+        self.rerun_decisions(line, &status)?;
         self.retry_drafts(line)?;
         let nights = self.bank.journal().open_nights();
         for night in nights {

@@ -5,6 +5,7 @@
 
 mod api;
 mod client;
+mod decisions;
 mod filer;
 mod journal;
 mod keeper;

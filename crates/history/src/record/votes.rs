@@ -14,7 +14,7 @@ use crate::{
     plan::Load,
 };
 use anyhow::Result;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::time::{Duration, Instant};
 use tidewater_lab::{
     driver::{Driver, Line, code},
@@ -138,7 +138,8 @@ impl Client<'_> {
         self.begin(night, Wait::Cancelled);
         if self.has_waited(night, Wait::Cancelled, LINGER) {
             let vote = Vote::Reprieve;
-            self.approve(line, night, &self.terms(night, None))?;
+            self.bank.note(Event::Voting { night, vote })?;
+            line.post::<Value>("sessions?revision=2", &self.terms(night, None))?;
             self.bank.note(Event::Voted { night, disk: line.disk, vote, refused: false })?;
         }
         Ok(())

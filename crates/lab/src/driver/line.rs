@@ -51,7 +51,7 @@ impl Switchboard {
     }
 }
 
-/// A node that cannot be reached is `unavailable`.
+/// A node that cannot be reached is `unavailable`, and so is one whose ledger has yet to take a decision.
 #[derive(Debug, Deserialize)]
 struct Refusal {
     code: String,
@@ -116,7 +116,8 @@ impl Line {
         if response.status().is_success() {
             return Ok(answer);
         }
-        Err(parse::<Refusal>(path, &answer)?.into())
+        let refusal: Refusal = parse(path, &answer)?;
+        Err(if refusal.code == "pending" { lost(refusal.message) } else { refusal }.into())
     }
 }
 

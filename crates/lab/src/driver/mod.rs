@@ -77,7 +77,11 @@ pub trait Driver {
 
     /// Approves a night on these terms.
     fn approve(&mut self, line: &Line, night: usize, terms: &impl Serialize) -> Result<()> {
-        let Preview { proposal, source, cost } = line.post("sessions", terms)?;
+        let Preview { proposal, source, cost } = match line.post("sessions", terms) {
+            // The bank has decided since, on a lost disk, and this one takes that up by itself.
+            Err(error) if code(&error) == "taken" => line.post("preview", terms)?,
+            answer => answer?,
+        };
         let bundles = cost.demand.bundles;
         self.note(line, Note::Approved { night, disk: line.disk, proposal, source, bundles })
     }

@@ -94,11 +94,12 @@ impl Hub {
             let hub = self.clone();
             let tokens = super::blocking(move || crate::tokens::imports(&hub)).await;
             let tokens = tokens.inspect_err(|cause| tracing::warn!(%cause, "the import waits"));
-            if let (Some(service), Ok(tokens)) = (&view.service, tokens) {
+            if let (Some(service), Ok(mut all)) = (&view.service, tokens) {
                 let imports = &view.orders.imports;
                 let orders =
                     imports.orders.iter().map(|(prefix, it)| (Subject::Order(prefix.clone()), *it));
-                let all = orders.chain(tokens).collect();
+                all.listed.extend(orders);
+                all.extent = imports.extent.clone();
                 // The cancellations come first, as they act at once, and the orders only from the ledger.
                 let cancels = imports.cancelled.iter().cloned().map(Command::cancel);
                 for command in cancels.chain([decisions::Command::Import(all).into()]) {

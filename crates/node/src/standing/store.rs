@@ -4,6 +4,7 @@ use super::{Documents, Standing};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_base::{Digest, Disk, Table};
+use tidewater_protocol::decisions::Extent;
 
 pub(crate) const DOCUMENTS: Table<Digest, Standing> = Table::secret("order-documents", 1);
 pub(crate) const IMPORTS: Table<(), Imports> = Table::public("order-imports", 1);
@@ -15,6 +16,8 @@ pub(crate) struct Imports {
     pub orders: Vec<(String, Digest)>,
     /// The nights that the bank had cancelled, which those orders must not approve.
     pub cancelled: Vec<String>,
+    /// How far this disk's copy of that ledger went.
+    pub extent: Option<Extent>,
 }
 
 pub(crate) fn all(disk: &mut dyn Disk) -> Documents {

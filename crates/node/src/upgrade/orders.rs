@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_base::{Digest, Disk, Table, fresh_entropy};
 use tidewater_program::{Job, is_currency_code};
+use tidewater_protocol::decisions::Extent;
 use tidewater_tables::{Layout, format_decimal};
 use tidewater_upgrade::fourth::{
     self,
@@ -67,7 +68,8 @@ pub(super) fn make_documents(earlier: &Earlier, disk: &mut dyn Disk) -> Result<(
     USUAL_BOOKS.clear(disk);
     let withdrawn = earlier.logged.words.iter().filter(|(_, word)| word.proposal.is_none());
     let cancelled = withdrawn.map(|(name, _)| name.clone()).collect();
-    let mut imports = Imports { cancelled, ..Imports::default() };
+    let extent = earlier.logged.extent.clone().map(|(roster, lists)| Extent { roster, lists });
+    let mut imports = Imports { orders: Vec::new(), cancelled, extent };
     for (prefix, old) in fourth::orders(disk, &earlier.logged) {
         let is_unused = |name: &&String| !earlier.logged.names.contains_key(*name);
         imports.cancelled.extend(old.standing.skipped.iter().filter(is_unused).cloned());

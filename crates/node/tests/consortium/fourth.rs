@@ -86,3 +86,41 @@ fn followers_keep_their_orders() {
     assert_eq!(consortium.running().filter_map(follows).collect::<Vec<_>>(), ["alder"; 3]);
     assert_runs_the_next_night(&consortium);
 }
+
+/// Puts alder's whole backup in its place. It has the order `cleared`, which alder cleared afterwards.
+fn restore_alder(consortium: &mut Consortium) {
+    let folder = &consortium.banks[0].folder;
+    let config = folder.config().unwrap();
+    fs::remove_dir_all(folder.path()).unwrap();
+    fs::rename(consortium.root.path().join("alder-backup"), folder.path()).unwrap();
+    folder.set_config(&config).unwrap();
+}
+
+/// The prefixes of alder's orders that the ledger has, once it has the bank's import.
+fn imported_orders(consortium: &Consortium) -> Vec<String> {
+    let orders = || consortium.banks[0].client().schedules().unwrap();
+    eventually("the import is ordered", || orders().iter().all(|it| !it.pending));
+    let standing = orders().into_iter().filter(|it| it.revision.is_some());
+    standing.map(|it| it.timetable.prefix).collect()
+}
+
+#[test]
+fn a_backup_that_is_upgraded_a_second_time_revives_no_order() {
+    let mut consortium = unpack("fourth-settled");
+    start(&mut consortium, &[0, 1, 2, 3]);
+    assert_eq!(imported_orders(&consortium), ["kept", "nightly"]);
+    consortium.banks[0].stop();
+    restore_alder(&mut consortium);
+    start(&mut consortium, &[0]);
+    // A second import would be cast as soon as the node has caught up.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(imported_orders(&consortium), ["kept", "nightly"]);
+}
+
+#[test]
+fn a_backup_that_is_upgraded_in_place_of_its_disk_imports_no_order() {
+    let mut consortium = unpack("fourth-settled");
+    restore_alder(&mut consortium);
+    start(&mut consortium, &[0, 1, 2, 3]);
+    assert_eq!(imported_orders(&consortium), [""; 0]);
+}

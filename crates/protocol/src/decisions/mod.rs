@@ -9,6 +9,7 @@
 //! **Departures.** The sender gives the number. With compare-and-set alone, a job that runs again
 //! would read the new number, and undo the ending that came between its runs.
 
+mod imports;
 #[cfg(test)]
 mod night_tests;
 mod nights;
@@ -20,12 +21,13 @@ mod state;
 #[cfg(test)]
 mod tests;
 
+pub use imports::{Extent, Import};
 pub(crate) use outbox::Outbox;
 pub use own::OwnDecisions;
 pub use rules::Vote;
 pub use state::{Decision, Decisions, Row, Subject, Value};
 
-use tidewater_base::{Digest, Revision};
+use tidewater_base::Revision;
 
 /// What a bank, or its node, decides.
 #[derive(Clone, Debug)]
@@ -38,5 +40,5 @@ pub enum Command {
     End(Subject),
     /// List the orders and tokens that the bank had before it had decisions. The driver repeats this until
     /// [`OwnDecisions::has_imported`]. Only the bank's first import counts.
-    Import(Vec<(Subject, Digest)>),
+    Import(Import),
 }

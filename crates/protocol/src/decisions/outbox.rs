@@ -5,28 +5,28 @@
 //! from the ledger to the disk.
 
 use super::{
-    Command, Decision, OwnDecisions, Subject, Value, Vote, own::Pending, refusals::answer,
+    Command, Decision, Import, OwnDecisions, Subject, Value, Vote, own::Pending, refusals::answer,
 };
-use crate::{Ledger, MAX_IMPORTS, MAX_NAME, Refusal, Rejected, Reply};
+use crate::{Ledger, MAX_NAME, Refusal, Rejected, Reply};
 use std::sync::Arc;
-use tidewater_base::{Digest, Disk, Identity, Precedence, Revision, Table};
+use tidewater_base::{Digest, Disk, Identity, Precedence, Revision, Roster, Table};
 
 /// With the fingerprint of the roster in service. It outlasts that roster, whose ledger may close first.
 const PENDING: Table<(), (Digest, Pending)> = Table::public("archive/pending-decisions", 1);
 
 pub(crate) struct Outbox {
     bank: String,
-    roster: Digest,
+    roster: Arc<Roster>,
     pending: Arc<Pending>,
-    /// The import that the driver has just offered.
-    import: Option<Vec<(Subject, Digest)>>,
+    /// The import that the driver has offered last.
+    import: Option<Import>,
 }
 
 impl Outbox {
     pub fn load(disk: &mut dyn Disk, identity: &Identity) -> Self {
         let (saved_under, mut pending) = PENDING.get(disk, &()).unwrap_or_default();
-        let roster = identity.roster.id();
-        if saved_under != roster {
+        let roster = identity.roster.clone();
+        if saved_under != roster.id() {
             pending.votes.retain(|subject, _| !subject.ends_with_epoch());
             pending.unnumbered.retain(|subject| !subject.ends_with_epoch());
         }
@@ -40,7 +40,7 @@ impl Outbox {
 
     fn change(&mut self, disk: &mut dyn Disk, change: impl FnOnce(&mut Pending)) {
         change(Arc::make_mut(&mut self.pending));
-        PENDING.put(disk, &(), &(self.roster, Pending::clone(&self.pending)));
+        PENDING.put(disk, &(), &(self.roster.id(), Pending::clone(&self.pending)));
     }
 
     /// Takes a command, once the node has caught up.
@@ -67,9 +67,8 @@ impl Outbox {
                 };
                 (subject, ending)
             }
-            Command::Import(mut all) => {
-                all.truncate(MAX_IMPORTS);
-                self.import = Some(all).filter(|_| !own.has_imported());
+            Command::Import(import) => {
+                self.import = Some(import);
                 return Ok(Reply::Done);
             }
         };
@@ -118,8 +117,12 @@ impl Outbox {
             self.change(disk, |it| it.votes = votes.clone());
         }
         let votes = votes.into_iter().map(|(subject, it)| Vote::Decide(subject, it));
-        let votes = votes.chain(self.import.take().map(Vote::Import));
-        votes.filter(|_| ledger.takes_decisions()).collect()
+        let import = self.import.as_ref();
+        let import = import.and_then(|it| it.vote(&ledger.decisions, &self.roster, &self.bank));
+        if matches!(import, Some(Vote::Import(_))) {
+            self.import = None;
+        }
+        votes.chain(import).filter(|_| ledger.takes_decisions()).collect()
     }
 
     /// What has become of a posted decision, unless it is still on its way.

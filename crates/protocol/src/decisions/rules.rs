@@ -1,6 +1,6 @@
 //! Which decisions the ledger takes.
 
-use super::{Decision, Subject, Value};
+use super::{Decision, Extent, Subject, Value};
 use crate::{Ledger, MAX_IMPORTS, MAX_NAME, MAX_ORDERS, MAX_TOKENS, Rejected};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, mem::discriminant};
@@ -14,6 +14,8 @@ pub enum Vote {
     /// The orders and tokens that it had before it had decisions. A backup from that time may be
     /// upgraded again, so only the first counts.
     Import(Vec<(Subject, Digest)>),
+    /// How far its copy of the earlier release's ledger goes, which it says once, before its import.
+    Extent(Extent),
 }
 
 impl Subject {
@@ -59,13 +61,22 @@ impl Ledger {
                 let is_listable = all.iter().all(|(subject, _)| subject.cap().is_some());
                 Rejected::Malformed.unless(all.len() <= MAX_IMPORTS && is_listable)?;
                 Rejected::Repeated.unless(!self.decisions.of(bank).has_imported())?;
-                self.decisions.row_mut(bank).note_import();
+                self.decisions.note_import(bank);
                 for (subject, digest) in all {
                     let decision = Decision::start(Revision::IMPORTED, Value::Digest(digest));
                     if self.admit_decision(bank, &subject, decision).is_ok() {
                         self.decisions.row_mut(bank).put(subject, decision);
                     }
                 }
+            }
+            Vote::Extent(mut extent) => {
+                let row = self.decisions.of(bank);
+                Rejected::Repeated.unless(row.extent.is_none() && !row.has_imported())?;
+                extent.lists.retain(|other, _| {
+                    roster.cards().iter().any(|card| card.name == *other)
+                        && !self.decisions.of(other).has_imported()
+                });
+                self.decisions.row_mut(bank).extent = Some(extent);
             }
         }
         Ok(())

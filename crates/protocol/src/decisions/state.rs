@@ -1,5 +1,6 @@
 //! The banks' decisions, as the ledger has them. They outlast rosters, so nothing here names a `Party`.
 
+use super::Extent;
 use crate::limits::MAX_IDLE_DECISIONS;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, sync::Arc};
@@ -62,6 +63,8 @@ pub struct Row {
     entries: BTreeMap<Subject, (Decision, u64)>,
     taken: u64,
     has_imported: bool,
+    /// What it said before its import, of the banks that have yet to make theirs.
+    pub(super) extent: Option<Extent>,
 }
 
 /// Every bank's decisions, by the bank's name.
@@ -182,10 +185,6 @@ impl Row {
         self.has_imported
     }
 
-    pub(super) fn note_import(&mut self) {
-        self.has_imported = true;
-    }
-
     pub(super) fn put(&mut self, subject: Subject, decision: Decision) {
         self.entries.insert(subject, (decision, self.taken));
         self.taken += 1;
@@ -224,6 +223,13 @@ impl Decisions {
 
     pub(super) fn row_mut(&mut self, bank: &str) -> &mut Row {
         Arc::make_mut(self.0.entry(bank.to_owned()).or_default())
+    }
+
+    pub(super) fn note_import(&mut self, bank: &str) {
+        self.row_mut(bank).has_imported = true;
+        for row in self.0.values_mut().filter(|row| row.extent.is_some()) {
+            Arc::make_mut(row).extent.iter_mut().for_each(|it| _ = it.lists.remove(bank));
+        }
     }
 
     /// Drops a bank's words on the cut-off of a night, unless they are on these terms.

@@ -5,6 +5,7 @@ use crate::{
     MAX_IDLE_DECISIONS, MAX_ORDERS, Refusal, Rejected, Reply,
     bench::{Bench, Station},
 };
+use tidewater_base::Digest;
 
 const X: Value = Value::Digest(Digest([1; 32]));
 const Y: Value = Value::Digest(Digest([2; 32]));
@@ -123,6 +124,40 @@ fn the_ledger_takes_one_import_for_each_bank_and_it_replaces_nothing() {
     let revived = Subject::Token("of an older backup".into());
     assert_eq!(bench.commit([import(&[&revived])]), [Rejected::Repeated]);
     assert_eq!(standing(&bench, &revived), None);
+}
+
+#[test]
+fn a_bank_whose_old_ledger_is_behind_that_of_an_honest_member_imports_none_of_its_list() {
+    let extent = |bench: &Bench, roster, lists| Extent {
+        roster: Digest([roster; 32]),
+        lists: [(bench.members[0].roster.cards()[0].name.clone(), lists)].into(),
+    };
+    // Two of the seven may lie, and five are a quorum.
+    for (others, is_listed) in [
+        ([(0, 3), (0, 3), (0, 2), (0, 0)], true),
+        ([(0, 9), (1, 3), (0, 3), (0, 3)], true),
+        ([(0, 4), (0, 4), (0, 4), (0, 3)], false),
+        ([(1, 0), (1, 0), (1, 0), (0, 3)], false),
+    ] {
+        let mut bench = Bench::open(0);
+        let mut station = Station::new(&bench, 0);
+        let order_of = Subject::Order("nightly".into());
+        let import = Import {
+            unlisted: vec![(token(), Digest([1; 32]))],
+            listed: vec![(order_of.clone(), Digest([1; 32]))],
+            extent: Some(extent(&bench, 0, 3)),
+        };
+        station.turn(&bench, |cx, _| cx.decide(Command::Import(import))).unwrap();
+        for (party, (roster, lists)) in (1..).zip(others) {
+            order(&mut bench, &mut station);
+            assert_eq!(standing(&bench, &token()), None, "it waits for a quorum");
+            let vote = Vote::Extent(extent(&bench, roster, lists));
+            assert_eq!(bench.commit([(party, vote.into())]), []);
+        }
+        order(&mut bench, &mut station);
+        assert_eq!(standing(&bench, &token()), Some(start(0, X)));
+        assert_eq!(standing(&bench, &order_of).is_some(), is_listed, "{others:?}");
+    }
 }
 
 #[test]

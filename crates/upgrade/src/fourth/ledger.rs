@@ -25,6 +25,8 @@ const PARCELS: Table<(Digest, Digest), Parcel> = Table::public("log/parcel", 1);
 pub struct Logged {
     /// The bank's newest list of its orders and stamps. The first three releases listed none.
     pub edition: Option<OrderTags>,
+    /// The last roster's fingerprint, and how many such lists each bank had made under it.
+    pub extent: Option<(Digest, BTreeMap<String, u64>)>,
     /// The bank's last approval or withdrawal, under the last roster, of each name that is not in `names`.
     pub words: BTreeMap<String, Word>,
     /// The names that are used up. A session that was still open is `Interrupted`, and is missing if it
@@ -54,14 +56,19 @@ impl Logged {
         let terms = TERMS.get(archive, &()).unwrap_or_default();
         let bank = BANK.get(archive, &()).unwrap_or_default();
         terms.iter().for_each(|term| logged.heed_transfer(term, &bank));
-        if let Some(roster) = terms.last().and_then(Term::roster)
+        let roster = terms.last().and_then(Term::roster);
+        logged.extent = roster.as_ref().map(|roster| (roster.id(), BTreeMap::new()));
+        if let Some(roster) = roster
             && let Some(me) = roster.cards().iter().position(|card| card.name == bank)
             && let store = data.join(roster.id().to_string())
             && released::has(&store, "log").map_err(|cause| DiskError(cause.to_string()))?
         {
             let mut disk = released::read(&store, "log");
             if let Some(log) = service_log(&mut disk, &roster) {
-                logged.heed_log(&mut disk, log, me);
+                let counts = logged.heed_log(&mut disk, log, me).into_iter();
+                let name = |party| Some(roster.cards().get::<usize>(party)?.name.clone());
+                let counts = counts.filter_map(|(party, count)| Some((name(party)?, count)));
+                logged.extent = Some((roster.id(), counts.collect()));
             }
             disk.failure().map_or(Ok(()), Err)?;
         }
@@ -89,9 +96,15 @@ impl Logged {
         self.edition = transfer.orders.get(bank).cloned().or(self.edition.take());
     }
 
-    fn heed_log(&mut self, disk: &mut dyn Disk, log: Digest, me: Party) {
-        let mut edition = None;
+    /// Returns each party's count of editions.
+    fn heed_log(&mut self, disk: &mut dyn Disk, log: Digest, me: Party) -> BTreeMap<Party, u64> {
+        let (mut edition, mut counts) = (None, BTreeMap::new());
+        let mut count = |party: Party, (serial, _): &Edition| {
+            let count = counts.entry(party).or_insert(0);
+            *count = serial.saturating_add(1).max(*count);
+        };
         if let Some(mut ledger) = snapshot(disk, log) {
+            ledger.editions.iter().for_each(|(party, edition)| count(*party, edition));
             edition = ledger.editions.remove(&me);
             self.words = ledger.words.into_iter().nth(me).map(|own| own.last).unwrap_or_default();
             self.tags.extend(ledger.recalled);
@@ -101,8 +114,12 @@ impl Logged {
             }
         }
         let settled = edition.as_ref().map(|(serial, _)| *serial);
-        for vote in own_votes(disk, log, me) {
+        for (author, vote) in votes(disk, log) {
+            if let Vote::Orders(edition) = &vote {
+                count(author, edition);
+            }
             match vote {
+                _ if author != me => {}
                 // Of two with one number, the later was made from the earlier's changes and more.
                 Vote::Orders(new) if Some(new.0) > settled => {
                     edition = edition.into_iter().chain([new]).max_by_key(|(serial, _)| *serial);
@@ -120,6 +137,7 @@ impl Logged {
         }
         self.words.retain(|name, _| !self.names.contains_key(name));
         self.edition = edition.map(|(_, tags)| tags).or(self.edition.take());
+        counts
     }
 
     /// The tag that the edition has under an order's prefix, or under the name of a stamp.
@@ -163,24 +181,27 @@ fn snapshot(disk: &mut dyn Disk, log: Digest) -> Option<LedgerHead> {
     head.map(|((_, _, ledger), _)| ledger)
 }
 
-/// The party's votes in the stored blocks and parcels, in the order in which it cast them.
-fn own_votes(disk: &mut dyn Disk, log: Digest, me: Party) -> Vec<Vote> {
+/// The votes in the stored blocks and parcels, each party's in the order in which it cast them.
+fn votes(disk: &mut dyn Disk, log: Digest) -> Vec<(Party, Vote)> {
+    let decoded = |author: Party, votes: Vec<Vec<u8>>| {
+        Vec::from_iter(votes.iter().filter_map(|vote| Some((author, codec::decode(vote)?))))
+    };
     let mut cast = Vec::new();
     let mut rounds = BTreeMap::new();
     for segment in BLOCKS.keys_under(disk, &log) {
         let blocks = BLOCKS.get(disk, &(log, segment)).unwrap_or_default();
-        for block in blocks.into_iter().filter(|block| block.author == me) {
+        for block in blocks {
             rounds.extend(block.parcel.map(|(.., digest)| (digest, block.round)));
-            cast.push(((block.round, 0), block.votes));
+            cast.push(((block.round, 0), decoded(block.author, block.votes)));
         }
     }
     for digest in PARCELS.keys_under(disk, &log) {
-        let own = PARCELS.get(disk, &(log, digest)).filter(|parcel| parcel.author == me);
+        let parcel = PARCELS.get(disk, &(log, digest));
         let round = rounds.get(&digest).copied().unwrap_or_default();
-        cast.extend(own.map(|parcel| ((round, parcel.sequence), parcel.votes)));
+        cast.extend(parcel.map(|it| ((round, it.sequence), decoded(it.author, it.votes))));
     }
     cast.sort_by_key(|(when, _)| *when);
-    cast.iter().flat_map(|(_, votes)| votes).filter_map(|vote| codec::decode(vote)).collect()
+    cast.into_iter().flat_map(|(_, votes)| votes).collect()
 }
 
 /// Only `Session` and `Orders` decode. The others keep their places.
