@@ -31,7 +31,7 @@ A contributor that has left the roster or the register is not waited for, or its
 `--group` needs the bank's cells that are within their limits, and 0.3.0 had erased those. Keeping them only for groups in breach would fail a trend that leads up to one. So the node keeps
 the whole book that counted, by name and without its zeros. That is less than the catalogue, which each result already stores. The price is that a `read` token reads the book. `keep_positions = false` still keeps nothing.
 
-With the positions in a table of their own, the rest of a report follows from the results. So the upgrade only takes the positions out of old reports, and erases them. They are made again when read, under today's rules.
+With the positions in a table of their own, the rest of a report follows from the results. So the upgrade only takes the positions and the name of the night before out of old reports, and erases them. (Without that name, the second release's reports lost their comparisons, which a recorded folder showed.) They are made again when read, under today's rules.
 That replaced three tables and the code that reworked old reports at run time. It loses one thing: the comparison of the oldest kept night with one that has been discarded.
 
 ## Warnings

@@ -115,7 +115,7 @@ impl Job<'_> {
         let (totals, filed) = self.file()?;
         ResultReader { context: self.context, patience: Some(&self.left()) }.find(&self.name)?;
         let own = self.context.insist(&self.left(), |node| node.own_book(&self.name))?;
-        if own.counted.is_none_or(|it| (&it.id, it.version) != (&filed.id, filed.version)) {
+        if filed.later.is_some() || own.counted.is_none_or(|counted| counted.id != filed.id) {
             // Another book counts, or a restore has lost this one. Its repeat tells which.
             let (_, again) = self.file()?;
             if again.later.is_some() {

@@ -83,7 +83,7 @@ def far_zone() -> ZoneInfo:
 def set_order(consortium: Consortium, nodes: list[Node], cutoff: datetime, *options: object) -> str:
     layout = consortium.write("layout.txt", "currency = USD\ngross = 10..9999\n")
     when = ["--cutoff", f"{cutoff:%T} {cutoff.tzinfo}", "--lead-minutes", 1]
-    terms = [*(options or consortium.clearing), "--currency", "USD", "--layout", layout]
+    terms = [*(options or consortium.clearing), "--layout", layout]
     each(lambda node: node.ok("schedule", "set", "night", *when, *terms, "--yes"), nodes)
     return f"night-{cutoff:%F}"
 
@@ -202,7 +202,7 @@ def test_it_guesses_no_night(consortium: Consortium, client: str) -> None:
     Job(client, alder, book).ends(REFUSED, "no standing order")
     set_order(consortium, [alder], cutoff, *consortium.clearing, "--holidays", f"{cutoff:%F}")
     Job(client, alder, book).ends(REFUSED, "a holiday")
-    twice = ["--cutoff", f"00:00,{cutoff:%T} {cutoff.tzinfo}", "--currency", "USD", "--yes"]
+    twice = ["--cutoff", f"00:00,{cutoff:%T} {cutoff.tzinfo}", "--yes"]
     alder.ok("schedule", "set", "night", *twice, *consortium.clearing, "--revision", 2)
     Job(client, alder, book).ends(2, f"name one: night-{cutoff:%F}-0000")
 
@@ -212,12 +212,12 @@ def test_after_a_fallback_it_files_again_and_every_form_of_the_report_warns(
     consortium: Consortium, client: str
 ) -> None:
     alder, *followers = nodes = consortium.found()
-    consortium.night("night-2020-01-01", nodes, [*consortium.clearing, "--currency", "USD"])
+    consortium.night("night-2020-01-01", nodes)
     newer = consortium.write("newer.csv", CATALOGUE + "new/fx,new,1000.00\n")
     book = consortium.write("book.csv", "cell,amount\nacme/fx,100.00\nnew/fx,900.00\n")
     # Nobody vouches for the new cell, so the orders fall back half a minute before the cut-off.
     cutoff = soon_in(60)
-    name = set_order(consortium, [alder], cutoff, "--catalogue", newer)
+    name = set_order(consortium, [alder], cutoff, "--catalogue", newer, *consortium.currency)
     set_order(consortium, followers, cutoff, *consortium.clearing, "--follow", "alder")
     jobs = [Job(client, node, book, "--unknown", "set-aside") for node in nodes]
     if client == "python":

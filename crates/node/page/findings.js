@@ -3,7 +3,7 @@
 import { capital, count, make } from "./shared.js";
 
 const HEAD = ["Group", "Cell", "State", "Limit", "Own position", "Of limit", "Net", "Share"];
-const SHORT_NAME = 24;
+const SHORT_NAME = 40;
 const HIDDEN = { "few-holders": "few holders, or a dominant one", "not-disclosed": "not disclosed" };
 const CHANGE_TONES = { "new": "bad", "cured": "good", "unconfirmed": "warn", "limit-raised": "warn", "regrouped": "warn" };
 // These are about the choice of rows, and so stand beside them.
@@ -31,7 +31,7 @@ export function summary({ tally, previous, missing_since_previous: missing, join
     isUneven && make("strong.warn", " The two nights did not count the same banks."));
 }
 
-// A name may break anywhere, so the table would give the longest the least room.
+// A column has no room for a long name.
 const name = (label) => make(label.length > SHORT_NAME ? "span.long" : "span", label);
 
 function row(line) {

@@ -156,6 +156,9 @@ export async function followResults(total) {
   if (night !== shown) openNight(night);
 }
 
+const narrow = matchMedia("(max-width: 60rem)");
+narrow.onchange = () => byId("findings").classList.toggle("narrow", narrow.matches);
+narrow.onchange();
 restoreChoices();
 byId("night").addEventListener("change", () => {
   remember();

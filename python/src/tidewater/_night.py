@@ -73,7 +73,7 @@ class DailyJob:
         submission, filed = self.file(name, key)
         self.node._delivered(name, self.left())
         counted = self.get(f"/v1/sessions/{quote(name, safe='')}/book")["counted"]
-        if not counted or _identity(counted) != _identity(filed):
+        if submission.later is not None or not counted or counted["id"] != filed["id"]:
             # Another book counts, or a restore has lost this one. Its repeat tells which.
             submission, _ = self.file(name, key)
             if counted and submission.later is not None:

@@ -4,8 +4,12 @@
 //! goes only once it has been due for a while, with t+1 peers' clocks agreeing all along.
 
 use super::{
-    brief::BRIEFS, cutoffs::cutoff, member::REPORTS, own::POSITIONS, read::is_discarded,
-    warnings::NOTED,
+    brief::BRIEFS,
+    cutoffs::cutoff,
+    member::{COMPARED_WITH, REPORTS},
+    noted::NOTED,
+    own::POSITIONS,
+    read::is_discarded,
 };
 use crate::{
     api::{AuditEntry, Problem, ResultSummary},
@@ -86,6 +90,7 @@ impl Sweeper {
             hub.transact(|disk| {
                 BRIEFS.remove(disk, &summary.index);
                 REPORTS.remove(disk, &summary.index);
+                COMPARED_WITH.remove(disk, &summary.index);
                 POSITIONS.remove(disk, &summary.index);
                 NOTED.remove(disk, &name_digest(&summary.name));
                 LATE_STARTS.remove(disk, &summary.index);

@@ -4,7 +4,7 @@
 use super::{
     brief::{brief, previous_cutoff},
     own::{self, Own},
-    read::{load, read},
+    read::{has_expired, load, read},
     warnings::warnings,
 };
 use crate::{
@@ -20,6 +20,8 @@ use tidewater_report::{Before, Comparison, sort_lines};
 
 /// By the result's index. A damaged one is made again.
 pub(super) const REPORTS: Table<u64, Kept> = Table::public("comparison", 1);
+/// The night that each was compared with, so that one which is made again says the same.
+pub(crate) const COMPARED_WITH: Table<u64, Option<String>> = Table::public("compared-with", 1);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Kept {
@@ -71,7 +73,7 @@ pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<Kept, Problem> 
     let mut due = Vec::new();
     let mut night = summary.clone();
     let mut last = loop {
-        let previous = previous_cutoff(hub, &night.name, |it| it.is_clearing)?;
+        let previous = night_before(hub, &night)?;
         // Two rosters may have used one name, and the first must not come before itself.
         let is_due = |it: &ResultSummary| *it == night || due.iter().any(|(own, _)| own == it);
         let previous = previous.filter(|previous| !is_due(previous));
@@ -87,9 +89,22 @@ pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<Kept, Problem> 
     };
     for (night, previous) in due.into_iter().rev() {
         last = compare(hub, &*load(hub, &night)?, previous, &last)?;
-        hub.transact(|disk| REPORTS.put(disk, &night.index, &last))?;
+        hub.transact(|disk| {
+            REPORTS.put(disk, &night.index, &last);
+            COMPARED_WITH.put(disk, &night.index, &last.previous);
+        })?;
     }
     Ok(last)
+}
+
+fn night_before(hub: &Hub, night: &ResultSummary) -> Result<Option<ResultSummary>, Problem> {
+    let Some(name) = hub.transact(|disk| COMPARED_WITH.salvage(disk, &night.index))? else {
+        return previous_cutoff(hub, &night.name, |it| it.is_clearing);
+    };
+    match name.and_then(|name| hub.view().result(&name).cloned()) {
+        Some(previous) if !has_expired(hub, &previous)? => Ok(Some(previous)),
+        _ => Ok(None),
+    }
 }
 
 fn compare(
@@ -117,4 +132,4 @@ fn compare(
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(REPORTS));
+tidewater_golden::pin!(table(REPORTS), table(COMPARED_WITH));

@@ -5,6 +5,7 @@ mod counted;
 mod cutoffs;
 mod expiry;
 mod member;
+mod noted;
 mod notes;
 mod own;
 mod read;
@@ -15,10 +16,12 @@ pub(crate) use self::{
     brief::{brief, night_before},
     cutoffs::cutoff,
     expiry::{CONFIRMED, discard_old},
+    member::COMPARED_WITH,
+    noted::{note_fallback, note_refused, note_set_aside},
     own::{Own, POSITIONS, keep_book},
     read::{certificate, load},
     showing::choose,
-    warnings::{note_fallback, note_refused, note_set_aside, warnings},
+    warnings::warnings,
 };
 
 use crate::{
@@ -200,5 +203,5 @@ fn tend(hub: &Arc<Hub>, has_given_up: bool) -> Result<(), Problem> {
         }
     }
     own::settle_books(hub, has_given_up)?;
-    warnings::forget_ended(hub)
+    noted::forget_ended(hub)
 }

@@ -93,7 +93,8 @@ impl Browser {
         self.open_page(bank.client().with_token(token));
     }
 
-    fn open_page(&self, node: Client) {
+    /// Opens it for whichever node this client reaches.
+    pub fn open_page(&self, node: Client) {
         let page = Page::serve(node).unwrap();
         self.post("url", json!({"url": page.url()}));
         self.page.set(Some(page));

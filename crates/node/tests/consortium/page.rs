@@ -107,7 +107,7 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
     browser.screenshot("troubles.png");
 
     consortium.banks[3..5].iter_mut().for_each(Bank::stop);
-    consortium.banks[0].client().cut_off("clearing-tuesday").unwrap();
+    consortium.banks[0].client().briefly().cut_off("clearing-tuesday").unwrap_err();
     browser.shows("#notices", "has been stalled");
     browser.shows("#notices", "bank-003, bank-004");
     consortium.banks[0].stop();
@@ -275,7 +275,7 @@ fn tonight_is_on_the_first_screen_from_approval_to_a_late_correction() {
         };",
     );
     browser.shows("#tonight .bad", "Too late");
-    browser.shows("#tonight", "version 2 does not count");
+    browser.shows("#tonight", "revision 2 does not count");
 
     consortium.banks[0].stop();
     consortium.banks[1..].iter_mut().for_each(Bank::start);
@@ -481,12 +481,10 @@ fn a_book_that_a_lost_disk_filed_is_shown_in_one_state() {
     bank.ready();
     let browser = Browser::open();
     browser.visit(bank);
-    browser.shows("#tonight", "its receipt is lost");
+    browser.shows("#tonight", "a quorum has signed it");
     let tonight = browser.text("#tonight");
-    assert!(tonight.contains("An earlier one counts") && !tonight.contains("cannot file"));
-    assert!(
-        !["Filed", "Accepted", "Version"].iter().any(|own| is_green(&browser, "#tonight", own))
-    );
+    assert!(!["cannot file", "An earlier one", "lost"].iter().any(|own| tonight.contains(own)));
+    assert!(["Filed", "Revision 1"].iter().all(|own| is_green(&browser, "#tonight", own)));
 }
 
 #[test]

@@ -1,8 +1,14 @@
 //! The page's report and alarms give no false comfort, in a real browser.
 
-use crate::{browser::Browser, harness::*, page::*};
+use crate::{browser::Browser, filers::Market, harness::*, page::*};
 use serde_json::json;
-use tidewater_node::api::*;
+use std::{
+    io,
+    net::{Shutdown, TcpListener, TcpStream},
+    thread,
+};
+use tidewater_node::{Client, Config, api::*};
+use tidewater_protocol::MAX_SESSIONS;
 use tidewater_tables::Unknown;
 
 fn open(bank: &Bank) -> Browser {
@@ -161,8 +167,9 @@ fn names_keep_their_room_and_direction_and_a_finger_hits_the_controls() {
     browser.shows("#findings", "acme\u{fffd}xf");
     browser.shows("#result", "acme\u{fffd}xf");
     assert!(!browser.text("body").contains('\u{202e}'));
-    let widths = "return [...document.querySelectorAll('#findings th')].slice(0, 2).map((it) => it.offsetWidth > 200)";
-    assert_eq!(browser.script(widths), json!([true, true]));
+    let widths = "return [...document.querySelectorAll('#findings td')]
+        .filter((it) => it.textContent.length > 200).map((it) => it.offsetWidth > 600)";
+    assert_eq!(browser.script(widths), json!([true, true, true]));
     browser.screenshot("names.png");
 
     browser.resize(390, 800);
@@ -182,10 +189,114 @@ fn a_report_passes_over_a_cancelled_night_and_a_change_of_roster() {
     consortium.banks[1..].iter().for_each(|bank| bank.client().cancel("night-2").unwrap());
     browser.shows("#notices", "night-2 has ended without a result");
 
-    consortium.rotate(3);
+    let new = consortium.successor(consortium.rotated(&[3]));
+    consortium.approve_at(0, &new);
+    browser.shows("#notices", &format!("Handover to roster {}", &new.id().to_string()[..16]));
+    (1..4).for_each(|bank| consortium.approve_at(bank, &new));
+    consortium.await_switch(&new);
     browser.shows("#who", &consortium.banks[0].client().status().unwrap().roster.to_string()[..16]);
     consortium.night(&clearing("night-3", CATALOGUE), "bolt-fx,1\n");
     browser.shows("#summary", "Since night-1: 0 new, 2 cured");
     browser.click("#night option[value=night-1]");
     browser.shows("#findings", "5.00");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn an_abandoned_night_hides_no_report_and_has_none() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("night-1", CATALOGUE), "bolt-fx,5\n");
+    consortium.approve(&clearing("night-2", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.file("night-2", "bolt-fx,1\n")));
+    for bank in &mut consortium.banks {
+        bank.stop();
+        let config = Config { hold: ["night-2".into()].into(), ..bank.folder.config().unwrap() };
+        bank.folder.set_config(&config).unwrap();
+        bank.start();
+        bank.ready();
+    }
+    let browser = open(&consortium.banks[0]);
+    consortium.running().take(3).for_each(|bank| bank.client().cut_off("night-2").unwrap());
+    for bank in &consortium.banks[..3] {
+        bank.reach("night-2", Milestone::Evaluating);
+        bank.client().abandon("night-2", false).unwrap();
+        if bank.folder.path() == consortium.banks[0].folder.path() {
+            browser.shows("#sessions", "Voting to abandon it: bank-000");
+        }
+    }
+    browser.shows("#tiles .bad", "Abandoned");
+    browser.shows("#night", "night-2 (abandoned)");
+    browser.shows("#findings", "5.00");
+    browser.click("#night option[value=night-2]");
+    browser.shows("#summary", "No report: a quorum abandoned");
+    assert!(!browser.text("#report").contains("in breach"));
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn a_parked_night_says_what_it_waits_for() {
+    let consortium = Consortium::found(4);
+    for night in 0..=MAX_SESSIONS {
+        consortium.approve(&clearing(&format!("night-{night}"), CATALOGUE));
+    }
+    let browser = open(&consortium.banks[0]);
+    browser.shows("#sessions", "It has given up its stock, and runs once a quorum has filed");
+    assert_eq!(browser.text("#sessions").matches("given up its stock").count(), 1);
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn a_filer_that_misses_two_nights_is_named_on_both() {
+    let market = Market::open();
+    market.file(0, 0, [0, 0, 90_000], 1).unwrap();
+    market.finish();
+    let consortium = &market.consortium;
+    let browser = open(&consortium.banks[0]);
+    for (night, before) in [("night-2", "night-1"), ("night-3", "night-2")] {
+        market.approve(night, None);
+        consortium.running().for_each(|bank| drop(bank.file(night, "")));
+        consortium.finish(night);
+        browser.shows("#summary", &format!("Since {before}: 0 new, 0 cured, 2 unconfirmed"));
+        browser.shows("#notes", "The filer f0 counted in night-1 and not here");
+    }
+}
+
+/// Passes connections on to a node's port, as a load balancer does.
+fn proxy_to(bank: &Bank) -> String {
+    let (proxy, node) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), bank.folder.endpoint().unwrap());
+    let url = format!("https://{}", proxy.local_addr().unwrap());
+    thread::spawn(move || {
+        for outer in proxy.incoming().flatten() {
+            let Ok(inner) = TcpStream::connect(node) else { continue };
+            let back = (inner.try_clone().unwrap(), outer.try_clone().unwrap());
+            for (mut from, mut to) in [(outer, inner), back] {
+                thread::spawn(move || {
+                    drop((io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)))
+                });
+            }
+        }
+    });
+    url
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn the_page_reaches_a_node_through_tls_and_a_proxy_and_notices_its_end() {
+    let mut consortium = Consortium::create(4);
+    let folder = consortium.banks[0].folder.clone();
+    folder.set_config(&Config { plain: false, ..folder.config().unwrap() }).unwrap();
+    consortium.banks.iter_mut().for_each(Bank::start);
+    consortium.banks.iter().for_each(Bank::ready);
+    consortium.night(&clearing("night", CATALOGUE), "bolt-fx,4321\n");
+    let trusted = std::fs::read(folder.path().join("api.crt")).unwrap();
+    let url = proxy_to(&consortium.banks[0]);
+    let browser = Browser::open();
+    browser.open_page(Client::remote(&url, &folder.token().unwrap(), Some(&trusted)).unwrap());
+    browser.shows("#findings", "4,321.00");
+    browser.click("#csv");
+    eventually("the download", || browser.profile.path().join("night-report.csv").exists());
+    consortium.banks[0].stop();
+    browser.shows("#fault", "No status from the node");
+    title_has(&browser, "No answer");
 }

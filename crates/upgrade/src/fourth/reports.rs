@@ -13,7 +13,8 @@ pub const CONVERTED: Table<u64, ()> = Table::public("report-converted", 1);
 /// A night's report.
 #[derive(Serialize, Deserialize)]
 pub struct Report {
-    previous: Option<String>,
+    /// The night that it was compared with.
+    pub previous: Option<String>,
     missing: Vec<String>,
     /// Whether the node had the book that counted.
     pub has_positions: bool,
