@@ -278,7 +278,6 @@ fn to_json(night: &str, accepted: &Accepted) -> serde_json::Value {
         "session": night,
         "revision": accepted.revision,
         "seat": accepted.seat,
-        "counted": proof.map(|_| true),
         "receipt": receipt,
         "proof": proof,
     })
@@ -287,6 +286,7 @@ fn to_json(night: &str, accepted: &Accepted) -> serde_json::Value {
 fn classify(error: FilingError) -> anyhow::Error {
     match error {
         FilingError::Folder(cause) => cause.into(),
+        FilingError::Carrier(ClientError::Unreachable { .. }) => Kind::Unavailable.because(error),
         FilingError::Carrier(cause) => cause.into(),
         FilingError::Untrusted(_) | FilingError::Foreign(_) => Kind::Unsound.because(error),
         FilingError::Invalid(_) => Kind::Invalid.because(error),

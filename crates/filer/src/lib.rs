@@ -33,8 +33,8 @@ pub enum FilingError {
     #[error(transparent)]
     Folder(#[from] tidewater_folder::Error),
     /// A member could not be reached, or refused.
-    #[error(transparent)]
-    Carrier(#[from] ClientError),
+    #[error("{}", of_listener(.0))]
+    Carrier(ClientError),
     /// What a member sent does not fit the filer's pins, or lacks a quorum's signatures.
     #[error("{0}")]
     Untrusted(String),
@@ -75,4 +75,18 @@ pub enum FilingError {
     /// The wait has ended, and a listener last said this.
     #[error("there is no receipt yet ({0}). The book may still come to count: run this again")]
     Timeout(String),
+}
+
+impl From<ClientError> for FilingError {
+    fn from(cause: ClientError) -> Self {
+        Self::Carrier(cause)
+    }
+}
+
+/// The client's own advice is for a bank, which can start its node.
+fn of_listener(cause: &ClientError) -> String {
+    match cause {
+        ClientError::Unreachable { url, cause } => format!("no answer from {url}: {cause}"),
+        cause => cause.to_string(),
+    }
 }

@@ -35,6 +35,12 @@ pub(super) fn router(desk: Arc<Desk>) -> Router {
         .route("/v1/nights/{proposal}/books/{book}", put(upload::take))
         .route("/v1/seats/{name}", get(standing::seat))
         .route("/v1/seats/{name}/terms", get(download::give_ended))
+        .fallback(async || {
+            Problem::new(
+                Code::NotFound,
+                "a filer must run the members' release, and name its night with --session",
+            )
+        })
         .layer(from_fn_with_state(desk, gate))
 }
 

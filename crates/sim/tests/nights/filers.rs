@@ -125,6 +125,7 @@ fn a_filer_gets_the_proof_of_its_seat_once_the_session_is_gone() -> Outcome {
     world.play([Step::Restart(set([0]))])?;
     world.finish()?;
     assert!(world.prove_seat(0, 0, 0).unwrap().book().is_some(), "from the member that was away");
+    assert_eq!(world.tally().of("filers' books proven only by the root"), 1);
     Ok(())
 }
 
