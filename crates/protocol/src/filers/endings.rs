@@ -1,26 +1,13 @@
 //! The rules of seats' roots: which sessions get one, and how the ledger holds the ending of a session
 //! that was never sealed until a quorum has it signed.
 
-use super::seats::Leaves;
+use super::{seats::Leaves, state::UnsignedEnding};
 use crate::{
     Rejected,
     ledger::{Ledger, Record, Session},
 };
-use serde::{Deserialize, Serialize};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey, Roster};
 use tidewater_evidence::{End, SeatsRoot};
-
-/// All that members need to sign that a session was cancelled or has lapsed.
-///
-/// Its leaves come from the ledger alone, and not from the register: it may have been cancelled because
-/// no member had its terms.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct UnsignedEnding {
-    pub(super) root: SeatsRoot,
-    pub(super) leaves: Leaves,
-    /// Who has saved it with a quorum's signatures.
-    pub(super) kept_by: PartySet,
-}
 
 impl Session {
     /// A secret of the members', for the leaves' salts. Headers and z are random, and no certificate

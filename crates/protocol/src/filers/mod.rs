@@ -27,7 +27,7 @@ pub(crate) mod carrier;
 mod cutter;
 pub(crate) mod debts;
 pub(crate) mod docket;
-pub(crate) mod endings;
+mod endings;
 pub(crate) mod fold;
 mod folding;
 pub(crate) mod form;

@@ -1,12 +1,12 @@
 //! Filers' books as the ledger has them.
 
-use super::docket::Entry;
+use super::{docket::Entry, seats::Leaves};
 use crate::{AttemptId, BlobId, DealingId, IdMark, Limits, LotId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_algebra::ring::{self, Extent};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
-use tidewater_evidence::FoldedBook;
+use tidewater_evidence::{FoldedBook, SeatsRoot};
 use tidewater_sharing::dealing::Shape;
 
 /// What the ledger needs to know about a job's filers.
@@ -41,6 +41,18 @@ impl FilerTerms {
             zeros: Vec::new(),
         }
     }
+}
+
+/// All that members need to sign that a session was cancelled or has lapsed.
+///
+/// Its leaves come from the ledger alone, and not from the register: it may have been cancelled because
+/// no member had its terms.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct UnsignedEnding {
+    pub(super) root: SeatsRoot,
+    pub(super) leaves: Leaves,
+    /// Who has saved it with a quorum's signatures.
+    pub(super) kept_by: PartySet,
 }
 
 /// A session's filers.

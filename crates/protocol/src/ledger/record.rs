@@ -2,7 +2,7 @@
 
 use super::Ration;
 use crate::{
-    Id, IdMark, Limits, MAX_ENDED, filers::endings::UnsignedEnding, preprocessing::Spoilage,
+    Id, IdMark, Limits, MAX_ENDED, filers::state::UnsignedEnding, preprocessing::Spoilage,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
