@@ -7,8 +7,8 @@ use crate::{
 };
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use serde_json::json;
 use std::path::PathBuf;
+use tidewater_node::api::NewLayout;
 use tidewater_tables::{
     Controls, Draft, Layout, Readers, draft_layout, is_clearing, plan_of_sample,
 };
@@ -23,7 +23,7 @@ pub enum Command {
 /// The arguments of `layout new`. Without a job, the sample is a book of the clearing job.
 #[derive(Args)]
 #[command(mut_group("job", |group| group.required(false)))]
-#[command(mut_arg("layout", |layout| layout.hide(true).conflicts_with("files")))]
+#[command(mut_arg("layout", |layout| layout.hide(true)))]
 pub struct New {
     /// A usual book, as it is exported
     #[arg(required = true, value_name = "SAMPLE")]
@@ -95,7 +95,7 @@ impl New {
         let totals = sample?.totals;
         let read: String = totals.iter().map(|totals| format!("{totals}\n")).collect();
         context.print(
-            &json!({ "layout": text, "notes": doubts, "totals": totals }),
+            &NewLayout { layout: text, notes: doubts, totals },
             format!(
                 "{read}Saved {path}. Compare these totals with the accounts before you use it."
             ),

@@ -6,6 +6,7 @@ import subprocess
 from collections.abc import Callable
 from datetime import date, datetime
 from decimal import Decimal
+from functools import partial
 from pathlib import Path
 from typing import Any
 from zoneinfo import ZoneInfo
@@ -72,6 +73,18 @@ def test_any_frame_or_rows_are_read_whatever_their_other_columns_hold(
     assert (totals.rows, totals.net, totals.gross) == (3, Decimal("500.20"), Decimal("1300.40"))
     with pytest.raises(InvalidError, match="old export"):
         node.check("files", make(), expect_date=date(2030, 2, 1), **options)
+
+
+def test_a_layout_is_made_from_a_frame(node: Client, tmp_path: Path) -> None:
+    frame = polars.DataFrame({"cell": "a", "side": ["Long", "Short"], "amount": [900, 400]})
+    out, declared = tmp_path / "layout.txt", {"currency": "USD", "gross": (100, Decimal("9E+3"))}
+    new = partial(node.new_layout, frame, out, **declared)  # type: ignore[arg-type]
+    with pytest.raises(InvalidError, match="no role"):
+        new()
+    assert new(negate={"side": "Short"})[0].net == 500
+    assert node.check("files", frame, layout=out)[0].net == 500
+    with pytest.raises(InvalidError, match='"Flat" is not listed'):
+        node.check("files", frame.with_columns(side=polars.lit("Flat")), layout=out)
 
 
 def test_a_plain_book_needs_no_header_or_path(node: Client) -> None:

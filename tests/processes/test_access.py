@@ -31,7 +31,8 @@ def test_the_status_shows_no_terms_to_a_token_without_rights(consortium: Consort
     alder, birch, *_ = consortium.found()
     nightly = order("nightly", time.time() + 1800, 40)
     birch.ok(*nightly, *consortium.clearing, "--follow", "alder")
-    alder.ok(*nightly, "--catalogue", consortium.write("new.csv", f"{CATALOGUE}shaky/fx,shaky,7\n"))
+    new = consortium.write("new.csv", f"{CATALOGUE}shaky/fx,shaky,7\n")
+    alder.ok(*nightly, "--catalogue", new, *consortium.currency)
     assert soon(lambda: "shaky/fx" in birch.ok("status"), 120)
     status = birch.ok("--token-file", birch.token(), "status")
     expect("shaky/fx" not in status, status)
@@ -41,7 +42,8 @@ def test_a_readers_slow_preview_keeps_no_order_waiting(consortium: Consortium) -
     alder = consortium.found()[0]
     rows = "".join(f"counterparty-{n}/product,counterparty-{n},1000.00\n" for n in range(30_000))
     catalogue = consortium.write("large.csv", f"cell,group,limit\n{rows}")
-    command = alder.command(*order("nightly", time.time() + 7200), "--catalogue", catalogue)
+    terms = ["--catalogue", catalogue, *consortium.currency]
+    command = alder.command(*order("nightly", time.time() + 7200), *terms)
     head = (
         f"POST /v1/preview HTTP/1.1\r\nHost: {consortium.host}\r\n"
         f"Authorization: Bearer {alder.token('read').read_text().strip()}\r\n"

@@ -78,6 +78,25 @@ def test_a_slip_of_units_in_one_cell_is_refused(consortium: Consortium) -> None:
     series.takes(text.format("2.00"), "302.00", "--expect-gross", 302)
 
 
+def test_a_token_that_may_only_file_learns_nothing_of_last_nights_book(
+    consortium: Consortium,
+) -> None:
+    nodes, last = consortium.found(), "night-2020-01-01"
+    consortium.open(last, nodes)
+    for node, amount in zip(nodes, ["101.00", "7316.00", "5.00", "5.00"], strict=True):
+        consortium.file(last, [node], consortium.book(amount))
+    consortium.finish(last, nodes)
+    series = Series(consortium)
+
+    def answers(node: Node) -> list[tuple[int, str]]:
+        check = ["--token-file", node.token("file"), "check", "--session", series.night]
+        probes = (node.answer(*check, consortium.book(str(4**power))) for power in range(12))
+        return [(done.returncode, done.stderr) for done in probes]
+
+    assert (small := answers(series.alder)) == answers(series.birch)
+    assert [code for code, _ in small].count(0) == 3
+
+
 def test_a_faulty_file_that_looks_sound_is_refused(consortium: Consortium) -> None:
     series = Series(consortium, layout=f"{USUAL}totals = last-line\n")
     rows = "cell,amount\nacme/fx,100\nacme/fx,200\nacme/fx,300\n"

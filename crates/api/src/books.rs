@@ -33,6 +33,17 @@ pub struct BookCheck {
     pub rejects: Option<String>,
 }
 
+/// A layout that was made from a sample.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct NewLayout {
+    /// Its text, with the notes as comments.
+    pub layout: String,
+    /// What the columns that it does not read may hold. A person should look at these once.
+    pub notes: Vec<String>,
+    /// What it reads in the sample.
+    pub totals: Vec<Totals>,
+}
+
 impl BookCheck {
     /// What the bank is told of a book.
     pub fn of(book: &tidewater_tables::Book) -> Self {

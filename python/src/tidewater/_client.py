@@ -12,12 +12,14 @@ from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import date, datetime
 from functools import partial
+from decimal import Decimal
 from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias, Unpack
 from urllib.parse import quote, urlencode
 
 from ._errors import CatalogueWarning, InvalidError, NotYetError, RefusedError, TakenError
 from ._files import BookReading, Data, File, layout_text, load
+from ._frames import spell
 from ._http import Line, persist, safe_address, trusting
 from ._jobs import Job, describe_job
 from ._night import DailyJob
@@ -208,6 +210,26 @@ class Client:
     def clear_schedule(self, prefix: str | None = None, *, timeout: float | None = None) -> None:
         """Ends a standing order. Sessions that it has approved go on."""
         self._line.decide("DELETE", _schedule(prefix), timeout=timeout)
+
+    def new_layout(
+        self,
+        sample: Data,
+        out: StrPath,
+        *,
+        currency: str,
+        gross: tuple[Decimal | int | str, Decimal | int | str],
+        totals: Literal["last-line", "options", "none"] | None = None,
+        **reading: Unpack[BookReading],
+    ) -> tuple[Totals, ...]:
+        """Saves a layout for the clearing job's books, and returns what it reads in a usual one.
+
+        `gross` is the least and the greatest gross of such a book. Read the file's comments once.
+        """
+        declared = {"currency": currency, "gross": "..".join(map(spell, gross))}
+        path = f"/v1/layout?{urlencode(declared | ({'totals': totals} if totals else {}))}"
+        answer = self._send_book(path, [load(sample, reading)], None, {})
+        save(out, answer["layout"].encode(), private=True)
+        return read_totals(answer)
 
     def check(
         self,

@@ -49,6 +49,7 @@ fn needs(method: &Method, route: &str) -> Option<&'static [Right]> {
         ["v1", "sessions", _, "saved"] => &[],
         ["v1", "sessions", _, "submissions" | "book", ..] if reads => &[Read, File],
         ["v1", "sessions", _, "submissions" | "check"] => &[File],
+        ["v1", "layout"] => &[File, Approve],
         ["v1", "results" | "audit", ..] => &[Read],
         ["v1", "preview"] | ["v1", "sessions", _, "terms"] => &[Read, Approve],
         _ if reads => &[Read, Approve],

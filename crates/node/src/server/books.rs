@@ -39,7 +39,7 @@ use utoipa::IntoParams;
 #[derive(IntoParams)]
 #[into_params(parameter_in = Query)]
 #[expect(dead_code, reason = "it only describes the pairs that `upload` reads")]
-struct FileOptions {
+pub(super) struct FileOptions {
     /// What errors call the file.
     file: Option<String>,
     /// The decimal mark, if the file's is ambiguous.
@@ -88,9 +88,9 @@ struct FileOptions {
     layout: Option<String>,
 }
 
-type Pairs = Vec<(String, String)>;
+pub(super) type Pairs = Vec<(String, String)>;
 
-fn upload(pairs: Pairs, body: Bytes) -> Result<Source, Problem> {
+pub(super) fn upload(pairs: Pairs, body: Bytes) -> Result<Source, Problem> {
     let mut file = Source::new("the book", body);
     for (option, value) in pairs {
         match &*option {

@@ -5,6 +5,7 @@ mod bodies;
 mod books;
 mod connections;
 mod description;
+mod layouts;
 mod metrics;
 mod readers;
 mod reports;
@@ -73,6 +74,7 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(schedule::schedule, schedule::set_schedule, schedule::clear_schedule))
         .routes(routes!(schedule::schedules))
         .routes(routes!(tonight::tonight))
+        .routes(routes!(layouts::new_layout))
         .routes(routes!(books::check))
         .routes(routes!(books::submit, books::submissions))
         .routes(routes!(books::submission))

@@ -45,6 +45,9 @@ pub fn draft_layout(
     totals: Option<Controls>,
 ) -> Result<Draft, Error> {
     let mut options = files.first().map(|file| file.reading.clone()).unwrap_or_default();
+    if let Some(file) = files.iter().find(|file| file.reading.layout.is_some()) {
+        return Err(file.error("is a sample, which takes options and no layout"));
+    }
     // A filter for the sample's own day would keep that day for ever.
     let is_dated = |name: &String| options.date.as_ref().is_some_and(|it| fold(it) == fold(name));
     for (_, value) in options.filters.iter_mut().filter(|(name, _)| is_dated(name)) {
