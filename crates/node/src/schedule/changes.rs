@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 use tidewater_program::{
     Job,
-    library::{level, source_at, split_currency},
+    library::{level, source_at, split_currency, with_currency},
 };
 use tidewater_tables::{Difference, differences};
 
@@ -21,11 +21,11 @@ const GROUP_LIMIT: &str = "group_limit";
 /// Whether two jobs differ at most in their tables. A catalogue's optional columns change the text.
 pub(super) fn is_same_program(one: &Job, other: &Job) -> bool {
     let is_same_level = || level(one).is_some_and(|own| level(other) == Some(own));
-    one.source == other.source || (is_same_currency(one, other) && is_same_level())
+    one.source == other.source || (currency(one) == currency(other) && is_same_level())
 }
 
-fn is_same_currency(one: &Job, other: &Job) -> bool {
-    split_currency(&one.source).0 == split_currency(&other.source).0
+fn currency(job: &Job) -> Option<&str> {
+    split_currency(&job.source).0
 }
 
 /// The program of `own` over the tables of `other`, if they fit it.
@@ -34,8 +34,11 @@ pub(super) fn with_tables(own: &Job, other: &Arc<Job>) -> Option<Arc<Job>> {
         return Some(other.clone());
     }
     // Only the clearing job's tables are known to fit another level's program.
-    let wanted = level(own).filter(|_| level(other).is_some() && is_same_currency(own, other))?;
-    Some(Arc::new(Job { source: source_at(wanted, other), ..Job::clone(other) }))
+    // Limits in another currency do not, but a series that begins to name its own keeps its last night.
+    let clashes = currency(own).zip(currency(other)).is_some_and(|(own, other)| own != other);
+    let wanted = level(own).filter(|_| level(other).is_some() && !clashes)?;
+    let source = with_currency(&source_at(wanted, other), currency(own));
+    Some(Arc::new(Job { source, ..Job::clone(other) }))
 }
 
 /// Why `new` needs the word of t+1 members, unless one member's is enough. Both jobs must compile.
@@ -179,5 +182,11 @@ mod tests {
         let last = Arc::new(capped(5, Disclosure::Cells));
         assert_eq!(*with_tables(&job(ROWS), &last).unwrap(), capped(5, Disclosure::Groups));
         assert!(with_tables(&Job::default(), &last).is_none());
+
+        let priced = |code, job: Job| Job { source: with_currency(&job.source, Some(code)), ..job };
+        let fitted = with_tables(&priced("USD", job(ROWS)), &last).unwrap();
+        assert_eq!(*fitted, priced("USD", capped(5, Disclosure::Groups)));
+        assert!(with_tables(&priced("JPY", job(ROWS)), &fitted).is_none());
+        assert!(!is_same_program(&priced("JPY", job(ROWS)), &fitted));
     }
 }
