@@ -103,7 +103,10 @@ def test_one_member_cannot_undo_a_regrouping_that_the_upgrade_interrupted(
     consortium.night("nightly-2020-01-01", nodes)
     consortium.open("nightly-2020-01-02", nodes, ["--catalogue", regrouped])
     consortium.file("nightly-2020-01-02", nodes)
+    # With this order the series is not new, and so keeps its terms without a currency.
+    nodes[3].ok(*order("nightly", time.time() + 7200), *consortium.clearing)
     consortium.upgrade()
+    assert soon(lambda: not nodes[3].json("schedule", "show")["pending"], 60)
     due = order("nightly", time.time() + 3600, lead_minutes=61)
     alder.ok(*due, *consortium.clearing)
     birch.ok(*due, "--follow", "alder")
