@@ -11,8 +11,8 @@ import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import date, datetime
-from functools import partial
 from decimal import Decimal
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias, Unpack
 from urllib.parse import quote, urlencode

@@ -152,6 +152,10 @@ fn survey(sheet: &Sheet, columns: &mut BTreeMap<String, Column>) {
     // Reading the sample reports any fault.
     let _ = sheet.rows().each(|rows| {
         let amount = rows.field(sheet.places.len() - 1);
+        // A row of totals says nothing of the others' values.
+        if sheet.places.len() == 2 && (rows.field(0).is_empty() || is_total(rows.field(0))) {
+            return Ok(());
+        }
         for (place, key) in places.iter().zip(&keys) {
             let (column, value) = (columns.get_mut(key).expect("it was added"), rows.at(*place));
             let is_known = |own: &&String| is_same_word(own, value);
@@ -195,7 +199,7 @@ impl Column {
                 let one = one.escape_debug();
                 format!("has one value. If no other would add up: constant = {name}={one}")
             }
-            _ if are_currencies => {
+            [_, _, ..] if are_currencies => {
                 "has several currencies, which add up only if the amounts are converted.".into()
             }
             _ if let Some(side) = values.iter().find(is_negative) => {

@@ -181,6 +181,13 @@ fn a_draft_has_its_guesses_only_as_comments() {
 }
 
 #[test]
+fn a_drafts_sides_are_not_those_of_a_footer() {
+    let text = "cell,side,amount\nacme/fx,Buy,900\nacme/fx,Sell,400\nTotal,,500\n";
+    let drafted = draft(text, "negate side=Sell, footer skip");
+    assert!(drafted.sample.is_ok() && drafted.text.contains("keep-sign = side=Buy\n"));
+}
+
+#[test]
 fn a_draft_takes_the_samples_end() {
     assert!(draft(PLAIN, "").text.contains("totals = none\nfinal-newline = true"));
     assert!(
