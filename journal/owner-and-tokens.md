@@ -57,5 +57,4 @@ Each rule was taken out once. Two tests then passed all the same, and were made 
 
 ## What is left
 
-- A whole backup that 0.3.0 never ran after its restore, and that is the bank's first folder to be upgraded, has a ledger as old as its tokens. The import takes those.
 - The other members see the tokens' names, and a digest with which they could test guesses at a weak secret. A salt would have to be on the disk, and the file `token` has no place for one.
