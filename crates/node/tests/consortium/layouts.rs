@@ -1,6 +1,10 @@
 //! Whether a book is taken follows from the book, its layout and the terms, and from no earlier book.
 
-use crate::{access::with_rights, harness::*};
+use crate::{
+    access::with_rights,
+    harness::*,
+    upgrade::{start, unpack},
+};
 use tidewater_node::api::*;
 use tidewater_tables::{Reading, Source};
 
@@ -30,4 +34,32 @@ fn a_token_that_may_only_file_learns_nothing_of_last_nights_gross() {
     let [small, large] = [0, 1].map(|bank| answers(&consortium.banks[bank]));
     assert_eq!(small, large);
     assert_eq!(small.iter().flatten().count(), 24 - 7);
+}
+
+/// Alder's last book of `nightly` had a gross of 123.95. It has filed none for `kept`.
+#[test]
+fn the_upgrade_drafts_a_layout_from_the_note_of_the_last_book() {
+    let mut consortium = unpack("fourth-settled");
+    let check = tidewater_node::check_upgrade(&consortium.banks[0].folder).unwrap();
+    assert_eq!(check.orders_without_layout, ["kept"]);
+    start(&mut consortium, &[0, 1, 2]);
+    let client = consortium.banks[0].client();
+    let layout = |prefix| client.schedule_of(prefix).unwrap().unwrap().layout;
+    let drafted = "gross = amount=10..999.99\ntotals = none\nfinal-newline = false\n";
+    assert_eq!([layout("nightly"), layout("kept")], [Some(drafted.into()), None]);
+
+    let program = Program::Clearing {
+        catalogue: TextFile::new("catalogue.csv", CATALOGUE),
+        disclose: Default::default(),
+        register: None,
+        currency: None,
+    };
+    let checks = |session: &str, amount: &str| {
+        let terms = SessionRequest { program: program.clone(), ..clearing(session, "") };
+        client.approve(&terms).unwrap();
+        client.check_csv(session, &Source::new("b", format!("cell,amount\nacme-fx,{amount}")))
+    };
+    checks("nightly-2099-01-01", "-999.99").unwrap();
+    assert!(refusal(checks("nightly-2099-01-01", "123950")).message.contains("above its layout"));
+    assert!(refusal(checks("kept-2099-01-01", "5")).message.contains("`tidewater layout new`"));
 }
