@@ -109,6 +109,7 @@ For the shape of the whole, start with [pull-exchange](pull-exchange.md), [ring]
 
 | Entry | Decided | Gained | Today |
 | --- | --- | --- | --- |
+| [sealed-records](sealed-records.md) | Every member holds every bank's signed records, sealed to a key that is off its host. | A lost disk loses no order, proof, position or private output. | Holds |
 | [stuck-sessions](stuck-sessions.md) | A night without books is parked, and a quorum can abandon a sealed one. | Holidays block no later night. | In part |
 | [late-sessions](late-sessions.md) | A late session waits five minutes for the remaining books. A quorum can move a cut-off. | A feed that is late everywhere no longer shuts out t banks. | Holds |
 | [forgotten-words](forgotten-words.md) | A restored node refuses to abandon. Cancelling and approving a roster can be taken back. | Restores no longer give one session two verdicts, but for one stated case. | In part |

@@ -19,8 +19,8 @@ use tidewater_base::{Digest, Revision, fresh_entropy};
 use tidewater_node::{
     Client, ClientError,
     api::{
-        Book, BookCheck, Code, Phase, Problem, Progress, Submission, SubmissionState, Submitted,
-        TextFile, parse_key,
+        Book, BookCheck, Code, OwnBook, Phase, Problem, Progress, Submission, SubmissionState,
+        Submitted, TextFile, parse_key,
     },
 };
 use tidewater_protocol::Receipt;
@@ -362,11 +362,12 @@ impl ShowReceipt {
         let (own, counted) = loop {
             let own = context.ask(|node| node.own_book(name))?;
             let counted = own.counted.clone().or(own.interrupted.clone());
-            let counted = counted.ok_or_else(|| Kind::Refused.because(&own.note))?;
+            let Some(counted) = counted else { return self.give_certificate(context, &own) };
             let Some(path) = &self.proof else { break (own, counted) };
             let proof = context.ask(|node| node.book_proof(name))?;
             // A correction may have been accepted between the two answers.
-            if counted.receipt.as_ref().is_some_and(|it| it.statement == proof.receipt.statement) {
+            let both = counted.receipt.as_ref().zip(proof.receipt.as_ref());
+            if both.is_some_and(|(one, other)| one.statement == other.statement) {
                 write_file(path, &serde_json::to_vec(&proof)?, Readers::Owner)?;
                 break (own, counted);
             }
@@ -381,5 +382,26 @@ impl ShowReceipt {
             (false, _) => format!("{}.", own.note),
         };
         context.print(&counted, text)
+    }
+
+    /// A result's certificate names the book that counted, so it stands in for a receipt that is lost.
+    fn give_certificate(&self, context: &Context, own: &OwnBook) -> Result<()> {
+        let name = &self.session;
+        let certificate = context.ask(|node| match own.counts.then(|| node.certificate(name)) {
+            Some(Err(error)) if error.code() == Some(Code::NotFound) => Ok(None),
+            answer => answer.transpose(),
+        })?;
+        let certificate = certificate.ok_or_else(|| Kind::Refused.because(&own.note))?;
+        if let Some(path) = &self.proof {
+            let proof = context.ask(|node| node.book_proof(name))?;
+            write_file(path, &serde_json::to_vec(&proof)?, Readers::Owner)?;
+        }
+        if let Some(path) = &self.out {
+            write_json(path, &certificate)?;
+        }
+        context.print(
+            &json!({ "state": SubmissionState::Accepted, "receipt": null, "certificate": certificate }),
+            format!("{}. The result's certificate is the proof that it counted.", own.note),
+        )
     }
 }

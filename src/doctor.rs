@@ -114,6 +114,12 @@ impl Findings {
             let advice = format!("[addresses] names {name:?}, which is no member, so it is unused");
             self.add(Severity::Warning, "folder", advice);
         }
+        if let Err(error) = folder.recovery_keys() {
+            self.add(Severity::Problem, "recovery", error);
+        }
+        if let Some(advice) = folder.recovery_advice()? {
+            self.add(Severity::Warning, "recovery", advice);
+        }
         if config.plain {
             let advice =
                 "is plain HTTP, so any user who takes its port is sent tokens; remove `plain`";

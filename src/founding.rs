@@ -9,6 +9,7 @@ use std::{
     path::PathBuf,
     sync::Arc,
 };
+use tidewater_folder::RecoveryKeys;
 use tidewater_node::{Config, Folder};
 
 /// The arguments of `init`.
@@ -32,6 +33,10 @@ pub struct Init {
     /// A shell command that prints the bank's key, which then is never written to the folder
     #[arg(long, value_name = "COMMAND")]
     key_command: Option<String>,
+    /// The public half of an age key that opens the bank's records; repeat it for each custodian
+    /// [default: make a key, and save its secret half in the folder]
+    #[arg(long, value_name = "AGE_PUBLIC_KEY")]
+    recovery: Vec<String>,
 }
 
 impl Init {
@@ -42,15 +47,21 @@ impl Init {
             false => Ipv4Addr::UNSPECIFIED.into(),
         };
         let listen = self.listen.unwrap_or(SocketAddr::new(anywhere, self.address.port));
+        // The parser of arguments would quote a secret key that was given by mistake.
+        let refused = |cause: &str| Kind::Invalid.because(format!("--recovery: {cause}"));
+        let keys = self.recovery.iter().map(|key| key.parse().map_err(refused));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let keys = (!keys.is_empty()).then(|| RecoveryKeys::new(keys)).transpose();
+        let keys = keys.map_err(|cause| refused(&cause))?;
         let Self { api, plain, key_command, .. } = self;
         let config = Config { listen, api, plain, key_command, ..Config::default() };
         let folder =
             Folder::create(context.folder().path(), &self.name, &self.address.text, &config)?;
-        print_card(
-            context,
-            &folder,
-            "Send it to the other banks. All else in the folder is secret.",
-        )
+        keys.map_or(Ok(()), |keys| folder.set_recovery_keys(&keys))?;
+        folder.ensure_recovery_keys()?;
+        let advice = folder.recovery_advice()?.unwrap_or_default();
+        let next = "Send it to the other banks. All else in the folder is secret.";
+        print_card(context, &folder, &format!("{next}\n{advice}"))
     }
 }
 

@@ -84,5 +84,9 @@ fn describe(check: &UpgradeCheck) -> String {
     if advice.is_empty() {
         advice.push("Ready. Stop the node with the other banks, and start it with this release.");
     }
+    advice.push(
+        "Unless keys/recovery.pub has an age key, the upgrade makes a recovery key. Then move \
+         keys/recovery.secret off this host.",
+    );
     format!("{}\n{}", aligned(&facts.map(Vec::from)), advice.join("\n"))
 }

@@ -1,5 +1,7 @@
 # A node said `caught-up` before it had the receipts' versions back, so disks lost in turn still lost receipts
 
+> [Sealed records](../sealed-records.md) have replaced the copies of receipts and the table of versions.
+
 - **Found by** a model acting as a tester, on real processes. It is a gap in [an earlier fix](books-third-lost-disk-loses-receipts.md).
 - **How it showed.** After 400 nights, each of four banks lost its disk as soon as the one before had caught up, on links of 150 ms. All then lacked the receipts of the 144 oldest nights.
 - **Cause.** Results came 32 to a round trip, and versions 8 to two. Readiness counted only the results.

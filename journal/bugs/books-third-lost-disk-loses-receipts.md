@@ -1,5 +1,7 @@
 # Of three disks lost in turn, the third lost its receipts for good
 
+> [Sealed records](../sealed-records.md) have replaced the copies of receipts and the table of versions.
+
 **Found by** a model acting as a tester of this round's fixes, on real processes.
 
 **How it showed.** Four banks finished a night. Three then lost their disks, each after the last had caught up. The third bank's `receipt` said that it was lost.

@@ -1,5 +1,7 @@
 # A lost disk lost the bank's receipts, the proofs of its books and its positions in past reports
 
+> [Sealed records](../sealed-records.md) have replaced the copies of receipts and the table of versions.
+
 **Partly open.** The receipts come back. The proofs and the positions cannot, and `test_the_proof_of_a_book_outlasts_a_lost_disk` and `test_own_positions_outlast_a_lost_disk` are expected to fail.
 
 **Found by** a model that read the documents, which named it as a limit.

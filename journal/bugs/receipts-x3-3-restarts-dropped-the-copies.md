@@ -1,5 +1,7 @@
 # A rolling restart dropped every copy of a dead bank's receipt
 
+> [Sealed records](../sealed-records.md) have replaced the copies of receipts and the table of versions.
+
 - **Found by** a model acting as a tester, on real processes.
 - **How it showed.** A bank filed and died. The others restarted in turn before the result, the roster changed, and the bank came back with an empty disk. Its book counted, but its receipt was lost.
 - **Cause.** [The copies](rosters-lost-disk-loses-old-receipts.md) were only in memory until the result was listed.

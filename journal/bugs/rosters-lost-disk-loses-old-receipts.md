@@ -1,5 +1,7 @@
 # A lost disk lost the bank's receipts of earlier rosters
 
+> [Sealed records](../sealed-records.md) have replaced the copies of receipts and the table of versions.
+
 - **Found by** a model that read the documents, which named it as a limit. It is what [an earlier fix](open-K16-lost-disk-loses-receipts.md) left.
 - **How it showed.** After a change of roster and a lost disk, `receipt` said that the book counts and that its receipt is lost.
 - **Cause.** The others gave a receipt back by signing it again, which only the night's own roster can do.

@@ -113,20 +113,35 @@ impl FileJudge<'_> {
 
     pub fn book(&self, file: &Source, book: &[Source]) -> Result<Proven> {
         let proof: BookProof = parse_json(file, "what `receipt --proof` saves")?;
-        let text = self.accepted(&proof.receipt)?;
-        let banks = names(self.signers(&proof.receipt)?);
+        let accepted = proof.receipt.as_ref().map(|it| self.accepted(it)).transpose()?;
+        let counters = proof.certificate.as_ref().map(|it| self.signers(it)).transpose()?;
+        let signers = proof.receipt.as_ref().map(|it| self.signers(it)).transpose()?.or(counters);
+        let signers =
+            signers.ok_or_else(|| self.unsound("it has no receipt and no certificate"))?;
+        let banks = names(signers);
         let plan = compile(proof.proposal.job.clone(), banks.len())?;
         let occasion =
             Occasion { session: Some(&proof.proposal.name), layout: None, was_filed: true };
         if !proof.is_for(&read_book_for(&plan, &banks, book.to_vec(), occasion)?.figures) {
             return Err(self.unsound("the receipt is for other figures than this book has"));
         }
-        Ok(Proven::of(
-            "book",
-            &proof.receipt,
-            &format!("{text}, with this book's figures"),
-            json!({}),
-        ))
+        let facts = json!({ "counted": counters.is_some() });
+        if let Some((receipt, text)) = proof.receipt.as_ref().zip(accepted) {
+            let more = if counters.is_some() { ", and the result names it" } else { "" };
+            return Ok(Proven::of(
+                "book",
+                receipt,
+                &format!("{text}, with this book's figures{more}"),
+                facts,
+            ));
+        }
+        let certificate = proof.certificate.as_ref().expect("it has one of the two");
+        let bank = proof.counted_bank().and_then(|bank| banks.get(bank));
+        let bank = bank.ok_or_else(|| self.unsound("it names no member"))?;
+        let session = &certificate.statement.session;
+        let text =
+            format!("the result of {session} names the book of {bank}, with this book's figures");
+        Ok(Proven::of("book", certificate, &text, facts))
     }
 
     fn accepted(&self, receipt: &Receipt) -> Result<String> {

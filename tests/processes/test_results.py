@@ -25,7 +25,7 @@ def test_both_clients_save_the_public_tables_without_the_key_of_their_day(
     job = ["--program", consortium.write("job.tw", PRIVATE)]
     consortium.night("monday", nodes, job, consortium.write("book.csv", "x\n5\n"))
     consortium.rotate(alder, nodes)
-    assert soon(lambda: len(list((alder.folder / "keys").iterdir())) == 1, 120)
+    assert soon(lambda: len(list((alder.folder / "keys").glob("*.key"))) == 1, 120)
     alder.lose_disk()
     start([alder])
     assert soon(lambda: alder.json("results"), 120)

@@ -12,6 +12,7 @@ mod formats;
 mod forms;
 pub mod names;
 mod private;
+mod records;
 mod reports;
 #[cfg(feature = "server")]
 mod response;
@@ -30,6 +31,7 @@ pub use formats::RosterFile;
 pub use formats::{FORMAT, UPGRADE_FORMAT, check_format};
 pub use forms::{BareOutcome, CertificateForm, ReceiptForm, SuccessionForm};
 pub use private::*;
+pub use records::*;
 pub use reports::*;
 pub use results::*;
 pub use rosters::*;

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use tidewater_base::{Digest, Identity, Roster, Signature};
 use tidewater_program::Outcome;
 use tidewater_protocol::{
-    BookPosting, Label, Limits, Proposal, Receipt, Statement, Verdict, archive::Opening,
+    BookPosting, Certificate, Label, Limits, Proposal, Receipt, Statement, Verdict,
+    archive::Opening,
 };
 use utoipa::ToSchema;
 
@@ -38,15 +39,19 @@ pub struct SavedBook {
     pub proposal: Proposal,
 }
 
-/// With the book's file, this shows that a receipt is for that book. It is as secret as the book.
+/// With the book's file, this shows that a receipt or a result is for that book. It is as secret as the book.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct BookProof {
     /// The version of this format.
     pub format: u32,
-    /// The receipt.
-    #[schema(value_type = ReceiptForm)]
-    pub receipt: Receipt,
-    /// The input that the receipt names.
+    /// The book's receipt. It is null if a lost disk took that, and the certificate is then the proof.
+    #[schema(value_type = Option<ReceiptForm>)]
+    pub receipt: Option<Receipt>,
+    /// The session's certificate, once it has a result. It shows that this very book counted.
+    #[serde(default)]
+    #[schema(value_type = Option<super::CertificateForm>)]
+    pub certificate: Option<Certificate>,
+    /// The input that both name.
     #[schema(value_type = PostingForm)]
     pub posting: BookPosting,
     /// The salt of its commitment to the figures.
@@ -59,11 +64,23 @@ pub struct BookProof {
 }
 
 impl BookProof {
-    /// Whether the receipt is for these figures. Its signatures are the caller's to check.
+    /// Whether it has a receipt or a certificate, and each is for these figures. Their signatures are the
+    /// caller's to check.
     pub fn is_for(&self, figures: &[i128]) -> bool {
-        let claim = &self.receipt.statement;
-        (claim.proposal, claim.input) == (self.proposal.digest(), self.posting.digest())
+        let (proposal, input) = (self.proposal.digest(), self.posting.digest());
+        let claim = self.receipt.as_ref().map(|receipt| &receipt.statement);
+        let verdict = self.certificate.as_ref().map(|certificate| &certificate.statement);
+        (claim.is_some() || verdict.is_some())
+            && claim.is_none_or(|it| (it.proposal, it.input) == (proposal, input))
+            && verdict.is_none_or(|it| it.proposal == proposal && self.counted_bank().is_some())
             && self.posting.label.book == Label::of_book(self.salt, figures)
+    }
+
+    /// The party whose input the certificate counts this as.
+    pub fn counted_bank(&self) -> Option<usize> {
+        let verdict = &self.certificate.as_ref()?.statement;
+        let bank = verdict.inputs.iter().position(|it| *it == Some(self.posting.digest()));
+        bank.filter(|_| verdict.outcome != Verdict::abandoned())
     }
 }
 

@@ -28,6 +28,7 @@ use ureq::{
 const PATIENCE: Duration = Duration::from_secs(120);
 const LEDGER_WAIT: Duration = Duration::from_secs(DECISION_WAIT_S);
 const JSON: &str = "application/json";
+const BYTES: &str = "application/octet-stream";
 const CSV: &str = "text/csv";
 const XLSX: &str = "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet";
 /// The answer to a request that only changes something.
@@ -278,6 +279,22 @@ impl Client {
     /// Every result, with its cut-off.
     pub fn listed_results(&self) -> Result<Vec<ListedResult>> {
         self.get("/v1/results")
+    }
+
+    /// The bank's sealed records, in the order in which they are put back.
+    pub fn records(&self) -> Result<Vec<SealedRecord>> {
+        self.get("/v1/records")
+    }
+
+    /// One of them, as an age file.
+    pub fn record(&self, id: &str) -> Result<Vec<u8>> {
+        self.fetch(&format!("/v1/records/{}", escape(id)), BYTES)
+    }
+
+    /// Hands the node what a record holds.
+    pub fn restore_record(&self, opened: &[u8]) -> Result<()> {
+        let request = self.request(Method::POST, "/v1/records").header("content-type", BYTES);
+        self.send(request, opened, Duration::ZERO, DONE).map(drop)
     }
 
     /// A result in brief: its contributors, its alerts and the names of its tables.

@@ -4,6 +4,8 @@
 //! | --- | --- |
 //! | `node.toml` | The [`Config`]. |
 //! | `keys/*.key` | Secret keys: the one in use and, during a rotation, the next. With `key_command` there are none. |
+//! | `keys/recovery.pub` | The public halves of the keys that open the bank's records. |
+//! | `keys/recovery.secret` | The secret half of one that was made here, until it is moved off the host. |
 //! | `card.json` | The public card of the newest key. |
 //! | `roster.json` | The roster in service. The node replaces it at a handover. |
 //! | `history.json` | The rosters that the node knows of, so that old receipts verify offline. |
@@ -21,12 +23,14 @@ pub mod config;
 mod error;
 pub mod files;
 mod keys;
+mod recovery;
 pub mod secrets;
 mod settings;
 
 pub use config::Config;
 pub use error::Error;
 pub use keys::{read_key, write_key};
+pub use recovery::{RecoveryKey, RecoveryKeys, RecoverySecrets};
 
 use crate::secrets::{GROUP, GROUP_WRITE, read_secret};
 use std::{

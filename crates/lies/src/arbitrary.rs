@@ -21,7 +21,7 @@ use tidewater_protocol::{
     filers::{self, Entry, Posted},
     inheritance,
     ledger::Session,
-    membership, online, preprocessing, session,
+    membership, online, preprocessing, records, session,
 };
 use tidewater_sharing::{blob::Root, dealing::Reveal, opening::Hop, reduction::Stage};
 
@@ -138,6 +138,7 @@ impl<'a> Arbitrary<'a> {
                     [session::Request::Outcome, session::Request::Results][self.below(2)](place)
                 )
             }
+            4 if self.flip() => self.about_records().into(),
             4 => Request::Session(session::Request::Certificate(self.number())),
             5 => Request::In(
                 self.number().into(),
@@ -306,6 +307,18 @@ impl<'a> Arbitrary<'a> {
             2 => avss::Topic::Fragments(Slot::Book(book), self.parties()).into(),
             3 => avss::Topic::Carried(book, self.party()).into(),
             _ => Topic::Opening { batch, hop: Hop::First, data: self.flip() },
+        }
+    }
+
+    fn about_records(&mut self) -> records::Request {
+        let bucket = records::Bucket::of(self.identity.roster.id(), &self.name());
+        let spot = records::Spot { bucket, id: self.digest(), index: self.number() as u32 };
+        match self.below(5) {
+            0 => records::Request::News(records::Lane::Books, self.number()),
+            1 => records::Request::News(records::Lane::Rest, self.number()),
+            2 => records::Request::Summary(bucket),
+            3 => records::Request::Listing(spot),
+            _ => records::Request::Piece(spot),
         }
     }
 

@@ -181,6 +181,7 @@ impl Conduct for Liar {
             let bytes = whole(&Message::Ask(Vec::new(), Vec::new()));
             self.host.engine.handle(clock, disk, Input::Message { from, bytes });
         }
+        self.host.engine.vouch_for_inputs(clock, disk);
         let served = if on { self.forestall(clock, disk) } else { Vec::new() };
         let mut effects = self.host.engine.turn(clock, disk, &self.host.links);
         // A slanderer that is then cheated has an engine that doubts itself, and falls silent.

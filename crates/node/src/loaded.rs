@@ -3,7 +3,7 @@
 use crate::api::{Alerts, Contribution, Overview, ResultSummary, RosterFile, Warning};
 use serde::{Deserialize, Serialize};
 use std::{
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::AtomicBool},
     time::Instant,
 };
 use tidewater_program::Status;
@@ -47,6 +47,10 @@ pub(crate) struct Recent {
     pub reporting: Mutex<()>,
     /// Held while positions are taken from a book, which may then be erased.
     pub positions: Mutex<()>,
+    /// Whether an older result's positions may have come since the records were last looked over.
+    pub has_new_positions: AtomicBool,
+    /// Held while the orders' records are made.
+    pub sealing_orders: tokio::sync::Mutex<()>,
 }
 
 /// A result in brief.

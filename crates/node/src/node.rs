@@ -115,6 +115,7 @@ impl Node {
         runtime.spawn(crate::results::keep(hub.clone()));
         runtime.spawn(crate::results::discard_old(hub.clone()));
         runtime.spawn(upgrade::interrupted::tend(hub.clone()));
+        runtime.spawn(crate::records::keep(hub.clone()));
         runtime.spawn(scrub::keep(hub.clone()));
 
         let changes = hub.changes.clone();

@@ -20,6 +20,8 @@ pub(crate) async fn submit(
     let view = hub.view();
     let plan = view.plans.get(session);
     let is_reported = plan.is_some_and(|(_, plan)| is_clearing(plan.declarations()));
+    // A repeat after the result gives a report the positions that a lost disk took.
+    let is_reported = is_reported || view.result(session).is_some();
     let copy = (is_reported && hub.config.keep_positions).then(|| offer.figures.clone());
     let (roster, revision) = (offer.roster, offer.revision);
     let command = Command::Submit { session: session.to_owned(), offer };

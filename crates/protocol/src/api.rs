@@ -6,6 +6,7 @@ use crate::{
     decisions::{self, Decision, Subject},
     filers::{FilerReceipt, Upload},
     membership,
+    records::{Content, Sealer, Tagged},
 };
 use bytes::Bytes;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -59,6 +60,14 @@ pub enum Input {
     Expire(Place),
     /// The bank wants to read the proposal with this digest, which some member has approved.
     Seek(Digest),
+    /// The roster that the bank has approved to follow this one.
+    Successor(Arc<Roster>),
+    /// What seals the bank's records. It comes before any event from the log.
+    Sealer(Arc<dyn Sealer>),
+    /// One of the bank's records is to hold this, or else is to be discarded.
+    Keep(Tagged, Option<Box<Content>>),
+    /// One of them has been opened after a lost disk.
+    Recovered(Box<Content>),
     /// What this party can spare for a session.
     Means(Means),
     /// A filer's packets, which are synced to disk. After a start the driver offers all that it still

@@ -51,6 +51,7 @@ pub mod membership;
 mod message;
 pub mod online;
 pub mod preprocessing;
+pub mod records;
 mod rejected;
 mod results;
 mod rulebook;

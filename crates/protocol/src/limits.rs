@@ -200,6 +200,10 @@ pub struct Tuning {
     pub stripe_entries: usize,
     /// The filers' receipts that are gathered at once.
     pub receipts_at_once: usize,
+    /// The most bytes of one bank's records that a party holds.
+    pub record_bytes: u64,
+    /// A record travels in pieces of this many bytes. No party takes a longer one.
+    pub piece_bytes: usize,
 }
 
 impl Default for Tuning {
@@ -217,6 +221,8 @@ impl Default for Tuning {
             regained_at_once: 16,
             stripe_entries: 1 << 15,
             receipts_at_once: 64,
+            record_bytes: 1 << 30,
+            piece_bytes: 1 << 20,
         }
     }
 }
@@ -334,6 +340,8 @@ impl Limits {
                 regained_at_once: 4,
                 stripe_entries: 128,
                 receipts_at_once: 4,
+                record_bytes: 128 << 10,
+                piece_bytes: 1 << 10,
                 ..Tuning::default()
             },
             ..Self::default()

@@ -2,7 +2,7 @@
 
 use crate::{
     Batch, Limits, SessionId, Urgency, archive::Place, avss, dispersal, filers, membership,
-    preprocessing, session,
+    preprocessing, records, session,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,8 @@ pub enum Request {
     Inheritance,
     /// A signature for a filer.
     Filers(filers::Request),
+    /// Something about the records that members hold for each other.
+    Records(records::Request),
 }
 
 /// Something within a session, by the protocol that serves it.
@@ -50,7 +52,7 @@ pub enum Topic {
     },
 }
 
-delegate!(Request: Session(session::Request), Membership(membership::Request), Filers(filers::Request));
+delegate!(Request: Session(session::Request), Membership(membership::Request), Filers(filers::Request), Records(records::Request));
 delegate!(Topic: Avss(avss::Topic), Dispersal(dispersal::Topic), Preprocessing(preprocessing::Topic));
 
 impl Request {
@@ -59,6 +61,7 @@ impl Request {
         let is_bulk = match self {
             Self::In(_, Topic::Avss(topic)) => return topic.urgency(),
             Self::Session(request) => request.is_bulk(),
+            Self::Records(request) => request.is_bulk(),
             Self::In(_, Topic::Dispersal(_)) | Self::Membership(membership::Request::State) => true,
             Self::In(_, Topic::Preprocessing(topic)) => topic.is_bulk(),
             Self::In(_, Topic::Opening { .. })
@@ -83,7 +86,7 @@ impl Request {
     pub(crate) fn is_speculative(&self) -> bool {
         matches!(self, Self::In(_, Topic::Avss(topic)) if topic.slot().is_some())
             || matches!(self, Self::In(_, Topic::Preprocessing(preprocessing::Topic::Draft(_))))
-            || matches!(self, Self::Session(session::Request::ReceiptCopy(_)))
+            || matches!(self, Self::Records(_))
     }
 
     /// How often the wait before a repeat may double. Bulk answers may have to be dealt again, which
@@ -98,10 +101,6 @@ impl Request {
             Self::In(id, Topic::Avss(topic)) => Self::In(*id, topic.class().into()),
             Self::Session(session::Request::Horizon(place)) => {
                 session::Request::Horizon(Place { sequence: 0, ..*place }).into()
-            }
-            Self::Session(session::Request::OwnReceipt { session, .. }) => {
-                let (session, input) = (session.clone(), Default::default());
-                session::Request::OwnReceipt { session, input }.into()
             }
             // The whole outcome is read for any stripe, and an honest peer asks for only one.
             Self::Session(session::Request::Stripe { place, .. }) => {

@@ -89,6 +89,8 @@ pub enum Missing {
     FilersShares,
     /// Fragments of blobs that it vouched for.
     Fragments,
+    /// The records that members hold for each other.
+    Records,
 }
 
 impl Lack {

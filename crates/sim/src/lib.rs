@@ -18,6 +18,7 @@ mod node;
 mod plot;
 mod program;
 mod scenario;
+mod seal;
 mod spool;
 mod uplink;
 mod world;

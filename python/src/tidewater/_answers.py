@@ -8,17 +8,18 @@ from ._errors import TidewaterError
 
 _SESSION, _RESULT = "/v1/sessions/[^/]+", "/v1/results/[^/]+"
 
-NOTHING = f"DELETE .*|POST {_SESSION}/(cutoff|extend|cancel|abandon)"
+NOTHING = f"DELETE .*|POST /v1/records|POST {_SESSION}/(cutoff|extend|cancel|abandon)"
 """The requests that get 204. All others get 200."""
 
 FILES = {
+    "GET /v1/records/[^/]+": "application/octet-stream",
     rf"GET {_RESULT}/(tables/[^/]+|report\.csv)": "text/csv",
     rf"GET {_RESULT}/report\.xlsx": "application/vnd.openxmlformats",
     f"GET {_RESULT}/(columns|evidence|report)": "application/json",
 }
 """The media types of the answers that are no JSON, or too large to parse twice."""
 
-LISTS = "GET /v1/(schedules|results|tokens|audit)"
+LISTS = "GET /v1/(schedules|results|records|tokens|audit)"
 
 FIELDS = {
     "GET /v1/status": {"readiness"},

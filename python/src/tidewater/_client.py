@@ -355,11 +355,14 @@ class Client:
         return dict(answer) if answer["id"] == saved["id"] else None
 
     def receipt(self, session: str, *, proof: StrPath | None = None) -> Json:
-        """The receipt of the book that counts. `proof` is a file for what ties it to that book."""
+        """The receipt of the book that counts. `proof` is a file for what ties it to that book.
+
+        If a lost disk and a change of roster took the receipt, this is the result's certificate.
+        """
         while True:
             own = self.own_book(session)
             if (book := own["counted"] or own.get("interrupted")) is None:
-                raise RefusedError("not-found", own["note"])
+                return self._certificate_for(session, own, proof)
             receipt = dict(book["receipt"])
             if proof is None:
                 return receipt
@@ -368,6 +371,13 @@ class Client:
             if json.loads(content)["receipt"]["statement"] == receipt["statement"]:
                 save(proof, content, private=True)
                 return receipt
+
+    def _certificate_for(self, session: str, own: Json, proof: StrPath | None) -> Json:
+        if not own["counts"] or all(it["name"] != session for it in self.results()):
+            raise RefusedError("not-found", own["note"])
+        if proof is not None:
+            save(proof, self._line.fetch("GET", f"{_session(session)}/proof"), private=True)
+        return dict(self._line.ask("GET", f"{_result(session)}/certificate"))
 
     def own_book(self, session: str) -> Json:
         """Which of this bank's books counts, and what became of a later one."""

@@ -7,7 +7,7 @@ use std::{
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
-use tidewater_base::{Committee, Disk, DiskError, MemoryDisk};
+use tidewater_base::{Disk, DiskError, MemoryDisk, Roster};
 use tidewater_net::{Event, Network};
 use tidewater_protocol::{
     Limits, Link, Links,
@@ -26,13 +26,14 @@ pub(crate) type Call = Option<Event>;
 pub(crate) fn start_library(
     hub: &Arc<Hub>,
     network: Network,
-    committee: Committee,
+    roster: Arc<Roster>,
     readers: Readers,
     calls: mpsc::Receiver<Call>,
 ) -> Result<JoinHandle<Option<()>>, Error> {
     let archive = hub.archive.clone();
     spawn("library", hub, move || -> Result<(), DiskError> {
-        let mut library = Library::new(committee, Limits::default(), readers);
+        let committee = roster.committee();
+        let mut library = Library::new(roster, Limits::default(), readers);
         let mut links = Links { peers: vec![Link::default(); committee.n], ..Links::default() };
         let (start, mut patience) = (Instant::now(), POLL);
         loop {

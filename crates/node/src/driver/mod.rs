@@ -90,6 +90,7 @@ impl RunningRoster {
         uploads.into_iter().for_each(|upload| service.tell(Input::Upload(upload.into())));
         service.tell(Input::Past(past::terms(hub, &service.identity, service.has_left)?));
         service.tell(Input::Lineage(past::lineage(hub)?));
+        service.tell(Input::Sealer(hub.sealer.clone()));
         if let Part::Left(leavers) = part {
             service.tell(Input::Left(leavers));
         }

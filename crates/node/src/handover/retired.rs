@@ -65,8 +65,7 @@ impl Retired {
         if !asks {
             network.retire();
         }
-        let start =
-            || start_library(hub, network.clone(), roster.committee(), readers.clone(), calls);
+        let start = || start_library(hub, network.clone(), roster.clone(), readers.clone(), calls);
         let thread = (!readers.is_empty()).then(start).transpose()?;
         let _library = thread.map(|thread| RunningLibrary(library, Some(thread)));
         Ok(Some(Self { network, news, asks, readers, _library }))

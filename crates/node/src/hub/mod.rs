@@ -16,6 +16,7 @@ use crate::{
     loaded::Recent,
     mandate::Changes,
     means,
+    sealer::AgeSealer,
     standing::{OrdersView, store},
 };
 use std::{
@@ -37,6 +38,7 @@ pub(crate) struct Hub {
     pub changing_tokens: tokio::sync::Mutex<()>,
     /// Held from reading the orders until a change of one is posted.
     pub ordering: tokio::sync::Mutex<()>,
+    pub sealer: Arc<AgeSealer>,
     writing: Mutex<()>,
     view: watch::Sender<View>,
     /// Set once, when the node must stop.
@@ -62,8 +64,10 @@ impl Hub {
         let end = watch::Sender::new(None);
         let ending = end.clone();
         let on_failure = move |cause: DiskError| end_with(&ending, Err(cause.into()));
+        let config = folder.config()?;
         Ok(Self {
-            config: folder.config()?,
+            sealer: AgeSealer::new(&folder, &config)?.into(),
+            config,
             audit: AuditLog::new(&folder),
             changes: Changes::new(archive.clone(), on_failure).into(),
             recent: Recent::default(),

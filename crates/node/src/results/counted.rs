@@ -5,6 +5,7 @@ use crate::{
     api::{Problem, ResultSummary},
     hub::Hub,
 };
+use tidewater_base::Digest;
 use tidewater_protocol::{
     Label,
     archive::{OPENINGS, Opening},
@@ -12,6 +13,8 @@ use tidewater_protocol::{
 
 /// The input of this bank's that counts.
 pub(crate) struct Counted {
+    /// Its digest.
+    pub input: Digest,
     /// What opens its commitment, unless this disk has lost that.
     pub opening: Option<Opening>,
 }
@@ -28,7 +31,7 @@ impl Counted {
         let party = signers.and_then(|all| all.cards().iter().position(|card| card.name == bank));
         let input = party.and_then(|party| *certificate.statement.inputs.get(party)?);
         let opening = |input| hub.transact(|disk| OPENINGS.salvage(disk, &input));
-        input.map(|input| Ok(Self { opening: opening(input)? })).transpose()
+        input.map(|input| Ok(Self { input, opening: opening(input)? })).transpose()
     }
 
     /// Whether the input is known to have these figures.

@@ -8,12 +8,15 @@ mod member;
 mod noted;
 mod notes;
 mod own;
+pub(crate) mod positions;
 mod read;
+mod recovered;
 mod showing;
 mod warnings;
 
 pub(crate) use self::{
     brief::{brief, night_before},
+    counted::Counted,
     cutoffs::cutoff,
     expiry::{CONFIRMED, discard_old},
     member::COMPARED_WITH,

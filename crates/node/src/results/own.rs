@@ -6,12 +6,14 @@
 use super::{
     counted::Counted,
     read::{has_expired, load},
+    recovered::{self, RECOVERED},
 };
 use crate::{
     api::{Problem, ResultSummary},
     hub::Hub,
 };
 use serde::{Deserialize, Serialize};
+use std::sync::atomic::Ordering::Relaxed;
 use tidewater_base::{Digest, Table};
 use tidewater_program::{Status, nets_plain_amounts};
 use tidewater_protocol::name_digest;
@@ -44,7 +46,10 @@ pub(crate) fn keep_book(
         if !BOOKS.contains(disk, &key) {
             BOOKS.put(disk, &key, figures);
         }
-    })
+    })?;
+    // After a lost disk, the book may come again once its result is here.
+    hub.recent.has_new_positions.fetch_or(hub.view().result(session).is_some(), Relaxed);
+    Ok(())
 }
 
 /// Erases the books of sessions that have ended, once any positions are saved or the node `has_given_up`.
@@ -69,7 +74,7 @@ pub(super) fn settle_books(hub: &Hub, has_given_up: bool) -> Result<(), Problem>
     Ok(())
 }
 
-/// What is known of the positions in a result. It takes them from a copy of the book, if one is here.
+/// What is known of the positions in a result. It takes them from a copy of the book, or from the bank's records.
 pub(super) fn positions(hub: &Hub, summary: &ResultSummary) -> Result<Own, Problem> {
     let _alone = hub.recent.positions.lock().expect("the lock is not poisoned");
     let index = &summary.index;
@@ -88,6 +93,14 @@ pub(super) fn positions(hub: &Hub, summary: &ResultSummary) -> Result<Own, Probl
     {
         own = Own { positions, was_damaged: false };
         hub.transact(|disk| POSITIONS.put(disk, index, &own))?;
+    }
+    let used = recovered::add_to(hub, summary, &mut own.positions)?;
+    if !used.is_empty() {
+        own.was_damaged = false;
+        hub.transact(|disk| {
+            POSITIONS.put(disk, index, &own);
+            used.iter().for_each(|key| RECOVERED.remove(disk, key));
+        })?;
     }
     Ok(own)
 }

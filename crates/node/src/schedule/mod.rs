@@ -14,7 +14,7 @@ mod status;
 mod unrun;
 
 pub(crate) use baseline::job_of;
-pub(crate) use orders::set;
+pub(crate) use orders::{save, set};
 
 use crate::{
     api::Scheduled,

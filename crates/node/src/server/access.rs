@@ -42,7 +42,7 @@ fn needs(method: &Method, route: &str) -> Option<&'static [Right]> {
     Some(match parts[..] {
         [] | ["metrics"] | ["v1", "status"] => return None,
         ["v1", "sessions" | "tonight", _] if reads => return None,
-        ["v1", "tokens", ..] => &[],
+        ["v1", "tokens" | "records", ..] => &[],
         // A proof has the terms, and tells whether a guess at the book is right.
         ["v1", "sessions", _, "proof"] => &[Read],
         // Not even a report shows a `read` token every figure of every kind of book.

@@ -226,7 +226,7 @@ pub(super) async fn own_book(
     OwnBooks::of(&hub, &name).await?.describe(&hub.view(), &name).map(Json)
 }
 
-/// Give what shows that the receipt of the book that counts is for that book.
+/// Give what shows that the receipt and the certificate are for the book that counts.
 #[utoipa::path(get, path = "/v1/sessions/{name}/proof", params(("name" = String, Path)),
     responses((status = OK, body = BookProof, description = "It is as secret as the book.")))]
 pub(super) async fn proof(
@@ -235,15 +235,27 @@ pub(super) async fn proof(
 ) -> Result<Response, Problem> {
     let own = OwnBooks::of(&hub, &name).await?.describe(&hub.view(), &name)?;
     let receipt = own.counted.or(own.interrupted).and_then(|counted| counted.receipt);
-    let receipt = receipt.ok_or_else(|| Problem::new(Code::NotFound, own.note))?;
     blocking(move || {
-        let none = format!("this node keeps no proof for {name:?}");
-        let claim = &receipt.statement;
-        let kept = hub.transact(|disk| OPENINGS.salvage(disk, &claim.input))?;
-        let kept = kept.zip(proposals::stored(&hub, claim.proposal)?);
-        let (Opening { posting, salt, .. }, proposal) =
-            kept.ok_or_else(|| Problem::new(Code::NotFound, none))?;
-        Ok(json(&BookProof { format: FORMAT, receipt, posting, salt, proposal }))
+        let result = hub.view().result(&name).cloned();
+        let counted =
+            result.as_ref().map(|it| results::Counted::in_result(&hub, it)).transpose()?.flatten();
+        let claim = receipt.as_ref().map(|it| &it.statement);
+        let input = claim.map(|it| it.input).or(counted.as_ref().map(|it| it.input));
+        let input = input.ok_or_else(|| Problem::new(Code::NotFound, own.note))?;
+        // A correction and the result may both have come since the receipt was read.
+        let result = result.filter(|_| counted.is_some_and(|it| it.input == input));
+        let certificate = result.map(|it| results::certificate(&hub, &it)).transpose()?.flatten();
+        let terms =
+            certificate.as_ref().map(|it| it.statement.proposal).or(claim.map(|it| it.proposal));
+        let proposal = terms.map(|it| proposals::stored(&hub, it)).transpose()?.flatten();
+        let none = |advice| {
+            Problem::new(Code::NotFound, format!("this node keeps no proof for {name:?}{advice}"))
+        };
+        let proposal = proposal.ok_or_else(|| none(""))?;
+        let Opening { posting, salt, .. } = (hub
+            .transact(|disk| OPENINGS.salvage(disk, &input))?)
+        .ok_or_else(|| none("; after a lost disk, `tidewater recover` brings it back"))?;
+        Ok(json(&BookProof { format: FORMAT, receipt, certificate, posting, salt, proposal }))
     })
     .await
 }

@@ -8,6 +8,7 @@ mod description;
 mod layouts;
 mod metrics;
 mod readers;
+mod records;
 mod reports;
 mod results;
 mod schedule;
@@ -93,6 +94,8 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(results::certificate))
         .routes(routes!(results::evidence))
         .routes(routes!(results::private))
+        .routes(routes!(records::records, records::restore))
+        .routes(routes!(records::record))
         .routes(routes!(status::rosters, status::hand_over))
         .routes(routes!(access::tokens, access::new_token))
         .routes(routes!(access::revoke_token))

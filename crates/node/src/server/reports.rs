@@ -1,7 +1,7 @@
 //! Endpoints that give the member's report.
 
 use super::{description::FileBytes, wire::json};
-use crate::{api::*, hub::Hub, results};
+use crate::{api::*, hub::Hub, records, results};
 use axum::{
     extract::{Path, Query, State},
     http::header::CONTENT_TYPE,
@@ -20,6 +20,7 @@ pub(super) async fn report(
     Path(name): Path<String>,
     Query(wanted): Query<Selection>,
 ) -> Result<Response, Problem> {
+    records::secure_positions(&hub, &name).await;
     results::with(&hub, &name, move |hub, summary| {
         Ok(json(&results::choose(hub, summary, &wanted)?.into_report()))
     })
@@ -35,6 +36,7 @@ pub(super) async fn report_csv(
     Path(name): Path<String>,
     Query(wanted): Query<Selection>,
 ) -> Result<Response, Problem> {
+    records::secure_positions(&hub, &name).await;
     results::with(&hub, &name, move |hub, summary| {
         let chosen = results::choose(hub, summary, &wanted)?;
         // A bare header would pass for a night without breaches.
@@ -76,6 +78,7 @@ pub(super) async fn workbook(
     Path(name): Path<String>,
     Query(wanted): Query<Selection>,
 ) -> Result<Response, Problem> {
+    records::secure_positions(&hub, &name).await;
     results::with(&hub, &name, move |hub, summary| {
         let wanted = Selection { show: wanted.show.or(Some(Show::All)), ..wanted };
         let chosen = results::choose(hub, summary.clone(), &wanted)?;

@@ -45,8 +45,8 @@ pub(super) fn require_own_rows(loaded: &Loaded) -> Result<(), Problem> {
     if !loaded.record.needs_key {
         return Ok(());
     }
-    let cause = "this result's private tables need the key that the bank had on that day. Put it \
-        back in keys/ from a backup, and restart the node";
+    let cause = "this result's private tables need the key that the bank had on that day. Run \
+        `tidewater recover`, or put that key back in keys/ and restart the node";
     Err(Problem::new(Code::Conflict, cause))
 }
 

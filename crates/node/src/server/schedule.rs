@@ -106,6 +106,7 @@ pub(super) async fn set_schedule(
     if let Some(earlier) = earlier {
         replace_early_approvals(&hub, earlier, order.clone()).await?;
     }
+    crate::records::secure_order(&hub, &order, wait).await?;
     let view = hub.view();
     let new = order.clone();
     let may_read = mandate::has_any(&[Right::Read]);

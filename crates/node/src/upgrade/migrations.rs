@@ -32,6 +32,7 @@ const MIGRATIONS: &[(RangeInclusive<u32>, Migration)] = &[
     (2..=4, give_books_revision_zero),
     (3..=4, list_known_filers),
     (1..=4, super::orders::make_documents),
+    (4..=4, |_, disk| super::copies::make_records(disk)),
 ];
 
 /// A fault of the disk needs no `Err`: it fails the disk, and so the upgrade.

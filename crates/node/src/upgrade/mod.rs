@@ -12,6 +12,7 @@
 mod access;
 mod check;
 mod convert;
+mod copies;
 mod first;
 mod guard;
 pub(crate) mod interrupted;

@@ -53,8 +53,7 @@ fn a_bank_that_is_away_across_a_handover_keeps_its_receipt_and_gets_its_result()
     assert!(away.table("missed", "own").ends_with("bank-003,2\n"));
     assert_eq!(away.client().evidence("missed").unwrap().verify().unwrap().id(), old.id());
     assert_eq!(away.client().submissions("missed").unwrap(), receipts[3..]);
-    let keys = away.folder.path().join("keys");
-    eventually("the old key's erasure", || fs::read_dir(&keys).unwrap().count() == 1);
+    eventually("the old key's erasure", || away.key_files().len() == 1);
 }
 
 #[test]
@@ -196,7 +195,7 @@ fn private_tables_are_refused_without_the_key_of_their_day_and_come_back_with_it
     assert!(other.private_proof("monday").unwrap().holds(&first, &verdict));
 
     let bank = &mut consortium.banks[0];
-    eventually("the old key's erasure", || fs::read_dir(&keys).unwrap().count() == 1);
+    eventually("the old key's erasure", || bank.key_files().len() == 1);
     bank.stop();
     fs::remove_dir_all(bank.folder.data_path()).unwrap();
     bank.start();
@@ -207,10 +206,10 @@ fn private_tables_are_refused_without_the_key_of_their_day_and_come_back_with_it
 
     bank.stop();
     // A secret store gives it back under a name of its own.
-    let old = fs::read_dir(&backup).unwrap().next().unwrap().unwrap().path();
+    let old = key_files(&backup).remove(0);
     fs::rename(old, keys.join("from-the-vault.key")).unwrap();
     bank.start();
-    eventually("the old key's erasure", || fs::read_dir(&keys).unwrap().count() == 1);
+    eventually("the old key's erasure", || bank.key_files().len() == 1);
     bank.stop();
     bank.start();
     bank.ready();

@@ -30,7 +30,7 @@ fn results(bank: &Bank) -> Vec<String> {
 }
 
 fn keys(bank: &Bank) -> usize {
-    fs::read_dir(bank.folder.path().join("keys")).unwrap().count()
+    bank.key_files().len()
 }
 
 impl Bank {
@@ -372,7 +372,7 @@ fn a_backup_from_before_two_rotations_needs_no_history() {
     consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
     let backup = consortium.banks[0].back_up();
     let folder = consortium.banks[0].folder.path().to_owned();
-    let old_key = fs::read_dir(folder.join("keys")).unwrap().next().unwrap().unwrap().path();
+    let old_key = consortium.banks[0].key_files().remove(0);
     let secret = fs::read(&old_key).unwrap();
     let mode = fs::metadata(&old_key).unwrap().permissions();
     consortium.rotate(0);

@@ -64,6 +64,12 @@ pub fn copy_folder(from: &Path, to: &Path) {
     run(Command::new("cp").arg("-a").args([from, to]));
 }
 
+/// The files of a node's own keys in a copy of `keys/`.
+pub fn key_files(keys: &Path) -> Vec<std::path::PathBuf> {
+    let paths = std::fs::read_dir(keys).unwrap().map(|file| file.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|it| it == "key")).collect()
+}
+
 pub struct Bank {
     pub folder: Folder,
     pub node: Option<Node>,
@@ -129,6 +135,11 @@ impl Bank {
     /// A client whose books and decisions have this revision.
     pub fn numbered(&self, revision: u64) -> Client {
         self.client().with_revision(tidewater_base::Revision::new(revision).unwrap())
+    }
+
+    /// The files of its node's keys.
+    pub fn key_files(&self) -> Vec<std::path::PathBuf> {
+        key_files(&self.folder.path().join("keys"))
     }
 
     pub fn ready(&self) {

@@ -125,7 +125,7 @@ fn a_retired_key_that_cannot_be_erased_stops_no_node() {
     consortium.banks[0].start();
     consortium.banks[0].ready();
     consortium.night(&clearing("tuesday", CATALOGUE), "acme-fx,1\n");
-    assert_eq!(fs::read_dir(keys).unwrap().count(), 2, "the retired key is still there");
+    assert_eq!(consortium.banks[0].key_files().len(), 2, "the retired key is still there");
 }
 
 /// What Kubernetes does to a volume, with `fsGroup`, at each mount.
@@ -236,7 +236,7 @@ fn a_standby_that_starts_beside_its_bank_is_told_that_the_key_is_in_use() {
     let bank = &consortium.banks[1];
     assert_eq!(bank.client().status().unwrap().twin_seen_by, [""; 0]);
     let mut standby = Bank::create(&consortium.root, "standby");
-    for path in paths_under(&bank.folder.path().join("keys")).iter().filter(|it| it.is_file()) {
+    for path in bank.key_files() {
         fs::copy(path, standby.folder.path().join("keys/copy.key")).unwrap();
     }
     standby.folder.set_roster(&consortium.roster).unwrap();

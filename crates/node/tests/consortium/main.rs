@@ -31,6 +31,7 @@ mod orders_status;
 mod page;
 mod page_report;
 mod receipts_kept;
+mod records;
 mod releases;
 mod reports;
 mod reports_gaps;

@@ -9,15 +9,14 @@ use tidewater_base::{Disk, Party};
 use tidewater_node::{Hooks, api::Readiness};
 use tidewater_protocol::{
     Clock, Command, Conduct, Effects, Engine, Input, Links, Message, Receipt, Refusal, Reply,
-    Request,
-    session::Request::{self as Asked, OwnReceipt, ReceiptCopy, Versions},
+    Request, records, session,
 };
 
 pub fn receipt(bank: &Bank, night: &str) -> Option<Receipt> {
     bank.client().own_book(night).ok()?.counted?.receipt
 }
 
-fn lose_disk(bank: &mut Bank) {
+pub fn lose_disk(bank: &mut Bank) {
     if bank.node.is_some() {
         bank.stop();
     }
@@ -89,7 +88,7 @@ fn a_receipt_from_before_an_upgrade_outlasts_a_disk_that_is_lost_after_it() {
 /// An engine whose requests of some kinds are slow, until it is told otherwise.
 struct Slow {
     engine: Engine,
-    kinds: fn(&Asked) -> bool,
+    kinds: fn(&Request) -> bool,
     is_slow: Arc<AtomicBool>,
     held: Vec<(Party, Message)>,
 }
@@ -107,10 +106,7 @@ impl Conduct for Slow {
         let mut effects = self.engine.turn(clock, disk, links);
         for (to, message) in &mut effects.sends {
             if let Message::Ask(asks, _) = message {
-                let slow = asks.extract_if(
-                    ..,
-                    |(_, it)| matches!(it, Request::Session(it) if (self.kinds)(it)),
-                );
+                let slow = asks.extract_if(.., |(_, it)| (self.kinds)(it));
                 self.held.push((*to, Message::Ask(slow.collect(), Vec::new())));
             }
         }
@@ -133,44 +129,54 @@ fn a_node_has_not_caught_up_while_it_fetches_what_gives_receipts_back() {
         if has_changed {
             consortium.rotate(0);
         }
-        catches_up_only_after(&mut consortium.banks[3], |it| {
-            matches!(it, Versions(_) | ReceiptCopy(_))
-        });
+        catches_up_only_after(&mut consortium.banks[3], is_for_a_summary);
+        catches_up_only_after(&mut consortium.banks[3], is_for_a_piece);
     }
 }
 
 #[test]
-fn a_node_waits_for_its_only_old_peer_unless_that_is_dead() {
+fn a_bank_whose_old_peers_have_all_but_gone_gets_its_receipt_from_the_newcomers() {
     let mut consortium = Consortium::found(4);
     consortium.night(&clearing("monday", CATALOGUE), "acme-fx,1\n");
-    let_copies_pass(&consortium, "meanwhile");
+    let before = [0, 1].map(|bank| receipt(&consortium.banks[bank], "monday"));
     consortium.replace(3, "elm");
     consortium.replace(2, "fir");
-    catches_up_only_after(&mut consortium.banks[0], |it| matches!(it, ReceiptCopy(_)));
-    catches_up_only_after(&mut consortium.banks[0], |it| matches!(it, OwnReceipt { .. }));
+    catches_up_only_after(&mut consortium.banks[0], is_for_a_piece);
     lose_disk(&mut consortium.banks[1]);
-    assert!(receipt(&consortium.banks[1], "monday").is_some());
+    assert_eq!([0, 1].map(|bank| receipt(&consortium.banks[bank], "monday")), before);
 
-    // It starts without its copies, and their owner is dead.
+    // It starts without its records, and its only old peer is dead.
     let bank = &mut consortium.banks[0];
-    lose_disk_and_be_slow(bank, |it| matches!(it, OwnReceipt { .. }));
-    eventually("the receipt", || receipt(bank, "meanwhile").is_some());
+    lose_disk_and_be_slow(bank, is_for_a_piece);
+    eventually("the result", || bank.client().table_csv("monday", "cells").is_ok());
+    assert_eq!(receipt(bank, "monday"), None);
     consortium.banks[1].stop();
     consortium.banks[0].stop();
     consortium.banks[0].start();
-    let soon = std::time::Duration::from_secs(40);
-    let status = consortium.banks[0].client().wait_status(Readiness::CaughtUp, soon);
-    assert_eq!(status.unwrap().readiness, Readiness::CaughtUp);
+    consortium.banks[0].ready();
+    assert_eq!(receipt(&consortium.banks[0], "monday"), before[0]);
+}
+
+pub fn is_for_a_receipt(request: &Request) -> bool {
+    matches!(request, Request::Session(session::Request::Receipt { .. }))
+}
+
+fn is_for_a_summary(request: &Request) -> bool {
+    matches!(request, Request::Records(records::Request::Summary(_)))
+}
+
+fn is_for_a_piece(request: &Request) -> bool {
+    matches!(request, Request::Records(records::Request::Piece(_)))
 }
 
 /// Gives the switch that keeps those requests back.
-fn lose_disk_and_be_slow(bank: &mut Bank, kinds: fn(&Asked) -> bool) -> Arc<AtomicBool> {
+fn lose_disk_and_be_slow(bank: &mut Bank, kinds: fn(&Request) -> bool) -> Arc<AtomicBool> {
     bank.stop();
     std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
     start_slow(bank, kinds)
 }
 
-pub fn start_slow(bank: &mut Bank, kinds: fn(&Asked) -> bool) -> Arc<AtomicBool> {
+pub fn start_slow(bank: &mut Bank, kinds: fn(&Request) -> bool) -> Arc<AtomicBool> {
     let is_slow = Arc::new(AtomicBool::new(true));
     let own = is_slow.clone();
     let slow = move |engine, _: &_| -> Box<dyn Conduct + Send> {
@@ -180,7 +186,7 @@ pub fn start_slow(bank: &mut Bank, kinds: fn(&Asked) -> bool) -> Arc<AtomicBool>
     is_slow
 }
 
-fn catches_up_only_after(bank: &mut Bank, kinds: fn(&Asked) -> bool) {
+fn catches_up_only_after(bank: &mut Bank, kinds: fn(&Request) -> bool) {
     let is_slow = lose_disk_and_be_slow(bank, kinds);
     eventually("the result", || bank.client().table_csv("monday", "cells").is_ok());
     let status = bank.client().wait_status(Readiness::CaughtUp, std::time::Duration::from_secs(3));

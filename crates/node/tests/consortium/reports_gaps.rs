@@ -113,7 +113,7 @@ fn a_private_alert_is_unknown_until_the_key_of_its_day_is_back() {
     copy_folder(&keys, &old_keys);
     consortium.rotate(0);
     let bank = &mut consortium.banks[0];
-    eventually("the old key's erasure", || std::fs::read_dir(&keys).unwrap().count() == 1);
+    eventually("the old key's erasure", || bank.key_files().len() == 1);
     bank.stop();
     std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
     bank.start();
@@ -126,7 +126,7 @@ fn a_private_alert_is_unknown_until_the_key_of_its_day_is_back() {
     assert_eq!(code(bank.client().workbook("night", &Selection::default())), Code::Conflict);
 
     bank.stop();
-    let old = std::fs::read_dir(&old_keys).unwrap().next().unwrap().unwrap().path();
+    let old = key_files(&old_keys).remove(0);
     std::fs::rename(old, keys.join("old.key")).unwrap();
     bank.start();
     eventually("the alert", || counts(bank) == Some((vec![1], false)));

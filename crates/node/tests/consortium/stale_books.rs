@@ -1,8 +1,10 @@
 //! What a node says of its books while it cannot know which one counts.
 
-use crate::{harness::*, receipts_kept::start_slow};
+use crate::{
+    harness::*,
+    receipts_kept::{is_for_a_receipt, start_slow},
+};
 use tidewater_node::{ClientError, Config, api::*};
-use tidewater_protocol::session::Request;
 
 /// Its peers' links are thin, so that it takes commands long before the result is there.
 #[test]
@@ -75,7 +77,7 @@ fn stop_in_a_correction() -> Consortium {
     consortium.running().for_each(|bank| drop(bank.file("night", "acme-fx,100\n")));
     let bank = &mut consortium.banks[0];
     bank.stop();
-    start_slow(bank, |it| matches!(it, Request::Receipt { .. }));
+    start_slow(bank, is_for_a_receipt);
     bank.ready();
     assert_eq!(submit(bank, 2, 900).unwrap(), 2);
     eventually("its acceptance", || bank.client().own_book("night").unwrap().counted.is_none());
@@ -99,7 +101,7 @@ fn a_correction_that_counts_without_a_receipt_is_named_after_a_change_of_roster(
     consortium.finish("night");
     consortium.rotate(1);
     let bank = &mut consortium.banks[0];
-    start_slow(bank, |it| matches!(it, Request::Receipt { .. } | Request::LostReceipt(_)));
+    start_slow(bank, is_for_a_receipt);
     let (bank, roster) = (&*bank, consortium.roster.id());
     eventually("the new roster", || bank.client().status().is_ok_and(|it| it.roster == roster));
     bank.ready();

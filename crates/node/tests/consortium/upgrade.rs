@@ -407,8 +407,7 @@ fn members_that_stopped_at_different_points_of_a_handover_end_on_one_roster() {
         consortium.banks[3].folder.roster().unwrap().id(),
         new.upgraded(Upgrade { from: 1, to: RELEASE }).id()
     );
-    let keys = consortium.banks[1].folder.path().join("keys");
-    eventually("the old key's erasure", || fs::read_dir(&keys).unwrap().count() == 1);
+    eventually("the old key's erasure", || consortium.banks[1].key_files().len() == 1);
 }
 
 /// Birch never saved the succession here, so only alder knows of a change that the others lose.

@@ -476,10 +476,12 @@ impl Inbox {
     }
 }
 
-/// A late ack still lets the others drop a dispersed Δ.
+/// A late ack still lets the others drop a dispersed Δ. One of an input also says that its bank's
+/// [record](crate::records) is stored.
 fn ack(cx: &mut Cx, session: &Session, dealing: &Dealing) {
     let is_needless = dealing.complete && dealing.seeded.contains(cx.me);
-    if !is_needless && !dealing.upheld && session.takes_ack(cx.me, dealing) {
+    let is_recorded = !cx.io.unrecorded.contains(&dealing.digest);
+    if !is_needless && is_recorded && !dealing.upheld && session.takes_ack(cx.me, dealing) {
         cx.motion_on(session, dealing, Motion::Ack(dealing.id));
     }
 }

@@ -2,14 +2,15 @@
 
 use super::{asking::Asking, reputation::Reputation, view::View, waits::Wait};
 use crate::{
-    Clock, Halt, Ledger, Limits, Links, Motion, Offence, Refusal, Reply, Request, Topic, Vote,
+    Clock, Halt, Ledger, Limits, Links, Motion, Offence, Receipt, Refusal, Reply, Request, Topic,
+    Vote,
     decisions::{self, Outbox, OwnDecisions},
     ledger::{Dealing, Session},
 };
 use bytes::Bytes;
 use serde::Serialize;
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     time::Duration,
 };
 use tidewater_base::{Committee, Digest, Disk, Entropy, Identity, Party, PartySet, Seed};
@@ -42,6 +43,12 @@ pub(crate) struct Io {
     trickle: Vec<Bytes>,
     /// The peer that last served a document.
     pub source: Option<Party>,
+    /// Whether it has all the records that a quorum had stored when it started.
+    pub has_records: bool,
+    /// The pending inputs whose banks' records have yet to come. They get no ack.
+    pub unrecorded: BTreeSet<Digest>,
+    /// This bank's receipts that have yet to be made records.
+    pub new_receipts: Vec<Receipt>,
     pub votes: Vec<Vote>,
     pub wake: Option<Duration>,
     /// Once set, nothing more leaves this party.
@@ -100,6 +107,9 @@ impl Io {
             ration_used: 0,
             trickle: Vec::new(),
             source: None,
+            has_records: false,
+            unrecorded: BTreeSet::new(),
+            new_receipts: Vec::new(),
             votes: Vec::new(),
             wake: None,
             halt: None,

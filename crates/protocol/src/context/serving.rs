@@ -140,10 +140,9 @@ impl Serving {
         }
         for (ticket, request) in asks {
             let oversized = match &request {
-                Request::Session(
-                    session::Request::Receipt { session, .. }
-                    | session::Request::OwnReceipt { session, .. },
-                ) => session.len() > MAX_NAME,
+                Request::Session(session::Request::Receipt { session, .. }) => {
+                    session.len() > MAX_NAME
+                }
                 _ => false,
             };
             let waiting = &self.peers[from].waiting;

@@ -146,6 +146,8 @@ waits! {
     Discarded = 60.0;
     /// Between two searches for results that every member has said that it lacks.
     Unkept = 86400.0;
+    /// Between reading two pieces of records for damage.
+    Scrub = 1.0;
 
     // Stalls.
     /// The most of a step's time that lengthens a wait. Members may hang while their links stay up.

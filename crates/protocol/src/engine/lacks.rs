@@ -18,22 +18,17 @@ impl Engine {
         lacks.extend(idle.map(|it| Lack::of(Missing::InputShares, it, PartySet::default())));
         let me = self.shared.identity.me;
         let lacks_seats = self.shared.active && tasks.results.roots.is_fetching(self.ledger(), me);
-        if !tasks.results.is_current(self.ledger()) || self.lacks_receipts() || lacks_seats {
+        if !tasks.results.is_current(self.ledger()) || lacks_seats {
             lacks.push(Lack::general(Missing::Results));
+        }
+        // If the next member lost its disk now, a record could be gone for good.
+        if self.shared.active && !tasks.records.is_current() {
+            lacks.push(Lack::general(Missing::Records));
         }
         if tasks.results.owes_outcome(self.ledger()) {
             lacks.push(Lack::general(Missing::Verdict));
         }
         lacks
-    }
-
-    /// Whether it is still fetching what gives receipts back. If the next member lost its disk now, that
-    /// could be gone for good.
-    fn lacks_receipts(&self) -> bool {
-        let (tasks, committee) = (&self.tasks, self.shared.identity.committee());
-        self.shared.active
-            && (tasks.desk.lost_receipts.lacks_versions(committee, self.ledger(), &tasks.results)
-                || tasks.desk.copies.is_fetching(self.listing(), &self.shared.identity.roster))
     }
 
     /// Whether it lacks what it acked in a session that it does no work for. Receipts may rest on that,

@@ -20,6 +20,7 @@ use crate::{
     inheritance::Heir,
     member::{desk::Desk, filing::Filings, proposals::Proposals},
     membership::{self, Membership, Start},
+    records::Records,
     results::{Results, archive::Listed},
 };
 use bytes::Bytes;
@@ -142,6 +143,7 @@ impl Engine {
             proposals.compile(disk, &limits, terms.proposal, committee.n);
         }
         let results = Results::load(disk, &identity);
+        let records = Records::load(disk, &identity, &limits, &entropy);
         let heir = Heir::new(&identity, disk);
         let start = Start::of(&identity.roster);
         Self {
@@ -159,6 +161,7 @@ impl Engine {
                 heir,
                 desk,
                 results,
+                records,
                 membership: Membership::load(disk),
                 works: BTreeMap::new(),
                 idle: BTreeMap::new(),
@@ -180,6 +183,22 @@ impl Engine {
     #[cfg(feature = "hooks")]
     pub fn deal_unchecked_figures(&mut self) {
         self.tasks.desk.unchecked = true;
+    }
+
+    /// Gives an input that this engine did not deal a record with nothing in it, so that peers ack a liar's forgery.
+    #[cfg(feature = "hooks")]
+    pub fn vouch_for_inputs(&mut self, clock: Clock, disk: &mut dyn Disk) {
+        self.tasks.records.vouch(&mut self.shared.cx(clock, disk, &Links::default()));
+    }
+
+    /// The records that this party holds.
+    pub fn records(&self) -> &Records {
+        &self.tasks.records
+    }
+
+    /// Whether this party has its own records, and the results of this roster that they belong to.
+    pub fn can_recover(&self) -> bool {
+        self.tasks.records.is_current() && !self.tasks.results.is_behind(self.ledger())
     }
 
     /// The limits that it runs with.
@@ -396,10 +415,10 @@ impl Engine {
 
     /// The whole turn of a party that has left.
     fn fetch_last_results(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
-        let Tasks { results, proposals, desk, .. } = &mut self.tasks;
+        let Tasks { results, proposals, records, .. } = &mut self.tasks;
         let cx = &mut self.shared.cx(clock, disk, links);
         results.follow_past(cx, proposals);
-        desk.copies.regain(cx, results);
+        records.fetch(cx);
         let EngineState { io, limits, .. } = &mut self.shared;
         let sends = io.asking.flush(io.reachable, limits.list_len);
         Effects { sends, wake: io.wake.take(), halt: io.halt, ..Effects::default() }
@@ -445,6 +464,7 @@ impl Conduct for Engine {
                     io.quorum_back = clock.now;
                 }
                 io.asking.link_reset(peer);
+                self.tasks.records.link_up(peer);
             }
             Input::Means(means) => self.tasks.desk.set_means(means),
             Input::Past(terms) => self.tasks.results.set_past(disk, terms),
@@ -463,14 +483,35 @@ impl Conduct for Engine {
             Input::Expire(place) if self.shared.active => {
                 let Tasks { results, proposals, .. } = &mut self.tasks;
                 results.expire(disk, &self.shared.ledger, proposals, place);
+                self.tasks.records.review();
             }
             Input::Expire(_) => {}
+            Input::Successor(roster) => self.tasks.records.set_successor(roster),
+            Input::Sealer(sealer) => self.tasks.records.set_sealer(sealer),
+            Input::Keep(record, content) => {
+                let links = Links::default();
+                let cx = &mut self.shared.cx(clock, disk, &links);
+                self.tasks.records.keep(cx, record, content.map(|content| *content));
+            }
+            Input::Recovered(content) => {
+                let (links, Tasks { records, results, proposals, .. }) =
+                    (Links::default(), &mut self.tasks);
+                records.recover(
+                    &mut self.shared.cx(clock, disk, &links),
+                    results,
+                    proposals,
+                    *content,
+                );
+            }
             Input::Upload(upload) => {
                 self.tasks.carriers.entry(upload.book.docket.session).or_default().offer(*upload)
             }
             Input::SeekReceipt { proposal, seat } => self.tasks.receipts.seek(proposal, seat),
             Input::DamagedSeats(session) => self.tasks.results.roots.recheck(disk, &session),
-            Input::Lineage(rosters) => self.tasks.results.roots.set_lineage(rosters),
+            Input::Lineage(rosters) => {
+                self.tasks.records.set_lineage(&rosters);
+                self.tasks.results.roots.set_lineage(rosters);
+            }
             Input::Seek(proposal) => self.tasks.proposals.seek(proposal),
             Input::LinkDown(peer) => {
                 self.lose_link(clock, peer);

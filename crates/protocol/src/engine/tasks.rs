@@ -10,6 +10,7 @@ use crate::{
     ledger::Session,
     member::{desk::Desk, proposals::Proposals},
     membership::{self, Membership, Start},
+    records::Records,
     results::Results,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use tidewater_base::{Digest, Party, codec};
 pub(crate) struct Tasks {
     pub desk: Desk,
     pub results: Results,
+    pub records: Records,
     pub heir: Option<Heir>,
     pub membership: Membership,
     pub works: BTreeMap<SessionId, NightWork>,
@@ -33,6 +35,7 @@ pub(crate) struct Tasks {
 
 impl Tasks {
     pub(super) fn advance(&mut self, cx: &mut Cx) {
+        self.records.fetch(cx);
         self.desk.advance(cx, &mut self.proposals, &self.results);
         for session in cx.ledger.sessions.values() {
             if self.may_work_on(session) {
@@ -81,7 +84,8 @@ impl Tasks {
         self.proposals.follow_sought(cx);
         self.results.advance(cx, &mut self.proposals);
         self.receipts.advance(cx, self.results.delivered());
-        self.membership.advance(cx, &self.results);
+        self.records.make(cx, &mut self.desk, &self.proposals, &self.results);
+        self.membership.advance(cx, &self.results, self.records.is_settled(&self.results));
         self.desk.tidy(cx, &self.results);
         self.sweep(cx);
     }
@@ -143,6 +147,7 @@ impl Tasks {
         match request {
             Request::In(id, topic) => self.serve_in(view, *id, *topic, asker),
             Request::Session(request) => self.results.serve(view, request, asker),
+            Request::Records(request) => self.records.serve(view, *request, asker),
             Request::Filers(request) => Receipts::serve(view, *request),
             Request::Membership(membership::Request::Transfer) => {
                 self.membership.change.as_ref().map(|change| view.sign(change.digest())).into()

@@ -1,9 +1,7 @@
 //! A member's own side of its sessions: what its bank asked for, its books, and its room for them.
 
-pub(crate) mod copies;
 pub(crate) mod desk;
 pub(crate) mod filing;
-pub(crate) mod lost_receipts;
 pub(crate) mod means;
 pub(crate) mod proposals;
 pub(crate) mod room;

@@ -1,13 +1,14 @@
-//! What a member still does for the banks that have left: it gives them the results of their own time, and its copies of their receipts.
+//! What a member still does for the banks that have left: it gives them the results of their own time, and their own records.
 
 use crate::{
     Effects, Limits, Links, Message, Request,
     context::serving::{Serve, Serving},
+    records::{Name, Store, answer_from},
     results::Bygone,
 };
 use bytes::Bytes;
-use std::{collections::BTreeMap, time::Duration};
-use tidewater_base::{Committee, Digest, Disk, Party};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tidewater_base::{Digest, Disk, Party, Roster};
 
 /// The archive is read again after this long, as the member may have fetched or discarded results.
 const STALE: Duration = Duration::from_secs(10);
@@ -17,18 +18,22 @@ pub type Readers = BTreeMap<Party, BTreeMap<Digest, Party>>;
 
 /// Answers under one ended roster. It signs nothing, and rations its answers as an engine does.
 pub struct Library {
+    roster: Arc<Roster>,
     limits: Limits,
     readers: Readers,
     serving: Serving,
     results: Bygone,
+    /// Each reader's own records.
+    records: BTreeMap<Party, Store>,
     read_at: Duration,
 }
 
 impl Library {
     /// Serves each of these parties the results of these rosters, and the others nothing.
-    pub fn new(committee: Committee, limits: Limits, readers: Readers) -> Self {
-        let serving = Serving::new(committee.n);
-        Self { limits, readers, serving, results: Bygone::default(), read_at: Duration::ZERO }
+    pub fn new(roster: Arc<Roster>, limits: Limits, readers: Readers) -> Self {
+        let serving = Serving::new(roster.committee().n);
+        let (results, records, read_at) = Default::default();
+        Self { roster, limits, readers, serving, results, records, read_at }
     }
 
     /// Takes an untrusted message.
@@ -49,11 +54,18 @@ impl Library {
     /// Answers what it can from the archive. The disk must not be committed.
     pub fn turn(&mut self, now: Duration, disk: &mut dyn Disk, links: &Links) -> Effects {
         if now >= self.read_at + STALE {
-            (self.results, self.read_at) = (Bygone::default(), now);
+            (self.results, self.records, self.read_at) = (Bygone::default(), BTreeMap::new(), now);
         }
         let mut effects = Effects::default();
         let serve = |request: &Request, asker: Party, _| match request {
             Request::Session(request) => self.results.serve(disk, &self.readers[&asker], request),
+            // A key that its bank has replaced is given no roster, and so nothing.
+            Request::Records(request) if !self.readers[&asker].is_empty() => {
+                let bank = Name::of_bank(&self.roster.cards()[asker].name);
+                let load = || Store::load_own(disk, bank, &self.limits.tuning);
+                let own = self.records.entry(asker).or_insert_with(load);
+                answer_from(own, disk, &self.limits, *request, 0)
+            }
             _ => Serve::Never,
         };
         self.serving.answer(now, &self.limits, links, &mut effects, serve);

@@ -61,13 +61,14 @@ impl Membership {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
+    pub fn advance(&mut self, cx: &mut Cx, results: &Results, has_records: bool) {
         self.endings.save(cx);
         let own = cx.ledger.handovers.of(cx.me);
         // One that waits for a dead holder must be able to have that replaced.
         if cx.identity.roster.predecessor().is_some()
             && !cx.ledger.caught_up.contains(cx.me)
             && !results.roots.is_fetching(cx.ledger, cx.me)
+            && has_records
             && (results.awaited().is_empty() || own.is_some())
         {
             cx.vote(crate::Vote::CaughtUp);

@@ -51,7 +51,7 @@ impl Member {
         let Self(station, task, results) = self;
         station.bare_turn(bench, |cx| {
             cx.clock.unix = Duration::from_secs(unix_s);
-            task.advance(cx, results);
+            task.advance(cx, results, true);
             cx.io.outbox.due(cx.disk, cx.ledger).into_iter().for_each(|vote| cx.vote(vote));
         });
         station.order(bench);

@@ -4,6 +4,7 @@
 //! those before it. It must then commit their new entries before, and their removals after, the
 //! engine's other changes.
 
+use crate::avss::Posted;
 use crate::{BookPosting, Certificate, Ending, Proposal, Receipt};
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Disk, Key, Party, SECRET_PREFIX, Table};
@@ -30,12 +31,8 @@ pub const NEEDS_KEY: Table<Place, ()> = Table::public("archive/needs-key", 1);
 pub const LISTING: Table<u64, Listed> = Table::public("archive/listing", 1);
 /// What opens the label of each of this bank's dealt inputs, by the input's digest.
 pub const OPENINGS: Table<Digest, Opening> = Table::public("archive/book-opening", 1);
-/// What each other bank gave as its encoded receipt for a result, by its party in that result's roster.
-pub const RECEIPT_COPIES: Table<(Place, u64), Vec<u8>> = Table::public("archive/receipt-copy", 1);
-/// The same until the result is listed, by the digest of the session's name. With each are that name and
-/// the input's digest.
-pub const EARLY_COPIES: Table<(Digest, u64), (String, Digest, Vec<u8>)> =
-    Table::public("archive/early-receipt-copy", 1);
+/// What the log said of this bank's inputs whose receipts a lost disk never left with its peers.
+pub const POSTED: Table<Digest, Posted> = Table::public("archive/posted", 1);
 /// This bank's receipts, by the digests of their inputs.
 pub const REGAINED: Table<Digest, Receipt> = Table::public("archive/receipt", 1);
 /// The sessions that ended before their seals, by the digests of their names.
@@ -153,8 +150,7 @@ tidewater_golden::pin!(
     table(NEEDS_KEY),
     table(LISTING),
     table(OPENINGS),
-    table(RECEIPT_COPIES),
-    table(EARLY_COPIES),
+    table(POSTED),
     table(REGAINED),
     table(ENDED)
 );

@@ -1,11 +1,7 @@
 //! The results of ended rosters, as they are served to a bank that has left.
 
 use super::{chain::Chain, expiry::Horizon};
-use crate::{
-    context::serving::Serve,
-    results::archive::{PROPOSALS, RECEIPT_COPIES},
-    session::Request,
-};
+use crate::{context::serving::Serve, results::archive::PROPOSALS, session::Request};
 use std::collections::BTreeMap;
 use tidewater_base::{Digest, Disk, Party, codec};
 
@@ -44,10 +40,6 @@ impl Bygone {
                 let nothing = Horizon { is_refusal: rosters.is_empty(), ..Horizon::default() };
                 Some(Some(codec::encode(&horizon.unwrap_or(nothing)).into()))
             }
-            Request::ReceiptCopy(place) => rosters.get(&place.roster).map(|bank| {
-                let copy = RECEIPT_COPIES.salvage(disk, &(place, *bank as u64));
-                Some(copy.unwrap_or_default().into())
-            }),
             _ => None,
         };
         match answer {

@@ -11,9 +11,7 @@ use crate::{
     context::{cx::Cx, pursuit::Pursuit},
     member::proposals::Proposals,
     require,
-    results::archive::{
-        CERTIFICATES, OPENINGS, OUTCOMES, OWN_ROWS, PROPOSALS, Place, RECEIPT_COPIES,
-    },
+    results::archive::{CERTIFICATES, OPENINGS, OUTCOMES, OWN_ROWS, PROPOSALS, Place},
     session::Request,
 };
 use bytes::Bytes;
@@ -107,12 +105,6 @@ impl Chain {
         last == self.roster || self.digests.iter().rev().any(|digest| *digest == last)
     }
 
-    /// Whether this result comes after the verdict `last`.
-    pub fn is_after(&self, sequence: u64, last: Digest) -> bool {
-        let at = || self.digests.iter().rposition(|digest| *digest == last);
-        last == self.roster || at().is_some_and(|at| sequence > at as u64)
-    }
-
     pub fn is_next(&self, term: &Term, certificate: &Certificate) -> bool {
         let verdict = &certificate.statement;
         verdict.sequence == self.count()
@@ -170,10 +162,7 @@ impl Chain {
                 break;
             }
             let verdict = &certificate.statement;
-            if let Some((proposal, outcome)) = documents
-                && Digest::of_bytes(Proposal::DOMAIN, &proposal) == verdict.proposal
-                && Digest::of_bytes(Verdict::OUTCOME_DOMAIN, &outcome) == verdict.outcome
-            {
+            if let Some((proposal, outcome)) = documents.filter(|it| are_covered(verdict, it)) {
                 proposals.put(cx.disk, verdict.proposal, proposal);
                 self.save_outcome(cx.disk, verdict.sequence, outcome);
             }
@@ -238,7 +227,6 @@ impl Chain {
 
     /// Delivers the next result once its certificate, outcome and proposal are all here.
     pub fn complete(&mut self, cx: &mut Cx, term: &Term, proposals: &mut Proposals) -> Option<()> {
-        let place = self.end();
         let members = term.members_of(&cx.identity.roster);
         let Verdict { outcome, proposal, ref session, .. } = self.next.as_ref()?.statement;
         let is_here = proposals.has(proposal) && self.outcomes.get(&self.count()) == Some(&outcome);
@@ -254,9 +242,51 @@ impl Chain {
             require(has_proposal)?;
         }
         let certificate = self.next.take()?;
+        self.deliver(cx, term, proposals, certificate, holders.is_some());
+        Some(())
+    }
+
+    /// Takes a result of the bank's own records, with its encoded proposal and outcome if that had them.
+    pub fn recover(
+        &mut self,
+        cx: &mut Cx,
+        term: &Term,
+        proposals: &mut Proposals,
+        certificate: Certificate,
+        documents: Option<(Bytes, Bytes)>,
+    ) -> Option<()> {
+        let sequence = certificate.statement.sequence;
+        let is_next = self.is_next(term, &certificate);
+        let known = self.verdicts.get(sequence as usize).filter(|_| self.gaps.is_wanted(sequence));
+        let verdict = known.or(is_next.then_some(&certificate.statement))?;
+        let documents = documents.filter(|documents| are_covered(verdict, documents));
+        let is_whole = documents.is_some();
+        if let Some((proposal, outcome)) = documents {
+            proposals.put(cx.disk, verdict.proposal, proposal);
+            OUTCOMES.put_bytes(cx.disk, &self.place(sequence), outcome);
+        }
+        if is_next {
+            self.next = None;
+            self.deliver(cx, term, proposals, certificate, is_whole);
+        } else if is_whole {
+            self.gaps.close(cx, term, proposals, verdict);
+        }
+        Some(())
+    }
+
+    /// Appends the next result, or only its certificate unless it `is_whole` on the disk.
+    fn deliver(
+        &mut self,
+        cx: &mut Cx,
+        term: &Term,
+        proposals: &Proposals,
+        certificate: Certificate,
+        is_whole: bool,
+    ) {
+        let place = self.end();
         self.horizons.move_on();
         CERTIFICATES.put(cx.disk, &place, &certificate);
-        if holders.is_some() {
+        if is_whole {
             self.gaps.unpad(cx, term, proposals, &certificate.statement);
             if self.roster == cx.identity.roster.id() {
                 accuse_out_of_range(cx, place, &certificate.statement);
@@ -269,7 +299,6 @@ impl Chain {
         self.batch = Pursuit::default();
         self.outcome = Pursuit::default();
         cx.again();
-        Some(())
     }
 
     /// Discards all of a delivered result but its certificate.
@@ -285,9 +314,6 @@ impl Chain {
         let Some(Certificate { statement, .. }) = CERTIFICATES.get(disk, &place) else { return };
         OUTCOMES.remove(disk, &place);
         OWN_ROWS.remove(disk, &place);
-        for bank in RECEIPT_COPIES.keys_under(disk, &place) {
-            RECEIPT_COPIES.remove(disk, &(place, bank));
-        }
         statement.inputs.iter().flatten().for_each(|input| OPENINGS.remove(disk, input));
     }
 
@@ -338,6 +364,12 @@ impl Chain {
         }
         (!batch.is_empty()).then(|| codec::encode(&batch).into())
     }
+}
+
+/// Whether these are the encoded proposal and outcome that a verdict names.
+fn are_covered(verdict: &Verdict, (proposal, outcome): &(Bytes, Bytes)) -> bool {
+    Digest::of_bytes(Proposal::DOMAIN, proposal) == verdict.proposal
+        && Digest::of_bytes(Verdict::OUTCOME_DOMAIN, outcome) == verdict.outcome
 }
 
 fn accuse_out_of_range(cx: &mut Cx, place: Place, verdict: &Verdict) {

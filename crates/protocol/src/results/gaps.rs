@@ -79,6 +79,10 @@ impl Gaps {
         self.discarded.contains(&sequence)
     }
 
+    pub fn is_wanted(&self, sequence: u64) -> bool {
+        self.wanted.contains_key(&sequence)
+    }
+
     pub fn damaged(&self) -> impl Iterator<Item = u64> {
         self.wanted.iter().filter(|(_, want)| **want == Want::Damaged).map(|(at, _)| *at)
     }
@@ -201,11 +205,17 @@ impl Gaps {
             }
             tracing::info!(session = verdict.session, "fetched a missing result");
         }
+        self.close(cx, term, proposals, verdict);
+        true
+    }
+
+    /// Ends the search for a result whose documents are here.
+    pub fn close(&mut self, cx: &mut Cx, term: &Term, proposals: &Proposals, verdict: &Verdict) {
+        let place = Place { roster: term.roster.id(), sequence: verdict.sequence };
         if !OWN_ROWS.contains(cx.disk, &place) || self.padded.contains(&place.sequence) {
             self.unpad(cx, term, proposals, verdict);
         }
         PASSED_OVER.remove(cx.disk, &place);
         self.wanted.remove(&place.sequence);
-        true
     }
 }

@@ -1,12 +1,14 @@
 //! Takes a bank's pads off its private outputs.
 
 use crate::{
-    Term,
+    Label, Term,
     context::cx::Cx,
     member::proposals::Proposals,
-    results::archive::{NEEDS_KEY, OUTCOMES, OWN_ROWS, PROPOSALS, Place},
+    results::archive::{
+        CERTIFICATES, NEEDS_KEY, OPENINGS, OUTCOMES, OWN_ROWS, Opening, PROPOSALS, Place,
+    },
 };
-use tidewater_base::{Digest, Secrets};
+use tidewater_base::{Digest, Disk, Secrets};
 use tidewater_evidence::OwnRows;
 
 /// The seed of a bank's pads for the private outputs of a proposal. A proposal has one result under
@@ -31,12 +33,27 @@ pub(super) fn save_own_rows(
     } else {
         tracing::error!(
             ?place,
-            "this bank's private outputs cannot be read without its key of that day"
+            "this bank's private outputs cannot be read until `tidewater recover` has run"
         );
         NEEDS_KEY.put(cx.disk, &place, &());
     }
     OWN_ROWS.put(cx.disk, &place, &(term.me, rows.unwrap_or_default()));
     is_settled
+}
+
+/// Whether the bank's records have given back what takes the place of its key of that day.
+pub(super) fn is_recovered(disk: &mut dyn Disk, term: &Term, place: Place) -> bool {
+    recovered_seed(disk, term, place).is_some() || recovered_rows(disk, place).is_some()
+}
+
+fn recovered_seed(disk: &mut dyn Disk, term: &Term, place: Place) -> Option<[u8; 32]> {
+    let input = (*CERTIFICATES.get(disk, &place)?.statement.inputs.get(term.me)?)?;
+    let Opening { posting, pad_seed, .. } = OPENINGS.salvage(disk, &input)?;
+    (posting.label.pads == Label::of_pads(pad_seed)).then_some(pad_seed.0)
+}
+
+fn recovered_rows(disk: &mut dyn Disk, place: Place) -> Option<OwnRows> {
+    OWN_ROWS.salvage(disk, &place).map(|(_, rows)| rows).filter(|rows| !rows.is_empty())
 }
 
 fn own_rows(
@@ -55,7 +72,10 @@ fn own_rows(
         return Some(OwnRows::new());
     }
     let proposal = PROPOSALS.get(cx.disk, &digest)?;
-    let seed = pad_seed(term.secrets.as_ref()?, place.roster, digest);
+    let derived = term.secrets.as_ref().map(|secrets| pad_seed(secrets, place.roster, digest));
+    let Some(seed) = derived.or_else(|| recovered_seed(cx.disk, term, place)) else {
+        return recovered_rows(cx.disk, place);
+    };
     if let Some(unpad) = term.unpad {
         let rows = unpad(&proposal.job, &outcome, term.me, seed);
         if rows.is_none() {

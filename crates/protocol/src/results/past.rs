@@ -1,12 +1,13 @@
 //! The results of earlier rosters: fetching them, and holding newer ones back for them.
 
-use super::{Results, chain::Chain};
+use super::{Results, chain::Chain, pads::is_recovered};
 use crate::{
-    Certificate, Ledger, Term,
+    Certificate, Ledger, Term, Verdict,
     context::cx::Cx,
     member::proposals::Proposals,
     results::archive::{CERTIFICATES, Place},
 };
+use bytes::Bytes;
 use tidewater_base::{Digest, Disk};
 
 impl Results {
@@ -50,11 +51,35 @@ impl Results {
         last.is_some_and(|term| self.lost.contains(&term.roster.id()))
     }
 
-    /// Whether an upgrade ended this result's roster without it, so that other members may never have it.
-    pub fn is_late(&self, place: Place) -> bool {
-        let last = self.term(place.roster).and_then(|term| term.last);
-        let chain = self.earlier.get(&place.roster);
-        chain.zip(last).is_some_and(|(chain, last)| chain.is_after(place.sequence, last))
+    /// The verdict at a place, without its inputs.
+    pub fn verdict_at(&self, place: Place) -> Option<&Verdict> {
+        let own = (place.roster == self.term.roster.id()).then_some(&self.chain);
+        self.earlier.get(&place.roster).or(own)?.verdicts.get(place.sequence as usize)
+    }
+
+    /// Takes a result of an earlier roster from the bank's own records.
+    pub fn recover(
+        &mut self,
+        cx: &mut Cx,
+        proposals: &mut Proposals,
+        certificate: Certificate,
+        documents: Option<(Bytes, Bytes)>,
+    ) -> Option<()> {
+        let term = self.past.iter().find(|term| term.roster.id() == certificate.roster)?;
+        let chain = self.earlier.get_mut(&certificate.roster)?;
+        chain.recover(cx, term, proposals, certificate, documents)
+    }
+
+    /// Takes the pads off the private outputs for which the bank's records have given the means back.
+    pub fn unpad_recovered(&mut self, cx: &mut Cx, proposals: &Proposals) {
+        for term in &self.past {
+            let chain = self.earlier.get_mut(&term.roster.id()).expect("every term has its chain");
+            for sequence in Vec::from_iter(chain.gaps.padded()) {
+                if is_recovered(cx.disk, term, chain.place(sequence)) {
+                    chain.gaps.unpad(cx, term, proposals, &chain.verdicts[sequence as usize]);
+                }
+            }
+        }
     }
 
     /// Whether a result of an earlier roster may yet come, whose private outputs need that day's key.

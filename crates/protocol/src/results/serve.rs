@@ -41,12 +41,6 @@ impl Results {
                 let place = (sequence < self.count()).then(|| self.chain.place(sequence));
                 place.and_then(|place| CERTIFICATES.get_bytes(view.disk, &place)).into()
             }
-            Request::LostReceipt(sequence) => self.sign_lost_receipt(view, sequence, asker),
-            Request::OwnReceipt { ref session, input } => {
-                self.serve_own_receipt(view, session, input)
-            }
-            Request::ReceiptCopy(place) => self.serve_receipt_copy(view, place, asker),
-            Request::Versions(sequence) => self.serve_versions(view, sequence),
             Request::Signature(sequence) => self.signature(view, sequence).into(),
             Request::Seats(session) => Roots::serve(view, session),
             Request::Receipt { ref session, posted } => {

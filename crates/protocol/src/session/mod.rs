@@ -64,19 +64,6 @@ pub enum Request {
         /// How many there are.
         count: u8,
     },
-    /// A signature on the acceptance of the asker's input to the result at this place.
-    LostReceipt(u64),
-    /// The versions of the inputs to the result at this place, if the peer knows them.
-    Versions(u64),
-    /// The peer's own receipt of an input, of which the asker keeps a copy.
-    OwnReceipt {
-        /// The session's name.
-        session: String,
-        /// The input's digest.
-        input: Digest,
-    },
-    /// The peer's copy of the asker's receipt for the result at this place, of an earlier roster.
-    ReceiptCopy(Place),
 }
 
 impl Request {

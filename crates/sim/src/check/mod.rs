@@ -5,6 +5,7 @@ mod decisions;
 mod filers;
 mod masks;
 mod privacy;
+pub mod records;
 mod results;
 mod revisions;
 
@@ -24,7 +25,7 @@ use tidewater_log::Event;
 use tidewater_protocol::{Message, Offence, Request, SHARES, Status, Vote};
 
 /// What a finished party may still have on its engine's disk.
-const LASTING: [&str; 5] = ["archive/", "desk@", "reputation@", "membership@", "input-versions/"];
+const LASTING: &[&str] = &["archive/", "desk@", "reputation@", "membership@"];
 
 /// What Tidewater promises to honest parties.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +46,8 @@ pub enum Promise {
     Fairness,
     /// Shares and figures are erased once their result is certified.
     Erasure,
+    /// A bank's records are stored before an ack, outlast lost disks, and go when they are of no use.
+    Records,
     /// No mask is used twice, no answer changes, and no secret is revealed without cause.
     Privacy,
     /// A consortium with nothing to do sends nothing.

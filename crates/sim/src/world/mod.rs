@@ -244,6 +244,13 @@ impl World {
         for party in self.present().iter() {
             self.checkers.close(&mut self.nodes[party])?;
         }
+        let present = self.present();
+        crate::check::records::close(
+            &mut self.nodes,
+            present,
+            &self.epoch,
+            &mut self.checkers.tally,
+        )?;
         self.checkers.conclude(&self.scenario, &self.clients, &self.registers)
     }
 

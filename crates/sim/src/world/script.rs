@@ -107,6 +107,11 @@ impl World {
         })
     }
 
+    /// The records that a party holds, if it is up.
+    pub fn records(&self, party: Party) -> Option<&tidewater_protocol::records::Records> {
+        Some(self.nodes[party].process.as_ref()?.engine.engine().records())
+    }
+
     /// A party's keys.
     pub fn identity(&self, party: Party) -> &Identity {
         &self.nodes[party].identity

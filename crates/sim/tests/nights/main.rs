@@ -25,6 +25,7 @@ mod outages;
 mod pace;
 mod patience;
 mod privacy;
+mod records;
 mod recovery;
 mod repairs;
 mod reruns;

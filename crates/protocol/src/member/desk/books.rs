@@ -86,8 +86,6 @@ impl Desk {
     pub(super) fn follow_books(&mut self, cx: &mut Cx, results: &Results) {
         self.receipts.advance(cx, results, self.filings.values());
         self.filings.values_mut().for_each(|filings| filings.advance(cx, results));
-        self.lost_receipts.advance(cx, results);
-        self.copies.advance(cx, results);
         for session in cx.ledger.sessions.values().filter(|session| !session.is_sealed()) {
             let filings = self.filings.get(&session.terms.name);
             // Only a lost disk leaves an input that nobody is dealing. Those that acked it would lack

@@ -10,9 +10,7 @@ mod weighing;
 pub(crate) use cutoffs::has_reached_cutoff;
 
 use super::{
-    copies::Copies,
     filing::{Filings, receipts::OwnReceipts},
-    lost_receipts::LostReceipts,
     room::Room,
 };
 use crate::{Means, Refusal, SessionId, Terms, context::cx::Cx, ledger::Session, results::Results};
@@ -38,8 +36,6 @@ pub(crate) struct Desk {
     unfit: BTreeSet<Digest>,
     filings: BTreeMap<String, Filings>,
     receipts: OwnReceipts,
-    pub lost_receipts: LostReceipts,
-    pub copies: Copies,
     means: Means,
     pub room: Room,
     /// Whether this party can afford each open session whose plan it has.
@@ -60,8 +56,6 @@ impl Desk {
             unfit: BTreeSet::new(),
             filings,
             receipts: OwnReceipts::default(),
-            lost_receipts: LostReceipts::default(),
-            copies: Copies::load(disk),
             means: Means::default(),
             room: Room::load(disk),
             affords: BTreeMap::new(),

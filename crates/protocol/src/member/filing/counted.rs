@@ -8,7 +8,7 @@ use crate::{
     avss::Posted,
     results::{
         Results,
-        archive::{CERTIFICATES, OPENINGS, REGAINED},
+        archive::{CERTIFICATES, OPENINGS, POSTED, REGAINED},
     },
 };
 use tidewater_base::{Digest, Disk, Identity, Revision};
@@ -47,6 +47,7 @@ impl Filings {
                 let verdict = CERTIFICATES.get(disk, &place)?.statement;
                 let input = (*verdict.inputs.get(term.me)?)?;
                 let posted = OPENINGS.salvage(disk, &input).map(|own| own.posting.into());
+                let posted = posted.or_else(|| POSTED.salvage(disk, &input));
                 (place.roster, verdict.proposal, input, posted)
             }
         };

@@ -44,6 +44,7 @@ impl OwnReceipts {
                     signatures.collect(cx, request.into(), claim).filter(|_| is_accepted)
                 {
                     REGAINED.put(cx.disk, &input, &receipt);
+                    cx.io.new_receipts.push(receipt);
                     state = None;
                 }
             }

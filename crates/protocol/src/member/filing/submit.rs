@@ -60,7 +60,7 @@ impl Filings {
             }
             Some(_) => closure,
             // Its receipt is on its way back.
-            None if counted.roster == cx.identity.roster.id() => Refusal::CatchingUp,
+            None if !cx.io.has_records => Refusal::CatchingUp,
             None => closure,
         })
     }

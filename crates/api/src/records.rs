@@ -1,0 +1,31 @@
+//! The records that peers hold for a bank.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// One of this bank's records, which only a recovery key opens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SealedRecord {
+    /// What it is fetched by.
+    pub id: String,
+    /// What it holds.
+    pub kind: RecordKind,
+    /// The session that it is about, if this node knows that.
+    pub session: Option<String>,
+}
+
+/// What a record holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum RecordKind {
+    /// A standing order, with its layout.
+    Order,
+    /// What proves a book, and opens its night's private outputs.
+    Proof,
+    /// The bank's positions in a report's groups, or in its cells.
+    Positions,
+    /// Private outputs that no proof opens.
+    PrivateOutputs,
+    /// A result of a roster that has few members left.
+    Result,
+}

@@ -1,0 +1,155 @@
+//! The records that the node makes, where the engine makes the others: positions and standing orders.
+
+mod orders;
+
+pub(crate) use orders::secure_order;
+
+use crate::{
+    api::{Problem, ResultSummary},
+    hub::{Hub, View, blocking},
+    results::positions,
+    service::Service,
+};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+use tidewater_protocol::{
+    Input,
+    records::{Bucket, Content, Kind, Tagged},
+};
+use tokio::time::{Instant, sleep};
+
+/// Between two looks at what no change of the view announces.
+const PAUSE: Duration = Duration::from_secs(5);
+/// Between two looks at whether a quorum has stored a record.
+const POLL: Duration = Duration::from_millis(20);
+
+/// Leaves all that the node knows with its peers, for as long as it runs.
+pub(crate) async fn keep(hub: Arc<Hub>) {
+    let mut settled = BTreeSet::new();
+    loop {
+        let view = hub.view();
+        if hub.recent.has_new_positions.swap(false, Relaxed) {
+            settled.clear();
+        }
+        // What fails now is tried again at the next turn.
+        drop(tend(&hub, &view, &mut settled).await);
+        let state = |view: &View| (view.results.len(), view.engine.caught_up);
+        let has_news = |now: &View| {
+            state(now) != state(&view) || now.engine.decisions != view.engine.decisions
+        };
+        hub.view_when(PAUSE, has_news).await;
+    }
+}
+
+async fn tend(hub: &Arc<Hub>, view: &View, settled: &mut BTreeSet<u64>) -> Result<(), Problem> {
+    let service = view.service()?;
+    let is_current = service.query(|engine, _| engine.records().is_current()).await?;
+    if !is_current || service.has_left {
+        return Ok(());
+    }
+    orders::tend(hub).await?;
+    if let Some(successor) = hub.with_archive(|hub| hub.archive.approved_term()).await?
+        && successor.roster.predecessor == Some(service.identity.roster.id())
+        && let Ok(roster) = successor.roster.roster()
+    {
+        service.tell(Input::Successor(roster.into()));
+    }
+    // The newest come first, as their books are about to be erased.
+    for result in view.results.iter().rev() {
+        if !settled.contains(&result.index) && seal_positions(hub, service, result).await.is_ok() {
+            settled.insert(result.index);
+        }
+    }
+    let own = hub.clone();
+    let sealed = service.query(|engine, _| engine.records().sealed()).await?;
+    let inputs = BTreeSet::from_iter(sealed.iter().filter_map(|head| head.name.kind.input()));
+    blocking(move || positions::retain_recovered(&own, &inputs)).await
+}
+
+/// Seals the bank's positions in a result's report, and names the records that have them.
+async fn seal_positions(
+    hub: &Arc<Hub>,
+    service: &Service,
+    result: &ResultSummary,
+) -> Result<Vec<Tagged>, Problem> {
+    let (own, summary) = (hub.clone(), result.clone());
+    let Some(input) = blocking(move || positions::clearing_input(&own, &summary)).await? else {
+        return Ok(Vec::new());
+    };
+    let bucket = Bucket::of(result.roster, &result.name);
+    let records = [Kind::Groups(input), Kind::Cells(input)].map(|kind| (bucket, kind, input));
+    let due = service.query(move |engine, _| records.map(|record| engine.records().is_due(record)));
+    if !due.await?.contains(&true) {
+        return Ok(records.into());
+    }
+    let (own, summary) = (hub.clone(), result.clone());
+    let contents = blocking(move || positions::to_seal(&own, &summary, input)).await?;
+    let made = records.into_iter().zip(contents).filter_map(|(record, it)| Some((record, it?)));
+    let keep = |(record, content)| {
+        service.tell(Input::Keep(record, Some(Box::new(content))));
+        record
+    };
+    Ok(made.map(keep).collect())
+}
+
+/// Waits a little for a quorum to store the positions of a result that has just come. Whoever has read
+/// a report can then count on them.
+pub(crate) async fn secure_positions(hub: &Arc<Hub>, name: &str) {
+    const FRESH_MS: u64 = 60_000;
+    let view = hub.view();
+    let is_fresh =
+        |it: &&ResultSummary| crate::hub::unix_ms().abs_diff(it.delivered_unix_ms) < FRESH_MS;
+    if let Some(result) = view.result_or_latest(name).ok().flatten().filter(is_fresh)
+        && let Ok(service) = view.service()
+        && view.engine.caught_up
+        && let Ok(records) = seal_positions(hub, service, result).await
+    {
+        let cells = records.into_iter().filter(|(_, kind, _)| matches!(kind, Kind::Cells(_)));
+        for record in cells {
+            drop(is_kept_within(service, record, Duration::from_secs(2)).await);
+        }
+    }
+}
+
+/// Whether a quorum stores a record before the wait is over.
+async fn is_kept_within(
+    service: &Service,
+    record: Tagged,
+    wait: Duration,
+) -> Result<bool, Problem> {
+    let start = Instant::now();
+    while !service.query(move |engine, _| engine.records().is_kept(record)).await? {
+        if start.elapsed() >= wait {
+            return Ok(false);
+        }
+        sleep(POLL).await;
+    }
+    Ok(true)
+}
+
+/// Puts back what an opened record holds. It is durable when this returns.
+pub(crate) async fn restore(
+    hub: &Arc<Hub>,
+    service: &Service,
+    content: Content,
+) -> Result<(), Problem> {
+    let own = hub.clone();
+    match content {
+        Content::Groups { input, positions } => {
+            blocking(move || positions::recover(&own, input, None, &positions)).await?;
+        }
+        Content::Cells { input, cells, positions } => {
+            blocking(move || positions::recover(&own, input, Some(cells), &positions)).await?;
+        }
+        Content::Order(encoded) => orders::restore(hub, encoded).await?,
+        Content::Opening(_) | Content::Rows(..) | Content::Result(_) => {
+            service.tell(Input::Recovered(content.into()));
+            service.query(|_, _| ()).await?;
+        }
+    }
+    hub.recent.has_new_positions.store(true, Relaxed);
+    Ok(())
+}

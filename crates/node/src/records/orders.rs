@@ -1,0 +1,115 @@
+//! The records of the bank's standing orders.
+//!
+//! Each prefix has two. So a new order is on its way to peers before the ledger names it, while the one that
+//! stands keeps its own record until then.
+
+use crate::{
+    api::{Code, Problem},
+    hub::{Hub, View, blocking},
+    schedule,
+    service::Service,
+    standing::Standing,
+};
+use std::{sync::Arc, time::Duration};
+use tidewater_base::{Digest, codec};
+use tidewater_protocol::{
+    Input,
+    decisions::{Decision, Subject},
+    records::{Bucket, Content, Kind, Tagged},
+};
+use tokio::time::{Instant, sleep};
+
+fn record(prefix: &str, slot: usize, order: Digest) -> Tagged {
+    (Bucket::ORDERS, Kind::Order(Digest::of("tidewater 1 order's record", &(prefix, slot))), order)
+}
+
+/// Which of a prefix's records holds this order.
+async fn slot_of(service: &Service, prefix: &str, order: Digest) -> Result<Option<usize>, Problem> {
+    let records = [0, 1].map(|slot| record(prefix, slot, order));
+    service
+        .query(move |engine, _| records.iter().position(|it| !engine.records().is_due(*it)))
+        .await
+}
+
+/// Makes the records agree with the bank's decisions.
+pub(super) async fn tend(hub: &Hub) -> Result<(), Problem> {
+    // Two of these at once could take the same record for different orders.
+    let _alone = hub.recent.sealing_orders.lock().await;
+    let view = hub.view();
+    for (subject, _) in view.engine.decisions.all().filter(|_| view.engine.active) {
+        if let Subject::Order(prefix) = subject {
+            tend_prefix(&view, prefix).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn tend_prefix(view: &View, prefix: &str) -> Result<(), Problem> {
+    let (service, subject) = (view.service()?, Subject::Order(prefix.to_owned()));
+    let decisions =
+        [view.engine.decisions.logged(&subject), view.engine.decisions.pending(&subject)];
+    let (mut free, mut unkept) = (vec![0, 1], Vec::new());
+    for order in decisions.into_iter().flatten().filter_map(Decision::in_force) {
+        match slot_of(service, prefix, order).await? {
+            Some(slot) => free.retain(|it| *it != slot),
+            None => unkept.push(order),
+        }
+    }
+    for order in unkept.iter().filter_map(|digest| view.orders.documents.get(digest)) {
+        let (tagged, order) = (record(prefix, free.remove(0), order.digest), order.clone());
+        let content = blocking(move || Ok(Content::Order(codec::encode(&order).into()))).await?;
+        service.tell(Input::Keep(tagged, Some(content.into())));
+    }
+    // A record that seems spent may hold a lost order, sealed to an earlier recovery key.
+    for slot in free.into_iter().filter(|_| unkept.is_empty()) {
+        service.tell(Input::Keep(record(prefix, slot, Digest::default()), None));
+    }
+    Ok(())
+}
+
+/// Waits until a quorum has stored the record of an order that the ledger has taken.
+pub(crate) async fn secure_order(
+    hub: &Hub,
+    order: &Standing,
+    wait: Duration,
+) -> Result<(), Problem> {
+    let (start, prefix) = (Instant::now(), &order.timetable.prefix);
+    loop {
+        // A change of roster fails a query, and the next engine has the answer.
+        if is_secure(hub, prefix, order.digest).await == Ok(true) {
+            return Ok(());
+        }
+        if start.elapsed() >= wait || hub.has_ended() {
+            let cause = "the order stands, but a quorum has yet to store its record, so a lost disk \
+                         would lose it. This node goes on trying; repeat the request to be sure of it";
+            return Err(Problem::new(Code::Pending, cause));
+        }
+        sleep(super::POLL).await;
+    }
+}
+
+async fn is_secure(hub: &Hub, prefix: &str, order: Digest) -> Result<bool, Problem> {
+    let view = hub.view();
+    let service = view.service()?;
+    if !view.engine.active || !service.query(|engine, _| engine.records().is_current()).await? {
+        return Ok(false);
+    }
+    tend(hub).await?;
+    // It has none if a later order has replaced it, or if the bank's records are at their cap.
+    let Some(slot) = slot_of(service, prefix, order).await? else { return Ok(true) };
+    let tagged = record(prefix, slot, order);
+    service.query(move |engine, _| engine.records().is_kept(tagged)).await
+}
+
+/// Saves an order from a record, if it is the one that stands.
+pub(super) async fn restore(hub: &Arc<Hub>, encoded: bytes::Bytes) -> Result<(), Problem> {
+    let refusal = || Problem::invalid("the record holds no order that this release reads");
+    let order = blocking(move || codec::decode(&encoded).map(Standing::hashed).ok_or_else(refusal));
+    let order = order.await?;
+    let view = hub.view_when(super::PAUSE, |view| view.engine.active || view.has_left()).await;
+    if view.has_left() || view.is_outdated(&order) {
+        return Ok(());
+    }
+    let _turn = hub.ordering.lock().await;
+    schedule::save(hub, order.into()).await
+}

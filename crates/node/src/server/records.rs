@@ -1,0 +1,87 @@
+//! Endpoints by which the owner brings the bank's records back.
+
+use super::description::FileBytes;
+use crate::{
+    api::{Code, Problem, RecordKind, SealedRecord},
+    hub::{Hub, blocking},
+    mandate, records,
+};
+use axum::{
+    Json,
+    extract::{Path, State},
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use std::{collections::BTreeMap, sync::Arc};
+use tidewater_base::{Digest, codec};
+use tidewater_protocol::records::{Bucket, Head, Kind};
+
+fn not_yet() -> Problem {
+    let message = "this node has yet to hear a quorum on the bank's records; `tidewater status` \
+                   says whom it waits for";
+    Problem::new(Code::Unavailable, message)
+}
+
+/// List the records that peers hold for this bank, in the order in which they are put back.
+#[utoipa::path(get, path = "/v1/records",
+    responses((status = OK, body = Vec<SealedRecord>, description = "Those that need a recovery key.")))]
+pub(super) async fn records(
+    State(hub): State<Arc<Hub>>,
+) -> Result<Json<Vec<SealedRecord>>, Problem> {
+    let service = hub.view().service()?.clone();
+    let heads = service.query(|engine, _| engine.can_recover().then(|| engine.records().sealed()));
+    let heads = heads.await?.ok_or_else(not_yet)?;
+    let view = hub.view();
+    let open = view.engine.sessions.iter().map(|it| (service.identity.roster.id(), &it.name));
+    let all = view.results.iter().map(|result| (result.roster, &result.name)).chain(open);
+    let names = BTreeMap::from_iter(all.map(|(roster, name)| (Bucket::of(roster, name), name)));
+    let shown = |head: Head| {
+        let kind = match head.name.kind {
+            Kind::Order(_) => RecordKind::Order,
+            Kind::Opening(_) | Kind::Receipt(_) => RecordKind::Proof,
+            Kind::Groups(_) | Kind::Cells(_) => RecordKind::Positions,
+            Kind::Rows => RecordKind::PrivateOutputs,
+            Kind::Result(_) => RecordKind::Result,
+        };
+        let session = names.get(&head.name.bucket).map(|name| (*name).clone());
+        SealedRecord { id: head.name.id().to_string(), kind, session }
+    };
+    Ok(Json(heads.into_iter().map(shown).collect()))
+}
+
+/// Give one record, as an age file.
+#[utoipa::path(get, path = "/v1/records/{id}", params(("id" = String, Path)),
+    responses((status = OK, body = FileBytes, content_type = "application/octet-stream",
+        description = "Only a recovery key opens it.")))]
+pub(super) async fn record(
+    State(hub): State<Arc<Hub>>,
+    Path(id): Path<Digest>,
+) -> Result<Response, Problem> {
+    let service = hub.view().service()?.clone();
+    let read = service.query(move |engine, disk| engine.records().read(disk, id)).await?;
+    let sealed =
+        read.ok_or_else(|| Problem::new(Code::NotFound, "this bank has no such record"))?;
+    let partial = "part of that record is still being fetched from the other members";
+    let sealed = sealed.ok_or_else(|| Problem::new(Code::Unavailable, partial))?;
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], sealed).into_response())
+}
+
+/// Put back what an opened record holds. A repeat changes nothing.
+#[utoipa::path(post, path = "/v1/records",
+    request_body(content = FileBytes, content_type = "application/octet-stream"),
+    responses((status = NO_CONTENT, description = "It is on this node's disk.")))]
+pub(super) async fn restore(
+    State(hub): State<Arc<Hub>>,
+    body: Bytes,
+) -> Result<StatusCode, Problem> {
+    let refusal = || Problem::invalid("the body is no opened record of this release");
+    let content = blocking(move || codec::decode(&body).ok_or_else(refusal)).await?;
+    let service = hub.view().service()?.clone();
+    if !service.query(|engine, _| engine.can_recover()).await? {
+        return Err(not_yet());
+    }
+    mandate::exercise().await?;
+    records::restore(&hub, &service, content).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,295 @@
+//! Fetching records: each peer's new ones as it makes them, and all that it has and this party lacks.
+//!
+//! Peers are followed apart from each other, so a liar holds up only what is asked of itself.
+
+use super::{
+    piece::{Bucket, FRAMING, Head, Piece, Signers, Spot},
+    store::{Held, Store},
+    wire::{Lane, Listing, NEWS_BYTES, News, Request, Summary},
+};
+use crate::{
+    Limits,
+    context::{cx::Cx, waits::Wait},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+use tidewater_base::{Digest, Party, PartySet, codec};
+
+/// The buckets that one peer is asked to list at once.
+const LISTINGS_AT_ONCE: usize = 4;
+/// The pieces that it is asked for at once.
+const PIECES_AT_ONCE: usize = 16;
+/// They take at most as many bytes as this many of the largest.
+const WINDOW: usize = 2;
+/// Room for one entry of a summary or a listing.
+const ENTRY_BYTES: usize = 128;
+/// What all peers together may make this party read and write a second, in each of three queues.
+const BYTES_PER_S: f64 = (64 << 20) as f64;
+/// What a peer that has been quiet may send at once.
+const BURST_BYTES: usize = 16 << 20;
+/// What an answer or a piece costs beyond its length, for the check and the commit.
+const LEAST_CHARGE: usize = 16 << 10;
+
+pub(super) struct Following {
+    peers: Vec<Peer>,
+    /// The peers whose records have all been compared since the start.
+    compared: PartySet,
+    /// What was asked on the last turn, and of whom.
+    asked: BTreeMap<Request, PartySet>,
+    /// Until when a piece is left to the peer that was asked for it first.
+    claims: BTreeMap<Spot, Duration>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// The position in its lane of books.
+    books: u64,
+    phase: Phase,
+    /// For its two lanes and for comparisons, when what it has sent is paid for.
+    paid_at: [Duration; 3],
+}
+
+enum Phase {
+    Comparing(Comparison),
+    /// All that it held has come. This is the position in its other lane.
+    Following(u64),
+    /// It gave an answer that no honest party gives.
+    Shunned,
+}
+
+impl Default for Phase {
+    fn default() -> Self {
+        Self::Comparing(Comparison { next_page: Some(Bucket::default()), ..Default::default() })
+    }
+}
+
+#[derive(Default)]
+struct Comparison {
+    next_page: Option<Bucket>,
+    /// Where the peer's lane ended at the first page.
+    position: Option<u64>,
+    /// Where listings are yet to start, each with the peer's digest of that bucket if it is the first.
+    unlisted: Vec<(Spot, Option<Digest>)>,
+    listings: BTreeSet<Spot>,
+    /// What the peer has listed, and this party lacks.
+    wanted: BTreeMap<Spot, Held>,
+    /// Those of them that it is asked for.
+    fetching: BTreeSet<Spot>,
+}
+
+fn queue(request: Request) -> usize {
+    if let Request::News(lane, _) = request { lane as usize } else { 2 }
+}
+
+fn max_len(limits: &Limits, request: Request) -> usize {
+    let piece = limits.tuning.piece_bytes + FRAMING;
+    match request {
+        Request::News(..) => NEWS_BYTES + piece,
+        Request::Summary(_) | Request::Listing(_) => (limits.list_len + 1) * ENTRY_BYTES,
+        Request::Piece(_) => piece,
+    }
+}
+
+impl Following {
+    pub fn new(n: usize) -> Self {
+        let (compared, asked, claims) = Default::default();
+        Self { peers: (0..n).map(|_| Peer::default()).collect(), compared, asked, claims }
+    }
+
+    pub fn compared(&self) -> PartySet {
+        self.compared
+    }
+
+    /// Whether a peer is being compared with.
+    pub fn is_comparing(&self, peer: Party) -> bool {
+        matches!(self.peers[peer].phase, Phase::Comparing(_))
+    }
+
+    /// Compares with a peer afresh. While its link was down, it may have got records whose banks are gone.
+    pub fn compare_again(&mut self, peer: Party) {
+        self.peers[peer].phase = Phase::default();
+        let stale = self.asked.iter_mut().filter(|(request, _)| queue(**request) > 0);
+        stale.for_each(|(_, peers)| peers.remove(peer));
+    }
+
+    /// Takes the answers in, and asks for more. Returns the heads of the pieces that it has stored.
+    pub fn advance(&mut self, cx: &mut Cx, store: &mut Store, signers: &Signers) -> Vec<Head> {
+        let mut stored = Vec::new();
+        let per_byte = cx.committee.n as f64 / BYTES_PER_S;
+        let mut owing = std::mem::take(&mut self.asked);
+        for (&request, peers) in &mut owing {
+            let answers = cx.io.asking.take(&request.into());
+            let asked = *peers;
+            for (party, bytes) in answers.into_iter().filter(|(party, _)| asked.contains(*party)) {
+                peers.remove(party);
+                let peer = &mut self.peers[party];
+                let pieces = peer.hear(cx, party, request, &bytes);
+                let charge = bytes.len() + LEAST_CHARGE * (1 + pieces.as_ref().map_or(0, Vec::len));
+                let paid_at = &mut peer.paid_at[queue(request)];
+                *paid_at =
+                    cx.now().max(*paid_at) + Duration::from_secs_f64(charge as f64 * per_byte);
+                let Some(pieces) = pieces else {
+                    tracing::warn!(party, "a peer's answer about records makes no sense");
+                    peer.phase = Phase::Shunned;
+                    continue;
+                };
+                for piece in pieces {
+                    if store.lacks(piece.head.spot(), piece.head.version)
+                        && piece.body.len() <= cx.limits.tuning.piece_bytes
+                        && signers.vouch_for(&piece)
+                        && store.put(cx.disk, &piece)
+                    {
+                        stored.push(piece.head);
+                    }
+                }
+            }
+        }
+        self.claims.retain(|_, until| *until > cx.now());
+        let burst = Duration::from_secs_f64(BURST_BYTES as f64 * per_byte);
+        for party in cx.others().iter() {
+            let peer = &mut self.peers[party];
+            let has_link = cx.io.reachable.contains(party);
+            let requests =
+                if has_link { peer.requests(cx, store, &mut self.claims) } else { vec![] };
+            for request in requests {
+                let due = peer.paid_at[queue(request)].saturating_sub(burst);
+                let is_owed = owing.get(&request).is_some_and(|peers| peers.contains(party));
+                if due > cx.now() && !is_owed {
+                    cx.wake_at(due);
+                } else {
+                    self.asked.entry(request).or_default().insert(party);
+                }
+            }
+            if let Phase::Following(_) = peer.phase {
+                self.compared.insert(party);
+            }
+        }
+        for (request, peers) in &self.asked {
+            cx.io.asking.want((*request).into(), *peers, max_len(cx.limits, *request));
+        }
+        stored
+    }
+}
+
+impl Peer {
+    /// Follows an answer, and gives its unchecked pieces. Gives nothing if it makes no sense.
+    fn hear(
+        &mut self,
+        cx: &Cx,
+        party: Party,
+        request: Request,
+        bytes: &[u8],
+    ) -> Option<Vec<Piece>> {
+        match (request, &mut self.phase) {
+            (Request::News(Lane::Books, _), _) => {
+                let News { pieces, next, .. } = codec::decode(bytes)?;
+                self.books = next;
+                return Some(pieces);
+            }
+            (Request::News(Lane::Rest, _), Phase::Following(_)) => {
+                let News { pieces, next, has_others } = codec::decode(bytes)?;
+                self.phase = if has_others { Phase::default() } else { Phase::Following(next) };
+                return Some(pieces);
+            }
+            (Request::Summary(_), Phase::Comparing(it)) => {
+                let Summary { mut buckets, next, position } = codec::decode(bytes)?;
+                // Each peer starts elsewhere, so that few list what another is about to send.
+                let first = buckets.len() * party / cx.committee.n;
+                buckets.rotate_left(first);
+                let start = |(bucket, digest)| (Spot { bucket, ..Spot::default() }, Some(digest));
+                it.unlisted.extend(buckets.into_iter().map(start));
+                it.next_page = next;
+                it.position.get_or_insert(position);
+            }
+            (Request::Listing(from), Phase::Comparing(it)) => {
+                let Listing { pieces, next } = codec::decode(bytes)?;
+                let spot = |(id, index)| Spot { id, index, ..from };
+                it.listings.remove(&from);
+                it.unlisted.extend(next.map(|next| (spot(next), None)));
+                it.wanted.extend(pieces.into_iter().map(|(at, held)| (spot(at), held)));
+            }
+            (Request::Piece(spot), Phase::Comparing(it)) => {
+                it.wanted.remove(&spot);
+                it.fetching.remove(&spot);
+                if !bytes.is_empty() {
+                    return Some(vec![codec::decode(bytes)?]);
+                }
+            }
+            _ => {}
+        }
+        Some(Vec::new())
+    }
+
+    /// All that is wanted of it now.
+    fn requests(
+        &mut self,
+        cx: &mut Cx,
+        store: &Store,
+        claims: &mut BTreeMap<Spot, Duration>,
+    ) -> Vec<Request> {
+        let mut requests = Vec::new();
+        if let Phase::Comparing(comparison) = &mut self.phase {
+            requests = comparison.requests(cx, store, claims);
+            if let Some(position) = comparison.end() {
+                self.phase = Phase::Following(position);
+            }
+        }
+        match self.phase {
+            Phase::Comparing(_) => {}
+            Phase::Following(position) => requests.push(Request::News(Lane::Rest, position)),
+            Phase::Shunned => return Vec::new(),
+        }
+        requests.push(Request::News(Lane::Books, self.books));
+        requests
+    }
+}
+
+impl Comparison {
+    /// The position to follow from, once nothing is left to compare.
+    fn end(&self) -> Option<u64> {
+        let is_listed = self.next_page.is_none() && self.unlisted.is_empty();
+        self.position.filter(|_| is_listed && self.listings.is_empty() && self.wanted.is_empty())
+    }
+
+    fn requests(
+        &mut self,
+        cx: &mut Cx,
+        store: &Store,
+        claims: &mut BTreeMap<Spot, Duration>,
+    ) -> Vec<Request> {
+        self.wanted.retain(|spot, (version, _)| store.lacks(*spot, *version));
+        self.fetching.retain(|spot| self.wanted.contains_key(spot));
+        let piece_bytes = cx.limits.tuning.piece_bytes;
+        let mut bytes: usize = self.fetching.iter().map(|spot| self.wanted[spot].1 as usize).sum();
+        for (spot, (_, len)) in &self.wanted {
+            if self.fetching.len() >= PIECES_AT_ONCE || bytes >= WINDOW * piece_bytes {
+                break;
+            }
+            if self.fetching.contains(spot) {
+                continue;
+            }
+            if let Some(until) = claims.get(spot) {
+                cx.wake_at(*until);
+                continue;
+            }
+            claims.insert(*spot, cx.now() + cx.wait(Wait::Source));
+            self.fetching.insert(*spot);
+            bytes += *len as usize;
+        }
+        let mut requests = Vec::from_iter(self.fetching.iter().copied().map(Request::Piece));
+        // This bounds what a peer's endless lists make this party remember.
+        while self.wanted.len() < cx.limits.list_len
+            && self.listings.len() < LISTINGS_AT_ONCE
+            && let Some((from, digest)) = self.unlisted.pop()
+        {
+            if digest.is_none() || store.digest(from.bucket) != digest {
+                self.listings.insert(from);
+            }
+        }
+        requests.extend(self.listings.iter().copied().map(Request::Listing));
+        requests.extend(self.next_page.filter(|_| self.unlisted.is_empty()).map(Request::Summary));
+        requests
+    }
+}

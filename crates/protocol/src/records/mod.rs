@@ -1,0 +1,38 @@
+//! Records: what a bank leaves with every other member, so that a lost disk loses nothing of its own.
+//!
+//! **Guarantee.** A record that a quorum has stored reaches every honest member, the bank itself and
+//! later newcomers, as long as at most t members lie or have yet to catch up. An input is acked only
+//! once its record is stored, so a receipt implies that. Only the bank can make or replace its records,
+//! and only its recovery key opens them.
+//!
+//! **Source.** Anti-entropy over a map of signed last-writer-wins registers.
+//!
+//! **Departures.** A bank's new records come straight from it, on a request that waits for them. Parties
+//! compare all that they hold only when a link is made. No record passes through the log.
+//!
+//! | File | Does |
+//! | --- | --- |
+//! | `content` | What a record holds once it is opened, and the driver's seal |
+//! | `piece` | Names, cuts, signs and checks records |
+//! | `store` | Keeps every bank's pieces, up to its cap |
+//! | `wire`, `serve`, `follow` | The exchange |
+//! | `own` | Makes this bank's records, and blanks those that it no longer needs |
+
+mod content;
+mod follow;
+mod own;
+mod piece;
+mod serve;
+mod store;
+mod task;
+#[cfg(test)]
+mod tests;
+mod wire;
+
+pub use content::{Amounts, Content, Sealer};
+pub use piece::{Bucket, Head, Kind, Name, Piece, Spot, Tagged, Version};
+pub(crate) use serve::answer_from;
+pub(crate) use store::Store;
+pub use store::adopt_receipt;
+pub use task::Records;
+pub use wire::{Lane, Listing, News, Request, Summary};

@@ -1,0 +1,346 @@
+//! This bank's own records: making them from what its disk has, and blanking them when that goes.
+//!
+//! A record is only ever replaced from contents that the disk has, or blanked on positive knowledge.
+//! So a node that has lost its disk, and has yet to recover, destroys nothing.
+
+use super::{
+    content::{Content, Documents, SealedResult, Sealer},
+    piece::{Bucket, Kind, Piece, Tagged},
+    serve::Lanes,
+    store::Store,
+    wire::Lane,
+};
+use crate::{
+    BookAcceptance, Proposal, Receipt, SessionId, Term, Verdict,
+    archive::{
+        self, CERTIFICATES, EXPIRED, Listed, OPENINGS, OUTCOMES, OWN_ROWS, POSTED, PROPOSALS,
+        Place, REGAINED,
+    },
+    avss::Posted,
+    context::cx::Cx,
+    ledger::Session,
+    member::filing::Filings,
+    require,
+    results::{Results, Signatures},
+    session,
+};
+use bytes::Bytes;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+use tidewater_base::{Digest, Disk, Roster, codec};
+use tidewater_program::Plan;
+
+/// The results that one turn looks over, unless it has had to seal one.
+const PER_TURN: usize = 16;
+
+pub(super) struct Own {
+    pub sealer: Option<Arc<dyn Sealer>>,
+    pub lanes: Lanes,
+    /// The roster that the bank has approved to follow this one.
+    pub successor: Option<Arc<Roster>>,
+    /// The listed results before this one have been looked over.
+    next: usize,
+    /// The inputs of open sessions whose records are in the lane of books.
+    offered: BTreeSet<(SessionId, Digest)>,
+    /// The sessions of the ledger when those that had ended were last looked over.
+    swept: Option<Vec<SessionId>>,
+    /// The inputs of this roster's results that have no receipt, with the signatures so far.
+    unsigned: BTreeMap<Posted, (BookAcceptance, Signatures)>,
+}
+
+impl Own {
+    pub fn new(lanes: Lanes) -> Self {
+        let (offered, unsigned) = Default::default();
+        Self { sealer: None, lanes, successor: None, next: 0, offered, swept: None, unsigned }
+    }
+
+    /// Looks over everything again, as the disk or the store has changed behind it.
+    pub fn review(&mut self) {
+        (self.next, self.swept) = (0, None);
+    }
+
+    pub fn has_looked_over(&self, results: &Results) -> bool {
+        self.next == results.listing().len()
+    }
+
+    /// Tells records apart by what is in them, and by the key that opens them.
+    fn stamp(&self, tag: Digest) -> Digest {
+        let key = self.sealer.as_ref().map(|sealer| sealer.key());
+        Digest::of("tidewater 1 record's stamp", &(key, tag))
+    }
+
+    /// Whether a record with this tag should be made. What the bank has discarded stays so.
+    pub fn is_due(&self, store: &Store, (bucket, kind, tag): Tagged) -> bool {
+        store.own(bucket, kind).is_none_or(|head| match (head.len, kind) {
+            (0, Kind::Order(_)) => true,
+            (0, _) => false,
+            (_, Kind::Receipt(input)) => head.stamp == input || !store.is_whole(head),
+            _ => head.stamp != self.stamp(tag) || !store.is_whole(head),
+        })
+    }
+
+    /// Seals a record, if it is due and its content is here.
+    pub fn seal(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut Store,
+        (bucket, kind, tag): Tagged,
+        content: impl FnOnce(&mut dyn Disk) -> Option<Content>,
+    ) -> Option<()> {
+        require(self.is_due(store, (bucket, kind, tag)))?;
+        let sealer = self.sealer.as_ref()?;
+        let sealed = sealer.seal(&codec::encode(&content(cx.disk)?));
+        self.write(cx, store, (bucket, kind, self.stamp(tag)), sealed.into())
+    }
+
+    fn write(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut Store,
+        (bucket, kind, stamp): (Bucket, Kind, Digest),
+        whole: Bytes,
+    ) -> Option<()> {
+        // The time keeps it above a version that a lost disk made, and that has not come back yet.
+        let known = store.own(bucket, kind).map_or(0, |head| head.version.serial);
+        let serial = known.saturating_add(1).max(cx.clock.unix.as_millis() as u64);
+        let name = store.name(bucket, kind);
+        let pieces =
+            Piece::cut(cx.identity, (name, serial, stamp), whole, cx.limits.tuning.piece_bytes);
+        if !store.has_room(&name, pieces.iter().map(|piece| piece.head.len)) {
+            tracing::error!(?kind, "this bank's records are at their cap, so peers keep no more");
+            return None;
+        }
+        let is_offered = |input| self.offered.iter().any(|(_, offered)| *offered == input);
+        let is_awaited = match kind {
+            Kind::Opening(input) | Kind::Groups(input) => is_offered(input),
+            Kind::Receipt(input) => stamp == input,
+            _ => false,
+        };
+        for piece in pieces {
+            store.put(cx.disk, &piece);
+            if !is_awaited || piece.head.len == 0 {
+                self.lanes.push(Lane::Rest, piece.head.spot());
+            }
+        }
+        Some(())
+    }
+
+    /// Discards the records of a bucket that `is_over` picks, here and at every peer.
+    pub fn blank(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut Store,
+        bucket: Bucket,
+        is_over: impl Fn(Kind) -> bool,
+    ) {
+        let heads = store.own_from(bucket).take_while(|head| head.name.bucket == bucket);
+        let kinds = heads.filter(|head| head.len > 0).map(|head| head.name.kind);
+        for kind in Vec::from_iter(kinds.filter(|kind| is_over(*kind))) {
+            self.write(cx, store, (bucket, kind, Digest::default()), Bytes::new());
+        }
+    }
+
+    pub fn keep_receipt(&mut self, cx: &mut Cx, store: &mut Store, receipt: &Receipt) {
+        let bucket = Bucket::of(receipt.roster, &receipt.statement.session);
+        let (kind, tag) = (Kind::Receipt(receipt.statement.input), Digest::default());
+        if self.is_due(store, (bucket, kind, tag)) {
+            self.write(cx, store, (bucket, kind, tag), codec::encode(receipt).into());
+        }
+    }
+
+    fn seal_opening(&mut self, cx: &mut Cx, store: &mut Store, bucket: Bucket, input: Digest) {
+        let opening = |disk: &mut dyn Disk| OPENINGS.salvage(disk, &input).map(Content::Opening);
+        self.seal(cx, store, (bucket, Kind::Opening(input), input), opening);
+    }
+
+    /// Offers the records of the bank's newest book, in the turn that deals it.
+    pub fn follow_book(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut Store,
+        session: &Session,
+        plan: &Plan,
+        filings: &Filings,
+    ) -> Option<()> {
+        let input = filings.newest()?.digest()?;
+        require(self.offered.insert((session.id, input)))?;
+        let bucket = Bucket::of(cx.identity.roster.id(), &session.terms.name);
+        let sealer = self.sealer.clone();
+        let groups = |disk: &mut dyn Disk| {
+            let positions = sealer?.groups(plan.job(), &filings.figures(disk)?.values)?;
+            Some(Content::Groups { input, positions })
+        };
+        self.seal(cx, store, (bucket, Kind::Groups(input), input), groups);
+        self.seal_opening(cx, store, bucket, input);
+        if store.own(bucket, Kind::Receipt(input)).is_none()
+            && let Some(opening) = OPENINGS.salvage(cx.disk, &input)
+        {
+            let posted = codec::encode(&Posted::from(opening.posting));
+            self.write(cx, store, (bucket, Kind::Receipt(input), input), posted.into());
+        }
+        self.offer(cx, store, bucket, input);
+        Some(())
+    }
+
+    /// Puts an input's records in the lane of books. Acks wait for its opening, so that goes last, and is
+    /// blank if it could not be sealed.
+    fn offer(&mut self, cx: &mut Cx, store: &mut Store, bucket: Bucket, input: Digest) {
+        if store.own(bucket, Kind::Opening(input)).is_none() {
+            self.write(cx, store, (bucket, Kind::Opening(input), input), Bytes::new());
+        }
+        for kind in [Kind::Groups(input), Kind::Receipt(input), Kind::Opening(input)] {
+            let Some(&head) = store.own(bucket, kind) else { continue };
+            (0..head.count).for_each(|index| self.lanes.push(Lane::Books, head.name.spot(index)));
+        }
+    }
+
+    #[cfg(feature = "hooks")]
+    pub fn vouch(&mut self, cx: &mut Cx, store: &mut Store) {
+        for session in cx.ledger.sessions.values() {
+            if let Some(input) = session.pending_of(cx.me).map(|input| input.digest)
+                && self.offered.insert((session.id, input))
+            {
+                self.offer(
+                    cx,
+                    store,
+                    Bucket::of(cx.identity.roster.id(), &session.terms.name),
+                    input,
+                );
+            }
+        }
+    }
+
+    /// Makes the records agree with the results, and with the sessions that have ended without one.
+    pub fn follow_results(&mut self, cx: &mut Cx, store: &mut Store, results: &Results) {
+        let listing = results.listing();
+        let end = listing.len().min(self.next + PER_TURN);
+        while self.next < end {
+            self.next += 1;
+            let has_sealed_it =
+                self.look_over(cx, store, results, &listing[self.next - 1]).is_some();
+            if has_sealed_it {
+                break;
+            }
+        }
+        if self.next < listing.len() {
+            cx.again();
+        }
+        let ledger = cx.ledger;
+        if self.swept.as_ref().is_none_or(|swept| !swept.iter().eq(ledger.sessions.keys())) {
+            self.swept = Some(ledger.sessions.keys().copied().collect());
+            self.offered.retain(|(session, _)| ledger.sessions.contains_key(session));
+            for (name, _) in ledger.names.ended() {
+                self.blank(cx, store, Bucket::of(cx.identity.roster.id(), name), |_| true);
+            }
+        }
+    }
+
+    /// Asks for the receipts that a lost disk never had, as that disk would have.
+    pub fn gather_receipts(&mut self, cx: &mut Cx) {
+        self.unsigned.retain(|posted, (claim, signatures)| {
+            let request =
+                session::Request::Receipt { session: claim.session.clone(), posted: *posted };
+            let Some(receipt) = signatures.collect(cx, request.into(), claim.clone()) else {
+                return true;
+            };
+            POSTED.remove(cx.disk, &claim.input);
+            REGAINED.put(cx.disk, &claim.input, &receipt);
+            cx.io.new_receipts.push(receipt);
+            false
+        });
+    }
+
+    /// Says whether it has sealed the result itself.
+    fn look_over(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut Store,
+        results: &Results,
+        listed: &Listed,
+    ) -> Option<()> {
+        let Listed { name, place, abandoned } = listed;
+        let term = results.term(place.roster)?;
+        let verdict = CERTIFICATES.get(cx.disk, place)?.statement;
+        let bucket = Bucket::of(place.roster, name);
+        let is_over = *abandoned || EXPIRED.contains(cx.disk, place);
+        let counted = verdict.inputs.get(term.me).copied().flatten().filter(|_| !is_over);
+        self.blank(cx, store, bucket, |kind| match kind {
+            Kind::Result(_) => false,
+            _ => is_over || kind.input().is_some_and(|input| Some(input) != counted),
+        });
+        if let Some(input) = counted {
+            self.seal_opening(cx, store, bucket, input);
+            if self.is_due(store, (bucket, Kind::Receipt(input), Digest::default())) {
+                if let Some(receipt) = REGAINED.salvage(cx.disk, &input) {
+                    self.keep_receipt(cx, store, &receipt);
+                } else if place.roster == cx.identity.roster.id()
+                    && let Some(posted) = POSTED.salvage(cx.disk, &input)
+                {
+                    let claim = posted.acceptance(name, verdict.proposal, cx.me);
+                    self.unsigned.entry(posted).or_insert((claim, Signatures::default()));
+                }
+            }
+        }
+        // An absent bank has no opening, and the first releases kept none.
+        if !is_over && counted.is_none_or(|input| store.own(bucket, Kind::Opening(input)).is_none())
+        {
+            self.seal(cx, store, (bucket, Kind::Rows, verdict.outcome), |disk| {
+                let (_, rows) = OWN_ROWS.salvage(disk, place)?;
+                (!rows.is_empty()).then(|| Content::of_rows(*place, &rows))
+            });
+        }
+        let is_thinned = is_thinned(term, &cx.identity.roster)
+            || self.successor.as_ref().is_some_and(|next| is_thinned(term, next));
+        // A record that was made for a change which never came must still go with its result.
+        require(is_thinned || store.own(bucket, Kind::Result(place.sequence)).is_some())?;
+        self.seal_result(cx, store, results, bucket, *place)
+    }
+
+    fn seal_result(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut Store,
+        results: &Results,
+        bucket: Bucket,
+        place: Place,
+    ) -> Option<()> {
+        let kind = Kind::Result(place.sequence);
+        let is_here = !archive::is_absent(cx.disk, place);
+        // The record may be all that is left of a result that no member serves.
+        require(is_here || EXPIRED.contains(cx.disk, &place) || store.own(bucket, kind).is_none())?;
+        let before = place.sequence.checked_sub(1).map(|sequence| Place { sequence, ..place });
+        let before = before.filter(|before| is_here && !archive::is_absent(cx.disk, *before));
+        let before = before.and_then(|before| results.verdict_at(before)).filter(|before| {
+            let bucket = Bucket::of(place.roster, &before.session);
+            store.own(bucket, Kind::Result(before.sequence)).is_some()
+        });
+        let tag = Digest::of("tidewater 1 sealed result", &(is_here, before.is_some()));
+        self.seal(cx, store, (bucket, kind, tag), |disk| {
+            let certificate = CERTIFICATES.get(disk, &place)?;
+            let documents = match is_here {
+                true => Some(documents(disk, place, &certificate.statement, before)?),
+                false => None,
+            };
+            Some(Content::Result(SealedResult { certificate, documents }.into()))
+        })
+    }
+}
+
+/// Whether `present` has too few of a roster's members to be sure that one of them can serve its results.
+fn is_thinned(term: &Term, present: &Roster) -> bool {
+    term.members_of(present).len() <= 2 * term.roster.committee().t()
+}
+
+fn documents(
+    disk: &mut dyn Disk,
+    place: Place,
+    verdict: &Verdict,
+    before: Option<&Verdict>,
+) -> Option<Documents> {
+    let Proposal { job, cutoff, cold, .. } = PROPOSALS.salvage(disk, &verdict.proposal)?;
+    let before = before.and_then(|before| PROPOSALS.salvage(disk, &before.proposal));
+    let job = Some(job).filter(|job| before.is_none_or(|before| before.job != *job));
+    Some(Documents { cutoff, cold, job, outcome: OUTCOMES.salvage_bytes(disk, &place)? })
+}

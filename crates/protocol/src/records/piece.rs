@@ -1,0 +1,226 @@
+//! A record's name, and the signed pieces in which it travels and is stored.
+
+use crate::Receipt;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+use tidewater_base::{Digest, Identity, PublicKey, Roster, Signature, codec};
+
+/// Room for all of an encoded [`Piece`] but its body.
+pub(super) const FRAMING: usize = 512;
+
+/// The records of one night, of all banks. Parties compare what they hold bucket by bucket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Bucket {
+    /// The fingerprint of the night's roster.
+    pub roster: Digest,
+    night: Digest,
+}
+
+impl Bucket {
+    /// The standing orders, which belong to no night.
+    pub const ORDERS: Self = Self { roster: Digest([0; 32]), night: Digest([0; 32]) };
+
+    /// The bucket of a session.
+    pub fn of(roster: Digest, session: &str) -> Self {
+        Self { roster, night: Digest::of("tidewater 1 records' night", session) }
+    }
+}
+
+/// Which of a bank's records in a bucket. All but a receipt are sealed [`Content`](super::Content).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Kind {
+    /// The opening of the input with this digest.
+    Opening(Digest),
+    /// That input's positions in the groups.
+    Groups(Digest),
+    /// Its positions in the report's cells.
+    Cells(Digest),
+    /// Its receipt, or until then what the log is to say of it, with the input as the stamp. Peers know
+    /// both, so it is not sealed, and comes back without the recovery key.
+    Receipt(Digest),
+    /// The bank's rows of the private outputs.
+    Rows,
+    /// The result, which has this place in its roster's order.
+    Result(u64),
+    /// The standing order whose prefix has this digest.
+    Order(Digest),
+}
+
+impl Kind {
+    /// The input that it is about.
+    pub fn input(self) -> Option<Digest> {
+        match self {
+            Self::Opening(it) | Self::Groups(it) | Self::Cells(it) | Self::Receipt(it) => Some(it),
+            Self::Rows | Self::Result(_) | Self::Order(_) => None,
+        }
+    }
+}
+
+/// One of a bank's own records, with a tag that stands for what is in it.
+pub type Tagged = (Bucket, Kind, Digest);
+
+/// Names a record. It knows the bank by its name, which outlasts its keys and its place in a roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Name {
+    /// Its night.
+    pub bucket: Bucket,
+    /// The digest of its bank's name.
+    pub bank: Digest,
+    /// What it holds.
+    pub kind: Kind,
+}
+
+impl Name {
+    /// What stands for the bank with this name.
+    pub fn of_bank(name: &str) -> Digest {
+        Digest::of("tidewater 1 records' bank", name)
+    }
+
+    /// Its digest.
+    pub fn id(&self) -> Digest {
+        Digest::of("tidewater 1 record's name", self)
+    }
+
+    pub(super) fn spot(&self, index: u32) -> Spot {
+        Spot { bucket: self.bucket, id: self.id(), index }
+    }
+}
+
+/// Where a piece lies. A later version of its record takes the same spot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Spot {
+    /// Its record's bucket.
+    pub bucket: Bucket,
+    /// The digest of its record's name.
+    pub id: Digest,
+    /// Its place in the record, from 0.
+    pub index: u32,
+}
+
+/// Of two versions of a record, every party keeps the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version {
+    /// Above that of the version which the bank meant to replace.
+    pub serial: u64,
+    /// The digest of the whole record. It settles a tie, as after a lost disk.
+    pub digest: Digest,
+}
+
+/// All of a piece but its body and its signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// Its record.
+    pub name: Name,
+    /// Which version of that.
+    pub version: Version,
+    /// Tells the bank what it sealed, and to which key, since its node cannot open the record.
+    pub stamp: Digest,
+    /// Its place in the record, from 0.
+    pub index: u32,
+    /// How many pieces the record has.
+    pub count: u32,
+    /// The length of its body. A record with none is *blank*: its bank has discarded it.
+    pub len: u32,
+}
+
+impl Head {
+    pub(super) fn spot(&self) -> Spot {
+        self.name.spot(self.index)
+    }
+}
+
+/// Part of a record, which any party can check by itself.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Piece {
+    /// What it is.
+    pub head: Head,
+    /// The bytes.
+    pub body: Bytes,
+    /// One of the bank's keys, and its signature. A receipt needs none, as a quorum signed it.
+    pub signed: Option<(PublicKey, Signature)>,
+}
+
+impl Piece {
+    /// Cuts a record into pieces of at most `piece_bytes`, and signs them.
+    pub fn cut(
+        by: &Identity,
+        (name, serial, stamp): (Name, u64, Digest),
+        whole: Bytes,
+        piece_bytes: usize,
+    ) -> Vec<Self> {
+        let digest = Digest::of("tidewater 1 record", &(stamp, digest_of(&whole)));
+        let count = whole.len().div_ceil(piece_bytes).max(1);
+        let piece = |index: usize| {
+            let body = whole.slice(index * piece_bytes..whole.len().min((index + 1) * piece_bytes));
+            let version = Version { serial, digest };
+            let (index, count, len) = (index as u32, count as u32, body.len() as u32);
+            let head = Head { name, version, stamp, index, count, len };
+            let signature = by.secrets.sign(statement(by.roster.name(), &head, &body));
+            Self { head, body, signed: Some((by.roster.cards()[by.me].signing_key, signature)) }
+        };
+        (0..count).map(piece).collect()
+    }
+
+    /// A receipt that its bank did not sign. Any record that it does sign replaces this.
+    pub(super) fn of_receipt(bank: &str, receipt: &Receipt) -> Self {
+        let said = &receipt.statement;
+        let bucket = Bucket::of(receipt.roster, &said.session);
+        let name = Name { bucket, bank: Name::of_bank(bank), kind: Kind::Receipt(said.input) };
+        let body = Bytes::from(codec::encode(receipt));
+        let version = Version { serial: 0, digest: digest_of(&body) };
+        let len = body.len() as u32;
+        let head = Head { name, version, stamp: Digest::default(), index: 0, count: 1, len };
+        Self { head, body, signed: None }
+    }
+}
+
+fn digest_of(body: &[u8]) -> Digest {
+    Digest::of_bytes("tidewater 1 record's body", body)
+}
+
+/// It binds the consortium and not the roster, so that a record outlasts a change of that.
+fn statement(consortium: &str, head: &Head, body: &[u8]) -> Digest {
+    Digest::of("tidewater 1 record's piece", &(consortium, head, digest_of(body)))
+}
+
+/// Every key that each bank has had, in any roster of the consortium.
+#[derive(Default)]
+pub(super) struct Signers {
+    consortium: BTreeSet<String>,
+    keys: BTreeSet<(Digest, PublicKey)>,
+    rosters: BTreeMap<Digest, Arc<Roster>>,
+}
+
+impl Signers {
+    pub fn add(&mut self, roster: &Arc<Roster>) {
+        let cards = roster.cards().iter();
+        self.keys.extend(cards.map(|card| (Name::of_bank(&card.name), card.signing_key)));
+        self.consortium.insert(roster.name().to_owned());
+        self.rosters.insert(roster.id(), roster.clone());
+    }
+
+    /// Whether an untrusted piece is its bank's.
+    pub fn vouch_for(&self, Piece { head, body, signed }: &Piece) -> bool {
+        let Some((key, signature)) = signed else {
+            return self.of_receipt(body).is_some_and(|own| own.head == *head);
+        };
+        let has_signed = |name: &String| key.has_signed(statement(name, head, body), signature);
+        head.len as usize == body.len()
+            && head.index < head.count
+            && self.keys.contains(&(head.name.bank, *key))
+            && self.consortium.iter().any(has_signed)
+    }
+
+    /// The unsigned piece of an encoded receipt, if that is valid.
+    fn of_receipt(&self, body: &[u8]) -> Option<Piece> {
+        let receipt = codec::decode::<Receipt>(body)?;
+        let roster = self.rosters.get(&receipt.roster)?;
+        let bank = roster.cards().get(receipt.statement.bank)?;
+        let piece = Piece::of_receipt(&bank.name, &receipt);
+        (piece.body == body && receipt.verify(roster).is_ok()).then_some(piece)
+    }
+}

@@ -1,0 +1,223 @@
+//! Every bank's records on this party's disk.
+
+use super::piece::{Bucket, Head, Kind, Name, Piece, Spot, Version};
+use crate::{Receipt, Tuning};
+use bytes::Bytes;
+use std::{cell::OnceCell, collections::BTreeMap};
+use tidewater_base::{Digest, Disk, Table};
+
+/// By bank, record and index. A start reads these, and no bodies.
+const HEADS: Table<(Digest, (Digest, u64)), Head> = Table::public("archive/record-head", 1);
+/// By record and index.
+const PIECES: Table<(Digest, u64), Piece> = Table::public("archive/record-piece", 1);
+
+/// A piece counts as at least this part of a bank's cap, which bounds the memory for its heads.
+const MAX_PIECES: u64 = 1 << 16;
+
+/// A piece's version, and the length of its body.
+pub type Held = (Version, u32);
+
+#[derive(Default)]
+struct Shelf {
+    pieces: BTreeMap<(Digest, u32), Held>,
+    digest: OnceCell<Digest>,
+}
+
+pub(crate) struct Store {
+    /// The bank whose records are this party's own.
+    bank: Digest,
+    cap: u64,
+    shelves: BTreeMap<Bucket, Shelf>,
+    /// What counts towards each bank's cap.
+    used: BTreeMap<Digest, u64>,
+    /// A head of each own record.
+    own: BTreeMap<(Bucket, Kind), Head>,
+}
+
+/// Makes a record of another bank's receipt, of which an earlier release kept a copy.
+pub fn adopt_receipt(disk: &mut dyn Disk, bank: &str, receipt: &Receipt) {
+    save(disk, &Piece::of_receipt(bank, receipt));
+}
+
+fn save(disk: &mut dyn Disk, piece: &Piece) {
+    let key = (piece.head.name.id(), piece.head.index.into());
+    HEADS.put(disk, &(piece.head.name.bank, key), &piece.head);
+    PIECES.put(disk, &key, piece);
+}
+
+impl Store {
+    /// All records, as `bank` holds them.
+    pub fn load(disk: &mut dyn Disk, bank: Digest, tuning: &Tuning) -> Self {
+        let keys = HEADS.keys(disk);
+        Self::of(disk, bank, tuning, keys)
+    }
+
+    /// Only the records of `bank`.
+    pub fn load_own(disk: &mut dyn Disk, bank: Digest, tuning: &Tuning) -> Self {
+        let keys = HEADS.keys_under(disk, &bank).into_iter().map(|key| (bank, key)).collect();
+        Self::of(disk, bank, tuning, keys)
+    }
+
+    fn of(
+        disk: &mut dyn Disk,
+        bank: Digest,
+        tuning: &Tuning,
+        keys: Vec<(Digest, (Digest, u64))>,
+    ) -> Self {
+        let (shelves, used, own) = Default::default();
+        let mut store = Self { bank, cap: tuning.record_bytes, shelves, used, own };
+        for key in keys {
+            match HEADS.salvage(disk, &key) {
+                Some(head) if store.lacks(head.spot(), head.version) => store.note(disk, &head),
+                // Removals are committed last, so a crash can leave pieces of a replaced version.
+                _ => erase(disk, key.0, key.1),
+            }
+        }
+        store
+    }
+
+    pub fn name(&self, bucket: Bucket, kind: Kind) -> Name {
+        Name { bucket, bank: self.bank, kind }
+    }
+
+    /// The pieces that it has of a spot's record, by index.
+    fn record(&self, spot: Spot) -> impl Iterator<Item = (u32, Held)> {
+        let shelf = self.shelves.get(&spot.bucket).into_iter();
+        let pieces = shelf.flat_map(move |it| it.pieces.range((spot.id, 0)..=(spot.id, u32::MAX)));
+        pieces.map(|((_, index), held)| (*index, *held))
+    }
+
+    pub fn held(&self, spot: Spot) -> Option<Held> {
+        self.shelves.get(&spot.bucket)?.pieces.get(&(spot.id, spot.index)).copied()
+    }
+
+    /// Whether a piece of this version would be news.
+    pub fn lacks(&self, spot: Spot, version: Version) -> bool {
+        self.record(spot).next().is_none_or(|(_, (known, _))| {
+            known < version || known == version && self.held(spot).is_none()
+        })
+    }
+
+    fn charge(&self, len: u32) -> u64 {
+        u64::from(len).max(self.cap / MAX_PIECES)
+    }
+
+    /// Whether a bank's cap has room for pieces of these lengths, in place of its record of this name.
+    pub fn has_room(&self, name: &Name, lens: impl IntoIterator<Item = u32>) -> bool {
+        let freed: u64 = self.record(name.spot(0)).map(|(_, (_, len))| self.charge(len)).sum();
+        let needed: u64 = lens.into_iter().map(|len| self.charge(len)).sum();
+        self.used_by(name.bank) - freed + needed <= self.cap
+    }
+
+    /// The bytes that a bank's records take of its cap.
+    pub fn used_by(&self, bank: Digest) -> u64 {
+        self.used.get(&bank).copied().unwrap_or(0)
+    }
+
+    /// Saves a piece that is known to be its bank's, if it is news and fits. Says whether it did.
+    pub fn put(&mut self, disk: &mut dyn Disk, piece: &Piece) -> bool {
+        let Head { name, version, len, .. } = piece.head;
+        let spot = piece.head.spot();
+        if !self.lacks(spot, version) {
+            return false;
+        }
+        let siblings = self.record(spot).filter(|(_, (known, _))| *known == version);
+        let fits = self.has_room(&name, siblings.map(|(_, (_, len))| len).chain([len]));
+        if fits {
+            self.note(disk, &piece.head);
+            save(disk, piece);
+        }
+        fits
+    }
+
+    /// Enters a piece that is news, and erases the version that it replaces.
+    fn note(&mut self, disk: &mut dyn Disk, head: &Head) {
+        let (spot, bank) = (head.spot(), head.name.bank);
+        let replaced = self.record(spot).filter(|(_, (known, _))| *known != head.version);
+        for (index, _) in Vec::from_iter(replaced) {
+            self.remove(disk, bank, Spot { index, ..spot });
+        }
+        *self.used.entry(bank).or_default() += self.charge(head.len);
+        let shelf = self.shelves.entry(spot.bucket).or_default();
+        shelf.pieces.insert((spot.id, spot.index), (head.version, head.len));
+        shelf.digest.take();
+        if bank == self.bank {
+            self.own.insert((spot.bucket, head.name.kind), *head);
+        }
+    }
+
+    fn remove(&mut self, disk: &mut dyn Disk, bank: Digest, spot: Spot) {
+        let shelf = self.shelves.get_mut(&spot.bucket).expect("it holds the piece");
+        let (_, len) = shelf.pieces.remove(&(spot.id, spot.index)).expect("it holds the piece");
+        shelf.digest.take();
+        *self.used.entry(bank).or_default() -= self.charge(len);
+        erase(disk, bank, (spot.id, spot.index.into()));
+    }
+
+    /// The piece at a spot, unless the disk has damaged it.
+    pub fn read(&self, disk: &mut dyn Disk, spot: Spot) -> Option<Piece> {
+        self.held(spot)?;
+        PIECES.salvage(disk, &(spot.id, spot.index.into()))
+    }
+
+    /// Forgets the piece at a spot if the disk has damaged it, so that it is fetched again. Says
+    /// whether it has.
+    pub fn drop_if_damaged(&mut self, disk: &mut dyn Disk, spot: Spot) -> bool {
+        if self.held(spot).is_none() || self.read(disk, spot).is_some() {
+            return false;
+        }
+        let key = (spot.id, spot.index.into());
+        let owner = self.used.keys().copied().find(|bank| HEADS.contains(disk, &(*bank, key)));
+        owner.inspect(|bank| self.remove(disk, *bank, spot)).is_some()
+    }
+
+    /// The spots of all pieces from this one on, in order.
+    pub fn spots(&self, from: Spot) -> impl Iterator<Item = (Spot, Held)> {
+        self.shelves.range(from.bucket..).flat_map(move |(bucket, shelf)| {
+            let first =
+                if *bucket == from.bucket { (from.id, from.index) } else { Default::default() };
+            let pieces = shelf.pieces.range(first..);
+            pieces.map(|(&(id, index), held)| (Spot { bucket: *bucket, id, index }, *held))
+        })
+    }
+
+    /// The buckets from this one on.
+    pub fn buckets(&self, from: Bucket) -> impl Iterator<Item = Bucket> {
+        self.shelves.range(from..).map(|(bucket, _)| *bucket)
+    }
+
+    /// Parties with the same digest of a bucket hold the same of it.
+    pub fn digest(&self, bucket: Bucket) -> Option<Digest> {
+        let shelf = self.shelves.get(&bucket)?;
+        Some(*shelf.digest.get_or_init(|| Digest::of("tidewater 1 records' bucket", &shelf.pieces)))
+    }
+
+    /// A head of each of this bank's records, from a bucket on.
+    pub fn own_from(&self, bucket: Bucket) -> impl Iterator<Item = &Head> {
+        self.own.range((bucket, Kind::Opening(Digest::default()))..).map(|(_, head)| head)
+    }
+
+    /// A head of one of this bank's records.
+    pub fn own(&self, bucket: Bucket, kind: Kind) -> Option<&Head> {
+        self.own.get(&(bucket, kind))
+    }
+
+    /// Whether every piece of a record is here.
+    pub fn is_whole(&self, head: &Head) -> bool {
+        self.record(head.spot()).count() == head.count as usize
+    }
+
+    /// A record's bytes, if all are here.
+    pub fn whole(&self, disk: &mut dyn Disk, head: &Head) -> Option<Bytes> {
+        let body = |index| Some(self.read(disk, head.name.spot(index))?.body);
+        Some((0..head.count).map(body).collect::<Option<Vec<_>>>()?.concat().into())
+    }
+}
+
+fn erase(disk: &mut dyn Disk, bank: Digest, key: (Digest, u64)) {
+    HEADS.remove(disk, &(bank, key));
+    PIECES.remove(disk, &key);
+}
+
+#[cfg(test)]
+tidewater_golden::pin!(table(HEADS), table(PIECES));

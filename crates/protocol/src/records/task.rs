@@ -1,0 +1,310 @@
+//! One party's part in keeping records, turn by turn, and what its driver may ask of it.
+
+use super::{
+    content::{Content, Documents, SealedResult, Sealer, own_rows},
+    follow::Following,
+    own::Own,
+    piece::{Bucket, Head, Kind, Name, Signers, Spot, Tagged},
+    serve::{Lanes, answer_from},
+    store::Store,
+    wire::Request,
+};
+use crate::{
+    Limits, Proposal,
+    archive::{EXPIRED, OPENINGS, OWN_ROWS, POSTED, PROPOSALS, Place, REGAINED},
+    context::{cx::Cx, serving::Serve, view::View, waits::Wait},
+    member::{desk::Desk, proposals::Proposals},
+    results::Results,
+};
+use bytes::Bytes;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tidewater_base::{Committee, Digest, Disk, Entropy, Identity, Party, PartySet, Roster, codec};
+
+/// The records that a party holds.
+pub struct Records {
+    committee: Committee,
+    store: Store,
+    signers: Signers,
+    following: Following,
+    own: Own,
+    /// Whether all but t peers have been compared with.
+    is_current: bool,
+    /// The peers that have given back records of this bank's, and are still being compared with.
+    givers: PartySet,
+    /// The next piece to be read for damage, and when.
+    scrub: (Spot, Duration),
+}
+
+/// What a driver reads.
+impl Records {
+    /// Whether this party has all that a quorum had stored when it started.
+    pub fn is_current(&self) -> bool {
+        self.is_current
+    }
+
+    /// This bank's sealed records, with each roster's results in their order.
+    pub fn sealed(&self) -> Vec<Head> {
+        let is_sealed = |head: &&Head| head.len > 0 && !matches!(head.name.kind, Kind::Receipt(_));
+        let heads = self.store.own_from(Bucket::default()).filter(is_sealed);
+        let mut heads = Vec::from_iter(heads.copied());
+        heads.sort_by_key(|head| head.name.kind);
+        heads
+    }
+
+    /// The one of those with this id. Its bytes are None while part of it is missing.
+    pub fn read(&self, disk: &mut dyn Disk, id: Digest) -> Option<Option<Bytes>> {
+        let mut heads = self.store.own_from(Bucket::default());
+        heads.find(|head| head.len > 0 && head.name.id() == id).map(|it| self.store.whole(disk, it))
+    }
+
+    /// Whether [`Input::Keep`](crate::Input::Keep) would make a record of this tag.
+    pub fn is_due(&self, record: Tagged) -> bool {
+        self.own.is_due(&self.store, record)
+    }
+
+    /// Whether a quorum has stored this bank's record of this tag, which is not a book's.
+    pub fn is_kept(&self, record @ (bucket, kind, _): Tagged) -> bool {
+        let holders = self.own.lanes.holders(self.store.name(bucket, kind).spot(0));
+        !self.is_due(record) && holders + 1 >= self.committee.quorum()
+    }
+
+    /// Whether this party holds a piece of any bank's record of this name that is not blank.
+    pub fn holds(&self, name: &Name) -> bool {
+        self.store.held(name.spot(0)).is_some_and(|(_, len)| len > 0)
+    }
+
+    /// The bytes that a bank's records take of its cap.
+    pub fn used_by(&self, bank: Digest) -> u64 {
+        self.store.used_by(bank)
+    }
+}
+
+impl Records {
+    pub(crate) fn load(
+        disk: &mut dyn Disk,
+        identity: &Identity,
+        limits: &Limits,
+        entropy: &Entropy,
+    ) -> Self {
+        let bank = Name::of_bank(&identity.roster.cards()[identity.me].name);
+        let mut signers = Signers::default();
+        signers.add(&identity.roster);
+        // 56 random bits, so that counting on from them never overflows.
+        let [a, b, c, d, e, f, g, ..] = entropy.seed("tidewater 1 records' lanes", &()).expose();
+        Self {
+            committee: identity.committee(),
+            store: Store::load(disk, bank, &limits.tuning),
+            signers,
+            following: Following::new(identity.committee().n),
+            own: Own::new(Lanes::new(u64::from_le_bytes([a, b, c, d, e, f, g, 0]))),
+            is_current: false,
+            givers: PartySet::default(),
+            scrub: Default::default(),
+        }
+    }
+
+    pub(crate) fn set_sealer(&mut self, sealer: Arc<dyn Sealer>) {
+        self.own.sealer = Some(sealer);
+        self.review();
+    }
+
+    pub(crate) fn set_lineage(&mut self, rosters: &[Arc<Roster>]) {
+        rosters.iter().for_each(|roster| self.signers.add(roster));
+    }
+
+    pub(crate) fn set_successor(&mut self, roster: Arc<Roster>) {
+        if self.own.successor.replace(roster.clone()).is_none_or(|old| old.id() != roster.id()) {
+            self.review();
+        }
+    }
+
+    /// Takes note that the archive has changed behind the results that were looked over.
+    pub(crate) fn review(&mut self) {
+        self.own.review();
+    }
+
+    pub(crate) fn link_up(&mut self, peer: Party) {
+        self.following.compare_again(peer);
+        self.own.lanes.link_reset(peer);
+    }
+
+    /// Whether this party has all that it should hold, and has made its own records of every result.
+    pub(crate) fn is_settled(&self, results: &Results) -> bool {
+        self.is_current && self.own.has_looked_over(results)
+    }
+
+    /// Takes in what peers have sent, and tells the receiver which inputs it must not ack yet.
+    pub(crate) fn fetch(&mut self, cx: &mut Cx) {
+        self.scrub(cx);
+        let comparing = |it: &Self| -> PartySet {
+            cx.committee.all().iter().filter(|peer| it.following.is_comparing(*peer)).collect()
+        };
+        let before = comparing(self);
+        let stored = self.following.advance(cx, &mut self.store, &self.signers);
+        for head in &stored {
+            if head.name == self.store.name(head.name.bucket, head.name.kind) {
+                self.regain(cx.disk, head);
+                self.givers = before;
+                self.review();
+            }
+        }
+        // What only a few peers held reaches the others through its bank.
+        if self.givers.iter().any(|peer| !self.following.is_comparing(peer)) {
+            self.givers = PartySet::default();
+            self.own.lanes.invite_all();
+        }
+        let (others, compared) = (cx.others(), self.following.compared());
+        if !self.is_current && !compared.is_empty() && (others - compared).len() <= cx.committee.t()
+        {
+            tracing::info!("this node holds the records that its peers do");
+            (self.is_current, cx.io.has_records) = (true, true);
+        }
+        if cx.changed || !cx.io.unrecorded.is_empty() {
+            self.hold_acks(cx);
+        }
+    }
+
+    /// Puts back what needs no recovery key.
+    fn regain(&self, disk: &mut dyn Disk, head: &Head) -> Option<()> {
+        let Kind::Receipt(input) = head.name.kind else { return None };
+        let bytes = self.store.whole(disk, head)?;
+        if head.stamp == input {
+            POSTED.put(disk, &input, &codec::decode(&bytes)?);
+        } else {
+            POSTED.remove(disk, &input);
+            REGAINED.put(disk, &input, &codec::decode(&bytes)?);
+        }
+        Some(())
+    }
+
+    /// Once an input has its quorum of acks, its record has its holders, and its bank may be gone.
+    fn hold_acks(&self, cx: &mut Cx) {
+        let roster = &cx.identity.roster;
+        let mut unrecorded = BTreeSet::new();
+        for session in cx.ledger.sessions.values() {
+            let inputs = session.input_ids().map(|id| &session.avss.dealings[&id]);
+            for input in inputs.filter(|input| input.acks.len() < cx.committee.quorum()) {
+                let name = Name {
+                    bucket: Bucket::of(roster.id(), &session.terms.name),
+                    bank: Name::of_bank(&roster.cards()[input.dealer].name),
+                    kind: Kind::Opening(input.digest),
+                };
+                // A bank at its cap must still be able to file.
+                let has_room = self.store.has_room(&name, [cx.limits.tuning.piece_bytes as u32]);
+                if has_room && self.store.held(name.spot(0)).is_none() {
+                    unrecorded.insert(input.digest);
+                }
+            }
+        }
+        if !cx.changed && !cx.io.unrecorded.is_subset(&unrecorded) {
+            cx.changed = true;
+            cx.epoch += 1;
+        }
+        cx.io.unrecorded = unrecorded;
+    }
+
+    /// Reads one piece now and then, so that damage is mended while peers have good copies. It wakes nobody.
+    fn scrub(&mut self, cx: &mut Cx) {
+        let (from, due) = self.scrub;
+        if cx.now() < due {
+            return;
+        }
+        let mut spots = self.store.spots(from).map(|(spot, _)| spot);
+        let (spot, next) = (spots.next(), spots.next().unwrap_or_default());
+        drop(spots);
+        self.scrub = (next, cx.now() + cx.wait(Wait::Scrub));
+        if spot.is_some_and(|spot| self.store.drop_if_damaged(cx.disk, spot)) {
+            tracing::warn!("a record is damaged on this disk, and is being fetched again");
+            cx.others().iter().for_each(|peer| self.following.compare_again(peer));
+        }
+    }
+
+    /// Makes this bank's records. It follows the dealer and the results in a turn.
+    pub(crate) fn make(
+        &mut self,
+        cx: &mut Cx,
+        desk: &mut Desk,
+        proposals: &Proposals,
+        results: &Results,
+    ) {
+        for session in cx.ledger.sessions.values().filter(|session| !session.is_sealed()) {
+            if let Some((plan, filings)) =
+                proposals.plan(session.terms.proposal).zip(desk.filings(session))
+            {
+                self.own.follow_book(cx, &mut self.store, session, plan, filings);
+            }
+        }
+        self.own.gather_receipts(cx);
+        for receipt in std::mem::take(&mut cx.io.new_receipts) {
+            self.own.keep_receipt(cx, &mut self.store, &receipt);
+        }
+        // Until then it would make again what is on its way back.
+        if self.is_current {
+            self.own.follow_results(cx, &mut self.store, results);
+        }
+    }
+
+    /// Seals what the driver gives, or blanks the record if that is nothing.
+    pub(crate) fn keep(&mut self, cx: &mut Cx, record: Tagged, content: Option<Content>) {
+        let (bucket, kind, _) = record;
+        match content {
+            Some(content) => _ = self.own.seal(cx, &mut self.store, record, |_| Some(content)),
+            None => self.own.blank(cx, &mut self.store, bucket, |own| own == kind),
+        }
+    }
+
+    #[cfg(feature = "hooks")]
+    pub(crate) fn vouch(&mut self, cx: &mut Cx) {
+        self.own.vouch(cx, &mut self.store);
+    }
+
+    /// Puts an opened record back, if it is one of the engine's.
+    pub(crate) fn recover(
+        &mut self,
+        cx: &mut Cx,
+        results: &mut Results,
+        proposals: &mut Proposals,
+        content: Content,
+    ) {
+        match content {
+            Content::Opening(opening) => OPENINGS.put(cx.disk, &opening.posting.digest(), &opening),
+            Content::Rows(place, rows) => {
+                if let Some(term) =
+                    results.term(place.roster).filter(|_| !EXPIRED.contains(cx.disk, &place))
+                {
+                    OWN_ROWS.put(cx.disk, &place, &(term.me, own_rows(&rows)));
+                }
+            }
+            Content::Result(result) => {
+                let SealedResult { certificate, documents } = *result;
+                let verdict = &certificate.statement;
+                let documents = documents.and_then(|Documents { cutoff, cold, job, outcome }| {
+                    let job = job.or_else(|| {
+                        let sequence = verdict.sequence.checked_sub(1)?;
+                        let before =
+                            results.verdict_at(Place { roster: certificate.roster, sequence })?;
+                        Some(PROPOSALS.salvage(cx.disk, &before.proposal)?.job)
+                    })?;
+                    let proposal = Proposal { name: verdict.session.clone(), job, cutoff, cold };
+                    Some((codec::encode(&proposal).into(), outcome))
+                });
+                results.recover(cx, proposals, certificate, documents);
+            }
+            Content::Groups { .. } | Content::Cells { .. } | Content::Order(_) => return,
+        }
+        results.unpad_recovered(cx, proposals);
+        self.review();
+    }
+
+    pub(crate) fn serve(&mut self, view: &mut View, request: Request, asker: Party) -> Serve {
+        let Request::News(lane, position) = request else {
+            let position = self.own.lanes.position();
+            return answer_from(&self.store, view.disk, view.limits, request, position);
+        };
+        let (roster, ledger) = (view.identity.roster.id(), view.ledger);
+        let is_open = |bucket| {
+            ledger.sessions.values().any(|it| Bucket::of(roster, &it.terms.name) == bucket)
+        };
+        self.own.lanes.serve(&self.store, view.disk, (asker, lane, position), is_open)
+    }
+}

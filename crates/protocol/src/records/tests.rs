@@ -1,0 +1,203 @@
+use super::{piece::Signers, *};
+use crate::{Attested, Statement, Tuning, avss::Posted};
+use bytes::Bytes;
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use std::sync::Arc;
+use tidewater_base::{Digest, Disk, Identity, MemoryDisk, Party, Roster, Secrets, codec};
+
+const PIECE: usize = 100;
+
+fn bank(party: Party) -> Identity {
+    Identity::for_tests(4, 0).remove(party)
+}
+
+fn name(party: Party, number: u64) -> Name {
+    let own = bank(party);
+    let bucket = Bucket::of(own.roster.id(), "monday");
+    Name {
+        bucket,
+        bank: Name::of_bank(&own.roster.cards()[party].name),
+        kind: Kind::Result(number),
+    }
+}
+
+fn record(by: &Identity, name: Name, serial: u64, body: Vec<u8>) -> Vec<Piece> {
+    Piece::cut(by, (name, serial, Digest::default()), body.into(), PIECE)
+}
+
+fn signers() -> Signers {
+    let mut signers = Signers::default();
+    signers.add(&bank(0).roster);
+    signers
+}
+
+fn load(disk: &mut MemoryDisk, cap: u64) -> Store {
+    Store::load(disk, name(0, 0).bank, &Tuning { record_bytes: cap, ..Tuning::default() })
+}
+
+fn read(store: &Store, disk: &mut MemoryDisk, name: Name) -> Option<Bytes> {
+    store.whole(disk, store.own(name.bucket, name.kind)?)
+}
+
+#[test]
+fn no_change_to_a_piece_passes_and_no_other_banks_key_signs_one() {
+    let true_one = record(&bank(0), name(0, 0), 5, vec![7; 2 * PIECE]).remove(1);
+    assert!(signers().vouch_for(&true_one));
+    let encoded = codec::encode(&true_one);
+    for at in 0..encoded.len() {
+        let mut edited = encoded.clone();
+        edited[at] ^= 1;
+        assert!(codec::decode(&edited).is_none_or(|it| !signers().vouch_for(&it)), "byte {at}");
+    }
+    assert!(!signers().vouch_for(&record(&bank(1), name(0, 0), 6, vec![7]).remove(0)));
+    assert!(!signers().vouch_for(&Piece { signed: None, ..true_one }));
+}
+
+#[test]
+fn a_key_signs_for_its_bank_in_its_own_consortium_also_once_it_is_retired() {
+    let old = bank(0);
+    let mut cards = old.roster.cards().to_vec();
+    cards[0] = Secrets::from_seed([9; 32]).card(&cards[0].name, &cards[0].address);
+    let mut signers = Signers::default();
+    signers.add(&Roster::new(old.roster.name(), Some(old.roster.id()), cards).unwrap().into());
+    let piece = record(&old, name(0, 0), 1, vec![1]).remove(0);
+    assert!(!signers.vouch_for(&piece));
+    signers.add(&old.roster);
+    assert!(signers.vouch_for(&piece));
+
+    let elsewhere = Arc::new(Roster::new("elsewhere", None, old.roster.cards().to_vec()).unwrap());
+    let stranger = Identity::new(elsewhere, old.secrets).unwrap();
+    assert!(!signers.vouch_for(&record(&stranger, name(0, 0), 2, vec![1]).remove(0)));
+}
+
+#[test]
+fn a_copy_of_a_receipt_needs_a_quorum_and_passes_for_no_other_record() {
+    let roster = bank(0).roster;
+    let posted = Posted {
+        revision: Default::default(),
+        version: 1,
+        header: Digest([1; 32]),
+        label: Digest([2; 32]),
+    };
+    let claim = posted.acceptance("monday", Digest::default(), 0);
+    let copy = |count| {
+        let signatures =
+            (0..count).map(|party| (party, bank(party).sign(claim.digest()))).collect();
+        Piece::of_receipt(
+            &roster.cards()[0].name,
+            &Attested::new(&roster, claim.clone(), signatures),
+        )
+    };
+    assert!(signers().vouch_for(&copy(3)) && !signers().vouch_for(&copy(2)));
+    let Piece { head, body, .. } = copy(3);
+    let later = Version { serial: 1, ..head.version };
+    for head in [Head { name: name(0, 0), ..head }, Head { version: later, ..head }] {
+        assert!(!signers().vouch_for(&Piece { head, body: body.clone(), signed: None }));
+    }
+}
+
+#[test]
+fn stores_agree_whatever_the_order_of_pieces_and_restarts() {
+    let mut dice = ChaCha8Rng::seed_from_u64(1);
+    let mut pieces = Vec::new();
+    for _ in 0..24 {
+        let (party, body) =
+            (dice.random_range(0..2), vec![dice.random(); dice.random_range(0..4 * PIECE)]);
+        pieces.extend(record(
+            &bank(party),
+            name(party, dice.random_range(0..3)),
+            dice.random_range(1..4),
+            body,
+        ));
+    }
+    let mut seen = Vec::new();
+    for _ in 0..8 {
+        pieces.shuffle(&mut dice);
+        let disk = &mut MemoryDisk::default();
+        let mut store = load(disk, 1 << 20);
+        for piece in &pieces {
+            store.put(disk, piece);
+            if dice.random_ratio(1, 8) {
+                store = load(disk, 1 << 20);
+            }
+        }
+        let bodies = [0, 1, 2].map(|number| read(&store, disk, name(0, number)).unwrap());
+        seen.push((
+            store.digest(name(0, 0).bucket),
+            store.used_by(name(1, 0).bank),
+            bodies,
+            disk.size(),
+        ));
+    }
+    assert!(seen.iter().all(|it| *it == seen[0]));
+}
+
+#[test]
+fn a_bank_fills_only_its_own_cap_and_a_blank_frees_it() {
+    let disk = &mut MemoryDisk::default();
+    let mut store = load(disk, 3 * PIECE as u64);
+    let mut put = |party, number, serial, len| {
+        let pieces = record(&bank(party), name(party, number), serial, vec![0; len]);
+        pieces.iter().filter(|piece| store.put(disk, piece)).count()
+    };
+    assert_eq!([put(1, 0, 1, 5 * PIECE), put(1, 1, 1, 1), put(2, 0, 1, 3 * PIECE)], [3, 0, 3]);
+    assert_eq!([put(1, 0, 2, 0), put(1, 1, 1, 3 * PIECE)], [1, 3]);
+}
+
+#[test]
+fn empty_records_count_towards_the_cap_too() {
+    let disk = &mut MemoryDisk::default();
+    let mut store = load(disk, 1 << 30);
+    store.put(disk, &record(&bank(1), name(1, 0), 1, Vec::new())[0]);
+    assert_eq!(store.used_by(name(1, 0).bank), 16 << 10);
+}
+
+#[test]
+fn a_crash_before_the_removals_leaves_no_piece_of_the_old_version() {
+    let [old, new] = [(1, 3 * PIECE), (2, PIECE)]
+        .map(|(serial, len)| record(&bank(0), name(0, 0), serial, vec![serial as u8; len]));
+    let [mut disk, mut after] = [&old, &new].map(|pieces| {
+        let mut disk = MemoryDisk::default();
+        let mut store = load(&mut disk, 1 << 20);
+        assert!(pieces.iter().all(|piece| store.put(&mut disk, piece)));
+        disk
+    });
+    for key in after.keys("") {
+        disk.put(&key, after.get(&key).unwrap());
+    }
+    let store = load(&mut disk, 1 << 20);
+    assert_eq!(read(&store, &mut disk, name(0, 0)).unwrap(), vec![2; PIECE]);
+    assert_eq!(disk.keys(""), after.keys(""));
+}
+
+#[test]
+fn a_damaged_piece_is_lacking_again() {
+    let disk = &mut MemoryDisk::default();
+    let mut store = load(disk, 1 << 20);
+    let piece = record(&bank(1), name(1, 0), 1, vec![1]).remove(0);
+    let spot = piece.head.spot();
+    assert!(store.put(disk, &piece) && !store.drop_if_damaged(disk, spot));
+    disk.remove_prefix("archive/record-piece");
+    assert!(store.drop_if_damaged(disk, spot) && store.lacks(spot, piece.head.version));
+    assert!(store.put(disk, &piece) && store.read(disk, spot).is_some());
+}
+
+#[test]
+fn amounts_read_back_and_their_length_shows_only_their_bound() {
+    for bound in [0, 127, 128, 9_000_000_000_000_000, i128::MAX] {
+        let len = |values: [i128; 3]| {
+            let amounts = Amounts::new(values.into(), bound);
+            assert_eq!(amounts.values(), values);
+            codec::encode(&amounts).len()
+        };
+        assert_eq!(len([0; 3]), len([bound, -bound, bound / 2]));
+    }
+    let rows = |row: [Option<i128>; 2]| {
+        let place = crate::archive::Place { roster: Digest::default(), sequence: 0 };
+        let content = Content::of_rows(place, &vec![row.into()]);
+        assert!(matches!(&content, Content::Rows(_, rows) if content::own_rows(rows) == [row]));
+        codec::encode(&content).len()
+    };
+    assert_eq!(rows([None, Some(0)]), rows([Some(i128::MIN), Some(7)]));
+}

@@ -1,0 +1,187 @@
+//! The records that members hold for each other. `World::finish` checks that every honest party has every
+//! bank's, and that each bank can prove its books from them.
+
+use crate::*;
+use tidewater_protocol::{
+    Missing, Request,
+    archive::{CERTIFICATES, Place, REGAINED},
+    records::{self, Bucket, Kind, Lane, Name},
+};
+use tidewater_sim::{Machine, Milestone, Traffic};
+
+fn name(world: &World, bank: Party, kind: Kind) -> Name {
+    let roster = &world.identity(0).roster;
+    let bucket = Bucket::of(roster.id(), &Scenario::name(0));
+    Name { bucket, bank: Name::of_bank(&roster.cards()[bank].name), kind }
+}
+
+/// The opening of the input that the ledger has accepted of a bank for the first night.
+fn opening(world: &World, bank: Party) -> Name {
+    name(world, bank, Kind::Opening(world.session(0).unwrap().accepted_of(bank).unwrap().digest))
+}
+
+fn holders(world: &World, name: &Name) -> PartySet {
+    let parties = world.identity(0).committee().all();
+    parties.iter().filter(|party| world.records(*party).is_some_and(|it| it.holds(name))).collect()
+}
+
+/// Holds back the answers about records that `picks`, by sender, recipient and request.
+fn hold_back(world: &mut World, picks: impl Fn(Party, Party, records::Request) -> bool + 'static) {
+    world.set_snare(
+        move |it| matches!(it.answers, Some(Request::Records(to)) if picks(it.from, it.to, to)),
+    );
+}
+
+fn wipe(world: &mut World, party: Party) -> Outcome {
+    world.play(replace(party, Loss::Empty).into_iter().chain([Step::CaughtUp(party)]))
+}
+
+#[test]
+fn a_book_gets_no_receipt_until_a_quorum_has_its_record() -> Outcome {
+    let mut world = World::new(long_night(4, SUMS, 120));
+    hold_back(&mut world, |from, to, _| from == 0 && to >= 2);
+    await_receipts(&mut world, set(1..4))?;
+    world.run_for(seconds(30))?;
+    assert_eq!(world.session(0).unwrap().pending_of(0).unwrap().acks, set([0, 1]));
+
+    hold_back(&mut world, |from, to, _| from == 0 && to == 3);
+    await_receipts(&mut world, set([0]))?;
+    assert_eq!(holders(&world, &opening(&world, 0)), set(0..3));
+    world.set_snare(|_| false);
+    world.finish().map(drop)
+}
+
+#[test]
+fn records_come_before_the_log_names_their_book() -> Outcome {
+    let mut world = World::new(long_night(7, SUMS, 60));
+    world.run_until(|world| world.session(0).is_some_and(|it| it.pending_of(0).is_some()))?;
+    let input = world.session(0).unwrap().pending_of(0).unwrap().digest;
+    for kind in [Kind::Opening(input), Kind::Groups(input), Kind::Receipt(input)] {
+        assert_eq!(
+            holders(&world, &name(&world, 0, kind)),
+            everyone(7),
+            "an ack would wait for {kind:?}"
+        );
+    }
+    world.finish().map(drop)
+}
+
+#[test]
+fn every_disk_is_wiped_in_turn_beside_a_liar_that_withholds_forges_and_floods() -> Outcome {
+    let scenario = Scenario::calm(7, 1, &[PRODUCTS, SUMS]);
+    let mut world = World::new(with_liars(scenario, set([6]), How::LyingKeeper));
+    world.reach(1, Milestone::Over)?;
+    for party in (0..6).chain(0..6) {
+        wipe(&mut world, party)?;
+    }
+    let (liar, cap) = (name(&world, 6, Kind::Rows).bank, world.limits(0).tuning.record_bytes);
+    let taken = world.records(0).unwrap().used_by(liar);
+    assert!((cap / 2..=cap).contains(&taken), "the flood took {taken} of {cap}");
+    let report = world.finish()?;
+    assert_eq!(report.tally.of("proofs recovered"), 2 * 6);
+    Ok(())
+}
+
+#[test]
+fn a_node_has_not_caught_up_until_all_but_t_peers_have_answered_for_the_records() -> Outcome {
+    let mut world = World::new(Scenario::calm(7, 1, &[SUMS]));
+    world.reach(0, Milestone::Over)?;
+    hold_back(&mut world, |from, to, _| to == 0 && from >= 4);
+    world.play(
+        replace(0, Loss::Empty).into_iter().chain([Step::Joined(0), Step::Wait(seconds(120))]),
+    )?;
+    let lacks = Vec::from_iter(world.status(0).unwrap().lacks.iter().map(|lack| lack.what));
+    assert_eq!(lacks, [Missing::Records]);
+    hold_back(&mut world, |from, to, _| to == 0 && from >= 5);
+    world.play([Step::CaughtUp(0)])?;
+    world.set_snare(|_| false);
+    world.finish().map(drop)
+}
+
+#[test]
+fn what_one_absent_peer_held_reaches_all_through_its_bank() -> Outcome {
+    let mut world = World::new(long_night(4, SUMS, 300));
+    hold_back(&mut world, |from, to, it| {
+        from == 0 && to != 1 && it != records::Request::News(Lane::Books, 0)
+    });
+    world.run_until(|world| world.session(0).is_some_and(|it| it.pending_of(0).is_some()))?;
+    let record =
+        name(&world, 0, Kind::Opening(world.session(0).unwrap().pending_of(0).unwrap().digest));
+    world.run_for(seconds(10))?;
+    assert_eq!(holders(&world, &record), set([0, 1]));
+
+    hold_back(&mut world, |from, to, _| from == 1 && to == 0);
+    world.play([Step::Crash(set([0])), Step::Lose(0, Loss::Empty), Step::Wait(seconds(5))])?;
+    world.play([Step::Restart(set([0])), Step::CaughtUp(0), Step::Wait(seconds(10))])?;
+    assert_eq!(holders(&world, &record), set([1]));
+    world.set_snare(|_| false);
+    world.run_for(seconds(10))?;
+    assert_eq!(holders(&world, &record), everyone(4));
+    world.finish().map(drop)
+}
+
+#[test]
+fn a_receipt_that_a_lost_disk_never_had_comes_after_the_night() -> Outcome {
+    let mut world = World::new(long_night(4, SUMS, 30));
+    world.set_snare(|it| it.to == 0 && matches!(it.answers, Some(Request::Session(_))));
+    world.run_until(|world| world.session(0).is_some_and(|it| it.accepted_of(0).is_some()))?;
+    let input = world.session(0).unwrap().accepted_of(0).unwrap().digest;
+    assert!(!REGAINED.contains(world.disk(0), &input));
+    world.play([
+        Step::Crash(set([0])),
+        Step::Lose(0, Loss::Empty),
+        Step::Until(0, Milestone::Over),
+    ])?;
+    world.set_snare(|_| false);
+    world.play([Step::Restart(set([0])), Step::CaughtUp(0), Step::Wait(seconds(10))])?;
+    let receipt = REGAINED.get(world.disk(0), &input).expect("the receipt has come");
+    assert_eq!(receipt.verify(&world.identity(0).roster), Ok(()));
+    world.finish().map(drop)
+}
+
+#[test]
+fn records_go_with_their_draft_and_with_their_result_and_no_backup_revives_them() -> Outcome {
+    let mut world = World::new(long_night(4, SUMS, 60));
+    await_receipts(&mut world, everyone(4))?;
+    let (draft, other) = (opening(&world, 0), opening(&world, 1));
+    world.submit(0, 0, 9, vec![1, 0, 0, 5]).unwrap();
+    world.run_until(|world| opening(world, 0) != draft)?;
+    let correction = opening(&world, 0);
+    world.play([
+        Step::Backup(0),
+        Step::Backup(2),
+        Step::Until(0, Milestone::Over),
+        Step::Wait(seconds(10)),
+    ])?;
+    assert_eq!([draft, correction].map(|it| holders(&world, &it)), [set([]), everyone(4)]);
+
+    let place = Place { roster: world.identity(0).roster.id(), sequence: 0 };
+    assert!(CERTIFICATES.contains(world.disk(0), &place));
+    world.play([Step::Starve(set([3]), Traffic::Of(Machine::Engine))])?;
+    world.tell(0, Input::Expire(place));
+    world.play([Step::Wait(seconds(10)), Step::Feed(set([3]))])?;
+    for party in [2, 0] {
+        world.play(
+            replace(party, Loss::Old)
+                .into_iter()
+                .chain([Step::CaughtUp(party), Step::Wait(seconds(10))]),
+        )?;
+    }
+    assert_eq!(
+        [draft, correction, other].map(|it| holders(&world, &it)),
+        [set([]), set([]), everyone(4)]
+    );
+    Ok(())
+}
+
+#[test]
+fn a_bank_whose_records_are_at_their_cap_still_files() -> Outcome {
+    let mut world = World::new(long_night(4, SUMS, 60));
+    for party in 0..4 {
+        world.limits(party).tuning.record_bytes = 16;
+    }
+    world.play([Step::Crash(everyone(4)), Step::Restart(everyone(4))])?;
+    await_receipts(&mut world, everyone(4))?;
+    assert_eq!(holders(&world, &opening(&world, 0)), set([]));
+    Ok(())
+}

@@ -1,0 +1,271 @@
+"""What `recover` brings back after a lost disk, and what nothing else does."""
+
+import json
+import shutil
+import time
+from pathlib import Path
+
+from consortium import Consortium, Node, order, soon, start
+from expected import expect
+
+PRIVATE = """input x: integer in 0 .. 1000
+output all.total: integer = sum(x, bank)
+private output own.rest[bank]: integer = sum(x, bank) - x
+"""
+BREACH = "cell,amount\nacme/fx,301.00\nzen/fx,-72.50\n"
+
+
+def key_of(node: Node) -> Path:
+    """Moves the secret half of its recovery key off its folder, as `init` says to."""
+    key = node.folder.with_suffix(".recovery")
+    if (made := node.folder / "keys" / "recovery.secret").exists():
+        shutil.move(made, key)
+    return key
+
+
+def wipe(node: Node) -> None:
+    key_of(node)
+    node.lose_disk()
+    start([node])
+
+
+def recover(node: Node) -> None:
+    """Its success is for the caller to judge, by what has come back."""
+    node.answer("recover", "--key", key_of(node))
+
+
+def positions(node: Node, night: str) -> list[tuple[object, ...]]:
+    rows = node.json("report", night, "--show", "all")["rows"]
+    return [(row["group"], row["cell"], row["own"]) for row in rows]
+
+
+def proves(node: Node, night: str, book: Path) -> bool:
+    """Whether it gives a proof of this book that verifies with the node stopped."""
+    proof = node.folder.with_suffix(".proof")
+    if node.answer("receipt", night, "--proof", proof).returncode:
+        return False
+    node.kill()
+    verdict = node.json("verify", proof, "--book", book)
+    start([node])
+    return bool(verdict["counted"])
+
+
+def private_rows(node: Node, night: str) -> str | None:
+    out = node.folder.with_suffix(f".{night}")
+    shutil.rmtree(out, ignore_errors=True)
+    node.answer("result", night, "--out", out)
+    return (out / "own.csv").read_text() if (out / "own.csv").exists() else None
+
+
+def private_night(consortium: Consortium, night: str, nodes: list[Node]) -> None:
+    job = ["--program", consortium.write("job.tw", PRIVATE)]
+    consortium.night(night, nodes, job, consortium.write("x.csv", "x\n5\n"))
+
+
+def rotate_and_erase(consortium: Consortium, node: Node, nodes: list[Node]) -> None:
+    consortium.rotate(node, nodes)
+    assert soon(lambda: len(list((node.folder / "keys").glob("*.key"))) == 1, 120)
+
+
+def test_the_proof_of_a_book_outlasts_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    proof = ["receipt", "monday", "--proof", str(consortium.root / "proof.json")]
+    alder.ok(*proof)
+
+    wipe(alder)
+    assert soon(lambda: alder.answer("receipt", "monday").returncode == 0, 60)
+    recover(alder)
+    expect(alder.answer(*proof).returncode == 0, "the proof is lost")
+    assert proves(alder, "monday", consortium.book("300.00"))
+    other = alder.answer("verify", proof[-1], "--book", consortium.book("301.00"))
+    assert other.returncode == 6, other
+
+
+def test_own_positions_outlast_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes, book=consortium.write("book.csv", BREACH))
+    before = positions(alder, "monday")
+    assert {("acme", None, "301.00"), ("zen", "zen/fx", "-72.50")} <= set(before)
+
+    wipe(alder)
+    assert not any(own for *_, own in positions(alder, "monday"))
+    recover(alder)
+    expect(positions(alder, "monday") == before, "the positions are lost")
+
+
+def test_a_disk_that_dies_before_the_result_loses_no_position(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    book = consortium.write("book.csv", BREACH)
+    consortium.open("monday", nodes)
+    alder.ok("submit", "monday", book)
+    alder.lose_disk()
+    consortium.file("monday", others, book)
+    consortium.finish("monday", others)
+    whole = positions(others[0], "monday")
+
+    start([alder])
+    recover(alder)
+    groups = {line for line in whole if line[1] is None}
+    expect(groups <= set(positions(alder, "monday")), "the groups' positions are lost")
+    assert proves(alder, "monday", book)
+    # Peers hold no whole book, so the cells come from the bank's own file.
+    assert alder.answer("submit", "monday", consortium.book("1.00")).returncode == 4
+    alder.ok("submit", "monday", book)
+    assert positions(alder, "monday") == whole
+    wipe(alder)
+    recover(alder)
+    assert positions(alder, "monday") == whole
+
+
+def test_private_outputs_outlast_a_rotation_and_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    private_night(consortium, "monday", nodes)
+    before = private_rows(alder, "monday")
+    assert before
+    assert "15" in before
+    rotate_and_erase(consortium, alder, nodes)
+
+    wipe(alder)
+    assert private_rows(alder, "monday") is None
+    recover(alder)
+    expect(private_rows(alder, "monday") == before, "the private outputs are lost")
+    alder.ok("verify", alder.folder.with_suffix(".monday"))
+
+
+def test_orders_outlast_a_rotation_and_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    far = time.time() + 6 * 3600
+    for prefix in ["night", "cleared"]:
+        alder.ok(*order(prefix, far), *consortium.clearing)
+    rotate_and_erase(consortium, alder, nodes)
+    alder.ok("schedule", "clear", "cleared")
+    alder.back_up()
+    start([alder])
+    for revision in [2, 3]:
+        alder.ok(*order("night", far + 60 * revision), *consortium.clearing, "--revision", revision)
+    before = alder.json("schedule", "show", "night")
+    assert before["layout"]
+
+    # Once from the backup, and once from nothing. The command's success is all that it waits for.
+    for _ in range(2):
+        wipe(alder)
+        shutil.rmtree(alder.folder.with_suffix(".backup"), ignore_errors=True)
+        assert alder.json("status")["lost_orders"] == ["night"]
+        recover(alder)
+        status = alder.json("status")
+        expect(status["lost_orders"] == [], "the order is lost")
+        assert {it["name"].split("-")[0] for it in status["orders"]} == {"night"}
+        assert alder.json("schedule", "show", "night") == before
+
+
+def test_results_outlast_their_rosters_members(consortium: Consortium) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    for night in ["monday", "tuesday"]:
+        consortium.night(night, nodes, book=consortium.write("book.csv", BREACH))
+    private_night(consortium, "wednesday", nodes)
+    before = positions(alder, "tuesday"), private_rows(alder, "wednesday")
+    for leaver, name in [(birch, "elm"), (cedar, "fir"), (dogwood, "gum")]:
+        nodes = consortium.replace(leaver, name, nodes)
+        leaver.kill()
+    consortium.night("thursday", nodes)
+
+    wipe(alder)
+    assert [it["name"] for it in alder.json("results")] == ["thursday"]
+    recover(alder)
+    names = {it["name"] for it in alder.json("results")}
+    expect(names == {"monday", "tuesday", "wednesday", "thursday"}, "the old results are lost")
+    assert (positions(alder, "tuesday"), private_rows(alder, "wednesday")) == before
+    assert proves(alder, "monday", consortium.root / "book.csv")
+    assert alder.json("report", "latest")["summary"]["name"] == "thursday"
+
+
+def test_every_node_is_wiped_in_turn_and_then_recovers(consortium: Consortium) -> None:
+    nodes = consortium.found()
+    consortium.open("monday", nodes)
+    books = [consortium.book(f"{300 + at}.00") for at in range(len(nodes))]
+    for node, book in zip(nodes, books, strict=True):
+        node.ok("submit", "monday", book)
+    consortium.finish("monday", nodes)
+    before = [positions(node, "monday") for node in nodes]
+
+    for node in nodes * 2:
+        wipe(node)
+    for node, book, own in zip(nodes, books, before, strict=True):
+        recover(node)
+        expect(positions(node, "monday") == own, "the positions are lost")
+        assert proves(node, "monday", book)
+
+
+def test_the_nodes_key_alone_opens_nothing(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes, book=consortium.book("123456.78"))
+    alder.ok("receipt", "monday", "--proof", consortium.root / "proof.json")
+    salt = bytes.fromhex(salt_in(consortium.root / "proof.json"))
+    assert positions(alder, "monday")
+    wipe(alder)
+
+    def has_anything() -> bool:
+        proof = alder.answer("receipt", "monday", "--proof", consortium.root / "again.json")
+        return proof.returncode == 0 or any(own for *_, own in positions(alder, "monday"))
+
+    (own_key,) = (alder.folder / "keys").glob("*.key")
+    assert alder.answer("recover", "--key", own_key).returncode == 2
+    refused = alder.answer("recover", "--key", key_of(birch))
+    assert refused.returncode == 4, refused
+    assert "does not open" in refused.stderr
+    assert not has_anything()
+    for node in [alder, birch]:
+        files = [path for path in (node.folder / "data").rglob("*") if path.is_file()]
+        assert not any(salt in path.read_bytes() for path in files)
+
+    recover(alder)
+    assert has_anything()
+    secret = key_of(alder).read_text().split()[-1].encode()
+    files = [alder.log, *(path for path in alder.folder.rglob("*") if path.is_file())]
+    assert not any(secret in path.read_bytes() for path in files)
+
+
+def salt_in(proof: Path) -> str:
+    return str(json.loads(proof.read_text())["salt"])
+
+
+def test_records_are_sealed_again_to_a_new_recovery_key(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes, book=consortium.write("book.csv", BREACH))
+    before = positions(alder, "monday")
+    old = key_of(alder)
+    alder.kill()
+    shutil.copy(birch.folder / "keys" / "recovery.pub", alder.folder / "keys")
+    start([alder])
+    assert soon(lambda: alder.answer("recover", "--key", key_of(birch)).returncode == 0, 60)
+    consortium.night("tuesday", nodes)
+
+    wipe(alder)
+    assert "It brought back nothing" in alder.answer("recover", "--key", old).stderr
+    alder.ok("recover", "--key", key_of(birch))
+    assert positions(alder, "monday") == before
+
+
+def test_init_takes_a_recovery_key_or_makes_one_and_says_to_move_it(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+
+    def advice() -> list[str]:
+        findings = json.loads(alder.answer("--json", "doctor").stdout)["findings"]
+        return [it["message"] for it in findings if it["subject"] == "recovery"]
+
+    assert "recovery.secret off this host" in advice()[0]
+    secret = key_of(alder).read_text().split()[-1]
+    assert advice() == []
+
+    public = (alder.folder / "keys" / "recovery.pub").read_text()
+    elm, fir = consortium.adopt("elm"), consortium.adopt("fir")
+    init = ["init", "--name", "elm", "--address", consortium.free_address()]
+    refused = elm.answer(*init, "--recovery", secret)
+    assert refused.returncode == 2, refused
+    assert secret not in refused.stderr
+    assert "off this host" not in elm.ok(*init, "--recovery", public.strip())
+    assert {path.name: path.read_text() for path in (elm.folder / "keys").glob("recovery.*")} == {
+        "recovery.pub": public
+    }
+    assert "off this host" in fir.ok(*init)
