@@ -35,4 +35,6 @@ and told a retry from a new command by its age. These stayed open:
 
 Words, floors, stances, editions, order tags, stamps and the ages of requests are gone. Each story above is a test in `tests/processes`.
 
+The ages gave two things that numbers do not. An ending no longer overrules a start that was sent earlier and is still in flight. A retried `cutoff` is no longer tied to the terms of its first try.
+
 A ledger keeps 1,024 idle decisions of each bank. A job that runs again after that many later endings passes for a new one.
