@@ -331,7 +331,7 @@ pub fn conclude(session: &str, submission: &Submission) -> Result<String> {
         ),
         (Replaced | Interrupted, Some(_)) => (Code::Conflict, "was replaced by a later one"),
         (Interrupted, None) => (
-            Code::Conflict,
+            Code::NotYet,
             "has no receipt, as its roster or its session ended first; submit it again, or if the \
              session has a result, `tidewater receipt` says whether it counted",
         ),

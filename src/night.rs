@@ -70,7 +70,7 @@ impl Night {
             (Err(error), Ok(_)) => {
                 let out = job.out.display();
                 return Err(
-                    error.context(format!("this book did not count; the result is in {out}"))
+                    error.context(format!("the night's result is saved in {out}"))
                 );
             }
             (Err(error), Err(_)) => return Err(error),

@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from zipfile import ZipFile
@@ -81,7 +82,7 @@ def far_zone() -> ZoneInfo:
 
 
 def set_order(consortium: Consortium, nodes: list[Node], cutoff: datetime, *options: object) -> str:
-    layout = consortium.write("layout.txt", "currency = USD\ngross = 10..9999\n")
+    layout = consortium.write("layout.txt", "currency = USD\ngross = 100..9999\n")
     when = ["--cutoff", f"{cutoff:%T} {cutoff.tzinfo}", "--lead-minutes", 1]
     terms = [*(options or consortium.clearing), "--layout", layout]
     each(lambda node: node.ok("schedule", "set", "night", *when, *terms, "--yes"), nodes)
@@ -115,9 +116,12 @@ def test_it_waits_for_tonight_and_succeeds_only_for_the_book_that_counted(
     assert verified["unchecked"] == ["report.csv", "report.json"]
     assert (jobs[0].out / "report.json").stat().st_mode & 0o077 == 0
 
+    # While it waited for the order, the job did not send its book again and again.
+    assert (alder.folder / "audit.log").read_text().count("POST /v1/sessions/" + name) <= 3
+
     # A retry stays with tonight, though the order has moved on.
     Job(client, alder, book).ends(0, name)
-    late = Job(client, dogwood, book).ends(REFUSED, "closed" if client == "python" else "not count")
+    late = Job(client, dogwood, book).ends(REFUSED, "closed" if client == "python" else "is saved")
     assert late.files() == FILES.replace(" receipt.json", "")
     assert "warning,not-counted," in (late.out / "report.csv").read_text()
     too_late = Job(client, birch, correction, "--revision", 2).ends(REFUSED)
@@ -157,7 +161,7 @@ def test_it_outlasts_a_restart_a_restore_and_its_own_death(
     alder.lose_disk()
     start([alder])
     job().ends(0)
-    Job(client, alder, consortium.book("1.00"), "--session", "monday").ends(REFUSED)
+    Job(client, alder, consortium.book("101.00"), "--session", "monday").ends(REFUSED)
 
 
 @both
@@ -298,3 +302,17 @@ def test_the_manuals_daily_job_runs(consortium: Consortium) -> None:
     nodes[0].lose_disk()
     start(nodes[:1])
     assert f"{cutoff.astimezone(UTC):%FT%TZ}  " in nodes[0].ok("results").splitlines()[1][:22]
+
+
+def test_a_book_that_a_change_of_roster_interrupts_is_not_late(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    consortium.open("monday", [alder])
+    node, book = tidewater.Client.from_folder(alder.folder), consortium.book("300.00")
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(alder.run, "submit", "monday", book)
+        call = pool.submit(node.submit, "monday", book, timeout=PATIENCE)
+        audit = alder.folder / "audit.log"
+        assert soon(lambda: audit.read_text().count("monday/submissions") >= 2, PATIENCE)
+        consortium.rotate(birch, nodes)
+    assert command.result().returncode == NOT_YET, command.result()
+    assert isinstance(call.exception(), tidewater.NotYetError)

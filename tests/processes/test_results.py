@@ -150,3 +150,11 @@ def test_an_upgrade_keeps_a_reports_positions_and_mends_its_changes(consortium: 
     assert [row["change"] for row in rows] == ["unconfirmed"] * 2 and rows[0]["own"] == "300.00"
     warnings = alder.json("report", "night-1", "--group", "acme")["warnings"]
     assert [warning["kind"] for warning in warnings] == ["unknown-positions"]
+
+
+def test_a_name_cannot_turn_the_terminals_figures_around(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    catalogue = consortium.write("turned.csv", "cell,group,limit\nacme/fx,a\u202eb,1.00\n")
+    consortium.night("night", nodes, ["--catalogue", catalogue])
+    assert "a\ufffdb" in alder.ok("report") and "\u202e" not in alder.ok("report")
+    assert alder.json("report")["rows"][0]["group"] == "a\u202eb"

@@ -335,6 +335,8 @@ class Client:
         if answer["withdrawn"]:
             cause = "the night no longer has the terms that it was read with"
             raise NotYetError(f"{subject} was withdrawn, as {cause}; submit it again")
+        if state == "interrupted" and answer["later"] is None:
+            raise NotYetError(f"{subject} was interrupted by a change of roster; submit it again")
         if state != "accepted":
             raise RefusedError(state, f"{subject} {_fate(answer)}")
         totals = read_totals(saved["book"])

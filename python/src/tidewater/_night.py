@@ -51,7 +51,7 @@ class DailyJob:
             with suppress(RefusedError, TimeoutError, ConnectionError):
                 if self.is_sealed(name):
                     self.save(name)
-                    refusal.add_note(f"This book did not count. The result is in {self.out}.")
+                    refusal.add_note(f"The night's result is saved in {self.out}.")
             raise
         report = self.save(name)
         if report.contribution != "counted":
