@@ -4,7 +4,7 @@
 
 With 0.3.0 a bank's script had to work out the night's name, retry on exit code 4 before the order's approval, give up on the same code after the cut-off, file again after a fallback,
 and see for itself whether it was counted. In a trial a restored bank missed a night that way. After a fallback `submit` even said "missed the cut-off", 30 s before it:
-the engine took a night that had opened on other terms for a closed one.
+the engine took a night that had opened on other terms for a closed one. That showed only if the others opened the night before this bank had moved, so its test opens the night by hand.
 
 ## Options
 

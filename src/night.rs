@@ -69,9 +69,7 @@ impl Night {
             (Ok(totals), report) => (totals, report?),
             (Err(error), Ok(_)) => {
                 let out = job.out.display();
-                return Err(
-                    error.context(format!("the night's result is saved in {out}"))
-                );
+                return Err(error.context(format!("the night's result is saved in {out}")));
             }
             (Err(error), Err(_)) => return Err(error),
         };

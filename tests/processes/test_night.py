@@ -106,9 +106,10 @@ def test_it_waits_for_tonight_and_succeeds_only_for_the_book_that_counted(
     Job(client, cedar, correction).ends(REFUSED, "taken")
     corrected = Job(client, cedar, correction, "--revision", 2)
 
+    # It shares its folder with the correction's job.
+    jobs[2].ends(REFUSED, "taken")
     for job in (*jobs[:2], corrected):
         assert job.ends(0, name).files() == FILES
-    jobs[2].ends(REFUSED, "taken")
     assert corrected.saved("receipt.json")["statement"]["revision"] == 2
     assert "cell,acme,acme/fx,0," not in (jobs[0].out / "report.csv").read_text()
     verified = alder.json("verify", jobs[0].out)
@@ -316,3 +317,17 @@ def test_a_book_that_a_change_of_roster_interrupts_is_not_late(consortium: Conso
         consortium.rotate(birch, nodes)
     assert command.result().returncode == NOT_YET, command.result()
     assert isinstance(call.exception(), tidewater.NotYetError)
+
+
+def test_a_book_is_not_late_for_a_night_that_opens_on_other_terms(consortium: Consortium) -> None:
+    """In a fallback it is a race whether the others open the night before this bank moves."""
+    alder, *others = consortium.found()
+    newer = consortium.write("newer.csv", CATALOGUE + "new/fx,new,1000.00\n")
+    consortium.open("monday", [alder], ["--catalogue", newer])
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(alder.run, "submit", "monday", consortium.book("300.00"))
+        audit = alder.folder / "audit.log"
+        assert soon(lambda: "monday/submissions" in audit.read_text(), PATIENCE)
+        consortium.open("monday", others)
+    done = waiting.result()
+    assert "missed the cut-off" not in done.stderr and done.returncode == NOT_YET, done
