@@ -41,7 +41,8 @@ between them, and the draft is dealt. No receipt is broken by that, but the bank
 **The owner keeps the last eight dealings.** Keeping the upper half of the revisions was meant to stop a token from blocking a correction. It could still have used up the session's 64 dealings.
 
 **Bare figures name their terms.** Keys also kept a retry of bare figures from being read in the order of new terms. The first replacement refused them after any change of terms, and a test of a table over the members
-showed that this was too much. Now it takes two different orders of the figures. A lost disk forgets that there were two.
+showed that this was too much. The second remembered each order that the bank had approved, and asked for the terms once there were two. A lost disk forgot that, and filed the figures in the wrong order.
+It was one more guess at what only the sender knows. Now they always name the proposal, and the roster if an input goes by member. Neither client sends bare figures, so only raw callers pay.
 
 **One answer on which book counts.** The node merged the engine's submissions, the archive's, the ledger and the result, and then rewrote the states that it had read. Submissions now live in one table that outlives
 rosters, and the engine holds them against the certificate or the ledger. A submission is matched by its label, so a backup from before a book was dealt knows that book as its own. Version 0.3.0 said that it could not tell.

@@ -14,7 +14,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{fmt::Display, path::PathBuf, time::Duration};
 use tidewater_api::*;
-use tidewater_base::Revision;
+use tidewater_base::{Digest, Revision};
 use tidewater_folder::Folder;
 use tidewater_program::Outcome;
 use tidewater_protocol::Certificate;
@@ -178,6 +178,18 @@ impl Client {
     /// Submits or corrects a book. With its `key`, a UUID, any token can repeat it.
     pub fn submit(&self, name: &str, book: &Book, key: Option<&str>) -> Result<Submitted> {
         self.send_json(self.submission(&session(name, "/submissions"), key), book)
+    }
+
+    /// The same for bare figures, in the order of this proposal and this roster.
+    pub fn submit_figures(
+        &self,
+        name: &str,
+        figures: Vec<i128>,
+        (proposal, roster): (Digest, Digest),
+        key: Option<&str>,
+    ) -> Result<Submitted> {
+        let path = session(name, format_args!("/submissions?proposal={proposal}&roster={roster}"));
+        self.send_json(self.submission(&path, key), &Book::Figures(figures))
     }
 
     /// This bank's submissions to a session, oldest first.

@@ -19,8 +19,6 @@ pub struct Offer {
     pub roster: Digest,
     /// The digest of the proposal that they were read with, likewise.
     pub proposal: Digest,
-    /// Whether the client put them in order itself, and has not said for which terms.
-    pub is_bare: bool,
 }
 
 impl Offer {
@@ -33,7 +31,6 @@ impl Offer {
             figures,
             roster,
             proposal,
-            is_bare: false,
         }
     }
 }

@@ -10,9 +10,9 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use std::time::{Duration, Instant};
-use tidewater_base::Roster;
+use tidewater_base::{Digest, Roster};
 use tidewater_node::api::{self, Milestone, Progress, TextFile};
-use tidewater_protocol::Receipt;
+use tidewater_protocol::{Certificate, Receipt};
 use tidewater_tables::Source;
 
 /// How often the node's whole status is read while it works.
@@ -25,6 +25,8 @@ pub(super) struct Session<'a> {
     /// They are dropped once filing is over.
     books: Vec<Book>,
     diary: Diary,
+    /// That of the night, once the node has shown it.
+    proposal: Option<Digest>,
     /// The fault that has to fire before the bank files.
     late: Option<usize>,
     past_cutoff: bool,
@@ -40,6 +42,7 @@ impl<'a> Session<'a> {
             night,
             diary: Diary::new(Habits { books: books.len(), patient: true, ..Habits::default() }),
             books,
+            proposal: None,
             late: clerk.run.scenario.lateness(clerk.place.bank, night).map(|(id, _)| id),
             past_cutoff: false,
             status_read: Instant::now(),
@@ -68,6 +71,14 @@ impl<'a> Session<'a> {
         let path = format!("sessions/{}", night_name(self.night));
         let progress = line.get(&path)?;
         self.record(line, &progress)?;
+        self.proposal = match &progress {
+            Progress::Running(session) => Some(session.proposal),
+            Progress::Delivered(_) if self.proposal.is_some() || self.books.is_empty() => self.proposal,
+            Progress::Delivered(result) => {
+                let path = format!("results/{}/certificate", result.name);
+                Some(line.get::<Certificate>(&path)?.statement.proposal)
+            }
+        };
         let may_file = self.late.is_none_or(|id| self.post(|night| night.fired.contains_key(&id)));
         let wait = if may_file { POLL } else { POLL / 10 };
         let awaited = if !progress.has_reached(Milestone::Open) {
@@ -205,7 +216,9 @@ impl Driver for Session<'_> {
             Book::Files(files) => api::Book::Files(files.iter().map(as_text).collect()),
             Book::Figures(figures) => api::Book::Figures(figures.clone()),
         };
-        Ok(Upload { body: serde_json::to_vec(&book)?, ..Upload::default() })
+        let proposal = self.proposal.context("it files before it has seen the night")?;
+        let query = format!("proposal={proposal}");
+        Ok(Upload { query, body: serde_json::to_vec(&book)?, ..Upload::default() })
     }
 }
 

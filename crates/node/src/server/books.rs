@@ -121,10 +121,10 @@ pub(super) async fn check(
 #[derive(serde::Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct MeantFor {
-    /// The digest of the terms that the book is for. Bare figures need it once those have changed.
+    /// The digest of the terms that the book is for. Bare figures need it.
     #[param(value_type = Option<String>)]
     proposal: Option<Digest>,
-    /// The fingerprint of the roster that it is for, likewise.
+    /// The fingerprint of the roster that it is for. Bare figures need it if an input goes by member.
     #[param(value_type = Option<String>)]
     roster: Option<Digest>,
 }
@@ -153,18 +153,25 @@ pub(super) async fn submit(
     if named.iter().any(|(named, present)| named.is_some_and(|named| named != *present)) {
         return Err(Refusal::OtherTerms(session).into());
     }
-    let Read { book, is_bare: has_figures } =
-        read(&hub, &session, terms, options, &headers, body).await?;
-    let is_bare = has_figures && named.iter().any(|(named, _)| named.is_none());
+    let needs_roster = terms.plan.declarations().has_input_by_member();
+    let Read { book, is_bare } = read(&hub, &session, terms, options, &headers, body).await?;
+    // They go by position, and only their sender knows for which terms it put them in order.
+    if is_bare && (meant.proposal.is_none() || needs_roster && meant.roster.is_none()) {
+        let roster = if needs_roster { "&roster=FINGERPRINT" } else { "" };
+        return Err(Problem::invalid(format_args!(
+            "since version 0.4.0 bare figures must name the terms that they are in the order of; \
+             add `proposal=DIGEST{roster}` to the query, or send a file"
+        )));
+    }
     let found = BookCheck::of(&book);
     let sender = match mandate::has_any(&[Right::Read]) {
         _ if mandate::is_owner() => Sender::Owner,
         true => Sender::Reader,
         false => Sender::Blind,
     };
-    let offer = Offer { revision, key, sender, figures: book.figures, roster, proposal, is_bare };
+    let offer = Offer { revision, key, sender, figures: book.figures, roster, proposal };
     // A file that names no terms is simply read again, with the new ones.
-    let may_repeat = !has_figures && named.iter().all(|(named, _)| named.is_none());
+    let may_repeat = named.iter().all(|(named, _)| named.is_none());
     let outdated = Problem::from(Refusal::OtherTerms(session.clone()));
     let filed = own_books::submit(&hub, &session, offer).await.map_err(|problem| {
         let code = if may_repeat && problem == outdated { Code::NotYet } else { problem.code };

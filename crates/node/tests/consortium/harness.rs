@@ -303,3 +303,13 @@ pub fn agent() -> ureq::Agent {
 pub fn dollars() -> Option<String> {
     Some("USD".into())
 }
+
+/// Submits bare figures, in the order of the terms that the node has now.
+pub fn submit_bare(
+    client: &Client,
+    name: &str,
+    figures: Vec<i128>,
+) -> Result<Submitted, ClientError> {
+    let Progress::Running(session) = client.session(name)? else { panic!("{name} has ended") };
+    client.submit_figures(name, figures, (session.proposal, client.status()?.roster), None)
+}

@@ -77,7 +77,7 @@ fn a_table_over_the_members_outlasts_a_new_key_and_not_a_new_member() {
     let run = |consortium: &Consortium, request: SessionRequest| {
         consortium.approve(&request);
         for client in consortium.running().map(Bank::client) {
-            let sent = client.submit(&request.name, &Book::Figures(vec![5000]), None).unwrap();
+            let sent = submit_bare(&client, &request.name, vec![5000]).unwrap();
             client.wait_submission(&request.name, sent.version, WAIT).unwrap().receipt.unwrap();
         }
         consortium.finish(&request.name);
@@ -122,7 +122,7 @@ fn an_approval_by_hand_of_a_table_over_the_members_crosses_a_new_key_and_not_a_n
     }
     consortium.approve_anew(&request(&old_rows.replace("bank-001", "bank-004")));
     for client in consortium.running().map(Bank::client) {
-        let sent = client.submit("monday", &Book::Figures(vec![5000]), None).unwrap();
+        let sent = submit_bare(&client, "monday", vec![5000]).unwrap();
         client.wait_submission("monday", sent.version, WAIT).unwrap().receipt.unwrap();
     }
     consortium.finish("monday");

@@ -141,13 +141,14 @@ fn a_private_output_reaches_only_its_bank_even_after_a_lost_disk() {
         Book::Figures(vec![0, 500, 0, 0]),
         owed("peer,owes\n"),
     ];
-    let negative = Book::Figures(vec![-1, 0, 0, 0]);
-    assert_eq!(
-        code(consortium.banks[2].client().submit("netting", &negative, None)),
-        Code::Invalid
-    );
-    for (client, book) in consortium.running().map(Bank::client).zip(&books) {
-        let version = client.submit("netting", book, None).unwrap().version;
+    let negative = submit_bare(&consortium.banks[2].client(), "netting", vec![-1, 0, 0, 0]);
+    assert_eq!(code(negative), Code::Invalid);
+    for (client, book) in consortium.running().map(Bank::client).zip(books) {
+        let sent = match book {
+            Book::Figures(figures) => submit_bare(&client, "netting", figures),
+            files => client.submit("netting", &files, None),
+        };
+        let version = sent.unwrap().version;
         assert!(client.wait_submission("netting", version, WAIT).unwrap().receipt.is_some());
     }
     consortium.finish("netting");

@@ -487,7 +487,7 @@ fn a_session_of_another_program_is_not_last_night() {
     }
     for bank in consortium.running() {
         let client = bank.client();
-        let version = client.submit(done, &Book::Figures(vec![1]), None).unwrap().version;
+        let version = submit_bare(&client, done, vec![1]).unwrap().version;
         client.wait_submission(done, version, WAIT).unwrap().receipt.unwrap();
         bank.reach(open, Milestone::Open);
     }

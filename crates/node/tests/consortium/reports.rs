@@ -143,7 +143,7 @@ fn another_program_has_no_rows_to_save_and_its_axis_is_no_alert() {
     let program = Program::Custom { source: TextFile::new("side.tw", source), tables: vec![] };
     consortium.approve(&SessionRequest { program, ..clearing("side", CATALOGUE) });
     for client in consortium.running().map(Bank::client) {
-        let version = client.submit("side", &Book::Figures(vec![1]), None).unwrap().version;
+        let version = submit_bare(&client, "side", vec![1]).unwrap().version;
         client.wait_submission("side", version, WAIT).unwrap().receipt.unwrap();
     }
     consortium.finish("side");

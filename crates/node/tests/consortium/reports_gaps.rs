@@ -84,7 +84,7 @@ fn the_summary_does_not_count_a_suppressed_alert_as_checked() {
     let program = Program::Custom { source: TextFile::new("cash.tw", source), tables: vec![] };
     consortium.approve(&SessionRequest { program, ..clearing("night", "") });
     for client in consortium.running().map(Bank::client) {
-        let version = client.submit("night", &Book::Figures(vec![0]), None).unwrap().version;
+        let version = submit_bare(&client, "night", vec![0]).unwrap().version;
         client.wait_submission("night", version, WAIT).unwrap().receipt.unwrap();
     }
     consortium.finish("night");
@@ -104,7 +104,7 @@ fn a_private_alert_is_unknown_until_the_key_of_its_day_is_back() {
     let program = Program::Custom { source: TextFile::new("margin.tw", source), tables: vec![] };
     consortium.approve(&SessionRequest { program, ..clearing("night", "") });
     for client in consortium.running().map(Bank::client) {
-        let version = client.submit("night", &Book::Figures(vec![5]), None).unwrap().version;
+        let version = submit_bare(&client, "night", vec![5]).unwrap().version;
         client.wait_submission("night", version, WAIT).unwrap().receipt.unwrap();
     }
     consortium.finish("night");
@@ -142,7 +142,7 @@ fn an_alert_of_any_type_is_raised_unless_it_is_zero() {
     let program = Program::Custom { source: TextFile::new("cash.tw", source), tables: vec![] };
     consortium.approve(&SessionRequest { program, ..clearing("night", "") });
     for client in consortium.running().map(Bank::client) {
-        let version = client.submit("night", &Book::Figures(vec![5]), None).unwrap().version;
+        let version = submit_bare(&client, "night", vec![5]).unwrap().version;
         client.wait_submission("night", version, WAIT).unwrap().receipt.unwrap();
     }
     consortium.finish("night");

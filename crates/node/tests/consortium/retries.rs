@@ -149,20 +149,19 @@ fn a_book_is_filed_under_no_other_terms_and_its_job_can_file_again() {
     let old = bank.client().approve(&clearing("night", REORDERED)).unwrap().proposal;
     let first = submit(bank, 1, 100).unwrap();
     let figures = r#"{"figures": [0, 0, 800]}"#;
-    let slow = Held::book(bank, "revision=2", "application/json", figures);
+    let slow = Held::book(bank, &format!("revision=2&proposal={old}"), "application/json", figures);
     let new = bank.numbered(2).approve(&clearing("night", CATALOGUE)).unwrap().proposal;
-    slow.ends_with(409, "in another order");
+    slow.ends_with(409, "nothing was filed");
     assert!(fate(bank, &first).withdrawn);
 
     bank.stop();
     bank.start();
     bank.ready();
     let bare = |query: &str| Held::book(bank, query, "application/json", figures);
-    let roster = bank.client().status().unwrap().roster;
-    bare("").ends_with(409, "in another order");
-    bare(&format!("proposal={old}&roster={roster}")).ends_with(409, "nothing was filed");
+    bare("").ends_with(400, "add `proposal=DIGEST`");
+    bare(&format!("proposal={old}")).ends_with(409, "nothing was filed");
     let again = submit(bank, 1, 100).unwrap();
-    bare(&format!("revision=2&proposal={new}&roster={roster}")).ends_with(200, "version");
+    bare(&format!("revision=2&proposal={new}")).ends_with(200, "version");
     assert_eq!((again.version, fate(bank, &again).later), (2, Some(3)));
 }
 
@@ -224,17 +223,35 @@ fn bare_figures_by_member_are_not_filed_again_for_other_members() {
     let source =
         "input owes[peer]: integer in 0 .. 1000  output owed[peer]: integer = sum(owes, bank)";
     let program = Program::Custom { source: TextFile::new("owes.tw", source), tables: Vec::new() };
-    consortium.banks[0]
-        .client()
-        .approve(&SessionRequest { program, ..clearing("night", "") })
-        .unwrap();
+    let request = SessionRequest { program, ..clearing("night", "") };
+    let proposal = consortium.banks[0].client().approve(&request).unwrap().proposal;
+    let query = format!("proposal={proposal}");
+    Held::book(&consortium.banks[0], &query, "application/json", r#"{"figures": [0, 0, 500, 7]}"#)
+        .ends_with(400, "&roster=FINGERPRINT");
+    let meant = (proposal, consortium.roster.id());
     let bare = |bank: &Bank| {
         bank.ready();
-        bank.client().submit("night", &Book::Figures(vec![0, 0, 500, 7]), None)
+        bank.client().submit_figures("night", vec![0, 0, 500, 7], meant, None)
     };
     bare(&consortium.banks[0]).unwrap();
-    consortium.rotate(2);
-    bare(&consortium.banks[0]).unwrap();
     consortium.replace(1, "newcomer");
-    assert_refused(bare(&consortium.banks[0]), "in another order");
+    assert_refused(bare(&consortium.banks[0]), "nothing was filed");
+}
+
+#[test]
+fn bare_figures_are_not_filed_in_another_order_after_a_lost_disk() {
+    let mut consortium = Consortium::found(4);
+    let bank = &mut consortium.banks[0];
+    let old = bank.client().approve(&clearing("night", REORDERED)).unwrap().proposal;
+    bank.numbered(2).approve(&clearing("night", CATALOGUE)).unwrap();
+    bank.stop();
+    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    bank.start();
+    bank.ready();
+    bank.numbered(2).approve(&clearing("night", CATALOGUE)).unwrap();
+    let bare = |query| Held::book(bank, query, "application/json", r#"{"figures": [0, 0, 800]}"#);
+    bare("").ends_with(400, "add `proposal=DIGEST`");
+    let for_old = format!("proposal={old}");
+    bare(&for_old).ends_with(409, "nothing was filed");
+    assert!(bank.client().submissions("night").unwrap().is_empty());
 }

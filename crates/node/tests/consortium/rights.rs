@@ -16,7 +16,7 @@ fn the_metrics_count_no_alert_of_a_private_table() {
     let program = Program::Custom { source: TextFile::new("margin.tw", source), tables: vec![] };
     consortium.approve(&SessionRequest { program, ..clearing("night", "") });
     for client in consortium.running().map(Bank::client) {
-        let version = client.submit("night", &Book::Figures(vec![5]), None).unwrap().version;
+        let version = submit_bare(&client, "night", vec![5]).unwrap().version;
         client.wait_submission("night", version, WAIT).unwrap().receipt.unwrap();
     }
     consortium.finish("night");

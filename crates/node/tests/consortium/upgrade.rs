@@ -90,7 +90,7 @@ pub fn submit_saved(bank: &Bank, old: &str, new: &str) {
     let is_void = |own: &Submission| own.state == SubmissionState::Interrupted;
     let before = client.submissions(new).unwrap();
     assert!(before.iter().all(is_void), "the node has filed a book by itself: {before:?}");
-    let sent = client.submit(new, &Book::Figures(saved_figures(bank, old)), None).unwrap();
+    let sent = submit_bare(&client, new, saved_figures(bank, old)).unwrap();
     assert_eq!(client.wait_submitted(new, &sent, WAIT).unwrap().state, SubmissionState::Accepted);
 }
 

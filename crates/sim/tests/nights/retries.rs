@@ -335,7 +335,7 @@ fn figures_are_filed_only_under_the_terms_and_the_roster_that_they_were_read_wit
     for stale in stale {
         assert_eq!(send(&mut world, stale), Err(Refusal::OtherTerms(Scenario::name(0))));
     }
-    assert_eq!(send(&mut world, Offer { is_bare: true, ..own }), Ok(2));
+    assert_eq!(send(&mut world, own), Ok(2));
     Ok(())
 }
 

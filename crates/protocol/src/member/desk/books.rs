@@ -65,12 +65,6 @@ impl Desk {
         if let Some(version) = filings.repeat_when_open(cx, results, &offer)? {
             return Ok(version);
         }
-        if offer.is_bare && filings.note_order(cx, terms.proposal, plan) {
-            return Err(Refusal::Conflict(format!(
-                "the terms or the members of {name:?} have changed, so bare figures may be in another \
-                 order; name those that they are for, with `proposal=DIGEST&roster=FINGERPRINT`"
-            )));
-        }
         if self.room.refuses(cx.ledger, &self.means, terms, &offer.figures) {
             return Err(Refusal::Conflict(format!(
                 "this node has no disk for {name:?} beside the books of other sessions; cancel those \

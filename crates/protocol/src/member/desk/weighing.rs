@@ -22,7 +22,6 @@ impl Desk {
             if let Some((plan, filings)) =
                 proposals.plan(terms.proposal).zip(self.filings.get_mut(&terms.name))
             {
-                filings.note_order(cx, terms.proposal, plan);
                 self.room.weigh_own(cx, terms, plan, filings);
             }
         }

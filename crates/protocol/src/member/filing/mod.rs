@@ -24,7 +24,6 @@ use crate::{
     results::archive::REGAINED,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 use tidewater_base::{Digest, Disk, PartySet, Revision, Seed, Table};
 
 /// Each name's submissions, by its digest.
@@ -43,8 +42,6 @@ pub fn name_digest(session: &str) -> Digest {
 struct Saved {
     /// By rising revision. Only the last can be [`State::Dealing`].
     entries: Vec<Entry>,
-    /// Each order of figures that the bank's approvals of this name have had. Bare figures may be in any.
-    orders: BTreeSet<Digest>,
 }
 
 /// One submission.
@@ -124,8 +121,6 @@ pub(crate) struct Filings {
     name: String,
     saved: Saved,
     draft: Option<Draft>,
-    /// The proposal that was last noted among the orders.
-    noted: Option<Digest>,
 }
 
 impl Filings {
@@ -134,7 +129,7 @@ impl Filings {
         let saved = SUBMISSIONS.salvage(disk, &key).unwrap_or_default();
         let last = saved.entries.last().map(|entry| entry.number);
         let draft = DRAFTS.get(disk, &key).filter(|draft| Some(draft.number) == last);
-        Self { name: name.to_owned(), saved, draft, noted: None }
+        Self { name: name.to_owned(), saved, draft }
     }
 
     fn key(&self) -> Digest {
@@ -210,7 +205,7 @@ pub fn import_submissions(disk: &mut dyn Disk, name: Digest, own: Vec<(u32, Subm
         Entry { number, revision: Revision::IMPORTED, book: None, input, state }
     };
     let entries = own.into_iter().map(entry).collect();
-    SUBMISSIONS.put(disk, &name, &Saved { entries, ..Saved::default() });
+    SUBMISSIONS.put(disk, &name, &Saved { entries });
 }
 
 #[cfg(test)]

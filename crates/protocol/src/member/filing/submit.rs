@@ -11,7 +11,6 @@ use crate::{
     results::{Results, archive::OPENINGS, pad_seed},
 };
 use tidewater_base::{Digest, Precedence, Revision, Secrets};
-use tidewater_program::Plan;
 
 impl Commitment {
     /// The same book with the same key has the same label on any disk. A thief of the node's secret
@@ -143,17 +142,6 @@ impl Filings {
         Some(number)
     }
 
-    /// Notes the order in which the terms that the bank now approves take their figures. Says whether it
-    /// has approved any with another.
-    pub fn note_order(&mut self, cx: &mut Cx, proposal: Digest, plan: &Plan) -> bool {
-        if self.noted.replace(proposal) != Some(proposal)
-            && self.saved.orders.insert(order_of(cx, plan))
-        {
-            self.save(cx.disk);
-        }
-        self.saved.orders.len() > 1
-    }
-
     /// Saves a new book for the dealer, and returns its version.
     pub fn file(&mut self, cx: &mut Cx, offer: Offer) -> Result<u32, Refusal> {
         let session = cx.ledger.session_named(&self.name);
@@ -197,19 +185,4 @@ impl Filings {
         FIGURES.put(cx.disk, &self.key(), &Figures { seed, values: offer.figures });
         Ok(version)
     }
-}
-
-/// Names all that gives each figure its place and its unit.
-fn order_of(cx: &Cx, plan: &Plan) -> Digest {
-    let program = plan.declarations();
-    let inputs = Vec::from_iter(program.inputs.iter().map(|input| {
-        let labels =
-            Vec::from_iter(input.array.axes.iter().map(|axis| (axis, plan.job().axes.get(axis))));
-        (&input.array.name, input.array.scale, labels)
-    }));
-    let cards = cx.identity.roster.cards().iter().filter(|_| program.has_input_by_member());
-    Digest::of(
-        "tidewater 1 order of figures",
-        &(inputs, Vec::from_iter(cards.map(|card| &card.name))),
-    )
 }
