@@ -33,6 +33,20 @@ The entry still names the book that it replaces, since the undo must be exactly 
 | A key from the job, as banks have | One more option that an unattended job must get right |
 | **Derive the salt from the filer's key, the proposal and the revision, and put the label in the seat** | Chosen. A thief of the key can then test guesses at past books. Before, it needed the night's folder too, which lies beside the key |
 
+**What a thief of the key gets.** With the key alone it asks any listener for the proof of any past night, which has the label, and for that night's terms. It can then test whole books offline, at a hash each.
+That finds a book of one or two figures, such as a bid, and confirms a book that it has from elsewhere. It shows no single figure of a book with many unknown ones.
+
+We tried to close this, as it is closed for banks, and cannot while a repeat from a fresh folder exits 0. Such a job has the key and the figures and nothing else, and is told whether they are the accepted ones.
+A thief with a guess has the same, so it gets the same answer. A bank's job escapes only because it brings a second secret, its `--key`.
+
+| Option | Why not |
+| --- | --- |
+| A second secret in the folder | It lies beside the key, and is copied wherever that is |
+| Leave the label out of proofs | Receipts have it too, and the repeat needs one of them |
+| A salt that members give out by a threshold function | Guesses would need the listeners, who could ration them. But a ration also refuses honest retries, and the members of an old night are gone |
+
+So it stays, as a stated limit.
+
 ## The root
 
 | Question | Chosen | What lost |

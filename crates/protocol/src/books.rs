@@ -24,14 +24,7 @@ pub struct Offer {
 impl Offer {
     /// A book of the owner's, without a key.
     pub fn new(roster: Digest, proposal: Digest, revision: Revision, figures: Vec<i128>) -> Self {
-        Self {
-            revision,
-            key: None,
-            sender: Sender::Owner,
-            figures,
-            roster,
-            proposal,
-        }
+        Self { revision, key: None, sender: Sender::Owner, figures, roster, proposal }
     }
 }
 

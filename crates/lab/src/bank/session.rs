@@ -73,7 +73,9 @@ impl<'a> Session<'a> {
         self.record(line, &progress)?;
         self.proposal = match &progress {
             Progress::Running(session) => Some(session.proposal),
-            Progress::Delivered(_) if self.proposal.is_some() || self.books.is_empty() => self.proposal,
+            Progress::Delivered(_) if self.proposal.is_some() || self.books.is_empty() => {
+                self.proposal
+            }
             Progress::Delivered(result) => {
                 let path = format!("results/{}/certificate", result.name);
                 Some(line.get::<Certificate>(&path)?.statement.proposal)
