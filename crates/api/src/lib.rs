@@ -22,6 +22,7 @@ mod schedule;
 mod sessions;
 mod status;
 mod terms;
+mod warnings;
 
 pub use access::*;
 pub use books::*;
@@ -39,6 +40,7 @@ pub use schedule::*;
 pub use sessions::*;
 pub use status::*;
 pub use terms::*;
+pub use warnings::*;
 
 /// This build's version.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");

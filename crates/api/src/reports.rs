@@ -1,6 +1,6 @@
 //! What a night means for this bank.
 
-use super::{Contribution, ResultSummary};
+use super::{Contribution, ResultSummary, Warning};
 use serde::{Deserialize, Serialize};
 pub use tidewater_report::{Change, Hidden, Level};
 use utoipa::{IntoParams, ToSchema};
@@ -40,33 +40,6 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(no_recursion)]
     pub earlier: Vec<Report>,
-}
-
-/// Why a result or a report may not show what the bank thinks it does.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Warning {
-    /// Its kind, for programs.
-    pub kind: WarningKind,
-    /// The same for people. It may quote the book's totals.
-    pub text: String,
-}
-
-/// The kinds of warning.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum WarningKind {
-    /// No book of this bank's counts.
-    NotCounted,
-    /// An earlier book counts, as its correction came too late.
-    LateCorrection,
-    /// Rows of the book that counts were left out, as the catalogue lacks their cells.
-    SetAside,
-    /// The standing orders fell back on an earlier night's tables.
-    OlderTables,
-    /// Changes were asked for, and there is no night before.
-    NoEarlierNight,
-    /// Rows were asked for by this bank's positions, which the node lacks.
-    UnknownPositions,
 }
 
 /// What has a search's text, and is not among the matching rows.

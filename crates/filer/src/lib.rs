@@ -15,12 +15,13 @@ mod rosters;
 mod round;
 mod setbacks;
 mod submit;
+mod wishes;
 
 pub use carrier::Carrier;
 pub use evidence::{Accepted, Evidence};
 pub use folder::{Filer, Pins};
 pub use night::Night;
-pub use submit::{Stage, Wishes};
+pub use wishes::{Stage, Wishes};
 
 use tidewater_base::Revision;
 use tidewater_client::ClientError;

@@ -6,7 +6,7 @@
 //! believed only once every listener has been asked, and none has a higher one or the night's signed end.
 
 use super::{
-    Accepted, Carrier, Evidence, Filer, FilingError, Night,
+    Accepted, Carrier, Evidence, Filer, FilingError, Night, Stage, Wishes,
     find::{not_yet, unopened, unproven},
     packets::Packets,
     race::Race,
@@ -34,33 +34,6 @@ const RESPITE: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_secs(35);
 /// How long a repeat waits for listeners that are busy. One may be about to prove a cancellation.
 const BUSY: Duration = Duration::from_secs(15);
-
-/// How to file.
-#[derive(Clone, Copy, Default)]
-pub struct Wishes<'a> {
-    /// The filer's number for the book.
-    pub revision: Revision,
-    /// Asked during an upload and after each round of listeners, and ends the wait if it says so.
-    pub gives_up: Option<&'a (dyn Fn() -> bool + Sync)>,
-    /// Told at those times how far the filing has come.
-    pub watches: Option<&'a (dyn Fn(Stage) + Sync)>,
-}
-
-/// How far a filing has come.
-#[derive(Clone, Copy)]
-pub enum Stage<'a> {
-    /// No listener has shown the night yet, and this is why.
-    Finding(&'a str),
-    /// The packet is on its way.
-    Sending {
-        /// The bytes that have left.
-        sent: u64,
-        /// All its bytes.
-        len: u64,
-    },
-    /// There is no receipt yet, and this is the latest news.
-    Waiting(&'a str),
-}
 
 /// One run of [`Filer::file`].
 struct Filing<'a> {
@@ -129,18 +102,6 @@ impl Filer {
             receipt.take_if(|receipt| !matches!(self.is_own(night, receipt), Ok(true)));
         }
         Ok(state)
-    }
-}
-
-impl Wishes<'_> {
-    pub(super) fn has_given_up(&self) -> bool {
-        self.gives_up.is_some_and(|gives_up| gives_up())
-    }
-
-    /// Tells the caller of progress, and returns whether it still waits.
-    pub(super) fn goes_on(&self, stage: Stage) -> bool {
-        self.watches.inspect(|watches| watches(stage));
-        !self.has_given_up()
     }
 }
 

@@ -1,6 +1,6 @@
 //! Carries an earlier release's tokens and port over.
 
-use super::migrations::Earlier;
+use super::earlier::Earlier;
 use crate::{
     Error, Folder,
     api::FOLDER_TOKEN,

@@ -4,6 +4,7 @@
 //! a disk that keeps nothing. So a migration changes no file, and reads old layouts only with frozen
 //! types, such as those of [`tidewater_upgrade::fourth`].
 
+use super::earlier::Earlier;
 use crate::{
     Error, Folder,
     api::{RosterFile, Term},
@@ -38,19 +39,10 @@ const MIGRATIONS: &[(RangeInclusive<u32>, Migration)] = &[
 /// A fault of the disk needs no `Err`: it fails the disk, and so the upgrade.
 type Migration = fn(&Earlier, &mut dyn Disk) -> Result<(), Error>;
 
-/// What a migration may read, beside the archive.
-#[allow(dead_code, reason = "each migration reads only what it needs")]
-pub(super) struct Earlier<'a> {
-    pub release: u32,
-    pub folder: &'a Folder,
-    /// What the old ledger listed for this bank.
-    pub logged: Logged,
-}
-
 /// Migrates the tables that `release` wrote.
 pub(super) fn apply(folder: &Folder, release: u32, disk: &mut dyn Disk) -> Result<(), Error> {
     let logged = Logged::read(&folder.data_path(), release, disk)?;
-    let earlier = Earlier { release, folder, logged };
+    let earlier = Earlier { folder, logged };
     let mut due = MIGRATIONS.iter().filter(|(releases, _)| releases.contains(&release));
     due.try_for_each(|(_, migrate)| migrate(&earlier, disk))
 }

@@ -13,6 +13,7 @@ mod access;
 mod check;
 mod convert;
 mod copies;
+mod earlier;
 mod first;
 mod guard;
 pub(crate) mod interrupted;

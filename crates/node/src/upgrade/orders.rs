@@ -3,15 +3,15 @@
 //! Only the fourth release's ledger said which orders stood. Any other may be a backup's, which the bank
 //! has replaced or cleared since. It is kept, and approves nothing until the bank sets it again.
 
-use super::migrations::Earlier;
+use super::earlier::Earlier;
 use crate::{
     Error,
     api::Timetable,
     archive::TERMS,
     series::date_in,
     standing::{
-        Standing,
-        store::{DOCUMENTS, IMPORTS, Imports},
+        Imports, Standing,
+        store::{DOCUMENTS, IMPORTS},
     },
     stored_jobs::revived,
 };

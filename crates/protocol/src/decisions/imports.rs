@@ -3,20 +3,9 @@
 //! An upgrade reads that from the bank's own copy of the earlier release's ledger, which may be a
 //! backup's. So each member says how far its copy goes, and a bank whose copy is behind imports nothing.
 
-use super::{Decisions, Subject, Vote};
+use super::{Decisions, Extent, Subject, Vote};
 use crate::MAX_IMPORTS;
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use tidewater_base::{Digest, Roster};
-
-/// How far a member's copy of the earlier release's ledger goes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Extent {
-    /// The fingerprint of its last roster.
-    pub roster: Digest,
-    /// How often each bank had listed its orders and tokens under that roster.
-    pub lists: BTreeMap<String, u64>,
-}
 
 /// What a node offers to import, as subjects with the digests of their documents.
 #[derive(Clone, Debug, Default)]

@@ -21,11 +21,11 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-pub use imports::{Extent, Import};
+pub use imports::Import;
 pub(crate) use outbox::Outbox;
 pub use own::OwnDecisions;
 pub use rules::Vote;
-pub use state::{Decision, Decisions, Row, Subject, Value};
+pub use state::{Decision, Decisions, Extent, Row, Subject, Value};
 
 use tidewater_base::Revision;
 

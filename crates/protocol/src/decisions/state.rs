@@ -1,10 +1,18 @@
 //! The banks' decisions, as the ledger has them. They outlast rosters, so nothing here names a `Party`.
 
-use super::Extent;
 use crate::limits::MAX_IDLE_DECISIONS;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, sync::Arc};
 use tidewater_base::{Digest, Precedence, Revision, Roster};
+
+/// How far a member's copy of the earlier release's ledger goes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The fingerprint of its last roster.
+    pub roster: Digest,
+    /// How often each bank had listed its orders and tokens under that roster.
+    pub lists: BTreeMap<String, u64>,
+}
 
 /// What a decision is about. Those of a night all go when it is over.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

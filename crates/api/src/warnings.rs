@@ -1,0 +1,31 @@
+//! What a bank should know before it relies on a result or a report.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Why a result or a report may not show what the bank thinks it does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Warning {
+    /// Its kind, for programs.
+    pub kind: WarningKind,
+    /// The same for people. It may quote the book's totals.
+    pub text: String,
+}
+
+/// The kinds of warning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum WarningKind {
+    /// No book of this bank's counts.
+    NotCounted,
+    /// An earlier book counts, as its correction came too late.
+    LateCorrection,
+    /// Rows of the book that counts were left out, as the catalogue lacks their cells.
+    SetAside,
+    /// The standing orders fell back on an earlier night's tables.
+    OlderTables,
+    /// Changes were asked for, and there is no night before.
+    NoEarlierNight,
+    /// Rows were asked for by this bank's positions, which the node lacks.
+    UnknownPositions,
+}
