@@ -30,6 +30,7 @@ file could find last night's gross by trial.
 | Who applies it | The node, from its text | Each client: three parsers, and an order's layout must work from `curl`. |
 | The range | It spans under a factor of 100 | A free range: a book in cents would fit. |
 | The currency | A statement in the program's text | A field of `Job`: old certificates sign that type. A filer's pin looks past the statement, so old pins still hold. |
+| Which orders may leave it out | Those of a series that the ledger shows to be from an earlier epoch | Any but a prefix's first: three banks that left it out made a quorum, and added yen to dollars. |
 | Rows marked `Total` or `All` in an ignored column | Refused beside other rows of their cell, whatever the amounts. `subtotals = none` ends that | Heeding nothing: one risk report counted 811,888.16 three times, and its `All` rows were no sums, because of netting. Letting control totals excuse them: totals taken from the file agree with it. This is the one way in which an ignored column can still refuse a book. |
 | `--negate` on rows that are negative already | A comment of `layout new` | A refusal: reversals and market values make the same file, on some nights only. |
 | A filter for the sample's own day | Becomes `{date}` if the column is also `--date`, and gets a comment otherwise | Saving it in silence: a file with a history would file that day for ever. |

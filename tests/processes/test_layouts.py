@@ -144,6 +144,9 @@ def test_an_order_keeps_its_layout_across_a_set_and_a_change_of_roster(
     assert "--currency" in alder.answer(*bare, *usual).stderr
     assert "--layout" in alder.answer(*bare, "--currency", "USD").stderr
     alder.ok(*bare, "--currency", "USD", *usual)
+    # The others must name it too, or a quorum of them could add yen to dollars.
+    assert "--currency" in nodes[1].answer(*bare, *usual).stderr
+    assert "no layout" in nodes[1].ok(*bare, "--currency", "USD")
     alder.ok(*bare, "--revision", 2)
     alder.ok("schedule", "holidays", "--add", "2099-12-25")
     consortium.rotate(alder, nodes)

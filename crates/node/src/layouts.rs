@@ -10,44 +10,57 @@ use crate::{
     standing::Standing,
 };
 use std::{sync::Arc, time::Duration};
-use tidewater_base::Digest;
+use tidewater_base::{Digest, Revision};
 use tidewater_program::{
     Job, declarations,
     library::{level, split_currency, with_currency},
 };
-use tidewater_protocol::{
-    Refusal,
-    decisions::{Row, Subject},
-};
+use tidewater_protocol::{Refusal, decisions::Subject};
 use tidewater_tables::Layout;
 
 const NAME: &str = "the layout";
 
-/// Whether the ledger has any bank's order for a prefix. If not, its series is new.
-pub(crate) async fn is_begun(hub: &Hub, order: Subject, wait: Duration) -> Result<bool, Problem> {
+/// What the ledger shows of a series.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Age {
+    /// No bank has an order for its prefix.
+    New,
+    /// Its first order is of this epoch, and so has named a currency.
+    Young,
+    /// It may be from before terms named one.
+    Old,
+}
+
+pub(crate) async fn age(hub: &Hub, prefix: String, wait: Duration) -> Result<Age, Problem> {
     hub.view_when(wait, |view| view.engine.active).await;
     let view = hub.view();
     if !view.engine.active {
         return Err(Problem::new(Code::Pending, Refusal::CatchingUp));
     }
-    let has_it = move |row: &Row| row.get(&order).is_some_and(|it| it.in_force().is_some());
-    view.service()?
-        .query(move |engine, _| engine.ledger().decisions.rows().any(|it| has_it(it.1)))
-        .await
+    let is_night = |name: &String| date_in(name, &prefix).is_some();
+    let roster = view.service()?.identity.roster.id();
+    let has_run = view.results.iter().any(|it| it.roster != roster && is_night(&it.name))
+        || view.engine.names.earlier().plain.keys().any(is_night);
+    let subject = Subject::Order(prefix);
+    let lowest = view.service()?.query(move |engine, _| {
+        let orders = engine.ledger().decisions.rows().filter_map(|(_, row)| row.get(&subject));
+        orders.filter(|it| it.in_force().is_some()).map(|it| it.revision).min()
+    });
+    Ok(match lowest.await? {
+        None => Age::New,
+        Some(revision) if has_run || revision == Revision::IMPORTED => Age::Old,
+        Some(_) => Age::Young,
+    })
 }
 
 /// Settles a new order's layout and currency: those of the request, or else those that it had.
-pub(crate) fn declare(
-    mut order: Standing,
-    is_begun: bool,
-    view: &View,
-) -> Result<Standing, Problem> {
+pub(crate) fn declare(mut order: Standing, age: Age, view: &View) -> Result<Standing, Problem> {
     let prefix = &order.timetable.prefix;
     // An order that the ledger has replaced is a backup's. One that it never knew awaits confirmation.
     let unconfirmed =
         view.decision_on(prefix).is_none().then(|| view.given_orders().remove(prefix));
     let earlier = view.newest_order(prefix).cloned().or(unconfirmed.flatten());
-    let is_new = earlier.is_none() && !is_begun;
+    let age = if earlier.is_some() { Age::Old } else { age };
     let is_clearing = level(&order.job).is_some();
     let had = earlier.as_ref().and_then(|it| split_currency(&it.job.source).0);
     if is_clearing && had.is_some() && split_currency(&order.job.source).0.is_none() {
@@ -57,7 +70,9 @@ pub(crate) fn declare(
     let layout = order.layout.take().or_else(|| earlier?.layout.clone());
     let layout = layout.map(|text| Layout::parse(NAME, &text)).transpose()?;
     let lacks_currency = split_currency(&order.job.source).0.is_none();
-    if is_new && is_clearing && (lacks_currency || layout.is_none()) {
+    // Otherwise a quorum that left the currency out would open the series' nights without one.
+    let is_lacking = (lacks_currency && age != Age::Old) || (layout.is_none() && age == Age::New);
+    if is_clearing && is_lacking {
         return Err(Problem::invalid(match (lacks_currency, layout) {
             (true, Some(_)) => {
                 "a new series names its currency; give --currency, such as USD, beside its catalogue"

@@ -98,9 +98,9 @@ pub(super) async fn set_schedule(
     let (order, source) = parsing(move || read_order(&own, &body)).await?;
     let earlier = hub.view().newest_order(&order.timetable.prefix).cloned();
     let began = Instant::now();
-    let is_begun = earlier.is_some() || layouts::is_begun(&hub, order.subject(), wait).await?;
+    let age = layouts::age(&hub, order.timetable.prefix.clone(), wait).await?;
     let make = move |view: &View, now_ms| {
-        source.apply(&layouts::declare(order.clone(), is_begun, view)?, revision, view, now_ms)
+        source.apply(&layouts::declare(order.clone(), age, view)?, revision, view, now_ms)
     };
     let order = schedule::set(&hub, wait.saturating_sub(began.elapsed()), make).await?;
     if let Some(earlier) = earlier {
