@@ -87,8 +87,9 @@ mod tests {
         let is_product = |file: &PathBuf| {
             let has = |name: &str| file.iter().any(|part| part == name);
             // These read earlier releases' tables, which the golden folders pin.
-            let is_migration =
-                file.ends_with("migrations.rs") || file.to_string_lossy().contains("upgrade/src/");
+            let is_migration = file.ends_with("migrations.rs")
+                || file.ends_with("upgrade/orders.rs")
+                || file.to_string_lossy().contains("upgrade/src/");
             file.extension() == Some("rs".as_ref()) && has("src") && !has("base") && !is_migration
         };
         let mut names = Vec::new();

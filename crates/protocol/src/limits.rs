@@ -19,6 +19,8 @@ pub const MAX_ORDERS: usize = MAX_SESSIONS;
 pub const MAX_TOKENS: usize = 1024;
 /// The orders and tokens in a bank's one import, which must fit a vote.
 pub const MAX_IMPORTS: usize = 384;
+/// The names of an earlier release's sessions in one vote.
+pub const MAX_INHERITED_NAMES: usize = 256;
 /// The decisions of one bank that the ledger keeps although nothing acts on them, such as endings.
 /// A job that runs again after so many later ones could undo the ending that followed it.
 pub const MAX_IDLE_DECISIONS: usize = 1024;
@@ -287,7 +289,7 @@ impl Limits {
     pub(crate) fn rules(&self) -> impl Serialize {
         let lengths = (MAX_NAME, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
         let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
-        let kept = (MAX_IDLE_DECISIONS, MAX_TOKENS, MAX_IMPORTS);
+        let kept = (MAX_IDLE_DECISIONS, MAX_TOKENS, MAX_IMPORTS, MAX_INHERITED_NAMES);
         (self, lengths, caps, kept, MAX_ORDERS, MAX_ENDED)
     }
 

@@ -23,8 +23,6 @@ use tokio::time::{Instant, sleep};
 
 /// Between two looks at what no change of the view announces.
 const PAUSE: Duration = Duration::from_secs(5);
-/// Between two looks at whether a quorum has stored a record.
-const POLL: Duration = Duration::from_millis(20);
 
 /// Leaves all that the node knows with its peers, for as long as it runs.
 pub(crate) async fn keep(hub: Arc<Hub>) {
@@ -125,7 +123,7 @@ async fn is_kept_within(
         if start.elapsed() >= wait {
             return Ok(false);
         }
-        sleep(POLL).await;
+        sleep(orders::POLL).await;
     }
     Ok(true)
 }

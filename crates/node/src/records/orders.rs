@@ -23,6 +23,9 @@ fn record(prefix: &str, slot: usize, order: Digest) -> Tagged {
     (Bucket::ORDERS, Kind::Order(Digest::of("tidewater 1 order's record", &(prefix, slot))), order)
 }
 
+/// Between two looks at whether a quorum has stored a record.
+pub(super) const POLL: Duration = Duration::from_millis(20);
+
 /// Which of a prefix's records holds this order.
 async fn slot_of(service: &Service, prefix: &str, order: Digest) -> Result<Option<usize>, Problem> {
     let records = [0, 1].map(|slot| record(prefix, slot, order));
@@ -84,7 +87,7 @@ pub(crate) async fn secure_order(
                          would lose it. This node goes on trying; repeat the request to be sure of it";
             return Err(Problem::new(Code::Pending, cause));
         }
-        sleep(super::POLL).await;
+        sleep(POLL).await;
     }
 }
 

@@ -3,9 +3,9 @@
 //! No ledger of an earlier release is read, so each member says which names it knows of: from the old
 //! transfers, and from its own results, receipts and endings. The ledger takes one on the word of t+1.
 
-use super::{Name, Vote, rules::BATCH};
+use super::{Name, Vote};
 use crate::{
-    Ending, Ledger, Refusal, Usage, UsedNames,
+    Ending, Ledger, MAX_INHERITED_NAMES, Refusal, Usage, UsedNames,
     context::cx::Cx,
     results::{
         Results,
@@ -67,7 +67,8 @@ impl KnownNames {
             return false;
         }
         self.due.retain(|(name, _)| ledger.wants_name(cx.me, name));
-        let count = self.due.len().min(BATCH).min(ledger.heritage.room(cx.limits, cx.me));
+        let count =
+            self.due.len().min(MAX_INHERITED_NAMES).min(ledger.heritage.room(cx.limits, cx.me));
         if count > 0 {
             let vote = crate::Vote::from(Vote::Names(self.due[..count].to_vec()));
             self.cast = vote.encode();

@@ -1,12 +1,9 @@
 //! The votes on what the first epoch inherits.
 
 use super::{Name, inherits};
-use crate::{Certificate, Ledger, Limits, MAX_NAME, Rejected, Usage};
+use crate::{Certificate, Ledger, Limits, MAX_INHERITED_NAMES, MAX_NAME, Rejected, Usage};
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Committee, Party, Roster};
-
-/// The most names in one vote.
-pub(super) const BATCH: usize = 256;
 
 /// What the author brings from before the upgrade.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,7 +28,8 @@ impl Ledger {
             Vote::Names(names) => names,
         };
         let fits = |name: &Name| !matches!(name, Name::Plain(name) if name.len() > MAX_NAME);
-        Rejected::Malformed.unless(names.len() <= BATCH && names.iter().all(|it| fits(&it.0)))?;
+        Rejected::Malformed
+            .unless(names.len() <= MAX_INHERITED_NAMES && names.iter().all(|it| fits(&it.0)))?;
         Rejected::Rationed.unless(names.len() <= self.heritage.room(limits, author))?;
         for (name, usage) in names {
             if self.wants_name(author, &name) {
