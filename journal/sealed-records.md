@@ -43,7 +43,14 @@ So what the log will say of a book goes out with its opening, unsealed. With tha
 
 ## What it costs
 
-COST
+| | For each bank and night of 2,000 groups (calculated) |
+| --- | --- |
+| Before the ack | 14 kB of positions and 0.5 kB more, with a header of 1.7 kB on each of two sealed records |
+| After the receipt | The receipt, 4.6 kB among 100 banks, as under 0.3.0 |
+| After the result | Up to 10 bytes for each cell in the report, and a header |
+
+So a node among 100 stores about 3 MB a night. No message waits for a record in a healthy night: `records_come_before_the_log_names_their_book` checks that.
+An order holds its job. If every bank sets one with a catalogue of 4 MB each day, that is 400 MB sent and stored at each node, of which the next day's takes the place. The time on a WAN was not measured.
 
 ## What it does not do
 

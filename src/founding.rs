@@ -90,7 +90,10 @@ fn print_card(context: &Context, folder: &Folder, next: &str) -> Result<()> {
     let path = folder.card_path();
     let text =
         format!("Made a key for {}. Its public card is {}.\n{next}", card.name, path.display());
-    context.print(&json!({ "card": card, "path": path.display().to_string() }), text)
+    let to_move =
+        folder.recovery_advice()?.map(|_| folder.recovery_secret_path().display().to_string());
+    let path = path.display().to_string();
+    context.print(&json!({ "card": card, "path": path, "recovery_secret": to_move }), text)
 }
 
 /// The arguments of `join`.

@@ -10,7 +10,7 @@ use crate::{
 };
 use rand::{Rng, SeedableRng};
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
-use tidewater_base::{Digest, Disk, Identity, MemoryDisk, Party, Revision, Roster};
+use tidewater_base::{Digest, Disk, Identity, MemoryDisk, Party, PartySet, Revision, Roster};
 use tidewater_protocol::{
     Command, Cutoff, EpochChange, Input, Ledger, Proposal, Reply, Statement, Term,
     decisions::{self, Decision, Subject, Value},
@@ -26,13 +26,21 @@ pub(crate) struct Epoch {
     pub ledger: Ledger,
     /// Each earlier roster with its end, oldest first.
     pub past: Vec<(Arc<Roster>, EpochChange)>,
+    /// The parties that lied under each of those, by its fingerprint.
+    pub liars: BTreeMap<Digest, PartySet>,
 }
 
 impl Epoch {
     pub fn first(n: usize) -> Self {
         let members = Vec::from_iter(founded(n).iter().map(|(own, _)| own.clone()));
         let ledger = Ledger::new(members[0].committee());
-        Self { members, disks: vec![MemoryDisk::default(); n], ledger, past: Vec::new() }
+        Self {
+            members,
+            disks: vec![MemoryDisk::default(); n],
+            ledger,
+            past: Vec::new(),
+            liars: BTreeMap::new(),
+        }
     }
 
     /// What a member's driver tells its engine of the earlier epochs, at each start.
@@ -197,7 +205,15 @@ impl Operators {
         let stays = |bank: &String| next.cards().iter().any(|card| card.name == *bank);
         self.logged.retain(|(bank, _), _| stays(bank));
         self.ended.retain(|(bank, _), _| stays(bank));
-        Ok(Epoch { members, disks, ledger, past: [&old.past[..], &[(roster, change)]].concat() })
+        let mut liars = old.liars.clone();
+        liars.insert(roster.id(), world.scenario.corrupt);
+        Ok(Epoch {
+            members,
+            disks,
+            ledger,
+            liars,
+            past: [&old.past[..], &[(roster, change)]].concat(),
+        })
     }
 
     /// Has each honest bank that is still in this epoch give its next commands.

@@ -1,11 +1,11 @@
 //! One party's host: its two disks, and the process that runs on them while it is up.
 
 use crate::{
-    Scenario, client::Errand, epochs::Epoch, founding::founded, ms, seal::Seal, spool::Spool,
+    Scenario, client::Errand, epochs::Epoch, founding::founded, ms, seal, spool::Spool,
     uplink::Uplink,
 };
 use bytes::Bytes;
-use std::{cell::Cell, sync::Arc, time::Duration};
+use std::{cell::Cell, time::Duration};
 use tidewater_base::{Disk, Identity, MemoryDisk, Party, PartySet, Secrets};
 use tidewater_clock::Wall;
 use tidewater_dkg::FoundedLog;
@@ -140,7 +140,7 @@ impl Node {
             }
         };
         let mut engine_inbox = epoch.preamble(own.me);
-        engine_inbox.push(Input::Sealer(Arc::new(Seal)));
+        engine_inbox.extend(seal::preamble(scenario, own));
         engine_inbox.extend(self.spool.refill(self.spool.uploads()));
         self.process = Some(Process {
             log: FoundedLog::new(own.clone(), Config::tiny(), entropy[1], log_disk),

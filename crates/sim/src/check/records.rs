@@ -2,7 +2,7 @@
 
 use super::{Breach, Checkers, Promise, Tally};
 use crate::{Machine, Scenario, epochs::Epoch, node::Node, seal::Seal};
-use tidewater_base::{Party, PartySet, Roster};
+use tidewater_base::{Digest, Party, PartySet, Roster};
 use tidewater_protocol::{
     Clock, Engine, Input, Motion, Purpose, Vote,
     archive::{self, CERTIFICATES, EXPIRED, OPENINGS},
@@ -17,6 +17,12 @@ fn name(roster: &Roster, session: &str, bank: Party, kind: Kind) -> Name {
 
 fn engine(node: &Node) -> &Engine {
     node.process.as_ref().expect("it is up").engine.engine()
+}
+
+/// Whether a node holds so many of a bank's records that it may refuse more.
+fn is_full(node: &Node, bank: Digest) -> bool {
+    let tuning = &node.limits.tuning;
+    engine(node).records().used_by(bank) + tuning.piece_bytes as u64 > tuning.record_bytes
 }
 
 impl Checkers {
@@ -39,10 +45,8 @@ impl Checkers {
         let record = name(&node.identity.roster, &session.terms.name, input.dealer, kind);
         let why =
             || format!("party {me} acks an input of bank {} without its record", input.dealer);
-        let (records, tuning) = (engine(node).records(), &node.limits.tuning);
-        let is_full =
-            records.used_by(record.bank) + tuning.piece_bytes as u64 > tuning.record_bytes;
-        Promise::Records.require(records.holds(&record) || is_full, why)
+        Promise::Records
+            .require(engine(node).records().holds(&record) || is_full(node, record.bank), why)
     }
 }
 
@@ -51,9 +55,16 @@ pub(crate) fn close(
     nodes: &mut [Node],
     present: PartySet,
     epoch: &Epoch,
+    seals_results: bool,
     tally: &mut Tally,
 ) -> Result<(), Breach> {
     for bank in present.iter() {
+        // It has flooded its peers in an earlier epoch.
+        let own_name = Name::of_bank(&nodes[bank].identity.roster.cards()[bank].name);
+        if present.iter().any(|holder| is_full(&nodes[holder], own_name)) {
+            tally.count("banks at their cap");
+            continue;
+        }
         let counted = counted(&mut nodes[bank], epoch);
         let own = engine(&nodes[bank]).records().sealed();
         for (session, opening) in &counted {
@@ -76,6 +87,18 @@ pub(crate) fn close(
             let is_old = head.name.bucket.roster != nodes[bank].identity.roster.id();
             tally.add("records of earlier rosters", is_old.into());
         }
+        if seals_results {
+            let roster = nodes[bank].identity.roster.id();
+            let listing = archive::listing(&mut nodes[bank].disks[Machine::Engine as usize]);
+            for listed in listing.iter().filter(|listed| listed.place.roster == roster) {
+                let sealed =
+                    (Bucket::of(roster, &listed.name), Kind::Result(listed.place.sequence));
+                let why = || format!("bank {bank} has not sealed the result of {}", listed.name);
+                let is_sealed = own.iter().any(|head| (head.name.bucket, head.name.kind) == sealed);
+                Promise::Records.require(is_sealed, why)?;
+                tally.count("results sealed");
+            }
+        }
         recover(&mut nodes[bank], &counted, tally)?;
     }
     Ok(())
@@ -89,6 +112,8 @@ fn counted(node: &mut Node, epoch: &Epoch) -> Vec<(String, Name)> {
     let opening = |listed: archive::Listed| {
         let roster = rosters().find(|roster| roster.id() == listed.place.roster)?;
         let me = roster.cards().iter().position(|it| it.name == own.roster.cards()[own.me].name)?;
+        // A forged input has no opening.
+        epoch.liars.get(&roster.id()).is_none_or(|liars| !liars.contains(me)).then_some(())?;
         let input = CERTIFICATES.get(disk, &listed.place)?.statement.inputs[me]?;
         let opening = name(roster, &listed.name, me, Kind::Opening(input));
         (!EXPIRED.contains(disk, &listed.place)).then_some((listed.name, opening))

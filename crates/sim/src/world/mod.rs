@@ -245,12 +245,9 @@ impl World {
             self.checkers.close(&mut self.nodes[party])?;
         }
         let present = self.present();
-        crate::check::records::close(
-            &mut self.nodes,
-            present,
-            &self.epoch,
-            &mut self.checkers.tally,
-        )?;
+        let (seals_results, tally) =
+            (crate::seal::seals_results(&self.scenario), &mut self.checkers.tally);
+        crate::check::records::close(&mut self.nodes, present, &self.epoch, seals_results, tally)?;
         self.checkers.conclude(&self.scenario, &self.clients, &self.registers)
     }
 

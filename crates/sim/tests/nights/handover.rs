@@ -160,6 +160,7 @@ fn epochs_under_every_fault_never_overlap_and_lower_no_revision() {
         "endings in a closed epoch",
         "changes with a time",
         "old jobs refused",
+        "records of earlier rosters",
         "empty disks",
         "old disks",
         "liars caught",
