@@ -23,3 +23,11 @@ The folder keeps one random key. Without it, a node that is restored from before
 
 `not-yet` is a code of its own, with exit code 3. It keeps HTTP's 404, since proxies and clients retry 503 by themselves within seconds, and this wait takes hours.
 A name that no order stands for stays `not-found`, so that a slip fails at once. The first draft sent the whole book at each retry, five times a second, each with a line in the audit log. A client now asks for the session until that is approved.
+
+## What a second tester found
+
+| Story | Cause | Rule |
+| --- | --- | --- |
+| The followed bank is paused while the others fall back. Its job exits 4 just before its order joins, 10 times of 10 | Only a night with no approval at all was `not-yet` | So is one that has opened on other terms, if an order stands for it |
+| After a lost disk the job exits 4, or replaces the saved report with one that has no warnings | The lost order was "no order", and the node's report was taken for the better | It waits for `recover`, and keeps the fuller report. It says how long it has waited, or past midnight it would file in the next night |
+| A quorum cancels a night before it opens, and the last bank's job never ends | Votes end only a night that has opened | Past the cut-off, more than t cancellations end the wait |

@@ -22,7 +22,8 @@ use std::{
 };
 use tidewater_base::{Digest, Revision, fresh_entropy};
 use tidewater_node::api::{
-    Contribution, Phase, Progress, Report, Selection, Submission, SubmissionState, parse_key,
+    Contribution, Phase, Progress, Report, Selection, Submission, SubmissionState, Warning,
+    parse_key,
 };
 use tidewater_tables::{Readers, Source, Totals};
 
@@ -55,7 +56,11 @@ impl Night {
         let Self { prefix, book, out, session, revision, patience } = self;
         let start = Instant::now();
         let files = book.open()?;
-        let tonight = || context.insist(&patience, |node| node.tonight(&prefix)).map(|it| it.name);
+        let tonight = || {
+            context
+                .insist(&patience, |node| node.tonight(&prefix, start.elapsed()))
+                .map(|it| it.name)
+        };
         let name = session.map_or_else(tonight, Ok)?;
         let submit = Submit::unattended(name.clone(), book, revision, key(&out)?);
         clear_other_night(&out, &name)?;
@@ -158,15 +163,31 @@ impl Job<'_> {
         let overview = results::save(&reader, name, &self.out)?;
         let all = Selection::default();
         let mut report = reader.ask(|node| node.report(name, &all))?;
-        write_file(&self.out.join(REPORT), &pretty(&report)?, Readers::Owner)?;
+        let saved = serde_json::from_slice(&fs::read(self.out.join(REPORT)).unwrap_or_default());
+        let fuller = saved.ok().filter(|saved| knows_more(saved, &report));
+        let has_rows = fuller.is_some() && self.out.join(REPORT_ROWS).exists();
+        match fuller {
+            Some(saved) => report = saved,
+            None => write_file(&self.out.join(REPORT), &pretty(&report)?, Readers::Owner)?,
+        }
         // A program's own table has the first claim on the name.
-        if overview.has_report && !overview.tables.iter().any(|table| table == "report") {
+        if !has_rows
+            && overview.has_report
+            && !overview.tables.iter().any(|table| table == "report")
+        {
             let rows = reader.ask(|node| node.report_csv(name, &all))?;
             write_file(&self.out.join(REPORT_ROWS), &rows, Readers::Owner)?;
         }
         report.rows.truncate(SHOWN_ROWS);
         Ok(report)
     }
+}
+
+/// Whether a saved report of the same night has what the node has since lost with its disk.
+fn knows_more(saved: &Report, fresh: &Report) -> bool {
+    let has_positions = |report: &Report| report.tally.is_some_and(|tally| tally.own.is_some());
+    let is_lost = |own: &Warning| fresh.warnings.iter().all(|other| other.kind != own.kind);
+    saved.warnings.iter().any(is_lost) || has_positions(saved) && !has_positions(fresh)
 }
 
 /// The folder's key, with which a node that has lost its disk still knows the book again.

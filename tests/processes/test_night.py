@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +13,7 @@ from zoneinfo import ZoneInfo
 
 import pytest
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, soon, start
+from test_recovery import recover, wipe
 
 import tidewater
 
@@ -331,3 +333,67 @@ def test_a_book_is_not_late_for_a_night_that_opens_on_other_terms(consortium: Co
         consortium.open("monday", others)
     done = waiting.result()
     assert "missed the cut-off" not in done.stderr and done.returncode == NOT_YET, done
+
+
+@both
+def test_it_outlasts_a_fallback_that_its_node_slept_through(
+    consortium: Consortium, client: str
+) -> None:
+    alder, *followers = nodes = consortium.found()
+    newer = consortium.write("newer.csv", CATALOGUE + "new/fx,new,1000.00\n")
+    consortium.night("night-2020-01-01", nodes)
+    cutoff = soon_in(60)
+    name = set_order(consortium, [alder], cutoff, "--catalogue", newer, *consortium.currency)
+    set_order(consortium, followers, cutoff, *consortium.clearing, "--follow", "alder")
+    book = consortium.book("300.00")
+    jobs = [Job(client, node, book) for node in nodes]
+    assert soon(lambda: f"{name}/submissions" in (alder.folder / "audit.log").read_text(), PATIENCE)
+    assert alder.process and not followers[0].session(name).get("approved")
+    alder.process.send_signal(signal.SIGSTOP)
+    jobs[1].awaits_the_result()
+    alder.process.send_signal(signal.SIGCONT)
+    for job in jobs:
+        job.ends(0)
+
+
+@both
+def test_after_a_lost_disk_it_waits_for_its_order_and_keeps_the_fuller_report(
+    consortium: Consortium, client: str
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    book = consortium.book("300.00")
+    set_order(consortium, nodes, soon_in(25))
+    for job in [Job(client, node, book) for node in nodes]:
+        job.ends(0)
+    late = Job(client, alder, consortium.book("400.00"), "--revision", 2).ends(REFUSED)
+    before = (late.out / "report.csv").read_text(), late.saved("report.json")
+    assert "late-correction" in before[0]
+
+    wipe(alder)
+    Job(client, alder, book, "--timeout", 0).ends(NOT_YET, "tidewater recover")
+    again = Job(client, alder, book)
+    recover(alder)
+    again.ends(0)
+    assert ((late.out / "report.csv").read_text(), late.saved("report.json")) == before
+
+
+def test_a_job_that_has_waited_past_midnight_keeps_its_night(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    cutoff = soon_in(1800)
+    name = set_order(consortium, [alder], cutoff)
+    line = tidewater.Client.from_folder(alder.folder)._line
+    names = [line.ask("GET", f"/v1/tonight/night?ago_s={ago}")["name"] for ago in (0, 86400)]
+    assert names == [name, f"night-{cutoff - timedelta(days=1):%F}"]
+
+
+@both
+def test_it_ends_if_the_others_cancel_the_night_before_it_opens(
+    consortium: Consortium, client: str
+) -> None:
+    alder, birch, cedar, _ = consortium.found()
+    cutoff = soon_in(20)
+    name = set_order(consortium, [alder, birch], cutoff)
+    birch.ok("cancel", name)
+    set_order(consortium, [cedar], cutoff)
+    cedar.ok("cancel", name)
+    Job(client, alder, consortium.book("300.00")).ends(REFUSED, "have cancelled it: birch, cedar")

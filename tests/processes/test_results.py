@@ -158,3 +158,15 @@ def test_a_name_cannot_turn_the_terminals_figures_around(consortium: Consortium)
     consortium.night("night", nodes, ["--catalogue", catalogue])
     assert "a\ufffdb" in alder.ok("report") and "\u202e" not in alder.ok("report")
     assert alder.json("report")["rows"][0]["group"] == "a\u202eb"
+
+
+@pytest.mark.usefixtures("old_release")
+def test_an_old_drafts_job_is_no_late_correction(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes)
+    consortium.file("monday", [alder], consortium.book("400.00"))
+    consortium.finish("monday", nodes)
+    consortium.upgrade()
+    assert alder.answer("submit", "monday", consortium.book("300.00")).returncode == 4
+    assert alder.json("report", "monday")["warnings"] == []

@@ -283,9 +283,9 @@ impl Client {
         self.poll(&format!("/v1/results?from={from}&"), wait)
     }
 
-    /// The session of today's date in an order's time zone, even if it is sealed.
-    pub fn tonight(&self, prefix: &str) -> Result<Tonight> {
-        self.get(&format!("/v1/tonight/{}", escape(prefix)))
+    /// The session of the date that it was so long ago in an order's time zone, even if it is sealed.
+    pub fn tonight(&self, prefix: &str, ago: Duration) -> Result<Tonight> {
+        self.get(&format!("/v1/tonight/{}?ago_s={}", escape(prefix), ago.as_secs()))
     }
 
     /// Every result, with its cut-off.

@@ -1,13 +1,14 @@
 //! Hands this bank's books to the engine, and puts its answer on which of them counts into words.
 
 use crate::{
-    api::{Code, OwnBook, Problem, Submission, SubmissionState},
-    hub::{Hub, View, blocking},
+    api::{Code, OwnBook, Problem, Submission, SubmissionState, cutoff_unix_s},
+    hub::{Hub, View, blocking, unix_ms},
     mandate, results,
 };
 use std::sync::Arc;
 use tidewater_protocol::{
-    self as protocol, Command, CountedBook, Offer, OwnSubmission, Refusal, Reply,
+    self as protocol, Command, CountedBook, Offer, OwnSubmission, Phase, Refusal, Reply,
+    decisions::Subject,
 };
 use tidewater_tables::is_clearing;
 
@@ -33,6 +34,10 @@ pub(crate) async fn submit(
             blocking(move || results::note_refused(&own, &name, revision)).await?;
             return Err(OwnBooks::of(hub, session).await?.explain(closed));
         }
+        // The night has opened on other terms than the bank's.
+        Err(unknown) if unknown.code == Code::NotFound => {
+            return Err(hub.view().unapproved(session));
+        }
         Err(problem) => return Err(problem),
     };
     mandate::note(format_args!("revision {revision}"));
@@ -42,6 +47,32 @@ pub(crate) async fn submit(
         blocking(move || results::keep_book(&hub, &session, roster, version, &copy)).await?;
     }
     OwnBooks::of(hub, session).await?.take(version).ok_or_else(Problem::interrupted)
+}
+
+/// Refuses to go on waiting for a night that so many banks have cancelled that it did not open by its
+/// cut-off. Nothing else ends such a night, since votes end only one that has opened.
+pub(crate) async fn check_not_called_off(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
+    let view = hub.view();
+    let waiting = view.session(name).filter(|it| it.phase == Phase::Approving);
+    let cutoff_s = waiting.and_then(|it| cutoff_unix_s(it.cutoff));
+    if !view.engine.active || cutoff_s.is_none_or(|cutoff_s| unix_ms() / 1000 < cutoff_s) {
+        return Ok(());
+    }
+    let (service, subject) = (view.service()?, Subject::Approval(name.to_owned()));
+    let cancelled = service.query(move |engine, _| {
+        let rows = engine.ledger().decisions.rows();
+        let ended = rows.filter(|(_, row)| row.get(&subject).is_some_and(|it| it.ended));
+        Vec::from_iter(ended.map(|(bank, _)| bank.to_owned()))
+    });
+    let cancelled = cancelled.await?;
+    if cancelled.len() <= service.identity.committee().t() {
+        return Ok(());
+    }
+    let message = format!(
+        "{name:?} has not opened by its cut-off, and cannot while these banks have cancelled it: {}",
+        cancelled.join(", ")
+    );
+    Err(Problem::new(Code::Closed, message))
 }
 
 /// The refusal for the books of a night without a result.

@@ -15,7 +15,7 @@ from urllib.parse import quote
 
 from ._errors import RefusedError, TakenError
 from ._files import File
-from ._http import persist
+from ._http import Line, persist
 from ._saving import StrPath, replace_result, save
 from ._values import Night, Report, Submission, read_report
 
@@ -39,10 +39,11 @@ class DailyJob:
     ) -> None:
         self.node, self.files, self.out = node, files, out
         self.revision, self.rejects = revision, rejects
-        self.deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        self.began = time.monotonic()
+        self.deadline = self.began + (math.inf if timeout is None else timeout)
 
     def run(self, prefix: str, session: str | None) -> Night:
-        name = session or str(self.get(f"/v1/tonight/{quote(prefix, safe='')}")["name"])
+        name = session or self.tonight(prefix)
         key = _key(self.out)
         _clear_other_night(self.out, name)
         try:
@@ -57,6 +58,13 @@ class DailyJob:
         if report.contribution != "counted":
             raise RefusedError(report.contribution, f"{name}: {report.notes[0]}")
         return Night(name, submission, report)
+
+    def tonight(self, prefix: str) -> str:
+        def ask(line: Line, _: float) -> str:
+            query = f"{quote(prefix, safe='')}?ago_s={int(time.monotonic() - self.began)}"
+            return str(line.ask("GET", f"/v1/tonight/{query}")["name"])
+
+        return self.node._line.insist(ask, self.left())
 
     def left(self) -> float:
         return max(self.deadline - time.monotonic(), 0)
@@ -107,11 +115,27 @@ class DailyJob:
         self.insist(lambda: self.node.save_result(name, self.out))
         path = f"/v1/results/{quote(name, safe='')}"
         summary, report = self.get(path), self.get(f"{path}/report")
-        save(self.out / "report.json", _pretty(report), private=True)
+        fuller = _fuller_report(self.out, report)
+        if not fuller:
+            save(self.out / "report.json", _pretty(report), private=True)
+        has_rows = fuller and (self.out / "report.csv").exists()
         # A program's own table has the first claim on the name.
-        if summary["has_report"] and "report" not in summary["tables"]:
+        if not has_rows and summary["has_report"] and "report" not in summary["tables"]:
             self.insist(lambda: self.node.save_report(name, self.out / "report.csv"))
-        return read_report(report)
+        return read_report(fuller or report)
+
+
+def _fuller_report(folder: Path, fresh: dict[str, Any]) -> dict[str, Any] | None:
+    """The saved report of the same night, if it has what the node has since lost with its disk."""
+
+    def known(report: dict[str, Any]) -> set[str]:
+        has_positions = (report["tally"] or {}).get("own") is not None
+        return {it["kind"] for it in report["warnings"]} | ({"own"} if has_positions else set())
+
+    with suppress(OSError, ValueError, LookupError, TypeError):
+        saved = dict(json.loads((folder / "report.json").read_bytes()))
+        return saved if known(saved) - known(fresh) else None
+    return None
 
 
 def _identity(submission: dict[str, Any]) -> tuple[str | None, int]:

@@ -198,6 +198,11 @@ impl View {
         if is_approved && self.session(name).is_some() {
             return Refusal::CatchingUp.into();
         }
+        self.unapproved(name)
+    }
+
+    /// The refusal for a session whose terms this bank has not approved. Its order may be about to.
+    pub fn unapproved(&self, name: &str) -> Problem {
         let Some((when, may_come)) = self.awaited_approval(name) else {
             return Refusal::Unknown(name.to_owned()).into();
         };

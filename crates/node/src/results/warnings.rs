@@ -75,7 +75,8 @@ fn late_correction(
             (own.revision, own.version) > (counted.revision, counted.version)
         })
     });
-    let newest = later.as_ref().map_or(standing, |own| own.revision);
+    // A draft's job that runs again after an upgrade has revision 1, and the book that counts has none.
+    let newest = later.as_ref().map_or(standing, |own| own.revision).max(Revision::FIRST);
     match refused.filter(|refused| *refused > newest) {
         Some(refused) => Some(format!("Revision {refused}")),
         None => later.map(|own| own.title()),

@@ -8,6 +8,7 @@ use crate::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::Digest;
+use tidewater_protocol::Phase;
 
 /// How far back a night can be missing.
 const LOOK_BACK_S: u64 = 31 * 86_400;
@@ -161,7 +162,10 @@ impl View {
             _ if now_s < night.approval_unix_s => {
                 (format!("approves it at {due} at the earliest, so try again then"), true)
             }
-            _ if is_ahead => ("is about to, so try again shortly".into(), true),
+            // It joins an open night however late.
+            _ if is_ahead || self.session(name).is_some_and(|it| it.phase == Phase::Open) => {
+                ("is about to, so try again shortly".into(), true)
+            }
             _ => return None,
         })
     }

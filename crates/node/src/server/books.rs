@@ -213,6 +213,9 @@ pub(super) async fn submission(
                 format_args!("there is no version {version}; submit again"),
             )
         })?;
+        if found.state == SubmissionState::Dealing {
+            own_books::check_not_called_off(&hub, &name).await?;
+        }
         if found.state != SubmissionState::Dealing || Instant::now() >= deadline {
             return Ok(Json(found));
         }

@@ -6,17 +6,26 @@ use crate::{
 };
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
 };
 use std::sync::Arc;
 use tidewater_protocol::Refusal;
+use utoipa::IntoParams;
+
+#[derive(serde::Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Began {
+    /// How many seconds ago the job began. One that has waited past midnight keeps its night.
+    ago_s: Option<u64>,
+}
 
 /// Name the session of today's date in an order's time zone, even if it is sealed.
-#[utoipa::path(get, path = "/v1/tonight/{prefix}", params(("prefix" = String, Path)),
+#[utoipa::path(get, path = "/v1/tonight/{prefix}", params(("prefix" = String, Path), Began),
     responses((status = OK, body = Tonight, description = "It may be yet to open.")))]
 pub(super) async fn tonight(
     State(hub): State<Arc<Hub>>,
     Path(prefix): Path<String>,
+    Query(began): Query<Began>,
 ) -> Result<Json<Tonight>, Problem> {
     let view = hub.view();
     // Until then the order may be a backup's.
@@ -24,13 +33,18 @@ pub(super) async fn tonight(
         return Err(Refusal::CatchingUp.into());
     }
     let order = view.newest_order(&prefix).ok_or_else(|| {
+        if view.decision_on(&prefix).is_some_and(|decision| !decision.ended) {
+            let cause = format!("this disk lacks the order {prefix:?}; run `tidewater recover`");
+            return Problem::new(Code::NotYet, cause);
+        }
         let cause = format!(
             "this node has no standing order for {prefix:?}; see `tidewater schedule list`, or name \
              the session"
         );
         Problem::new(Code::NotFound, cause)
     })?;
-    let (date, is_listed, mut names) = order.today(unix_ms() / 1000);
+    let (date, is_listed, mut names) =
+        order.today((unix_ms() / 1000).saturating_sub(began.ago_s.unwrap_or(0)));
     // A day may have become a holiday after its night opened.
     names.retain(|name| is_listed || view.session(name).is_some() || view.has_run(name));
     match &names[..] {
