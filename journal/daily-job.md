@@ -29,5 +29,6 @@ A name that no order stands for stays `not-found`, so that a slip fails at once.
 | Story | Cause | Rule |
 | --- | --- | --- |
 | The followed bank is paused while the others fall back. Its job exits 4 just before its order joins, 10 times of 10 | Only a night with no approval at all was `not-yet` | So is one that has opened on other terms, if an order stands for it |
+| Two nodes are paused across the cut-off of a night that waits for them, and their jobs exit 4 | Past the cut-off nothing was `not-yet` | It is for as long as the order would join. A paused node has not seen the others' approvals, so those cannot decide |
 | After a lost disk the job exits 4, or replaces the saved report with one that has no warnings | The lost order was "no order", and the node's report was taken for the better | It waits for `recover`, and keeps the fuller report. It says how long it has waited, or past midnight it would file in the next night |
 | A quorum cancels a night before it opens, and the last bank's job never ends | Votes end only a night that has opened | Past the cut-off, more than t cancellations end the wait |

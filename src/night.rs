@@ -9,7 +9,7 @@ use crate::{
     failure::Kind,
     report::{self, SHOWN_ROWS},
     result_folder::{self, REPORT, REPORT_ROWS},
-    results::{self, ResultReader},
+    results::{self, ResultReader, code_of},
 };
 use anyhow::{Context as _, Result};
 use clap::Args;
@@ -22,7 +22,7 @@ use std::{
 };
 use tidewater_base::{Digest, Revision, fresh_entropy};
 use tidewater_node::api::{
-    Contribution, Phase, Progress, Report, Selection, Submission, SubmissionState, Warning,
+    Code, Contribution, Phase, Progress, Report, Selection, Submission, SubmissionState, Warning,
     parse_key,
 };
 use tidewater_tables::{Readers, Source, Totals};
@@ -53,6 +53,16 @@ pub struct Night {
 impl Night {
     /// Succeeds only if this book counted. A night that ran without it is saved all the same.
     pub fn run(self, context: &Context) -> Result<()> {
+        self.attempt(context).map_err(|error| match code_of(&error) {
+            // A token may end while the job waits, which says nothing of the book.
+            Some(Code::Unauthorized | Code::Forbidden) => {
+                Kind::Failed.because(format!("{error:#}"))
+            }
+            _ => error,
+        })
+    }
+
+    fn attempt(self, context: &Context) -> Result<()> {
         let Self { prefix, book, out, session, revision, patience } = self;
         let start = Instant::now();
         let files = book.open()?;

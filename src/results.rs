@@ -101,7 +101,7 @@ impl ResultReader<'_> {
     }
 }
 
-fn code_of(error: &Error) -> Option<Code> {
+pub fn code_of(error: &Error) -> Option<Code> {
     error.downcast_ref().and_then(ClientError::code)
 }
 

@@ -397,3 +397,32 @@ def test_it_ends_if_the_others_cancel_the_night_before_it_opens(
     set_order(consortium, [cedar], cutoff)
     cedar.ok("cancel", name)
     Job(client, alder, consortium.book("300.00")).ends(REFUSED, "have cancelled it: birch, cedar")
+
+
+def test_it_files_in_a_late_night_that_its_node_slept_through(consortium: Consortium) -> None:
+    nodes = consortium.found()
+    book, cutoff = consortium.book("300.00"), soon_in(70)
+    name = set_order(consortium, nodes, cutoff)
+    jobs = [
+        Job(client, node, book)
+        for client, node in zip(["command", "python"] * 2, nodes, strict=True)
+    ]
+    sleepers = [node.process for node in nodes[2:] if node.process and not node.session(name)]
+    assert len(sleepers) == 2
+    for process in sleepers:
+        process.send_signal(signal.SIGSTOP)
+    assert soon(lambda: datetime.now(UTC) > cutoff + timedelta(seconds=2), PATIENCE)
+    for process in sleepers:
+        process.send_signal(signal.SIGCONT)
+    for job in jobs:
+        job.ends(0)
+
+
+def test_a_token_that_ends_while_it_waits_says_nothing_of_the_book(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    token = ["--token-file", alder.token("file", "read")]
+    job = Job("command", alder, consortium.book("300.00"), "--session", "monday", *token)
+    job.awaits_the_result()
+    alder.ok("token", "revoke", "weak")
+    job.ends(1, "token")

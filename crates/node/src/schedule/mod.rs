@@ -20,7 +20,7 @@ use crate::{
     api::Scheduled,
     hub::{Hub, View, blocking, unix_ms},
     proposals,
-    standing::{Remark, Standing},
+    standing::{LATEST_JOIN_S, Remark, Standing},
     terms,
 };
 use night::DueSession;
@@ -28,8 +28,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tidewater_base::Digest;
 use tidewater_protocol::{Input, Phase};
 
-/// How long after its cut-off a bank that was away still joins by itself a night that has not opened.
-const LATEST_JOIN_S: u64 = 7 * 86_400;
 const PAUSE: Duration = Duration::from_secs(1);
 
 /// Approves each session when it is due, for as long as the node runs.

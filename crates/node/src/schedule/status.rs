@@ -4,7 +4,7 @@ use crate::{
     api::{Code, EndedNight, MissingNight, ResultSummary, Right, Scheduled},
     hub::{View, unix_ms},
     mandate,
-    standing::{Remark, Standing},
+    standing::{LATEST_JOIN_S, Remark, Standing},
 };
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::Digest;
@@ -150,21 +150,25 @@ impl View {
         let due = jiff::Timestamp::from_second(night.approval_unix_s as i64).ok()?;
         let remark = self.remark(order, name);
         let is_ahead = now_s < night.cutoff_unix_s;
+        // A node that was paused has yet to see the others' approvals, so their absence says nothing.
+        let was_ordered = order.since_unix_ms / 1000 < night.cutoff_unix_s;
+        let may_join = self.session(name).is_some_and(|it| it.phase == Phase::Open)
+            || was_ordered && now_s < night.cutoff_unix_s + LATEST_JOIN_S;
         Some(match (remark.error, remark.note) {
             _ if self.has_cancelled(name) => {
                 let cause = "passes over it, as the bank has cancelled it; `tidewater approve` with a \
                              higher `--revision` takes that back";
                 (cause.into(), false)
             }
-            // Until the cut-off the order may fall back, or somebody may mend it.
-            (Some(error), _) => (format!("cannot approve it: {error}"), is_ahead),
+            // The order may yet fall back, or somebody may mend it.
+            (Some(error), _) => (format!("cannot approve it: {error}"), is_ahead || may_join),
             (None, Some(note)) => (format!("has not yet: {note}"), true),
             _ if now_s < night.approval_unix_s => {
                 (format!("approves it at {due} at the earliest, so try again then"), true)
             }
-            // It joins an open night however late.
-            _ if is_ahead || self.session(name).is_some_and(|it| it.phase == Phase::Open) => {
-                ("is about to, so try again shortly".into(), true)
+            _ if is_ahead => ("is about to, so try again shortly".into(), true),
+            _ if may_join => {
+                ("joins it if others have approved it, so try again shortly".into(), true)
             }
             _ => return None,
         })

@@ -18,6 +18,8 @@ use tidewater_program::Job;
 use tidewater_protocol::decisions::Extent;
 use tidewater_protocol::{Cutoff, Proposal, ledger::Ended};
 
+/// How long after its cut-off a bank that was away still joins by itself a night that has not opened.
+pub(crate) const LATEST_JOIN_S: u64 = 7 * 86_400;
 /// How far the clock may be set back without casting doubt on an order that has just been set.
 const CLOCK_SLACK_S: u64 = 60;
 
