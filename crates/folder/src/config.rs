@@ -54,7 +54,7 @@ pub struct Config {
     /// Sessions to do no work for, so that a node which one of them crashes can vote to abandon it.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub hold: BTreeSet<String>,
-    /// Sessions that an upgrade may interrupt although filers hold receipts for them, and the
+    /// Sessions that an upgrade may interrupt although they have receipts, and the
     /// fingerprint of a roster that it may end although a result or a handover is under way.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub may_interrupt: BTreeSet<String>,

@@ -3,6 +3,7 @@
 mod orders;
 
 pub(crate) use orders::secure_order;
+use orders::{PAUSE, POLL};
 
 use crate::{
     api::{Problem, ResultSummary},
@@ -20,9 +21,6 @@ use tidewater_protocol::{
     records::{Bucket, Content, Kind, Tagged},
 };
 use tokio::time::{Instant, sleep};
-
-/// Between two looks at what no change of the view announces.
-const PAUSE: Duration = Duration::from_secs(5);
 
 /// Leaves all that the node knows with its peers, for as long as it runs.
 pub(crate) async fn keep(hub: Arc<Hub>) {
@@ -123,7 +121,7 @@ async fn is_kept_within(
         if start.elapsed() >= wait {
             return Ok(false);
         }
-        sleep(orders::POLL).await;
+        sleep(POLL).await;
     }
     Ok(true)
 }

@@ -23,6 +23,8 @@ fn record(prefix: &str, slot: usize, order: Digest) -> Tagged {
     (Bucket::ORDERS, Kind::Order(Digest::of("tidewater 1 order's record", &(prefix, slot))), order)
 }
 
+/// Between two looks at what no change of the view announces.
+pub(super) const PAUSE: Duration = Duration::from_secs(5);
 /// Between two looks at whether a quorum has stored a record.
 pub(super) const POLL: Duration = Duration::from_millis(20);
 
@@ -109,7 +111,7 @@ pub(super) async fn restore(hub: &Arc<Hub>, encoded: bytes::Bytes) -> Result<(),
     let refusal = || Problem::invalid("the record holds no order that this release reads");
     let order = blocking(move || codec::decode(&encoded).map(Standing::hashed).ok_or_else(refusal));
     let order = order.await?;
-    let view = hub.view_when(super::PAUSE, |view| view.engine.active || view.has_left()).await;
+    let view = hub.view_when(PAUSE, |view| view.engine.active || view.has_left()).await;
     if view.has_left() || view.is_outdated(&order) {
         return Ok(());
     }
