@@ -84,8 +84,11 @@ fn a_damaged_file_stops_the_node_with_its_name() {
     let mut stores = fs::read_dir(folder.join("data")).unwrap().map(|entry| entry.unwrap().path());
     let index = stores.find(|store| store.join("engine").exists()).unwrap().join("engine/index");
     let mut bytes = fs::read(&index).unwrap();
-    // Any one place may be in a page that is no longer used.
-    bytes.iter_mut().skip(4096).step_by(64).for_each(|byte| *byte ^= 1);
+    // One bit of a key that every engine keeps. Its other copies are in pages that are no longer used.
+    let key = b"desk@";
+    let places: Vec<_> = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(key)).collect();
+    assert!(!places.is_empty());
+    places.into_iter().for_each(|at| bytes[at] ^= 1);
     fs::write(&index, bytes).unwrap();
 
     let mut command = Command::new(TIDEWATER);

@@ -98,16 +98,24 @@ def test_a_restore_revives_no_only_token_that_was_revoked_before_the_upgrade(
 
 
 @pytest.mark.usefixtures("old_release")
-def test_a_backup_that_is_upgraded_at_once_revives_no_token(consortium: Consortium) -> None:
+@pytest.mark.parametrize("has_nights", [False, True])
+def test_a_backup_that_is_upgraded_at_once_revives_no_token(
+    consortium: Consortium, has_nights: bool
+) -> None:
     alder, *_ = nodes = consortium.found()
+
+    def night(name: str) -> None:
+        if has_nights:
+            consortium.night(name, nodes)
+
     token = alder.token("read")
-    consortium.night("first", nodes)
+    night("first")
     back_up_folder(alder)
     alder.ok("token", "revoke", "weak")
-    consortium.night("second", nodes)
+    night("second")
     restore_folder(alder)
     consortium.upgrade()
-    consortium.night("third", nodes)
+    night("third")
     assert "Bearer" in alder.answer("--token-file", token, "results").stderr
 
 

@@ -189,14 +189,18 @@ def test_a_correction_of_an_unopened_night_outlasts_a_lost_disk_and_a_change_of_
     expect_the_correction_to_count(consortium, nodes)
 
 
+@pytest.mark.parametrize("others", [0, 32])
 def test_a_correction_of_an_unopened_night_outlasts_a_cancel_and_a_lost_disk(
-    consortium: Consortium,
+    consortium: Consortium, others: int
 ) -> None:
     alder, *_ = nodes = consortium.found()
     open_night(consortium, [alder])
     for job in KEYS:
         alder.ok(*submit(consortium, job), "--no-wait")
     alder.ok("cancel", "night")
+    for number in range(others):
+        consortium.open(f"idle-{number}", [alder])
+        alder.ok("cancel", f"idle-{number}")
     consortium.night("later", nodes)
     alder.lose_disk()
     start([alder])
@@ -353,5 +357,5 @@ def test_a_node_that_runs_for_half_a_second_at_a_time_takes_a_book(consortium: C
         time.sleep(0.5)
     job.kill()
     job.wait()
-    taken = soon(lambda: alder.answer("receipt", "night").returncode == 0, 30)
-    assert taken, "the node has not taken the book"
+    taken = alder.answer("receipt", "night")
+    assert taken.returncode == 0, f"the node has not taken the book: {taken.stderr}"

@@ -161,8 +161,16 @@ fn a_book_is_filed_under_no_other_terms_and_its_job_can_file_again() {
     bare("").ends_with(400, "add `proposal=DIGEST`");
     bare(&format!("proposal={old}")).ends_with(409, "nothing was filed");
     let again = submit(bank, 1, 100).unwrap();
-    bare(&format!("revision=2&proposal={new}")).ends_with(200, "version");
-    assert_eq!((again.version, fate(bank, &again).later), (2, Some(3)));
+    consortium.approve_anew(&clearing("night", CATALOGUE));
+    let bank = &consortium.banks[0];
+    assert_eq!((again.version, fate(bank, &again).state), (2, SubmissionState::Accepted));
+    let query = format!("revision=2&proposal={new}");
+    Held::book(bank, &query, "application/json", r#"{"figures": [30000, 0, 0]}"#)
+        .ends_with(200, "version");
+    assert_eq!(fate(bank, &again).later, Some(3));
+    let last = bank.client().wait_submission("night", 3, WAIT).unwrap();
+    assert_eq!(last.state, SubmissionState::Accepted);
+    assert_counted(&consortium, 300);
 }
 
 #[test]

@@ -321,6 +321,12 @@ fn no_token_can_use_up_a_sessions_books_and_the_last_is_dealt_again_after_a_rest
     world.play([Step::Crash(set([away, BANK])), Step::Feed(set([BANK]))])?;
     world.play([Step::Restart(set([BANK])), Step::Wait(seconds(60))])?;
     assert_eq!(inputs(&world), [Some(last), None]);
+    // Nor does a session that takes no more books tell a right guess from a wrong one.
+    for revision in [last, last + 1] {
+        let guess = |figure| Job { key: None, ..job(revision, figure) };
+        let [right, wrong] = [2, 1].map(|figure| guess(figure).run(&mut world));
+        assert!(right.is_err() && right == wrong, "{right:?}");
+    }
     Ok(())
 }
 
