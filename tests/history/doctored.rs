@@ -47,6 +47,12 @@ const FORGERIES: &[Forgery] = &[
         polled["input"] = polled["fate"]["accepted"]["statement"]["input"].clone();
         history.push(polled);
     }),
+    ("Recovery", true, |history| each(history, "owned", |line| line["proven"] = json!([]))),
+    ("Recovery", true, |history| first(history, "owned")["positions"] = json!([["g0", "0.01"]])),
+    ("Recovery", true, |history| first(history, "owned")["positions"] = json!([["g0", null]])),
+    ("Recovery", false, |history| {
+        history.push(json!({"ms": 0, "event": "recovered", "disk": 1, "refusal": "no"}))
+    }),
     ("Tokens", false, |history| {
         let step = |step| json!({"ms": 0, "event": "token", "number": 0, "step": step});
         history.extend(["ended", "works"].map(step));

@@ -169,6 +169,19 @@ pub(crate) enum Event {
     CaughtUp {
         disk: usize,
     },
+    /// `recover` has run to its end.
+    Recovered {
+        disk: usize,
+        refusal: Option<String>,
+    },
+    /// The node's proof fits these of the bank's books. Its report has these groups and cells, each with
+    /// the bank's position if it knows that.
+    Owned {
+        night: usize,
+        disk: usize,
+        proven: Vec<usize>,
+        positions: Vec<(String, Option<String>)>,
+    },
     /// A submission is late, and the node shows receipts for the inputs with these digests.
     Standing {
         night: usize,
@@ -265,6 +278,7 @@ impl Event {
             | Self::Extended { night, .. }
             | Self::Overdue { night, .. }
             | Self::Vouched { night, .. }
+            | Self::Owned { night, .. }
             | Self::Reused { night, .. }
             | Self::Retried { night, .. }
             | Self::Polled { night, .. }

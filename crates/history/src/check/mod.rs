@@ -11,6 +11,7 @@ mod logs;
 mod nights;
 mod nodes;
 mod products;
+mod recovery;
 mod report;
 mod retries;
 mod rosters;
@@ -114,6 +115,7 @@ pub(crate) fn check(dir: &Path) -> Result<Report> {
     records.honest().for_each(|bank| retries::check(&records, bank, &mut report));
     records.honest().for_each(|bank| tokens::check(&records, bank, &mut report));
     records.honest().for_each(|bank| decisions::check(&records, bank, &mut report));
+    records.honest().for_each(|bank| recovery::check(&records, bank, &mut report));
     filers::check_progress(&records, &mut report);
     nodes::check_stalls(&records, &mut report);
     records.honest().try_for_each(|bank| logs::check(&records, dir, bank, &mut report))?;

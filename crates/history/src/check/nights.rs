@@ -57,6 +57,7 @@ pub(super) fn check(records: &Records, index: usize, report: &mut Report) {
     night.check_convictions(report);
     night.check_filers(report);
     records.plan.honest_in(index).for_each(|bank| night.check_filing(bank, report));
+    records.plan.honest_in(index).for_each(|bank| night.check_own(bank, report));
 }
 
 impl<'a> Night<'a> {

@@ -37,6 +37,8 @@ pub(super) enum Promise {
     Order,
     /// A node forgets nothing that it acknowledged or delivered, unless it loses its disk.
     Durability,
+    /// A bank has the proof of its book and its positions, and `recover` brings them back.
+    Recovery,
     /// Every honest bank ends with every result, and no node stops by itself.
     Completion,
     /// No honest bank is accused, or found out of range.
@@ -153,6 +155,8 @@ fn tallies(records: &Records) -> Vec<String> {
                 Event::Lied => ("lies told", lie),
                 _ if records.plan.is_liar(bank) => continue,
                 Event::Accused { offence, .. } => ("accusations", offence.as_str()),
+                Event::Recovered { .. } => ("records", "disks recovered"),
+                Event::Owned { disk: 1.., .. } => ("records", "nights read from a later disk"),
                 Event::Stranded => ("changes", "stranded under the old release"),
                 Event::Serving { era: 1.., .. } => ("changes", "rosters taken up"),
                 Event::ApprovedRoster { .. } => ("changes", "approvals of a roster"),

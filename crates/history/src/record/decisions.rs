@@ -19,8 +19,9 @@ const DAY_S: u64 = 86_400;
 pub(super) struct Reruns {
     /// The nights that were approved again, each with the disk, the era and the count of its answered votes.
     approvals: BTreeSet<(usize, usize, Option<usize>, usize)>,
-    /// The disks and eras in which the order was set, and whether it had been cleared by then.
-    orders: BTreeSet<(usize, Option<usize>, bool)>,
+    /// The disks and eras in which the order was set, whether it had been cleared by then, and the
+    /// last disk that had its records back.
+    orders: BTreeSet<(usize, Option<usize>, bool, usize)>,
     /// The order's time of day, which no run reaches.
     cutoff: Option<String>,
     has_cleared: bool,
@@ -67,16 +68,16 @@ impl Client<'_> {
 
     /// The order stands for the first night, so that backups have it, and is then cleared.
     fn rerun_order(&mut self, line: &Line) -> Result<()> {
-        let (era, is_over) = {
+        let (era, is_over, recovered) = {
             let journal = self.bank.journal();
-            (journal.era, journal.nights[0].over)
+            (journal.era, journal.nights[0].over, journal.recovered)
         };
         if is_over && !self.reruns.has_cleared && !self.reruns.orders.is_empty() {
             line.send("DELETE", "schedule?prefix=side", "")?;
             self.bank.note(Event::OrderCleared)?;
             self.reruns.has_cleared = true;
         }
-        let occasion = (line.disk, era, self.reruns.has_cleared);
+        let occasion = (line.disk, era, self.reruns.has_cleared, recovered);
         if self.reruns.orders.contains(&occasion) {
             return Ok(());
         }

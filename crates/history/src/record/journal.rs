@@ -42,6 +42,10 @@ pub(super) struct Journal<'a> {
     pub accused: BTreeSet<(String, String)>,
     /// The finished nights whose receipts the present disk has yet to get back.
     pub lost_receipts: BTreeSet<usize>,
+    /// The last disk that `recover` has run on. The first needs none.
+    pub recovered: usize,
+    /// The nights whose results the present disk has given, and not yet the bank's own part in them.
+    pub unasked: BTreeSet<usize>,
     pub nights: Vec<Known>,
 }
 
@@ -107,6 +111,8 @@ impl<'a> Journal<'a> {
             lie: None,
             accused: BTreeSet::new(),
             lost_receipts: BTreeSet::new(),
+            recovered: 0,
+            unasked: BTreeSet::new(),
             nights: (0..plan.load.nights)
                 .map(|night| Known {
                     over: night < joins,
@@ -229,10 +235,17 @@ impl<'a> Journal<'a> {
             Event::Parked { night } => self.nights[night].parked = true,
             Event::Cancelled { night } => self.nights[night].over = true,
             Event::CaughtUp { disk } => self.caught_up |= disk == self.disk,
+            Event::Recovered { disk, .. } => self.recovered = disk,
+            Event::Owned { night, disk, .. } if disk == self.disk => {
+                _ = self.unasked.remove(&night)
+            }
             Event::Note(note) => self.take(&note),
             Event::Evaluating { night, .. } => self.reach(night, When::Evaluation),
             Event::Delivered { disk, result } => {
                 self.fetched += usize::from(disk == self.disk);
+                let night = (0..self.nights.len()).find(|it| night_name(*it) == result.session);
+                let is_due = disk == self.disk && !result.tables.is_empty();
+                self.unasked.extend(night.filter(|_| is_due));
                 let nights = self.nights.iter_mut().enumerate();
                 nights.for_each(|(index, night)| night.over |= night_name(index) == result.session);
             }
@@ -252,6 +265,7 @@ impl<'a> Journal<'a> {
             self.caught_up = false;
             self.fetched = 0;
             self.lost_receipts.clear();
+            self.unasked.clear();
             self.nights.iter_mut().for_each(|night| night.diary.move_to(self.disk));
         }
     }

@@ -10,6 +10,7 @@ mod filer;
 mod journal;
 mod keeper;
 mod reader;
+mod recovery;
 mod retries;
 mod tokens;
 mod votes;
@@ -159,6 +160,8 @@ pub(crate) fn run(args: &RecordArgs) -> Result<()> {
             if !plan.is_liar(bank.index) {
                 let owners = rig.switchboard();
                 workers.push(scope.spawn(move || end(tokens::work(run, bank, &owners))));
+                let owners = rig.switchboard();
+                workers.push(scope.spawn(move || end(recovery::work(run, bank, &owners))));
             }
             workers.push(scope.spawn(move || end(keeper::Keeper::work(run, bank, rig))));
             workers.push(scope.spawn(move || end(client::Client::work(run, bank, &switchboard))));
@@ -222,6 +225,7 @@ impl Run<'_> {
                 let journal = bank.journal();
                 journal.fetched >= verdicts
                     && journal.due_repeats().is_empty()
+                    && journal.unasked.is_empty()
                     && journal.nights.iter().all(|night| night.over)
             }
         })

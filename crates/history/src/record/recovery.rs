@@ -1,0 +1,92 @@
+//! A bank's owner, who runs `recover` once on each disk but the first, as soon as that has caught up.
+//! For each result it then asks for the proof of the bank's book and for its positions.
+
+use super::{Bank, Run, TICK};
+use crate::{
+    books::{Catalogue, MAX_BOOKS},
+    event::Event,
+    night_name,
+    plan::{Job, Load},
+};
+use anyhow::Result;
+use serde::Deserialize;
+use std::{process::Command, thread};
+use tidewater_lab::driver::{Line, Switchboard, code};
+use tidewater_node::api::BookProof;
+
+/// How long the command waits, so that the end of the run is noticed.
+const TIMEOUT_S: &str = "5";
+/// The most rows of a report that are kept.
+const ROWS: usize = 500;
+
+#[derive(Deserialize)]
+struct Report {
+    rows: Vec<Row>,
+}
+
+#[derive(Deserialize)]
+struct Row {
+    group: String,
+    cell: Option<String>,
+    own: Option<String>,
+}
+
+pub(super) fn work(run: &Run, bank: &Bank, switchboard: &Switchboard) -> Result<()> {
+    while !run.has_ended() {
+        switchboard.call(|line| step(run, bank, line))?;
+        thread::sleep(2 * TICK);
+    }
+    Ok(())
+}
+
+fn step(run: &Run, bank: &Bank, line: &Line) -> Result<()> {
+    let journal = bank.journal();
+    if journal.runs_old_release || !journal.caught_up || journal.disk != line.disk {
+        return Ok(());
+    }
+    let (has_recovered, unasked) = (journal.recovered == line.disk, journal.unasked.clone());
+    drop(journal);
+    if !has_recovered {
+        return recover(bank, line.disk);
+    }
+    unasked.into_iter().try_for_each(|night| bank.note(ask(run, bank, line, night)?))
+}
+
+fn recover(bank: &Bank, disk: usize) -> Result<()> {
+    let folder = bank.folder.path();
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg("-C").arg(folder).args(["recover", "--timeout", TIMEOUT_S, "--key"]);
+    let output = command.arg(folder.join("keys/recovery.secret")).output()?;
+    // The command reaches whichever node has the folder. A loss is journalled before it strikes.
+    if bank.journal().disk != disk {
+        return Ok(());
+    }
+    match output.status.code() {
+        Some(0) => bank.note(Event::Recovered { disk, refusal: None }),
+        // The node is down or slow.
+        Some(3 | 5) => Ok(()),
+        _ => {
+            let refusal = Some(String::from_utf8_lossy(&output.stderr).into_owned());
+            bank.note(Event::Recovered { disk, refusal })
+        }
+    }
+}
+
+fn ask(run: &Run, bank: &Bank, line: &Line, night: usize) -> Result<Event> {
+    let name = night_name(night);
+    let proof = match line.get::<BookProof>(&format!("sessions/{name}/proof")) {
+        Err(error) if ["", "unavailable"].contains(&code(&error)) => return Err(error),
+        answer => answer.ok(),
+    };
+    let catalogue = Catalogue::new(run.plan.load, night);
+    let is_proven = |book: &usize| {
+        proof.as_ref().is_some_and(|it| it.is_for(&catalogue.book(bank.index, *book)))
+    };
+    let mut positions = Vec::new();
+    if Load::terms(night).0 != Job::Products {
+        let Report { rows } = line.get(&format!("results/{name}/report?show=all&limit={ROWS}"))?;
+        positions.extend(rows.into_iter().map(|row| (row.cell.unwrap_or(row.group), row.own)));
+    }
+    let proven = (0..MAX_BOOKS).filter(is_proven).collect();
+    Ok(Event::Owned { night, disk: line.disk, proven, positions })
+}
