@@ -345,6 +345,7 @@ const DELAYED: &[(&str, Forgery)] = &[
     ("was late", ("Lateness", true, |history| drop_all(history, "overdue"))),
     ("did not wait for bank 0", ("Lateness", true, |history| leave_out(history, 0))),
     ("no quorum had voted", ("Extension", true, |history| drop_all(history, "voting"))),
+    ("was not extended", ("Extension", true, |history| drop_all(history, "extended"))),
     (
         "no quorum had voted",
         ("Extension", true, |history| {

@@ -140,6 +140,18 @@ fn check_extension(records: &Records, night: usize, report: &mut Report) -> Opti
             format!("{name} was extended to {unix_s}, which no quorum had voted for")
         });
     }
+    let has = |bank, wanted: fn(&Event) -> bool| {
+        records.of_night(bank, night).any(|it| wanted(&it.event))
+    };
+    let is_vote =
+        |it: &Event| matches!(it, Event::Voted { vote: Vote::Extend, refused: false, .. });
+    if records.honest().filter(|bank| has(*bank, is_vote)).count() >= records.plan.quorum(night) {
+        let has_moved =
+            records.honest().any(|bank| has(bank, |it| matches!(it, Event::Extended { .. })));
+        report.expect(Extension, has_moved, || {
+            format!("{name} was not extended by a quorum's votes")
+        });
+    }
     due_s
 }
 

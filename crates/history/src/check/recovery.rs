@@ -39,7 +39,7 @@ impl Night<'_> {
             // A disk that is lost before the result has left no record of the cells.
             let is_due = |row: &String| *disk == 0 || self.catalogue.groups.contains(row);
             let wrong = positions.iter().find(|(row, own)| match own {
-                Some(own) => *own != sum(row),
+                Some(own) => *own != sum(row).to_string(),
                 None => is_due(row),
             });
             report.expect(Recovery, wrong.is_none(), || {

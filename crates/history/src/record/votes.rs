@@ -82,11 +82,12 @@ impl Client<'_> {
         plan.calendar.reprieved.contains(&night).then_some(Reprieve { waverers, opponents })
     }
 
-    /// A liar's vote may move the cut-off by less at first.
+    /// A liar's vote may move the cut-off by less at first. A night that opens too late for the banks'
+    /// time gets no extension.
     fn awaits_extension(&self, night: usize) -> bool {
         let known = &self.bank.journal().nights[night];
         let wanted = known.cutoff_unix_s.map(|first| first + extension_s(&self.run.plan.load));
-        known.extended_unix_s < wanted
+        known.extended_unix_s < wanted && Some(now_ms() / 1000 - LINGER.as_secs()) < wanted
     }
 
     /// Whether the bank is not to file yet.

@@ -153,7 +153,9 @@ fn a_bank_whose_old_peers_have_all_but_gone_gets_its_receipt_from_the_newcomers(
     consortium.banks[1].stop();
     consortium.banks[0].stop();
     consortium.banks[0].start();
-    consortium.banks[0].ready();
+    let soon = std::time::Duration::from_secs(40);
+    let status = consortium.banks[0].client().wait_status(Readiness::CaughtUp, soon);
+    assert_eq!(status.unwrap().readiness, Readiness::CaughtUp);
     assert_eq!(receipt(&consortium.banks[0], "monday"), before[0]);
 }
 
