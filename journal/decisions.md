@@ -23,6 +23,7 @@ and told a retry from a new command by its age. These stayed open:
 ## What follows from it
 
 - **An outbox is on disk.** An ending must act at once, also after a restart, and must count a start that is still on its way. A backup's outbox is only late votes. One that a closed ledger refuses is cast under the next roster.
+- **An ending that comes before the node has caught up has no revision yet.** It is saved with the highest that the disk knows, and after a restart ends no higher one. Otherwise each restore of that disk would end whatever stood.
 - **A start waits behind a pending ending.** Otherwise what was ended would be in force again until the ledger had the new one.
 - **An order approves at revision 0.** So any approval by hand replaces it, and it undoes no `cancel`. Falling back and changing holidays are amendments: they keep the revision, and use compare-and-set.
 - **A cut-off's revision is its time.** A later one wins, and nobody needs a number.

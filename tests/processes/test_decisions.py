@@ -184,6 +184,22 @@ def test_no_rerun_or_restore_brings_back_a_cleared_order(consortium: Consortium)
     alder.ok(*set_order, "--revision", 2)
 
 
+def test_a_backups_early_ending_ends_no_later_revision(consortium: Consortium) -> None:
+    alder, _, *away = consortium.found()
+    set_order = [*order("nightly", time.time() + 7200), *consortium.clearing]
+    alder.ok(*set_order, "--revision", 5)
+    each(Node.kill, [alder, *away])
+    alder.start()
+    assert alder.answer("schedule", "clear", "nightly", "--timeout", 3).returncode == TIMED_OUT
+    alder.back_up()
+    start([alder, *away])
+    assert alder.json("schedule", "list") == []
+    alder.ok(*set_order, "--revision", 6)
+    alder.lose_disk()
+    start([alder])
+    assert alder.json("status")["lost_orders"] == ["nightly"]
+
+
 def test_python_numbers_its_decisions_and_waits_for_them(consortium: Consortium) -> None:
     alder, _, *away = consortium.found()
     client = Client.from_folder(alder.folder)

@@ -8,7 +8,7 @@ use super::{
     Command, Decision, Import, OwnDecisions, Subject, Value, Vote, own::Pending, refusals::answer,
 };
 use crate::{Ledger, MAX_NAME, Refusal, Rejected, Reply};
-use std::sync::Arc;
+use std::{collections::BTreeSet, mem::take, sync::Arc};
 use tidewater_base::{Digest, Disk, Identity, Precedence, Revision, Roster, Table};
 
 /// With the fingerprint of the roster in service. It outlasts that roster, whose ledger may close first.
@@ -18,6 +18,8 @@ pub(crate) struct Outbox {
     bank: String,
     roster: Arc<Roster>,
     pending: Arc<Pending>,
+    /// The unnumbered endings that were given since this start, and so are no backup's.
+    recent: BTreeSet<Subject>,
     /// The import that the driver has offered last.
     import: Option<Import>,
 }
@@ -28,10 +30,10 @@ impl Outbox {
         let roster = identity.roster.clone();
         if saved_under != roster.id() {
             pending.votes.retain(|subject, _| !subject.ends_with_epoch());
-            pending.unnumbered.retain(|subject| !subject.ends_with_epoch());
+            pending.unnumbered.retain(|subject, _| !subject.ends_with_epoch());
         }
         let bank = identity.roster.cards()[identity.me].name.clone();
-        Self { bank, roster, pending: pending.into(), import: None }
+        Self { bank, roster, pending: pending.into(), recent: BTreeSet::new(), import: None }
     }
 
     pub fn own(&self, ledger: &Ledger) -> OwnDecisions {
@@ -94,19 +96,30 @@ impl Outbox {
     }
 
     /// Notes an ending that comes before the node has caught up.
-    pub fn end_later(&mut self, disk: &mut dyn Disk, subject: &Subject) {
-        if subject.name().len() <= MAX_NAME && !self.pending.unnumbered.contains(subject) {
-            self.change(disk, |it| _ = it.unnumbered.insert(subject.clone()));
+    pub fn end_later(&mut self, disk: &mut dyn Disk, ledger: &Ledger, subject: &Subject) {
+        if subject.name().len() > MAX_NAME {
+            return;
         }
+        let known = self.own(ledger).latest(subject).map(|it| it.revision);
+        let known = known.unwrap_or(Revision::FIRST).max(Revision::FIRST);
+        if self.pending.unnumbered.get(subject) < Some(&known) {
+            self.change(disk, |it| _ = it.unnumbered.insert(subject.clone(), known));
+        }
+        self.recent.insert(subject.clone());
     }
 
-    /// Gives those endings back, now that their revisions can be read.
-    pub fn take_unnumbered(&mut self, disk: &mut dyn Disk) -> Vec<Subject> {
-        let all = Vec::from_iter(self.pending.unnumbered.iter().cloned());
-        if !all.is_empty() {
-            self.change(disk, |it| it.unnumbered.clear());
+    /// Gives those endings back, now that their revisions can be read. One that was read from the disk
+    /// may be a backup's, so it ends no revision that the disk did not know of.
+    pub fn take_unnumbered(&mut self, disk: &mut dyn Disk, ledger: &Ledger) -> Vec<Subject> {
+        if self.pending.unnumbered.is_empty() {
+            return Vec::new();
         }
-        all
+        let (own, recent) = (self.own(ledger), take(&mut self.recent));
+        let holds = |(subject, known): &(&Subject, &Revision)| {
+            recent.contains(subject) || own.latest(subject).is_none_or(|it| it.revision <= **known)
+        };
+        self.change(disk, |it| it.unnumbered.clear());
+        own.pending.unnumbered.iter().filter(holds).map(|(subject, _)| subject.clone()).collect()
     }
 
     /// Drops what the ledger has taken or never will, and returns the votes for the rest.

@@ -2,18 +2,15 @@
 
 use super::{Decision, Row, Subject};
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
-use tidewater_base::Digest;
+use std::{collections::BTreeMap, sync::Arc};
+use tidewater_base::{Digest, Revision};
 
 /// The decisions that a node has taken from its bank, and that the ledger has yet to take or refuse.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Pending {
     pub votes: BTreeMap<Subject, Decision>,
-    /// The endings that came before the node had caught up, and so have no revision yet.
-    pub unnumbered: BTreeSet<Subject>,
+    /// The endings that came before the node had caught up, each with the highest revision that it knew of.
+    pub unnumbered: BTreeMap<Subject, Revision>,
 }
 
 /// A bank's row of the ledger, and what is on its way there. The row is current only once the node is active.
@@ -41,7 +38,8 @@ impl OwnDecisions {
 
     /// Whether the bank's last word is an ending, in the ledger or not.
     pub fn has_ended(&self, subject: &Subject) -> bool {
-        self.pending.unnumbered.contains(subject) || self.latest(subject).is_some_and(|it| it.ended)
+        self.pending.unnumbered.contains_key(subject)
+            || self.latest(subject).is_some_and(|it| it.ended)
     }
 
     /// The digest of the document to act on. A grant needs the ledger, and an ending does not.

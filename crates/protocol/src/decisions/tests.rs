@@ -109,6 +109,24 @@ fn an_ending_counts_a_vote_that_was_on_its_way_before_a_restart() {
 }
 
 #[test]
+fn an_early_ending_that_is_read_from_a_disk_ends_no_revision_that_came_after_it() {
+    for (has_restarted, stands, is_posted) in [(true, 3, true), (true, 4, false), (false, 4, true)]
+    {
+        let mut bench = Bench::open(0);
+        let station = &mut Station::new(&bench, 0);
+        cast(&mut bench, token(), start(3, X));
+        station.io.outbox.end_later(&mut station.disk, &bench.ledger, &token());
+        if has_restarted {
+            station.io.outbox = Outbox::load(&mut station.disk, &bench.members[0]);
+        }
+        assert!(station.io.outbox.own(&bench.ledger).has_ended(&token()));
+        cast(&mut bench, token(), start(stands, X));
+        let endings = station.io.outbox.take_unnumbered(&mut station.disk, &bench.ledger);
+        assert_eq!(endings.contains(&token()), is_posted);
+    }
+}
+
+#[test]
 fn the_ledger_takes_one_import_for_each_bank_and_it_replaces_nothing() {
     let mut bench = Bench::open(0);
     let other = Subject::Order("nightly".into());
