@@ -426,3 +426,22 @@ def test_a_token_that_ends_while_it_waits_says_nothing_of_the_book(consortium: C
     job.awaits_the_result()
     alder.ok("token", "revoke", "weak")
     job.ends(1, "token")
+
+
+@both
+def test_it_waits_while_its_order_cannot_take_the_terms_that_have_opened(
+    consortium: Consortium, client: str
+) -> None:
+    alder, *others = consortium.found()
+    newer = consortium.write("newer.csv", CATALOGUE + "new/fx,new,1000.00\n")
+    book, cutoff = consortium.book("300.00"), soon_in(45)
+    name = set_order(consortium, [alder], cutoff, "--catalogue", newer, *consortium.currency)
+    assert soon(lambda: alder.session(name).get("approved"), PATIENCE)
+    set_order(consortium, others, cutoff)
+    assert soon(lambda: alder.session(name)["phase"] == "open", PATIENCE)
+    Job(client, alder, book, "--timeout", 0).ends(NOT_YET, "its standing order")
+    job = Job(client, alder, book)
+    alder.ok("approve", name, "--proposed-by", "birch", "--revision", 2, "--yes")
+    job.awaits_the_result()
+    consortium.file(name, others)
+    job.ends(0)
