@@ -65,6 +65,8 @@ fn a_slow_approval_or_order_does_not_undo_the_word_that_came_after_it() {
 fn clearing_an_order_does_not_wait_for_a_change_that_lacks_its_quorum() {
     let mut consortium = Consortium::found(4);
     let order = order(tidewater_clock::unix().as_secs() + 3600, CATALOGUE, None);
+    let tokens = || consortium.banks[0].client().tokens().unwrap();
+    eventually("the token's import", || tokens().iter().any(|it| it.revision.is_some()));
     consortium.banks[1..].iter_mut().for_each(Bank::stop);
     let bank = &consortium.banks[0];
     let (token, body) = (bank.folder.token().unwrap(), serde_json::to_string(&order).unwrap());
