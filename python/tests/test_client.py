@@ -18,6 +18,7 @@ from tidewater import (
     Reading,
     RefusedError,
     SetAside,
+    TakenError,
     UnavailableError,
 )
 
@@ -50,7 +51,9 @@ def test_a_night_is_exact_to_the_cent(folders: list[Path], tmp_path: Path) -> No
     banks[1].submit("night", book(1), key="draft", timeout=60)
     # A float holds 80000000000000.01 only as ...0.015625.
     corrected = banks[1].submit("night", book(Decimal("80000000000000.01")), revision=2, timeout=60)
-    assert banks[1].submit("night", book(1), key="draft", timeout=60).version < corrected.version
+    with pytest.raises(TakenError) as rerun:
+        banks[1].submit("night", book(1), key="draft", timeout=60)
+    assert rerun.value.revision == corrected.revision == 2
     banks[2].submit("night", book("0.10", "0.20").set_index("cell"), timeout=60)
     with pytest.raises(TimeoutError):
         banks[0].result("night", timeout=0.1)
