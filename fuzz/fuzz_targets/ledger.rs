@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::Party;
 use tidewater_fuzz::{LIAR, PARTIES, Script, night::NIGHT};
 use tidewater_lies::arbitrary::Arbitrary;
-use tidewater_protocol::{Ledger, Limits, Motion, Vote, ledger::Session, online, session};
+use tidewater_protocol::{Ledger, Limits, Motion, Vote, ledger::Session, online};
 
 const MAX_STEPS: usize = 64;
 

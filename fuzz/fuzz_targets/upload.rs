@@ -3,9 +3,8 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use packet::{Layout, PacketFile, check_head, encode};
-use pass::{Asked, Pass};
 use std::{io::Read, sync::LazyLock};
+use tidewater_api::filing::{Asked, Layout, PacketFile, Pass, check_head, encode};
 use tidewater_base::{Entropy, Identity, Secrets, codec};
 use tidewater_fuzz::{PARTIES, Script};
 use tidewater_program::{Filer, Job};
@@ -13,12 +12,6 @@ use tidewater_protocol::{
     Attested, Cutoff, Limits, Proposal, Statement,
     filers::{Deltas, Docket, FilerTerms, Form, Opened, Packet},
 };
-
-// The modules are private to their crate, and need nothing else from it.
-#[path = "../../crates/node/src/filing/packet.rs"]
-mod packet;
-#[path = "../../crates/node/src/filing/pass.rs"]
-mod pass;
 
 const ASKED: Asked = Asked { address: "alder.example:7402", method: "PUT", path: "/" };
 const NOW: u64 = 1000;
