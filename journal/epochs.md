@@ -33,8 +33,9 @@ Without a time, overlapping nights put a change off for as long as they overlap.
 
 ## The upgrade
 
-A node refused to upgrade only for filers' receipts. It now refuses while it holds any shares of an open session, since a quorum acked each book and every quorum has an honest one of those.
-We wanted to refuse only for a book's shares. But a saved header does not say whether it is a book's or a lot's if the program needs no proof, and the first release saved none. An empty night is lost to an upgrade either way.
+A node refused to upgrade only for filers' receipts. It now refuses while it holds a book's header in an open session, since a quorum acked each book and every quorum has an honest one of those.
+At first any shares counted, as we thought that a header does not say what it is for. But a standing order's night has stock for hours each day, and that refused the upgrade all that time. A header does say it:
+a book's has t seeded members, and a lot's t+1. Only the first release saved none, so there any shares count. An empty night is lost to an upgrade either way.
 
 That refusal would have stranded every node that was down in mid-night, as the old release has no peers left. So before it refuses, a node listens for five seconds for a quorum's signatures on the end of its roster.
 

@@ -25,6 +25,19 @@ def test_no_member_upgrades_beside_a_banks_receipt(consortium: Consortium) -> No
         assert check.returncode == 4 and 'may_interrupt = ["night"]' in check.stdout
 
 
+def test_a_night_with_stock_and_no_book_holds_no_upgrade_up(consortium: Consortium) -> None:
+    nodes = consortium.found()
+    consortium.open("night", nodes)
+    for node in nodes:
+        node.ok("watch", "night", "--until", "stocked")
+    for node in nodes:
+        node.kill()
+        node.binary = "tidewater"
+        assert "they are interrupted" in node.ok("upgrade", "--check")
+    start(nodes)
+    consortium.night("next", nodes)
+
+
 def rerun(name: str, nodes: list[Node]) -> None:
     for node in nodes:
         node.ok("approve", name, "--from", "night", "--yes")

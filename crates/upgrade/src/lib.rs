@@ -7,11 +7,13 @@
 mod engine;
 pub mod first;
 pub mod fourth;
+mod headers;
 mod programs;
 pub mod second;
 mod shared;
 pub mod third;
 
+pub use headers::holds_books;
 pub use programs::renewed;
 pub use shared::Term;
 

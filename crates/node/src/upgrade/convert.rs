@@ -13,12 +13,10 @@ use tidewater_protocol::{
     inheritance::{Estate, Unfinished},
 };
 use tidewater_store::{Owner, released};
-use tidewater_upgrade::{first::Released, fourth, second, third};
+use tidewater_upgrade::{first::Released, fourth, holds_books, second, third};
 
 /// What the keys of the tables with whole books start with.
 pub(super) const BOOKS: &[&str] = &["secret/interrupted-figures", "secret/report-book"];
-/// What the keys of open sessions' shares and headers start with, from the second release on.
-const SHELVES: [&str; 2] = ["secret/shares/", "blobs/"];
 /// The bytes that are copied between two commits.
 const BATCH_BYTES: usize = 16 << 20;
 
@@ -123,7 +121,7 @@ pub(super) fn migrate(folder: &Folder, from: u32, new: &mut dyn Disk) -> Result<
             4 => fourth::estate(&mut engine, new, &roster),
             _ => Estate::read(&mut engine, new, &roster),
         };
-        estate.holds_shares = SHELVES.iter().any(|shelf| !engine.keys(shelf).is_empty());
+        estate.holds_shares = holds_books(&mut engine, &roster);
         engine.failure().map_or(Ok(()), Err)?;
     }
     let mut outcomes = OUTCOMES.keys(new).into_iter().filter(|place| place.roster == roster.id());

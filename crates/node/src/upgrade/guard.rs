@@ -18,7 +18,7 @@ fn may_hold_filers_receipts(from: u32, proposal: &Proposal) -> bool {
 
 /// The unfinished sessions that banks or filers may hold receipts for, unless `node.toml` lists them.
 ///
-/// The shares on a disk do not name their session. So any of them stands for every session that the bank
+/// A book's shares do not name their session. So any of them stands for every session that the bank
 /// has approved, or for the roster if there is none.
 pub(super) fn unreleased(
     folder: &Folder,

@@ -594,6 +594,27 @@ fn a_night_with_a_banks_receipt_holds_the_upgrade_up_at_every_member() {
 }
 
 #[test]
+fn stock_holds_no_upgrade_up_and_anothers_book_does() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("monday", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.reach("monday", Milestone::Stocked)));
+    consortium.banks[3].stop();
+    consortium.banks[0].file("monday", "acme-fx,1\n");
+    for acker in &mut consortium.banks[..3] {
+        acker.stop();
+    }
+    std::thread::scope(|scope| {
+        for acker in &consortium.banks[..3] {
+            scope.spawn(|| {
+                let refusal = Node::start_with(&acker.folder, next_release()).err().unwrap();
+                assert!(refusal.to_string().contains("may hold receipts"), "{refusal}");
+            });
+        }
+    });
+    consortium.banks[3].start_with(next_release());
+}
+
+#[test]
 fn a_member_that_was_down_in_mid_night_upgrades_once_a_quorum_has() {
     let mut consortium = Consortium::found(4);
     consortium.approve(&clearing("monday", CATALOGUE));

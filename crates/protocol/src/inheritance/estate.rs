@@ -20,7 +20,7 @@ pub struct Estate {
     pub unfinished: Vec<Unfinished>,
     /// The names of the open sessions with filers that it had no result of, approved by it or not.
     pub with_filers: BTreeSet<String>,
-    /// Whether it holds shares for a session without a result. It may then have acked a book that has a receipt.
+    /// Whether it may have acked a book of a session without a result, which may then have a receipt.
     pub holds_shares: bool,
     /// Whether the node may have signed a result or an abandonment that it has no certificate of.
     pub has_uncertified_outcome: bool,
