@@ -7,7 +7,7 @@ use crate::{
 };
 use std::sync::Arc;
 use tidewater_protocol::{
-    self as protocol, Command, CountedBook, Offer, OwnSubmission, Phase, Refusal, Reply,
+    self as protocol, Command, CountedBook, Offer, OwnSubmission, Phase, Reply,
     decisions::Subject,
 };
 use tidewater_tables::is_clearing;
@@ -84,7 +84,7 @@ pub(crate) fn abandoned(name: &str) -> Problem {
 fn doubt(view: &View, name: &str) -> Problem {
     let has_ended = view.ending(name).is_some() || view.interruption(name).is_some();
     let may_come = view.session(name).is_some() || (!view.engine.caught_up && !has_ended);
-    if may_come { Refusal::CatchingUp.into() } else { view.missing(name) }
+    if may_come { view.behind() } else { view.missing(name) }
 }
 
 /// The engine's [answer](protocol::OwnBooks) on one session, in the API's types.

@@ -49,6 +49,8 @@ pub(crate) struct View {
     /// The bank's decisions when this process last had caught up. Only this node changes them, so they
     /// hold during a switch, and after the bank has left.
     pub confirmed: Option<tidewater_protocol::decisions::OwnDecisions>,
+    /// Whether the bank has left, and its node has long waited in vain for a result that it lacks.
+    pub is_unanswered: bool,
     /// What has become of the sessions that an upgrade interrupted.
     pub fates: Arc<Fates>,
     /// The lies that earlier releases had proven of this roster's members.
@@ -116,6 +118,17 @@ impl View {
         self.service.as_ref().is_some_and(|service| service.has_left)
     }
 
+    /// The refusal for what may be among the results that this node lacks. A member gets them for sure.
+    /// Those who could serve a bank that has left may all be gone, so its clients are not kept waiting.
+    pub fn behind(&self) -> Problem {
+        if !self.is_unanswered && !self.engine.has_left_without_last {
+            return Refusal::CatchingUp.into();
+        }
+        let message = "this bank has left the roster, and no member gives this node its last result; \
+                       it keeps asking, and meanwhile serves by name the results that it has";
+        Problem::new(Code::Conflict, message)
+    }
+
     /// Whether a session of this name has its verdict under an earlier roster, which this node may lack.
     pub fn ran_earlier(&self, name: &str) -> bool {
         self.engine.names.earlier().usage(name) == Some(Usage::Sealed)
@@ -156,7 +169,7 @@ impl View {
         let fate = self.fates.get(name).or(is_listed.then_some(&Fate::Settled));
         let advice = match fate.filter(|_| !self.has_run(name))? {
             _ if !self.engine.active || !self.engine.awaited.is_empty() => {
-                return Some(Refusal::CatchingUp.into());
+                return Some(self.behind());
             }
             fate if self.is_undecided(fate) => format!(
                 "; a standing order goes on with the following night, and `tidewater approve NEW \
@@ -180,7 +193,7 @@ impl View {
         if let Err(refusal) = self.service().and_then(|service| service.check_membership()) {
             // A bank that has left may still be fetching its last results.
             let may_come = self.service.is_some() && !self.engine.caught_up;
-            return if may_come { Refusal::CatchingUp.into() } else { refusal };
+            return if may_come { self.behind() } else { refusal };
         }
         if !self.engine.active || (self.opened.contains(name) && self.session(name).is_none()) {
             return Refusal::CatchingUp.into();

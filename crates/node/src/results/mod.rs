@@ -43,6 +43,8 @@ const MIN_ROSTER_DIGITS: usize = 8;
 /// How long a bank that has left keeps a book for the report on a result that it lacks. Those who could
 /// serve that may all be gone, and nothing would tell it so.
 const LAST_RESULTS: Duration = Duration::from_secs(15);
+/// How long it waits for its next result before it says that none comes.
+const NEXT_RESULT: Duration = Duration::from_secs(30);
 /// How long a result stays in memory. A client asks for its parts one after another.
 const LINGER: Duration = Duration::from_secs(20);
 
@@ -100,10 +102,7 @@ impl View {
             "latest" if self.knows_the_latest() => {
                 Problem::new(Code::NotYet, "no result has been delivered yet")
             }
-            "latest" if self.engine.has_left_without_last => Problem::new(
-                Code::Conflict,
-                "this bank has left the roster, and no member gives this node its last result; name the session",
-            ),
+            "latest" if self.has_left() => self.behind(),
             "latest" => Problem::new(
                 Code::Unavailable,
                 "this node is still catching up, so it cannot tell which result is the latest; \
@@ -176,7 +175,7 @@ pub(crate) async fn with_verdict<T: Send + 'static>(
 
 /// Prepares each new result's summary and report, and erases the books that are done with.
 pub(crate) async fn keep(hub: Arc<Hub>) {
-    let mut left_since = None;
+    let (mut left_since, mut news) = (None, Instant::now());
     loop {
         let own = hub.clone();
         left_since = left_since.or(hub.view().has_left().then(Instant::now));
@@ -184,7 +183,14 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
         let seen = hub.view().results.len();
         // A result that cannot be read now is tried again at the next turn.
         drop(blocking(move || tend(&own, has_given_up)).await);
-        hub.view_when(LINGER / 2, |view| view.results.len() != seen).await;
+        let view = hub.view_when(LINGER / 2, |view| view.results.len() != seen).await;
+        if view.results.len() != seen || left_since.is_none() {
+            news = Instant::now();
+        }
+        let is_unanswered = !view.engine.caught_up && news.elapsed() >= NEXT_RESULT;
+        if is_unanswered != view.is_unanswered {
+            hub.update(|view| view.is_unanswered = is_unanswered);
+        }
     }
 }
 

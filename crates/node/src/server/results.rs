@@ -70,7 +70,7 @@ pub(super) async fn results(
     let view = hub.view_when(wait, |view| view.results.len() > from).await;
     // A wait that runs out says only that none has come yet.
     if wait.is_zero() && view.results.is_empty() && !view.knows_the_latest() {
-        return Err(tidewater_protocol::Refusal::CatchingUp.into());
+        return Err(view.behind());
     }
     blocking(move || {
         let listed = |summary: &ResultSummary| {

@@ -339,6 +339,17 @@ fn a_bank_that_has_left_erases_its_book_although_no_member_gives_it_the_result()
     leaver.start();
     eventually("it has left", || stage(&leaver) == Some(HandoverStage::Left));
     eventually("the book is erased", || !has_book());
+
+    let client = leaver.client();
+    let codes = || {
+        let certificates = ["monday", "latest"].map(|name| code(client.certificate(name)));
+        (certificates, code(client.own_book("monday")))
+    };
+    eventually("it says that none answers", || codes() == ([Code::Conflict; 2], Code::Conflict));
+    let refusal = client.certificate("monday").unwrap_err().to_string();
+    assert!(refusal.contains("no member gives this node its last result"), "{refusal}");
+    consortium.banks.iter_mut().for_each(Bank::start);
+    eventually("it has kept asking", || client.certificate("monday").is_ok());
 }
 
 #[test]
