@@ -75,5 +75,5 @@ The price is 15 s for a repeat beside a hung listener. A first filing does not p
 Taking whichever listener answers first was a wrong guess. A quick liar that claims to have the packet then wins every round against honest listeners that are over a second away.
 So a listener that has had the packet in vain waits until all others have had their turn.
 
-A newcomer has the seats but not the terms, which a folder needs to read its figures. If neither has them, the filer gets its proof and exit 4, `taken`. Handing old terms to newcomers would show them
+A newcomer has the seats but not the terms, which a folder needs to read its figures. If neither has them, the filer gets its proof, and exit 1 if that has its revision. At first it got `taken`, which is false of a true repeat. Handing old terms to newcomers would show them
 catalogues from before their time.

@@ -299,7 +299,7 @@ fn classify(error: FilingError) -> anyhow::Error {
                 Problem { revision: Some(revision.get()), ..Problem::new(Code::Taken, message) };
             ClientError::Refused(problem).into()
         }
-        FilingError::Unprovable(_) => Kind::Failed.because(error),
+        FilingError::Unprovable(_) | FilingError::Uncompared(..) => Kind::Failed.because(error),
         FilingError::Timeout(_) => Kind::Timeout.because(error),
     }
 }

@@ -5,6 +5,7 @@ use super::{
     Accepted, Carrier, Filer, FilingError, Night, Stage, Wishes, round::Round, setbacks::Setbacks,
 };
 use std::{
+    cmp::Ordering,
     collections::VecDeque,
     thread,
     time::{Duration, Instant},
@@ -13,7 +14,7 @@ use tidewater_api::{
     Code,
     filing::{Offer, Offered, State},
 };
-use tidewater_base::{Digest, Roster, Secrets};
+use tidewater_base::{Digest, Revision, Roster, Secrets};
 use tidewater_client::ClientError;
 use tidewater_folder::files::write_json;
 use tidewater_protocol::filers::{End, SeatProof};
@@ -25,6 +26,8 @@ const POLL: Duration = Duration::from_secs(3);
 struct Search<'a> {
     filer: &'a Filer,
     name: &'a str,
+    /// That of the book to be filed.
+    revision: Revision,
     via: Vec<Carrier>,
     setbacks: Setbacks,
     /// How many members may lie, once some listener has shown the roster.
@@ -58,7 +61,7 @@ impl Filer {
     /// The night of this name, from the first listener that proves it. One that no listener has is taken
     /// from the filer's own folder. Each listener is asked once.
     pub fn find(&self, via: &[Carrier], name: &str) -> Result<Night, FilingError> {
-        let mut search = Search::new(self, via, name)?;
+        let mut search = Search::new(self, via, name, Revision::FIRST)?;
         let night = search.round(&|| false)?;
         night.ok_or_else(|| search.setbacks.take_gravest())
     }
@@ -70,7 +73,7 @@ impl Filer {
         name: &str,
         wishes: Wishes,
     ) -> Result<Night, FilingError> {
-        let mut search = Search::new(self, via, name)?;
+        let mut search = Search::new(self, via, name, wishes.revision)?;
         loop {
             if let Some(night) = search.round(&|| wishes.has_given_up())? {
                 return Ok(night);
@@ -88,7 +91,7 @@ impl Filer {
 }
 
 impl<'a> Search<'a> {
-    fn new(filer: &'a Filer, via: &[Carrier], name: &'a str) -> Result<Self, FilingError> {
+    fn new(filer: &'a Filer, via: &[Carrier], name: &'a str, revision: Revision) -> Result<Self, FilingError> {
         let pins = filer.pins()?;
         if !pins.allows(name) {
             return Err(FilingError::Invalid(format!(
@@ -98,7 +101,7 @@ impl<'a> Search<'a> {
         }
         let via = filer.in_own_order(via);
         let setbacks = Setbacks::new(via.len());
-        Ok(Self { filer, name, via, setbacks, t: None, is_unopened: false })
+        Ok(Self { filer, name, revision, via, setbacks, t: None, is_unopened: false })
     }
 
     fn round(&mut self, gives_up: &dyn Fn() -> bool) -> Result<Option<Night>, FilingError> {
@@ -208,7 +211,7 @@ impl<'a> Search<'a> {
                         let book = Accepted::under(proof.clone())?;
                         filer.adopt_ended(&carrier, signers, proof).map_err(|cause| match cause {
                             FilingError::Carrier(it) if it.code() == Some(Code::NotFound) => {
-                                without_terms(book, name)
+                                without_terms(book.revision, self.revision, name)
                             }
                             cause => cause,
                         })
@@ -298,11 +301,14 @@ pub(super) fn unproven(name: &str, has_result: bool) -> FilingError {
     })
 }
 
-fn without_terms(book: Accepted, name: &str) -> FilingError {
-    let revision = book.revision;
+/// The end of a filing of revision `own`, if `revision` is in the result and no figures can be read.
+fn without_terms(revision: Revision, own: Revision, name: &str) -> FilingError {
     let message = format!(
-        "revision {revision} of this filer's book is in the result of {name}. Neither this folder nor \
-         these listeners have that night's terms, so it cannot be compared with these figures"
+        "it is too late: {name} has its result, and revision {revision} of this filer's book is in it"
     );
-    FilingError::Taken { revision, message }
+    match own.cmp(&revision) {
+        Ordering::Less => FilingError::Taken { revision, message },
+        Ordering::Equal => FilingError::Uncompared(name.into(), revision),
+        Ordering::Greater => FilingError::Refused(message),
+    }
 }

@@ -70,6 +70,11 @@ pub enum FilingError {
         "{0} is from before version 0.4.0 and has no signed root, so this filer cannot know whether its book counted; ask a member to look in that result's filers.csv"
     )]
     Unprovable(String),
+    /// A book of this revision counted in the night of this name, and may be this one.
+    #[error(
+        "revision {1} of this filer's book is in the result of {0}, but these figures cannot be compared with it, as neither this folder nor these listeners have that night's terms; use the folder that filed it, or add a member of that time to --via"
+    )]
+    Uncompared(String, Revision),
     /// The listeners cannot say how things stand, and last said this.
     #[error("the listeners cannot say how this filer stands ({0}); run this again")]
     Unknown(String),

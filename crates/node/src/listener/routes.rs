@@ -80,7 +80,8 @@ fn registered_caller(desk: &Desk, request: &Request) -> Result<PublicKey, Proble
     if nights.knows(&pass.key) {
         return Ok(pass.key);
     }
-    let message = "no night with this filer's key in its register has opened yet";
+    let message = "this member knows of no night with this filer's key in its register: none has opened \
+                   yet, or only one that was called off before this member joined or lost its disk";
     Err(nights.doubt().unwrap_or_else(|| Problem::new(Code::Unauthorized, message)))
 }
 

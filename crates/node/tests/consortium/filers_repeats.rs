@@ -4,7 +4,7 @@
 use crate::{
     archive::packs,
     filers::{Market, NIGHT},
-    filers_nights::{BOOK, kept_offer, liar, submit},
+    filers_nights::{BOOK, kept_offer, liar, submit, submit_as},
     harness::*,
 };
 use serde_json::json;
@@ -197,6 +197,20 @@ fn a_filer_gets_its_proof_through_a_member_that_has_joined_since() {
     let (mut market, first) = without_receipt();
     market.admit(3, "newcomer");
     assert_eq!(submit(&market.filers[0], &market.via(3)).unwrap().seat, first.seat);
+}
+
+#[test]
+fn a_repeat_that_cannot_be_compared_for_lack_of_the_terms_is_not_called_taken() {
+    let (mut market, first) = without_receipt();
+    market.admit(3, "newcomer");
+    let filer = &market.filers[0];
+    fs::remove_dir_all(filer.proof_path(NIGHT).parent().unwrap()).unwrap();
+    let repeat = submit(filer, &market.via(3));
+    assert!(matches!(repeat, Err(FilingError::Uncompared(_, Revision::FIRST))), "{repeat:?}");
+    let correction = submit_as(filer, &market.via(3), 2, BOOK);
+    assert!(matches!(correction, Err(FilingError::Refused(_))), "{correction:?}");
+    let both = [market.via(3), market.via(0)].concat();
+    assert_eq!(submit(filer, &both).unwrap().seat, first.seat);
 }
 
 #[test]
