@@ -68,6 +68,12 @@ def test_a_program_of_ones_own_is_saved_and_verified(folders: list[Path], tmp_pa
     finish(banks, "own")
 
     assert banks[1].result("own")["o"].to_pandas().o.tolist() == [6]
+    named = f"own@{banks[1].status()['roster'][:16]}"
+    assert banks[1].result(named, timeout=60)["o"].to_pandas().o.tolist() == [6]
+    banks[1].save_result(named, tmp_path / "named")
+    assert "o.csv" in verify(tmp_path / "named", roster=roster)["checked"]
+    with pytest.raises(RefusedError):
+        banks[1].summary(f"own@{'0' * 16}")
     banks[1].save_result("own", tmp_path / "out")
     assert "o.csv" in verify(tmp_path / "out", roster=roster)["checked"]
     assert (tmp_path / "out").stat().st_mode & 0o077 == 0

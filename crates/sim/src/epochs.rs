@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 use tidewater_base::{Digest, Disk, Identity, MemoryDisk, Party, PartySet, Revision, Roster};
 use tidewater_protocol::{
-    Command, Cutoff, EpochChange, Input, Ledger, Proposal, Reply, Statement, Term,
+    Command, Cutoff, EpochChange, Input, Ledger, PART_BYTES, Proposal, Reply, Statement, Term,
     decisions::{self, Decision, Subject, Value},
     ledger::Lasting,
     membership::{Change, HandoverPhase},
@@ -63,6 +63,8 @@ struct Operators {
     dice: Dice,
     /// How many tokens' names each bank uses.
     names: usize,
+    /// The least length of each.
+    name_bytes: usize,
     /// How many commands each gives at a look.
     pace: usize,
     /// By bank, how many it has given.
@@ -80,21 +82,21 @@ struct Operators {
 pub fn drawn(seed: u64, mix: Mix, sizes: RangeInclusive<usize>) -> Result<Report, Breach> {
     let n = Scenario::draw(seed, mix, sizes).committee.n;
     let scenarios = (0..4).map(|epoch| Scenario::draw(4 * seed + epoch, mix, n..=n));
-    run(scenarios.collect(), 4, 1).map(|(report, _)| report)
+    run(scenarios.collect(), (4, 0), 1).map(|(report, _)| report)
 }
 
 /// Runs each scenario as an epoch, and returns the last ledger too. Each bank decides on so many
-/// `names` in the first, at this `pace`, and on the same again in the others.
+/// `names` of that length in the first, at this `pace`, and on the same again in the others.
 pub fn run(
     scenarios: Vec<Scenario>,
-    names: usize,
+    (names, name_bytes): (usize, usize),
     pace: usize,
 ) -> Result<(Report, Ledger), Breach> {
     let (n, count) = (scenarios[0].committee.n, scenarios.len());
     let mut dice = Dice::seed_from_u64(scenarios[0].seed);
     let replaces_at = dice.random_range(0..count - 1);
     let (given, logged, ended, archives, tally) = Default::default();
-    let mut operators = Operators { dice, names, pace, given, logged, ended, archives, tally };
+    let mut operators = Operators { dice, names, name_bytes, pace, given, logged, ended, archives, tally };
     let (mut epoch, mut nights) = (Epoch::first(n), Vec::new());
     for (number, scenario) in scenarios.into_iter().enumerate() {
         let scenario = operators.after(scenario, &nights, number > 0);
@@ -194,6 +196,8 @@ impl Operators {
         self.add(&report.tally);
         self.follow(world, &mut signed)?;
         let change = signed.expect("the epoch has ended");
+        let is_large = change.state_bytes as usize > PART_BYTES;
+        self.tally.add("states of several parts", is_large.into());
         world.scenario.committee.all().iter().for_each(|party| self.switch(world, party));
         tempt(world, &change)?;
 
@@ -229,7 +233,8 @@ impl Operators {
                 if !is_due || self.archives.contains_key(&bank) {
                     break;
                 }
-                let subject = Subject::Token(format!("token-{}", *given % self.names));
+                let name = format!("token-{}", *given % self.names);
+                let subject = Subject::Token(format!("{name:_<0$}", self.name_bytes));
                 // A number that is drawn afresh is as often an old job's as a new one's.
                 let revision = Revision::new(self.dice.random_range(1..=2 + *given as u64 / 8));
                 let grant = Value::Digest(Digest::of("tidewater 1 simulated token", given));

@@ -3,7 +3,7 @@
 use crate::*;
 use tidewater_base::Digest;
 use tidewater_protocol::{
-    Ending,
+    Ending, MAX_NAME,
     decisions::{self, Row, Subject},
     membership::{Change, Command, HandoverPhase, LAPSE, Stage},
 };
@@ -171,11 +171,20 @@ fn epochs_under_every_fault_never_overlap_and_lower_no_revision() {
 
 #[test]
 fn a_thousand_decisions_of_each_bank_cross_three_epochs() -> Outcome {
-    let (report, ledger) = epochs::run(vec![Scenario::calm(4, 1, &[SUMS]); 4], 1000, 8)?;
+    let (report, ledger) = epochs::run(vec![Scenario::calm(4, 1, &[SUMS]); 4], (1000, 0), 8)?;
     assert_eq!(report.tally.of("handovers"), 3);
     let tokens =
         |(_, row): (_, &Row)| row.iter().filter(|(it, _)| matches!(it, Subject::Token(_))).count();
     // The newcomer may have had no epoch to take its own in.
     assert!(ledger.decisions.rows().map(tokens).filter(|count| *count == 1000).count() >= 3);
+    Ok(())
+}
+
+/// The only change replaces a member, whose successor starts with an empty disk.
+#[test]
+fn a_newcomer_fetches_a_lasting_state_of_several_parts() -> Outcome {
+    let (report, ledger) = epochs::run(vec![Scenario::calm(9, 1, &[SUMS]); 2], (1000, MAX_NAME), 8)?;
+    assert_eq!(report.tally.of("states of several parts"), 1);
+    assert_eq!(ledger.decisions.rows().filter(|(_, row)| row.iter().count() >= 1000).count(), 8);
     Ok(())
 }
