@@ -332,3 +332,24 @@ def test_a_replaced_token_is_in_its_file_at_once_and_a_later_revocation_stands(
         finally:
             job.kill()
     assert "Bearer" in alder.run("--token-file", token, "status").stderr
+
+
+def test_a_bank_that_joins_again_revives_no_revoked_token(consortium: Consortium) -> None:
+    *_, dogwood = nodes = consortium.found()
+    own = dogwood.folder / "token"
+    old = shutil.copy(own, consortium.root / "old-token")
+    dogwood.ok("audit", "--token-file", old)
+    dogwood.ok("token", "revoke", "token")
+    members = consortium.replace(dogwood, "elm", nodes)
+    dogwood.lose_disk()
+    (dogwood.folder / "roster.json").unlink()
+    shutil.copy(old, own)
+    roster = consortium.propose(members[0], "--add", dogwood.card)
+    dogwood.ok("join", *roster)
+    dogwood.start()
+    switch(roster, members, [*members, dogwood])
+    # A decision of its own is ordered after any import.
+    dogwood.ok("token", "new", "other")
+    assert dogwood.run("audit", "--token-file", old).returncode == 4
+    dogwood.ok("token", "new", "token")
+    dogwood.ok("audit", "--token-file", own)

@@ -263,8 +263,13 @@ impl Decisions {
         }
     }
 
-    /// Drops the rows of the banks that have left, so that one which joins under such a name starts afresh.
+    /// Drops the decisions of the banks that have left, so that one which joins under such a name starts
+    /// afresh. It gets no second import, which would list a revoked token from its backup.
     pub fn keep_members(&mut self, roster: &Roster) {
-        self.0.retain(|bank, _| roster.cards().iter().any(|card| card.name == *bank));
+        for (bank, row) in &mut self.0 {
+            if roster.cards().iter().all(|card| card.name != *bank) {
+                *row = Arc::new(Row { has_imported: row.has_imported, ..Row::default() });
+            }
+        }
     }
 }
