@@ -127,7 +127,7 @@ impl Context {
     }
 
     /// Sends a decision, again and again until the ledger has it or refuses it. A node that has never
-    /// answered has nothing to wait for.
+    /// answered is waited for only under a timeout, as it may never have been started.
     pub fn decide<T>(
         &self,
         patience: &Patience,
@@ -148,7 +148,7 @@ impl Context {
             if is_late && (has_answered || start.elapsed() >= LAST_ANSWER) {
                 return Err(Kind::Timeout.because(error));
             }
-            if !has_answered {
+            if !has_answered && (is_late || patience.timeout.is_none()) {
                 return Err(error);
             }
             if !has_warned && start.elapsed() > 2 * POLL {

@@ -353,3 +353,15 @@ def test_a_bank_that_joins_again_revives_no_revoked_token(consortium: Consortium
     assert dogwood.run("audit", "--token-file", old).returncode == 4
     dogwood.ok("token", "new", "token")
     dogwood.ok("audit", "--token-file", own)
+
+
+def test_a_decision_with_a_timeout_waits_for_a_node_that_is_down(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    alder.kill()
+    out = consortium.root / "job-token"
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(alder.run, "token", "new", "job", "--out", out, "--timeout", 120)
+        time.sleep(2)
+        alder.start()
+        assert job.result().returncode == 0, job.result().stderr
+    assert list(consortium.root.glob("*job-token*")) == [out]
