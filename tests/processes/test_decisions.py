@@ -264,3 +264,9 @@ def test_a_withdrawn_vote_to_abandon_stays_so(consortium: Consortium) -> None:
     alder.kill()
     each(lambda node: node.ok("abandon", "night"), others)
     assert soon(lambda: birch.session("night")["abandoning"] == ["cedar", "dogwood"], PATIENCE)
+
+
+def test_abandon_says_to_cancel_a_night_that_has_not_opened(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    consortium.open("monday", [alder])
+    assert "has not opened; cancel it" in alder.answer("abandon", "monday").stderr

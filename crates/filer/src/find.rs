@@ -91,7 +91,12 @@ impl Filer {
 }
 
 impl<'a> Search<'a> {
-    fn new(filer: &'a Filer, via: &[Carrier], name: &'a str, revision: Revision) -> Result<Self, FilingError> {
+    fn new(
+        filer: &'a Filer,
+        via: &[Carrier],
+        name: &'a str,
+        revision: Revision,
+    ) -> Result<Self, FilingError> {
         let pins = filer.pins()?;
         if !pins.allows(name) {
             return Err(FilingError::Invalid(format!(

@@ -7,8 +7,7 @@ use crate::{
 };
 use std::sync::Arc;
 use tidewater_protocol::{
-    self as protocol, Command, CountedBook, Offer, OwnSubmission, Phase, Reply,
-    decisions::Subject,
+    self as protocol, Command, CountedBook, Offer, OwnSubmission, Phase, Reply, decisions::Subject,
 };
 use tidewater_tables::is_clearing;
 

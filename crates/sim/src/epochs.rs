@@ -96,7 +96,8 @@ pub fn run(
     let mut dice = Dice::seed_from_u64(scenarios[0].seed);
     let replaces_at = dice.random_range(0..count - 1);
     let (given, logged, ended, archives, tally) = Default::default();
-    let mut operators = Operators { dice, names, name_bytes, pace, given, logged, ended, archives, tally };
+    let mut operators =
+        Operators { dice, names, name_bytes, pace, given, logged, ended, archives, tally };
     let (mut epoch, mut nights) = (Epoch::first(n), Vec::new());
     for (number, scenario) in scenarios.into_iter().enumerate() {
         let scenario = operators.after(scenario, &nights, number > 0);

@@ -13,6 +13,8 @@ pub(super) fn answer(
 ) -> Result<(), Refusal> {
     let name = subject.name().to_owned();
     let conflict = |how: &str| Refusal::Conflict(format!("session {name:?} {how}"));
+    let is_approved =
+        || ledger.decisions.rows().any(|(bank, _)| ledger.approval_of(bank, &name).is_some());
     Err(match (subject, why) {
         (_, Rejected::Malformed) => {
             Refusal::Invalid(format!("a name has at most {MAX_NAME} bytes"))
@@ -21,6 +23,9 @@ pub(super) fn answer(
             "there is no room for the {subject}, as a bank has at most {} of those; end one",
             subject.cap().unwrap_or_default()
         )),
+        (Subject::Abandonment(_), Rejected::NoSession) if is_approved() => {
+            conflict("has not opened; cancel it instead")
+        }
         (_, Rejected::NoSession) => Refusal::Unknown(name),
         (Subject::Cutoff(_), _) => return Ok(()),
         (Subject::Abandonment(_), _) if let Some(session) = ledger.session_named(&name) => {

@@ -183,7 +183,8 @@ fn a_thousand_decisions_of_each_bank_cross_three_epochs() -> Outcome {
 /// The only change replaces a member, whose successor starts with an empty disk.
 #[test]
 fn a_newcomer_fetches_a_lasting_state_of_several_parts() -> Outcome {
-    let (report, ledger) = epochs::run(vec![Scenario::calm(9, 1, &[SUMS]); 2], (1000, MAX_NAME), 8)?;
+    let (report, ledger) =
+        epochs::run(vec![Scenario::calm(9, 1, &[SUMS]); 2], (1000, MAX_NAME), 8)?;
     assert_eq!(report.tally.of("states of several parts"), 1);
     assert_eq!(ledger.decisions.rows().filter(|(_, row)| row.iter().count() >= 1000).count(), 8);
     Ok(())
