@@ -1,5 +1,7 @@
 # A failed read of the token file was answered as a wrong token
 
+*In part replaced: the answer is now `unavailable`, and is audited. Revisions made the retry safe. See [the review](../review-of-release-5-tests.md#runs).*
+
 - **Found by** the history check, with 17 members and power losses.
 - **How it showed.** In the moment between a disk's failure and its node's end, a right token was told to send the right token.
 - **Cause.** An error from reading the tokens was treated as no match.

@@ -142,7 +142,7 @@ pub(crate) fn holder(hub: &Hub, secret: Option<&str>) -> Result<TokenHolder, Pro
     let found = secret.map_or(Ok(None), |secret| find(&hub.folder, digest(secret)));
     let found = found.map_err(|cause| {
         tracing::warn!(%cause, "a token cannot be checked");
-        Problem::new(Code::Unauthorized, "this node cannot check tokens now, and its log says why")
+        Problem::new(Code::Unavailable, "this node cannot check tokens now, and its log says why")
     })?;
     let token = found.ok_or_else(|| wrong(", with a token that `tidewater token list` shows"))?;
     match token.listing(hub.view().confirmed.as_ref()) {

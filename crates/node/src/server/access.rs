@@ -137,6 +137,8 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     let is_secret =
         route.starts_with("/v1/results/") || route.ends_with("/proof") || route.ends_with("/saved");
     let is_audited = admitted.is_err() || method != Method::GET || is_secret;
+    // A wrong token leaves its line even while none can be checked.
+    let is_known = holder.is_ok();
     let own = hub.clone();
     let mandate = Mandate::new(hub.changes.clone(), entry.clone(), holder.ok(), move || {
         admit(&own, &identify(&own, is_owner, offered.as_ref())?, &method, &route)
@@ -149,7 +151,7 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
         let status = response.status();
         let effect = mandate.effect();
         let is_refused = matches!(status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN);
-        let is_void = status == StatusCode::SERVICE_UNAVAILABLE && effect.is_none();
+        let is_void = status == StatusCode::SERVICE_UNAVAILABLE && effect.is_none() && is_known;
         if (is_audited || is_refused) && !is_void {
             let detail = response.extensions().get().map(|Detail(text)| text.clone());
             entry.status = status.as_u16();

@@ -143,11 +143,13 @@ fn a_token_that_cannot_be_checked_is_not_called_wrong_and_files_nothing() {
     std::fs::rename(&path, &aside).unwrap();
     std::fs::create_dir(&path).unwrap();
     let problem = refusal(job.submit_csv("night", &book("acme-fx,1\n"), None));
-    assert_eq!(problem.code, Code::Unauthorized, "no client may send it again by itself");
+    assert_eq!(problem.code, Code::Unavailable);
     assert!(problem.message.contains("cannot check tokens"), "{problem}");
-    assert!(bank.client().audit(9).unwrap().iter().any(|line| line.status == 401));
+    assert!(bank.client().audit(9).unwrap().iter().any(|line| line.status == 503));
     assert_eq!(bank.client().submissions("night").unwrap(), []);
+    bank.revise("night", 2, "acme-fx,2\n");
     std::fs::remove_dir(&path).unwrap();
     std::fs::rename(&aside, &path).unwrap();
-    job.submit_csv("night", &book("acme-fx,1\n"), None).unwrap();
+    // So the retry that it was told to make undoes no correction.
+    assert_eq!(code(job.submit_csv("night", &book("acme-fx,1\n"), None)), Code::Taken);
 }
