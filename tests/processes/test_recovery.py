@@ -144,19 +144,23 @@ def test_orders_outlast_a_rotation_and_a_lost_disk(consortium: Consortium) -> No
     start([alder])
     for revision in [2, 3]:
         alder.ok(*order("night", far + 60 * revision), *consortium.clearing, "--revision", revision)
-    before = alder.json("schedule", "show", "night")
-    assert before["layout"]
+
+    def shown() -> str:
+        return alder.answer("--json", "schedule", "show", "night").stdout
+
+    before = shown()
 
     # Once from the backup, and once from nothing. The command's success is all that it waits for.
     for _ in range(2):
         wipe(alder)
         shutil.rmtree(alder.folder.with_suffix(".backup"), ignore_errors=True)
-        assert alder.json("status")["lost_orders"] == ["night"]
+        assert shown() != before
         recover(alder)
+        expect(shown() == before, "the order is lost")
         status = alder.json("status")
-        expect(status["lost_orders"] == [], "the order is lost")
+        assert status["lost_orders"] == []
         assert {it["name"].split("-")[0] for it in status["orders"]} == {"night"}
-        assert alder.json("schedule", "show", "night") == before
+    assert json.loads(before)["layout"]
 
 
 def test_results_outlast_their_rosters_members(consortium: Consortium) -> None:
