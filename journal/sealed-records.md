@@ -39,6 +39,9 @@ So what the log will say of a book goes out with its opening, unsealed. With tha
 
 **Orders.** One record for each prefix has a window in which it and the ledger name different orders. One for each order leaves an empty record for every day. Two for each prefix have neither fault.
 
+**Two faults that a tester found.** The node first sealed all again whenever its key had changed. A restored `keys/` with no recovery key, or a retired one, then silently took every record from the custodian. So that now takes a command.
+Taking the keys from peers would be automatic, but a thief of the node's key could then plant his own. And an order's record was not padded, so its layout's range showed the size of the book by its number of digits.
+
 **Old results.** A job is nine tenths of a result, and seldom changes. So a sealed result leaves it out if the one before has the same.
 
 ## What it costs

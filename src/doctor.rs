@@ -62,6 +62,11 @@ pub fn run(context: &Context) -> Result<()> {
                 let skews = status.peers.iter().filter_map(|p| Some((&*p.name, p.clock_skew_ms?)));
                 found.clocks(&skews.collect::<Vec<_>>());
                 found.buffers(&status);
+                // Only the owner can list them, and only once the node has caught up.
+                let records = context.client()?.records().unwrap_or_default();
+                if let Some(doubt) = crate::recover::other_keys(&records) {
+                    found.add(Severity::Problem, "recovery", doubt);
+                }
             }
         },
     }

@@ -9,7 +9,7 @@ use clap::Args;
 use serde_json::json;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 use tidewater_folder::RecoverySecrets;
 use tidewater_node::api::{Code, RecordKind, SealedRecord};
@@ -21,20 +21,45 @@ const NAMED: usize = 10;
 #[derive(Args)]
 pub struct Recover {
     /// The secret half of the bank's recovery key, as `init` or age-keygen wrote it
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "reseal")]
+    key: Option<PathBuf>,
+    /// Seal all records to the keys in keys/recovery.pub, which have replaced the old ones
+    #[arg(long)]
+    reseal: bool,
     #[command(flatten)]
     patience: Patience,
 }
 
 impl Recover {
-    /// Waits until the node has its records, opens each, and hands it what they hold.
+    /// Succeeds only if all is back, and the bank's next records will open with the same keys as its last.
     pub fn run(self, context: &Context) -> Result<()> {
-        let secrets = RecoverySecrets::read(&self.key)?;
-        let records = context.decide(&self.patience, |node| node.records())?;
+        let opened = self.key.as_ref().map(|key| self.bring_back(context, key)).transpose()?;
+        let counts = count(&opened.unwrap_or_default());
+        let mut text = match (&self.key, counts.is_empty()) {
+            (None, _) => String::new(),
+            (_, true) => "The other members hold no record of this bank's. ".into(),
+            (_, false) => format!("Brought back {}. ", describe(&counts)),
+        };
+        if self.reseal {
+            context.insist(&self.patience, |node| node.reseal_records())?;
+        }
+        let records = context.insist(&self.patience, |node| node.records())?;
+        if let Some(doubt) = other_keys(&records) {
+            return Err(Kind::Refused.because(format!("{text}But {doubt}")));
+        }
+        if self.reseal {
+            text += "All that the node has is now sealed to the keys in keys/recovery.pub.";
+        }
+        context.print(&json!({ "recovered": counts }), text)
+    }
+
+    /// Waits until the node has its records, opens each, and hands it what they hold.
+    fn bring_back(&self, context: &Context, key: &Path) -> Result<Vec<SealedRecord>> {
+        let secrets = RecoverySecrets::read(key)?;
+        let records = context.insist(&self.patience, |node| node.records())?;
         let (mut opened, mut closed) = (Vec::new(), Vec::new());
         for record in records {
-            let sealed = context.decide(&self.patience, |node| match node.record(&record.id) {
+            let sealed = context.insist(&self.patience, |node| match node.record(&record.id) {
                 // The bank has discarded it since it was listed.
                 Err(error) if error.code() == Some(Code::NotFound) => Ok(None),
                 answer => answer.map(Some),
@@ -42,14 +67,13 @@ impl Recover {
             let Some(sealed) = sealed else { continue };
             match secrets.open(&sealed) {
                 Some(plain) => {
-                    context.decide(&self.patience, |node| node.restore_record(&plain))?;
+                    context.insist(&self.patience, |node| node.restore_record(&plain))?;
                     opened.push(record);
                 }
                 None => closed.push(record),
             }
         }
-        let counts = count(&opened);
-        let done = describe(&counts);
+        let done = describe(&count(&opened));
         if closed.is_empty() {
             let lost = context.ask(|node| node.status())?.lost_orders;
             if !lost.is_empty() {
@@ -57,11 +81,7 @@ impl Recover {
                 let message = format!("no member holds the order for {lost}, so set it again");
                 return Err(Kind::Refused.because(format!("{message}. It brought back {done}")));
             }
-            let text = match opened.is_empty() {
-                true => "The other members hold no record of this bank's.".into(),
-                false => format!("Brought back {done}."),
-            };
-            return context.print(&json!({ "recovered": counts }), text);
+            return Ok(opened);
         }
         let sessions = BTreeSet::from_iter(closed.iter().filter_map(|it| it.session.clone()));
         let named = Vec::from_iter(sessions.into_iter().take(NAMED));
@@ -70,10 +90,24 @@ impl Recover {
         Err(Kind::Refused.because(format!(
             "{} does not open {}{which}. They are sealed to another recovery key, so run this again \
              with that. It brought back {done}",
-            self.key.display(),
+            key.display(),
             describe(&count(&closed)),
         )))
     }
+}
+
+/// What to do if the node would seal to other keys than the bank's records have, as after a restore of an old `keys/`.
+pub fn other_keys(records: &[SealedRecord]) -> Option<String> {
+    let others = Vec::from_iter(records.iter().filter(|it| it.has_other_key).cloned());
+    let advice = || {
+        format!(
+            "{} are sealed to other keys than keys/recovery.pub has. If that file is not \
+             the bank's present one, put that back and restart the node. Then run `tidewater recover \
+             --reseal`, after a lost disk with the --key that opens them",
+            describe(&count(&others))
+        )
+    };
+    (!others.is_empty()).then(advice)
 }
 
 /// For each kind, how many orders or nights have a record of it.

@@ -5,6 +5,7 @@ import shutil
 import time
 from pathlib import Path
 
+import pytest
 from consortium import Consortium, Node, order, soon, start
 from expected import expect
 
@@ -242,12 +243,41 @@ def test_records_are_sealed_again_to_a_new_recovery_key(consortium: Consortium) 
     alder.kill()
     shutil.copy(birch.folder / "keys" / "recovery.pub", alder.folder / "keys")
     start([alder])
-    assert soon(lambda: alder.answer("recover", "--key", key_of(birch)).returncode == 0, 60)
+    alder.ok("recover", "--reseal")
     consortium.night("tuesday", nodes)
 
     wipe(alder)
     assert "It brought back nothing" in alder.answer("recover", "--key", old).stderr
     alder.ok("recover", "--key", key_of(birch))
+    assert positions(alder, "monday") == before
+
+
+@pytest.mark.parametrize("stale", [False, True])
+def test_a_restore_of_old_keys_takes_no_record_from_the_custodian(
+    consortium: Consortium, stale: bool
+) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes, book=consortium.write("book.csv", BREACH))
+    before, key = positions(alder, "monday"), key_of(alder)
+    public = alder.folder / "keys" / "recovery.pub"
+    right = public.read_text()
+    alder.lose_disk()
+    public.unlink()
+    if stale:
+        shutil.copy(birch.folder / "keys" / "recovery.pub", public)
+
+    # The command waits for a node that is only starting.
+    alder.start()
+    doubted = alder.run("recover", "--key", key)
+    assert doubted.returncode == 4, doubted
+    assert "other keys than keys/recovery.pub" in doubted.stderr
+    assert positions(alder, "monday") == before
+    assert "other keys than" in alder.answer("doctor").stdout
+
+    alder.lose_disk()
+    public.write_text(right)
+    start([alder])
+    alder.ok("recover", "--key", key)
     assert positions(alder, "monday") == before
 
 

@@ -12,6 +12,8 @@ pub struct SealedRecord {
     pub kind: RecordKind,
     /// The session that it is about, if this node knows that.
     pub session: Option<String>,
+    /// Whether it is sealed to other recovery keys than the node now has, and no `reseal` has followed.
+    pub has_other_key: bool,
 }
 
 /// What a record holds.

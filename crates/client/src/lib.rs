@@ -303,6 +303,12 @@ impl Client {
         self.fetch(&format!("/v1/records/{}", escape(id)), BYTES)
     }
 
+    /// Has the node seal all its records to its present recovery keys.
+    pub fn reseal_records(&self) -> Result<()> {
+        self.send(self.request(Method::POST, "/v1/records/reseal"), &[], Duration::ZERO, DONE)
+            .map(drop)
+    }
+
     /// Hands the node what a record holds.
     pub fn restore_record(&self, opened: &[u8]) -> Result<()> {
         let request = self.request(Method::POST, "/v1/records").header("content-type", BYTES);

@@ -66,6 +66,8 @@ pub enum Input {
     Sealer(Arc<dyn Sealer>),
     /// One of the bank's records is to hold this, or else is to be discarded.
     Keep(Tagged, Option<Box<Content>>),
+    /// All of them are to be sealed to the present recovery key, as far as the disk has their contents.
+    Reseal,
     /// One of them has been opened after a lost disk.
     Recovered(Box<Content>),
     /// What this party can spare for a session.

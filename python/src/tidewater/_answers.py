@@ -8,7 +8,7 @@ from ._errors import TidewaterError
 
 _SESSION, _RESULT = "/v1/sessions/[^/]+", "/v1/results/[^/]+"
 
-NOTHING = f"DELETE .*|POST /v1/records|POST {_SESSION}/(cutoff|extend|cancel|abandon)"
+NOTHING = f"DELETE .*|POST /v1/records.*|POST {_SESSION}/(cutoff|extend|cancel|abandon)"
 """The requests that get 204. All others get 200."""
 
 FILES = {

@@ -126,6 +126,16 @@ async fn is_kept_within(
     Ok(true)
 }
 
+/// Seals all that the disk has to the present recovery keys.
+pub(crate) async fn reseal(hub: &Arc<Hub>, service: &Service) -> Result<(), Problem> {
+    service.tell(Input::Reseal);
+    tend(hub, &hub.view(), &mut BTreeSet::new()).await?;
+    while !service.query(|engine, _| engine.has_made_records()).await? {
+        sleep(POLL).await;
+    }
+    Ok(())
+}
+
 /// Puts back what an opened record holds. It is durable when this returns.
 pub(crate) async fn restore(
     hub: &Arc<Hub>,

@@ -19,6 +19,9 @@ use tidewater_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
+/// A layout takes this much of a record, or a multiple if it is longer.
+const LAYOUT_BYTES: usize = 64 << 10;
+
 fn record(prefix: &str, slot: usize, order: Digest) -> Tagged {
     (Bucket::ORDERS, Kind::Order(Digest::of("tidewater 1 order's record", &(prefix, slot))), order)
 }
@@ -27,6 +30,15 @@ fn record(prefix: &str, slot: usize, order: Digest) -> Tagged {
 pub(super) const PAUSE: Duration = Duration::from_secs(5);
 /// Between two looks at whether a quorum has stored a record.
 pub(super) const POLL: Duration = Duration::from_millis(20);
+
+/// An order in a length that shows nothing of its layout, whose range would give the size of the book away.
+fn padded(order: &Standing) -> Vec<u8> {
+    let bare = codec::encode(&Standing { layout: None, ..order.clone() }).len();
+    let mut encoded = codec::encode(order);
+    let layout = (encoded.len() - bare).next_multiple_of(LAYOUT_BYTES).max(LAYOUT_BYTES);
+    encoded.resize(bare + layout, 0);
+    encoded
+}
 
 /// Which of a prefix's records holds this order.
 async fn slot_of(service: &Service, prefix: &str, order: Digest) -> Result<Option<usize>, Problem> {
@@ -62,7 +74,7 @@ async fn tend_prefix(view: &View, prefix: &str) -> Result<(), Problem> {
     }
     for order in unkept.iter().filter_map(|digest| view.orders.documents.get(digest)) {
         let (tagged, order) = (record(prefix, free.remove(0), order.digest), order.clone());
-        let content = blocking(move || Ok(Content::Order(codec::encode(&order).into()))).await?;
+        let content = blocking(move || Ok(Content::Order(padded(&order).into()))).await?;
         service.tell(Input::Keep(tagged, Some(content.into())));
     }
     // A record that seems spent may hold a lost order, sealed to an earlier recovery key.
@@ -109,7 +121,9 @@ async fn is_secure(hub: &Hub, prefix: &str, order: Digest) -> Result<bool, Probl
 /// Saves an order from a record, if it is the one that stands.
 pub(super) async fn restore(hub: &Arc<Hub>, encoded: bytes::Bytes) -> Result<(), Problem> {
     let refusal = || Problem::invalid("the record holds no order that this release reads");
-    let order = blocking(move || codec::decode(&encoded).map(Standing::hashed).ok_or_else(refusal));
+    let order = blocking(move || {
+        codec::decode_prefix(&encoded).map(|(it, _)| Standing::hashed(it)).ok_or_else(refusal)
+    });
     let order = order.await?;
     let view = hub.view_when(PAUSE, |view| view.engine.active || view.has_left()).await;
     if view.has_left() || view.is_outdated(&order) {
@@ -117,4 +131,25 @@ pub(super) async fn restore(hub: &Arc<Hub>, encoded: bytes::Bytes) -> Result<(),
     }
     let _turn = hub.ordering.lock().await;
     schedule::save(hub, order.into()).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_orders_length_shows_nothing_of_its_layout() {
+        let timetable =
+            serde_json::from_str(r#"{"prefix": "night", "cutoff": "18:00 UTC"}"#).unwrap();
+        let order = Standing::stored(timetable, Arc::default(), false).unwrap();
+        let lengths = [None, Some(3), Some(12), Some(4000)].map(|digits| {
+            let layout = digits.map(|digits| format!("gross = 1..{}", "9".repeat(digits)));
+            let order = Standing { layout, ..order.clone() }.hashed();
+            let encoded = padded(&order);
+            let (decoded, _) = codec::decode_prefix::<Standing>(&encoded).unwrap();
+            assert_eq!(decoded.hashed().digest, order.digest);
+            encoded.len()
+        });
+        assert_eq!(lengths, [lengths[0]; 4]);
+    }
 }

@@ -96,6 +96,7 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(results::private))
         .routes(routes!(records::records, records::restore))
         .routes(routes!(records::record))
+        .routes(routes!(records::reseal))
         .routes(routes!(status::rosters, status::hand_over))
         .routes(routes!(access::tokens, access::new_token))
         .routes(routes!(access::revoke_token))

@@ -30,13 +30,17 @@ pub(super) async fn records(
     State(hub): State<Arc<Hub>>,
 ) -> Result<Json<Vec<SealedRecord>>, Problem> {
     let service = hub.view().service()?.clone();
-    let heads = service.query(|engine, _| engine.can_recover().then(|| engine.records().sealed()));
+    let heads = service.query(|engine, _| {
+        let records = engine.records();
+        let heads = records.sealed().into_iter().map(|head| (head, records.has_other_key(&head)));
+        engine.can_recover().then(|| Vec::from_iter(heads))
+    });
     let heads = heads.await?.ok_or_else(not_yet)?;
     let view = hub.view();
     let open = view.engine.sessions.iter().map(|it| (service.identity.roster.id(), &it.name));
     let all = view.results.iter().map(|result| (result.roster, &result.name)).chain(open);
     let names = BTreeMap::from_iter(all.map(|(roster, name)| (Bucket::of(roster, name), name)));
-    let shown = |head: Head| {
+    let shown = |(head, has_other_key): (Head, bool)| {
         let kind = match head.name.kind {
             Kind::Order(_) => RecordKind::Order,
             Kind::Opening(_) | Kind::Receipt(_) => RecordKind::Proof,
@@ -45,7 +49,7 @@ pub(super) async fn records(
             Kind::Result(_) => RecordKind::Result,
         };
         let session = names.get(&head.name.bucket).map(|name| (*name).clone());
-        SealedRecord { id: head.name.id().to_string(), kind, session }
+        SealedRecord { id: head.name.id().to_string(), kind, session, has_other_key }
     };
     Ok(Json(heads.into_iter().map(shown).collect()))
 }
@@ -83,5 +87,19 @@ pub(super) async fn restore(
     }
     mandate::exercise().await?;
     records::restore(&hub, &service, content).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Seal every record whose contents the node has to its present recovery keys.
+#[utoipa::path(post, path = "/v1/records/reseal",
+    responses((status = NO_CONTENT, description = "They are on their way to the other members.")))]
+pub(super) async fn reseal(State(hub): State<Arc<Hub>>) -> Result<StatusCode, Problem> {
+    let service = hub.view().service()?.clone();
+    service.check_membership()?;
+    if !service.query(|engine, _| engine.can_recover()).await? {
+        return Err(not_yet());
+    }
+    mandate::exercise().await?;
+    records::reseal(&hub, &service).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -196,6 +196,11 @@ impl Engine {
         &self.tasks.records
     }
 
+    /// Whether this party has made the records of all its results.
+    pub fn has_made_records(&self) -> bool {
+        self.tasks.records.is_settled(&self.tasks.results)
+    }
+
     /// Whether this party has its own records, and the results of this roster that they belong to.
     pub fn can_recover(&self) -> bool {
         self.tasks.records.is_current() && !self.tasks.results.is_behind(self.ledger())
@@ -486,6 +491,9 @@ impl Conduct for Engine {
                 self.tasks.records.review();
             }
             Input::Expire(_) => {}
+            Input::Reseal => {
+                self.tasks.records.reseal(&mut self.shared.cx(clock, disk, &Links::default()))
+            }
             Input::Successor(roster) => self.tasks.records.set_successor(roster),
             Input::Sealer(sealer) => self.tasks.records.set_sealer(sealer),
             Input::Keep(record, content) => {

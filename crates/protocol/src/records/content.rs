@@ -11,7 +11,7 @@ use tidewater_evidence::{Cutoff, Job, OwnRows};
 
 /// Seals records to the bank's recovery key. That takes randomness, so the driver does it.
 pub trait Sealer: Send + Sync {
-    /// Names the recovery key. What was sealed to another is sealed again.
+    /// Names the recovery key.
     fn key(&self) -> Digest;
     /// Encrypts an encoded [`Content`].
     fn seal(&self, plain: &[u8]) -> Vec<u8>;

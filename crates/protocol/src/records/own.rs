@@ -5,7 +5,7 @@
 
 use super::{
     content::{Content, Documents, SealedResult, Sealer},
-    piece::{Bucket, Kind, Piece, Tagged},
+    piece::{Bucket, Head, Kind, Piece, Tagged},
     serve::Lanes,
     store::Store,
     wire::Lane,
@@ -35,8 +35,16 @@ use tidewater_program::Plan;
 /// The results that one turn looks over, unless it has had to seal one.
 const PER_TURN: usize = 16;
 
+/// The length of half a stamp.
+const HALF: usize = 16;
+/// A blank record, whose stamp and serial say which recovery key the bank last chose, and when.
+const CHOICE: Kind = Kind::Order(Digest([0; 32]));
+
 pub(super) struct Own {
     pub sealer: Option<Arc<dyn Sealer>>,
+    /// Whether the bank has asked, in this run, for all its records to be sealed to the present key. A
+    /// restore may bring a retired key back, so another key alone is no reason to.
+    reseals: bool,
     pub lanes: Lanes,
     /// The roster that the bank has approved to follow this one.
     pub successor: Option<Arc<Roster>>,
@@ -53,7 +61,16 @@ pub(super) struct Own {
 impl Own {
     pub fn new(lanes: Lanes) -> Self {
         let (offered, unsigned) = Default::default();
-        Self { sealer: None, lanes, successor: None, next: 0, offered, swept: None, unsigned }
+        Self {
+            sealer: None,
+            reseals: false,
+            lanes,
+            successor: None,
+            next: 0,
+            offered,
+            swept: None,
+            unsigned,
+        }
     }
 
     /// Looks over everything again, as the disk or the store has changed behind it.
@@ -65,10 +82,36 @@ impl Own {
         self.next == results.listing().len()
     }
 
-    /// Tells records apart by what is in them, and by the key that opens them.
+    /// Its first half stands for what is in a record, and its second for the key that opens it.
     fn stamp(&self, tag: Digest) -> Digest {
         let key = self.sealer.as_ref().map(|sealer| sealer.key());
-        Digest::of("tidewater 1 record's stamp", &(key, tag))
+        let mut stamp = Digest::of("tidewater 1 record's stamp", &tag);
+        stamp.0[HALF..].copy_from_slice(&key.unwrap_or_default().0[HALF..]);
+        stamp
+    }
+
+    /// Whether a sealed record is for another recovery key than the present one.
+    fn has_other_key(&self, head: &Head) -> bool {
+        head.stamp.0[HALF..] != self.stamp(Digest::default()).0[HALF..]
+    }
+
+    /// Whether it is, and the bank has not chosen the present one since it was made.
+    pub fn casts_doubt(&self, store: &Store, head: &Head) -> bool {
+        let choice = store.own(Bucket::ORDERS, CHOICE).filter(|it| !self.has_other_key(it));
+        self.has_other_key(head) && choice.is_none_or(|it| it.version.serial < head.version.serial)
+    }
+
+    /// Takes the bank's word that the present recovery key is the right one.
+    pub fn reseal(&mut self, cx: &mut Cx, store: &mut Store) {
+        self.write(
+            cx,
+            store,
+            (Bucket::ORDERS, CHOICE, self.stamp(Digest::default())),
+            Bytes::new(),
+        );
+        self.reseals = true;
+        self.offered.clear();
+        self.review();
     }
 
     /// Whether a record with this tag should be made. What the bank has discarded stays so.
@@ -77,7 +120,11 @@ impl Own {
             (0, Kind::Order(_)) => true,
             (0, _) => false,
             (_, Kind::Receipt(input)) => head.stamp == input || !store.is_whole(head),
-            _ => head.stamp != self.stamp(tag) || !store.is_whole(head),
+            _ => {
+                head.stamp.0[..HALF] != self.stamp(tag).0[..HALF]
+                    || self.reseals && self.has_other_key(head)
+                    || !store.is_whole(head)
+            }
         })
     }
 

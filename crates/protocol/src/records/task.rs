@@ -51,6 +51,11 @@ impl Records {
         heads
     }
 
+    /// Whether one of those was sealed to another recovery key than the present one, since the bank last chose that.
+    pub fn has_other_key(&self, head: &Head) -> bool {
+        self.own.casts_doubt(&self.store, head)
+    }
+
     /// The one of those with this id. Its bytes are None while part of it is missing.
     pub fn read(&self, disk: &mut dyn Disk, id: Digest) -> Option<Option<Bytes>> {
         let mut heads = self.store.own_from(Bucket::default());
@@ -106,6 +111,10 @@ impl Records {
     pub(crate) fn set_sealer(&mut self, sealer: Arc<dyn Sealer>) {
         self.own.sealer = Some(sealer);
         self.review();
+    }
+
+    pub(crate) fn reseal(&mut self, cx: &mut Cx) {
+        self.own.reseal(cx, &mut self.store);
     }
 
     pub(crate) fn set_lineage(&mut self, rosters: &[Arc<Roster>]) {
