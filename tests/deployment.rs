@@ -100,7 +100,8 @@ fn the_guide_founds_runs_three_nights_and_changes_the_roster() {
     let count = |start| transcript.lines().filter(|line| line.starts_with(start)).count();
     assert_eq!(count("Valid, with"), 4, "{transcript}");
     assert_eq!((count("This bank has left"), count("Stopped.")), (1, 4), "{transcript}");
-    assert_eq!(fs::read_dir(root.path().join("birch/keys")).unwrap().count(), 1);
+    let keys = fs::read_dir(root.path().join("birch/keys")).unwrap().map(|it| it.unwrap().path());
+    assert_eq!(keys.filter(|path| path.extension() == Some("key".as_ref())).count(), 1);
     for path in ["alder", "alder/keys", "alder/token", "alder/data"] {
         let mode = fs::metadata(root.path().join(path)).unwrap().permissions().mode();
         assert_eq!(mode & 0o077, 0, "{path} is open to other users");

@@ -289,7 +289,8 @@ impl Limits {
     pub(crate) fn rules(&self) -> impl Serialize {
         let lengths = (MAX_NAME, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
         let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
-        let kept = (MAX_IDLE_DECISIONS, MAX_TOKENS, MAX_IMPORTS, MAX_INHERITED_NAMES);
+        let kept =
+            (MAX_IDLE_DECISIONS, MAX_TOKENS, MAX_IMPORTS, MAX_INHERITED_NAMES, OWNERS_SUBMISSIONS);
         (self, lengths, caps, kept, MAX_ORDERS, MAX_ENDED)
     }
 
