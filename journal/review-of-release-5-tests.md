@@ -1,6 +1,6 @@
 # A review of release 5's tests, and its history check
 
-A model that wrote none of the code read each change to a test between `ca1ba1b1` and `868a9643`, fault tests first. It asked whether a restated test is as strict as before, and whether a deleted
+A model that wrote none of the code read each change to a test between `ca1ba1b1` and `2db01142`, fault tests first, but for some of the tests of file readers. It asked whether a restated test is as strict as before, and whether a deleted
 mechanism's stories still pass. By `77f67549`, 146 of 1,802 tests had lost their names, most to a restatement. A verdict is from reading, unless it names a run. The model then ran the history checker with 17 members.
 
 ## Weakened, and strict again
@@ -93,3 +93,13 @@ and a canary file showed that unsynced writes were dropped. Only those in mid-ru
 | `a67f43c3` | `--seed 433 --nights 8 --overlap 2 --filers 6 --upgrade 1 --handover 5 --cancelled 2 --reprieved 3`, mixed and `sleeper`, three power losses | Clean |
 | `a67f43c3` | `--seed 434 --nights 2 --filers 4 --faults wipes` | Clean, with 34 disks lost in turn |
 | `868a9643` | Seed 432 as above, with one power loss in place of the kills | Clean, and the night was extended |
+| `868a9643` | `--seed 435 --nights 4 --overlap 2 --filers 6 --wan --upgrade 1 --handover 3`, mixed and `sleeper`, two power losses | **`Durability` broke once.** As its disk failed, a node gave a right token a final 401 |
+| `052ee6dc` with the fix for that | Seed 435 as above, and seed 430 with three power losses | Both clean |
+
+With `--handover`, 16 banks found the consortium and the 17th joins.
+
+**The final 401** was [left open in 0.3.0](bugs/access-unreadable-token-was-called-wrong.md), since a draft that was sent again could then replace its correction. A revision prevents that, so the answer is now `unavailable`, with a line in the audit log.
+The window is a few milliseconds, so the clean rerun shows little. `a_token_that_cannot_be_checked_is_not_called_wrong_and_files_nothing` has the case. The reviewing model restated that test itself, and no other has checked that.
+
+**A repair that did not come.** Another model's run of 4 banks, with `--nights 5 --seed 21 --faults wipes`, stood still after a bank's fourth lost disk. On a copy we gave the cut-off by hand: the node caught up within 8 s, and its book counted.
+That fits the ration of repairs, past which a node waits for the seal, while this drill holds the cut-off until all have caught up. So among few banks `wipes` suits only a few nights.
