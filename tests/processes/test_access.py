@@ -83,6 +83,24 @@ def restore_folder(node: Node) -> None:
 
 
 @pytest.mark.usefixtures("old_release")
+def test_an_old_job_undoes_no_ending_of_what_the_upgrade_imported(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    jobs: list[list[object]] = [
+        [*order("nightly", time.time() + 3000), *consortium.clearing],
+        ["token", "new", "job"],
+    ]
+    for job in jobs:
+        alder.ok(*job)
+    consortium.night("night", nodes)
+    consortium.upgrade()
+    assert soon(lambda: "not seen" not in alder.ok("token", "list"), 60)
+    alder.ok("schedule", "clear", "nightly")
+    alder.ok("token", "revoke", "job")
+    for job in jobs:
+        assert '"taken"' in alder.run(*job, *(["--currency", "USD"] if job is jobs[0] else []), "--json").stderr
+
+
+@pytest.mark.usefixtures("old_release")
 def test_a_restore_revives_no_only_token_that_was_revoked_before_the_upgrade(
     consortium: Consortium,
 ) -> None:

@@ -9,8 +9,7 @@ const TOKEN_PREFIX: &str = "tw1_";
 /// The fewest characters of a token.
 pub const MIN_TOKEN: usize = 32;
 
-/// The name of the token in the file `token`, which has every right.
-pub const FOLDER_TOKEN: &str = "token";
+pub use tidewater_protocol::decisions::FOLDER_TOKEN;
 
 /// A random token.
 pub fn new_token() -> String {

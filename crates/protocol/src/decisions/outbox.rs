@@ -64,6 +64,10 @@ impl Outbox {
             }
             Command::End(subject) => {
                 let ending = match own.latest(&subject) {
+                    // That job means revision 1 if it runs again.
+                    Some(it) if it.revision == Revision::IMPORTED && subject.is_a_jobs_import() => {
+                        Decision::end(Revision::FIRST)
+                    }
                     Some(standing) => Decision { ended: true, ..standing },
                     None => Decision::end(Revision::FIRST),
                 };

@@ -35,6 +35,9 @@ pub enum Subject {
     Token(String),
 }
 
+/// The name of the token in a folder's file of that name.
+pub const FOLDER_TOKEN: &str = "token";
+
 /// What was decided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Value {
@@ -96,6 +99,14 @@ impl Subject {
         match self {
             Self::Order(name) | Self::Token(name) => name,
             _ => self.night().unwrap_or_default(),
+        }
+    }
+
+    /// Whether a job may have started what was imported. `init` makes the folder's token, and no job.
+    pub(super) fn is_a_jobs_import(&self) -> bool {
+        match self {
+            Self::Token(name) => name != FOLDER_TOKEN,
+            other => matches!(other, Self::Order(_)),
         }
     }
 
