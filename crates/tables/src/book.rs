@@ -63,6 +63,9 @@ pub fn read_book_for(
             layout.check_terms(plan.declarations()).map_err(|cause| file.error(cause))?;
             layout.apply(&mut file.reading);
         }
+        let currency = layout.as_ref().and_then(|layout| layout.currency.as_ref());
+        crate::layout::check_symbol(&file.reading, currency.or(plan.declarations().currency.as_ref()))
+            .map_err(|cause| file.error(cause))?;
         set_date(file, occasion.session)?;
         layouts.push(layout.filter(|_| !occasion.was_filed));
     }

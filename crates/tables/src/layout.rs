@@ -11,6 +11,7 @@ use crate::{DecimalMark, Error, Reading, Source, decimal, format_decimal, plain_
 use ethnum::I256;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt};
+use crate::words::is_currency;
 use tidewater_program::{Declarations, InputDeclaration, Plan, is_currency_code};
 
 /// The longest layout.
@@ -51,6 +52,16 @@ impl Default for Layout {
     fn default() -> Self {
         let (currency, gross, totals, reading) = Default::default();
         Self { currency, gross, totals, final_newline: true, reading }
+    }
+}
+
+/// Refuses amounts whose symbol names another currency than theirs. Most signs, such as `$`, name several.
+pub(crate) fn check_symbol(reading: &Reading, currency: Option<&String>) -> Result<(), String> {
+    let symbol = reading.symbol.as_deref().unwrap_or_default().trim();
+    let named = if symbol == "\u{20ac}" { "EUR" } else { symbol };
+    match currency.filter(|own| is_currency(named) && !own.eq_ignore_ascii_case(named)) {
+        Some(own) => Err(format!("the amounts must be in {own}, and their symbol is {symbol}")),
+        None => Ok(()),
     }
 }
 
@@ -96,6 +107,7 @@ impl Layout {
                 "states no range for the book's gross; add a line like `gross = 1000000..50000000`";
             return Err(refuse(None, cause.into()));
         }
+        check_symbol(&layout.reading, layout.currency.as_ref()).map_err(|cause| refuse(None, cause))?;
         Ok(layout)
     }
 

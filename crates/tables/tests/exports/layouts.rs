@@ -50,6 +50,18 @@ fn a_layout_names_the_currency_of_the_terms() {
 }
 
 #[test]
+fn a_symbol_names_no_other_currency() {
+    let book = |symbol: &str| format!("cell,amount\nacme/fx,{symbol}500.15\n");
+    for symbol in ["EUR", "jpy", "\u{20ac}"] {
+        fails(night(USUAL, &*book(symbol), &format!("symbol {symbol}")), "must be in USD");
+        assert!(Layout::parse("it", &format!("{USUAL}symbol = {symbol}")).is_err());
+    }
+    for symbol in ["USD", "$"] {
+        assert_eq!(night(USUAL, &*book(symbol), &format!("symbol {symbol}")), Ok("500.15".into()));
+    }
+}
+
+#[test]
 fn a_file_that_was_cut_short_is_refused_wherever_it_ends() {
     let text = format!("{PLAIN}rows=2,net=500.15,gross=1300.35,date=2030-01-31\n");
     let layout = format!("{USUAL}totals = last-line");
