@@ -147,13 +147,10 @@ impl Filer {
         Ok(count)
     }
 
-    /// The packets for a session, oldest first. An earlier roster's of that name are left out.
-    pub(super) fn packets(&self, session: &str, form: &Form) -> Result<Vec<Packet>, Error> {
+    /// The packets for a session, oldest first, also from when an earlier roster had it open.
+    pub(super) fn packets(&self, session: &str) -> Result<Vec<Packet>, Error> {
         let numbers = 0..self.count_packets(session)?;
-        let all = numbers.map(|number| load(&self.packet_path(session, number)));
-        let mut all = all.collect::<Result<Vec<_>, _>>()?;
-        all.retain(|packet: &Packet| form.is_signed(&packet.docket));
-        Ok(all)
+        numbers.map(|number| load(&self.packet_path(session, number))).collect()
     }
 
     /// Saves a packet durably as the newest, and returns it as it now lies on the disk.

@@ -17,6 +17,8 @@ pub(super) struct Packets<'a> {
     revision: Revision,
     figures: &'a [i128],
     label: Digest,
+    /// The highest revision that this folder has sent, under any roster.
+    highest: Option<Revision>,
     /// Oldest first.
     made: Vec<Packet>,
     /// How many of those are from before this run.
@@ -32,10 +34,12 @@ impl<'a> Packets<'a> {
         revision: Revision,
         figures: &'a [i128],
     ) -> Result<Self, Error> {
-        let made = filer.packets(night.name(), night.form())?;
+        let mut made = filer.packets(night.name())?;
+        let highest = made.iter().map(|packet| packet.docket.entry.revision).max();
+        made.retain(|packet| night.form().is_signed(&packet.docket));
         let label = night.form().label(filer.secrets(), revision, figures);
         let (made_before, sound) = (made.len(), BTreeSet::new());
-        Ok(Self { filer, night, revision, figures, label, made, made_before, sound })
+        Ok(Self { filer, night, revision, figures, label, highest, made, made_before, sound })
     }
 
     /// Whether this run made the book, so that a receipt for it is no replay.
@@ -64,6 +68,15 @@ impl<'a> Packets<'a> {
             return Err(FilingError::HandedOver);
         }
         night.check_release()?;
+        // That one may have come to nothing, but the filer has said that it is the newer book.
+        if let Some(revision) = self.highest.filter(|highest| *highest > self.revision) {
+            let message = format!(
+                "this folder has sent revision {revision} for {}, which has no receipt yet; run that \
+                 job again, or give this book a higher --revision",
+                night.name()
+            );
+            return Err(FilingError::Taken { revision, message });
+        }
         let counted = seat.filter(|seat| seat.status == Status::Counted);
         let undo = counted.map(|seat| self.undo(seat.book)).transpose()?;
         if let Some(at) = self.place_of_fitting(seat).filter(|at| self.is_sound(*at)) {

@@ -47,6 +47,16 @@ fn release_draft(market: &Market) {
 }
 
 #[test]
+fn a_draft_does_not_follow_a_correction_that_its_folder_has_sent_in_vain() {
+    let market = Market::open();
+    let filer = &market.filers[0];
+    let via = market.via(0);
+    draft(&market, 0, 2, [222, 0, 0]);
+    assert_eq!(standing(submit(filer, &via)), 2);
+    assert_eq!(submit_as(filer, &via, 2, [222, 0, 0]).unwrap().revision, Revision::SECOND);
+}
+
+#[test]
 fn no_job_that_runs_again_undoes_a_correction_whichever_folder_it_has() {
     let market = Market::open();
     let filer = &market.filers[0];
