@@ -91,7 +91,8 @@ fn a_folder_that_knows_nothing_of_a_finished_night_learns_whether_its_figures_co
 
     // A newcomer has the seats, and not the terms that the figures are read by.
     market.admit(3, "newcomer");
-    assert_eq!(standing(submit(&beside_newcomer, &market.via(3))), 1);
+    let unknown = submit(&beside_newcomer, &market.via(3));
+    assert!(matches!(unknown, Err(FilingError::Uncompared(_, Revision::FIRST))), "{unknown:?}");
     assert_eq!(beside_newcomer.kept_evidence(NIGHT).unwrap().unwrap().revision, Revision::FIRST);
     submit(&beside_newcomer, &market.via(0)).unwrap();
 }
