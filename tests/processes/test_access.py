@@ -97,7 +97,10 @@ def test_an_old_job_undoes_no_ending_of_what_the_upgrade_imported(consortium: Co
     alder.ok("schedule", "clear", "nightly")
     alder.ok("token", "revoke", "job")
     for job in jobs:
-        assert '"taken"' in alder.run(*job, *(["--currency", "USD"] if job is jobs[0] else []), "--json").stderr
+        assert (
+            '"taken"'
+            in alder.run(*job, *(["--currency", "USD"] if job is jobs[0] else []), "--json").stderr
+        )
 
 
 @pytest.mark.usefixtures("old_release")

@@ -377,6 +377,26 @@ def test_after_a_lost_disk_it_waits_for_its_order_and_keeps_the_fuller_report(
     assert ((late.out / "report.csv").read_text(), late.saved("report.json")) == before
 
 
+@both
+def test_a_job_that_knows_its_night_outlasts_a_lost_disk(
+    consortium: Consortium, client: str
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    book = consortium.book("300.00")
+    unapproved, approved = set_order(consortium, nodes, soon_in(1800)), "night-2020-01-01"
+    consortium.open(approved, nodes)
+    wipe(alder)
+    for name in unapproved, approved:
+        job = Job(client, alder, book, "--session", name, "--timeout", 3)
+        job.ends(NOT_YET, "tidewater recover")
+    job = Job(client, alder, book, "--session", approved)
+    recover(alder)
+    job.awaits_the_result()
+    consortium.file(approved, nodes[1:], book)
+    consortium.finish(approved, nodes)
+    job.ends(0)
+
+
 def test_a_job_that_has_waited_past_midnight_keeps_its_night(consortium: Consortium) -> None:
     alder, *_ = consortium.found()
     cutoff = soon_in(1800)

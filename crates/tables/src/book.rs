@@ -64,8 +64,11 @@ pub fn read_book_for(
             layout.apply(&mut file.reading);
         }
         let currency = layout.as_ref().and_then(|layout| layout.currency.as_ref());
-        crate::layout::check_symbol(&file.reading, currency.or(plan.declarations().currency.as_ref()))
-            .map_err(|cause| file.error(cause))?;
+        crate::layout::check_symbol(
+            &file.reading,
+            currency.or(plan.declarations().currency.as_ref()),
+        )
+        .map_err(|cause| file.error(cause))?;
         set_date(file, occasion.session)?;
         layouts.push(layout.filter(|_| !occasion.was_filed));
     }

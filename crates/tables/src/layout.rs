@@ -7,11 +7,11 @@ mod draft;
 
 pub use draft::{Draft, draft_layout, plan_of_sample};
 
+use crate::words::is_currency;
 use crate::{DecimalMark, Error, Reading, Source, decimal, format_decimal, plain_lines};
 use ethnum::I256;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt};
-use crate::words::is_currency;
 use tidewater_program::{Declarations, InputDeclaration, Plan, is_currency_code};
 
 /// The longest layout.
@@ -107,7 +107,8 @@ impl Layout {
                 "states no range for the book's gross; add a line like `gross = 1000000..50000000`";
             return Err(refuse(None, cause.into()));
         }
-        check_symbol(&layout.reading, layout.currency.as_ref()).map_err(|cause| refuse(None, cause))?;
+        check_symbol(&layout.reading, layout.currency.as_ref())
+            .map_err(|cause| refuse(None, cause))?;
         Ok(layout)
     }
 

@@ -4,6 +4,7 @@ use crate::{
     api::{ApiCertificate, Code, Problem, ResultSummary, Term},
     fates::{Fate, Fates},
     loaded::Brief,
+    series::date_in,
     service::{CandidateView, Service},
     standing::OrdersView,
 };
@@ -216,7 +217,10 @@ impl View {
 
     /// The refusal for a session whose terms this bank has not approved. Its order may be about to.
     pub fn unapproved(&self, name: &str) -> Problem {
-        let Some((when, may_come)) = self.awaited_approval(name) else {
+        let is_lost = self.lost_orders().iter().any(|prefix| date_in(name, prefix).is_some());
+        let lost = (is_lost && !self.has_cancelled(name))
+            .then(|| ("is not on this disk; run `tidewater recover`".to_owned(), true));
+        let Some((when, may_come)) = lost.or_else(|| self.awaited_approval(name)) else {
             return Refusal::Unknown(name.to_owned()).into();
         };
         let message = format!("this bank has approved no session named {name:?} yet");
