@@ -89,7 +89,8 @@ impl Recover {
             if named.is_empty() { String::new() } else { format!(", as of {}", listed(&named)) };
         Err(Kind::Refused.because(format!(
             "{} does not open {}{which}. They are sealed to another recovery key, so run this again \
-             with that. It brought back {done}",
+             with that. Once each key has had its run, `tidewater recover --reseal` without --key seals all \
+             to the present one. It brought back {done}",
             key.display(),
             describe(&count(&closed)),
         )))

@@ -303,3 +303,22 @@ def test_init_takes_a_recovery_key_or_makes_one_and_says_to_move_it(consortium: 
         "recovery.pub": public
     }
     assert "off this host" in fir.ok(*init)
+
+
+def test_records_under_two_keys_are_resealed_as_the_error_says(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    public = alder.folder / "keys" / "recovery.pub"
+    consortium.night("monday", nodes)
+    own, text = key_of(alder), public.read_text()
+    alder.lose_disk()
+    public.unlink()
+    start([alder])
+    consortium.night("tuesday", nodes)
+    alder.kill()
+    public.write_text(text)
+    start([alder])
+    for key in own, public.with_suffix(".secret"):
+        refusal = alder.answer("recover", "--key", key, "--reseal").stderr
+        assert "`tidewater recover --reseal` without --key" in refusal
+    alder.ok("recover", "--reseal")
+    assert soon(lambda: alder.run("recover", "--key", own).returncode == 0, 60)
