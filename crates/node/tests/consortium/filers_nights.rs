@@ -231,6 +231,8 @@ fn a_night_that_lapsed_has_a_signed_ending() {
         let progress = market.consortium.banks[0].client().session("night-late");
         !matches!(progress, Ok(Progress::Running(_)))
     });
+    // A listener's offer follows its ledger by a moment.
+    eventually("its offer ends", || market.filers[0].find(&market.via(0), "night-late").is_err());
     let filer = &market.filers[1];
     let refusal = filer.await_night(&market.via(0), "night-late", Wishes::default()).err().unwrap();
     assert!(refusal.to_string().starts_with("night-late has lapsed"), "{refusal}");
