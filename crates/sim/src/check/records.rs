@@ -19,20 +19,29 @@ fn engine(node: &Node) -> &Engine {
     node.process.as_ref().expect("it is up").engine.engine()
 }
 
-/// Whether a node holds so many of a bank's records that it may refuse more.
-fn is_full(node: &Node, bank: Digest) -> bool {
-    let tuning = &node.limits.tuning;
-    engine(node).records().used_by(bank) + tuning.piece_bytes as u64 > tuning.record_bytes
+/// Whether a bank has signed so many records that one of these nodes may take no more. Its own node
+/// then writes blanks, which reach also those that have yet to fetch the rest.
+fn is_at_cap<'a>(mut nodes: impl Iterator<Item = &'a Node>, bank: Digest) -> bool {
+    nodes.any(|node| {
+        let tuning = &node.limits.tuning;
+        engine(node).records().used_by(bank) + tuning.piece_bytes as u64 > tuning.record_bytes
+    })
 }
 
 impl Checkers {
     /// An honest party that helps an honest input to its quorum of acks has that input's opening.
-    pub fn voted_with(&mut self, s: &Scenario, node: &Node, vote: &Vote) -> Result<(), Breach> {
+    pub fn voted_with(
+        &mut self,
+        s: &Scenario,
+        nodes: &[Node],
+        me: Party,
+        vote: &Vote,
+    ) -> Result<(), Breach> {
         let Vote::In(id, Motion::Avss(avss::Motion::Ack(dealing))) = vote else { return Ok(()) };
         // The bank may have discarded the record of an input that is gone from the newest ledger.
         let Some(session) = self.agreement.ledger.sessions.get(id) else { return Ok(()) };
         let Some(input) = session.avss.dealings.get(dealing) else { return Ok(()) };
-        let me = node.identity.me;
+        let node = &nodes[me];
         if !matches!(input.purpose, Purpose::Input { .. })
             || input.complete
             || input.acks.len() >= s.committee.quorum()
@@ -45,8 +54,10 @@ impl Checkers {
         let record = name(&node.identity.roster, &session.terms.name, input.dealer, kind);
         let why =
             || format!("party {me} acks an input of bank {} without its record", input.dealer);
-        Promise::Records
-            .require(engine(node).records().holds(&record) || is_full(node, record.bank), why)
+        let running =
+            nodes.iter().filter(|it| it.process.is_some() && self.honest.contains(it.identity.me));
+        let is_kept = engine(node).records().holds(&record) || is_at_cap(running, record.bank);
+        Promise::Records.require(is_kept, why)
     }
 }
 
@@ -61,7 +72,7 @@ pub(crate) fn close(
     for bank in present.iter() {
         // It has flooded its peers in an earlier epoch.
         let own_name = Name::of_bank(&nodes[bank].identity.roster.cards()[bank].name);
-        if present.iter().any(|holder| is_full(&nodes[holder], own_name)) {
+        if is_at_cap(present.iter().map(|holder| &nodes[holder]), own_name) {
             tally.count("banks at their cap");
             continue;
         }

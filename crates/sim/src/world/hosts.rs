@@ -119,7 +119,7 @@ impl World {
         }
         for vote in effects.votes {
             self.checkers.voted(party, &vote)?;
-            self.checkers.voted_with(&self.scenario, &self.nodes[party], &vote)?;
+            self.checkers.voted_with(&self.scenario, &self.nodes, party, &vote)?;
             self.tell_log(party, tidewater_log::Input::Vote(vote.encode()));
         }
         for receipt in effects.receipts.iter().filter(|_| is_honest) {
