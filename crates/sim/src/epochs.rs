@@ -266,6 +266,13 @@ impl Operators {
 
     /// No ledger lowers a revision or undoes an ending, and no node that takes commands shows less than the last epoch had.
     fn check(&mut self, world: &mut World) -> Result<(), Breach> {
+        // A liar's engine is its own business.
+        self.ended.retain(|(whose, _), _| {
+            world.scenario.corrupt.iter().all(|it| bank(world, it) != *whose)
+        });
+        self.logged.retain(|(whose, _), _| {
+            world.scenario.corrupt.iter().all(|it| bank(world, it) != *whose)
+        });
         let decisions = &world.ledger().decisions;
         for ((bank, subject), before) in &self.logged {
             let is_kept = decisions.get(bank, subject).is_some_and(|now| reaches(now, *before));
@@ -290,13 +297,6 @@ impl Operators {
                     .require(is_kept, || format!("party {party} has lost its {subject}"))?;
             }
         }
-        // A liar's engine is its own business.
-        self.ended.retain(|(whose, _), _| {
-            world.scenario.corrupt.iter().all(|it| bank(world, it) != *whose)
-        });
-        self.logged.retain(|(whose, _), _| {
-            world.scenario.corrupt.iter().all(|it| bank(world, it) != *whose)
-        });
         Ok(())
     }
 
