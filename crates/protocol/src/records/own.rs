@@ -311,24 +311,26 @@ impl Own {
         let term = results.term(place.roster)?;
         let verdict = CERTIFICATES.get(cx.disk, place)?.statement;
         let bucket = Bucket::of(place.roster, name);
-        let is_over = *abandoned || EXPIRED.contains(cx.disk, place);
-        let counted = verdict.inputs.get(term.me).copied().flatten().filter(|_| !is_over);
+        let is_expired = EXPIRED.contains(cx.disk, place);
+        let is_over = *abandoned || is_expired;
+        let sealed = verdict.inputs.get(term.me).copied().flatten().filter(|_| !is_expired);
+        let counted = sealed.filter(|_| !is_over);
         self.blank(cx, store, bucket, |kind| match kind {
             Kind::Result(_) => false,
             _ => is_over || kind.input().is_some_and(|input| Some(input) != counted),
         });
+        let receipt = sealed.and_then(|input| REGAINED.salvage(cx.disk, &input));
         if let Some(input) = counted {
             self.seal_opening(cx, store, bucket, input);
-            if self.is_due(store, (bucket, Kind::Receipt(input), Digest::default())) {
-                if let Some(receipt) = REGAINED.salvage(cx.disk, &input) {
-                    self.keep_receipt(cx, store, &receipt);
-                } else if place.roster == cx.identity.roster.id()
-                    && let Some(posted) = POSTED.salvage(cx.disk, &input)
-                {
-                    let claim = posted.acceptance(name, verdict.proposal, cx.me);
-                    self.unsigned.entry(posted).or_insert((claim, Signatures::default()));
-                }
-            }
+            receipt.iter().for_each(|receipt| self.keep_receipt(cx, store, receipt));
+        }
+        // A job that has repeated its book waits for the receipt, also if the night was abandoned.
+        if let Some(input) = sealed.filter(|_| receipt.is_none())
+            && place.roster == cx.identity.roster.id()
+            && let Some(posted) = archive::posted(cx.disk, input)
+        {
+            let claim = posted.acceptance(name, verdict.proposal, cx.me);
+            self.unsigned.entry(posted).or_insert((claim, Signatures::default()));
         }
         // An absent bank has no opening, and the first releases kept none.
         if !is_over && counted.is_none_or(|input| store.own(bucket, Kind::Opening(input)).is_none())

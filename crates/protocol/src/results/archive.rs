@@ -138,6 +138,12 @@ pub fn is_whole(disk: &mut dyn Disk, place: Place) -> bool {
     has_proposal && has_outcome && has_own_rows
 }
 
+/// How one of this bank's inputs was posted, if this disk knows.
+pub(crate) fn posted(disk: &mut dyn Disk, input: Digest) -> Option<Posted> {
+    let opened = OPENINGS.salvage(disk, &input).map(|own| own.posting.into());
+    opened.or_else(|| POSTED.salvage(disk, &input))
+}
+
 #[cfg(test)]
 tidewater_golden::pin!(
     table(PROPOSALS),

@@ -189,3 +189,11 @@ fn a_newcomer_fetches_a_lasting_state_of_several_parts() -> Outcome {
     assert_eq!(ledger.decisions.rows().filter(|(_, row)| row.iter().count() >= 1000).count(), 8);
     Ok(())
 }
+
+/// In this seed a wiped bank repeats its book, and the night is abandoned before the receipt is back.
+#[test]
+fn a_repeat_gets_its_receipt_although_the_night_is_abandoned_meanwhile() -> Outcome {
+    let tally = epochs::drawn(9_100_121, Mix::All, 4..=7)?.tally;
+    assert!(tally.of("empty disks") > 0);
+    Ok(())
+}

@@ -8,7 +8,7 @@ use crate::{
     avss::Posted,
     results::{
         Results,
-        archive::{CERTIFICATES, OPENINGS, POSTED, REGAINED},
+        archive::{self, CERTIFICATES, REGAINED},
     },
 };
 use tidewater_base::{Digest, Disk, Identity, Revision};
@@ -46,9 +46,7 @@ impl Filings {
                 let (term, place) = results.place_of(&self.name)?;
                 let verdict = CERTIFICATES.get(disk, &place)?.statement;
                 let input = (*verdict.inputs.get(term.me)?)?;
-                let posted = OPENINGS.salvage(disk, &input).map(|own| own.posting.into());
-                let posted = posted.or_else(|| POSTED.salvage(disk, &input));
-                (place.roster, verdict.proposal, input, posted)
+                (place.roster, verdict.proposal, input, archive::posted(disk, input))
             }
         };
         let receipt = REGAINED.salvage(disk, &input);
