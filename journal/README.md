@@ -188,6 +188,7 @@ A model made each of these by reading code that it had not written. None is an a
 | Entry | Subject | Today |
 | --- | --- | --- |
 | [night](night.md) | The default night on 100 machines, change by change, beside its floors | [Performance](../docs/performance.md) has the current figures |
+| [cost-of-bookkeeping](cost-of-bookkeeping.md) | Revisions, decisions, epochs, seats and records together: a tenth more CPU, and no time after the cut-off | A record |
 | [first-release](first-release.md) | The first release's figures | A record |
 | [peers](peers.md) | Side by side with Velox and MP-SPDZ: 2.8 to 5.5 times their rate of multiplication | Measured with the first release only |
 

@@ -53,7 +53,7 @@ Taking the keys from peers would be automatic, but a thief of the node's key cou
 | After the result | Up to 10 bytes for each cell in the report, and a header |
 
 So a node among 100 stores about 3 MB a night. No message waits for a record in a healthy night: `records_come_before_the_log_names_their_book` checks that.
-An order holds its job. If every bank sets one with a catalogue of 4 MB each day, that is 400 MB sent and stored at each node, of which the next day's takes the place. The time on a WAN was not measured.
+An order holds its job. If every bank sets one with a catalogue of 4 MB each day, that is 400 MB sent and stored at each node, of which the next day's takes the place. The time on a WAN was measured only [with the other changes](cost-of-bookkeeping.md).
 
 ## What it does not do
 
