@@ -106,8 +106,9 @@ pub(super) async fn set_schedule(
     if let Some(earlier) = earlier {
         replace_early_approvals(&hub, earlier, order.clone()).await?;
     }
-    crate::records::secure_order(&hub, &order, wait).await?;
+    // During the wait the order may approve tonight, which the answer must still name as its first.
     let view = hub.view();
+    crate::records::secure_order(&hub, &order, wait).await?;
     let new = order.clone();
     let may_read = mandate::has_any(&[Right::Read]);
     let schedule = blocking(move || describe(&new, &view, may_read)).await?;
