@@ -194,6 +194,6 @@ fn a_newcomer_fetches_a_lasting_state_of_several_parts() -> Outcome {
 #[test]
 fn a_repeat_gets_its_receipt_although_the_night_is_abandoned_meanwhile() -> Outcome {
     let tally = epochs::drawn(9_100_121, Mix::All, 4..=7)?.tally;
-    assert!(tally.of("empty disks") > 0);
+    assert!(tally.of("empty disks") > 0 && tally.of("nights abandoned") > 0);
     Ok(())
 }
