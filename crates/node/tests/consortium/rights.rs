@@ -129,7 +129,9 @@ fn a_strangers_list_of_tokens_grants_nothing() {
     reader.status().unwrap();
     // Only root can give a file away.
     if std::os::unix::fs::chown(bank.folder.path().join("tokens.json"), Some(54321), None).is_ok() {
-        assert_eq!(code(reader.status()), Code::Unauthorized);
+        let problem = refusal(reader.status());
+        assert_eq!(problem.code, Code::Unavailable);
+        assert!(problem.message.contains("cannot check tokens"), "{problem}");
     }
 }
 
