@@ -199,3 +199,21 @@ def test_submit_keeps_its_timeout_while_the_node_catches_up(tmp_path: Path) -> N
             node.submit("night", book(tmp_path, 1), timeout=1)
         server.shutdown()
     assert time.monotonic() - began < 25
+
+
+def test_a_book_is_sent_again_if_the_node_ends_before_its_answer(tmp_path: Path) -> None:
+    keys = []
+
+    class Dying(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            keys.append(self.headers["Idempotency-Key"])
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Dying) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        node = Client(f"http://127.0.0.1:{server.server_port}", "token")
+        with pytest.raises(UnavailableError):
+            node.submit("night", book(tmp_path, 1), timeout=0)
+        server.shutdown()
+    assert len(keys) == 2
+    assert keys[0] == keys[1]

@@ -17,7 +17,14 @@ from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias, Unpack
 from urllib.parse import quote, urlencode
 
-from ._errors import CatalogueWarning, InvalidError, NotYetError, RefusedError, TakenError
+from ._errors import (
+    CatalogueWarning,
+    InvalidError,
+    NotYetError,
+    RefusedError,
+    TakenError,
+    UnavailableError,
+)
 from ._files import BookReading, Data, File, layout_text, load
 from ._frames import spell
 from ._http import Line, persist, safe_address, trusting
@@ -319,7 +326,13 @@ class Client:
                 raise
 
         while True:
-            saved = persist(send, timeout, NotYetError)
+            try:
+                saved = persist(send, timeout, NotYetError)
+            except UnavailableError as error:
+                if not isinstance(error.__cause__, ConnectionResetError):
+                    raise
+                # The node ended before its answer, and may have the book, so it is waited for.
+                saved = persist(send, timeout)
             if answer := self._follow(path, saved, timeout):
                 return saved, answer
 
