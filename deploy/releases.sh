@@ -1,8 +1,8 @@
 # What `package` and `wheel` share. Each holds its own release, and the one before if that can stage.
 # The caller defines `build ARGUMENT...`, which runs cargo, and `release_of BINARY`.
 umask 022
-# The last build of the release before this one. Release 4 cannot stage, so there is none yet.
-earlier_commit=
+# The last build of the release before this one.
+earlier_commit=053f432223dfbd2f2db89bf0bc34ba4ea1546838
 repository=$(realpath "$(dirname "$0")/..")
 target=$(realpath -m "${CARGO_TARGET_DIR:-$repository/target}")
 scratch=$(mktemp -d)
