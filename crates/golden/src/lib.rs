@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use std::{any::type_name, fs, path::PathBuf};
 use tidewater_base::{Key, Raw, Table};
 
-/// Makes a test of calls to [`table`], [`raw`] and [`format()`], beside the private items they name.
+/// Makes a test of calls to [`table`], [`raw`], [`format()`] and [`frozen`], beside the private items they name.
 #[macro_export]
 macro_rules! pin {
     ($($check:ident $(::<$of:ty>)? ($subject:expr)),+ $(,)?) => {
@@ -40,6 +40,16 @@ pub fn raw<K: Key>(table: Table<K, Raw>) {
 /// Checks a message, or a value that lies within raw bytes.
 pub fn format<T: DeserializeOwned>(name: &str) {
     check(&format!("{name}.txt"), &layout::of::<T>());
+}
+
+/// Checks a type that reads a release's bytes. Its file is in `tests/golden/frozen`, and is never recorded again.
+pub fn frozen<T: DeserializeOwned>(name: &str) {
+    let released = fs::read_to_string(path(&format!("../frozen/{name}.txt"))).unwrap_or_default();
+    assert_eq!(
+        layout::of::<T>(),
+        released,
+        "a frozen type has changed; change only its conversion"
+    );
 }
 
 fn check_table<K: Key, V>(table: Table<K, V>, value: &str) {

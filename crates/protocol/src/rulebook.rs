@@ -21,7 +21,7 @@ use tidewater_algebra::{
     Pattern,
     ring::{Draws, Extent, Item, Kernels, Modulus},
 };
-use tidewater_base::{Digest, Identity, Manifest, Party, PartySet, Release, Version};
+use tidewater_base::{Digest, Identity, Manifest, Party, PartySet, Release, Roster, Version};
 use tidewater_sharing::{
     blob::Encoded,
     dealing::{self, Key, Shape},
@@ -36,8 +36,9 @@ const FIRST_VERSION: Version = Version([0, 5, 0]);
 const CLIENTS_FROM: u32 = 5;
 /// The later release that this process passes for, if any.
 static POSE: OnceLock<u32> = OnceLock::new();
-/// A lasting state as release 5 encodes it.
-const OLD_STATE: &[u8] = include_bytes!("../golden/lasting-5.bin");
+/// Lasting states as release 5 encodes them. The second is that of real nodes, with series and a kept night.
+const OLD_STATES: [&[u8]; 2] =
+    [include_bytes!("../golden/lasting-5.bin"), include_bytes!("../golden/lasting-5-series.bin")];
 /// The golden ledgers. A rule that decides otherwise fails their test until they are recorded again.
 const RECORDED: [&[u8]; 3] = [
     include_bytes!("../golden/votes.bin"),
@@ -97,14 +98,15 @@ fn rehearse_twice(rehearse: impl Fn() -> Digest + Sync) -> Result<Release, Fault
 
 /// The digest of the rules, of the sizes in `limits`, of a test dealing with each prime, and of a test proof.
 pub fn rulebook(limits: &Limits) -> Digest {
-    digest(limits, RECORDED, OLD_STATE)
+    digest(limits, RECORDED, OLD_STATES)
 }
 
-fn digest(limits: &Limits, recorded: [&[u8]; 3], old_state: &[u8]) -> Digest {
+fn digest(limits: &Limits, recorded: [&[u8]; 3], old_states: [&[u8]; 2]) -> Digest {
     let members = Identity::for_tests(4, 0);
     let rehearse = |modulus| [test_dealing(&members, modulus), test_lot(&members, modulus)];
     let rehearsals = [Modulus::ring(5), Modulus::F61].map(rehearse);
-    let log = (tidewater_log::VERSION, tidewater_log::Config::default(), first_state(old_state));
+    let log =
+        (tidewater_log::VERSION, tidewater_log::Config::default(), old_states.map(first_state));
     Digest::of(
         "tidewater 1 rulebook",
         &(recorded, limits.rules(), log, rehearsals, rehearse_book()),
@@ -114,9 +116,18 @@ fn digest(limits: &Limits, recorded: [&[u8]; 3], old_state: &[u8]) -> Digest {
 /// The digest of what a new log starts from, given an encoded state. Builds that convert an earlier
 /// release's state differently would order the same votes into different ledgers, so they must get no link.
 fn first_state(old: &[u8]) -> Option<Digest> {
-    let roster = &Identity::for_tests(4, 0)[0].roster;
-    let first = Ledger::starting_from(roster, Lasting::decode(old)?);
-    Some(Lasting::digest_of(&first.lasting_so_far().encode()))
+    Some(Lasting::digest_of(&first_ledger(old)?.lasting_so_far().encode()))
+}
+
+/// The ledger that the first four banks of an encoded state would start from.
+fn first_ledger(old: &[u8]) -> Option<Ledger> {
+    let (old, mut cards) =
+        (Lasting::decode(old)?, Identity::for_tests(4, 0)[0].roster.cards().to_vec());
+    cards
+        .iter_mut()
+        .zip(old.decisions.rows())
+        .for_each(|(card, (bank, _))| card.name = bank.into());
+    Some(Ledger::starting_from(&Roster::new("rehearsal", None, cards).ok()?, old))
 }
 
 /// Deals, checks, extracts and disperses fixed secrets.

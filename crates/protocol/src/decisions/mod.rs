@@ -16,6 +16,7 @@ mod nights;
 mod outbox;
 mod own;
 mod refusals;
+pub(crate) mod released;
 mod rules;
 mod state;
 #[cfg(test)]

@@ -94,16 +94,16 @@ pub struct Decision {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Row {
     /// Each with the count of `taken` at which it came.
-    entries: BTreeMap<Subject, (Decision, u64)>,
-    taken: u64,
-    has_imported: bool,
+    pub(super) entries: BTreeMap<Subject, (Decision, u64)>,
+    pub(super) taken: u64,
+    pub(super) has_imported: bool,
     /// What it said before its import, of the banks that have yet to make theirs.
     pub(super) extent: Option<Extent>,
 }
 
 /// Every bank's decisions, by the bank's name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Decisions(BTreeMap<String, Arc<Row>>);
+pub struct Decisions(pub(super) BTreeMap<String, Arc<Row>>);
 
 impl Subject {
     /// The session that it is about, if any.

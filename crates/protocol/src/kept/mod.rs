@@ -27,6 +27,7 @@
 
 mod keeper;
 mod reading;
+pub(crate) mod released;
 mod rules;
 pub(crate) mod state;
 pub mod store;

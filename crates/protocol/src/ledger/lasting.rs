@@ -4,12 +4,12 @@
 //! ledger starts from it. It never names a [`Party`](tidewater_base::Party), which is only a position
 //! in one roster. Shares, lots and convictions are bound to the epoch's keys, and stay behind.
 
-use super::Ledger;
+use super::{Ledger, released};
 use crate::{
     archive::Place,
     decisions::Decisions,
     kept::Kept,
-    series::state::Series,
+    series::{self, state::Series},
     session::{EarlierNames, Names},
 };
 use bytes::Bytes;
@@ -20,9 +20,9 @@ use std::{
 };
 use tidewater_base::{Digest, Roster, codec};
 
-/// The version of the encoding. A later release reads this one's, so any change of a type within
-/// needs a higher version, and a reader for the old one.
-const FORMAT: u32 = 1;
+/// The version of the encoding. A later release reads this one's. So once this one is out, any change
+/// of a type within needs a higher version, and a reader for the old one.
+const FORMAT: u32 = 2;
 
 /// All that one epoch's ledger leaves to the next.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -50,15 +50,34 @@ impl Lasting {
         codec::encode(&(FORMAT, self)).into()
     }
 
-    /// Reads those, unless they are in an unknown format.
+    /// Reads those, or an earlier release's, unless they are in an unknown format.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (format, rest) = codec::decode_prefix::<u32>(bytes)?;
-        (format == FORMAT).then(|| codec::decode(rest))?
+        match format {
+            FORMAT => codec::decode(rest),
+            released::FORMAT => codec::decode::<released::Lasting>(rest).map(Into::into),
+            _ => None,
+        }
     }
 
     /// The digest of an encoded state.
     pub fn digest_of(encoded: &[u8]) -> Digest {
         Digest::of_bytes(Self::DOMAIN, encoded)
+    }
+}
+
+impl From<released::Lasting> for Lasting {
+    fn from(old: released::Lasting) -> Self {
+        let place = |released::Place { roster, sequence }| Place { roster, sequence };
+        let series = |(prefix, it): (_, series::released::Series)| (prefix, Arc::new(it.into()));
+        Self {
+            names: EarlierNames { plain: old.names.plain, hashed: old.names.hashed },
+            decisions: old.decisions.into(),
+            seats_roots: old.seats_roots,
+            annexes: old.annexes.into_iter().map(place).collect(),
+            kept: old.kept.into(),
+            series: old.series.into_iter().map(series).collect(),
+        }
     }
 }
 

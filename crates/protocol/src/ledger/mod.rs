@@ -8,6 +8,7 @@ mod invariants;
 mod lasting;
 mod ration;
 mod record;
+mod released;
 mod rules;
 mod state;
 #[cfg(test)]

@@ -1,12 +1,14 @@
 mod logic;
 
 use super::*;
+use crate::decisions::Subject;
 use std::{
     fs,
     io::Write,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU32, Ordering},
 };
+use tidewater_base::Revision;
 
 const RELEASES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/golden/releases.txt");
 
@@ -43,7 +45,7 @@ fn it_follows_the_sizes_and_the_recorded_decisions_and_not_the_tuning() {
     for file in 0..RECORDED.len() {
         let mut recorded = RECORDED;
         recorded[file] = &recorded[file][1..];
-        assert_ne!(digest(&Limits::default(), recorded, OLD_STATE), usual);
+        assert_ne!(digest(&Limits::default(), recorded, OLD_STATES), usual);
     }
 }
 
@@ -74,42 +76,45 @@ fn every_number_that_a_rule_reads_is_in_the_rulebook() {
     assert_eq!(skipped.collect::<Vec<_>>(), ["    pub tuning: Tuning,"]);
 }
 
+fn first_states() -> String {
+    let line = |old| format!("{}\n", first_state(old).expect("every later release reads it"));
+    OLD_STATES.map(line).concat()
+}
+
 #[test]
 fn a_new_log_starts_from_the_golden_conversion_of_an_old_state() {
-    let digest = first_state(OLD_STATE).expect("every later release reads it").to_string();
-    assert_eq!(digest, include_str!("../../golden/first-state.txt").trim());
-    let old = Lasting::decode(OLD_STATE).unwrap();
+    assert_eq!(first_states(), include_str!("../../golden/first-state.txt"));
+    let old = Lasting::decode(OLD_STATES[0]).unwrap();
     assert_eq!(old.names.usage("cancelled"), Some(crate::Usage::Cancelled));
     assert_eq!(old.decisions.of("bank-001").iter().count(), 4);
     let lossy = Lasting { seats_roots: Default::default(), ..old };
     let limits = Limits::default();
-    assert_ne!(super::digest(&limits, RECORDED, &lossy.encode()), rulebook(&limits));
+    assert_ne!(digest(&limits, RECORDED, [&lossy.encode(), OLD_STATES[1]]), rulebook(&limits));
+}
+
+/// `run_a_series` in `tests/golden/folders/record.py` tells its story.
+#[test]
+fn the_series_and_the_kept_night_of_an_old_state_are_in_the_first_ledger() {
+    let first = first_ledger(OLD_STATES[1]).unwrap();
+    let nightly = &first.series["nightly"];
+    let kept = &first.kept.nights[0];
+    assert!(kept.base.is_some() && kept.until.is_some() && !kept.is_forgotten);
+    assert_eq!(kept.counted, [true; 4]);
+    assert!(kept.reads.iter().any(|(name, _)| name == "query"));
+    assert!(first.keepers.contains_key(&kept.name) && nightly.night(&kept.name).is_some());
+    let revisions = [nightly.reviewed.as_ref(), nightly.newest()].map(|it| it.unwrap().revision);
+    assert_eq!(revisions, [Revision::FIRST, Revision::SECOND]);
+    assert_eq!(nightly.newest().unwrap().holidays.len(), 1);
+    assert!(first.series.contains_key("rolling"));
+    let has_ended =
+        |token: &str| first.decisions.get("alder", &Subject::Token(token.into())).unwrap().ended;
+    assert!(has_ended("revoked") && !has_ended("ledger"));
 }
 
 #[test]
-#[ignore = "it writes golden files, of which the state is final once release 5 is out"]
-fn record_the_lasting_state() {
-    use crate::decisions::{Decision, Subject, Value};
-    let mut bench = crate::bench::Bench::open(0);
-    bench.approve("cancelled", 0..5);
-    bench.cancel("cancelled", 0..5);
-    let start = |value| Decision::start(tidewater_base::Revision::SECOND, value);
-    for (subject, decision) in [
-        (Subject::Order("night".into()), start(Value::Digest(Digest([1; 32])))),
-        (Subject::Token("job".into()), Decision::end(tidewater_base::Revision::FIRST)),
-        (Subject::Staging, start(Value::Release(Manifest { release: 6, ..Manifest::default() }))),
-    ] {
-        bench.commit([1, 6].map(|bank| (bank, Vote::decide(subject.clone(), decision))));
-    }
-    let mut order = crate::series::Order { tables: Some(Digest([3; 32])), ..Default::default() };
-    order.terms.publisher = Some(crate::series::Signer::member("bank-002"));
-    bench.decide(2..7, Subject::Order("daily".into()), start(Value::Order(order)));
-    bench.ledger.seats_roots.insert("cancelled".into(), Digest([2; 32]));
-    bench.ledger.annexes.insert(crate::archive::Place { roster: Digest([2; 32]), sequence: 3 });
-    let (state, golden) = (bench.ledger.lasting_so_far().encode(), Path::new(RELEASES));
-    fs::write(golden.with_file_name("lasting-5.bin"), &state).unwrap();
-    let digest = first_state(&state).unwrap();
-    fs::write(golden.with_file_name("first-state.txt"), format!("{digest}\n")).unwrap();
+#[ignore = "it writes a golden file"]
+fn record_the_first_states() {
+    fs::write(Path::new(RELEASES).with_file_name("first-state.txt"), first_states()).unwrap();
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod check;
 mod day;
 mod documents;
 mod publishing;
+pub(crate) mod released;
 mod rules;
 pub(crate) mod state;
 mod task;

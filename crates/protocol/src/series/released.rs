@@ -1,0 +1,156 @@
+//! A series in the lasting state of release 5. These types never change, and their conversions may.
+
+use super::{Day, state as today};
+use serde::Deserialize;
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::{Digest, PublicKey, Revision, Signature};
+
+#[derive(Deserialize)]
+pub(crate) struct Series {
+    terms: TermsId,
+    publications: Vec<Listed>,
+    equivocation: Option<[Signed; 2]>,
+    reviewed: Option<Publication>,
+    has_review: bool,
+    spent: BTreeMap<String, Revision>,
+    version: Option<Version>,
+    former: Option<Publication>,
+    granted: Vec<u16>,
+    checks: BTreeMap<String, (Digest, Digest)>,
+    nights: Vec<Fixed>,
+    last: Option<LastNight>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Order {
+    document: Digest,
+    terms: TermsId,
+    tables: Option<Digest>,
+}
+
+#[derive(Deserialize)]
+struct TermsId {
+    digest: Digest,
+    publisher: Option<Signer>,
+}
+
+#[derive(Deserialize)]
+enum Signer {
+    Key(PublicKey),
+    Member(Digest),
+}
+
+#[derive(Deserialize)]
+struct Publication {
+    revision: Revision,
+    tables: Digest,
+    holidays: Vec<u16>,
+}
+
+#[derive(Deserialize)]
+struct Listed {
+    publication: Publication,
+    signature: Option<(Digest, Signature)>,
+    carriers: BTreeSet<String>,
+    reviewers: BTreeSet<String>,
+}
+
+#[derive(Deserialize)]
+struct Signed {
+    publication: Publication,
+    roster: Digest,
+    signature: Signature,
+}
+
+#[derive(Deserialize)]
+struct Version {
+    publication: Publication,
+    reviewed: Publication,
+}
+
+#[derive(Deserialize)]
+struct Fixed {
+    name: String,
+    revision: Revision,
+    tables: [Digest; 2],
+    age: u32,
+    outdated: bool,
+}
+
+#[derive(Deserialize)]
+struct LastNight {
+    name: String,
+    publication: (Revision, Digest),
+    nights: u32,
+}
+
+impl From<Series> for today::Series {
+    fn from(old: Series) -> Self {
+        Self {
+            terms: old.terms.into(),
+            publications: old.publications.into_iter().map(Into::into).collect(),
+            equivocation: old.equivocation.map(|both| both.map(Into::into)),
+            reviewed: old.reviewed.map(Into::into),
+            has_review: old.has_review,
+            spent: old.spent,
+            version: old.version.map(Into::into),
+            former: old.former.map(Into::into),
+            granted: old.granted.into_iter().map(Day).collect(),
+            checks: old.checks,
+            nights: old.nights.into_iter().map(Into::into).collect(),
+            last: old.last.map(Into::into),
+        }
+    }
+}
+
+impl From<Order> for today::Order {
+    fn from(old: Order) -> Self {
+        Self { document: old.document, terms: old.terms.into(), tables: old.tables }
+    }
+}
+
+impl From<TermsId> for today::TermsId {
+    fn from(old: TermsId) -> Self {
+        let publisher = old.publisher.map(|signer| match signer {
+            Signer::Key(key) => today::Signer::Key(key),
+            Signer::Member(name) => today::Signer::Member(name),
+        });
+        Self { digest: old.digest, publisher }
+    }
+}
+
+impl From<Publication> for today::Publication {
+    fn from(Publication { revision, tables, holidays }: Publication) -> Self {
+        Self { revision, tables, holidays: holidays.into_iter().map(Day).collect() }
+    }
+}
+
+impl From<Listed> for today::Listed {
+    fn from(Listed { publication, signature, carriers, reviewers }: Listed) -> Self {
+        Self { publication: publication.into(), signature, carriers, reviewers }
+    }
+}
+
+impl From<Signed> for today::Signed {
+    fn from(Signed { publication, roster, signature }: Signed) -> Self {
+        Self { publication: publication.into(), roster, signature }
+    }
+}
+
+impl From<Version> for today::Version {
+    fn from(old: Version) -> Self {
+        Self { publication: old.publication.into(), reviewed: old.reviewed.into() }
+    }
+}
+
+impl From<Fixed> for today::Fixed {
+    fn from(Fixed { name, revision, tables, age, outdated }: Fixed) -> Self {
+        Self { name, revision, tables, age, outdated }
+    }
+}
+
+impl From<LastNight> for today::LastNight {
+    fn from(LastNight { name, publication, nights }: LastNight) -> Self {
+        Self { name, publication, nights }
+    }
+}
