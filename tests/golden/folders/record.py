@@ -35,6 +35,7 @@ PROGRAMS = {
     "wrapping": "input x: field\nprivate output own.less[bank]: field = x - sum(x, bank)\n",
     "slow": "input x: field\nlet a = sum(x, bank)\nrepeat 600 {\n    a = a * a\n}\n"
     "output power: field = a\n",
+    "nets": "axis cell\nkept cell_net[cell]: decimal(2)\noutput net[cell]: decimal(2) = cell_net\n",
 }
 FIGURES = {
     "narrow": ["-12.50", "100.25", "7", "999.99"],
@@ -51,15 +52,17 @@ class Consortium:
         self.binary = binary
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
         self.sessions: list[str] = []
+        # What lets a book replace a draft.
+        self.final = ["--key", "final"]
         Path("catalogue.csv").write_text(CATALOGUE)
         for name, source in PROGRAMS.items():
             Path(f"{name}.tw").write_text(source)
 
-    def found(self) -> None:
+    def found(self, *options: str) -> None:
         for index, bank in enumerate(BANKS):
             address = f"127.0.0.1:{FIRST_PORT + index}"
             sockets = ["--address", address, "--listen", address, "--api", "127.0.0.1:0"]
-            self.run(bank, "init", "--name", bank, *sockets)
+            self.run(bank, "init", "--name", bank, *sockets, *options)
             self.set_grace(bank, 2)
         cards = [f"{bank}/card.json" for bank in BANKS]
         self.run("alder", "roster", "new", "--name", "clearing", "--out", "roster-1.json", *cards)
@@ -128,7 +131,7 @@ class Consortium:
             index = BANKS.index(bank)
             clearing = f"cell,amount\nacme/fx,{index + 1}23.45\nzen/fx,-{index}.50\n"
             Path("book.csv").write_text(f"x\n{FIGURES[program][index]}\n" if program else clearing)
-            self.run(bank, "submit", name, "book.csv", "--key", "final")
+            self.run(bank, "submit", name, "book.csv", *self.final)
 
     def finish(self, name: str) -> None:
         self.each(BANKS[:3], "cutoff", name)
@@ -183,6 +186,13 @@ def settled(c: Consortium) -> None:
     c.stop(BANKS[:3])
 
 
+def seal_a_slow_session(c: Consortium) -> None:
+    c.approve("sealed", "slow")
+    c.submit("sealed", "slow")
+    c.each(BANKS[:3], "cutoff", "sealed")
+    c.run("alder", "watch", "sealed", "--until", "evaluating")
+
+
 def midnight(c: Consortium) -> None:
     """One night delivered, one sealed, one open with receipts, and one that only alder approved."""
     c.found()
@@ -191,10 +201,7 @@ def midnight(c: Consortium) -> None:
     c.approve("open", None)
     c.submit("open", None)
     c.approve("lonely", None, ["alder"])
-    c.approve("sealed", "slow")
-    c.submit("sealed", "slow")
-    c.each(BANKS[:3], "cutoff", "sealed")
-    c.run("alder", "watch", "sealed", "--until", "evaluating")
+    seal_a_slow_session(c)
     c.stop(BANKS)
 
 
@@ -372,10 +379,7 @@ def third_abandoning(c: Consortium) -> None:
     """A sealed night that alder alone has voted to abandon."""
     c.found()
     c.start(BANKS)
-    c.approve("sealed", "slow")
-    c.submit("sealed", "slow")
-    c.each(BANKS[:3], "cutoff", "sealed")
-    c.run("alder", "watch", "sealed", "--until", "evaluating")
+    seal_a_slow_session(c)
     c.run("alder", "abandon", "sealed")
     c.stop(BANKS)
 
@@ -439,6 +443,100 @@ def fourth_voting(c: Consortium) -> None:
     third_voting(c, "narrow")
 
 
+def run_a_series(c: Consortium) -> tuple[str, list[str]]:
+    """Two rosters, and a series that has the publisher `sec`, the filer `fund` and the reader
+    `supervisor`. Its first night is kept, and a query and the series `rolling` have read it. A
+    publication awaits reviews. Gives the second night, which is open, and the listeners.
+
+    `nights.json` has each night's cut-off. Tests set their clocks by that."""
+    c.found("--plain")
+    c.final = ["--revision", "2"]
+    via = []
+    for port, bank in enumerate(BANKS, FIRST_PORT + len(BANKS)):
+        with Path(bank, "node.toml").open("a") as settings:
+            settings.write(f'\n[filers]\nlisten = "127.0.0.1:{port}"\n')
+        via += ["--via", f"http://127.0.0.1:{port}"]
+    c.start(BANKS)
+    for name in ["ledger", "revoked"]:
+        c.run("alder", "token", "new", name, "--allow", "read", "--out", f"{name}.token")
+    c.run("alder", "token", "revoke", "revoked")
+    run_a_week(c)
+
+    pin = ["--roster", c.named("roster-2.json")[-1]]
+    layout = ["--layout", shutil.copy(HERE.parents[1] / "processes/layout.txt", ".")]
+    filer = ["filer", "init", "fund", *pin, "--prefix", "nightly-", *layout, "--keep", "7d"]
+    Path("register.csv").write_text(c.run("fund", *filer))
+    key = json.loads(c.run("supervisor", "--json", "reader", "init", "supervisor", *pin))["key"]
+    Path("readers.csv").write_text(f"reader,key,gets\nsupervisor,{key},nets\n")
+    c.run("fund", "filer", "allow", "--readers", "readers.csv")
+    Path("sec.json").write_text(c.run("sec", "publisher", "init", "sec", *pin))
+
+    first = (int(time.time()) // 60 + 2) * 60
+    cutoffs = [first + hours * 3600 for hours in (0, 6, 12)]
+    nights = [time.strftime("nightly-%F-%H%M", time.gmtime(at)) for at in cutoffs]
+    Path("nights.json").write_text(json.dumps(dict(zip(nights, cutoffs, strict=True))))
+    times = ",".join(sorted(time.strftime("%H:%M", time.gmtime(at)) for at in cutoffs))
+    when = ["--cutoff", f"{times} UTC", "--lead-minutes", "420", "--yes"]
+    terms = ["--publisher", "sec.json", "--allow", "limits,filers,holidays", "--currency", "USD"]
+    terms += ["--readers", "readers.csv", "--keep", "7d", "--filer-report", "alerts"]
+    c.each(BANKS, "schedule", "set", "nightly", *when, *layout, *terms)
+
+    def publish(revision: int, catalogue: str) -> None:
+        Path("today.csv").write_text(catalogue)
+        tables = ["--catalogue", "today.csv", "--register", "register.csv"]
+        tables += ["--holidays-file", "holidays.txt", "--revision", str(revision)]
+        done = subprocess.run([c.binary, "-C", "sec", "publish", "nightly", *tables, *via])
+        assert done.returncode == 4, "it needs reviews"
+
+    Path("holidays.txt").write_text(time.strftime("%F\n", time.gmtime(first + 30 * 86_400)))
+    publish(1, CATALOGUE)
+    c.each(BANKS, "schedule", "review", "nightly", "--revision", "1", "--yes")
+    c.each(BANKS, "watch", nights[0], "--until", "open")
+    Path("rolling.tw").write_text(c.run("alder", "program", "example", "rolling"))
+    reading = ["--program", "rolling.tw", "--table", "catalogue.csv", "--read-last", "1"]
+    c.each(BANKS, "schedule", "set", "rolling", *when, *reading, "--of", "nightly")
+    c.submit(nights[0], None)
+    Path("fund.csv").write_text("cell,amount\nacme/fx,77.00\n")
+    c.run("fund", "filer", "submit", "fund.csv", "--session", nights[0], *via)
+    c.sessions += [nights[0], nights[0].replace("nightly", "rolling")]
+    for name in c.sessions[-2:]:
+        c.each(BANKS, "result", name, "--wait")
+    c.run("supervisor", "reader", "fetch", nights[0], "--out", "fetched", "--wait", *via)
+    for name in [nights[1], nights[1].replace("nightly", "rolling")]:
+        c.each(BANKS, "watch", name, "--until", "open")
+    c.sessions.append("query")
+    c.each(BANKS[:3], "approve", "query", "--program", "nets.tw", "--read", nights[0], "--yes")
+    c.each(BANKS, "result", "query", "--wait")
+    publish(2, CATALOGUE + "zen/rates,zen,100.00\n")
+    return nights[1], via
+
+
+def fifth_settled(c: Consortium) -> None:
+    """As `run_a_series`. It also records the lasting state, which a node gives to a binary that it
+    is asked to stage."""
+    with tempfile.TemporaryDirectory() as lib:
+        own, later = (Path(lib, release, "tidewater") for release in "56")
+        for path in (own, later):
+            path.parent.mkdir(0o755)
+        c.binary = str(shutil.copy(c.binary, own))
+        later.write_text(f"#!/bin/sh\ncat >{HERE.parent}/ledger/lasting-5-series.bin\n")
+        later.chmod(0o755)
+        run_a_series(c)
+        assert subprocess.run([c.binary, "-C", "alder", "upgrade", "stage", "6"]).returncode == 6
+        c.stop(BANKS)
+
+
+def fifth_midnight(c: Consortium) -> None:
+    """As `run_a_series`, but all banks and the filer hold receipts for the second night. Another
+    session is sealed."""
+    night, via = run_a_series(c)
+    c.sessions.append(night)
+    c.submit(night, None)
+    c.run("fund", "filer", "submit", "fund.csv", "--session", night, *via)
+    seal_a_slow_session(c)
+    c.stop(BANKS)
+
+
 CASES: dict[str, dict[str, Callable[[Consortium], None]]] = {
     "first": {case.__name__: case for case in [settled, midnight, handover, founding]},
     "second": {
@@ -468,6 +566,7 @@ CASES: dict[str, dict[str, Callable[[Consortium], None]]] = {
         "fourth-restored": fourth_restored,
         "fourth-voting": fourth_voting,
     },
+    "fifth": {"fifth-settled": fifth_settled, "fifth-midnight": fifth_midnight},
 }
 
 
