@@ -1,7 +1,6 @@
 import ctypes
 import fcntl
 import os
-import shutil
 import socket
 import struct
 import tempfile
@@ -10,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from consortium import Consortium
-from releases import LAST_RELEASE, Package
+from releases import BEFORE_STAGING, Package, built
 
 CLONE_NEWNET = 0x4000_0000
 SIOCSIFFLAGS = 0x8914
@@ -46,9 +45,7 @@ def own_network() -> Iterator[None]:
 @pytest.fixture
 def old_release(consortium: Consortium) -> None:
     """The nodes run version 0.3.0 until they are upgraded."""
-    binary = shutil.which(LAST_RELEASE)
-    assert binary, f"{LAST_RELEASE} is not on PATH; `.ci/last-release` builds it, and prints where"
-    consortium.binary = binary
+    consortium.binary = str(built(BEFORE_STAGING))
 
 
 @pytest.fixture

@@ -8,7 +8,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use tidewater_node::{Config, Folder};
+use tidewater_node::{Config, Folder, RELEASE};
 use tidewater_ports::free_address;
 
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -55,9 +55,11 @@ fn run(script: &str, folder: &Path) -> String {
 }
 
 /// Packages this build, and puts the package's binary first on the path. Without `dpkg` that is the
-/// tarball's.
+/// tarball's. A new consortium never runs the package's earlier release, so a script stands in for that.
 const INSTALL: &str = r#"
-"$repository/deploy/package" packages "$(command -v tidewater)"
+printf '#!/bin/sh\n[ "$2" = probe ] && echo %q\n' "{\"release\": $((release - 1))}" >earlier
+chmod 755 earlier
+"$repository/deploy/package" packages "$(command -v tidewater)" earlier
 (cd packages && sha256sum --check SHA256SUMS)
 mkdir unpacked
 tar -xf packages/*.tar.gz -C unpacked --strip-components 1
@@ -70,7 +72,7 @@ if command -v dpkg; then
     cmp installed/usr/lib/systemd/system/tidewater.service unpacked/deploy/tidewater.service
     cmp installed/usr/share/doc/tidewater/docs/deployment.md "$repository/docs/deployment.md"
     cmp installed/usr/bin/tidewater unpacked/tidewater
-    [ "$(ls installed/usr/lib/tidewater)" = 5 ]
+    [ "$(ls -v installed/usr/lib/tidewater | xargs)" = "$((release - 1)) $release" ]
     PATH=$PWD/installed/usr/bin:$PATH
 fi
 "#;
@@ -78,7 +80,7 @@ fi
 #[test]
 fn the_guide_founds_runs_three_nights_and_changes_the_roster() {
     let root = tempfile::tempdir().unwrap();
-    let repository = format!("repository='{}'", env!("CARGO_MANIFEST_DIR"));
+    let repository = format!("repository='{}' release={RELEASE}", env!("CARGO_MANIFEST_DIR"));
     let transcript = run(
         &[&repository, INSTALL, &script(include_str!("../docs/deployment.md"))].concat(),
         root.path(),
@@ -116,7 +118,7 @@ fn the_page_on_staging_rehearses_a_whole_switch() {
     let root = tempfile::tempdir().unwrap();
     let page = script(include_str!("../docs/staging.md"));
     let transcript = run(&format!("export TMPDIR=$PWD\n{page}"), root.path());
-    for line in ["is staged at 3 of 4 members", "needs release 6", "Release 6 is in service."] {
+    for line in ["is staged at 3 of 4 members", "needs release 7", "Release 7 is in service."] {
         assert!(transcript.contains(line), "{line}\n{transcript}");
     }
     assert_eq!(transcript.lines().filter(|line| *line == "Stopped.").count(), 4);

@@ -201,7 +201,7 @@ fn kill_ever_later(desk: &mut Desk, is_done: impl Fn() -> bool, check: impl Fn()
         let folders = [
             "",
             "archive",
-            "archive/release-5",
+            &format!("archive/release-{}", tidewater_node::RELEASE),
             "archive/release-4",
             "archive/release-3",
             "archive/tables",

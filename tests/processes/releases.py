@@ -1,5 +1,6 @@
-"""Installed releases. The bank's binary is release 5, and the lab's passes for each later one."""
+"""Installed releases. The bank's binary is this one, and the lab's passes for each later one."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -9,7 +10,9 @@ from pathlib import Path
 
 from consortium import BANKS, PATIENCE, Consortium, Done, Node, each, soon, utc
 
-LAST_RELEASE = "tidewater-0.3.0"
+LAST_RELEASE, LAST_OUTSIDER = "tidewater-0.4.0", "tidewater-outsider-0.4.0"
+BEFORE_STAGING = "tidewater-0.3.0"
+"""The last release that ends on a flag day."""
 SEVEN = [*BANKS, "elm", "fir", "ginkgo"]
 LAST_END = 25 * 60
 """A test run ends this long after its approved time at the latest."""
@@ -18,8 +21,21 @@ LAPSE = 30 * 60
 
 def built(name: str) -> Path:
     path = shutil.which(name)
-    assert path, f"{name} is not on PATH"
+    assert path, f"{name} is not on PATH; `.ci/last-release` builds the released binaries"
     return Path(path)
+
+
+def number(binary: str) -> int:
+    """The release that a binary says it is."""
+    return int(json.loads(subprocess.check_output([built(binary), "upgrade", "probe"]))["release"])
+
+
+OWN = number("tidewater")
+NEXT, LATER = OWN + 1, OWN + 2
+
+
+def version(release: int) -> str:
+    return f"0.{release - 1}.0"
 
 
 class Package:
@@ -32,7 +48,7 @@ class Package:
         self.calls.touch()
         self.link = root / "bin" / "tidewater"
         self.link.parent.mkdir()
-        self.link.symlink_to(self.place("lib/5", self.bank))
+        self.link.symlink_to(self.place(f"lib/{OWN}", self.bank))
 
     def place(self, folder: str, source: Path) -> Path:
         path = self.root / folder / "tidewater"
@@ -64,21 +80,21 @@ class Package:
         return [int(words[0]) for words in lines if {command, str(node.folder)} <= set(words)]
 
 
-def stage(nodes: Sequence[Node], release: int = 6) -> None:
+def stage(nodes: Sequence[Node], release: int = NEXT) -> None:
     each(lambda node: node.ok("upgrade", "stage", release), nodes)
 
 
-def approve(nodes: Sequence[Node], *options: object, release: int = 6, ago: float = 0) -> None:
+def approve(nodes: Sequence[Node], *options: object, release: int = NEXT, ago: float = 0) -> None:
     at = utc("%FT%TZ", time.time() - ago)
     each(lambda node: node.ok("upgrade", "approve", release, "--at", at, *options), nodes)
 
 
-def wait(nodes: Sequence[Node], release: int = 6) -> None:
+def wait(nodes: Sequence[Node], release: int = NEXT) -> None:
     each(lambda node: node.ok("upgrade", "wait", release), nodes)
 
 
 def refusals(nodes: Sequence[Node]) -> list[Done]:
-    ended = each(lambda node: node.run("upgrade", "wait", 6), nodes)
+    ended = each(lambda node: node.run("upgrade", "wait", NEXT), nodes)
     assert [done.returncode for done in ended] == [4] * len(nodes), ended
     return ended
 

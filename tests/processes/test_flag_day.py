@@ -11,7 +11,18 @@ from typing import Any
 
 import pytest
 from consortium import PATIENCE, Consortium, Node, each, soon, start, switch
-from releases import SEVEN, Package, approve, is_outdated, release_of, stage, verify_chain, wait
+from releases import (
+    NEXT,
+    OWN,
+    SEVEN,
+    Package,
+    approve,
+    is_outdated,
+    release_of,
+    stage,
+    verify_chain,
+    wait,
+)
 
 INVALID, REFUSED, TIMEOUT = 2, 4, 5
 
@@ -56,7 +67,7 @@ def saved_figures(node: Node, session: str) -> object:
 def test_seven_banks_upgrade_together_after_one_has_tried_alone(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found(SEVEN)
     consortium.night("monday", nodes)
-    assert alder.run("upgrade", "stage", 5).returncode == INVALID
+    assert alder.run("upgrade", "stage", OWN).returncode == INVALID
     restart(alder, "tidewater")
     alder.ok("result", "monday")
     restart(alder, consortium.binary)
@@ -70,10 +81,10 @@ def test_seven_banks_upgrade_together_after_one_has_tried_alone(consortium: Cons
     consortium.night("wednesday", nodes)
     verify_chain(consortium, alder, ["monday", "tuesday", "wednesday"])
     alder.ok("receipt", "tuesday")
-    assert [release_of(node) for node in nodes] == [5] * 7
+    assert [release_of(node) for node in nodes] == [OWN] * 7
     alder.kill()
     alder.binary = consortium.binary
-    assert "written by release 5" in alder.run("node").stderr
+    assert f"written by release {OWN}" in alder.run("node").stderr
 
 
 @pytest.mark.usefixtures("old_release")
@@ -109,7 +120,7 @@ def test_a_leaver_that_missed_two_rosters_and_an_upgrade_gets_its_results(
     switch(consortium.propose(stayers[0], "--remove", "elm"), stayers, stayers)
     without = stayers[0].json("status")["roster"]
     if package:
-        package.install(6)
+        package.install(NEXT)
         stage(stayers)
         approve(stayers)
         wait(stayers)
@@ -119,7 +130,7 @@ def test_a_leaver_that_missed_two_rosters_and_an_upgrade_gets_its_results(
 
     restart(leaver, "tidewater")
     if package:
-        assert soon(lambda: "needs release 6" in leaver.ok("status"), PATIENCE)
+        assert soon(lambda: f"needs release {NEXT}" in leaver.ok("status"), PATIENCE)
         stage([leaver])
     troubles: list[Callable[[], None]] = [leaver.kill, leaver.lose_disk, leaver.kill]
     for trouble in troubles:
@@ -302,12 +313,12 @@ def test_a_bank_upgrades_after_the_others_have_gone_on_to_the_next_release(
     upgrade(others)
     for _ in range(rotations):
         consortium.rotate(others[1], others)
-    package.install(6)
+    package.install(NEXT)
     stage(others)
     approve(others, "--need", 3)
     wait(others)
 
-    restart(late, str(package.root / "lib" / "5" / "tidewater"))
+    restart(late, str(package.root / f"lib/{OWN}/tidewater"))
     assert is_outdated(late)
     stage([late])
     wait([late])

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from consortium import PATIENCE, Consortium, Node, each, named, order, soon, start, switch, utc
-from releases import Package, approve, stage, wait
+from releases import NEXT, Package, approve, stage, wait
 from test_readers import admit, fetch, listen
 
 import tidewater
@@ -438,10 +438,10 @@ def test_python_reads_a_night_after_an_upgrade_and_a_new_key(
         command = [*order(prefix, time.time() + 40_000), *job]
         for node in nodes:
             node.ok(*command)
-    package.install(6)
-    stage(nodes, 6)
-    approve(nodes, release=6)
-    wait(nodes, 6)
+    package.install(NEXT)
+    stage(nodes, NEXT)
+    approve(nodes, release=NEXT)
+    wait(nodes, NEXT)
     each(Node.ready, nodes)
     consortium.rotate(nodes[1], nodes)
     await_kept(nodes, ["m"])

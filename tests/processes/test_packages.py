@@ -10,7 +10,7 @@ from http.client import HTTPSConnection
 from pathlib import Path
 
 from consortium import BANKS, PATIENCE, Consortium, Done, named, soon, start
-from releases import Package
+from releases import LAST_RELEASE, OWN, Package, built
 
 DEPLOY = Path(__file__).parent.parent.parent / "deploy"
 
@@ -71,7 +71,7 @@ def test_the_image_starts_as_the_stateful_set_runs_it(
     root, context = consortium.root / "image", consortium.root / "context"
     consortium.root.chmod(0o755)
     root.mkdir()
-    pack(context, package.place("next/6", package.lab), package.bank)
+    pack(context, package.bank, built(LAST_RELEASE))
 
     # Follows the Dockerfile, with each of its paths under `root`.
     image: dict[str, str] = {}
@@ -103,7 +103,7 @@ def test_the_image_starts_as_the_stateful_set_runs_it(
     first = card.read_text()
     assert "already has" in run(*json.loads(init)).stdout and card.read_text() == first
     # The consortium that it joins runs the image's earlier release.
-    assert Path(folder, "release").read_text() == "6\n"
+    assert Path(folder, "release").read_text() == f"{OWN}\n"
 
     alder = consortium.adopt("alder")
     for is_stopped in [True, False]:
@@ -125,7 +125,7 @@ def test_the_image_starts_as_the_stateful_set_runs_it(
     run("join", *named(others[0], roster))
     start(others)
     run("status", "--wait", "--timeout", PATIENCE)
-    assert Path(folder, "release").read_text() == "5\n"
+    assert Path(folder, "release").read_text() == f"{OWN - 1}\n"
     run(*json.loads(init))
     trust = ssl.create_default_context(cafile=Path(folder, "api.crt"))
     for path in re.findall(r"httpGet: \{path: (\S+), port: api, scheme: HTTPS\}", pod):

@@ -14,7 +14,7 @@ from pathlib import Path
 from threading import Thread
 
 from consortium import PATIENCE, Consortium, Node, each, start
-from releases import Package, approve, release_of, stage, wait
+from releases import LATER, NEXT, Package, approve, release_of, stage, wait
 
 INVALID, UNAVAILABLE, REFUSED, TIMEOUT, UNSOUND = 2, 3, 4, 5, 6
 PAGE = Path(__file__).parents[2] / "docs" / "readers.md"
@@ -235,12 +235,12 @@ def test_an_old_part_is_read_after_an_upgrade_and_a_change_of_roster(
     (reader,), readers = admit(consortium, dogwood, supervisor="nets")
     dogwood.kill()
     consortium.night("monday", ready, [*consortium.clearing, *readers])
-    for release in [6, 7]:
+    for release in [NEXT, LATER]:
         package.install(release)
         stage(ready, release)
         approve(ready, "--need", 3, release=release)
         wait(ready, release)
-        if release == 6:
+        if release == NEXT:
             dogwood.start()
             stage([dogwood])
             wait([dogwood])
@@ -249,7 +249,7 @@ def test_an_old_part_is_read_after_an_upgrade_and_a_change_of_roster(
 
     reader.ok(*fetch(consortium, "monday", via), "--wait")
     assert (consortium.root / "out/nets.csv").read_text() == nets("900.00")
-    assert release_of(reader) == 7
+    assert release_of(reader) == LATER
     reader.ok("verify", consortium.root / "out")
     via = listen(consortium, newcomer)
     assert "before it joined" in reader.run(*fetch(consortium, "monday", via)).stderr

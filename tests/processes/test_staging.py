@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import subprocess
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -29,16 +28,20 @@ from releases import (
     LAPSE,
     LAST_END,
     LAST_RELEASE,
+    LATER,
+    NEXT,
+    OWN,
     SEVEN,
     Package,
     approve,
-    built,
     is_outdated,
     logs,
+    number,
     refusals,
     release_of,
     stage,
     verify_chain,
+    version,
     wait,
 )
 
@@ -80,18 +83,18 @@ def test_seven_banks_stage_in_their_own_time_and_miss_no_night(
         assert (result / "contributors.csv").read_text().count(",counted") == len(banks)
         assert "fund-0,counted" in (result / "filers.csv").read_text()
 
-    assert alder.run("upgrade", "stage", 6).returncode == INVALID
-    package.install(6)
+    assert alder.run("upgrade", "stage", NEXT).returncode == INVALID
+    package.install(NEXT)
     for bank in ready:
         stage([bank])
         if bank is ready[2]:
             night(names[0], nodes)
     staged = (
-        "Release 5 is in service. Release 6 (0.5.0) is staged at 6 of 7 members, "
-        "and 7 must pass its test run."
+        f"Release {OWN} is in service. Release {NEXT} ({version(NEXT)}) is staged at 6 of 7 "
+        "members, and 7 must pass its test run."
     )
     assert ready[5].ok("upgrade", "status").startswith(f"{staged}\nNot staged: ginkgo\n")
-    approval = ["upgrade", "approve", 6, "--at", utc("%FT%TZ", cutoffs[1] + 5), "--need", 6]
+    approval = ["upgrade", "approve", NEXT, "--at", utc("%FT%TZ", cutoffs[1] + 5), "--need", 6]
     assert (alder.run(*approval).returncode, ginkgo.run(*approval).returncode) == (INVALID, REFUSED)
     each(lambda node: node.ok(*approval, "--force"), ready[:5])
     night(names[1], nodes)
@@ -99,11 +102,11 @@ def test_seven_banks_stage_in_their_own_time_and_miss_no_night(
     # These jobs start under the old release, and wait through the test run and the switch.
     night(names[2], ready)
     wait(ready)
-    assert [release_of(node) for node in [*nodes, fund]] == [6] * 6 + [5, 5]
+    assert [release_of(node) for node in [*nodes, fund]] == [NEXT] * 6 + [OWN, OWN]
     assert all(node.process and node.process.poll() is None for node in nodes)
     assert 'series=["night"]' in alder.log.read_text()
-    assert is_outdated(ginkgo) and "needs release 6" in ginkgo.ok("status")
-    assert "needs release 6" in refusals([ginkgo])[0].stderr
+    assert is_outdated(ginkgo) and f"needs release {NEXT}" in ginkgo.ok("status")
+    assert f"needs release {NEXT}" in refusals([ginkgo])[0].stderr
     ginkgo.ok("result", names[1])
 
     stage([ginkgo])
@@ -111,11 +114,11 @@ def test_seven_banks_stage_in_their_own_time_and_miss_no_night(
     night(names[3], nodes)
     for node in [alder, ginkgo]:
         verify_chain(consortium, node, names)
-        assert not (node.folder / "data/archive/release-5").exists()
+        assert not (node.folder / f"data/archive/release-{OWN}").exists()
     # Now there is no way back.
     ginkgo.kill()
-    (ginkgo.folder / "release").write_text("5\n")
-    assert "written by release 6" in ginkgo.run("node").stderr
+    (ginkgo.folder / "release").write_text(f"{OWN}\n")
+    assert f"written by release {NEXT}" in ginkgo.run("node").stderr
     rosters = [result["roster"] for result in alder.json("results")]
     assert rosters[0] == rosters[1] != rosters[2] == rosters[3]
 
@@ -136,7 +139,7 @@ def test_the_next_night_runs_under_the_old_release_if_the_new_one_fails(
     alder, *_ = nodes = consortium.found()
     # A member makes no run once the ledger knows of two that have failed.
     all_begin = f"until [ $(grep -c test-run {package.calls}) -ge 4 ]; do sleep 0.1; done"
-    package.wrap(6, test_run=f"{all_begin}; {test_run}")
+    package.wrap(NEXT, test_run=f"{all_begin}; {test_run}")
     stage(nodes)
     approve(nodes, ago=LAST_END - 25)
     consortium.open("next", nodes)
@@ -144,11 +147,11 @@ def test_the_next_night_runs_under_the_old_release_if_the_new_one_fails(
     consortium.file("next", nodes)
     consortium.finish("next", nodes)
     for node in nodes:
-        assert release_of(node) == 5 and len(package.calls_for(node, "test-run")) == 1
+        assert release_of(node) == OWN and len(package.calls_for(node, "test-run")) == 1
         assert not (node.folder / "data/test-run").exists()
 
     # A bug-fix build needs no new staging.
-    package.install(6)
+    package.install(NEXT)
     approve(nodes, "--revision", 2)
     wait(nodes)
     alder.ok("result", "next")
@@ -158,13 +161,13 @@ def test_a_mere_test_changes_nothing_and_a_late_night_keeps_its_receipt(
     consortium: Consortium, package: Package, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     alder, *others = nodes = consortium.found()
-    package.install(6)
+    package.install(NEXT)
     stage(nodes)
     consortium.open("late", nodes)
     consortium.file("late", [alder])
     approve(nodes, "--test-only")
     wait(nodes)
-    assert "has passed" in alder.ok("upgrade", "status") and release_of(alder) == 5
+    assert "has passed" in alder.ok("upgrade", "status") and release_of(alder) == OWN
 
     approve(nodes, "--revision", 2)
     assert soon(
@@ -177,19 +180,19 @@ def test_a_mere_test_changes_nothing_and_a_late_night_keeps_its_receipt(
     consortium.finish("late", nodes)
     alder.ok("result", "late", "--out", tmp_path / "late")
     assert "alder,counted" in (tmp_path / "late/contributors.csv").read_text()
-    assert release_of(alder) == 5
+    assert release_of(alder) == OWN
 
 
 def test_an_approval_a_month_ahead_holds_no_query_back(
     consortium: Consortium, package: Package
 ) -> None:
     alder, *_ = nodes = consortium.found()
-    package.install(6)
+    package.install(NEXT)
     stage(nodes)
     approve(nodes, ago=-30 * 86_400)
     consortium.night("query", nodes)
     assert "by 4 members, where a quorum is 3." in alder.ok("upgrade", "status")
-    assert alder.run("upgrade", "wait", 6, "--timeout", 1).returncode == 5
+    assert alder.run("upgrade", "wait", NEXT, "--timeout", 1).returncode == 5
     each(lambda node: node.ok("upgrade", "withdraw"), nodes)
     refusals(nodes)
 
@@ -207,7 +210,7 @@ def test_a_test_run_finds_one_job_although_the_orders_differ(
     consortium: Consortium, package: Package
 ) -> None:
     nodes = consortium.found()
-    package.install(6)
+    package.install(NEXT)
     for limit, node in enumerate(nodes[:3]):
         catalogue = consortium.write(f"{limit}.csv", f"cell,group,limit\nacme/fx,acme,{limit}\n")
         node.ok(
@@ -221,15 +224,15 @@ def test_a_test_run_finds_one_job_although_the_orders_differ(
 
 def test_no_node_runs_a_binary_on_its_peers_word(consortium: Consortium, package: Package) -> None:
     *ready, dogwood = consortium.found()
-    script = package.wrap(6)
+    script = package.wrap(NEXT)
     weak = ["--token-file", dogwood.folder / "token"]
-    assert dogwood.answer(*weak, "upgrade", "stage", 6).returncode == REFUSED
-    assert dogwood.run("upgrade", "stage", 4).returncode == INVALID
+    assert dogwood.answer(*weak, "upgrade", "stage", NEXT).returncode == REFUSED
+    assert dogwood.run("upgrade", "stage", OWN - 1).returncode == INVALID
     stage([*ready, dogwood])
     script.chmod(0o757)
     assert soon(lambda: "staged at" not in dogwood.ok("upgrade", "status"), PATIENCE)
     assert "writable by nobody else" in dogwood.ok("upgrade", "status")
-    assert dogwood.run("upgrade", "stage", 6).returncode == UNSOUND
+    assert dogwood.run("upgrade", "stage", NEXT).returncode == UNSOUND
     script.chmod(0o755)
 
     stage(ready)
@@ -240,37 +243,37 @@ def test_no_node_runs_a_binary_on_its_peers_word(consortium: Consortium, package
     dogwood.start()
     assert is_outdated(dogwood) and len(package.calls_for(dogwood, "--folder")) == 1
 
-    package.wrap(7)
-    assert dogwood.run("upgrade", "stage", 7).returncode == REFUSED
-    package.wrap(6, probe='$real "$@" | sed "s/\\(rulebook...\\)......../\\100000000/"')
-    refused = dogwood.run("upgrade", "stage", 6)
+    package.wrap(LATER)
+    assert dogwood.run("upgrade", "stage", LATER).returncode == REFUSED
+    package.wrap(NEXT, probe='$real "$@" | sed "s/\\(rulebook...\\)......../\\100000000/"')
+    refused = dogwood.run("upgrade", "stage", NEXT)
     assert refused.returncode == UNSOUND and "another rulebook" in refused.stderr
-    assert release_of(dogwood) == 5 and not package.calls_for(dogwood, "node")
+    assert release_of(dogwood) == OWN and not package.calls_for(dogwood, "node")
 
 
 def test_a_binary_in_the_wrong_folder_stops_with_one_message(
     consortium: Consortium, package: Package
 ) -> None:
     alder, *_ = consortium.found()
-    wrong = package.place("lib/6", package.bank)
-    refused = alder.run("upgrade", "stage", 6)
-    assert refused.returncode == UNSOUND and "is release 5" in refused.stderr
+    wrong = package.place(f"lib/{NEXT}", package.bank)
+    refused = alder.run("upgrade", "stage", NEXT)
+    assert refused.returncode == UNSOUND and f"is release {OWN}" in refused.stderr
     alder.kill()
-    (alder.folder / "release").write_text("6\n")
+    (alder.folder / "release").write_text(f"{NEXT}\n")
     stopped = alder.run("node")
     assert (stopped.returncode, stopped.stderr) == (
         1,
-        f"error: {wrong} is release 5; install release 6 there\n",
+        f"error: {wrong} is release {OWN}; install release {NEXT} there\n",
     )
     wrong.unlink()
     stopped = alder.run("node")
     assert stopped.returncode == 1 and "not installed" in stopped.stderr
 
     # Nor does the right binary take a folder that no quorum has given it.
-    package.install(6)
+    package.install(NEXT)
     stopped = alder.run("node")
     assert stopped.returncode == 1 and "no member shows" in stopped.stderr
-    (alder.folder / "release").write_text("5\n")
+    (alder.folder / "release").write_text(f"{OWN}\n")
     start([alder])
 
 
@@ -280,7 +283,7 @@ def test_a_series_that_has_no_job_yet_holds_up_no_test_run(
     nodes = consortium.found()
     bare = [*order("night", time.time() + 6 * 3600), "--publisher", "alder", *consortium.currency]
     each(lambda node: node.ok(*bare), nodes)
-    package.install(6)
+    package.install(NEXT)
     stage(nodes)
     approve(nodes)
     wait(nodes)
@@ -290,7 +293,7 @@ def test_a_package_that_is_ahead_serves_a_newcomer_and_a_folder_without_a_releas
     consortium: Consortium, package: Package
 ) -> None:
     alder, birch, cedar, dogwood = nodes = consortium.found()
-    package.install(6)
+    package.install(NEXT)
     birch.lose_disk()
     (birch.folder / "release").unlink()
     start([birch])
@@ -305,48 +308,48 @@ def test_filers_and_a_bank_that_missed_two_releases_follow_as_far_as_their_packa
 ) -> None:
     *ready, dogwood = nodes = consortium.found()
     (fund, stale), register, file = consortium.admit_filers(2, ready[0])
-    stale.binary = str(package.place("stale/5", package.bank))
+    stale.binary = str(package.place(f"stale/{OWN}", package.bank))
     job = [*consortium.clearing, *register]
     consortium.night("night-5", nodes, job)
     dogwood.kill()
     consortium.rotate(ready[1], ready)
-    for release in [6, 7]:
+    for release in [NEXT, LATER]:
         package.install(release)
     stage(ready)
     approve(ready, "--need", 3)
     wait(ready)
 
     # Release 6 serves the clients of 5, and release 7 those of 6.
-    stage(ready, 7)
+    stage(ready, LATER)
     consortium.open("night-6", ready, job)
     filed = [filer.answer(*file, "--session", "night-6") for filer in [fund, stale]]
-    assert [(done.returncode, "version 0.6.0" in done.stderr) for done in filed] == [
+    assert [(done.returncode, f"version {version(LATER)}" in done.stderr) for done in filed] == [
         (0, False),
         (0, True),
     ]
     consortium.file("night-6", ready)
     consortium.finish("night-6", ready)
-    assert release_of(fund) == 5
+    assert release_of(fund) == OWN
 
-    approve(ready, "--need", 3, release=7)
-    wait(ready, 7)
+    approve(ready, "--need", 3, release=LATER)
+    wait(ready, LATER)
     consortium.open("night-7", ready, job)
     fund.ok(*file, "--session", "night-7")
     refused = stale.answer(*file, "--session", "night-7")
-    assert refused.returncode == OUTDATED and "version 0.6.0" in refused.stderr
-    assert (release_of(fund), release_of(stale)) == (7, 5)
+    assert refused.returncode == OUTDATED and f"version {version(LATER)}" in refused.stderr
+    assert (release_of(fund), release_of(stale)) == (LATER, OWN)
     assert not (stale.folder / "nights/night-7").exists()
-    package.place("stale/6", package.lab)
+    package.place(f"stale/{NEXT}", package.lab)
     stale.ok(*file, "--session", "night-7")
-    assert release_of(stale) == 6
+    assert release_of(stale) == NEXT
     consortium.file("night-7", ready)
     consortium.finish("night-7", ready)
 
-    for dropped in ["5", "6"]:
-        shutil.rmtree(package.root / "lib" / dropped)
+    for dropped in [OWN, NEXT]:
+        shutil.rmtree(package.root / f"lib/{dropped}")
     start([dogwood])
     logs(dogwood, "converting the archive")
-    assert release_of(dogwood) == 7
+    assert release_of(dogwood) == LATER
     verify_chain(consortium, dogwood, ["night-5", "night-6", "night-7"])
 
 
@@ -392,7 +395,7 @@ def test_an_outdated_listener_fails_no_filer_and_still_gives_its_proofs(
     consortium.file("night-1", nodes)
     consortium.finish("night-1", nodes)
     consortium.open("night-2", nodes, job)
-    package.install(6)
+    package.install(NEXT)
     stage(ready)
     approve(ready, "--need", 3)
     wait(ready)
@@ -409,10 +412,6 @@ def test_an_outdated_listener_fails_no_filer_and_still_gives_its_proofs(
 
 
 def test_builds_of_one_release_share_a_night_with_no_vote(consortium: Consortium) -> None:
-    def number(binary: str) -> object:
-        probed = subprocess.run([built(binary), "upgrade", "probe"], capture_output=True)
-        return probed.returncode == 0 and json.loads(probed.stdout)["release"]
-
     nodes = consortium.found()
     builds = [it for it in ["tidewater-lab", LAST_RELEASE] if number(it) == number("tidewater")]
     assert builds

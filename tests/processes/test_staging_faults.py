@@ -12,6 +12,8 @@ from pathlib import Path
 import pytest
 from consortium import PATIENCE, RECORDED, Consortium, Node, each, order, soon, start
 from releases import (
+    NEXT,
+    OWN,
     SEVEN,
     Package,
     approve,
@@ -49,7 +51,7 @@ def test_a_node_that_fails_at_each_step_ends_in_the_same_epoch(
     consortium: Consortium, package: Package, restores: bool
 ) -> None:
     nodes = consortium.found(SEVEN)
-    package.install(6)
+    package.install(NEXT)
     stage(nodes)
     # At most t may lose their disks at once.
     restored = [nodes[0], nodes[4]] if restores else []
@@ -62,7 +64,7 @@ def test_a_node_that_fails_at_each_step_ends_in_the_same_epoch(
         'approved session="sample"',
         "the test run is over",
         "a quorum has switched",
-        "Upgraded(6)",
+        f"Upgraded({NEXT})",
         "converting the archive",
         "the test run is over",
     ]
@@ -83,7 +85,7 @@ def test_a_kill_before_or_after_each_write_of_the_switch_loses_nothing(
 ) -> None:
     """Each case takes every third sync, since peers answer a repeated request ever more slowly."""
     *others, dogwood = nodes = consortium.found()
-    package.install(6)
+    package.install(NEXT)
     consortium.night("before", nodes)
     stage(nodes)
     back_up(dogwood)
@@ -103,7 +105,7 @@ def test_a_kill_before_or_after_each_write_of_the_switch_loses_nothing(
             patch.setenv("SYNCS", str(tmp_path / f"syncs-{sync}"))
             dogwood.start()
         assert dogwood.process and dogwood.process.wait(PATIENCE) == -signal.SIGKILL
-        is_converted = "release 6" in (dogwood.folder / "data/archive/owner").read_text()
+        is_converted = f"release {NEXT}" in (dogwood.folder / "data/archive/owner").read_text()
         is_settled = len(json.loads((dogwood.folder / "history.json").read_text())) == 2
         reached.add((release_of(dogwood), is_converted, is_settled))
         dogwood.start()
@@ -111,7 +113,12 @@ def test_a_kill_before_or_after_each_write_of_the_switch_loses_nothing(
         dogwood.ok("receipt", "before")
         if is_settled:
             break
-    assert reached == {(5, False, False), (6, False, False), (6, True, False), (6, True, True)}
+    assert reached == {
+        (OWN, False, False),
+        (NEXT, False, False),
+        (NEXT, True, False),
+        (NEXT, True, True),
+    }
     serve_one_epoch(consortium, nodes)
 
 
@@ -119,7 +126,7 @@ def test_each_kind_of_old_disk_follows_again_in_turn(
     consortium: Consortium, package: Package
 ) -> None:
     alder, birch, cedar, dogwood = nodes = consortium.found()
-    package.install(6)
+    package.install(NEXT)
     consortium.night("before", nodes)
     back_up(alder)
     birch.back_up()
@@ -135,7 +142,7 @@ def test_each_kind_of_old_disk_follows_again_in_turn(
     alder.start()
     assert is_outdated(alder)
     stuck = alder.run("approve", "stale", *consortium.clearing, "--yes", "--timeout", 1)
-    assert stuck.returncode != 0 and "needs release 6" in stuck.stderr
+    assert stuck.returncode != 0 and f"needs release {NEXT}" in stuck.stderr
     stage([alder])
     wait([alder])
     # An old `data/`, none at all, and a whole folder that has its staging.
@@ -151,14 +158,14 @@ def test_a_revocation_at_each_step_of_the_switch_lasts_through_a_restore(
     consortium: Consortium, package: Package
 ) -> None:
     alder, *_ = nodes = consortium.found()
-    package.install(6)
+    package.install(NEXT)
     stage(nodes)
     steps = [
         "upgrade approved",
         "the test run begins",
         "the test run is over",
         "a quorum has switched",
-        "Upgraded(6)",
+        f"Upgraded({NEXT})",
     ]
     tokens = [consortium.root / f"token-{number}" for number in range(len(steps))]
     for token in tokens:
@@ -192,7 +199,7 @@ def test_the_child_ends_with_its_parent(consortium: Consortium, package: Package
 
     alder, birch, cedar, _ = nodes = consortium.found()
     # Alder's never reads its input. The others' is a grandchild, which has the port and no quorum.
-    package.wrap(6, test_run='case "$4" in *alder|*dogwood) exec sleep 900;; esac; $real "$@"')
+    package.wrap(NEXT, test_run='case "$4" in *alder|*dogwood) exec sleep 900;; esac; $real "$@"')
     stage(nodes)
     approve(nodes)
     for node in [birch, cedar]:
@@ -207,7 +214,7 @@ def test_the_child_ends_with_its_parent(consortium: Consortium, package: Package
     children = [child for node in nodes for child in package.calls_for(node, "test-run")]
     assert soon(lambda: not any(map(is_running, children)), PATIENCE)
     start(nodes)
-    assert "was stopped during the test run" in alder.run("upgrade", "wait", 6).stderr
+    assert "was stopped during the test run" in alder.run("upgrade", "wait", NEXT).stderr
     assert not (birch.folder / "data/test-run").exists()
 
 
@@ -263,7 +270,7 @@ def test_nothing_of_a_test_run_counts_in_either_epoch(
 
     start(others)
     assert is_refused(others[0])
-    package.install(6)
+    package.install(NEXT)
     stage(others)
     approve(others, "--need", 3)
     wait(others)

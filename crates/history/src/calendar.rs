@@ -4,6 +4,7 @@ use crate::plan::{Job, Load};
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde::{Deserialize, Serialize};
+use tidewater_base::Release;
 use tidewater_node::RELEASE;
 use tidewater_oracle::Level;
 
@@ -34,8 +35,8 @@ pub(crate) struct Calendar {
     /// The nights before this one run under an old release
     #[arg(long, value_name = "NIGHT")]
     pub upgrade: Option<usize>,
-    /// The number of that release
-    #[arg(long, value_name = "RELEASE", default_value_t = RELEASE - 1, requires = "upgrade")]
+    /// The number of that release, which must be one that ends on a flag day
+    #[arg(long, value_name = "RELEASE", default_value_t = Release::FIRST_TO_STAGE - 1, requires = "upgrade")]
     pub upgrade_from: u32,
     /// Run old jobs again in that release's nights too. No release before the fifth withstands that
     #[arg(long, requires = "upgrade")]
@@ -54,7 +55,10 @@ pub(crate) struct Calendar {
 
 impl Calendar {
     pub fn check(&self, load: &Load) -> Result<()> {
-        ensure!((1..RELEASE).contains(&self.upgrade_from), "there is no such earlier release");
+        ensure!(
+            (1..Release::FIRST_TO_STAGE).contains(&self.upgrade_from),
+            "no such release ends on a flag day"
+        );
         let timed = [&self.timed, &self.late, &self.extended, &self.parked];
         let manual = [&self.reprieved, &self.cancelled, &self.abandoned, &self.queries];
         let special: Vec<_> = timed.into_iter().chain(manual).flatten().copied().collect();

@@ -101,7 +101,8 @@ fn a_bank_that_missed_a_cancellation_and_a_handover_does_not_bring_the_session_b
 
 /// The files of large values in a bank's archive.
 pub fn packs(bank: &Bank) -> Vec<PathBuf> {
-    let files = fs::read_dir(bank.folder.data_path().join("archive/release-5")).unwrap();
+    let disk = format!("archive/release-{}", tidewater_node::RELEASE);
+    let files = fs::read_dir(bank.folder.data_path().join(disk)).unwrap();
     let files = files.map(|entry| entry.unwrap().path());
     files.filter(|path| path.extension() == Some("pack".as_ref())).collect()
 }

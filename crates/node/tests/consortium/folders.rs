@@ -58,7 +58,8 @@ fn a_data_folder_serves_one_process_of_one_bank_of_one_consortium() {
 #[test]
 fn a_lost_archive_stops_the_node() {
     let mut consortium = Consortium::create(4);
-    for (bank, lost) in consortium.banks.iter_mut().zip(["/release-5/index", "/release-5", ""]) {
+    let disk = format!("/release-{}", tidewater_node::RELEASE);
+    for (bank, lost) in consortium.banks.iter_mut().zip([&format!("{disk}/index"), &disk, ""]) {
         bank.start();
         bank.stop();
         let lost = bank.folder.data_path().join(format!("archive{lost}"));
