@@ -1,6 +1,8 @@
 # A fifth loss of stock or of filers' data in one night is not made good
 
-**Still open.** `a_fifth_loss_of_stock_in_one_night_brings_a_new_attempt` and `a_fifth_loss_of_filers_data_in_one_night_is_taken` show the cause in the ledger, and are expected to fail. The stall has not been run.
+**Outdated:** [such a loss is now made good before the seal](rations-kept-a-restored-node-waiting.md).
+
+**It stayed open at first.** `a_fifth_loss_of_stock_in_one_night_brings_a_new_attempt` and `a_fifth_loss_of_filers_data_in_one_night_is_taken` show the cause in the ledger, and are expected to fail. The stall has not been run.
 
 **Found by** reading, by a model. [The same for banks' books is fixed](core-K28-fifth-lost-disk.md).
 

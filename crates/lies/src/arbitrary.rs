@@ -339,7 +339,10 @@ impl<'a> Arbitrary<'a> {
                 let len = self.below(3);
                 avss::Motion::Acks(dealing, self.bytes(len).to_vec()).into()
             }
-            3 => filers::Motion::Lost(self.below(5) as u8).into(),
+            3 => match self.below(5) as u8 {
+                4 if self.flip() => filers::Motion::Second(self.party(), 4).into(),
+                before => filers::Motion::Lost(before).into(),
+            },
             4 if self.flip() => {
                 let (reveal, _) = codec::decode_prefix::<Reveal>(&[0; 256])?;
                 avss::Motion::Complain(dealing, avss::Grounds::Slip(Box::new(reveal))).into()

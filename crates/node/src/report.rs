@@ -124,9 +124,7 @@ fn explain(missing: Missing) -> &'static str {
         Missing::Log => "a quorum's word on how far the log has got",
         Missing::Results => "results that its peers have delivered, which it is fetching",
         Missing::Verdict => "the outcome of a sealed session, which it may have had before",
-        Missing::InputShares => {
-            "its shares of books, which come from their banks or by a repair; after many lost disks, only at the seal"
-        }
+        Missing::InputShares => "its shares of books, which come from their banks or by a repair",
         Missing::StockShares => {
             "its shares of the stock, which come from their dealers or else with new stock"
         }

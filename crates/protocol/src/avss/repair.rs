@@ -2,9 +2,10 @@
 //!
 //! Nobody can tell a true loss from a false one, and each repair costs every party three times the
 //! inputs. So only a few are dealt at once, and the party that has had the fewest goes first. A
-//! party that has used up its ration over all sessions waits for the seal: only then can a night need it.
-//! One that has used up its ration for a bank's input needs t+1 parties' leave, which comes ever later.
+//! party that has used up its ration for a bank's input needs t+1 parties' [leave](crate::context::pleas).
+//! So does one that has used up its ration over all sessions, until the seal: then the night may need it.
 
+use super::state::Repairs;
 use crate::{
     DealingId, Limits, LotId, MAX_SESSIONS, RATION, Rejected,
     ledger::{Env, Lot, LotPhase, LotUse, Session},
@@ -59,21 +60,23 @@ impl Session {
         self.filings.get(&bank).and_then(|filing| filing.repairs.get(&party)).map_or(0, |it| *it)
     }
 
-    /// If a party's request passes its ration, how many such repairs it has had.
-    pub(super) fn past_ration(&self, party: Party) -> Option<u8> {
-        let inputs = self.avss.repairs.asked.get(&party)?.iter();
+    /// The most repairs that a party has had of any input that it asks for.
+    fn repeats(&self, party: Party) -> u8 {
+        let inputs = self.avss.repairs.asked.get(&party).into_iter().flatten();
         let banks = inputs.filter_map(|id| self.avss.dealings.get(id)).map(|input| input.dealer);
-        banks.map(|bank| self.repairs_of(party, bank)).max()?.checked_sub(RATION)
+        banks.map(|bank| self.repairs_of(party, bank)).max().unwrap_or(0)
     }
 
-    pub(super) fn seconds_of(&self, party: Party) -> PartySet {
-        self.avss.repairs.seconds.get(&party).copied().unwrap_or_default()
+    /// The requests that need leave: each party and its repeats, with who has seconded it.
+    pub(super) fn pleas_for_repairs(&self) -> impl Iterator<Item = ((Party, u8), PartySet)> {
+        let Repairs { asked, seconds, .. } = &self.avss.repairs;
+        asked.keys().filter_map(|party| Some(((*party, self.repeats(*party)), *seconds.get(party)?)))
     }
 
     pub(super) fn second_repair(&mut self, author: Party, party: Party) -> Result<(), Rejected> {
-        Rejected::WrongPhase.unless(self.past_ration(party).is_some())?;
-        Rejected::Repeated
-            .unless(self.avss.repairs.seconds.entry(party).or_default().insert(author))
+        let Repairs { asked, seconds, .. } = &mut self.avss.repairs;
+        let seconds = seconds.get_mut(&party).filter(|_| asked.contains_key(&party));
+        Rejected::Repeated.unless(seconds.ok_or(Rejected::WrongPhase)?.insert(author))
     }
 
     /// How many inputs one repair may cover.
@@ -110,6 +113,11 @@ impl Session {
         // before it have no figures left. This is a little over n for each session.
         let each = u64::from(RATION) * (env.committee.t() as u64 + 1);
         let most = each * sessions.min(MAX_SESSIONS) as u64;
+        for (party, inputs) in &self.avss.repairs.asked {
+            if self.needs_leave(env, *party, inputs.len(), most) {
+                self.avss.repairs.seconds.entry(*party).or_default();
+            }
+        }
         let being_dealt = |session: &Self| {
             session.repair_lots().filter(|lot| lot.phase() == LotPhase::Dealing).count()
         };
@@ -127,16 +135,21 @@ impl Session {
         }
     }
 
+    fn needs_leave(&self, env: &Env, party: Party, inputs: usize, most: u64) -> bool {
+        self.repeats(party) >= RATION || !self.is_sealed() && !has_ration(env, party, inputs, most)
+    }
+
     fn next_to_repair(&self, env: &Env, most: u64) -> Option<Party> {
-        let has_leave = |party| {
-            self.past_ration(party).is_none() || self.seconds_of(party).len() > env.committee.t()
+        let Repairs { asked, seconds, .. } = &self.avss.repairs;
+        let is_due = |&(party, inputs): &(Party, usize)| {
+            !self.needs_leave(env, party, inputs, most)
+                || seconds.get(&party).is_some_and(|it| it.len() > env.committee.t())
         };
-        let asked = self.avss.repairs.asked.iter().filter(|(party, _)| has_leave(**party));
-        let asked =
-            asked.map(|(party, inputs)| (!has_ration(env, *party, inputs.len(), most), *party));
-        let due = asked.filter(|(is_over, _)| !is_over || self.is_sealed());
-        let first = due.min_by_key(|(is_over, party)| (*is_over, self.repaired(*party)));
-        first.map(|(_, party)| party)
+        let due = asked.iter().map(|(party, inputs)| (*party, inputs.len())).filter(is_due);
+        let rank = |&(party, inputs): &(Party, usize)| {
+            (!has_ration(env, party, inputs, most), self.repaired(party))
+        };
+        due.min_by_key(rank).map(|(party, _)| party)
     }
 
     /// How many inputs have been repaired for a party.

@@ -266,7 +266,7 @@ pub enum Fault {
 pub struct Repairs {
     /// The inputs of each repair that waits for its lot.
     pub asked: BTreeMap<Party, Vec<DealingId>>,
-    /// Who has seconded each party's latest request.
+    /// Who has seconded each party's latest request, if that needs leave.
     pub(super) seconds: BTreeMap<Party, PartySet>,
     /// The lot of each party's latest repair, which may be gone.
     pub(super) lots: BTreeMap<Party, LotId>,

@@ -6,6 +6,7 @@ pub(crate) mod canvass;
 pub(crate) mod chores;
 pub(crate) mod cx;
 pub(crate) mod lull;
+pub(crate) mod pleas;
 pub(crate) mod pursuit;
 pub(crate) mod ranking;
 pub(crate) mod reputation;

@@ -36,6 +36,7 @@ impl Stamp {
             && !session.wants_fold()
             && session.preprocessing.lots.values().all(|lot| lot.phase() != LotPhase::Dealing)
             && session.filers.books.is_empty()
+            && session.filers.pleas.is_empty()
             && session.filers.tranche.is_none();
         is_still.then(|| Self {
             attempt: session.online.attempt.id,

@@ -71,6 +71,8 @@ waits! {
     Hopeless = 2.0;
     /// Before repairing shares that are missing for any other reason. A repair is dear.
     Overdue = 40.0;
+    /// Before seconding a request beyond a ration. It doubles with each time that the party has had the same.
+    Plea = 2.5;
 
     // Fetching.
     /// With no answer from the peers that were asked for a header or fragments, before asking more.

@@ -9,7 +9,7 @@ use super::Motion;
 use crate::{
     BlobId, LotId,
     avss::holdings::Holdings,
-    context::cx::Cx,
+    context::{cx::Cx, pleas::Pleas},
     dispersal::blobs::Blobs,
     ledger::{Dealing, Session},
 };
@@ -19,6 +19,7 @@ pub(crate) struct Debts {
     /// Whether it owed anything at the last look.
     pub are_open: bool,
     has_looked: bool,
+    pleas: Pleas,
 }
 
 impl Debts {
@@ -30,11 +31,15 @@ impl Debts {
         blobs: &Blobs,
         has_lost_packet: bool,
     ) {
+        let filers = &session.filers;
+        let open = filers.pleas.iter().map(|(it, seconds)| ((*it, filers.losses_of(*it)), *seconds));
+        for (member, before) in self.pleas.due(cx, open) {
+            cx.motion(session, Motion::Second(member, before));
+        }
         // Only the ledger can show a member that owed nothing that it does.
         if self.has_looked && !self.are_open && !cx.thorough && !has_lost_packet {
             return;
         }
-        let filers = &session.filers;
         let me = cx.me;
         let owes_fragment = |id: BlobId| {
             let voted = filers.tranche.as_ref().filter(|tranche| tranche.next.blob == id);
@@ -60,7 +65,7 @@ impl Debts {
         let would_last = has_lost_packet
             || lots.iter().any(|lot| !filers.is_written_off(*lot))
             || books.iter().any(|id| !filers.is_complete(*id));
-        if would_last && session.takes_loss(me) {
+        if would_last && session.hears_loss(me) {
             cx.motion(session, Motion::Lost(filers.losses_of(me)));
         }
     }

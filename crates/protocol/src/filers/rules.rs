@@ -35,6 +35,8 @@ pub enum Motion {
         /// Its base's mask lot. A later fold shows that the packing works.
         base: Option<LotId>,
     },
+    /// This member has waited long enough for a loss beyond its ration to be taken, after this many.
+    Second(Party, u8),
 }
 
 /// Why a book can never count in a session.
@@ -163,6 +165,7 @@ impl Session {
             Motion::Folded { lot, root } => self.folded(env, author, lot, root),
             Motion::Lost(before) => self.log_loss(env, author, before),
             Motion::Lower { packing, base } => self.call_lower(author, packing, base),
+            Motion::Second(member, before) => self.second_loss(env, author, member, before),
         }
     }
 
@@ -199,16 +202,43 @@ impl Session {
         Ok(())
     }
 
-    /// Whether the ledger would now take this member's word that it lost something.
-    pub(crate) fn takes_loss(&self, member: Party) -> bool {
+    /// Whether the ledger would now hear this member's word that it lost something. Beyond the ration that
+    /// needs [leave](crate::context::pleas). A sealed session hears no such plea, as each loss may cost it an attempt.
+    pub(crate) fn hears_loss(&self, member: Party) -> bool {
         self.filers.losses_of(member) < RATION
+            || !self.is_sealed() && !self.filers.pleas.contains_key(&member)
+    }
+
+    fn log_loss(&mut self, env: &Env, author: Party, before: u8) -> Result<(), Rejected> {
+        Rejected::Repeated.unless(before == self.filers.losses_of(author))?;
+        Rejected::Rationed.unless(self.hears_loss(author))?;
+        match before < RATION {
+            true => self.take_loss(env, author),
+            false => _ = self.filers.pleas.insert(author, Default::default()),
+        }
+        Ok(())
+    }
+
+    fn second_loss(
+        &mut self,
+        env: &Env,
+        author: Party,
+        member: Party,
+        before: u8,
+    ) -> Result<(), Rejected> {
+        Rejected::Repeated.unless(before == self.filers.losses_of(member))?;
+        let seconds = self.filers.pleas.get_mut(&member).ok_or(Rejected::WrongPhase)?;
+        Rejected::Repeated.unless(seconds.insert(author))?;
+        if seconds.len() > env.committee.t() {
+            self.filers.pleas.remove(&member);
+            self.take_loss(env, member);
+        }
+        Ok(())
     }
 
     /// The member's stale votes must complete no book. A complete one leaves the ledger by itself.
-    fn log_loss(&mut self, env: &Env, author: Party, before: u8) -> Result<(), Rejected> {
-        Rejected::Repeated.unless(before == self.filers.losses_of(author))?;
-        Rejected::Rationed.unless(self.takes_loss(author))?;
-        self.filers.losses.insert(author, before + 1);
+    fn take_loss(&mut self, env: &Env, author: Party) {
+        self.filers.losses.insert(author, self.filers.losses_of(author).saturating_add(1));
         self.filers.refold = Some(env.record.next_id);
         for id in self.incomplete_books() {
             if self.avss.dealings[&id].dealer == author {
@@ -225,7 +255,6 @@ impl Session {
                 }
             }
         }
-        Ok(())
     }
 
     fn incomplete_books(&self) -> Vec<DealingId> {

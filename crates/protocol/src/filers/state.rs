@@ -91,6 +91,8 @@ pub struct Filers {
     pub refold: Option<IdMark>,
     /// How many losses each member has logged.
     pub losses: BTreeMap<Party, u8>,
+    /// The members that have lost something beyond their ration, each with who has seconded that.
+    pub pleas: BTreeMap<Party, PartySet>,
 }
 
 /// A live book. It is a dealing whose dealer is its carrier.

@@ -52,7 +52,7 @@ pub struct Record {
     pub restocks: Ration,
     /// How often each party may have the kept nights folded.
     pub refolds: Ration,
-    /// How many inputs each party may have repaired before a seal.
+    /// How many inputs each party may have repaired before a seal, on its word alone.
     pub repairs: Ration,
     /// The last sessions to end unsealed, oldest first, for a party that was away then.
     pub last_ended: VecDeque<Ended>,

@@ -25,10 +25,11 @@ pub enum Motion {
 }
 
 impl Session {
-    /// Whether the ledger would now take this party's word that it lost its disk.
+    /// Whether the ledger would now take this party's word that it lost its disk. Each may cost an attempt,
+    /// so a sealed session takes only a few. Before that, a quorum's wait for a stall paces them.
     pub fn takes_disk_loss(&self, party: Party) -> bool {
-        !self.online.attempt.tainted
-            && self.online.losses.get(&party).is_none_or(|count| *count < RATION)
+        let has_ration = self.online.losses.get(&party).is_none_or(|count| *count < RATION);
+        !self.online.attempt.tainted && (has_ration || !self.is_sealed())
     }
 
     pub(crate) fn log_disk_loss(
@@ -39,7 +40,8 @@ impl Session {
         Rejected::Repeated.unless(!self.online.attempt.tainted)?;
         Rejected::Rationed.unless(self.takes_disk_loss(author))?;
         self.online.attempt.named(attempt)?.tainted = true;
-        *self.online.losses.entry(author).or_default() += 1;
+        let count = self.online.losses.entry(author).or_default();
+        *count = count.saturating_add(1);
         Ok(())
     }
 

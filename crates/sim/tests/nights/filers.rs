@@ -290,10 +290,10 @@ fn receipts_survive_the_wiping_of_every_member_in_turn_before_and_after_the_seal
 }
 
 #[test]
-fn one_member_can_be_wiped_four_times() -> Outcome {
+fn one_member_can_be_wiped_beyond_its_ration() -> Outcome {
     let mut world = World::new(night(4, SUMS, 2));
     await_filers(&mut world)?;
-    for wipes in 1..=4 {
+    for wipes in 1..=6 {
         wipe(&mut world, 1)?;
         assert_eq!(world.session(0).unwrap().filers.losses_of(1), wipes);
         // It takes part in the new base a little after the others.

@@ -63,27 +63,24 @@ fn a_bank_catches_up_however_often_it_loses_its_disk_in_one_night() {
 
 /// A bank needs the inputs of all that were wiped before it repaired, night after night.
 #[test]
-fn a_bank_past_its_ration_catches_up_at_the_seal_and_holds_no_night_up() -> Outcome {
+fn a_bank_past_its_ration_catches_up_before_the_seal_and_holds_no_night_up() -> Outcome {
     let mut scenario = Scenario::calm(4, 1, &[SUMS; 6]);
     for (night, cutoff) in scenario.nights.iter_mut().zip((600..).step_by(600)) {
         night.cutoff = Cutoff::At(cutoff);
     }
     let mut world = World::new(scenario);
-    let mut waits = 0;
     for night in 0..6 {
         world.run_until(|world| (0..4).all(|bank| world.receipted(bank, night).is_some()))?;
         for bank in 0..4 {
             world.play(replace(bank, Loss::Empty).into_iter().chain([Step::Wait(seconds(120))]))?;
-            if !world.status(bank).unwrap().caught_up {
-                waits += 1;
-                // The night now needs its shares.
-                world.set_snare(move |it| it.from == (bank + 1) % 4 && Traffic::Steps.includes(it));
-                break;
-            }
+            assert!(world.status(bank).unwrap().caught_up, "bank {bank} in night {night}");
         }
+        // The night now needs the shares of the bank that has had the most repairs.
+        world.set_snare(|it| it.from == 0 && Traffic::Steps.includes(it));
         world.run_until(|world| (0..4).all(|bank| world.delivery(bank, night).is_some()))?;
         world.set_snare(|_| false);
     }
-    assert!(waits > 0);
+    let record = &world.ledger().record;
+    assert!(!record.repairs.allows(3, record.sealed, 4, 8), "it never passed its ration");
     world.finish().map(drop)
 }

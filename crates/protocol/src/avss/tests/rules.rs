@@ -117,7 +117,7 @@ fn repairs_take_turns_and_one_left_open_holds_up_nothing() {
 }
 
 #[test]
-fn a_party_that_has_had_its_repairs_in_earlier_sessions_waits_for_the_seal() {
+fn a_party_that_has_had_its_repairs_in_earlier_sessions_waits_for_leave_or_the_seal() {
     let mut bench = Bench::open(0);
     let inputs = [0, 1, 2, 3, 4].map(|bank| Input::honest(&bench, bank).post(&mut bench, 0..7));
     bench.ledger.record.repairs.spend(6, 0, 20);
@@ -125,7 +125,7 @@ fn a_party_that_has_had_its_repairs_in_earlier_sessions_waits_for_the_seal() {
     assert_eq!(bench.cast([6], Motion::Repair(vec![inputs[0]])), None);
     assert!(bench.session().repair_of(6).is_none());
 
-    let mut rationed = bench.ledger.clone();
+    let (mut rationed, waiting) = (bench.ledger.clone(), bench.ledger.clone());
     bench.cast(0..5, crate::session::Motion::Seal(crate::Cutoff::Manual));
     assert!(bench.session().repair_of(6).is_some());
 
@@ -134,6 +134,12 @@ fn a_party_that_has_had_its_repairs_in_earlier_sessions_waits_for_the_seal() {
     assert!(bench.session().repair_of(5).is_some());
     let allows = |sealed| bench.ledger.record.repairs.allows(5, sealed, 1, 12);
     assert_eq!([0, 1].map(allows), [false, true]);
+
+    bench.ledger = waiting;
+    bench.cast(0..2, Motion::Second(6));
+    assert!(bench.session().repair_of(6).is_none(), "liars alone have seconded it");
+    bench.cast([2], Motion::Second(6));
+    assert!(bench.session().repair_of(6).is_some());
 }
 
 #[test]
@@ -148,9 +154,7 @@ fn junk_uses_up_only_its_own_authors_allowance() {
     assert_eq!([2, 6].map(|bank| bench.session().pending_of(bank).is_some()), [true, false]);
 }
 
-/// A known issue: nobody can tell it from a liar's, and liars must not force new attempts for ever.
 #[test]
-#[should_panic(expected = "its loss is not taken")]
 fn a_fifth_loss_of_stock_in_one_night_brings_a_new_attempt() {
     use crate::online::Motion::{DiskLoss, Stalled};
     let mut bench = Bench::open(0);
@@ -160,6 +164,19 @@ fn a_fifth_loss_of_stock_in_one_night_brings_a_new_attempt() {
         assert!(refusal.is_none() || loss < 4, "its loss is not taken");
         bench.cast(0..5, Stalled(attempt, bench.session().online.attempt.moves));
         assert_eq!(bench.session().online.attempt.number, loss + 1);
+    }
+}
+
+#[test]
+fn a_sealed_session_takes_only_four_losses_of_stock() {
+    use crate::online::Motion::{DiskLoss, Stalled};
+    let mut bench = Bench::open(0);
+    (0..5).for_each(|bank| _ = Input::honest(&bench, bank).post(&mut bench, 0..7));
+    bench.cast(0..5, crate::session::Motion::Seal(crate::Cutoff::Manual));
+    for loss in 0..5 {
+        let attempt = bench.session().online.attempt.id;
+        assert_eq!(bench.cast([2], DiskLoss(attempt)), (loss == 4).then_some(Rejected::Rationed));
+        bench.cast(0..5, Stalled(attempt, bench.session().online.attempt.moves));
     }
 }
 

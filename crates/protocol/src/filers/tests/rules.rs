@@ -359,16 +359,23 @@ fn each_loss_counts_once_and_a_member_has_four() {
         assert_eq!(rig.bench.cast([6], Motion::Lost(before)), None);
         assert_eq!(rig.bench.cast([6], Motion::Lost(before)), Some(Rejected::Repeated));
     }
+    rig.bench.cast([6], Motion::Lost(4));
     assert_eq!(rig.bench.cast([6], Motion::Lost(4)), Some(Rejected::Rationed));
+    assert_eq!(rig.filers().losses_of(6), 4);
 }
 
-/// A known issue: nobody can tell it from a liar's, and liars must not force new folds for ever.
 #[test]
-#[should_panic(expected = "its loss is not taken")]
 fn a_fifth_loss_of_filers_data_in_one_night_is_taken() {
     let (mut rig, ..) = with_base();
-    (0..4).for_each(|before| assert_eq!(rig.bench.cast([6], Motion::Lost(before)), None));
-    assert!(rig.bench.cast([6], Motion::Lost(4)).is_none(), "its loss is not taken");
+    (0..5).for_each(|before| assert_eq!(rig.bench.cast([6], Motion::Lost(before)), None));
+    rig.bench.cast(5..7, Motion::Second(6, 4));
+    assert_eq!(rig.filers().losses_of(6), 4, "liars alone have seconded it");
+    rig.bench.cast([0], Motion::Second(6, 4));
+    assert_eq!(rig.filers().losses_of(6), 5);
+
+    rig.bench.cast([6], Motion::Lost(5));
+    rig.bench.cast(0..7, Motion::Second(6, 4));
+    assert_eq!(rig.filers().losses_of(6), 5, "late votes have seconded the next loss");
 }
 
 #[test]
