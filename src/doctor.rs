@@ -64,8 +64,10 @@ pub fn run(context: &Context) -> Result<()> {
                 found.buffers(&status);
                 // Only the owner can list them, and only once the node has caught up.
                 let records = context.client()?.records().unwrap_or_default();
-                if let Some(doubt) = crate::recover::other_keys(&records) {
-                    found.add(Severity::Problem, "recovery", doubt);
+                if let Some(advice) = crate::recover::other_keys(&status, &records) {
+                    let is_barred = status.doubts_recovery_key;
+                    let level = if is_barred { Severity::Problem } else { Severity::Warning };
+                    found.add(level, "recovery", advice);
                 }
             }
         },

@@ -2,21 +2,30 @@
 
 use crate::{
     context::{Context, Patience, aligned, listed, printable, utc, word_parser},
+    failure::Kind,
     roster::refuse_leaver,
 };
 use anyhow::Result;
 use clap::Args;
+use std::time::{Duration, Instant};
 use tidewater_node::api::FilerCounts;
 use tidewater_node::api::{
     Lack, Milestone, MissingNight, Peer, Phase, Progress, Readiness, Session, Stall, Status, word,
 };
 
+/// How long a wait for the node goes on before it says why.
+const QUIET: Duration = Duration::from_secs(10);
+
 /// The arguments of `status`.
 #[derive(Args)]
 pub struct ShowStatus {
-    /// First wait until the node is founded and takes commands
+    /// First wait until the node has caught up, so that it no longer counts among the faults
     #[arg(long)]
     wait: bool,
+    /// What to wait for. An active node takes commands, but may still lack shares
+    #[arg(long, value_name = "READINESS", default_value = "caught-up", requires = "wait")]
+    #[arg(value_parser = word_parser::<Readiness>(&["active", "caught-up"]))]
+    until: Readiness,
     #[command(flatten)]
     patience: Patience,
 }
@@ -26,14 +35,36 @@ impl ShowStatus {
     pub fn run(self, context: &Context) -> Result<()> {
         let status = match self.wait {
             false => context.ask(|node| node.status())?,
-            true => context.wait(&self.patience, "the node to be ready", |node, wait| {
-                let status = node.wait_status(Readiness::Active, wait)?;
-                refuse_leaver(&status)?;
-                Ok((status.readiness >= Readiness::Active).then_some(status))
-            })?,
+            true => await_readiness(context, &self.patience, self.until)?,
         };
+        if self.wait {
+            refuse_leaver(&status)?;
+        }
         context.print(&status, describe_status(&status))
     }
+}
+
+/// The status, once the node is this ready or has left. A timeout names what it still lacks.
+pub fn await_readiness(context: &Context, patience: &Patience, until: Readiness) -> Result<Status> {
+    let (mut lacks, start, mut has_warned) = (String::new(), Instant::now(), context.json);
+    let waited = context.wait(patience, "the node to be ready", |node, wait| {
+        let status = node.wait_status(until, wait)?;
+        if status.readiness >= until || status.has_left() {
+            return Ok(Some(status));
+        }
+        lacks =
+            String::from_iter(status.lacks.iter().map(|it| format!("\n  {}", describe_lack(it))));
+        if start.elapsed() > QUIET && !lacks.is_empty() && !std::mem::replace(&mut has_warned, true)
+        {
+            eprintln!("still waiting, as the node lacks:{}", printable(&lacks));
+        }
+        Ok(None)
+    });
+    waited.map_err(|error| match Kind::of(&error) == Kind::Timeout && !lacks.is_empty() {
+        true => Kind::Timeout
+            .because(format!("{error}. It counts among the faults while it lacks:{lacks}")),
+        false => error,
+    })
 }
 
 /// What these members say of a second node with this bank's key.

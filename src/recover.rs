@@ -3,6 +3,7 @@
 use crate::{
     context::{Context, Patience, listed},
     failure::Kind,
+    progress::await_readiness,
 };
 use anyhow::Result;
 use clap::Args;
@@ -12,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 use tidewater_folder::RecoverySecrets;
-use tidewater_node::api::{Code, RecordKind, SealedRecord};
+use tidewater_node::api::{Code, Readiness, RecordKind, SealedRecord, Status};
 
 /// How many nights and orders an error names.
 const NAMED: usize = 10;
@@ -30,34 +31,66 @@ pub struct Recover {
     patience: Patience,
 }
 
+/// What has become of each record.
+#[derive(Default)]
+struct Outcome {
+    back: Vec<SealedRecord>,
+    /// The bank has discarded or replaced what these hold.
+    spent: Vec<SealedRecord>,
+    /// The node could not put these back.
+    lost: Vec<SealedRecord>,
+    /// The key does not open these.
+    closed: Vec<SealedRecord>,
+}
+
 impl Recover {
-    /// Succeeds only if all is back, and the bank's next records will open with the same keys as its last.
+    /// Succeeds only if all is back, the bank's next records will open with the same keys as its last, and
+    /// the node has caught up. Another member may then lose its disk.
     pub fn run(self, context: &Context) -> Result<()> {
-        let opened = self.key.as_ref().map(|key| self.bring_back(context, key)).transpose()?;
-        let counts = count(&opened.unwrap_or_default());
-        let mut text = match (&self.key, counts.is_empty()) {
-            (None, _) => String::new(),
-            (_, true) => "The other members hold no record of this bank's. ".into(),
-            (_, false) => format!("Brought back {}. ", describe(&counts)),
-        };
+        let secrets = self.key.as_deref().map(RecoverySecrets::read).transpose()?;
+        let records = context.insist(&self.patience, |node| node.records())?;
+        let (mut outcome, mut text) = (Outcome::default(), String::new());
+        if let Some((secrets, key)) = secrets.as_ref().zip(self.key.as_deref()) {
+            outcome = self.bring_back(context, secrets, records)?;
+            text = outcome.judge(key, &context.ask(|node| node.status())?)?;
+        }
         if self.reseal {
-            context.insist(&self.patience, |node| node.reseal_records())?;
+            context.decide(&self.patience, |node| node.reseal_records())?;
         }
         let records = context.insist(&self.patience, |node| node.records())?;
-        if let Some(doubt) = other_keys(&records) {
-            return Err(Kind::Refused.because(format!("{text}But {doubt}")));
+        let status = context.insist(&self.patience, |node| node.status())?;
+        if let Some(advice) = other_keys(&status, &records) {
+            return Err(Kind::Refused.because(format!("{text}But {advice}")));
+        }
+        // A bank that has never had a record has none to show this.
+        if let Some((secrets, keys)) = secrets.zip(context.folder().recovery_keys().ok().flatten())
+            && !self.reseal
+            && outcome.back.is_empty()
+            && secrets.open(&keys.seal(b"")).is_none()
+        {
+            return Err(Kind::Refused.because(format!(
+                "{text}But this key would not open the bank's next records, as it is not among those \
+                 in keys/recovery.pub. Put the bank's present file back, restart the node, and run \
+                 `tidewater recover --reseal`"
+            )));
         }
         if self.reseal {
-            text += "All that the node has is now sealed to the keys in keys/recovery.pub.";
+            text += "A quorum has all the bank's records under the keys in keys/recovery.pub. ";
         }
-        context.print(&json!({ "recovered": counts }), text)
+        if !await_readiness(context, &self.patience, Readiness::CaughtUp)?.has_left() {
+            text += "The node has caught up.";
+        }
+        context.print(&json!({ "recovered": count(&outcome.back) }), text)
     }
 
-    /// Waits until the node has its records, opens each, and hands it what they hold.
-    fn bring_back(&self, context: &Context, key: &Path) -> Result<Vec<SealedRecord>> {
-        let secrets = RecoverySecrets::read(key)?;
-        let records = context.insist(&self.patience, |node| node.records())?;
-        let (mut opened, mut closed) = (Vec::new(), Vec::new());
+    /// Opens each record, and hands the node what it holds.
+    fn bring_back(
+        &self,
+        context: &Context,
+        secrets: &RecoverySecrets,
+        records: Vec<SealedRecord>,
+    ) -> Result<Outcome> {
+        let mut outcome = Outcome::default();
         for record in records {
             let sealed = context.insist(&self.patience, |node| match node.record(&record.id) {
                 // The bank has discarded it since it was listed.
@@ -65,50 +98,84 @@ impl Recover {
                 answer => answer.map(Some),
             })?;
             let Some(sealed) = sealed else { continue };
-            match secrets.open(&sealed) {
-                Some(plain) => {
-                    context.insist(&self.patience, |node| node.restore_record(&plain))?;
-                    opened.push(record);
-                }
-                None => closed.push(record),
+            let Some(plain) = secrets.open(&sealed) else {
+                outcome.closed.push(record);
+                continue;
+            };
+            let refusal =
+                context.insist(&self.patience, |node| match node.restore_record(&plain) {
+                    Err(error) if matches!(error.code(), Some(Code::Closed | Code::Conflict)) => {
+                        Ok(error.code())
+                    }
+                    answer => answer.map(|()| None),
+                })?;
+            match refusal {
+                None => outcome.back.push(record),
+                Some(Code::Closed) => outcome.spent.push(record),
+                Some(_) => outcome.lost.push(record),
             }
         }
-        let done = describe(&count(&opened));
-        if closed.is_empty() {
-            let lost = context.ask(|node| node.status())?.lost_orders;
-            if !lost.is_empty() {
-                let lost = listed(&lost);
-                let message = format!("no member holds the order for {lost}, so set it again");
-                return Err(Kind::Refused.because(format!("{message}. It brought back {done}")));
-            }
-            return Ok(opened);
-        }
-        let sessions = BTreeSet::from_iter(closed.iter().filter_map(|it| it.session.clone()));
-        let named = Vec::from_iter(sessions.into_iter().take(NAMED));
-        let which =
-            if named.is_empty() { String::new() } else { format!(", as of {}", listed(&named)) };
-        Err(Kind::Refused.because(format!(
-            "{} does not open {}{which}. They are sealed to another recovery key, so run this again \
-             with that. Once each key has had its run, `tidewater recover --reseal` without --key seals all \
-             to the present one. It brought back {done}",
-            key.display(),
-            describe(&count(&closed)),
-        )))
+        Ok(outcome)
     }
 }
 
-/// What to do if the node would seal to other keys than the bank's records have, as after a restore of an old `keys/`.
-pub fn other_keys(records: &[SealedRecord]) -> Option<String> {
+impl Outcome {
+    /// Says what is back, or fails with what is not.
+    fn judge(&self, key: &Path, status: &Status) -> Result<String> {
+        let done = describe(&count(&self.back));
+        let cause = if !self.closed.is_empty() {
+            format!(
+                "{} does not open {}. They are sealed to another recovery key, so run this again with \
+                 that. Once each key has had its run, `tidewater recover --reseal` without --key seals \
+                 all to the present one",
+                key.display(),
+                name(&self.closed),
+            )
+        } else if !self.lost.is_empty() {
+            let lost = name(&self.lost);
+            format!("the node could not put back {lost}, so only a backup of data/ has them")
+        } else if !status.lost_orders.is_empty() {
+            format!(
+                "no member holds the order for {}, so set it again",
+                listed(&status.lost_orders)
+            )
+        } else if self.back.is_empty() && self.spent.is_empty() {
+            return Ok("The other members hold no record of this bank's. ".into());
+        } else {
+            let is_order = |it: &SealedRecord| it.kind == RecordKind::Order;
+            let is_void = self.spent.iter().any(is_order) && !self.back.iter().any(is_order);
+            let note = "The orders in the records no longer stand, so set any again that should. ";
+            return Ok(format!("Brought back {done}. {}", if is_void { note } else { "" }));
+        };
+        Err(Kind::Refused.because(format!("{cause}. It brought back {done}")))
+    }
+}
+
+/// What to do if the node has other keys than the bank's records, as after a restore of an old `keys/`.
+pub fn other_keys(status: &Status, records: &[SealedRecord]) -> Option<String> {
     let others = Vec::from_iter(records.iter().filter(|it| it.has_other_key).cloned());
-    let advice = || {
-        format!(
-            "{} are sealed to other keys than keys/recovery.pub has. If that file is not \
-             the bank's present one, put that back and restart the node. Then run `tidewater recover \
-             --reseal`, after a lost disk with the --key that opens them",
-            describe(&count(&others))
-        )
+    let advice = match status.doubts_recovery_key {
+        true => {
+            "If that file is not the bank's present one, put that back and restart the node. If it is, \
+             run `tidewater recover --reseal`, after a lost disk with the --key that opens them"
+        }
+        false if others.is_empty() => return None,
+        false => {
+            "This disk lacks what they hold, so keep the old key until `tidewater recover --key OLD \
+             --reseal` has exited 0. New records are sealed to that file"
+        }
     };
-    (!others.is_empty()).then(advice)
+    let which = if others.is_empty() { "the bank's records".into() } else { name(&others) };
+    Some(format!("{which} are sealed to other keys than keys/recovery.pub has. {advice}"))
+}
+
+/// What some records hold, and of which nights.
+fn name(records: &[SealedRecord]) -> String {
+    let sessions = BTreeSet::from_iter(records.iter().filter_map(|it| it.session.clone()));
+    let named = Vec::from_iter(sessions.into_iter().take(NAMED));
+    let which =
+        if named.is_empty() { String::new() } else { format!(" (as of {})", listed(&named)) };
+    describe(&count(records)) + &which
 }
 
 /// For each kind, how many orders or nights have a record of it.

@@ -385,7 +385,9 @@ def test_records_under_two_keys_are_resealed_as_the_error_says(consortium: Conso
     alder.lose_disk()
     public.unlink()
     start([alder])
-    alder.ok("recover", "--reseal")
+    left = alder.answer("recover", "--reseal")
+    assert left.returncode == 4, left
+    assert "as of monday" in left.stderr
     consortium.night("tuesday", nodes)
     alder.kill()
     public.write_text(text)

@@ -12,7 +12,7 @@ pub struct SealedRecord {
     pub kind: RecordKind,
     /// The session that it is about, if this node knows that.
     pub session: Option<String>,
-    /// Whether it is sealed to other recovery keys than the node now has, and no `reseal` has followed.
+    /// Whether it is sealed to other recovery keys than the node now has.
     pub has_other_key: bool,
 }
 

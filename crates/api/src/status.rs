@@ -105,6 +105,9 @@ pub struct Status {
     /// The prefixes of the orders that stand and that this disk lacks. They approve nothing until they are recovered or set again.
     #[serde(default)]
     pub lost_orders: Vec<String>,
+    /// Whether the bank's records name other recovery keys than the node has. It then refuses new books and orders.
+    #[serde(default)]
+    pub doubts_recovery_key: bool,
     /// A change of roster, if one is under way.
     pub handover: Option<HandoverStatus>,
     /// Its release's number, and how things stand with the next.

@@ -247,9 +247,9 @@ impl Client {
         self.fetch(&format!("/v1/records/{}", escape(id)), BYTES)
     }
 
-    /// Has the node seal all its records to its present recovery keys.
+    /// Has the node seal all its records to its present recovery keys, and waits for a quorum to store them.
     pub fn reseal_records(&self) -> Result<()> {
-        self.send(self.request(Method::POST, "/v1/records/reseal"), &[], Duration::ZERO, DONE)
+        self.send(self.decision(Method::POST, "/v1/records/reseal"), &[], Duration::ZERO, DONE)
             .map(drop)
     }
 

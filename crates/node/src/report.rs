@@ -88,6 +88,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         scheduled: orders.first().cloned(),
         orders,
         lost_orders: view.lost_orders(),
+        doubts_recovery_key: view.engine.doubts_recovery_key,
         handover: handover::status(view),
         upgrade: crate::staging::status(view, service),
     })

@@ -57,6 +57,8 @@ pub enum Input {
     },
     /// A delivered result has lost a part, which is to be fetched again.
     Damaged(Place),
+    /// A read may have found one of the bank's records damaged, which the next turn then fetches again.
+    DamagedRecord,
     /// A delivered result is no longer to be kept, but for its certificate.
     Expire(Place),
     /// The bank wants to read the proposal with this digest, which some member has approved.

@@ -60,6 +60,8 @@ pub struct Status {
     pub disk_offered: Option<u64>,
     /// The part of their cap that this bank's records take at each member, in percent.
     pub records_used_percent: u64,
+    /// Whether those name another recovery key than this party has.
+    pub doubts_recovery_key: bool,
     /// The sessions whose private outputs cannot be read without this bank's key of their day.
     pub needs_key: Vec<String>,
     /// Whether a result of an earlier roster may yet come, and need the key of its day.

@@ -6,7 +6,7 @@ use orders::{PAUSE, POLL};
 pub(crate) use orders::{admit_order, secure_order};
 
 use crate::{
-    api::{Problem, ResultSummary},
+    api::{Code, Problem, ResultSummary},
     hub::{Hub, View, blocking},
     results::{self, positions},
     service::Service,
@@ -17,7 +17,8 @@ use std::{
     time::Duration,
 };
 use tidewater_protocol::{
-    Input, Phase,
+    Engine, Input, Phase,
+    archive::{CERTIFICATES, EXPIRED, Place, is_absent},
     records::{Bucket, Content, Kind, Tagged},
 };
 use tokio::time::{Instant, sleep};
@@ -71,7 +72,27 @@ async fn tend(hub: &Arc<Hub>, view: &View, settled: &mut BTreeSet<u64>) -> Resul
     let own = hub.clone();
     let sealed = service.query(|engine, _| engine.records().sealed()).await?;
     let inputs = BTreeSet::from_iter(sealed.iter().filter_map(|head| head.name.kind.input()));
-    blocking(move || positions::retain_recovered(&own, &inputs)).await
+    blocking(move || positions::retain_recovered(&own, &inputs)).await?;
+    seal_recovered(hub, service).await
+}
+
+/// Seals the positions again that have come back from under another key, and that no result has taken yet.
+async fn seal_recovered(hub: &Arc<Hub>, service: &Service) -> Result<(), Problem> {
+    let due = service.query(|engine, _| {
+        let own = engine.records();
+        Vec::from_iter(
+            own.sealed().into_iter().filter(|it| own.has_other_key(it) && !own.doubts_key()),
+        )
+    });
+    for name in due.await?.into_iter().map(|head| head.name) {
+        let (Kind::Groups(input) | Kind::Cells(input)) = name.kind else { continue };
+        let (own, of_cells) = (hub.clone(), name.kind == Kind::Cells(input));
+        if let Some(content) = blocking(move || positions::recovered(&own, input, of_cells)).await?
+        {
+            service.tell(Input::Keep((name.bucket, name.kind, input), Some(content.into())));
+        }
+    }
+    Ok(())
 }
 
 /// Seals the bank's positions in a result's report, and names the records that have them.
@@ -162,8 +183,17 @@ async fn is_kept_within(
     record: Tagged,
     wait: Duration,
 ) -> Result<bool, Problem> {
+    holds_within(service, wait, move |engine| engine.records().is_kept(record)).await
+}
+
+/// Whether something comes to hold of the engine before the wait is over.
+async fn holds_within(
+    service: &Service,
+    wait: Duration,
+    holds: impl Fn(&Engine) -> bool + Copy + Send + 'static,
+) -> Result<bool, Problem> {
     let start = Instant::now();
-    while !service.query(move |engine, _| engine.records().is_kept(record)).await? {
+    while !service.query(move |engine, _| holds(engine)).await? {
         if start.elapsed() >= wait {
             return Ok(false);
         }
@@ -172,17 +202,43 @@ async fn is_kept_within(
     Ok(true)
 }
 
-/// Seals all that the disk has to the present recovery keys.
-pub(crate) async fn reseal(hub: &Arc<Hub>, service: &Service) -> Result<(), Problem> {
+/// Seals all that the disk has to the present recovery keys, and waits for a quorum to store it.
+pub(crate) async fn reseal(
+    hub: &Arc<Hub>,
+    service: &Service,
+    wait: Duration,
+) -> Result<(), Problem> {
     service.tell(Input::Reseal);
+    service.query(|engine, _| engine.records().check_key()).await??;
+    // If this request is broken off, the node goes on by itself.
+    hub.recent.has_new_positions.store(true, Relaxed);
     tend(hub, &hub.view(), &mut BTreeSet::new()).await?;
-    while !service.query(|engine, _| engine.has_made_records()).await? {
-        sleep(POLL).await;
-    }
-    Ok(())
+    orders::discard_forgotten(hub).await?;
+    let is_done = |engine: &Engine| engine.has_made_records() && engine.records().are_all_kept();
+    let cause = "a quorum has yet to store the records under the new keys, so keep the old key. This \
+                 node goes on trying; repeat the request to be sure of it";
+    holds_within(service, wait, is_done)
+        .await?
+        .then_some(())
+        .ok_or(Problem::new(Code::Pending, cause))
 }
 
-/// Puts back what an opened record holds. It is durable when this returns.
+/// Succeeds if the result at a record's place is on this disk.
+async fn check_result(service: &Service, place: Option<Place>) -> Result<(), Problem> {
+    let spent = || Problem::new(Code::Closed, "only the certificate of that result is kept");
+    let place = place.ok_or_else(spent)?;
+    let checked = service.query(move |_, disk| {
+        if EXPIRED.contains(disk, &place) {
+            return Err(spent());
+        }
+        let is_here = CERTIFICATES.contains(disk, &place) && !is_absent(disk, place);
+        let cause = "that result rests on an earlier one's record, which has not been put back";
+        is_here.then_some(()).ok_or(Problem::new(Code::Conflict, cause))
+    });
+    checked.await?
+}
+
+/// Puts back what an opened record holds. It is durable if this succeeds.
 pub(crate) async fn restore(
     hub: &Arc<Hub>,
     service: &Service,
@@ -198,7 +254,12 @@ pub(crate) async fn restore(
         }
         Content::Note(encoded) => blocking(move || results::recover_note(&own, &encoded)).await?,
         Content::Order(encoded) => orders::restore(hub, encoded).await?,
-        Content::Opening(_) | Content::Rows(..) | Content::Result(_) => {
+        Content::Result(ref result) => {
+            let place = result.place();
+            service.tell(Input::Recovered(content.into()));
+            check_result(service, place).await?;
+        }
+        Content::Opening(_) | Content::Rows(..) => {
             service.tell(Input::Recovered(content.into()));
             service.query(|_, _| ()).await?;
         }

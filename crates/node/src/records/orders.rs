@@ -13,7 +13,7 @@ use crate::{
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, codec};
 use tidewater_protocol::{
-    Input,
+    Input, Refusal,
     decisions::{Decision, Subject},
     records::{Bucket, Content, Kind, Tagged},
 };
@@ -43,9 +43,7 @@ fn padded(order: &Standing) -> Vec<u8> {
 /// Which of a prefix's records holds this order.
 async fn slot_of(service: &Service, prefix: &str, order: Digest) -> Result<Option<usize>, Problem> {
     let records = [0, 1].map(|slot| record(prefix, slot, order));
-    service
-        .query(move |engine, _| records.iter().position(|it| !engine.records().is_due(*it)))
-        .await
+    service.query(move |engine, _| records.iter().position(|it| engine.records().has(*it))).await
 }
 
 /// Makes the records agree with the bank's decisions.
@@ -68,14 +66,15 @@ async fn tend_prefix(view: &View, prefix: &str) -> Result<(), Problem> {
     let (mut free, mut unkept) = (vec![0, 1], Vec::new());
     for order in decisions.into_iter().flatten().filter_map(Decision::in_force) {
         match slot_of(service, prefix, order).await? {
-            Some(slot) => free.retain(|it| *it != slot),
+            Some(slot) => {
+                free.retain(|it| *it != slot);
+                seal(view, record(prefix, slot, order)).await?;
+            }
             None => unkept.push(order),
         }
     }
-    for order in unkept.iter().filter_map(|digest| view.orders.documents.get(digest)) {
-        let (tagged, order) = (record(prefix, free.remove(0), order.digest), order.clone());
-        let content = blocking(move || Ok(Content::Order(padded(&order).into()))).await?;
-        service.tell(Input::Keep(tagged, Some(content.into())));
+    for order in unkept.iter().filter(|digest| view.orders.documents.contains_key(digest)) {
+        seal(view, record(prefix, free.remove(0), *order)).await?;
     }
     // A record that seems spent may hold a lost order, sealed to an earlier recovery key.
     for slot in free.into_iter().filter(|_| unkept.is_empty()) {
@@ -84,12 +83,59 @@ async fn tend_prefix(view: &View, prefix: &str) -> Result<(), Problem> {
     Ok(())
 }
 
-/// Refuses an order that could get no record, as the recovery key is in doubt.
-pub(crate) async fn admit_order(hub: &Hub) -> Result<(), Problem> {
+/// Makes an order's record, if it is due and this disk has the order.
+async fn seal(view: &View, tagged @ (.., order): Tagged) -> Result<(), Problem> {
+    let service = view.service()?;
+    if let Some(order) = view.orders.documents.get(&order).cloned()
+        && service.query(move |engine, _| engine.records().is_due(tagged)).await?
+    {
+        let content = blocking(move || Ok(Content::Order(padded(&order).into()))).await?;
+        service.tell(Input::Keep(tagged, Some(content.into())));
+    }
+    Ok(())
+}
+
+/// Discards the records of the prefixes that the ledger has forgotten, as it does a leaver's.
+pub(super) async fn discard_forgotten(hub: &Hub) -> Result<(), Problem> {
+    let _alone = hub.recent.sealing_orders.lock().await;
+    let view = hub.view();
+    let service = view.service()?;
+    let is_known = |kind| {
+        view.engine.decisions.all().any(|(subject, _)| {
+            let Subject::Order(prefix) = subject else { return false };
+            [0, 1].iter().any(|slot| record(prefix, *slot, Digest::default()).1 == kind)
+        })
+    };
+    for head in service.query(|engine, _| engine.records().sealed()).await? {
+        if head.name.bucket == Bucket::ORDERS && view.engine.active && !is_known(head.name.kind) {
+            service.tell(Input::Keep((Bucket::ORDERS, head.name.kind, Digest::default()), None));
+        }
+    }
+    Ok(())
+}
+
+/// Refuses an order that could get no record, as the recovery key is in doubt or the bank is at its cap.
+pub(crate) async fn admit_order(hub: &Hub, order: &Standing) -> Result<(), Problem> {
     // Between two engines nobody can say, and `secure_order` asks the next.
     let Some(service) = hub.view().service.clone() else { return Ok(()) };
-    let checked = service.query(|engine, _| engine.records().check_key());
-    Ok(checked.await.unwrap_or(Ok(()))?)
+    let order = order.clone();
+    let records = [0, 1].map(|slot| record(&order.timetable.prefix, slot, order.digest));
+    let len = blocking(move || Ok(padded(&order).len())).await?;
+    let checked = service.query(move |engine, _| {
+        let own = engine.records();
+        own.check_key()?;
+        let is_made = records.iter().any(|it| own.has(*it) && !own.is_due(*it));
+        if is_made { Ok(()) } else { own.check_room(records[0].1, sealed_len(len)) }
+    });
+    match checked.await {
+        Ok(Err(refusal @ Refusal::Conflict(_))) => Err(refusal.into()),
+        _ => Ok(()),
+    }
+}
+
+/// At least what so many bytes take once they are sealed, to as many keys as a bank can have.
+fn sealed_len(len: usize) -> usize {
+    len + len / 1024 + (64 << 10)
 }
 
 /// Waits until a quorum has stored the record of an order that the ledger has taken.
@@ -98,11 +144,11 @@ pub(crate) async fn secure_order(
     order: &Standing,
     wait: Duration,
 ) -> Result<(), Problem> {
-    let (start, prefix) = (Instant::now(), &order.timetable.prefix);
+    let start = Instant::now();
     loop {
-        match is_secure(hub, prefix, order.digest).await {
+        match is_secure(hub, order).await {
             Ok(true) => return Ok(()),
-            // The doubt has come up since the order was admitted.
+            // The doubt, or the lack of room, has come up since the order was admitted.
             Err(doubt) if doubt.code == Code::Conflict => {
                 let cause = format!("the order stands, but a lost disk would lose it, as {doubt}");
                 return Err(Problem::new(Code::Conflict, cause));
@@ -119,17 +165,23 @@ pub(crate) async fn secure_order(
     }
 }
 
-async fn is_secure(hub: &Hub, prefix: &str, order: Digest) -> Result<bool, Problem> {
+async fn is_secure(hub: &Hub, order: &Standing) -> Result<bool, Problem> {
     let view = hub.view();
     let service = view.service()?;
     if !view.engine.active || !service.query(|engine, _| engine.records().is_current()).await? {
         return Ok(false);
     }
-    admit_order(hub).await?;
+    service.query(|engine, _| engine.records().check_key()).await??;
     tend(hub).await?;
-    // It has none if a later order has replaced it, or if the bank's records are at their cap.
-    let Some(slot) = slot_of(service, prefix, order).await? else { return Ok(true) };
-    let tagged = record(prefix, slot, order);
+    let prefix = &order.timetable.prefix;
+    let Some(slot) = slot_of(service, prefix, order.digest).await? else {
+        // It needs none if a later order has replaced it.
+        return match view.is_outdated(order) {
+            true => Ok(true),
+            false => admit_order(hub, order).await.map(|()| false),
+        };
+    };
+    let tagged = record(prefix, slot, order.digest);
     service.query(move |engine, _| engine.records().is_kept(tagged)).await
 }
 
@@ -142,7 +194,7 @@ pub(super) async fn restore(hub: &Arc<Hub>, encoded: bytes::Bytes) -> Result<(),
     let order = order.await?;
     let view = hub.view_when(PAUSE, |view| view.engine.active || view.has_left()).await;
     if view.has_left() || view.is_outdated(&order) {
-        return Ok(());
+        return Err(Problem::new(Code::Closed, "that order no longer stands"));
     }
     let _turn = hub.ordering.lock().await;
     schedule::save(hub, order.into()).await

@@ -69,6 +69,25 @@ pub(crate) fn recover(
     hub.transact(|disk| RECOVERED.put(disk, &(input, level as u64), &positions))
 }
 
+/// What their record held, while those are saved.
+pub(crate) fn recovered(
+    hub: &Hub,
+    input: Digest,
+    of_cells: bool,
+) -> Result<Option<Content>, Problem> {
+    let level = if of_cells { Level::Cell } else { Level::Group };
+    let saved = hub.transact(|disk| RECOVERED.salvage(disk, &(input, level as u64)))?;
+    Ok(saved.map(|saved| {
+        let (cells, values) = saved.into_iter().unzip();
+        // The job that has their bound may not be here.
+        let positions = Amounts::new(values, i128::MAX);
+        match of_cells {
+            true => Content::Cells { input, cells, positions },
+            false => Content::Groups { input, positions },
+        }
+    }))
+}
+
 /// Erases the recovered positions of all other inputs, such as drafts.
 pub(crate) fn retain_recovered(hub: &Hub, inputs: &BTreeSet<Digest>) -> Result<(), Problem> {
     hub.transact(|disk| {

@@ -1,6 +1,6 @@
 //! Endpoints by which the owner brings the bank's records back.
 
-use super::description::FileBytes;
+use super::{description::FileBytes, wire::LedgerWait};
 use crate::{
     api::{Code, Problem, RecordKind, SealedRecord},
     authorization,
@@ -9,14 +9,17 @@ use crate::{
 };
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
     http::{StatusCode, header::CONTENT_TYPE},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Digest, codec};
-use tidewater_protocol::records::{Bucket, Head, Kind};
+use tidewater_protocol::{
+    Input,
+    records::{Bucket, Head, Kind},
+};
 
 fn not_yet() -> Problem {
     let message = "this node has yet to hear a quorum on the bank's records; `tidewater status` \
@@ -71,11 +74,16 @@ pub(super) async fn record(
     let sealed =
         read.ok_or_else(|| Problem::new(Code::NotFound, "this bank has no such record"))?;
     let partial = "part of that record is still being fetched from the other members";
-    let sealed = sealed.ok_or_else(|| Problem::new(Code::Unavailable, partial))?;
+    let sealed = sealed.ok_or_else(|| {
+        service.tell(Input::DamagedRecord);
+        Problem::new(Code::Unavailable, partial)
+    })?;
     Ok(([(CONTENT_TYPE, "application/octet-stream")], sealed).into_response())
 }
 
 /// Put back what an opened record holds. A repeat changes nothing.
+///
+/// The code is `closed` if the bank has discarded or replaced that, and `conflict` if it cannot be put back.
 #[utoipa::path(post, path = "/v1/records",
     request_body(content = FileBytes, content_type = "application/octet-stream"),
     responses((status = NO_CONTENT, description = "It is on this node's disk.")))]
@@ -95,15 +103,19 @@ pub(super) async fn restore(
 }
 
 /// Seal every record whose contents the node has to its present recovery keys.
-#[utoipa::path(post, path = "/v1/records/reseal",
-    responses((status = NO_CONTENT, description = "They are on their way to the other members.")))]
-pub(super) async fn reseal(State(hub): State<Arc<Hub>>) -> Result<StatusCode, Problem> {
+#[utoipa::path(post, path = "/v1/records/reseal", params(LedgerWait),
+    responses((status = NO_CONTENT, description = "A quorum has stored them. The list shows any that are left.")))]
+pub(super) async fn reseal(
+    State(hub): State<Arc<Hub>>,
+    Query(wait): Query<LedgerWait>,
+) -> Result<StatusCode, Problem> {
+    let wait = wait.duration()?;
     let service = hub.view().service()?.clone();
     service.check_membership()?;
     if !service.query(|engine, _| engine.can_recover()).await? {
         return Err(not_yet());
     }
     authorization::exercise().await?;
-    records::reseal(&hub, &service).await?;
+    records::reseal(&hub, &service, wait).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -101,7 +101,7 @@ pub(super) async fn set_schedule(
     let earlier = hub.view().newest_order(&order.timetable.prefix).cloned();
     let began = Instant::now();
     let age = layouts::age(&hub, order.timetable.prefix.clone(), wait).await?;
-    crate::records::admit_order(&hub).await?;
+    crate::records::admit_order(&hub, &order).await?;
     let make = move |view: &View, now_ms| {
         source.apply(&layouts::declare(order.clone(), age, view)?, revision, view, now_ms)
     };

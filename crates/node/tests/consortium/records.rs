@@ -125,3 +125,18 @@ fn only_the_owner_reads_records_or_puts_one_back_and_junk_is_refused() {
     assert_eq!(code(bank.client().restore_record(b"junk")), Code::Invalid);
     assert_eq!(code(bank.client().record(&"00".repeat(32))), Code::NotFound);
 }
+
+#[test]
+fn an_order_whose_record_finds_no_room_is_refused() {
+    let mut consortium = Consortium::create(4);
+    for bank in &mut consortium.banks {
+        let mut hooks = tidewater_node::Hooks::default();
+        hooks.limits.tuning.record_bytes = 32 << 10;
+        bank.start_with(hooks);
+    }
+    consortium.banks.iter().for_each(Bank::ready);
+    let client = consortium.banks[0].client();
+    let order = crate::orders::order(tidewater_clock::unix().as_secs() + 7200, CATALOGUE, None);
+    assert!(refusal(client.set_schedule(&order)).message.contains("no room"));
+    assert!(client.schedules().unwrap().is_empty());
+}

@@ -70,7 +70,9 @@ impl Session {
     /// The requests that need leave: each party and its repeats, with who has seconded it.
     pub(super) fn pleas_for_repairs(&self) -> impl Iterator<Item = ((Party, u8), PartySet)> {
         let Repairs { asked, seconds, .. } = &self.avss.repairs;
-        asked.keys().filter_map(|party| Some(((*party, self.repeats(*party)), *seconds.get(party)?)))
+        asked
+            .keys()
+            .filter_map(|party| Some(((*party, self.repeats(*party)), *seconds.get(party)?)))
     }
 
     pub(super) fn second_repair(&mut self, author: Party, party: Party) -> Result<(), Rejected> {

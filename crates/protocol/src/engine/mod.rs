@@ -522,7 +522,7 @@ impl Conduct for Engine {
                 results.expire(disk, &self.shared.ledger, proposals, place);
                 self.tasks.records.review();
             }
-            Input::Expire(_) | Input::ChoreDone => {}
+            Input::Expire(_) | Input::ChoreDone | Input::DamagedRecord => {}
             Input::Reseal => {
                 self.shared.io.rest.wake_all();
                 self.tasks.records.reseal(&mut self.shared.cx(clock, disk, &Links::default()))

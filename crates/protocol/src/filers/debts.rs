@@ -32,7 +32,8 @@ impl Debts {
         has_lost_packet: bool,
     ) {
         let filers = &session.filers;
-        let open = filers.pleas.iter().map(|(it, seconds)| ((*it, filers.losses_of(*it)), *seconds));
+        let open =
+            filers.pleas.iter().map(|(it, seconds)| ((*it, filers.losses_of(*it)), *seconds));
         for (member, before) in self.pleas.due(cx, open) {
             cx.motion(session, Motion::Second(member, before));
         }

@@ -55,8 +55,16 @@ pub enum Content {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SealedResult {
     pub(crate) certificate: Certificate,
-    /// None if the bank has discarded them. The certificate is still needed to reach later results.
+    /// None if the bank has discarded them, or has no room for them. The certificate is still needed to reach later results.
     pub(crate) documents: Option<Documents>,
+}
+
+impl SealedResult {
+    /// The place of its result, unless it has only the certificate.
+    pub fn place(&self) -> Option<Place> {
+        let Certificate { roster, statement, .. } = &self.certificate;
+        self.documents.as_ref().map(|_| Place { roster: *roster, sequence: statement.sequence })
+    }
 }
 
 /// What a certificate covers.

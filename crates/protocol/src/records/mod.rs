@@ -14,9 +14,10 @@
 //! | --- | --- |
 //! | `content` | What a record holds once it is opened, and the driver's seal |
 //! | `piece` | Names, cuts, signs and checks records |
-//! | `store` | Keeps every bank's pieces, up to its cap |
+//! | `store`, `usage` | Keeps every bank's pieces, up to its caps |
 //! | `wire`, `serve`, `follow` | The exchange |
 //! | `own` | Makes this bank's records, and blanks those that it no longer needs |
+//! | `results` | Seals whole results, and puts them back |
 //!
 //! # When a quorum has each record
 //!
@@ -33,11 +34,13 @@ mod content;
 mod follow;
 mod own;
 mod piece;
+mod results;
 mod serve;
 mod store;
 mod task;
 #[cfg(test)]
 mod tests;
+mod usage;
 mod wire;
 
 pub use content::{Amounts, Content, Sealer};

@@ -4,22 +4,22 @@
 //! So a node that has lost its disk, and has yet to recover, destroys nothing.
 //!
 //! A bank writes a record only from what its disk has. It discards one only if it has discarded the
-//! result, if the certificate names another input, or if the session ended without a result. An
-//! abandoned session's receipt stays.
+//! result, if the certificate names another input, or if the session ended without a result. The receipt
+//! of the input that a certificate names stays.
+//!
+//! One blank record names the recovery key that the bank has chosen. The node seals nothing to any other,
+//! and a record under any other is due until it is sealed again.
 
 use super::{
-    content::{Content, Documents, SealedResult, Sealer},
+    content::{Content, Sealer},
     piece::{Bucket, Head, Kind, Piece, Tagged},
     serve::Lanes,
     store::Store,
     wire::Lane,
 };
 use crate::{
-    BookAcceptance, PastEpoch, Proposal, Receipt, SessionId, Verdict,
-    archive::{
-        self, CERTIFICATES, EXPIRED, Listed, OPENINGS, OUTCOMES, OWN_ROWS, POSTED, PROPOSALS,
-        Place, REGAINED,
-    },
+    BookAcceptance, Receipt, SessionId,
+    archive::{self, CERTIFICATES, EXPIRED, Listed, OPENINGS, OWN_ROWS, POSTED, REGAINED},
     avss::Posted,
     context::cx::Cx,
     ledger::Session,
@@ -41,16 +41,17 @@ const PER_TURN: usize = 16;
 
 /// The length of half a stamp.
 const HALF: usize = 16;
-/// A blank record, whose stamp and serial say which recovery key the bank last chose, and when.
+/// A blank record, whose stamp says which recovery key the bank has chosen.
 const CHOICE: Kind = Kind::Order(Digest([0; 32]));
 
 pub(super) struct Own {
     pub sealer: Option<Arc<dyn Sealer>>,
-    /// Whether the bank has asked, in this run, for all its records to be sealed to the present key. A
-    /// restore may bring a retired key back, so another key alone is no reason to.
-    reseals: bool,
-    /// Whether some record casts doubt on the present key, once that was asked since the last review.
-    is_doubted: OnceCell<bool>,
+    /// Whether some record is sealed to another key, once that was asked since the last review.
+    has_other_keys: OnceCell<bool>,
+    /// Whether the openings under other keys have been looked over since then.
+    has_resealed: bool,
+    /// How many records have found no room since one was last discarded.
+    refusals: usize,
     pub lanes: Lanes,
     /// The roster that the bank has approved to follow this one.
     pub successor: Option<Arc<Roster>>,
@@ -69,8 +70,9 @@ impl Own {
         let (offered, unsigned) = Default::default();
         Self {
             sealer: None,
-            reseals: false,
-            is_doubted: OnceCell::new(),
+            has_other_keys: OnceCell::new(),
+            has_resealed: false,
+            refusals: 0,
             lanes,
             successor: None,
             next: 0,
@@ -82,11 +84,11 @@ impl Own {
 
     /// Looks over everything again, as the disk or the store has changed behind it.
     pub fn review(&mut self) {
-        (self.next, self.swept, self.is_doubted) = Default::default();
+        (self.next, self.swept, self.has_other_keys, self.has_resealed) = Default::default();
     }
 
     pub fn has_looked_over(&self, results: &Results) -> bool {
-        self.next == results.listing().len()
+        self.next == results.listing().len() && self.has_resealed
     }
 
     fn key(&self) -> Digest {
@@ -95,54 +97,72 @@ impl Own {
 
     /// Its first half stands for what is in a record, and its second for the key that opens it.
     fn stamp(&self, tag: Digest) -> Digest {
-        let mut stamp = Digest::of("tidewater 1 record's stamp", &tag);
+        let mut stamp = Self::unkeyed_stamp(tag);
         stamp.0[HALF..].copy_from_slice(&self.key().0[HALF..]);
         stamp
     }
 
+    fn unkeyed_stamp(tag: Digest) -> Digest {
+        Digest::of("tidewater 1 record's stamp", &tag)
+    }
+
+    /// Whether a sealed record holds what this tag stands for, under any key.
+    pub fn has_tag(head: &Head, tag: Digest) -> bool {
+        head.len > 0 && head.stamp.0[..HALF] == Self::unkeyed_stamp(tag).0[..HALF]
+    }
+
     /// Whether a sealed record is for another recovery key than the present one.
-    fn has_other_key(&self, head: &Head) -> bool {
+    pub fn has_other_key(&self, head: &Head) -> bool {
         head.stamp.0[HALF..] != self.key().0[HALF..]
     }
 
-    /// Whether it is, and the bank has not chosen the present one since it was made.
-    pub fn casts_doubt(&self, store: &Store, head: &Head) -> bool {
-        let choice = store.own(Bucket::ORDERS, CHOICE).filter(|it| !self.has_other_key(it));
-        self.has_other_key(head) && choice.is_none_or(|it| it.version.serial < head.version.serial)
+    fn under_other_keys<'a>(&self, store: &'a Store) -> impl Iterator<Item = &'a Head> {
+        store.own_from(Bucket::default()).filter(|it| it.is_sealed() && self.has_other_key(it))
     }
 
     /// Whether the present key may not be the bank's, so that nobody could open what it seals.
     pub fn doubts_key(&self, store: &Store) -> bool {
-        let mut heads = store.own_from(Bucket::default());
-        let judge = || heads.any(|head| head.is_sealed() && self.casts_doubt(store, head));
-        !self.reseals && *self.is_doubted.get_or_init(judge)
+        match store.own(Bucket::ORDERS, CHOICE) {
+            Some(choice) => self.has_other_key(choice),
+            None => {
+                *self.has_other_keys.get_or_init(|| self.under_other_keys(store).next().is_some())
+            }
+        }
+    }
+
+    fn choose_key(&mut self, cx: &mut Cx, store: &mut Store) {
+        if store.own(Bucket::ORDERS, CHOICE).is_none_or(|choice| self.has_other_key(choice)) {
+            let stamp = self.stamp(Digest::default());
+            self.write(cx, store, (Bucket::ORDERS, CHOICE, stamp), Bytes::new());
+        }
+    }
+
+    /// Takes the present recovery key for the bank's choice, if no record names another.
+    pub fn adopt_key(&mut self, cx: &mut Cx, store: &mut Store) {
+        if self.sealer.is_some() && !self.doubts_key(store) {
+            self.choose_key(cx, store);
+        }
     }
 
     /// Takes the bank's word that the present recovery key is the right one.
     pub fn reseal(&mut self, cx: &mut Cx, store: &mut Store) {
-        self.write(
-            cx,
-            store,
-            (Bucket::ORDERS, CHOICE, self.stamp(Digest::default())),
-            Bytes::new(),
-        );
-        self.reseals = true;
+        self.choose_key(cx, store);
         self.offered.clear();
         self.review();
     }
 
-    /// Whether a record with this tag should be made. What the bank has discarded stays so.
+    /// Whether a record with this tag should be made. What the bank has discarded of its secrets stays so.
     pub fn is_due(&self, store: &Store, (bucket, kind, tag): Tagged) -> bool {
         store.own(bucket, kind).is_none_or(|head| match (head.len, kind) {
-            (0, Kind::Order(_)) => true,
+            (0, Kind::Order(_) | Kind::Receipt(_)) => true,
             (0, _) => false,
             (_, Kind::Receipt(input)) => head.stamp == input || !store.is_whole(head),
-            _ => {
-                head.stamp.0[..HALF] != self.stamp(tag).0[..HALF]
-                    || self.reseals && self.has_other_key(head)
-                    || !store.is_whole(head)
-            }
+            _ => !Self::has_tag(head, tag) || self.has_other_key(head) || !store.is_whole(head),
         })
+    }
+
+    pub fn may_seal(&self, store: &Store, record: Tagged) -> bool {
+        self.is_due(store, record) && !self.doubts_key(store)
     }
 
     /// Seals a record, if it is due and its content is here. A key that is in doubt may be lost or stolen, so
@@ -154,7 +174,7 @@ impl Own {
         (bucket, kind, tag): Tagged,
         content: impl FnOnce(&mut dyn Disk) -> Option<Content>,
     ) -> Option<()> {
-        require(self.is_due(store, (bucket, kind, tag)) && !self.doubts_key(store))?;
+        require(self.may_seal(store, (bucket, kind, tag)))?;
         let sealer = self.sealer.as_ref()?;
         let sealed = sealer.seal(&codec::encode(&content(cx.disk)?));
         self.write(cx, store, (bucket, kind, self.stamp(tag)), sealed.into())
@@ -174,7 +194,13 @@ impl Own {
         let pieces =
             Piece::cut(cx.identity, (name, serial, stamp), whole, cx.limits.tuning.piece_bytes);
         if !store.has_room(&name, pieces.iter().map(|piece| piece.head.len)) {
-            tracing::error!(?kind, "this bank's records are at their cap, so peers keep no more");
+            if self.refusals == 0 {
+                tracing::error!(
+                    ?kind,
+                    "this bank's records are at their cap, so peers keep no more"
+                );
+            }
+            self.refusals += 1;
             return None;
         }
         let is_offered = |input| self.offered.iter().any(|(_, offered)| *offered == input);
@@ -185,7 +211,8 @@ impl Own {
         };
         for piece in pieces {
             store.put(cx.disk, &piece);
-            if !is_awaited || piece.head.len == 0 {
+            // No ack waits for a record's later versions.
+            if !is_awaited || known > 0 || piece.head.len == 0 {
                 self.lanes.push(Lane::Rest, piece.head.spot());
             }
         }
@@ -203,6 +230,11 @@ impl Own {
         let kinds = store.own_in(bucket).filter(|head| head.len > 0).map(|head| head.name.kind);
         for kind in Vec::from_iter(kinds.filter(|kind| is_over(*kind))) {
             self.write(cx, store, (bucket, kind, Digest::default()), Bytes::new());
+            // A book may be waiting for that room.
+            if std::mem::take(&mut self.refusals) > 0 {
+                self.offered.clear();
+                cx.again();
+            }
         }
     }
 
@@ -237,24 +269,33 @@ impl Own {
             let positions = sealer?.groups(plan.job(), &filings.figures(disk)?.values)?;
             Some(Content::Groups { input, positions })
         };
+        let refusals = self.refusals;
         self.seal(cx, store, (bucket, Kind::Groups(input), input), groups);
-        self.seal_opening(cx, store, bucket, input);
         if store.own(bucket, Kind::Receipt(input)).is_none()
             && let Some(opening) = OPENINGS.salvage(cx.disk, &input)
         {
             let posted = codec::encode(&Posted::from(opening.posting));
             self.write(cx, store, (bucket, Kind::Receipt(input), input), posted.into());
         }
-        self.offer(cx, store, bucket, input);
+        // Acks wait for the opening, so that goes last, and only after the others.
+        require(self.refusals == refusals)?;
+        match self.sealer {
+            Some(_) => self.seal_opening(cx, store, bucket, input),
+            None => self.waive_opening(cx, store, bucket, input),
+        }
+        self.offer(store, bucket, input);
         Some(())
     }
 
-    /// Puts an input's records in the lane of books. Acks wait for its opening, so that goes last, and is
-    /// blank if it could not be sealed.
-    fn offer(&mut self, cx: &mut Cx, store: &mut Store, bucket: Bucket, input: Digest) {
+    /// Lets peers ack an input that has nothing to be sealed.
+    fn waive_opening(&mut self, cx: &mut Cx, store: &mut Store, bucket: Bucket, input: Digest) {
         if store.own(bucket, Kind::Opening(input)).is_none() {
             self.write(cx, store, (bucket, Kind::Opening(input), input), Bytes::new());
         }
+    }
+
+    /// Puts an input's records in the lane of books.
+    fn offer(&mut self, store: &Store, bucket: Bucket, input: Digest) {
         for kind in [Kind::Groups(input), Kind::Receipt(input), Kind::Opening(input)] {
             let Some(&head) = store.own(bucket, kind) else { continue };
             (0..head.count).for_each(|index| self.lanes.push(Lane::Books, head.name.spot(index)));
@@ -267,12 +308,9 @@ impl Own {
             if let Some(input) = session.pending_of(cx.me).map(|input| input.digest)
                 && self.offered.insert((session.id, input))
             {
-                self.offer(
-                    cx,
-                    store,
-                    Bucket::of(cx.identity.roster.id(), &session.terms.name),
-                    input,
-                );
+                let bucket = Bucket::of(cx.identity.roster.id(), &session.terms.name);
+                self.waive_opening(cx, store, bucket, input);
+                self.offer(store, bucket, input);
             }
         }
     }
@@ -291,6 +329,13 @@ impl Own {
         }
         if self.next < listing.len() {
             cx.again();
+        } else if !std::mem::replace(&mut self.has_resealed, true) {
+            // Those of nights whose results are still to come.
+            for name in Vec::from_iter(self.under_other_keys(store).map(|head| head.name)) {
+                if let Kind::Opening(input) = name.kind {
+                    self.seal_opening(cx, store, name.bucket, input);
+                }
+            }
         }
         let ledger = cx.ledger;
         if self.swept.as_ref().is_none_or(|swept| !swept.iter().eq(ledger.sessions.keys())) {
@@ -325,9 +370,8 @@ impl Own {
         let epoch = results.epoch(place.roster)?;
         let verdict = CERTIFICATES.get(cx.disk, place)?.statement;
         let bucket = Bucket::of(place.roster, name);
-        let is_expired = EXPIRED.contains(cx.disk, place);
-        let is_over = *abandoned || is_expired;
-        let sealed = verdict.inputs.get(epoch.me).copied().flatten().filter(|_| !is_expired);
+        let is_over = *abandoned || EXPIRED.contains(cx.disk, place);
+        let sealed = verdict.inputs.get(epoch.me).copied().flatten();
         let counted = sealed.filter(|_| !is_over);
         self.blank(cx, store, bucket, |kind| match kind {
             Kind::Result(_) => false,
@@ -356,56 +400,6 @@ impl Own {
                 (!rows.is_empty()).then(|| Content::of_rows(*place, &rows))
             });
         }
-        let is_thinned = is_thinned(epoch, &cx.identity.roster)
-            || self.successor.as_ref().is_some_and(|next| is_thinned(epoch, next));
-        // A record that was made for a change which never came must still go with its result.
-        require(is_thinned || store.own(bucket, Kind::Result(place.sequence)).is_some())?;
-        self.seal_result(cx, store, results, bucket, *place)
+        self.follow_result(cx, store, results, *place)
     }
-
-    fn seal_result(
-        &mut self,
-        cx: &mut Cx,
-        store: &mut Store,
-        results: &Results,
-        bucket: Bucket,
-        place: Place,
-    ) -> Option<()> {
-        let kind = Kind::Result(place.sequence);
-        let is_here = !archive::is_absent(cx.disk, place);
-        // The record may be all that is left of a result that no member serves.
-        require(is_here || EXPIRED.contains(cx.disk, &place) || store.own(bucket, kind).is_none())?;
-        let before = place.sequence.checked_sub(1).map(|sequence| Place { sequence, ..place });
-        let before = before.filter(|before| is_here && !archive::is_absent(cx.disk, *before));
-        let before = before.and_then(|before| results.verdict_at(before)).filter(|before| {
-            let bucket = Bucket::of(place.roster, &before.session);
-            store.own(bucket, Kind::Result(before.sequence)).is_some()
-        });
-        let tag = Digest::of("tidewater 1 sealed result", &(is_here, before.is_some()));
-        self.seal(cx, store, (bucket, kind, tag), |disk| {
-            let certificate = CERTIFICATES.get(disk, &place)?;
-            let documents = match is_here {
-                true => Some(documents(disk, place, &certificate.statement, before)?),
-                false => None,
-            };
-            Some(Content::Result(SealedResult { certificate, documents }.into()))
-        })
-    }
-}
-
-/// Whether `present` has too few of a roster's members to be sure that one of them can serve its results.
-fn is_thinned(epoch: &PastEpoch, present: &Roster) -> bool {
-    epoch.members_of(present).len() <= 2 * epoch.roster.committee().t()
-}
-
-fn documents(
-    disk: &mut dyn Disk,
-    place: Place,
-    verdict: &Verdict,
-    before: Option<&Verdict>,
-) -> Option<Documents> {
-    let Proposal { job, cutoff, cold, .. } = PROPOSALS.salvage(disk, &verdict.proposal)?;
-    let before = before.and_then(|before| PROPOSALS.salvage(disk, &before.proposal));
-    let job = Some(job).filter(|job| before.is_none_or(|before| before.job != *job));
-    Some(Documents { cutoff, cold, job, outcome: OUTCOMES.salvage_bytes(disk, &place)? })
 }

@@ -85,6 +85,11 @@ impl Lanes {
         self.stored.values().filter(|count| last.is_none_or(|last| **count > last)).count()
     }
 
+    /// How many peers have stored all such records.
+    pub fn holders_of_all(&self) -> usize {
+        self.stored.values().filter(|count| **count == self.rest.len()).count()
+    }
+
     pub fn serve(
         &mut self,
         store: &Store,

@@ -1,18 +1,21 @@
 //! Every bank's records on this party's disk.
 
-use super::piece::{Bucket, Head, Kind, Name, Piece, Spot, Version};
+use super::{
+    piece::{Bucket, Head, Kind, Name, Piece, Spot, Version},
+    usage::Usage,
+};
 use crate::{Receipt, Tuning};
 use bytes::Bytes;
-use std::{cell::OnceCell, collections::BTreeMap};
+use std::{
+    cell::{OnceCell, RefCell},
+    collections::{BTreeMap, BTreeSet},
+};
 use tidewater_base::{Digest, Disk, Table};
 
 /// By bank, record and index. A start reads these, and no bodies.
 const HEADS: Table<(Digest, (Digest, u64)), Head> = Table::public("archive/record-head", 1);
 /// By record and index.
 const PIECES: Table<(Digest, u64), Piece> = Table::public("archive/record-piece", 1);
-
-/// A piece counts as at least this part of a bank's cap, which bounds the memory for its heads.
-const MAX_PIECES: u64 = 1 << 16;
 
 /// A piece's version, and the length of its body.
 pub type Held = (Version, u32);
@@ -29,9 +32,11 @@ pub(crate) struct Store {
     cap: u64,
     shelves: BTreeMap<Bucket, Shelf>,
     /// What counts towards each bank's cap.
-    used: BTreeMap<Digest, u64>,
+    used: BTreeMap<Digest, Usage>,
     /// A head of each own record.
     own: BTreeMap<(Bucket, Kind), Head>,
+    /// The pieces that a read has found damaged, until they are dropped.
+    damaged: RefCell<BTreeSet<Spot>>,
 }
 
 /// Makes a record of another bank's receipt, of which an earlier release kept a copy.
@@ -64,8 +69,8 @@ impl Store {
         tuning: &Tuning,
         keys: Vec<(Digest, (Digest, u64))>,
     ) -> Self {
-        let (shelves, used, own) = Default::default();
-        let mut store = Self { bank, cap: tuning.record_bytes, shelves, used, own };
+        let (shelves, used, own, damaged) = Default::default();
+        let mut store = Self { bank, cap: tuning.record_bytes, shelves, used, own, damaged };
         for key in keys {
             match HEADS.salvage(disk, &key) {
                 Some(head) if store.lacks(head.spot(), head.version) => store.note(disk, &head),
@@ -98,32 +103,26 @@ impl Store {
         })
     }
 
-    fn charge(&self, len: u32) -> u64 {
-        u64::from(len).max(self.cap / MAX_PIECES)
+    /// What a bank's records take of its caps.
+    pub fn usage(&self, bank: Digest) -> Usage {
+        self.used.get(&bank).copied().unwrap_or(Usage::under(self.cap))
     }
 
-    /// Whether a bank's cap has room for pieces of these lengths, in place of its record of this name.
+    /// The same for this bank.
+    pub fn own_usage(&self) -> Usage {
+        self.usage(self.bank)
+    }
+
+    /// The same with pieces of these lengths, in place of a bank's record of this name.
+    pub fn usage_with(&self, name: &Name, lens: impl IntoIterator<Item = u32>) -> Usage {
+        let held = self.record(name.spot(0)).map(|(_, (_, len))| len);
+        let freed = held.fold(self.usage(name.bank), |usage, len| usage.without(name.kind, len));
+        lens.into_iter().fold(freed, |usage, len| usage.with(name.kind, len))
+    }
+
+    /// Whether its caps have room for that.
     pub fn has_room(&self, name: &Name, lens: impl IntoIterator<Item = u32>) -> bool {
-        let freed: u64 = self.record(name.spot(0)).map(|(_, (_, len))| self.charge(len)).sum();
-        let needed: u64 = lens.into_iter().map(|len| self.charge(len)).sum();
-        self.used_by(name.bank) - freed + needed <= self.cap
-    }
-
-    /// The bytes that a bank's records take of its cap.
-    pub fn used_by(&self, bank: Digest) -> u64 {
-        self.used.get(&bank).copied().unwrap_or(0)
-    }
-
-    /// The part of its cap that this bank's records take, in percent.
-    pub fn used_percent(&self) -> u64 {
-        self.used_by(self.bank) * 100 / self.cap
-    }
-
-    /// The part of its cap that blanking these buckets would give back to this bank, in percent.
-    pub fn percent_in(&self, buckets: impl Iterator<Item = Bucket>) -> u64 {
-        let heads = buckets.flat_map(|bucket| self.own_in(bucket));
-        let pieces = heads.flat_map(|head| self.record(head.spot()));
-        pieces.map(|(_, (_, len))| self.charge(len) - self.charge(0)).sum::<u64>() * 100 / self.cap
+        self.usage(name.bank).may_become(self.usage_with(name, lens))
     }
 
     /// Saves a piece that is known to be its bank's, if it is news and fits. Says whether it did.
@@ -147,9 +146,9 @@ impl Store {
         let (spot, bank) = (head.spot(), head.name.bank);
         let replaced = self.record(spot).filter(|(_, (known, _))| *known != head.version);
         for (index, _) in Vec::from_iter(replaced) {
-            self.remove(disk, bank, Spot { index, ..spot });
+            self.remove(disk, &head.name, index);
         }
-        *self.used.entry(bank).or_default() += self.charge(head.len);
+        self.used.insert(bank, self.usage(bank).with(head.name.kind, head.len));
         let shelf = self.shelves.entry(spot.bucket).or_default();
         shelf.pieces.insert((spot.id, spot.index), (head.version, head.len));
         shelf.digest.take();
@@ -158,29 +157,36 @@ impl Store {
         }
     }
 
-    fn remove(&mut self, disk: &mut dyn Disk, bank: Digest, spot: Spot) {
+    fn remove(&mut self, disk: &mut dyn Disk, name: &Name, index: u32) {
+        let (spot, bank) = (name.spot(index), name.bank);
         let shelf = self.shelves.get_mut(&spot.bucket).expect("it holds the piece");
         let (_, len) = shelf.pieces.remove(&(spot.id, spot.index)).expect("it holds the piece");
         shelf.digest.take();
-        *self.used.entry(bank).or_default() -= self.charge(len);
+        self.used.insert(bank, self.usage(bank).without(name.kind, len));
         erase(disk, bank, (spot.id, spot.index.into()));
     }
 
     /// The piece at a spot, unless the disk has damaged it.
     pub fn read(&self, disk: &mut dyn Disk, spot: Spot) -> Option<Piece> {
         self.held(spot)?;
-        PIECES.salvage(disk, &(spot.id, spot.index.into()))
+        let piece = PIECES.salvage(disk, &(spot.id, spot.index.into()));
+        self.damaged.borrow_mut().extend(piece.is_none().then_some(spot));
+        piece
     }
 
-    /// Forgets the piece at a spot if the disk has damaged it, so that it is fetched again. Says
-    /// whether it has.
-    pub fn drop_if_damaged(&mut self, disk: &mut dyn Disk, spot: Spot) -> bool {
-        if self.held(spot).is_none() || self.read(disk, spot).is_some() {
-            return false;
+    /// Forgets the pieces that reads have found damaged, so that they are fetched again. Says whether
+    /// there were any.
+    pub fn drop_damaged(&mut self, disk: &mut dyn Disk) -> bool {
+        let damaged = self.damaged.take();
+        for spot in &damaged {
+            let key = (spot.id, spot.index.into());
+            let head = self.used.keys().find_map(|bank| HEADS.salvage(disk, &(*bank, key)));
+            // A new version may have taken its place since.
+            if let Some(head) = head.filter(|_| !PIECES.contains(disk, &key)) {
+                self.remove(disk, &head.name, spot.index);
+            }
         }
-        let key = (spot.id, spot.index.into());
-        let owner = self.used.keys().copied().find(|bank| HEADS.contains(disk, &(*bank, key)));
-        owner.inspect(|bank| self.remove(disk, *bank, spot)).is_some()
+        !damaged.is_empty()
     }
 
     /// The spots of all pieces from this one on, in order.

@@ -1,17 +1,19 @@
 //! One party's part in keeping records, turn by turn, and what its driver may ask of it.
 
 use super::{
-    content::{Content, Documents, SealedResult, Sealer, own_rows},
+    content::{Content, Sealer, own_rows},
     follow::Following,
     own::Own,
     piece::{Bucket, Head, Kind, Name, Signers, Spot, Tagged},
+    results::Restorer,
     serve::{Lanes, answer_from},
     store::Store,
+    usage::FULL_PERCENT,
     wire::Request,
 };
 use crate::{
-    Limits, Proposal, Refusal,
-    archive::{EXPIRED, OPENINGS, OWN_ROWS, POSTED, PROPOSALS, Place, REGAINED},
+    Limits, Refusal,
+    archive::{EXPIRED, OPENINGS, OWN_ROWS, POSTED, REGAINED},
     context::{cx::Cx, serving::Serve, view::View, waits::Wait},
     member::{desk::Desk, filing::OwnRecords, proposals::Proposals},
     results::Results,
@@ -20,8 +22,13 @@ use bytes::Bytes;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tidewater_base::{Committee, Digest, Disk, Entropy, Identity, Party, PartySet, Roster, codec};
 
-/// With this part of its cap used, in percent, a bank may lack the room for one more night's records.
-const FULL_PERCENT: u64 = 93;
+fn no_room() -> Refusal {
+    Refusal::Conflict(
+        "the other members have no room for more of this bank's records; discard old results with \
+         a shorter `keep_results` in node.toml"
+            .into(),
+    )
+}
 
 /// The records that a party holds.
 pub struct Records {
@@ -30,6 +37,7 @@ pub struct Records {
     signers: Signers,
     following: Following,
     own: Own,
+    restorer: Restorer,
     /// Whether all but t peers have been compared with.
     is_current: bool,
     /// The peers that have given back records of this bank's, and are still being compared with.
@@ -53,14 +61,19 @@ impl Records {
         heads
     }
 
-    /// Whether one of those was sealed to another recovery key than the present one, since the bank last chose that.
+    /// Whether one of those is sealed to another recovery key than the present one.
     pub fn has_other_key(&self, head: &Head) -> bool {
-        self.own.casts_doubt(&self.store, head)
+        self.own.has_other_key(head)
     }
 
-    /// Refuses what needs a record, while none is sealed because of such a one.
+    /// Whether the bank is known to have chosen another key, so that nothing is sealed.
+    pub fn doubts_key(&self) -> bool {
+        self.is_current && self.own.doubts_key(&self.store)
+    }
+
+    /// Refuses what needs a record meanwhile.
     pub fn check_key(&self) -> Result<(), Refusal> {
-        if self.own.doubts_key(&self.store) {
+        if self.doubts_key() {
             return Err(Refusal::Conflict(
                 "the bank's records are sealed to other keys than keys/recovery.pub has; put the \
                  bank's present file back and restart the node, or run `tidewater recover --reseal` \
@@ -68,10 +81,18 @@ impl Records {
                     .into(),
             ));
         }
-        Ok(())
+        // A backup may have an earlier choice.
+        if self.own.doubts_key(&self.store) { Err(Refusal::CatchingUp) } else { Ok(()) }
     }
 
-    /// The one of those with this id. Its bytes are None while part of it is missing.
+    /// Refuses what needs a new record of this kind and length, if that would pass the bank's cap.
+    pub fn check_room(&self, kind: Kind, len: usize) -> Result<(), Refusal> {
+        let usage = self.store.own_usage();
+        let fits = u32::try_from(len).is_ok_and(|len| usage.may_become(usage.with(kind, len)));
+        if fits { Ok(()) } else { Err(no_room()) }
+    }
+
+    /// This bank's record with this id. Its bytes are None while part of it is missing.
     pub fn read(&self, disk: &mut dyn Disk, id: Digest) -> Option<Option<Bytes>> {
         let mut heads = self.store.own_from(Bucket::default());
         heads.find(|head| head.len > 0 && head.name.id() == id).map(|it| self.store.whole(disk, it))
@@ -80,6 +101,16 @@ impl Records {
     /// Whether [`Input::Keep`](crate::Input::Keep) would make a record of this tag.
     pub fn is_due(&self, record: Tagged) -> bool {
         self.own.is_due(&self.store, record)
+    }
+
+    /// Whether this bank has a record of this tag, even one that is due again.
+    pub fn has(&self, (bucket, kind, tag): Tagged) -> bool {
+        self.store.own(bucket, kind).is_some_and(|head| Own::has_tag(head, tag))
+    }
+
+    /// Whether a quorum has stored all of this bank's records, but those that acks wait for.
+    pub fn are_all_kept(&self) -> bool {
+        self.own.lanes.holders_of_all() + 1 >= self.committee.quorum()
     }
 
     /// Whether a quorum has stored this bank's record of this tag, which is not a book's.
@@ -93,9 +124,9 @@ impl Records {
         self.store.held(name.spot(0)).is_some_and(|(_, len)| len > 0)
     }
 
-    /// The bytes that a bank's records take of its cap.
+    /// The bytes that a bank's records take of the fuller of its caps.
     pub fn used_by(&self, bank: Digest) -> u64 {
-        self.store.used_by(bank)
+        self.store.usage(bank).fullest()
     }
 }
 
@@ -117,6 +148,7 @@ impl Records {
             signers,
             following: Following::new(identity.committee().n),
             own: Own::new(Lanes::new(u64::from_le_bytes([a, b, c, d, e, f, g, 0]))),
+            restorer: Restorer::default(),
             is_current: false,
             givers: PartySet::default(),
             scrub: Default::default(),
@@ -158,12 +190,16 @@ impl Records {
     }
 
     pub(crate) fn used_percent(&self) -> u64 {
-        self.store.used_percent()
+        self.store.own_usage().percent()
     }
 
     /// Takes in what peers have sent, and tells the receiver which inputs it must not ack yet.
     pub(crate) fn fetch(&mut self, cx: &mut Cx) {
         self.scrub(cx);
+        if self.store.drop_damaged(cx.disk) {
+            tracing::warn!("a record is damaged on this disk, and is being fetched again");
+            cx.others().iter().for_each(|peer| self.following.compare_again(peer));
+        }
         let comparing = |it: &Self| -> PartySet {
             cx.committee.all().iter().filter(|peer| it.following.is_comparing(*peer)).collect()
         };
@@ -217,9 +253,7 @@ impl Records {
                     bank: Name::of_bank(&roster.cards()[input.dealer].name),
                     kind: Kind::Opening(input.digest),
                 };
-                // Whether to file at its cap is for the bank to judge.
-                let has_room = self.store.has_room(&name, [cx.limits.tuning.piece_bytes as u32]);
-                if has_room && self.store.held(name.spot(0)).is_none() {
+                if self.store.held(name.spot(0)).is_none() {
                     unrecorded.insert(input.digest);
                 }
             }
@@ -241,10 +275,7 @@ impl Records {
         let (spot, next) = (spots.next(), spots.next().unwrap_or_default());
         drop(spots);
         self.scrub = (next, cx.now() + cx.wait(Wait::Scrub));
-        if spot.is_some_and(|spot| self.store.drop_if_damaged(cx.disk, spot)) {
-            tracing::warn!("a record is damaged on this disk, and is being fetched again");
-            cx.others().iter().for_each(|peer| self.following.compare_again(peer));
-        }
+        spot.and_then(|spot| self.store.read(cx.disk, spot));
     }
 
     /// Makes this bank's records. It follows the dealer and the results in a turn.
@@ -255,7 +286,10 @@ impl Records {
         proposals: &Proposals,
         results: &Results,
     ) {
-        // Its other records, if only an order's, show whether the recovery key is the bank's.
+        // Only its other records show whether the recovery key is the bank's.
+        if self.is_current {
+            self.own.adopt_key(cx, &mut self.store);
+        }
         for session in cx.awake().filter(|session| !session.is_sealed()) {
             if let Some((plan, filings)) =
                 proposals.plan(session.terms.proposal).zip(desk.filings(session))
@@ -308,19 +342,7 @@ impl Records {
                 }
             }
             Content::Result(result) => {
-                let SealedResult { certificate, documents } = *result;
-                let verdict = &certificate.statement;
-                let documents = documents.and_then(|Documents { cutoff, cold, job, outcome }| {
-                    let job = job.or_else(|| {
-                        let sequence = verdict.sequence.checked_sub(1)?;
-                        let before =
-                            results.verdict_at(Place { roster: certificate.roster, sequence })?;
-                        Some(PROPOSALS.salvage(cx.disk, &before.proposal)?.job)
-                    })?;
-                    let proposal = Proposal { name: verdict.session.clone(), job, cutoff, cold };
-                    Some((codec::encode(&proposal).into(), outcome))
-                });
-                results.recover(cx, proposals, certificate, documents);
+                self.restorer.put_back(cx, &self.store, results, proposals, *result);
             }
             Content::Groups { .. }
             | Content::Cells { .. }
@@ -345,18 +367,10 @@ impl Records {
 }
 
 impl OwnRecords for Records {
-    fn admit_book(&self, results: &Results) -> Result<(), Refusal> {
+    fn admit_book(&self) -> Result<(), Refusal> {
         self.check_key()?;
-        // What a thief of its key has signed cannot be discarded, and must not bar the bank for good.
-        let nights = results.listing().iter().map(|it| Bucket::of(it.place.roster, &it.name));
-        if self.store.used_percent() >= FULL_PERCENT && self.store.percent_in(nights) >= 50 {
-            return Err(Refusal::Conflict(
-                "the other members have no room for more of this bank's records; discard old \
-                 results with a shorter `keep_results` in node.toml"
-                    .into(),
-            ));
-        }
-        Ok(())
+        let is_full = self.store.own_usage().percent_of_books() >= FULL_PERCENT;
+        if is_full { Err(no_room()) } else { Ok(()) }
     }
 
     fn has_opening(&self, roster: Digest, session: &str, input: Digest) -> bool {

@@ -125,7 +125,7 @@ fn stores_agree_whatever_the_order_of_pieces_and_restarts() {
         let bodies = [0, 1, 2].map(|number| read(&store, disk, name(0, number)).unwrap());
         seen.push((
             store.digest(name(0, 0).bucket),
-            store.used_by(name(1, 0).bank),
+            store.usage(name(1, 0).bank).fullest(),
             bodies,
             disk.size(),
         ));
@@ -146,11 +146,22 @@ fn a_bank_fills_only_its_own_cap_and_a_blank_frees_it() {
 }
 
 #[test]
-fn empty_records_count_towards_the_cap_too() {
+fn empty_records_take_the_room_of_books_only_beyond_a_cap_of_their_own() {
+    let blanks =
+        |count| (0..count).fold(usage::Usage::under(1 << 30), |it, _| it.with(Kind::Rows, 0));
+    assert_eq!([1 << 16, (1 << 16) + 1].map(|count| blanks(count).fullest()), [0, 16 << 10]);
+    assert!(!blanks(2 << 16).may_become(blanks((2 << 16) + 1)));
+}
+
+#[test]
+fn sealed_results_take_no_room_from_books() {
     let disk = &mut MemoryDisk::default();
-    let mut store = load(disk, 1 << 30);
-    store.put(disk, &record(&bank(1), name(1, 0), 1, Vec::new())[0]);
-    assert_eq!(store.used_by(name(1, 0).bank), 16 << 10);
+    let mut store = load(disk, PIECE as u64);
+    let mut put = |kind| {
+        store.put(disk, &record(&bank(0), Name { kind, ..name(0, 0) }, 1, vec![0; PIECE])[0])
+    };
+    let kinds = [Kind::Result(0), Kind::Result(1), Kind::Opening(Digest::default()), Kind::Rows];
+    assert_eq!(kinds.map(&mut put), [true, false, true, false]);
 }
 
 #[test]
@@ -177,9 +188,12 @@ fn a_damaged_piece_is_lacking_again() {
     let mut store = load(disk, 1 << 20);
     let piece = record(&bank(1), name(1, 0), 1, vec![1]).remove(0);
     let spot = piece.head.spot();
-    assert!(store.put(disk, &piece) && !store.drop_if_damaged(disk, spot));
+    assert!(
+        store.put(disk, &piece) && store.read(disk, spot).is_some() && !store.drop_damaged(disk)
+    );
     disk.remove_prefix("archive/record-piece");
-    assert!(store.drop_if_damaged(disk, spot) && store.lacks(spot, piece.head.version));
+    assert!(store.read(disk, spot).is_none());
+    assert!(store.drop_damaged(disk) && store.lacks(spot, piece.head.version));
     assert!(store.put(disk, &piece) && store.read(disk, spot).is_some());
 }
 

@@ -58,7 +58,7 @@ impl Results {
         self.earlier.get(&place.roster).or(own)?.verdicts.get(place.sequence as usize)
     }
 
-    /// Takes a result of an earlier roster from the bank's own records.
+    /// Takes a result from the bank's own records.
     pub fn recover(
         &mut self,
         cx: &mut Cx,
@@ -66,6 +66,11 @@ impl Results {
         certificate: Certificate,
         documents: Option<(Bytes, Bytes)>,
     ) -> Option<()> {
+        // This roster's own chain follows the ledger, so a record only fills a gap in it.
+        if certificate.roster == self.epoch.roster.id() {
+            crate::require(certificate.statement.sequence < self.chain.count())?;
+            return self.chain.recover(cx, &self.epoch, proposals, certificate, documents);
+        }
         let epoch = self.past.iter().find(|epoch| epoch.roster.id() == certificate.roster)?;
         let chain = self.earlier.get_mut(&certificate.roster)?;
         chain.recover(cx, epoch, proposals, certificate, documents)

@@ -177,15 +177,19 @@ fn records_go_with_their_draft_and_with_their_result_and_no_backup_revives_them(
 }
 
 #[test]
-fn a_bank_whose_records_are_at_their_cap_still_files() -> Outcome {
+fn a_book_whose_records_find_no_room_gets_no_receipt_until_they_do() -> Outcome {
     let mut world = World::new(long_night(4, SUMS, 60));
     for party in 0..4 {
         world.limits(party).tuning.record_bytes = 16;
     }
     world.play([Step::Crash(everyone(4)), Step::Restart(everyone(4))])?;
+    world.run_for(seconds(40))?;
+    assert_eq!(world.session(0).unwrap().pending_of(0).unwrap().acks, set([]));
+
+    (0..4).for_each(|party| world.limits(party).tuning.record_bytes = 1 << 20);
+    world.play([Step::Crash(everyone(4)), Step::Restart(everyone(4))])?;
     await_receipts(&mut world, everyone(4))?;
-    assert_eq!(holders(&world, &opening(&world, 0)), set([]));
-    Ok(())
+    world.finish().map(drop)
 }
 
 /// The first night is over, and bank 0 has not filed in the second.

@@ -74,7 +74,7 @@ impl Desk {
         if let Some(version) = filings.repeat_when_open(cx, results, &offer)? {
             return Ok(version);
         }
-        records.admit_book(results)?;
+        records.admit_book()?;
         filings.file(cx, offer)
     }
 

@@ -15,7 +15,7 @@ use tidewater_base::{Digest, Precedence, Revision, Secrets};
 /// What the bank's records say of its books.
 pub(crate) trait OwnRecords {
     /// Refuses a new book whose records `recover` could not bring back.
-    fn admit_book(&self, results: &Results) -> Result<(), Refusal>;
+    fn admit_book(&self) -> Result<(), Refusal>;
 
     /// Whether `recover` would bring back what opens the label of this input, of a roster's session.
     fn has_opening(&self, roster: Digest, session: &str, input: Digest) -> bool;
@@ -23,7 +23,7 @@ pub(crate) trait OwnRecords {
 
 #[cfg(test)]
 impl OwnRecords for () {
-    fn admit_book(&self, _: &Results) -> Result<(), Refusal> {
+    fn admit_book(&self) -> Result<(), Refusal> {
         Ok(())
     }
 

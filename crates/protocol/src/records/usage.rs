@@ -1,0 +1,83 @@
+//! What a bank's records take of its caps.
+//!
+//! Sealed results have a cap of their own, so that they never bar a book or an order. So have blanks and receipts,
+//! which *remain* after a discard, so that this gives all its room back. Remains beyond their cap take the room of
+//! books and orders.
+
+use super::piece::Kind;
+
+/// A piece counts as at least this part of a cap, which bounds the memory for its heads.
+const MAX_PIECES: u64 = 1 << 16;
+
+/// With this part of a cap used, in percent, a bank adds no night to it. The rest is for what must follow:
+/// that night's other records, orders, and a job that moves from one result's record to the next.
+pub(super) const FULL_PERCENT: u64 = 93;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Usage {
+    cap: u64,
+    results: u64,
+    remains: u64,
+    others: u64,
+}
+
+impl Usage {
+    /// No records, under caps of this many bytes.
+    pub fn under(cap: u64) -> Self {
+        Self { cap, results: 0, remains: 0, others: 0 }
+    }
+
+    /// With one more piece.
+    pub fn with(mut self, kind: Kind, len: u32) -> Self {
+        *self.account(kind, len) += self.charge(len);
+        self
+    }
+
+    /// Without one that it has.
+    pub fn without(mut self, kind: Kind, len: u32) -> Self {
+        *self.account(kind, len) -= self.charge(len);
+        self
+    }
+
+    fn charge(&self, len: u32) -> u64 {
+        u64::from(len).max(self.cap / MAX_PIECES)
+    }
+
+    fn account(&mut self, kind: Kind, len: u32) -> &mut u64 {
+        match (kind, len) {
+            (_, 0) | (Kind::Receipt(_), _) => &mut self.remains,
+            (Kind::Result(_), _) => &mut self.results,
+            _ => &mut self.others,
+        }
+    }
+
+    fn of_books(self) -> u64 {
+        self.others + self.remains.saturating_sub(self.cap)
+    }
+
+    /// Whether nothing grows beyond its cap in this change.
+    pub fn may_become(self, next: Self) -> bool {
+        next.of_books() <= self.cap.max(self.of_books())
+            && next.results <= self.cap.max(self.results)
+    }
+
+    /// The bytes that it takes of the cap of books and orders, or of that of results if those are more.
+    pub fn fullest(self) -> u64 {
+        self.of_books().max(self.results)
+    }
+
+    /// The same in percent.
+    pub fn percent(self) -> u64 {
+        self.fullest() * 100 / self.cap
+    }
+
+    /// The part that it takes of the cap of books and orders, in percent.
+    pub fn percent_of_books(self) -> u64 {
+        self.of_books() * 100 / self.cap
+    }
+
+    /// The same for results.
+    pub fn percent_of_results(self) -> u64 {
+        self.results * 100 / self.cap
+    }
+}

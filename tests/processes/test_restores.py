@@ -1,0 +1,188 @@
+"""A restore or a reseal succeeds only once the manual's next step is safe."""
+
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch
+from test_recovery import BREACH, key_of, positions, proves, wipe
+
+TIMEOUT = 5
+
+
+def public_of(node: Node) -> Path:
+    return node.folder / "keys" / "recovery.pub"
+
+
+def discard_all(node: Node, night: str) -> None:
+    """It discards the results that it has, of which this is the last, and keeps any later ones."""
+    node.kill()
+    node.configure(keep_results='"1s"')
+    start([node])
+    assert soon(lambda: node.answer("result", night).returncode == 4, PATIENCE)
+    # Its peers store its records in turn, so they then have the blanks too.
+    node.ok("recover", "--reseal")
+    node.configure(keep_results='"400d"')
+
+
+@pytest.mark.parametrize("step", ["recover", "status"])
+def test_receipted_books_outlast_restores_in_turn(consortium: Consortium, step: str) -> None:
+    nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes)
+    for node in nodes:
+        node.lose_disk()
+        node.start()
+        node.ok(step, *(["--key", key_of(node)] if step == "recover" else ["--wait"]))
+        assert "input-shares" not in [it["what"] for it in node.json("status")["lacks"]]
+    consortium.finish("monday", nodes)
+    assert {node.json("status")["last_contribution"] for node in nodes} == {"counted"}
+
+
+def test_a_restore_that_cannot_end_says_what_it_lacks(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes)
+    alder.configure(hold='["monday"]')
+    wipe(alder)
+    assert soon(lambda: len(alder.json("status")["lacks"]) == 1, PATIENCE)
+    for step in [["recover", "--key", str(key_of(alder))], ["status", "--wait"]]:
+        done = alder.answer(*step, "--timeout", 2)
+        assert done.returncode == TIMEOUT, done
+        assert "monday: its shares of books" in done.stderr
+
+
+def test_a_reseal_waits_for_a_quorum(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.night("monday", nodes, book=consortium.write("book.csv", BREACH))
+    before, new = positions(alder, "monday"), consortium.add("spare")
+    alder.kill()
+    shutil.copy(public_of(new), public_of(alder))
+    alder.start()
+    assert soon(lambda: "other keys than" in alder.answer("doctor").stdout, PATIENCE)
+    each(Node.kill, others)
+    alone = alder.run("recover", "--reseal", "--timeout", 2)
+    assert alone.returncode == TIMEOUT, alone
+    assert "keep the old key" in alone.stderr
+
+    start(others)
+    alder.ok("recover", "--reseal")
+    wipe(alder)
+    alder.ok("recover", "--key", key_of(new))
+    assert positions(alder, "monday") == before
+
+
+@pytest.mark.parametrize("stale", [False, True])
+def test_a_wrong_recovery_key_shows_before_the_first_record(
+    consortium: Consortium, stale: bool
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    new, retired = consortium.add("spare"), public_of(alder).read_text()
+    alder.kill()
+    shutil.copy(public_of(new), public_of(alder))
+    start([alder])
+    alder.ok("recover", "--reseal")
+    public_of(alder).unlink()
+    if stale:
+        public_of(alder).write_text(retired)
+    wipe(alder)
+
+    assert alder.answer("recover", "--key", key_of(new)).returncode == 4
+    doctor = alder.answer("doctor")
+    assert doctor.returncode, doctor
+    assert "other keys than" in doctor.stdout
+    consortium.open("monday", nodes)
+    refused = alder.answer("submit", "monday", consortium.book("300.00"))
+    assert refused.returncode == 4, refused
+    assert "keys/recovery.pub" in refused.stderr
+
+
+def test_a_key_that_would_open_no_later_record_is_refused(consortium: Consortium) -> None:
+    alder, birch, *_ = consortium.found()
+    refused = alder.answer("recover", "--key", key_of(birch))
+    assert refused.returncode == 4, refused
+    assert "would not open" in refused.stderr
+
+
+@pytest.mark.parametrize("has_old_key", [True, False])
+def test_a_reseal_covers_an_open_night_or_names_it(
+    consortium: Consortium, has_old_key: bool
+) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    book, new = consortium.write("book.csv", BREACH), consortium.add("spare")
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes, book)
+    shutil.copy(public_of(new), public_of(alder))
+    wipe(alder)
+    if not has_old_key:
+        left = alder.answer("recover", "--reseal")
+        assert left.returncode == 4, left
+        assert "as of monday" in left.stderr
+        assert "as of monday" in alder.answer("doctor").stdout
+    alder.ok("recover", "--key", key_of(alder), "--reseal")
+
+    wipe(alder)
+    alder.ok("recover", "--key", key_of(new))
+    consortium.finish("monday", nodes)
+    groups = {line for line in positions(birch, "monday") if line[1] is None}
+    assert groups <= set(positions(alder, "monday"))
+    assert proves(alder, "monday", book)
+
+
+def test_a_discard_before_recover_destroys_no_later_result(consortium: Consortium) -> None:
+    alder, *leavers = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    alder.back_up()
+    start([alder])
+    later = ["tuesday", "wednesday"]
+    for night in later:
+        consortium.night(night, nodes)
+    before = [alder.json("result", night) for night in later]
+    for leaver, name in zip(leavers, ["elm", "fir", "gum"], strict=True):
+        nodes = consortium.replace(leaver, name, nodes)
+        leaver.kill()
+
+    wipe(alder)
+    discard_all(alder, "monday")
+    alder.kill()
+    start([alder])
+    recovered = alder.json("recover", "--key", key_of(alder))["recovered"]
+    assert [alder.json("result", night) for night in later] == before
+    assert recovered["result"] == 2
+
+    # They now rest on no record of Monday's, which has gone with its result.
+    alder.ok("recover", "--reseal")
+    shutil.rmtree(alder.folder.with_suffix(".backup"))
+    wipe(alder)
+    alder.ok("recover", "--key", key_of(alder))
+    assert [alder.json("result", night) for night in later] == before
+    assert alder.answer("result", "monday").returncode == 4
+
+
+def test_a_receipt_outlasts_a_discard_and_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    before = alder.json("receipt", "monday")["receipt"]["statement"]
+    discard_all(alder, "monday")
+    wipe(alder)
+    alder.ok("recover", "--key", key_of(alder))
+    assert alder.json("receipt", "monday")["receipt"]["statement"] == before
+
+
+def test_an_order_that_ended_with_the_banks_membership_is_not_counted(
+    consortium: Consortium,
+) -> None:
+    *others, elm = consortium.found(["alder", "birch", "cedar", "dogwood", "elm"])
+    elm.ok(*order("night", time.time() + 6 * 3600), *consortium.clearing)
+    switch(consortium.propose(others[0], "--remove", "elm"), others, others)
+    elm.lose_disk()
+    (elm.folder / "roster.json").unlink()
+    roster = consortium.propose(others[0], "--add", elm.card)
+    elm.ok("join", *roster)
+    elm.start()
+    switch(roster, others, [*others, elm])
+
+    said = elm.ok("recover", "--key", key_of(elm))
+    assert "Brought back nothing. The orders in the records no longer stand" in said
+    assert elm.json("status")["orders"] == []
