@@ -4,8 +4,8 @@
 
 **Cause.** Only the probe looked at the room, and it had last run at the staging. The test run has an empty archive.
 
-**Fix.** The node probes again after the test run, and tells `Passed` only if that succeeds.
+**Fix.** The node probes again after the test run, and tells `Passed` only if that succeeds. The node of 0.4.0 does not, so the new binary's test run also checks the room and reads the archive. The room is now what is really free: the old figure counted stores that stay during the copy, and was capped by `disk_mib`.
 
-**Test.** `test_a_folder_that_no_longer_passes_its_check_has_not_passed`.
+**Test.** `test_a_folder_that_no_longer_passes_its_check_has_not_passed`, and `test_a_node_of_the_last_release_with_no_room_for_the_copy_has_not_passed`.
 
 **Cost.** The choice comes one probe later.

@@ -4,8 +4,8 @@
 
 **Cause.** The node told the ledger `Passed` as soon as it was back. The end of its staging followed up to a second later, after the choice.
 
-**Fix.** `Passed` is told only while the very release is staged and checked, and only of a file that stayed the same through the run. A node that will not follow says `Interrupted`, since silence would hold later nights back for half an hour.
+**Fix.** `Passed` is told only while the very release is staged and checked, and only of a file that stayed the same through the run. A node that will not follow says `Interrupted`, since silence would hold later nights back for half an hour. The node of 0.4.0 does none of this, so the new binary's test run also fails if `staged.json` has gone by its end.
 
-**Test.** `test_a_binary_that_is_dropped_during_its_test_run_has_not_passed`.
+**Test.** `test_a_binary_that_is_dropped_during_its_test_run_has_not_passed`, and `test_a_node_of_the_last_release_that_unstages_during_the_test_run_has_not_passed`.
 
 **Cost.** A bug-fix build that is installed during the run fails it at that bank.

@@ -1,11 +1,13 @@
 """A node votes for a switch only if it can and will follow."""
 
+import os
 import shutil
 from collections.abc import Sequence
 
 import pytest
 from consortium import PATIENCE, Consortium, Node, each, soon
-from releases import NEXT, OWN, Package, approve, release_of, stage
+from releases import LAST_RELEASE, NEXT, OWN, Package, approve, built, release_of, stage
+from test_small_disks import disk_for
 
 PASS = """echo '{"event": "passed"}'"""
 
@@ -56,3 +58,41 @@ def test_a_folder_that_no_longer_passes_its_check_has_not_passed(
     approve(nodes)
     goes_on(consortium, nodes)
     assert any("no room" in node.ok("upgrade", "status") for node in nodes)
+
+
+def found_on_the_last_release(consortium: Consortium, package: Package) -> list[Node]:
+    last = package.place(f"lib/{OWN - 1}", built(LAST_RELEASE))
+    package.link.unlink()
+    package.link.symlink_to(last)
+    return consortium.found()
+
+
+def test_a_node_of_the_last_release_that_unstages_during_the_test_run_has_not_passed(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, *_ = nodes = found_on_the_last_release(consortium, package)
+    held = f"until [ -e {consortium.root}/go ]; do sleep 0.1; done"
+    package.wrap(OWN, test_run=f'case "$4" in *alder) ;; *) {held};; esac; exec $real "$@"')
+    stage(nodes, OWN)
+    approve(nodes, release=OWN)
+    assert soon((alder.folder / "data/test-run").exists, PATIENCE)
+    alder.run("upgrade", "unstage", "--timeout", 2)
+    assert soon(lambda: not (alder.folder / "staged.json").exists(), PATIENCE)
+    consortium.write("go", "")
+    goes_on(consortium, nodes, OWN - 1)
+    assert "has unstaged the release" in alder.log.read_text()
+
+
+def test_a_node_of_the_last_release_with_no_room_for_the_copy_has_not_passed(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, *_ = nodes = found_on_the_last_release(consortium, package)
+    with disk_for(500, consortium.clearing, alder):
+        stage(nodes, OWN)
+        # The archive outgrows the free disk, on which nights still fit.
+        archive = alder.folder / f"data/archive/release-{OWN - 1}"
+        with (archive / "ballast").open("wb") as ballast:
+            os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(archive).free * 11 // 20)
+        approve(nodes, release=OWN)
+        goes_on(consortium, nodes, OWN - 1)
+    assert "a copy of the archive needs" in alder.log.read_text()

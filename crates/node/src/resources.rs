@@ -8,7 +8,7 @@ use tidewater_protocol::Resources;
 
 /// The node's resources now. What `roster`'s sessions already hold on the disk counts as theirs to use.
 pub(crate) fn measure(folder: &Folder, config: &Config, roster: &Roster) -> Resources {
-    let free = rustix::fs::statvfs(folder.data_path()).ok().map(|fs| fs.f_bavail * fs.f_frsize);
+    let free = free_at(&folder.data_path());
     // Filers' packets are in the estimates too.
     let used = stored(folder, roster, "engine") + stored(folder, roster, "spool");
     let used = used + taken_by(&folder.kept_path().join("shares"));
@@ -27,7 +27,13 @@ pub(crate) fn stored(folder: &Folder, roster: &Roster, part: &str) -> u64 {
     taken_by(&folder.store_path(roster.id()).join(part))
 }
 
-fn taken_by(disk: &Path) -> u64 {
+/// The free bytes of the file system that has this folder.
+pub(crate) fn free_at(folder: &Path) -> Option<u64> {
+    rustix::fs::statvfs(folder).ok().map(|fs| fs.f_bavail * fs.f_frsize)
+}
+
+/// The disk that the files in a folder take.
+pub(crate) fn taken_by(disk: &Path) -> u64 {
     let files = fs::read_dir(disk).into_iter().flatten().flatten();
     // The files may be sparse. A file's blocks are counted in 512 bytes on every file system.
     files.flat_map(|file| file.metadata()).map(|file| file.blocks() * 512).sum()

@@ -6,6 +6,7 @@ use crate::{
     api::{Epoch, verify_lineage},
     archive::{self, ACCUSATIONS, APPROVED, BANK, EPOCHS},
 };
+use bytes::Bytes;
 use tidewater_base::{Digest, Disk, DiskError, MemoryDisk, Roster, Upgrade};
 use tidewater_protocol::{
     archive::{CERTIFICATES, OUTCOMES, holds},
@@ -91,18 +92,28 @@ pub(super) fn serving(folder: &Folder, new: &mut dyn Disk) -> Result<Digest, Err
     Ok(last_roster(&lineage(folder, new)?)?.id())
 }
 
-/// A damaged part of a result is left out, and the node then fetches it from its peers.
 pub(super) fn copy(old: &mut dyn Disk, prefix: &str, new: &mut dyn Disk) -> Result<(), DiskError> {
     let mut uncommitted = 0;
-    for key in old.keys(prefix) {
-        let value = if holds(&key) { old.salvage(&key) } else { old.get(&key) };
-        let Some(value) = value else { continue };
+    read_all(old, prefix, |key, value| {
         uncommitted += value.len();
-        new.put(&key, value);
+        new.put(key, value);
         if uncommitted >= BATCH_BYTES {
             new.commit()?;
             uncommitted = 0;
         }
+        Ok(())
+    })
+}
+
+/// A damaged part of a result is left out, and the node then fetches it from its peers.
+pub(super) fn read_all(
+    old: &mut dyn Disk,
+    prefix: &str,
+    mut take: impl FnMut(&str, Bytes) -> Result<(), DiskError>,
+) -> Result<(), DiskError> {
+    for key in old.keys(prefix) {
+        let value = if holds(&key) { old.salvage(&key) } else { old.get(&key) };
+        value.map_or(Ok(()), |value| take(&key, value))?;
     }
     old.failure().map_or(Ok(()), Err)
 }

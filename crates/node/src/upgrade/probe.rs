@@ -5,7 +5,7 @@ use crate::{
     Error, Folder, RosterFile, archive::disk_name, proposals, resources, series::is_night_of,
     standing::store,
 };
-use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt};
+use std::collections::BTreeMap;
 use tidewater_base::{Disk, Manifest, Release};
 use tidewater_protocol::{
     Cutoff, Ledger, Proposal,
@@ -13,6 +13,9 @@ use tidewater_protocol::{
     ledger::Lasting,
     this_manifest, this_release,
 };
+
+/// The free disk that the new roster needs for its founding, beside the copy.
+const SPARE: u64 = 16 << 20;
 
 /// Rehearses this release's rules, converts the archive and the encoded lasting state in memory, and compiles
 /// each series' job. The folder's node may be running, and nothing is changed.
@@ -24,20 +27,37 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<Manifest, Error> {
     }
     let (resources, banks) =
         (resources::measure(folder, &config, &roster), RosterFile::from(&roster).names());
-    let files = fs::read_dir(folder.archive_path().join(disk_name(owner(folder)?)));
-    let files = files.into_iter().flatten().flatten().flat_map(|file| file.metadata());
-    let copy: u64 = files.map(|file| file.blocks() * 512).sum();
-    if resources.disk.is_some_and(|free| free < copy) {
-        return Err(Error::Start(format!(
-            "the disk lacks {} MiB for a copy of the archive",
-            copy >> 20
-        )));
-    }
+    check_room(folder)?;
+    check_archive(folder)?;
     for (prefix, night) in nights(folder)? {
         let refused = |cause| Error::Start(format!("the series {prefix:?} would not run: {cause}"));
         proposals::check_resources(&night, &banks, &resources).map_err(refused)?;
     }
     Ok(manifest)
+}
+
+/// Nothing of the earlier release is erased before the copy is whole, so only what is free now counts.
+pub(super) fn check_room(folder: &Folder) -> Result<(), Error> {
+    let archive = folder.archive_path();
+    let needed = resources::taken_by(&archive.join(disk_name(owner(folder)?))) + SPARE;
+    match resources::free_at(&archive) {
+        Some(free) if free < needed => Err(Error::Start(format!(
+            "a copy of the archive needs {} MiB, and the disk has {} MiB free",
+            needed.div_ceil(1 << 20),
+            free >> 20
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Reads the whole archive, as the switch will.
+pub(super) fn check_archive(folder: &Folder) -> Result<(), Error> {
+    reread(|| Ok(convert::read_all(&mut draft(folder, owner(folder)?)?, "", |_, _| Ok(()))?))
+}
+
+/// A running node may erase a file between two reads, which looks like damage.
+fn reread<T>(read: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+    (1..READS).fold(read(), |outcome, _| outcome.or_else(|_| read()))
 }
 
 fn owner(folder: &Folder) -> Result<u32, Error> {
@@ -53,7 +73,7 @@ fn owner(folder: &Folder) -> Result<u32, Error> {
 /// By prefix, a night of each of the bank's series. Its job is that of the last result, which all members
 /// have alike, or else the order's own.
 pub(super) fn nights(folder: &Folder) -> Result<BTreeMap<String, Proposal>, Error> {
-    let read = || {
+    reread(|| {
         let disk = &mut draft(folder, owner(folder)?)?;
         convert::serving(folder, disk)?;
         let (results, mut orders) = (listing(disk), Vec::from_iter(store::all(disk).into_values()));
@@ -78,7 +98,5 @@ pub(super) fn nights(folder: &Folder) -> Result<BTreeMap<String, Proposal>, Erro
         }
         disk.commit()?;
         Ok(nights)
-    };
-    // A running node may erase a file between two reads, which looks like damage.
-    (1..READS).fold(read(), |nights: Result<_, Error>, _| nights.or_else(|_| read()))
+    })
 }

@@ -3,10 +3,11 @@
 //! It is an ordinary node in a scratch folder, driven through its API. It has the bank's key and port, under a
 //! fingerprint of its own, so nothing that it signs or deals means anything to a real roster.
 
-use super::probe::nights;
+use super::probe::{check_archive, check_room, nights};
 use crate::{
     Client, ClientError, Config, Error, Folder, Node,
     api::{Code, Milestone, Phase, Program, Readiness, SessionRequest, Status},
+    files::exists,
     staging::{TestEvent, TestOrder},
 };
 use std::{
@@ -32,6 +33,8 @@ const SAMPLE: &str = "input x: integer in 0 .. 9\noutput large: integer = sum(x)
 
 /// Founds a consortium with the folder's cards, and runs a night of each series on made-up books. It goes
 /// on trying until the process is ended.
+///
+/// It fails if this member could not follow, but only at the end, as the others may need it for their quorum.
 pub fn test_run(
     folder: &Folder,
     scratch: &Path,
@@ -39,9 +42,13 @@ pub fn test_run(
     tell: impl Fn(TestEvent),
 ) -> Result<(), Error> {
     let (own, real, mut nights) = (folder.identity()?, folder.config()?, nights(folder)?);
-    if crate::files::exists(scratch)? {
+    if exists(scratch)? {
         return Err(Error::file(scratch, "it exists; name a new folder"));
     }
+    // The node of 0.4.0 says that it has passed, whatever has become of its disk and its staging.
+    let (room, was_staged) = (check_room(folder), exists(&folder.staged_path())?);
+    let own_folder = folder.clone();
+    let check = thread::spawn(move || room.and_then(|()| check_archive(&own_folder)));
     let Config {
         listen, mbit_s, mtu, compute_threads, keep_positions, memory_mib, addresses, ..
     } = real;
@@ -72,9 +79,16 @@ pub fn test_run(
             Some(Proposal { name: "sample".into(), job, cutoff: Cutoff::Manual, cold: false }),
         )?;
     }
-    tell(TestEvent::Passed);
+    let checked = check.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    if checked.is_ok() {
+        tell(TestEvent::Passed);
+    }
     run.stay(own.me)?;
-    run.node.stop().map(drop)
+    run.node.stop()?;
+    if was_staged && !exists(&folder.staged_path())? {
+        return Err(Error::start("this bank has unstaged the release during its test run"));
+    }
+    checked
 }
 
 fn sample() -> Job {
