@@ -5,8 +5,8 @@ import shutil
 from collections.abc import Sequence
 
 import pytest
-from consortium import PATIENCE, Consortium, Node, each, soon
-from releases import LAST_RELEASE, NEXT, OWN, Package, approve, built, release_of, stage
+from consortium import PATIENCE, Consortium, Node, each, soon, start
+from releases import LAST_RELEASE, NEXT, OWN, Package, approve, built, release_of, stage, wait
 from test_small_disks import disk_for
 
 PASS = """echo '{"event": "passed"}'"""
@@ -96,3 +96,27 @@ def test_a_node_of_the_last_release_with_no_room_for_the_copy_has_not_passed(
         approve(nodes, release=OWN)
         goes_on(consortium, nodes, OWN - 1)
     assert "a copy of the archive needs" in alder.log.read_text()
+
+
+def test_damage_that_the_last_release_bears_does_not_stop_the_switch(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, *_ = nodes = found_on_the_last_release(consortium, package)
+    cells = range(30_000)
+    rows = "".join(f"c{cell},g{cell // 1000},10\n" for cell in cells)
+    job = ["--catalogue", consortium.write("wide.csv", f"cell,group,limit\n{rows}")]
+    rows = "".join(f"c{cell},987654321.23\n" for cell in cells)
+    consortium.night("monday", nodes, job, consortium.write("book.csv", f"cell,amount\n{rows}"))
+    alder.kill()
+    # Its copy of the book, which only its reports need.
+    figures = b"\xf6\x94\x87\xee\xdf\x05" * 100
+    packs = (alder.folder / f"data/archive/release-{OWN - 1}").glob("*.pack")
+    damaged = [pack for pack in packs if figures in pack.read_bytes()]
+    assert damaged
+    for pack in damaged:
+        pack.write_bytes(pack.read_bytes().replace(figures, b"\xf7" + figures[1:], 1))
+    start([alder])
+    stage(nodes, OWN)
+    approve(nodes, release=OWN)
+    wait(nodes, OWN)
+    alder.ok("result", "monday")

@@ -7,7 +7,7 @@ use crate::{
     archive::{self, ACCUSATIONS, APPROVED, BANK, EPOCHS},
 };
 use bytes::Bytes;
-use tidewater_base::{Digest, Disk, DiskError, MemoryDisk, Roster, Upgrade};
+use tidewater_base::{Digest, Disk, DiskError, MemoryDisk, Roster, SECRET_PREFIX, Upgrade};
 use tidewater_protocol::{
     archive::{CERTIFICATES, OUTCOMES, holds},
     import_submissions,
@@ -18,6 +18,21 @@ use tidewater_upgrade::{first::Released, fourth, holds_books, second, third};
 
 /// What the keys of the tables with whole books start with.
 pub(super) const BOOKS: &[&str] = &["secret/interrupted-figures", "secret/report-book"];
+/// The node's own tables in which it passes over a damaged value.
+const SALVAGED: &[&str] = &[
+    "begun-changes",
+    "compared-with",
+    "comparison",
+    "known-readers",
+    "last-ended",
+    "night-notes",
+    "positions",
+    "recovered-positions",
+    "report-book",
+    "result-brief",
+    "result-cutoff",
+    "result-reading",
+];
 /// The bytes that are copied between two commits.
 const BATCH_BYTES: usize = 16 << 20;
 
@@ -105,14 +120,16 @@ pub(super) fn copy(old: &mut dyn Disk, prefix: &str, new: &mut dyn Disk) -> Resu
     })
 }
 
-/// A damaged part of a result is left out, and the node then fetches it from its peers.
+/// Damage that a running node bears is left out. The node then fetches it from its peers, or does without it.
 pub(super) fn read_all(
     old: &mut dyn Disk,
     prefix: &str,
     mut take: impl FnMut(&str, Bytes) -> Result<(), DiskError>,
 ) -> Result<(), DiskError> {
     for key in old.keys(prefix) {
-        let value = if holds(&key) { old.salvage(&key) } else { old.get(&key) };
+        let table = key.strip_prefix(SECRET_PREFIX).unwrap_or(&key).split(['/', '@']).next();
+        let is_borne = holds(&key) || table.is_some_and(|it| SALVAGED.contains(&it));
+        let value = if is_borne { old.salvage(&key) } else { old.get(&key) };
         value.map_or(Ok(()), |value| take(&key, value))?;
     }
     old.failure().map_or(Ok(()), Err)
