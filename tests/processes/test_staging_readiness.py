@@ -2,11 +2,23 @@
 
 import os
 import shutil
+import time
 from collections.abc import Sequence
 
 import pytest
-from consortium import PATIENCE, Consortium, Node, each, soon, start
-from releases import LAST_RELEASE, NEXT, OWN, Package, approve, built, release_of, stage, wait
+from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch, utc
+from releases import (
+    LAST_RELEASE,
+    NEXT,
+    OWN,
+    SEVEN,
+    Package,
+    approve,
+    built,
+    release_of,
+    stage,
+    wait,
+)
 from test_small_disks import disk_for
 
 PASS = """echo '{"event": "passed"}'"""
@@ -120,3 +132,27 @@ def test_damage_that_the_last_release_bears_does_not_stop_the_switch(
     approve(nodes, release=OWN)
     wait(nodes, OWN)
     alder.ok("result", "monday")
+
+
+def test_the_order_that_stands_is_checked_and_not_the_job_of_its_last_night(
+    consortium: Consortium, package: Package
+) -> None:
+    def terms(members: Sequence[Node]) -> list[object]:
+        source = "param weight[bank]: integer\ninput x: integer in 0 .. 1000\n"
+        program = consortium.write("fees.tw", f"{source}output total: integer = sum(weight * x)\n")
+        rows = "".join(f"{node.folder.name},2\n" for node in members)
+        return ["--program", program, "--table", consortium.write("w.csv", f"bank,weight\n{rows}")]
+
+    *stayers, _ = nodes = consortium.found(SEVEN[:5])
+    job, fees = terms(nodes), order("fees", time.time() + 16 * 3600, layout=None)
+    last = utc("fees-%F", time.time() - 2 * 86_400)
+    consortium.night(last, nodes, job, consortium.write("x.csv", "x\n5\n"))
+    each(lambda node: node.ok(*fees, *job), nodes)
+    switch(consortium.propose(stayers[0], "--remove", "elm"), nodes, stayers)
+    package.install(NEXT)
+    assert "give it again" in stayers[0].run("upgrade", "stage", NEXT).stderr
+    job = terms(stayers)
+    each(lambda node: node.ok(*fees, *job, "--revision", 2), stayers)
+    stage(stayers)
+    approve(stayers)
+    wait(stayers)

@@ -70,24 +70,30 @@ fn owner(folder: &Folder) -> Result<u32, Error> {
     }
 }
 
-/// By prefix, a night of each of the bank's series. Its job is that of the last result, which all members
-/// have alike, or else the order's own.
+/// By prefix, a night of each of the bank's series. Its job is the order's own. Only the ledger knows a
+/// publisher's tables, so such a series takes the job of its last result among today's members, if it has one.
 pub(super) fn nights(folder: &Folder) -> Result<BTreeMap<String, Proposal>, Error> {
     reread(|| {
         let disk = &mut draft(folder, owner(folder)?)?;
-        convert::serving(folder, disk)?;
+        let epochs = convert::lineage(folder, disk)?;
+        let members = RosterFile::from(&convert::last_roster(&epochs)?).names();
+        let alike = epochs.iter().filter(|it| it.roster.names() == members);
+        let alike = Vec::from_iter(alike.flat_map(|it| it.roster.roster()).map(|it| it.id()));
         let (results, mut orders) = (listing(disk), Vec::from_iter(store::all(disk).into_values()));
         orders.sort_by_key(|order| order.set_unix_ms);
         let mut nights = BTreeMap::new();
         for order in orders {
             let prefix = order.timetable.prefix.clone();
+            let has_publisher = order.terms().publishing.is_some();
             let last = results
                 .iter()
+                .filter(|it| has_publisher && alike.contains(&it.place.roster))
                 .filter(|it| is_night_of(&it.name, &prefix))
                 .max_by_key(|it| &it.name);
             let last = last.and_then(|it| CERTIFICATES.salvage(disk, &it.place));
             let last = last.and_then(|it| PROPOSALS.salvage(disk, &it.statement.proposal));
-            if last.is_none() && order.terms().publishing.is_some() && !order.gives_tables {
+            if last.is_none() && has_publisher && !order.gives_tables {
+                nights.remove(&prefix);
                 continue;
             }
             let (job, cold) = last.map_or((order.job.clone(), order.cold), |it| (it.job, it.cold));
