@@ -156,3 +156,15 @@ def test_the_order_that_stands_is_checked_and_not_the_job_of_its_last_night(
     stage(stayers)
     approve(stayers)
     wait(stayers)
+
+
+def test_a_bank_that_has_not_staged_a_release_does_not_wait_for_it(
+    consortium: Consortium, package: Package
+) -> None:
+    *ready, dogwood = consortium.found()
+    package.install(NEXT)
+    stage(ready)
+    approve(ready, "--need", 3, ago=-3600)
+    for node, release in [(dogwood, NEXT), (ready[0], NEXT + 1)]:
+        refused = node.run("upgrade", "wait", release)
+        assert refused.returncode == 4 and f"has not staged release {release}" in refused.stderr
