@@ -26,7 +26,7 @@ from releases import (
 )
 from test_staging_faults import back_up, restore
 
-INVALID, REFUSED, TIMEOUT = 2, 4, 5
+INVALID, UNAVAILABLE, REFUSED, TIMEOUT = 2, 3, 4, 5
 
 
 def restart(node: Node, binary: str) -> None:
@@ -349,6 +349,10 @@ def test_a_member_that_missed_a_revocation_does_not_help_a_backup_to_undo_it(
     upgrade(nodes[:3])
     consortium.night("wednesday", nodes[:3])
     assert [it["revision"] for it in alder.json("token", "list") if it["name"] == "weak"] == [None]
+    # Nor can it tell yet that it has no order.
+    job = ["night", "night", consortium.book("300.00"), "--out", consortium.root / "out"]
+    assert alder.run(*job, "--timeout", 2).returncode in (UNAVAILABLE, TIMEOUT)
     upgrade([late])
     assert alder.answer("--token-file", token, "results").returncode == REFUSED
     assert "takes effect" not in alder.ok("schedule", "list")
+    assert alder.run(*job).returncode == REFUSED

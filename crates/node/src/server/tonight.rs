@@ -33,6 +33,10 @@ pub(super) async fn tonight(
         return Err(Refusal::CatchingUp.into());
     }
     let order = view.newest_order(&prefix).ok_or_else(|| {
+        if view.given_orders().get(&prefix).is_some_and(|order| view.is_pending(order)) {
+            let cause = format!("the order {prefix:?} waits until more members have upgraded");
+            return Problem::new(Code::NotYet, cause);
+        }
         if view.decision_on(&prefix).is_some_and(|decision| !decision.ended) {
             let cause = format!("this disk lacks the order {prefix:?}; run `tidewater recover`");
             return Problem::new(Code::NotYet, cause);
