@@ -1,6 +1,7 @@
 """From the last release's own binary, which cannot stage, to this build."""
 
 import json
+import shutil
 import socket
 import subprocess
 import time
@@ -356,3 +357,27 @@ def test_a_member_that_missed_a_revocation_does_not_help_a_backup_to_undo_it(
     assert alder.answer("--token-file", token, "results").returncode == REFUSED
     assert "takes effect" not in alder.ok("schedule", "list")
     assert alder.run(*job).returncode == REFUSED
+
+
+@pytest.mark.usefixtures("old_release")
+def test_a_full_disk_at_the_upgrade_is_no_cause_to_leave_the_node_down(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    alder.kill()
+    alder.binary, keys = "tidewater", alder.folder / "keys"
+    saved = shutil.copytree(keys, consortium.root / "keys")
+    if subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", "size=64k,mode=700", "tmpfs", keys]
+    ).returncode:
+        pytest.skip("mounting a small disk needs root")
+    try:
+        shutil.copytree(saved, keys, dirs_exist_ok=True)
+        (keys / "ballast").write_bytes(bytes(shutil.disk_usage(keys).free))
+        failed = alder.run("node")
+        assert failed.returncode == 1 and "No space left" in failed.stderr, failed
+        (keys / "ballast").unlink()
+        upgrade(nodes)
+    finally:
+        alder.kill()
+        subprocess.run(["umount", keys], check=True)

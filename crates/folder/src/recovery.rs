@@ -161,6 +161,10 @@ impl Folder {
         let text = format!("{}# public key: {public}\n{}\n", *before, secret.expose_secret());
         private_folder(&self.keys_path())?;
         files::write_text(&path, &Zeroizing::new(text)).map_err(|cause| {
+            // A disk that is full or failing may be mended with no change to the folder.
+            if rustix::fs::access(self.keys_path(), rustix::fs::Access::WRITE_OK).is_ok() {
+                return cause;
+            }
             let advice = "the bank needs a recovery key, and none can be saved here. Make one with \
                           age-keygen, and put its public half in this file";
             Error::file(self.recovery_keys_path(), format_args!("{advice} ({cause})"))
