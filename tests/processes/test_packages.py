@@ -32,14 +32,10 @@ def stand_in(root: Path, release: int) -> Path:
 
 
 def test_no_package_drops_the_release_that_the_folder_runs(tmp_path: Path) -> None:
-    five, six, seven = (stand_in(tmp_path, release) for release in (5, 6, 7))
-    debs = {
-        5: pack(tmp_path / "5", five),
-        6: pack(tmp_path / "6", six, five),
-        7: pack(tmp_path / "7", seven, six),
-    }
-    for lacking in [[six], [seven, five]]:
-        assert subprocess.run([DEPLOY / "package", tmp_path / "no", *lacking]).returncode == 2
+    binaries = {release: stand_in(tmp_path, release) for release in (5, 6, 7, 8)}
+    debs = {it: pack(tmp_path / str(it), binaries[it], binaries[it - 1]) for it in (6, 7, 8)}
+    lacking = [binaries[7], binaries[5]]
+    assert subprocess.run([DEPLOY / "package", tmp_path / "no", *lacking]).returncode == 2
 
     def install(root: Path, release: int, **env: str) -> list[str]:
         (root / "var/lib/dpkg").mkdir(parents=True, exist_ok=True)
@@ -55,14 +51,14 @@ def test_no_package_drops_the_release_that_the_folder_runs(tmp_path: Path) -> No
         return releases
 
     root = tmp_path / "in-order"
-    assert install(root, 5) == ["5"]
-    (root / "var/lib/tidewater/release").write_text("5\n")
-    gap = shutil.copytree(root, tmp_path / "with-a-gap", symlinks=True)
-    assert install(root, 6) == install(root, 7) == ["5", "6"]
+    assert install(root, 6) == ["5", "6"]
     (root / "var/lib/tidewater/release").write_text("6\n")
-    assert install(root, 7) == install(root, 5) == ["6", "7"]
-    assert install(gap, 7) == ["5"]
-    assert install(gap, 7, TIDEWATER_SKIP="1") == ["6", "7"]
+    gap = shutil.copytree(root, tmp_path / "with-a-gap", symlinks=True)
+    assert install(root, 7) == install(root, 8) == ["6", "7"]
+    (root / "var/lib/tidewater/release").write_text("7\n")
+    assert install(root, 8) == install(root, 6) == ["7", "8"]
+    assert install(gap, 8) == ["5", "6"]
+    assert install(gap, 8, TIDEWATER_SKIP="1") == ["7", "8"]
 
 
 def test_the_image_starts_as_the_stateful_set_runs_it(
@@ -116,6 +112,7 @@ def test_the_image_starts_as_the_stateful_set_runs_it(
             alder.process.terminate()
             assert alder.process.wait(PATIENCE) == 0
 
+    consortium.binary = str(built(LAST_RELEASE))
     others, roster = [consortium.add(name) for name in BANKS[1:]], consortium.root / "roster.json"
     others[0].ok(
         "roster", "new", "--name", "test", "--out", roster, card, *(it.card for it in others)

@@ -14,7 +14,6 @@ from clock import Clock
 from consortium import (
     LAYOUT,
     PATIENCE,
-    RECORDED,
     Consortium,
     Node,
     each,
@@ -298,7 +297,7 @@ def test_a_package_that_is_ahead_serves_a_newcomer_and_a_folder_without_a_releas
     (birch.folder / "release").unlink()
     start([birch])
     *_, elm = consortium.replace(dogwood, "elm", nodes)
-    assert [release_of(birch), release_of(elm)] == [5, 5]
+    assert [release_of(birch), release_of(elm)] == [OWN, OWN]
     cedar.kill()
     consortium.night("night", [alder, birch, elm])
 
@@ -319,7 +318,7 @@ def test_filers_and_a_bank_that_missed_two_releases_follow_as_far_as_their_packa
     approve(ready, "--need", 3)
     wait(ready)
 
-    # Release 6 serves the clients of 5, and release 7 those of 6.
+    # Each later release serves the clients of the one before it.
     stage(ready, LATER)
     consortium.open("night-6", ready, job)
     filed = [filer.answer(*file, "--session", "night-6") for filer in [fund, stale]]
@@ -354,9 +353,15 @@ def test_filers_and_a_bank_that_missed_two_releases_follow_as_far_as_their_packa
 
 
 def test_a_listener_that_shares_only_the_notice_outdates_a_filer_if_a_quorum_signed_that(
-    consortium: Consortium,
+    consortium: Consortium, package: Package
 ) -> None:
-    notice = json.loads((RECORDED.parent / "frozen" / "notice.json").read_text())
+    nodes = consortium.found()
+    for release in [NEXT, LATER]:
+        package.install(release)
+        stage(nodes, release)
+        approve(nodes, release=release)
+        wait(nodes, release)
+    notice = {"terms": json.loads((nodes[0].folder / "history.json").read_text())}
 
     class Listener(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
@@ -368,13 +373,14 @@ def test_a_listener_that_shares_only_the_notice_outdates_a_filer_if_a_quorum_sig
             )
 
     fund, pinned = consortium.adopt("fund"), notice["terms"][1]["succession"]["roster"]
-    fund.ok("filer", "init", "fund", "--roster", pinned, "--prefix", "night", "--layout", LAYOUT)
+    fund.binary = str(package.place(f"stale/{OWN}", package.bank))
+    fund.ok("filer", "init", "fund", "--roster", pinned, "--prefix", "night", f"--layout={LAYOUT}")
     with ThreadingHTTPServer((consortium.host, 0), Listener) as server:
         Thread(target=server.serve_forever, daemon=True).start()
         via = ["--via", f"http://{consortium.host}:{server.server_port}", "--timeout", 1]
         file = ["filer", "submit", consortium.book("111.00"), "--session", "night", *via]
         assert fund.run(*file).returncode == OUTDATED
-        notice["terms"][2]["succession"]["signatures"].pop()
+        del notice["terms"][2]["succession"]["signatures"][2:]
         assert fund.run(*file).returncode not in (0, OUTDATED)
         server.shutdown()
 
