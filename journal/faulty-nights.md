@@ -30,7 +30,6 @@ That is the price: such a bank must be back up to 0.8 s sooner than before. A li
 
 In the simulator among 16, three seeds sealed 0.38 to 0.49 s after the cut-off when healthy, the same with a forgone book, and 1.39 to 1.53 s with a pending one.
 In the lab, `wan-liars` among 22 with 2,000 cells sealed after 0.63 s in place of 2.51, and ended after 3.12 s in place of 5.24. Those two ran once, side by side, on 32 cores at a load of 540, which lengthens the trip that is saved.
-Among 16, with a false proof, a half-dealt book, and a fork and a death at the cut-off, the night took 2.73 s in place of 4.04, once, at a load of 150.
 
 ## Rows that never come
 

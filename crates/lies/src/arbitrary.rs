@@ -260,7 +260,6 @@ impl<'a> Arbitrary<'a> {
                 0 => session::Motion::Unseal(session.closing.cutoff),
                 1 => session::Motion::Close(session.closing.cutoff),
                 2 => session::Motion::Early(session.closing.cutoff),
-                3 => session::Motion::Forgo(session.closing.cutoff, dealing),
                 _ => session::Motion::Seal(session.closing.cutoff),
             }),
             7 if self.flip() => Motion::Preprocessing(preprocessing::Motion::Foul(lot)),

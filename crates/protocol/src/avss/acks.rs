@@ -5,7 +5,6 @@ use crate::{
     DealingId, Vote,
     context::{cx::Cx, waits::Wait},
     ledger::{Dealing, Session},
-    member::desk::has_forgone,
 };
 use bytes::Bytes;
 use std::{collections::BTreeSet, time::Duration};
@@ -36,7 +35,7 @@ impl Acks {
         }
         if dealing.is_book() {
             self.due.insert(dealing.id);
-        } else if !has_forgone(cx, session, dealing) {
+        } else {
             cx.motion(session, Motion::Ack(dealing.id));
         }
     }

@@ -14,20 +14,15 @@ use super::{
 };
 use crate::{
     DealingId, Halt, Offence, Request,
-    context::{
-        cx::{Cx, one},
-        waits::Wait,
-    },
+    context::cx::{Cx, one},
     dispersal::blobs::Blobs,
     ledger::{Dealing, Lot, Session},
-    member::desk::{forgo, is_early},
 };
 use bytes::Bytes;
 use rayon::prelude::*;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 use tidewater_base::{Party, PartySet};
 use tidewater_program::Plan;
@@ -83,8 +78,6 @@ struct Inbox {
 
 struct Reception {
     dealing: DealingId,
-    /// When this party began to wait for it.
-    since: Duration,
     /// What the dealer sent for the slot was of another draft, so this dealing is asked for by id.
     by_id: bool,
     phase: ReceptionPhase,
@@ -168,24 +161,6 @@ impl Receiver {
         receive(cx, session, &mut books, stores);
         self.acks.advance(cx, session);
         self.mishaps.complaints.advance(cx, session, holdings);
-        if is_early(cx, session) {
-            for book in cx.others().iter().filter_map(|bank| session.pending_of(bank)) {
-                if self.is_stuck(cx, session, book) {
-                    forgo(cx, session, book);
-                }
-            }
-        }
-    }
-
-    /// Whether a bank's link is down, or its slip is long overdue or bad. Never while this party's ack is on its way.
-    fn is_stuck(&self, cx: &Cx, session: &Session, book: &Dealing) -> bool {
-        let is_away = !cx.io.reachable.contains(book.dealer);
-        let inflow = self.inflows.get(&book.slot());
-        let Some(reception) = inflow.and_then(|it| it.receptions.get(&book.dealer)) else {
-            return is_away && !cx.is_casting(session, super::Motion::Ack(book.id));
-        };
-        let has_slip = matches!(reception.phase, ReceptionPhase::AwaitsDelta(_));
-        is_away || !has_slip && cx.now() >= reception.since + cx.wait(Wait::Slip)
     }
 
     /// Whether this party holds every dealing that a lot has so far. The others are sought.
@@ -384,7 +359,6 @@ impl Inflow {
             }
             let fresh = Reception {
                 dealing: dealing.id,
-                since: cx.now(),
                 by_id: false,
                 phase: ReceptionPhase::AwaitsHeader,
             };

@@ -243,11 +243,6 @@ impl<'a> Cx<'a> {
         self.vote(vote);
     }
 
-    /// Whether this vote has been cast, and is not yet ordered.
-    pub fn is_casting(&self, session: &Session, motion: impl Into<Motion>) -> bool {
-        self.io.unordered.contains_key(&Vote::In(session.id, motion.into()).encode())
-    }
-
     /// Whether this vote left on an earlier turn, and is still on its way. If it is only about to
     /// leave, there will be another turn.
     pub fn has_cast(&mut self, session: &Session, motion: impl Into<Motion>) -> bool {

@@ -144,8 +144,6 @@ waits! {
     /// goes by, and then let the seal through at once. It is under the nearest members' trip across the world,
     /// since far members that vote sooner than those cost the log a hop. See `journal/early-seal.md`.
     Early = 0.8;
-    /// For a book's header and slip, before an early vote forgoes it. They are small, and leave before its shares.
-    Slip = 5.0;
     /// For the remaining books of a late session, once a quorum has filed. What held up those banks
     /// has probably held up the rest.
     Latecomers = 300.0;

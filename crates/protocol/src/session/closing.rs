@@ -9,14 +9,10 @@
 //! those seals a session in which nothing is on its way. An ack names a header that the log has ordered,
 //! so a book that is not pending by then has no ack yet, and a later seal would not count it either.
 //!
-//! A dead or lying bank's book stays pending for good. So with its early vote a member *forgoes* such a
-//! book, and then does not ack it before its cut-off. If the book needs that ack, it is not on its way.
-//! That takes the word of t+1, so that liars cannot give up on the book of a bank that all can hear.
-//!
 //! A quorum can also move a timed cut-off. Each vote names the cut-off that it is about, so the move
 //! voids those on the earlier one, even if they are ordered after it.
 
-use crate::{Cutoff, DealingId, Rejected, ledger::Dealing};
+use crate::{Cutoff, Rejected};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Committee, Party, PartySet};
@@ -30,8 +26,6 @@ pub struct Closing {
     pub seals: PartySet,
     /// Who says that it has, or will have by the time that its vote is ordered.
     pub early: PartySet,
-    /// Which of those forgo each bank's book. A member no longer does once its cut-off has come.
-    pub forgone: BTreeMap<DealingId, PartySet>,
     /// Whether a quorum said that it had, of this cut-off or an earlier one, before a quorum had filed.
     pub is_late: bool,
     /// Who would wait no longer for the remaining books of a late session.
@@ -46,7 +40,6 @@ impl Closing {
             cutoff,
             seals: PartySet::default(),
             early: PartySet::default(),
-            forgone: BTreeMap::new(),
             is_late: false,
             closes: PartySet::default(),
             extensions: BTreeMap::new(),
@@ -75,22 +68,6 @@ impl Closing {
             let is_late = self.is_late;
             *self = Self { is_late, extensions, ..Self::new(Cutoff::At(agreed)) };
         }
-    }
-
-    pub(crate) fn forgoers(&self, book: DealingId) -> PartySet {
-        self.forgone.get(&book).copied().unwrap_or_default()
-    }
-
-    pub(crate) fn end_forgoing(&mut self, member: Party) {
-        self.forgone.values_mut().for_each(|by| by.remove(member));
-    }
-
-    /// Whether a pending book cannot be complete by the cut-off. A dispersal could stand in for the missing
-    /// ack, but its holders name blobs that the log has ordered, so one that is not here yet comes too late.
-    pub(crate) fn is_given_up(&self, committee: Committee, book: &Dealing) -> bool {
-        let by = self.forgoers(book.id);
-        let mut lacking = (by & book.unacked(committee)).iter();
-        by.len() > committee.t() && lacking.any(|member| !book.dispersed.contains_key(&member))
     }
 
     /// Notes whether the session is late. A withdrawn vote does not undo that, or a liar could.

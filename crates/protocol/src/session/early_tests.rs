@@ -5,7 +5,7 @@ use super::{
     tests::{Clerk, NOON, extend, is_sealed, open, post},
 };
 use crate::{
-    Command, Cutoff, DealingId, Rejected, Vote, avss,
+    Command, Cutoff, Rejected, avss,
     bench::{Bench, Station},
     session::Closing,
 };
@@ -141,46 +141,4 @@ fn a_bank_whose_vote_to_extend_is_on_its_way_casts_no_early_vote() {
     let command = Command::Extend { session: "timed".into(), until: 20 };
     station.turn(bench, |cx, _| clerk.0.command(cx, &mut clerk.2, &clerk.1, command, &())).unwrap();
     assert!(!is_early(bench, station, 500));
-}
-
-/// All seven have voted early, and these have forgone bank 5's book, of which parties 0 and 1 need no Δ.
-fn with_forgone_book(
-    ackers: std::ops::Range<usize>,
-    forgoers: std::ops::Range<usize>,
-) -> (Bench, DealingId) {
-    let mut bench = with_books(5);
-    let book = post(&mut bench, "timed", 5);
-    bench.cast_in("timed", ackers, avss::Motion::Ack(book));
-    bench.cast_in("timed", 0..7, Motion::Early(NOON));
-    bench.cast_in("timed", forgoers, Motion::Forgo(NOON, book));
-    (bench, book)
-}
-
-#[test]
-fn the_early_seal_passes_a_book_only_if_more_than_t_forgo_it_and_it_needs_one_of_them() {
-    let seals = |ackers, forgoers| is_sealed(&with_forgone_book(ackers, forgoers).0);
-    assert!(seals(0..0, 0..3) && seals(0..6, 4..7));
-    assert!(!seals(0..0, 2..4), "liars alone have given it up");
-    assert!(!seals(2..5, 0..5), "the missing acks may be on their way");
-}
-
-#[test]
-fn a_book_whose_dispersal_is_named_needs_no_ack_of_those_that_forgo_it() {
-    let (mut bench, book) = with_forgone_book(0..6, 4..6);
-    bench.cast_in("timed", 5..6, avss::Motion::Disperse(book, vec![(6, Default::default())]));
-    bench.cast_in("timed", 6..7, Motion::Forgo(NOON, book));
-    assert!(!is_sealed(&bench));
-}
-
-/// Its clock may be far ahead, or have gone back. Either way it acks again.
-#[test]
-fn a_member_forgoes_a_book_only_between_its_early_vote_and_its_cut_off() {
-    for motion in [Motion::Seal(NOON), Motion::Unseal(NOON)] {
-        let (mut bench, book) = with_forgone_book(0..0, 2..4);
-        bench.cast_in("timed", 2..3, motion);
-        let timed = bench.ledger.session_named("timed").unwrap().id;
-        let vote = Vote::In(timed, Motion::Forgo(NOON, book).into());
-        assert_eq!(bench.commit([2, 4].map(|by| (by, vote.clone()))), [Rejected::WrongPhase]);
-        assert!(closing(&bench).forgoers(book).iter().eq(3..5) && !is_sealed(&bench));
-    }
 }

@@ -5,7 +5,7 @@ use super::{
     state::{Session, SessionPhase, Terms},
 };
 use crate::{
-    Cutoff, DealingId, MAX_NAME, Rejected,
+    Cutoff, MAX_NAME, Rejected,
     decisions::Subject,
     ledger::{Env, Ledger},
     limits::MAX_TERMS,
@@ -40,8 +40,6 @@ pub enum Motion {
     Early(Cutoff),
     /// This run of the author's process is about to have the outcome, and may sign it before it is fixed.
     Ready(Digest),
-    /// This book's bank is out of reach or has sent no good slip. The author casts no ack of it before this cut-off.
-    Forgo(Cutoff, DealingId),
 }
 
 impl Session {
@@ -61,7 +59,6 @@ impl Session {
                 let closing = self.closing.about(cutoff)?;
                 closing.seals.insert(author);
                 closing.early.insert(author);
-                closing.end_forgoing(author);
             }
             Motion::Early(cutoff) => {
                 Rejected::Malformed.unless(cutoff != Cutoff::Manual)?;
@@ -71,15 +68,6 @@ impl Session {
                 let closing = self.closing.about(cutoff)?;
                 closing.seals.remove(author);
                 closing.early.remove(author);
-                closing.end_forgoing(author);
-            }
-            Motion::Forgo(cutoff, book) => {
-                let bank = self.avss.dealings.get(&book).ok_or(Rejected::NoDealing)?.dealer;
-                Rejected::WrongPhase
-                    .unless(self.pending_of(bank).is_some_and(|it| it.id == book))?;
-                let closing = self.closing.about(cutoff)?;
-                Rejected::WrongPhase.unless((closing.early - closing.seals).contains(author))?;
-                closing.forgone.entry(book).or_default().insert(author);
             }
             Motion::Close(cutoff) => {
                 self.closing.about(cutoff)?.closes.insert(author);
@@ -98,9 +86,8 @@ impl Session {
     }
 
     /// Whether any bank's or filer's book is being dealt or folded.
-    fn has_pending_books(&self, committee: Committee) -> bool {
-        let mut pending = self.filings.keys().filter_map(|bank| self.pending_of(*bank));
-        pending.any(|book| !self.closing.is_given_up(committee, book))
+    fn has_pending_books(&self) -> bool {
+        self.filings.values().any(|filing| filing.pending.is_some())
             || !self.filers.books.is_empty()
             || self.filers.tranche.is_some()
     }
@@ -117,8 +104,7 @@ impl Session {
         self.closing.note_lateness(env.committee, books);
         // A convict can file no book.
         let expected = env.committee.n - env.record.convicts.len();
-        let is_early = self.closing.is_due_early(env.committee, books)
-            && !self.has_pending_books(env.committee);
+        let is_early = self.closing.is_due_early(env.committee, books) && !self.has_pending_books();
         if !is_early && !self.closing.is_due(env.committee, books, expected) {
             return;
         }

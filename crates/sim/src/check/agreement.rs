@@ -65,7 +65,12 @@ impl Agreement {
             let patient = super::seals::without_early_votes(&self.roster, &self.ledger, votes);
             self.apply(votes);
             if let Some(patient) = patient {
-                super::seals::compare(&patient, &self.ledger, self.roster.committee(), tally)?;
+                super::seals::compare(
+                    &patient,
+                    &self.ledger,
+                    self.roster.committee().quorum(),
+                    tally,
+                )?;
             }
             let is_lost = was_closed && decided != self.ledger.decisions;
             Promise::Decisions

@@ -3,7 +3,7 @@
 use super::{Breach, Promise, Tally};
 use bytes::Bytes;
 use std::time::Duration;
-use tidewater_base::{Committee, Party, Roster};
+use tidewater_base::{Party, Roster};
 use tidewater_protocol::{Clock, Cutoff, Ledger, Limits, Motion, Vote, session};
 
 fn early(vote: &Vote) -> Option<u64> {
@@ -35,51 +35,29 @@ pub(super) fn without_early_votes(
         // Junk takes as much of its author's allowance.
         votes.iter_mut().filter(|(_, vote)| is_early(vote)).for_each(|(_, vote)| vote.clear());
         ledger.apply(roster, &Limits::tiny(), &votes);
-        // It has refused these, for want of the early votes.
-        for (author, vote) in votes {
-            if let Some(Vote::In(id, Motion::Session(session::Motion::Forgo(_, book)))) =
-                Vote::decode(&vote)
-                && let Some(session) = ledger.sessions.get_mut(&id)
-            {
-                session.closing.forgone.entry(book).or_default().insert(author);
-            }
-        }
         ledger
     })
 }
 
-/// Holds the ledger against that one. A book with even one ack is pending, so none of those is left out,
-/// unless an honest party has forgone it and it needs the ack of a party that has.
+/// Holds the ledger against that one. A book with even one ack is pending, so none of those is left out.
 pub(super) fn compare(
     patient: &Ledger,
     real: &Ledger,
-    committee: Committee,
+    quorum: usize,
     tally: &mut Tally,
 ) -> Result<(), Breach> {
     for open in patient.sessions.values().filter(|session| !session.is_sealed()) {
         let Some(session) = real.sessions.get(&open.id) else { continue };
-        let could_count = |id| {
-            let (book, by) = (&open.avss.dealings[&id], open.closing.forgone.get(&id));
-            let by = by.copied().unwrap_or_default();
-            let covered = book.seeded | book.acks | book.dispersed.keys().copied().collect();
-            by.len() <= committee.t() || by.is_subset(covered)
-        };
-        let mut pending = open.filings.values().filter_map(|filing| filing.pending);
-        let has_pending = pending.clone().any(could_count) || !open.filers.books.is_empty();
+        let has_pending = open.filings.values().any(|filing| filing.pending.is_some())
+            || !open.filers.books.is_empty();
         if session.is_sealed() {
             tally.count("early seals");
-            if pending.next().is_some() {
-                tally.count("early seals past a forgone book");
-            }
             let is_sound =
                 !has_pending && !open.closing.is_late && open.closing.extensions.is_empty();
             let why =
                 || format!("{} is sealed early, and a book may have missed it", open.terms.name);
             Promise::Acceptance.require(is_sound, why)?;
-        } else if has_pending
-            && session.closing.early.len() >= committee.quorum()
-            && !open.closing.is_late
-        {
+        } else if has_pending && session.closing.early.len() >= quorum && !open.closing.is_late {
             tally.count("early seals held off");
         }
     }

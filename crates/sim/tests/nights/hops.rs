@@ -59,7 +59,7 @@ fn await_book(world: &mut World, bank: Party) -> Outcome {
 }
 
 #[test]
-fn the_book_of_a_dead_or_lying_bank_does_not_hold_the_early_seal_off() -> Outcome {
+fn no_pending_book_is_given_up_before_the_cut_off_although_its_bank_is_dead_or_lies() -> Outcome {
     for how in [None, Some(How::OutOfRange), Some(How::Stall), Some(How::TwoFaced)] {
         let mut world = World::new(how.map_or(timed(), |how| with_liars(timed(), set([6]), how)));
         if how.is_none() {
@@ -68,7 +68,8 @@ fn the_book_of_a_dead_or_lying_bank_does_not_hold_the_early_seal_off() -> Outcom
             world.play([Step::Crash(set([6]))])?;
         }
         let tally = world.finish()?.tally;
-        assert_eq!(tally.of("early seals past a forgone book"), 1, "{how:?}");
+        assert_eq!(tally.of("early seals"), 0, "{how:?}");
+        assert!(tally.of("early seals held off") > 0, "{how:?}");
     }
     Ok(())
 }
@@ -84,28 +85,6 @@ fn a_slow_book_whose_bank_is_in_reach_counts_if_it_arrives_by_the_cut_off() -> O
     world.set_snare(|_| false);
     world.finish()?;
     assert!(world.receipted(6, 0).is_some());
-    Ok(())
-}
-
-/// Two books are missing, so the night waits for this one, which all have forgone when it comes.
-#[test]
-fn a_forgone_book_gets_its_acks_only_once_the_cut_off_has_come() -> Outcome {
-    let mut scenario = timed();
-    scenario.nights[0].banks[..2].iter_mut().for_each(|bank| bank.books.clear());
-    let mut world = World::new(scenario);
-    world.set_snare(|it| it.from == 6 && it.to != 6 && Traffic::Dealings.includes(it));
-    world.run_until(|world| world.now() >= ms(59_300))?;
-    world.set_snare(|_| false);
-    let mut forgoers = PartySet::default();
-    world.run_until(|world| {
-        let session = world.session(0).unwrap();
-        let Some(book) = session.pending_of(6) else { return true };
-        forgoers = forgoers | session.closing.forgone.get(&book.id).copied().unwrap_or_default();
-        assert!((book.acks & forgoers).is_subset(session.closing.seals));
-        false
-    })?;
-    world.finish()?;
-    assert!(forgoers.len() > 2 && world.receipted(6, 0).is_some());
     Ok(())
 }
 

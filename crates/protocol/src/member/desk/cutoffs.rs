@@ -8,7 +8,7 @@ use crate::{
         waits::Wait,
     },
     decisions::{self, Decision, Subject, Value},
-    ledger::{Dealing, Session},
+    ledger::Session,
     session::Motion,
 };
 use std::{collections::BTreeMap, time::Duration};
@@ -23,28 +23,6 @@ pub(crate) fn has_reached_cutoff(cx: &mut Cx, session: &Session) -> bool {
     session.closing.early.contains(cx.me)
         || cx.has_cast(session, Motion::Early(cutoff))
         || cx.has_cast(session, Motion::Seal(cutoff))
-}
-
-/// Whether this party has voted early, in this turn or before, and its cut-off has yet to come.
-pub(crate) fn is_early(cx: &Cx, session: &Session) -> bool {
-    let cutoff @ Cutoff::At(time) = session.closing.cutoff else { return false };
-    !session.is_sealed()
-        && cx.clock.unix < Duration::from_secs(time)
-        && (session.closing.early.contains(cx.me) || cx.is_casting(session, Motion::Early(cutoff)))
-}
-
-/// Gives a pending book up until the cut-off. The vote must leave with the early one, or the seal takes a hop more.
-pub(crate) fn forgo(cx: &mut Cx, session: &Session, book: &Dealing) {
-    if !session.closing.forgoers(book.id).contains(cx.me) {
-        cx.motion(session, Motion::Forgo(session.closing.cutoff, book.id));
-    }
-}
-
-/// Whether this party has done that, and so must not ack the book yet.
-pub(crate) fn has_forgone(cx: &Cx, session: &Session, book: &Dealing) -> bool {
-    is_early(cx, session)
-        && (session.closing.forgoers(book.id).contains(cx.me)
-            || cx.is_casting(session, Motion::Forgo(session.closing.cutoff, book.id)))
 }
 
 /// Casts the early vote on a timed cut-off that has yet to come, so that it is ordered just after that.

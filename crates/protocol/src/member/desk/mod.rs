@@ -8,7 +8,7 @@ mod queries;
 mod times;
 mod weighing;
 
-pub(crate) use cutoffs::{forgo, has_forgone, has_reached_cutoff, is_early};
+pub(crate) use cutoffs::has_reached_cutoff;
 
 use super::{
     filing::{Filings, receipts::OwnReceipts},
