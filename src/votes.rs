@@ -70,9 +70,6 @@ pub struct Abandon {
     /// Withdraw this bank's vote, and go on with the session
     #[arg(long, conflicts_with = "revision")]
     withdraw: bool,
-    /// Your word that this node's disk was not restored or lost since the seal. A node needs it if it has restarted while it was ready to sign
-    #[arg(long, conflicts_with = "withdraw")]
-    not_restored: bool,
     #[command(flatten)]
     numbered: Numbered,
 }
@@ -82,10 +79,7 @@ impl Abandon {
     pub fn run(self, context: &Context) -> Result<()> {
         let session = &self.session;
         if !self.withdraw {
-            self.numbered.decide(context, |node| match self.not_restored {
-                true => node.abandon_not_restored(session),
-                false => node.abandon(session, false),
-            })?;
+            self.numbered.decide(context, |node| node.abandon(session, false))?;
             return print(context, session, "abandon");
         }
         context.decide(&self.numbered.patience, |node| node.abandon(session, true))?;

@@ -149,7 +149,6 @@ def test_restored_signers_do_not_give_one_night_two_verdicts(
 def test_a_night_can_be_ended_whose_last_hops_crash_every_node(consortium: Consortium) -> None:
     alder, birch, cedar, dogwood = nodes = consortium.found()
     job, book = ["--program", consortium.write("sum.tw", SUM)], consortium.write("x.csv", "x\n5\n")
-    # A node becomes ready only for a job that it has computed itself, which a fourth need not do.
     for away in (alder, dogwood):
         away.kill()
         consortium.night(away.folder.name, [it for it in nodes if it is not away], job, book)
@@ -160,10 +159,9 @@ def test_a_night_can_be_ended_whose_last_hops_crash_every_node(consortium: Conso
     def restart(node: Node, holds: bool) -> None:
         node.kill()
         node.configure(hold='["night"]' if holds else "[]")
-        logged = len(node.log.read_text())
         node.start()
         assert soon(lambda: is_active(node), PATIENCE)
-        assert holds or soon(lambda: "ready to sign" in node.log.read_text()[logged:], PATIENCE)
+        assert holds or soon(lambda: node.session("night")["phase"] == "evaluating", PATIENCE)
 
     each(lambda node: restart(node, True), nodes)
     each(lambda node: node.ok("cutoff", "night"), nodes)
@@ -172,22 +170,13 @@ def test_a_night_can_be_ended_whose_last_hops_crash_every_node(consortium: Conso
         for holds in (False, False, False, True):
             each(lambda node, holds=holds: restart(node, holds), pair)
 
-    for node in nodes:
-        refused = node.answer("abandon", "night")
-        assert refused.returncode == 4 and "--not-restored" in refused.stderr
-    client = tidewater.Client.from_folder(birch.folder)
-    with pytest.raises(tidewater.RefusedError, match="not_restored"):
-        client.abandon("night")
-    assert dogwood.session("night")["abandoning"] == []
-
-    alder.ok("abandon", "night", "--not-restored")
-    assert "not restored" in (alder.folder / "audit.log").read_text()
+    alder.ok("abandon", "night")
     restart(alder, True)
     alder.ok("abandon", "night")
-    client.abandon("night", not_restored=True)
+    tidewater.Client.from_folder(birch.folder).abandon("night")
     with closing(HTTPConnection(*cedar.endpoint())) as line:
         token = {"Authorization": f"Bearer {(cedar.folder / 'token').read_text().strip()}"}
-        line.request("POST", "/v1/sessions/night/abandon?not_restored=true", headers=token)
+        line.request("POST", "/v1/sessions/night/abandon", headers=token)
         assert line.getresponse().status == 204
 
     assert one_verdict(nodes, "night") == "abandoned"

@@ -151,11 +151,6 @@ impl Client {
         self.act(if withdraw { Method::DELETE } else { Method::POST }, &session(name, "/forget"))
     }
 
-    /// Votes to abandon, with the operator's word that the node's disk was not restored since the seal.
-    pub fn abandon_not_restored(&self, name: &str) -> Result<()> {
-        self.act(Method::POST, &session(name, "/abandon?not_restored=true"))
-    }
-
     /// The kept nights, in the order of their opening.
     pub fn kept(&self) -> Result<Vec<KeptNight>> {
         self.get("/v1/kept")

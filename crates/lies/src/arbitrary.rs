@@ -167,10 +167,7 @@ impl<'a> Arbitrary<'a> {
                 )
             }
             4 if self.flip() => self.about_records().into(),
-            4 => {
-                use session::Request::{Abandoned, Certificate, Saved};
-                Request::Session([Certificate, Saved, Abandoned][self.below(3)](self.number()))
-            }
+            4 => Request::Session(session::Request::Certificate(self.number())),
             5 => Request::In(
                 self.number().into(),
                 Topic::Preprocessing(preprocessing::Topic::Product(self.number().into())),
@@ -311,7 +308,6 @@ impl<'a> Arbitrary<'a> {
             20 => Motion::Preprocessing(preprocessing::Motion::Blame(self.party())),
             _ if self.flip() => Motion::Session(session::Motion::Computed(self.digest())),
             _ if self.flip() => Motion::Session(session::Motion::MakeWay),
-            _ if self.flip() => Motion::Session(session::Motion::Ready(self.digest())),
             _ => Motion::Session(session::Motion::Done),
         })
     }

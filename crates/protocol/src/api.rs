@@ -219,15 +219,6 @@ pub enum Command {
         /// The new cut-off, in seconds since the Unix epoch.
         until: u64,
     },
-    /// Vote to abandon a sealed session that cannot finish.
-    Abandon {
-        /// The session's name.
-        session: String,
-        /// The sender's number.
-        revision: Revision,
-        /// The operator's word that the disk was not restored since the seal. A false one counts as a lie.
-        not_restored: bool,
-    },
     /// Post a decision.
     Decide(decisions::Command),
     /// Something about the next roster.
@@ -242,9 +233,10 @@ impl Command {
         decisions::Command::End(Subject::Approval(session)).into()
     }
 
-    /// Votes to abandon a session, and says nothing of the disk.
+    /// Votes to abandon a sealed session that cannot finish.
     pub fn abandon(session: String, revision: Revision) -> Self {
-        Self::Abandon { session, revision, not_restored: false }
+        let subject = Subject::Abandonment(session);
+        decisions::Command::Start(subject, revision, decisions::Value::Nothing).into()
     }
 
     /// Withdraws that vote.

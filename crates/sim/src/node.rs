@@ -78,8 +78,6 @@ pub(crate) struct Node {
     pub recovering: bool,
     /// It has lost one at any time.
     pub has_lost_disk: bool,
-    /// How many sessions had been sealed when it last did.
-    pub sealed_at_loss: u64,
     /// Why its engine last stopped itself.
     pub halted: Option<Halt>,
     /// Its engine has the wrong secrets.
@@ -114,7 +112,6 @@ impl Node {
             armed: None,
             recovering: false,
             has_lost_disk: false,
-            sealed_at_loss: 0,
             uplink: None,
             halted: None,
             faulty: false,
@@ -144,9 +141,6 @@ impl Node {
         let mut honest = Engine::new(known, self.limits.clone(), entropy[0], engine_disk);
         if scenario.corrupt.contains(own.me) {
             honest.deal_unchecked_figures();
-        }
-        if scenario.veterans {
-            honest.know_every_job();
         }
         let engine: Box<dyn Conduct> = match self.lie {
             None => Box::new(honest),

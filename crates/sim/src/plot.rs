@@ -33,8 +33,8 @@ pub enum Milestone {
     Folded(usize),
     /// The contributors are fixed.
     Sealed,
-    /// This many parties are ready to sign, or have been.
-    Ready(usize),
+    /// A party has named its outcome in the log.
+    Named,
     /// A quorum has passed a checkpoint of the evaluation.
     Checkpoint,
     /// The ledger has fixed the outcome.
@@ -62,7 +62,7 @@ impl Milestone {
             Self::Cut => session.filers.tranche.is_some(),
             Self::Folded(count) => session.filers.seats.len() >= count,
             Self::Sealed => session.is_sealed(),
-            Self::Ready(count) => session.readiness.len() >= count,
+            Self::Named => !session.computed.is_empty(),
             Self::Checkpoint => !session.online.attempt.checkpoints.is_empty(),
             Self::Computed => session.outcome.is_some(),
             Self::Delivered => !session.done.is_empty(),
@@ -138,8 +138,7 @@ pub enum Step {
     Relent(usize, Party),
     /// Waits until the log has ordered that too. All three end when the night is sealed.
     Relented(usize, Party),
-    /// These parties vote to abandon this night, as far as their nodes are up and willing. They give
-    /// their word that the disk was not restored, if that is needed and true.
+    /// These parties vote to abandon this night, as far as their nodes are up and willing.
     Abandon(usize, PartySet),
     /// They withdraw those votes.
     Resume(usize, PartySet),

@@ -28,8 +28,6 @@ pub struct Scenario {
     pub decides: bool,
     /// Whether filers' shares are packed, as they otherwise are only in a large consortium.
     pub packs: bool,
-    /// Whether every party has finished every program before, and so may be ready to sign.
-    pub veterans: bool,
     /// Whom a cheating dealer cheats, if not a party of its own choice.
     pub victim: Option<Party>,
     /// How the network behaves.
@@ -150,7 +148,6 @@ impl Scenario {
             rash_liars: false,
             packs: false,
             decides: false,
-            veterans: false,
             victim: None,
             weather: Weather::calm(),
             plots: Vec::new(),

@@ -481,21 +481,11 @@ class Client:
         session: str,
         *,
         withdraw: bool = False,
-        not_restored: bool = False,
         revision: int = 1,
         timeout: float | None = None,
     ) -> None:
-        """Votes to abandon a sealed session that cannot finish, or withdraws that vote.
-
-        `not_restored` is your word that the node's disk was not restored or lost since the seal.
-        A node needs it if it has restarted while it was ready to sign.
-        """
-        if not isinstance(not_restored, bool):
-            raise TypeError("not_restored must be True or False")
-        if withdraw and not_restored:
-            raise ValueError("not_restored goes with a vote, and not with its withdrawal")
+        """Votes to abandon a sealed session that cannot finish, or withdraws that vote."""
         method, path = "DELETE" if withdraw else "POST", f"{_session(session)}/abandon"
-        path += "?not_restored=true" if not_restored else ""
         self._line.decide(method, path, revision=None if withdraw else revision, timeout=timeout)
 
     def kept(self) -> list[Json]:

@@ -18,12 +18,7 @@ pub(super) struct WrongOutput {
 impl Lie for WrongOutput {
     /// It signs as soon as the session is sealed, so its signature is the first to arrive.
     fn serve(&mut self, scene: &mut Scene, _: Party, request: &Request) -> Option<Bytes> {
-        let Request::Session(
-            session::Request::Signature(sequence) | session::Request::Abandoned(sequence),
-        ) = *request
-        else {
-            return None;
-        };
+        let Request::Session(session::Request::Signature(sequence)) = *request else { return None };
         if let Entry::Vacant(entry) = self.signed.entry(sequence) {
             let signature = scene.identity.sign(false_verdict(scene, sequence)?.digest());
             entry.insert(codec::encode(&(OUTCOME, signature, Some(signature))).into());
@@ -39,9 +34,7 @@ impl Lie for WrongOutput {
         truth: Bytes,
     ) -> Option<Bytes> {
         match of {
-            Request::Session(session::Request::Signature(_) | session::Request::Abandoned(_)) => {
-                self.serve(scene, to, of)
-            }
+            Request::Session(session::Request::Signature(_)) => self.serve(scene, to, of),
             Request::Session(
                 session::Request::Outcome(_)
                 | session::Request::Results(_)

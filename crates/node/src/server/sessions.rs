@@ -355,37 +355,26 @@ fn is_known(view: &View, name: &str) -> bool {
         || view.given_orders().values().any(|order| order.named(name).is_some())
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct Vouched {
-    /// The operator's word that the disk was not restored or lost since the seal. A node needs it if it has restarted while it was ready to sign.
-    not_restored: Option<bool>,
-}
-
 /// Vote to abandon a sealed session that cannot finish. Work on it ends once a quorum has voted.
-#[utoipa::path(post, path = "/v1/sessions/{name}/abandon", params(("name" = String, Path), Vouched, Numbered, LedgerWait),
+#[utoipa::path(post, path = "/v1/sessions/{name}/abandon", params(("name" = String, Path), Numbered, LedgerWait),
     responses((status = NO_CONTENT, description = "The ledger has the vote, or a quorum has abandoned the session.")))]
 pub(super) async fn abandon(
     State(hub): State<Arc<Hub>>,
     Path(name): Path<String>,
     Query(numbered): Query<Numbered>,
-    Query(vouched): Query<Vouched>,
     Query(wait): Query<LedgerWait>,
-) -> Result<(Extension<Detail>, StatusCode), Problem> {
-    let (revision, not_restored) = (numbered.revision()?, vouched.not_restored == Some(true));
-    let word = if not_restored { ", not restored" } else { "" };
-    let done = (detail(format_args!("revision {revision}{word}")), StatusCode::NO_CONTENT);
-    let command = Command::Abandon { session: name.clone(), revision, not_restored };
+) -> Result<StatusCode, Problem> {
+    let command = Command::abandon(name.clone(), numbered.revision()?);
     match hub.decide(command, wait.duration()?).await {
         // It has its verdict, which this node may have yet to fetch.
         Err(problem) if problem.code == Code::Closed && hub.view().ending(&name).is_none() => {
             let is_here = |view: &View| view.result(&name).is_some() || view.engine.caught_up;
             match hub.view_when(wait.duration()?, is_here).await.result(&name) {
-                Some(result) if result.abandoned => Ok(done),
+                Some(result) if result.abandoned => Ok(StatusCode::NO_CONTENT),
                 Some(_) | None => Err(problem),
             }
         }
-        answer => answer.map(|()| done),
+        answer => answer.map(|()| StatusCode::NO_CONTENT),
     }
 }
 

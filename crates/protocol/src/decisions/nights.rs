@@ -16,7 +16,7 @@ impl Ledger {
     /// Why it is too early or too late for a decision, if it is on a night.
     pub(super) fn admit_in_night(
         &self,
-        (party, bank): (Party, &str),
+        bank: &str,
         subject: &Subject,
         new: Decision,
     ) -> Result<(), Rejected> {
@@ -30,9 +30,7 @@ impl Ledger {
         match subject {
             Subject::Approval(_) => Rejected::WrongPhase.unless(!(is_sealed && new.ended)),
             Subject::Abandonment(_) => {
-                let session = session.ok_or(Rejected::NoSession)?;
-                Rejected::WrongPhase.unless(session.is_undecided())?;
-                if new.ended { Ok(()) } else { session.admit_abandoner(party, new.value.digest()) }
+                Rejected::WrongPhase.unless(session.ok_or(Rejected::NoSession)?.is_undecided())
             }
             Subject::Forget(_) => {
                 let session = session.ok_or(Rejected::NoSession)?;
@@ -71,7 +69,9 @@ impl Ledger {
             (Subject::Abandonment(_), Some(session)) if decision.ended => {
                 session.abandons.remove(party)
             }
-            (Subject::Abandonment(_), Some(session)) => session.note_abandoner(party),
+            (Subject::Abandonment(_), Some(session)) => {
+                session.note_abandoner(roster.committee(), party)
+            }
             (Subject::Forget(_), Some(session)) => {
                 session.note_forgetter(roster.committee(), party, !decision.ended)
             }

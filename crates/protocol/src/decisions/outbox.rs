@@ -9,13 +9,12 @@ use super::{
 };
 use crate::{Ledger, MAX_NAME, Refusal, Rejected, Reply};
 use std::{collections::BTreeSet, mem::take, sync::Arc};
-use tidewater_base::{Digest, Disk, Identity, Party, Precedence, Revision, Roster, Table};
+use tidewater_base::{Digest, Disk, Identity, Precedence, Revision, Roster, Table};
 
 /// With the fingerprint of the roster in service. It outlasts that roster, whose ledger may close first.
 const PENDING: Table<(), (Digest, Pending)> = Table::public("archive/pending-decisions", 1);
 
 pub(crate) struct Outbox {
-    me: Party,
     bank: String,
     roster: Arc<Roster>,
     pending: Arc<Pending>,
@@ -34,14 +33,7 @@ impl Outbox {
             pending.unnumbered.retain(|subject, _| !subject.ends_with_epoch());
         }
         let bank = identity.roster.cards()[identity.me].name.clone();
-        Self {
-            me: identity.me,
-            bank,
-            roster,
-            pending: pending.into(),
-            recent: BTreeSet::new(),
-            import: None,
-        }
+        Self { bank, roster, pending: pending.into(), recent: BTreeSet::new(), import: None }
     }
 
     pub fn own(&self, ledger: &Ledger) -> OwnDecisions {
@@ -97,7 +89,7 @@ impl Outbox {
         subject: Subject,
         new: Decision,
     ) -> Result<Reply, Refusal> {
-        match ledger.admit_decision((self.me, &self.bank), &subject, new) {
+        match ledger.admit_decision(&self.bank, &subject, new) {
             Ok(()) if self.pending.votes.get(&subject) != Some(&new) => {
                 self.change(disk, |it| _ = it.votes.insert(subject.clone(), new))
             }
@@ -142,9 +134,7 @@ impl Outbox {
     /// Drops what the ledger has taken or never will, and returns the votes for the rest.
     pub fn due(&mut self, disk: &mut dyn Disk, ledger: &Ledger) -> Vec<Vote> {
         let mut votes = self.pending.votes.clone();
-        votes.retain(|subject, it| {
-            ledger.admit_decision((self.me, &self.bank), subject, *it).is_ok()
-        });
+        votes.retain(|subject, it| ledger.admit_decision(&self.bank, subject, *it).is_ok());
         if votes.len() < self.pending.votes.len() {
             self.change(disk, |it| it.votes = votes.clone());
         }
@@ -176,7 +166,7 @@ impl Outbox {
         if own.logged(subject).is_some_and(stands) {
             return Some(Ok(()));
         }
-        match (ledger.admit_decision((self.me, &self.bank), subject, posted), own.latest(subject)) {
+        match (ledger.admit_decision(&self.bank, subject, posted), own.latest(subject)) {
             (Ok(()), Some(latest)) if latest == posted => None,
             (Ok(()) | Err(Rejected::Repeated), Some(latest)) => {
                 Some(Err(Refusal::Overruled(subject.clone(), latest.into())))

@@ -26,11 +26,6 @@ pub(super) fn answer(
         (Subject::Abandonment(_) | Subject::Forget(_), Rejected::NoSession) if is_approved() => {
             conflict("has not opened; cancel it instead")
         }
-        (Subject::Abandonment(_), Rejected::WrongAuthor) => conflict(
-            "may have this node's signature on its result, since the node was ready to sign when it \
-             last stopped. If its disk was not restored or lost since the seal, say so with \
-             `--not-restored` (`not_restored` in the API and Python). Otherwise this bank must not vote",
-        ),
         (_, Rejected::NoSession) => Refusal::Unknown(name),
         (Subject::Cutoff(_), _) => return Ok(()),
         (Subject::Forget(_), _) if ledger.names.ending(&name).is_none() => {

@@ -45,7 +45,7 @@ impl Ledger {
         let bank = &roster.cards()[author].name;
         match vote {
             Vote::Decide(subject, decision) => {
-                self.admit_decision((author, bank), &subject, decision)?;
+                self.admit_decision(bank, &subject, decision)?;
                 self.decisions.row_mut(bank).put(subject.clone(), decision);
                 self.enact(roster, author, &subject);
                 self.follow_series(roster, &subject, decision.value);
@@ -65,7 +65,7 @@ impl Ledger {
                 self.decisions.note_import(bank);
                 for (subject, value) in all {
                     let decision = Decision::start(Revision::IMPORTED, value);
-                    if self.admit_decision((author, bank), &subject, decision).is_ok() {
+                    if self.admit_decision(bank, &subject, decision).is_ok() {
                         self.decisions.row_mut(bank).put(subject.clone(), decision);
                         self.follow_series(roster, &subject, value);
                     }
@@ -87,13 +87,13 @@ impl Ledger {
     /// Why a decision would not count, whichever epoch ordered it.
     pub(super) fn admit_decision(
         &self,
-        (party, bank): (Party, &str),
+        bank: &str,
         subject: &Subject,
         new: Decision,
     ) -> Result<(), Rejected> {
         Rejected::Malformed.unless(subject.name().len() <= MAX_NAME)?;
         Rejected::WrongPhase.unless(*subject != Subject::Roster || self.successor.is_none())?;
-        self.admit_in_night((party, bank), subject, new)?;
+        self.admit_in_night(bank, subject, new)?;
         let row = self.decisions.of(bank);
         Rejected::Repeated.unless(new.replaces(row.get(subject)))?;
         let Some(cap) = subject.cap() else { return Ok(()) };

@@ -197,12 +197,6 @@ impl Engine {
         self.shared.io.deals_unchecked = true;
     }
 
-    /// Takes every job for one that this party has finished before, so that a test needs no first night.
-    #[cfg(feature = "hooks")]
-    pub fn know_every_job(&mut self) {
-        self.tasks.results.readiness.knows_every_job = true;
-    }
-
     /// Gives an input that this engine did not deal a record with nothing in it, so that peers ack a liar's forgery.
     #[cfg(feature = "hooks")]
     pub fn vouch_for_inputs(&mut self, clock: Clock, disk: &mut dyn Disk) {
@@ -585,9 +579,6 @@ impl Conduct for Engine {
         let links = Links::default();
         let cx = &mut self.shared.cx(clock, disk, &links);
         match command {
-            Command::Abandon { session, revision, not_restored } => {
-                self.tasks.results.abandon(cx, session, revision, not_restored)
-            }
             Command::Decide(decisions::Command::Start(Subject::Forget(name), ..))
                 if self.tasks.results.is_unforgotten(cx, &name) =>
             {

@@ -115,12 +115,6 @@ impl NightWork {
         }
     }
 
-    /// The evaluation's next step, if it needs nothing more than its peers' openings.
-    pub fn unhindered_step(&self, session: &Session) -> Option<u64> {
-        (self.evaluation.is_under_way() && self.tape.is_whole(session))
-            .then(|| self.evaluation.step())
-    }
-
     /// Says whether the session's certificate is here, and its outcome is not.
     pub fn await_outcome(&mut self, awaits: bool) {
         self.evaluation.awaits_outcome = awaits;

@@ -76,18 +76,6 @@ impl Tasks {
             for seat in carrier.folded.drain(..) {
                 self.receipts.seek(session.terms.proposal, seat);
             }
-            if let Some(plan) = plan {
-                // A session behind another may wait for long, and through restarts.
-                let place = session.sequence().unwrap_or(cx.ledger.record.sealed);
-                let step = work.unhindered_step(session);
-                let step = step.filter(|_| {
-                    has_room && !self.results.has_outcome(session) && place == self.results.count()
-                });
-                self.results.readiness.follow(cx, session, plan, step);
-                if outcome.is_some() {
-                    self.results.readiness.note_finished(cx.disk, session, plan);
-                }
-            }
             if let Some(plan) = plan.filter(|_| self.results.is_published(session)) {
                 work.open_annex(cx, session, plan);
             }

@@ -36,7 +36,6 @@ impl Ledger {
             ensure!(session.is_sealed() || session.abandons.is_empty());
             ensure!(session.is_sealed() || session.computed.is_empty());
             ensure!(session.outcome.is_none() || session.abandons.is_empty());
-            ensure!(session.abandons.iter().all(|member| session.ready_run(member).is_none()));
             ensure!(session.is_abandoned() == (session.abandons.len() >= committee.quorum()));
             session.check_inputs(committee)?;
             session.check_annex()?;

@@ -102,7 +102,6 @@ impl Session {
         self.seal(env);
         self.settle_lots(env);
         self.settle_attempt(env);
-        self.settle_abandonment(env);
         self.settle_folds(env);
         self.open_repairs(env, with_books);
     }

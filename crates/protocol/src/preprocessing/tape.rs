@@ -70,14 +70,6 @@ impl Tape {
         self.seek_lacking(cx, from, session);
     }
 
-    /// Whether this party has all the stock that the rest of the evaluation needs, as of the last look.
-    pub fn is_whole(&self, session: &Session) -> bool {
-        let (attempt, cursors) = (&session.online.attempt, &self.cursors);
-        (cursors.attempt, cursors.seen) == (attempt.id, attempt.tape.len())
-            && cursors.lacking.is_empty()
-            && session.is_stocked()
-    }
-
     /// Gets the items of a refill's decided lots, so that they are here when their attempt begins.
     pub fn refill(&mut self, cx: &mut Cx, from: &mut Ingredients, session: &Session) {
         let Some(refill) = session.refill_under_way() else { return };

@@ -6,15 +6,14 @@ use super::{
     signatures::{SIGNATURE_BYTES, Signed, Signing},
 };
 use crate::{
-    Attested, Certificate, Ledger, Offence, Refusal, Reply, Statement, Verdict,
+    Attested, Certificate, Ledger, Offence, Statement, Verdict,
     context::{cx::Cx, waits::Wait},
     ledger::Session,
     member::proposals::Proposals,
     require,
     session::{Motion, Request},
 };
-use std::collections::BTreeMap;
-use tidewater_base::{Digest, Party, PartySet, Revision, codec};
+use tidewater_base::{Digest, Party, PartySet, codec};
 
 impl Results {
     /// Works towards the delivery of `session`, which is next in order.
@@ -28,7 +27,7 @@ impl Results {
         if self.signing.sequence != sequence {
             self.signing = Signing { sequence, ..Signing::default() };
         }
-        self.readiness.decide(cx, session, sequence, self.saved_outcome(sequence));
+        self.report_outcomes(cx);
         let signers = self.gather_signatures(cx, session);
         let fixed = session.outcome.map(|outcome| (outcome, signers | session.holders_of(outcome)));
         if self.chain.next.is_none() && !session.done.is_empty() {
@@ -59,45 +58,19 @@ impl Results {
         Some(())
     }
 
-    /// The digest of the outcome that this party has for a place, delivered or not.
-    pub(super) fn saved_outcome(&self, sequence: u64) -> Option<Digest> {
-        let delivered = self.delivered().get(usize::try_from(sequence).ok()?);
-        delivered.map(|verdict| verdict.outcome).or(self.chain.outcomes.get(&sequence).copied())
-    }
-
-    /// Takes the bank's vote to abandon a session, unless this party has signed its result.
-    pub fn abandon(
-        &mut self,
-        cx: &mut Cx,
-        name: String,
-        revision: Revision,
-        not_restored: bool,
-    ) -> Result<Reply, Refusal> {
-        let open = cx.ledger.session_named(&name).filter(|session| session.is_undecided());
-        if open.is_some_and(|it| self.readiness.has_signed(cx.disk, it) || self.has_delivered(it)) {
-            let why =
-                format!("session {name:?} has been computed, and this node has signed its result");
-            return Err(Refusal::Conflict(why));
-        }
-        self.readiness.renounce(cx, name, revision, not_restored)
-    }
-
     /// Tells the log of each outcome that this party has, until the ledger has chosen.
-    pub(super) fn report_outcomes(&self, cx: &mut Cx) {
+    fn report_outcomes(&self, cx: &mut Cx) {
         for session in cx.awake().filter(|session| session.is_undecided()) {
-            let own = session.sequence().and_then(|sequence| self.saved_outcome(sequence));
+            let own = session.sequence().and_then(|sequence| self.chain.outcomes.get(&sequence));
             if let Some(outcome) = own.filter(|_| !session.computed.contains_key(&cx.me)) {
-                cx.motion(session, Motion::Computed(outcome));
+                cx.motion(session, Motion::Computed(*outcome));
             }
         }
     }
 
     /// Takes note that the party has read all that it may have said before it started.
     pub fn start(&mut self, ledger: &Ledger, me: Party) {
-        let may_have_had = |it: &&Session| {
-            let may_have_signed = it.is_sealed() && it.ready_run(me).is_some();
-            may_have_signed || it.outcome.is_some() || it.computed.contains_key(&me)
-        };
+        let may_have_had = |it: &&Session| it.outcome.is_some() || it.computed.contains_key(&me);
         self.owed = ledger.sessions.values().filter(may_have_had).map(|it| it.id).collect();
     }
 
@@ -107,11 +80,11 @@ impl Results {
         owed.any(|session| !self.has_outcome(session) && !self.has_delivered(session))
     }
 
-    /// Makes a certificate from a quorum of signatures on one verdict. Returns the fixed outcome's signers so far.
+    /// Makes a certificate from a quorum of signatures on the fixed outcome. Returns its signers so far.
     fn gather_signatures(&mut self, cx: &mut Cx, session: &Session) -> PartySet {
         let roster = &cx.identity.roster;
         let answers =
-            cx.gather(request_for(session, self.count()), cx.committee.all(), SIGNATURE_BYTES);
+            cx.gather(Request::Signature(self.count()), cx.committee.all(), SIGNATURE_BYTES);
         for (signer, bytes) in answers {
             let is_valid = |(outcome, signature, _): &Signed| {
                 let verdict = self.verdict(cx.committee, session, *outcome);
@@ -126,13 +99,11 @@ impl Results {
                 cx.accuse(signer, Offence::WrongOutput, evidence);
             }
         }
+        let Some(outcome) = session.chosen_outcome() else { return PartySet::default() };
         let signed = &self.signing.signed;
-        let mut signers = BTreeMap::<Digest, PartySet>::new();
-        signed
-            .iter()
-            .for_each(|(by, (outcome, _))| _ = signers.entry(*outcome).or_default().insert(*by));
-        let certified = signers.iter().find(|(_, by)| by.len() >= cx.committee.quorum());
-        if let Some((&outcome, by)) = certified.filter(|_| self.chain.next.is_none()) {
+        let same = signed.iter().filter(|(_, (of, _))| *of == outcome);
+        let by: PartySet = same.map(|(signer, _)| *signer).collect();
+        if by.len() >= cx.committee.quorum() && self.chain.next.is_none() {
             let signatures = by.iter().map(|signer| (signer, signed[&signer].1)).collect();
             self.chain.next = Some(Attested::new(
                 roster,
@@ -140,13 +111,13 @@ impl Results {
                 signatures,
             ));
         }
-        session.outcome.and_then(|outcome| signers.remove(&outcome)).unwrap_or_default()
+        by
     }
 
     /// Goes on hearing signers after the delivery, and tells the log once nothing more is needed.
     pub(super) fn finish(&mut self, cx: &mut Cx, session: &Session, sequence: u64) {
         let verdict = &self.chain.verdicts[sequence as usize];
-        let request = request_for(session, sequence);
+        let request = Request::Signature(sequence);
         for (signer, bytes) in cx.gather(request, cx.committee.all(), SIGNATURE_BYTES) {
             let signed = codec::decode::<Signed>(&bytes);
             check_signer(cx, verdict, signer, signed.map(|it| it.0).unwrap_or_default());
@@ -159,12 +130,6 @@ impl Results {
             cx.motion(session, Motion::Done);
         }
     }
-}
-
-/// Up to t ready members may have signed an outcome that a quorum then abandons. Each request has only one
-/// answer, so their signatures on that verdict need another.
-fn request_for(session: &Session, sequence: u64) -> Request {
-    if session.is_abandoned() { Request::Abandoned(sequence) } else { Request::Signature(sequence) }
 }
 
 fn check_signer(cx: &mut Cx, verdict: &Verdict, signer: Party, outcome: Digest) {

@@ -1,13 +1,7 @@
 //! Certification and delivery: results are signed, certified and delivered in session order.
 //!
-//! A party signs the verdict on an outcome that the ledger has fixed, or on its own if it is [ready]. A
-//! quorum of signatures is the certificate. A party that was away fetches certified results, of this roster and of earlier ones.
-//!
-//! A party becomes ready to sign with six hops left, of which the seal counts as three, or one once
-//! a timed cut-off has come. It must have finished the same program under this roster and release,
-//! at four fifths of the size or more. It must also have all its shares and stock, so that a ready
-//! party seldom needs to abandon. A job's first night takes three hops longer, and any night one
-//! hop longer if a member is not ready.
+//! A party signs the verdict on an outcome that the ledger has fixed, and a quorum of signatures is
+//! the certificate. A party that was away fetches certified results, of this roster and of earlier ones.
 //!
 //! A party that lacks an outcome asks one holder for the whole. If it is large, it also asks up to
 //! 16 for a stripe each, since one link may be slow. A party that was away fetches up to 32 results
@@ -24,7 +18,6 @@ mod listing;
 mod pads;
 mod parts;
 mod past;
-pub(crate) mod ready;
 mod serve;
 mod signatures;
 mod stripes;
@@ -47,7 +40,6 @@ use bytes::Bytes;
 use chain::Chain;
 use listing::Listing;
 use parts::Parts;
-use ready::OwnReadiness;
 use signatures::Signing;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Committee, Digest, Disk, Identity, Party, Roster};
@@ -57,7 +49,6 @@ pub(crate) struct Results {
     epoch: PastEpoch,
     chain: Chain,
     signing: Signing,
-    pub readiness: OwnReadiness,
     /// The signed roots of the filers' seats, of every roster.
     pub roots: Roots,
     /// The readers' parts that it lacks, likewise.
@@ -85,7 +76,6 @@ impl Results {
             roots: Roots::load(disk, &roster),
             epoch: PastEpoch { roster, me, secrets: Some(secrets), last: None, unpad: None },
             signing: Signing::default(),
-            readiness: OwnReadiness::load(disk),
             parts: Parts::default(),
             past: Vec::new(),
             earlier,
@@ -264,10 +254,6 @@ impl Results {
 
     pub fn advance(&mut self, cx: &mut Cx, proposals: &mut Proposals) {
         self.roots.advance(cx, proposals);
-        if cx.changed {
-            self.readiness.tidy(cx);
-        }
-        self.report_outcomes(cx);
         let sealed = cx.ledger.record.sealed;
         match self.next_session(cx.ledger) {
             Some(session) => {
@@ -293,6 +279,12 @@ impl Results {
                 self.finish(cx, session, sequence);
             }
         }
+    }
+
+    /// The digest of the outcome that this party has for a place, delivered or not.
+    fn saved_outcome(&self, sequence: u64) -> Option<Digest> {
+        let delivered = self.delivered().get(usize::try_from(sequence).ok()?);
+        delivered.map(|verdict| verdict.outcome).or(self.chain.outcomes.get(&sequence).copied())
     }
 
     /// The digest of the last verdict delivered under this roster, or else its fingerprint.

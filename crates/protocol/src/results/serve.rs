@@ -2,7 +2,7 @@
 
 use super::{Results, chain::Chain, parts::Parts, signatures::Signed, stripes};
 use crate::{
-    Statement, Verdict,
+    Statement,
     context::{serving::Serve, view::View},
     filers::roots::Roots,
     kept::store::DESCRIPTIONS,
@@ -43,11 +43,7 @@ impl Results {
                 let place = (sequence < self.count()).then(|| self.chain.place(sequence));
                 place.and_then(|place| CERTIFICATES.get_bytes(view.disk, &place)).into()
             }
-            Request::Signature(sequence) => encoded(self.signature(view, sequence)),
-            Request::Abandoned(sequence) => {
-                encoded(self.signature(view, sequence).filter(|it| it.0 == Verdict::abandoned()))
-            }
-            Request::Saved(sequence) => encoded(self.saved_outcome(sequence)),
+            Request::Signature(sequence) => self.signature(view, sequence).into(),
             Request::Seats(session) => Roots::serve(view, session),
             Request::Witness(sequence) => Parts::sign(view, &self.chain, sequence),
             Request::Annex(place) | Request::Part(place, _)
@@ -84,14 +80,14 @@ impl Results {
         self.earlier.get(&roster).filter(|_| epoch.roster.cards().iter().any(|c| c.name == *name))
     }
 
-    /// It signs only what the ledger has chosen or has let it sign, and an outcome only once it has saved that.
-    fn signature(&self, view: &View, sequence: u64) -> Option<Signed> {
+    /// It signs only what the ledger has chosen, and an outcome only once it has saved that.
+    fn signature(&self, view: &View, sequence: u64) -> Option<Bytes> {
         let session = view.ledger.session_at(sequence);
         let (outcome, verdict) = match self.delivered().get(usize::try_from(sequence).ok()?) {
             Some(verdict) => (verdict.outcome, self.chain.digests[sequence as usize]),
             None => {
                 let session = session.filter(|_| sequence == self.count())?;
-                let outcome = session.chosen_outcome().or(self.readiness.signed(session))?;
+                let outcome = session.chosen_outcome()?;
                 let is_saved = self.chain.outcomes.get(&sequence) == Some(&outcome);
                 require(is_saved || session.is_abandoned())?;
                 (outcome, self.verdict(view.committee, session, outcome).digest())
@@ -102,10 +98,7 @@ impl Results {
             None => None,
         };
         let sign = |digest| view.identity.sign(digest);
-        Some((outcome, sign(verdict), root.map(sign)))
+        let signed: Signed = (outcome, sign(verdict), root.map(sign));
+        Some(codec::encode(&signed).into())
     }
-}
-
-fn encoded(answer: Option<impl serde::Serialize>) -> Serve {
-    answer.map(|answer| Bytes::from(codec::encode(&answer))).into()
 }

@@ -14,7 +14,7 @@ use tidewater_base::{Digest, Party, Roster, Signature, codec};
 pub(super) const SIGNATURE_BYTES: usize = 192;
 
 /// An outcome's digest, and a member's signatures on the verdict and on any root of the filers' seats.
-/// Both leave together, so a root has a quorum only if its verdict has.
+/// Both leave together, so no root is signed for a verdict that the ledger has not chosen.
 pub(super) type Signed = (Digest, Signature, Option<Signature>);
 
 /// Gathers a quorum of signatures on one statement.

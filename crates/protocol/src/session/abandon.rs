@@ -1,52 +1,21 @@
 //! How a sealed session ends: with its outcome, or abandoned, so that later ones can run.
 //!
-//! One place in the delivery order must never get two verdicts. So the ledger chooses, once. It *fixes*
-//! an outcome that t+1 members have computed, and abandons a session that a quorum votes against,
-//! whichever comes first. Any member signs what it has chosen.
+//! One place in the delivery order must never get two verdicts. So the ledger chooses, once, and a
+//! member signs only what it has chosen. It *fixes* an outcome that t+1 members have computed, and
+//! abandons a session that a quorum votes against, whichever comes first. No member has to remember
+//! what it signed, so a restore changes nothing.
 //!
-//! To wait for that would cost a trip through the log. So a member may have the log order ahead that it is
-//! *ready*, and then signs its own outcome. The ledger takes a ready member's vote to abandon only if that
-//! names the run of the process that became ready, which the member does only if that run has not signed
-//! and never will. A certificate and an abandonment share a member that does not lie, so they never both
-//! exist. No disk has to remember anything for that: a restore brings back no run.
+//! Either choice can be carried out without the liars. An honest member has a fixed outcome, and all
+//! others can fetch and sign it, even those that do no work for the session. And until one is fixed,
+//! every honest member may vote to abandon.
 
-use super::state::Readiness;
 use crate::{
     Rejected,
-    ledger::{Env, Session, SessionPhase},
+    ledger::{Session, SessionPhase},
 };
 use tidewater_base::{Committee, Digest, Party, PartySet};
 
 impl Session {
-    /// The run in which a member became ready, if it is ready.
-    pub fn ready_run(&self, member: Party) -> Option<Digest> {
-        match self.readiness.get(&member)? {
-            Readiness::Ready(run) => Some(*run),
-            Readiness::Unready => None,
-        }
-    }
-
-    pub(crate) fn note_ready(&mut self, author: Party, run: Digest) -> Result<(), Rejected> {
-        Rejected::WrongPhase.unless(self.chosen_outcome().is_none())?;
-        Rejected::Repeated.unless(!self.readiness.contains_key(&author))?;
-        self.readiness.insert(author, Readiness::Ready(run));
-        Ok(())
-    }
-
-    /// Why a member's vote to abandon, which says that this run has not signed, would not count.
-    pub(crate) fn admit_abandoner(
-        &self,
-        member: Party,
-        run: Option<Digest>,
-    ) -> Result<(), Rejected> {
-        Rejected::WrongAuthor.unless(self.ready_run(member).is_none_or(|ready| Some(ready) == run))
-    }
-
-    pub(crate) fn note_abandoner(&mut self, member: Party) {
-        self.abandons.insert(member);
-        self.readiness.insert(member, Readiness::Unready);
-    }
-
     /// The digest of the outcome in its verdict, once the ledger has chosen.
     pub(crate) fn chosen_outcome(&self) -> Option<Digest> {
         self.outcome.or_else(|| self.is_abandoned().then(crate::Verdict::abandoned))
@@ -79,9 +48,11 @@ impl Session {
         Ok(())
     }
 
-    pub(crate) fn settle_abandonment(&mut self, env: &mut Env) {
+    /// Counts the quorum at once, or an outcome that is named later in the same commit would overtake it.
+    pub(crate) fn note_abandoner(&mut self, committee: Committee, member: Party) {
+        self.abandons.insert(member);
         if let SessionPhase::Sealed(place) = self.phase()
-            && self.abandons.len() >= env.committee.quorum()
+            && self.abandons.len() >= committee.quorum()
         {
             self.enter_phase(SessionPhase::Abandoned(place));
         }

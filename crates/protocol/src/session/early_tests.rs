@@ -108,22 +108,6 @@ fn a_few_stray_trips_among_many_do_not_shorten_the_lead() {
     assert!(!is_early(bench, station, 701) && is_early(bench, station, 700));
 }
 
-/// A party that waited for the seal would be ready to sign a hop after a default night has been computed.
-#[test]
-fn the_seal_is_a_hop_away_once_the_cut_off_of_an_early_vote_has_come() {
-    let bench = with_books(5);
-    let mut station = with_trips(&bench, &[800]);
-    let mut clerk = Clerk::start(&bench, &mut station);
-    let hops = [11_000, 11_500, 12_000].map(|ms| {
-        station.unix = Duration::from_millis(ms);
-        station.turn(&bench, |cx, _| clerk.0.follow_cutoffs(cx));
-        station.io.votes.clear();
-        let timed = bench.ledger.session_named("timed").unwrap();
-        station.turn(&bench, |cx, _| crate::results::ready::hops_to_seal(cx, timed))
-    });
-    assert_eq!(hops, [3, 3, 1]);
-}
-
 #[test]
 fn a_clock_that_goes_back_withdraws_an_early_vote() {
     let bench = &mut with_books(5);

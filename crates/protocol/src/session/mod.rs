@@ -27,8 +27,6 @@ mod ending;
 mod names;
 mod offers;
 mod places;
-#[cfg(test)]
-mod ready_tests;
 mod recent;
 pub(crate) mod rules;
 pub(crate) mod state;
@@ -40,7 +38,6 @@ pub use ending::Ending;
 pub use names::{EarlierNames, Names};
 pub use offers::Budget;
 pub use rules::Motion;
-pub use state::Readiness;
 
 use crate::results::archive::Place;
 use serde::{Deserialize, Serialize};
@@ -80,10 +77,6 @@ pub enum Request {
         /// How many there are.
         count: u8,
     },
-    /// The digest of the outcome that the peer has saved for this place in the delivery order.
-    Saved(u64),
-    /// As [`Request::Signature`], for a place whose session a quorum has abandoned.
-    Abandoned(u64),
     /// A signature on the fixed annex of the session at this place in the delivery order.
     Witness(u64),
     /// The signed statement on the annex of the result at this place, or nothing.

@@ -38,8 +38,6 @@ pub enum Motion {
     MakeWay,
     /// This timed cut-off comes within one trip through the log.
     Early(Cutoff),
-    /// This run of the author's process is about to have the outcome, and may sign it before it is fixed.
-    Ready(Digest),
 }
 
 impl Session {
@@ -73,7 +71,6 @@ impl Session {
                 self.closing.about(cutoff)?.closes.insert(author);
             }
             Motion::Computed(outcome) => self.note_computed(env.committee, author, outcome)?,
-            Motion::Ready(run) => self.note_ready(author, run)?,
             Motion::MakeWay => {
                 Rejected::WrongPhase.unless(self.is_undecided())?;
                 Rejected::Repeated.unless(self.preprocessing.wants_way.insert(author))?;

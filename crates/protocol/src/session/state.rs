@@ -83,10 +83,8 @@ pub struct Session {
     pub cancels: PartySet,
     /// The digest of the outcome that each member says it has computed.
     pub computed: BTreeMap<Party, Digest>,
-    /// The one that t+1 have named. Every member signs this, and it can no longer be abandoned.
+    /// The one that t+1 have named. Members sign only this, and it can no longer be abandoned.
     pub outcome: Option<Digest>,
-    /// Who may sign its outcome before that is fixed, and who never may.
-    pub readiness: BTreeMap<Party, Readiness>,
     /// Who has delivered its result.
     pub done: PartySet,
     parked: bool,
@@ -106,15 +104,6 @@ pub enum SessionPhase {
     Sealed(u64),
     /// It was sealed at this place, and a quorum has abandoned it. That is final.
     Abandoned(u64),
-}
-
-/// A member's right to sign an outcome that the ledger has not fixed. It changes in one way only.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Readiness {
-    /// This run of its process has that right.
-    Ready(Digest),
-    /// It has voted to abandon, and none of its runs ever has that right again.
-    Unready,
 }
 
 /// One bank's inputs to a session.
@@ -150,7 +139,6 @@ impl Session {
             cancels: PartySet::default(),
             computed: BTreeMap::new(),
             outcome: None,
-            readiness: BTreeMap::new(),
             done: PartySet::default(),
             parked: false,
             abandons: PartySet::default(),

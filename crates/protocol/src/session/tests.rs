@@ -252,11 +252,13 @@ impl Clerk {
         station: &mut Station,
         withdraw: bool,
     ) -> Result<(), Refusal> {
-        let vote = |cx: &mut Cx| match withdraw {
-            true => self.0.command(cx, &mut self.2, &self.1, Command::resume("night".into()), &()),
-            false => self.1.abandon(cx, "night".into(), Revision::FIRST, false),
+        let command = match withdraw {
+            true => Command::resume("night".into()),
+            false => Command::abandon("night".into(), Revision::FIRST),
         };
-        station.bare_turn(bench, vote).map(drop)
+        station
+            .bare_turn(bench, |cx| self.0.command(cx, &mut self.2, &self.1, command, &()))
+            .map(drop)
     }
 
     /// Whether it gives a peer its signature on a result in the first place.
@@ -331,4 +333,19 @@ fn instructions_that_no_longer_decode_stop_the_party() {
     station.disk.commit().unwrap();
     Desk::load(&mut station.disk);
     assert!(station.disk.commit().unwrap_err().0.contains("desk@2 does not decode"));
+}
+
+#[test]
+fn a_quorums_votes_to_abandon_count_although_the_outcome_is_named_later_in_their_commit() {
+    use crate::{
+        Vote,
+        decisions::{Decision, Subject, Value},
+    };
+    let mut bench = sealed();
+    let decision = Decision::start(Revision::FIRST, Value::Nothing);
+    let abandon = Vote::decide(Subject::Abandonment("night".into()), decision);
+    let computed = Vote::In(bench.session().id, Motion::Computed(Digest([1; 32])).into());
+    let abandons = (0..5).map(|by| (by, abandon.clone()));
+    bench.commit(abandons.chain((4..7).map(|by| (by, computed.clone()))));
+    assert!(bench.session().is_abandoned() && bench.session().outcome.is_none());
 }

@@ -72,14 +72,8 @@ use tidewater_log::Event;
 use tidewater_protocol::{Message, Offence, Request, SHARES, Status, Vote};
 
 /// What a finished party may still have on its engine's disk.
-const LASTING: &[&str] = &[
-    "archive/",
-    tidewater_protocol::kept::store::PREFIX,
-    "desk@",
-    "finished-jobs@",
-    "reputation@",
-    "membership@",
-];
+const LASTING: &[&str] =
+    &["archive/", tidewater_protocol::kept::store::PREFIX, "desk@", "reputation@", "membership@"];
 
 /// What Tidewater promises to honest parties.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -219,7 +213,7 @@ impl Checkers {
                 let why = || format!("the ledger blames party {blamed}");
                 Promise::Fairness.require(!self.honest.contains(*blamed), why)?;
             }
-            self.verdicts.follow(&self.agreement.ledger, &mut self.tally)?;
+            self.verdicts.follow(&self.agreement.ledger)?;
             self.readers.follow(&self.agreement.ledger, &mut self.tally)?;
             self.kept.follow(&self.agreement.ledger, &mut self.tally)?;
             self.revisions.follow(&self.agreement.ledger)?;
@@ -249,7 +243,7 @@ impl Checkers {
         {
             let ledger = &self.agreement.ledger;
             self.readers.answered(ledger, from, request, answer);
-            self.verdicts.answered(ledger, (from, request, answer), &mut self.tally)?;
+            self.verdicts.answered(ledger, (from, request, answer))?;
         }
         Ok(request)
     }

@@ -1,4 +1,4 @@
-//! Draws what meets the early seal, and the right to sign ahead of the log.
+//! Draws what meets the early seal, and the race between an outcome and its abandonment.
 
 use super::{Draw, Theme, plots::Steps};
 use crate::{
@@ -13,7 +13,6 @@ const LONE_SIGNERS_FROM: u64 = 1000;
 impl Draw {
     pub(super) fn add_last_hops(&mut self, scenario: &mut Scenario) {
         let kind = scenario.seed % 5;
-        scenario.veterans = kind < 3;
         if kind == 3 && scenario.nights.len() == 1 && scenario.nights[0].filers.is_empty() {
             let again = crate::Night { follows: true, ..scenario.nights[0].clone() };
             scenario.nights.push(again);
@@ -24,7 +23,7 @@ impl Draw {
         if kind < 4 && self.one_in(3) {
             scenario.plots.push(self.impatience(scenario.nights.len() - 1));
         } else if scenario.seed >= LONE_SIGNERS_FROM
-            && scenario.veterans
+            && kind < 3
             && self.theme != Theme::Amnesia
             && self.one_in(3)
         {
@@ -53,7 +52,7 @@ impl Draw {
         let (own, others) = (set([party]), all - set([party]));
         let mut steps =
             vec![Step::Deafen(others, Traffic::Steps), Step::Until(0, Milestone::Sealed)];
-        steps.extend([Step::Backup(party), Step::Until(0, Milestone::Ready(all.len()))]);
+        steps.extend([Step::Backup(party), Step::Until(0, Milestone::Named)]);
         steps.push(Step::Wait(ms(15_000)));
         if !self.one_in(4) {
             let loss = self.pick(&[None, Some(Loss::Old), Some(Loss::Old), Some(Loss::Empty)]);
@@ -93,7 +92,7 @@ impl Draw {
         }
     }
 
-    /// Openings or signatures are held up once parties are ready. Operators then restart them, vote to
+    /// Openings or signatures are held up from the seal on. Operators then restart parties, vote to
     /// abandon and withdraw, in any order.
     fn impatience(&mut self, night: usize) -> Steps {
         let all = self.committee.all();
@@ -104,7 +103,7 @@ impl Draw {
         let held = some(self);
         let traffic = self.pick(&[Traffic::Steps, Traffic::Steps, Traffic::Documents]);
         let mut steps = vec![Step::Deafen(held, traffic), Step::Until(night, Milestone::Sealed)];
-        steps.push(Step::Until(night, Milestone::Ready(some(self).len())));
+        steps.push(Step::Wait(ms(100 * some(self).len() as u64)));
         for _ in 0..self.dice.random_range(1..=6) {
             let parties = some(self);
             match self.dice.random_range(0..6) {

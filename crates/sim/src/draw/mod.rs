@@ -9,7 +9,7 @@
 //!   are cancelled.
 //! - Operators: Banks start and end things under rising revisions, and old jobs run again, also
 //!   after restores. They cancel a night in turn and approve it again. They vote to abandon a night
-//!   and withdraw, also after ready parties were restarted, or signers restored in turn. They set
+//!   and withdraw, also after parties were restarted, or signers restored in turn. They set
 //!   clocks back, and file at the last moment.
 //! - Programs: 1 to 1,200 lanes of few or many digits, with any of products, squares, a comparison
 //!   and a private output. Products and squares together take bundles beside triples, unless the
@@ -250,7 +250,6 @@ impl Draw {
             corrupt,
             lies,
             decides: seed % 4 < 2,
-            veterans: false,
             rash_liars: seed % 3 == 2,
             packs: false,
             victim: starved.iter().next().filter(|_| self.theme == Theme::Ambush || self.one_in(2)),

@@ -299,7 +299,6 @@ impl World {
     pub(crate) fn lose(&mut self, party: Party, loss: Loss) {
         assert!(self.nodes[party].process.is_none(), "party {party} must be down to lose a disk");
         self.nodes[party].lose(loss);
-        self.nodes[party].sealed_at_loss = self.ledger().record.sealed;
         self.clients[party].note_loss();
         self.deciders[party].note_loss();
         self.checkers.note_loss(party, loss);

@@ -82,15 +82,5 @@ impl World {
         if is_sealed && is_restored && matches!(reply, Err(Refusal::Conflict(_))) {
             self.checkers.tally.count("restored parties that would not abandon");
         }
-        let place = self.session(night).and_then(Session::sequence);
-        if matches!(reply, Err(Refusal::Conflict(why)) if why.contains("--not-restored")) {
-            if place < Some(self.nodes[party].sealed_at_loss) {
-                return self.checkers.tally.count("ready parties that could not vouch");
-            }
-            let (session, revision) = (Scenario::name(night), revision.unwrap_or_default());
-            let vote = Command::Abandon { session, revision, not_restored: true };
-            let is_taken = self.command(party, vote).is_ok();
-            self.checkers.tally.add("ready parties that vouched", is_taken.into());
-        }
     }
 }

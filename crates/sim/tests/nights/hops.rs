@@ -1,22 +1,19 @@
-//! The early seal, and the right to sign ahead of the log.
+//! The early seal, and the race between an outcome and its abandonment.
 
 use crate::*;
 use tidewater_protocol::{Command, Refusal};
 use tidewater_sim::{Machine, Milestone, Traffic};
 
-fn abandon(world: &mut World, party: Party, not_restored: bool) -> Result<(), Refusal> {
-    let (session, revision) = (Scenario::name(1), Revision::FIRST);
-    world.command(party, Command::Abandon { session, revision, not_restored }).map(drop)
+fn abandon(world: &mut World, party: Party) -> Result<(), Refusal> {
+    world.command(party, Command::abandon(Scenario::name(1), Revision::FIRST)).map(drop)
 }
 
-/// All are ready in the second of three nights, whose openings are held up.
-fn all_ready() -> Result<World, Breach> {
+/// The second of three nights is sealed, and its openings are held up.
+fn in_the_last_hops() -> Result<World, Breach> {
     let mut world = World::new(Scenario::calm(4, 1, &[SUMS; 3]));
     world.reach(0, Milestone::Over)?;
-    assert_eq!(world.tally().of("parties ready"), 0, "a first night takes the slow path");
     world.set_snare(|packet| Traffic::Steps.includes(packet));
     world.reach(1, Milestone::Sealed)?;
-    world.reach(1, Milestone::Ready(4))?;
     world.run_for(seconds(10))?;
     Ok(world)
 }
@@ -89,39 +86,19 @@ fn a_slow_book_whose_bank_is_in_reach_counts_if_it_arrives_by_the_cut_off() -> O
 }
 
 #[test]
-fn ready_parties_certify_while_the_log_stands_still() -> Outcome {
-    let mut world = all_ready()?;
+fn nobody_certifies_while_the_log_stands_still() -> Outcome {
+    let mut world = in_the_last_hops()?;
     world.set_snare(|packet| packet.machine == Machine::Log);
-    world.run_until(|world| (0..4).all(|party| world.delivery(party, 1).is_some()))?;
-    assert!(world.session(1).unwrap().outcome.is_none());
+    world.run_for(seconds(60))?;
+    assert!((0..4).all(|party| world.delivery(party, 1).is_none()));
     world.set_snare(|_| false);
     world.finish().map(drop)
 }
 
+/// Parties 1 and 2 compute the outcome in turn, each while only party 0 hears it, and forget that.
 #[test]
-fn a_party_that_lacks_stock_or_shares_is_not_ready() -> Outcome {
-    let of_books = [Traffic::Dealings, Traffic::Blobs, Traffic::Remedies];
-    for (lacked, program) in
-        [(vec![Traffic::Blobs], Program { lanes: 20, ..PRODUCTS }), (of_books.into(), SUMS)]
-    {
-        let mut world = World::new(Scenario { veterans: true, ..long_night(4, program, 60) });
-        world.set_snare(move |packet| {
-            let is_lacked = packet.to == 3 && lacked.iter().any(|it| it.includes(packet));
-            is_lacked || Traffic::Steps.includes(packet)
-        });
-        world.reach(0, Milestone::Ready(3))?;
-        world.run_for(seconds(20))?;
-        assert!(world.session(0).unwrap().ready_run(3).is_none(), "{program:?}");
-        world.set_snare(|_| false);
-        world.finish()?;
-    }
-    Ok(())
-}
-
-/// Parties 1 and 2 sign in turn, each while only party 0 hears it, and forget that.
-#[test]
-fn signers_that_are_restored_in_turn_cannot_abandon() -> Outcome {
-    let mut world = all_ready()?;
+fn parties_that_had_the_outcome_and_are_restored_in_turn_can_abandon() -> Outcome {
+    let mut world = in_the_last_hops()?;
     let is_kept_back = |packet: &tidewater_sim::Packet| {
         let is_engines = Traffic::Steps.includes(packet) || Traffic::Documents.includes(packet);
         packet.from == 0 || is_engines && packet.to != 0
@@ -140,24 +117,22 @@ fn signers_that_are_restored_in_turn_cannot_abandon() -> Outcome {
         world.play(replace(signer, Loss::Old))?;
         world.set_snare(is_kept_back);
         world.play([Step::Joined(signer), Step::Wait(seconds(10))])?;
-        let lacks = world.status(signer).unwrap().lacks;
-        assert!(lacks.iter().any(|lack| lack.what == tidewater_protocol::Missing::Verdict));
     }
-    assert!(world.delivery(0, 1).is_some() && world.session(1).unwrap().outcome.is_none());
-    let votes = [1, 2, 3].map(|party| abandon(&mut world, party, false).is_ok());
-    world.run_for(seconds(20))?;
-    assert_eq!(votes, [false, false, true]);
+    assert!(world.delivery(0, 1).is_none() && world.session(1).unwrap().outcome.is_none());
+    (1..4).for_each(|party| abandon(&mut world, party).unwrap());
+    world.run_until(|world| world.session(1).unwrap().is_abandoned())?;
     world.set_snare(|_| false);
-    assert_eq!(world.finish()?.tally.of("nights abandoned"), 0);
+    assert_eq!(world.finish()?.tally.of("nights abandoned"), 1);
     Ok(())
 }
 
 #[test]
-fn a_night_whose_last_hops_crash_more_than_t_can_be_ended_however_many_have_signed() -> Outcome {
-    for signers in 0..3 {
-        let mut world = all_ready()?;
+fn a_night_whose_last_hops_crash_more_than_t_can_be_ended_however_many_have_computed_it() -> Outcome
+{
+    for holders in 0..3 {
+        let mut world = in_the_last_hops()?;
         world.set_snare(move |packet| {
-            Traffic::Steps.includes(packet) && packet.to >= signers
+            Traffic::Steps.includes(packet) && packet.to >= holders
                 || packet.machine == Machine::Log
         });
         for _ in 0..3 {
@@ -166,42 +141,53 @@ fn a_night_whose_last_hops_crash_more_than_t_can_be_ended_however_many_have_sign
             world.play([Step::Restart(everyone(4))])?;
         }
         world.play((0..4).map(Step::Joined))?;
-        assert_eq!(world.tally().of("signatures ahead of the log"), signers as u64);
         for party in 0..4 {
-            assert!(abandon(&mut world, party, false).is_err());
-            assert_eq!(abandon(&mut world, party, true).is_ok(), signers < 2 && party >= signers);
+            assert_eq!(abandon(&mut world, party).is_ok(), holders < 2);
         }
         world.reach(1, Milestone::Over)?;
         world.set_snare(|_| false);
-        assert_eq!(world.finish()?.tally.of("nights abandoned"), u64::from(signers < 2));
+        assert_eq!(world.finish()?.tally.of("nights abandoned"), u64::from(holders < 2));
     }
     Ok(())
 }
 
 /// With one signer, one silent party and two that hold the night, neither verdict would have a quorum.
 #[test]
-fn the_only_ready_party_with_the_outcome_does_not_sign_and_so_can_abandon() -> Outcome {
-    let mut world = World::new(Scenario { veterans: true, ..long_night(4, SUMS, 30) });
+fn the_only_party_with_the_outcome_does_not_sign_and_so_can_abandon() -> Outcome {
+    let mut world = World::new(long_night(4, SUMS, 30));
     await_receipts(&mut world, everyone(4))?;
     hold(&mut world, 1, true);
     world.set_snare(|packet| Traffic::Steps.includes(packet) && packet.to != 0);
     world.run_until(|world| world.session(0).unwrap().computed.contains_key(&0))?;
     world.play([Step::Wait(seconds(10)), Step::Crash(set([3]))])?;
-    assert!(world.session(0).unwrap().ready_run(0).is_some());
     hold(&mut world, 2, true);
     world.play([Step::Abandon(0, set(0..3))])?;
     assert_eq!(world.finish()?.tally.of("nights abandoned"), 1);
     Ok(())
 }
 
+/// All four are at work when party 0 gets the outcome. Only then does one die.
 #[test]
-fn a_party_that_is_catching_up_is_not_ready_and_signs_nothing() -> Outcome {
+fn a_lone_outcome_takes_no_quorums_power_to_abandon_a_job_that_has_run_before() -> Outcome {
+    let mut world = in_the_last_hops()?;
+    world.set_snare(|packet| Traffic::Steps.includes(packet) && packet.to != 0);
+    world.reach(1, Milestone::Named)?;
+    world.play([Step::Wait(seconds(10)), Step::Crash(set([3]))])?;
+    (0..3).for_each(|party| abandon(&mut world, party).unwrap());
+    world.run_until(|world| world.session(1).is_none_or(|it| it.is_abandoned()))?;
+    world.set_snare(|_| false);
+    assert_eq!(world.finish()?.tally.of("nights abandoned"), 1);
+    Ok(())
+}
+
+#[test]
+fn a_party_that_is_catching_up_signs_nothing() -> Outcome {
     use tidewater_protocol::{Request::Session, session::Request::Signature};
-    let mut world = World::new(Scenario { veterans: true, ..long_night(4, SUMS, 30) });
+    let mut world = World::new(long_night(4, SUMS, 30));
     await_receipts(&mut world, everyone(4))?;
     hold(&mut world, 3, true);
     world.set_snare(|packet| Traffic::Steps.includes(packet));
-    world.reach(0, Milestone::Ready(3))?;
+    world.reach(0, Milestone::Sealed)?;
     world.play([Step::Wait(seconds(10)), Step::Crash(set([3])), Step::Restart(set([3]))])?;
     // Party 0 has the certificate, and the others go on asking for signatures.
     world.set_snare(|packet| {
@@ -214,7 +200,6 @@ fn a_party_that_is_catching_up_is_not_ready_and_signs_nothing() -> Outcome {
     });
     world.run_for(seconds(60))?;
     assert!(world.delivery(0, 0).is_some() && !world.status(3).unwrap().active);
-    assert!(world.session(0).unwrap().ready_run(3).is_none());
     world.set_snare(|_| false);
     world.finish().map(drop)
 }

@@ -95,7 +95,7 @@ fn a_member_that_was_cheated_of_its_masks_has_them_exposed_after_the_night() -> 
 
 #[test]
 fn attempts_that_are_replaced_around_the_certificate_give_the_last_ones_base() -> Outcome {
-    let (mut world, scenario) = asked(Scenario { veterans: true, ..long_night(4, PRODUCTS, 20) });
+    let (mut world, scenario) = asked(long_night(4, PRODUCTS, 20));
     let replace_attempt = |world: &mut World| {
         let (id, old) = world.session(0).map(|it| (it.id, it.online.attempt.id)).unwrap();
         world.cast(3, &Vote::In(id, DiskLoss(old).into()));

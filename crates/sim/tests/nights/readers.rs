@@ -157,13 +157,12 @@ fn members_that_only_signed_still_evaluate_once_the_liars_fall_silent() -> Outco
 #[test]
 fn attempts_that_are_replaced_around_the_certificate_give_one_verdict_and_the_last_annex() -> Outcome
 {
-    let mut scenario = read_by(2, long_night(4, Program { lanes: 3, ..PRODUCTS }, 20));
-    scenario.veterans = true;
+    let scenario = read_by(2, long_night(4, Program { lanes: 3, ..PRODUCTS }, 20));
     let mut world = World::new(scenario);
     world.set_snare(|packet| {
         matches!(packet.answers, Some(Request::Session(session::Request::Signature(_))))
     });
-    world.reach(0, Milestone::Ready(4))?;
+    world.reach(0, Milestone::Computed)?;
     let attempt = |world: &World| world.session(0).unwrap().online.attempt.number;
     taint(&mut world, 3);
     world.run_until(|world| attempt(world) == 1)?;

@@ -70,11 +70,9 @@ fn restores_in_turn_break_no_promise_among_four_or_beside_a_liar_among_seven() {
 }
 
 #[test]
-fn early_seals_and_signatures_ahead_of_the_log_break_no_promise() {
+fn early_seals_and_votes_to_abandon_in_the_last_hops_break_no_promise() {
     let tally = all_pass(1000..1120, |seed| run(seed, Mix::All, 4));
-    assert_seen(&tally, &["early seals", "early seals held off", "signatures ahead of the log"]);
-    assert_seen(&tally, &["ready parties unready", "ready parties that vouched"]);
-    assert_seen(&tally, &["ready parties that could not vouch"]);
+    assert_seen(&tally, &["early seals", "early seals held off", "nights abandoned"]);
 }
 
 #[test]

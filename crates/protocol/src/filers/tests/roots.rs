@@ -122,39 +122,12 @@ fn a_night_that_is_abandoned_after_its_seal_has_no_root_but_one_that_says_so() {
     let member = &mut members[0];
     member.turn(&rig);
     for (signer, signed) in signed.iter().enumerate() {
-        member.0.hear_on(signer, Request::Abandoned(0), codec::encode(signed));
+        member.0.hear_on(signer, Request::Signature(0), codec::encode(signed));
     }
     member.turn(&rig);
     let proof = member.proof(0);
     assert_eq!(proof.root.statement.end, End::Abandoned(member.1.last_digest()));
     assert_eq!(proof.book(), None);
-}
-
-#[test]
-fn ready_members_sign_the_root_with_the_verdict_and_no_sooner() {
-    let mut rig = with_book();
-    rig.seal();
-    let mut members = Vec::from_iter((0..7).map(|me| Member::new(&rig, me)));
-    for member in &mut members {
-        member.0.turn(&rig.bench, |cx, session| member.1.readiness.ask(cx, session));
-        member.0.order(&mut rig.bench);
-        assert!(member.signs(&rig).is_none());
-        member.1.save_outcome(&mut member.0.disk, 0, OUTCOME.into());
-    }
-    let signed = Vec::from_iter(members.iter_mut().map(|member| member.signs(&rig).unwrap()));
-    let member = &mut members[0];
-    member.turn(&rig);
-    for (signer, signed) in signed.iter().enumerate().take(5) {
-        member.0.hear_on(signer, Request::Signature(0), codec::encode(signed));
-    }
-    member.turn(&rig);
-    // A crash loses its votes. Those that lack the root's quorum may need the outcome fixed.
-    (member.0.io.votes, member.0.io.unordered) = Default::default();
-    member.turn(&rig);
-    assert!(member.has_voted_done() && rig.bench.session().outcome.is_none());
-    assert_eq!(member.proof(0).root.statement.end, End::Result(member.1.last_digest()));
-    member.0.order(&mut rig.bench);
-    assert!(rig.bench.session().computed.contains_key(&0));
 }
 
 #[test]

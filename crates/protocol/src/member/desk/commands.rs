@@ -40,7 +40,7 @@ impl Desk {
                 self.cancel(cx, name)
             }
             Command::Decide(command) => cx.decide(command),
-            Command::Abandon { .. } | Command::Membership(_) | Command::Series(_) => {
+            Command::Membership(_) | Command::Series(_) => {
                 unreachable!("the engine gives it to another task")
             }
         };
