@@ -1,6 +1,6 @@
 //! Tokens, the status page, and the audit log of who did what.
 
-use crate::context::{Context, Numbered, Patience, aligned, listed, word_parser};
+use crate::context::{Context, Meant, Numbered, aligned, listed, word_parser};
 use crate::failure::Kind;
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
@@ -14,7 +14,9 @@ use std::{
 };
 use tidewater_node::{
     ClientError, Page,
-    api::{AuditEntry, Code, FOLDER_TOKEN, Grant, ListedToken, NewToken, Right, word},
+    api::{
+        AuditEntry, Code, DecisionKind, FOLDER_TOKEN, Grant, ListedToken, NewToken, Right, word,
+    },
 };
 use tidewater_tables::{DraftFile, Readers};
 
@@ -42,7 +44,7 @@ pub enum TokenCommand {
         /// Its name
         name: String,
         #[command(flatten)]
-        patience: Patience,
+        meant: Meant,
     },
 }
 
@@ -73,8 +75,10 @@ impl TokenCommand {
                 };
                 context.print(&tokens, aligned(&Vec::from_iter(tokens.iter().map(row))))
             }
-            Self::Revoke { name, patience } => {
-                context.decide(&patience, |node| node.revoke_token(&name))?;
+            Self::Revoke { name, meant } => {
+                meant.end(context, (DecisionKind::Token, Some(&name)), |node, _| {
+                    node.revoke_token(&name)
+                })?;
                 context.print(&json!({ "revoked": name }), format!("The token {name} is revoked."))
             }
         }

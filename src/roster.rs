@@ -2,7 +2,7 @@
 
 use crate::{
     approve::moment,
-    context::{Context, Numbered, Patience, aligned, listed, parse_json, utc, write_json},
+    context::{Context, Meant, Numbered, Patience, aligned, listed, parse_json, utc, write_json},
     failure::Kind,
     founding,
     rosters::{read_history, read_or_own},
@@ -19,7 +19,7 @@ use tidewater_folder::files::{read_card, read_roster};
 use tidewater_node::{
     Client,
     api::{
-        Epoch, Readiness, RosterChange, RosterFile, Status, check_stayers, upgrading,
+        DecisionKind, Epoch, Readiness, RosterChange, RosterFile, Status, check_stayers, upgrading,
         verify_lineage,
     },
 };
@@ -61,10 +61,7 @@ pub enum RosterCommand {
         numbered: Numbered,
     },
     /// Take back this bank's approval of the next roster
-    Withdraw {
-        #[command(flatten)]
-        patience: Patience,
-    },
+    Withdraw(Meant),
     /// Wait until the node serves a roster
     Wait {
         /// The roster's file
@@ -132,7 +129,7 @@ impl RosterCommand {
                 let roster = read_confirmed(&path, &fingerprint)?;
                 approve(context, &roster, read_time(&path)?, force, &numbered)
             }
-            Self::Withdraw { patience } => withdraw(context, &patience),
+            Self::Withdraw(meant) => withdraw(context, &meant),
             Self::Wait { roster, patience } => {
                 wait(context, &read_roster(&roster)?, read_time(&roster)?, &patience)
             }
@@ -268,9 +265,9 @@ fn approve(
     describe(context, &next, approved?)
 }
 
-fn withdraw(context: &Context, patience: &Patience) -> Result<()> {
+fn withdraw(context: &Context, meant: &Meant) -> Result<()> {
     let serving = context.ask(|node| node.status())?.roster;
-    context.decide(patience, |node| node.withdraw_roster())?;
+    meant.end(context, (DecisionKind::Roster, Some("")), |node, _| node.withdraw_roster())?;
     // A retry that came after the switch has ended an approval of the roster after that.
     if context.ask(|node| node.status())?.roster != serving {
         return Err(Kind::Refused.because("a quorum chose the new roster before the withdrawal"));

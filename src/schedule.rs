@@ -2,7 +2,7 @@
 
 use crate::{
     approve::{TermsArgs, describe, warn},
-    context::{Context, Numbered, Patience, parse_json, utc},
+    context::{Context, Meant, Numbered, Patience, parse_json, utc},
     failure::Kind,
     holidays::read_holidays,
     job::open_layout,
@@ -17,7 +17,7 @@ use std::{
 };
 use tidewater_node::{
     ClientError,
-    api::{self, Code, Program, ScheduleRequest, Timetable},
+    api::{self, Code, DecisionKind, Program, ScheduleRequest, Timetable},
 };
 use tidewater_program::{declarations, library::split_currency};
 use tidewater_tables::Source;
@@ -40,7 +40,7 @@ pub enum ScheduleCommand {
         #[command(flatten)]
         which: PrefixArg,
         #[command(flatten)]
-        patience: Patience,
+        meant: Meant,
     },
 }
 
@@ -289,10 +289,12 @@ impl ScheduleCommand {
                 };
                 context.print(&order, order.as_ref().map_or(no_order(which.prefix), text))
             }
-            Self::Clear { which: PrefixArg { prefix }, patience } => {
-                context.decide(&patience, |node| match &prefix {
-                    Some(prefix) => node.clear_schedule_of(prefix),
-                    None => node.clear_schedule(),
+            Self::Clear { which: PrefixArg { prefix }, meant } => {
+                meant.end(context, (DecisionKind::Order, prefix.as_deref()), |node, prefix| {
+                    match prefix {
+                        Some(prefix) => node.clear_schedule_of(prefix),
+                        None => node.clear_schedule(),
+                    }
                 })?;
                 context.print(&(), no_order(prefix))
             }

@@ -2,11 +2,14 @@
 
 use crate::{
     approve::moment,
-    context::{Context, Numbered, Patience, utc},
+    context::{Context, Meant, Patience, utc},
 };
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
+use tidewater_node::api::DecisionKind;
+
+const VOTES_NUMBER: &str = "This vote's number, by default 1. Only a higher one follows a withdrawal. With --withdraw, the one that is meant";
 
 /// The argument of `cutoff` and `cancel`.
 #[derive(Args)]
@@ -14,19 +17,19 @@ pub struct NamedSession {
     /// The session's name
     session: String,
     #[command(flatten)]
-    patience: Patience,
+    meant: Meant,
 }
 
 impl NamedSession {
     /// Gives this bank's word that the cut-off has come.
     pub fn cut_off(self, context: &Context) -> Result<()> {
-        context.decide(&self.patience, |node| node.cut_off(&self.session))?;
+        self.meant.decide(context, |node| node.cut_off(&self.session))?;
         print(context, &self.session, "cut off")
     }
 
     /// Gives this bank's vote to cancel.
     pub fn cancel(self, context: &Context) -> Result<()> {
-        context.decide(&self.patience, |node| node.cancel(&self.session))?;
+        self.meant.decide(context, |node| node.cancel(&self.session))?;
         print(context, &self.session, "cancel")
     }
 }
@@ -64,14 +67,15 @@ impl Extend {
 
 /// The arguments of `abandon`.
 #[derive(Args)]
+#[command(mut_arg("revision", |it| it.help(VOTES_NUMBER)))]
 pub struct Abandon {
     /// The session's name
     session: String,
     /// Withdraw this bank's vote, and go on with the session
-    #[arg(long, conflicts_with = "revision")]
+    #[arg(long)]
     withdraw: bool,
     #[command(flatten)]
-    numbered: Numbered,
+    meant: Meant,
 }
 
 impl Abandon {
@@ -79,10 +83,12 @@ impl Abandon {
     pub fn run(self, context: &Context) -> Result<()> {
         let session = &self.session;
         if !self.withdraw {
-            self.numbered.decide(context, |node| node.abandon(session, false))?;
+            self.meant.decide(context, |node| node.abandon(session, false))?;
             return print(context, session, "abandon");
         }
-        context.decide(&self.numbered.patience, |node| node.abandon(session, true))?;
+        self.meant.end(context, (DecisionKind::Abandon, Some(session)), |node, _| {
+            node.abandon(session, true)
+        })?;
         let text = format!("Withdrew the vote to abandon {session}.");
         context.print(&json!({ "session": session, "vote": "withdrawn" }), text)
     }
@@ -90,14 +96,15 @@ impl Abandon {
 
 /// The arguments of `forget`.
 #[derive(Args)]
+#[command(mut_arg("revision", |it| it.help(VOTES_NUMBER)))]
 pub struct Forget {
     /// The session's name
     session: String,
     /// Withdraw this bank's vote
-    #[arg(long, conflicts_with = "revision")]
+    #[arg(long)]
     withdraw: bool,
     #[command(flatten)]
-    numbered: Numbered,
+    meant: Meant,
 }
 
 impl Forget {
@@ -105,10 +112,12 @@ impl Forget {
     pub fn run(self, context: &Context) -> Result<()> {
         let session = &self.session;
         if !self.withdraw {
-            self.numbered.decide(context, |node| node.forget(session, false))?;
+            self.meant.decide(context, |node| node.forget(session, false))?;
             return print(context, session, "forget");
         }
-        context.decide(&self.numbered.patience, |node| node.forget(session, true))?;
+        self.meant.end(context, (DecisionKind::Forget, Some(session)), |node, _| {
+            node.forget(session, true)
+        })?;
         let text = format!("Withdrew the vote to forget {session}.");
         context.print(&json!({ "session": session, "vote": "withdrawn" }), text)
     }

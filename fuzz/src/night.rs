@@ -84,7 +84,7 @@ fn commands(engine: &Engine, tick: usize, bank: Party) -> Vec<Command> {
             let offer = engine.offer(proposal.digest(), Default::default(), figures);
             vec![Command::Submit { session: SESSION.into(), offer }]
         }
-        CUTOFF_TICK => vec![Command::CutOff(SESSION.into())],
+        CUTOFF_TICK => vec![Command::CutOff(SESSION.into(), None)],
         _ => Vec::new(),
     }
 }

@@ -9,7 +9,7 @@ pub use status::describe;
 use crate::{
     approve::moment,
     binary,
-    context::{Context, Numbered, Patience, utc},
+    context::{Context, Meant, Numbered, Patience, utc},
     failure::Kind,
     roster::refuse_leaver,
 };
@@ -18,7 +18,7 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use std::{env, path::PathBuf, thread, time::Instant};
 use tidewater_folder::release;
-use tidewater_node::api::{Readiness, UpgradeRequest, UpgradeState};
+use tidewater_node::api::{DecisionKind, Readiness, UpgradeRequest, UpgradeState};
 use tidewater_protocol::release_number;
 
 /// The arguments of `upgrade`.
@@ -47,7 +47,7 @@ enum Command {
     /// Vote for a time to test the staged release, and to switch to it if enough members pass
     Approve(Approve),
     /// Take that vote back
-    Withdraw(Patience),
+    Withdraw(Meant),
     /// Wait until this node serves a release, or a mere test of it has passed
     Wait {
         /// The release's number
@@ -113,7 +113,7 @@ impl Upgrade {
             }
             Command::Status => status::show(context),
             Command::Approve(args) => args.run(context),
-            Command::Withdraw(patience) => withdraw(context, &patience),
+            Command::Withdraw(meant) => withdraw(context, &meant),
             Command::Wait { release, patience } => wait(context, release, &patience),
             Command::Probe { state_on_stdin } => child::probe(context, state_on_stdin),
             Command::TestRun { scratch } => child::test_run(context, &scratch),
@@ -136,10 +136,10 @@ impl Approve {
     }
 }
 
-fn withdraw(context: &Context, patience: &Patience) -> Result<()> {
+fn withdraw(context: &Context, meant: &Meant) -> Result<()> {
     let serving = || anyhow::Ok(context.ask(|node| node.status())?.upgrade.release);
     let before = serving()?;
-    context.decide(patience, |node| node.withdraw_upgrade())?;
+    meant.end(context, (DecisionKind::Roster, Some("")), |node, _| node.withdraw_upgrade())?;
     if serving()? != before {
         return Err(Kind::Refused.because("a quorum chose the new release before the withdrawal"));
     }

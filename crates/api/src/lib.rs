@@ -5,6 +5,7 @@
 mod access;
 mod books;
 mod common;
+mod decisions;
 mod edition;
 pub mod exact;
 mod files;
@@ -32,6 +33,7 @@ mod warnings;
 pub use access::*;
 pub use books::*;
 pub use common::*;
+pub use decisions::*;
 pub use edition::*;
 pub use files::*;
 pub use formats::RosterFile;

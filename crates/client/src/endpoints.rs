@@ -151,6 +151,11 @@ impl Client {
         self.act(if withdraw { Method::DELETE } else { Method::POST }, &session(name, "/forget"))
     }
 
+    /// This bank's decisions that can be ended.
+    pub fn decisions(&self) -> Result<Vec<ListedDecision>> {
+        self.get("/v1/decisions")
+    }
+
     /// The kept nights, in the order of their opening.
     pub fn kept(&self) -> Result<Vec<KeptNight>> {
         self.get("/v1/kept")

@@ -8,13 +8,14 @@ use clap::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
+    cell::OnceCell,
     ffi::OsString,
     io::{self, Write},
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
-use tidewater_api::Code;
+use tidewater_api::{Code, DecisionKind, ListedDecision};
 use tidewater_base::{Revision, Roster};
 use tidewater_client::{Client, ClientError};
 use tidewater_folder::Folder;
@@ -114,6 +115,73 @@ impl Numbered {
         request: impl Fn(&Client) -> Result<T, ClientError>,
     ) -> Result<T> {
         context.decide(&self.patience, |node| request(&node.clone().with_revision(self.revision)))
+    }
+}
+
+/// The options of a cut-off or an ending.
+#[derive(Args)]
+pub struct Meant {
+    /// The revision that this is about. A job should give it, so that it acts on no later one if it runs again
+    #[arg(long, value_name = "N")]
+    pub revision: Option<Revision>,
+    /// How long to wait for the ledger.
+    #[command(flatten)]
+    pub patience: Patience,
+}
+
+impl Meant {
+    /// [`Context::decide`], with any revision that was given.
+    pub fn decide(
+        &self,
+        context: &Context,
+        request: impl Fn(&Client) -> Result<(), ClientError>,
+    ) -> Result<()> {
+        context.decide(&self.patience, |node| request(&numbered(node, self.revision)))
+    }
+
+    /// Sends an ending. Unless a revision was given, it means the first that the node says to stand, so
+    /// that no retry ends a later one. A node that cannot tell gets the ending all the same.
+    pub fn end(
+        &self,
+        context: &Context,
+        (kind, name): (DecisionKind, Option<&str>),
+        request: impl Fn(&Client, Option<&str>) -> Result<(), ClientError>,
+    ) -> Result<()> {
+        let read = OnceCell::new();
+        context.decide(&self.patience, |node| {
+            if self.revision.is_none() && read.get().is_none() {
+                match node.decisions() {
+                    Ok(all) => drop(read.set(standing(all, kind, name))),
+                    Err(silence @ ClientError::Unreachable { .. }) => return Err(silence),
+                    Err(_) => {}
+                }
+            }
+            match read.get() {
+                Some(Some((name, revision))) => {
+                    request(&numbered(node, Some(*revision)), Some(name))
+                }
+                _ => request(&numbered(node, self.revision), name),
+            }
+        })
+    }
+}
+
+fn numbered(node: &Client, revision: Option<Revision>) -> Client {
+    revision.into_iter().fold(node.clone(), Client::with_revision)
+}
+
+/// The name and the revision that an ending is about. Without a name, that is the only one of its kind in force.
+fn standing(
+    mut all: Vec<ListedDecision>,
+    kind: DecisionKind,
+    name: Option<&str>,
+) -> Option<(String, Revision)> {
+    all.retain(|it| it.kind == kind && name.map_or(!it.ended, |name| it.name == name));
+    match &all[..] {
+        [only] => {
+            Some((only.name.clone(), Revision::new(only.revision).unwrap_or(Revision::IMPORTED)))
+        }
+        _ => Some((name?.into(), Revision::FIRST)),
     }
 }
 

@@ -246,30 +246,40 @@ fn draft(folder: &Folder, new: Token, secret: &str) -> Result<DraftFile, Error> 
 }
 
 /// Ends a token at once, and waits for the ledger to have that.
-pub(crate) async fn revoke(hub: &Arc<Hub>, name: &str, wait: Duration) -> Result<(), Problem> {
+pub(crate) async fn revoke(
+    hub: &Arc<Hub>,
+    name: &str,
+    meant: Option<Revision>,
+    wait: Duration,
+) -> Result<(), Problem> {
     let deadline = Instant::now() + wait;
-    let (view, subject) = (hub.view(), Subject::Token(name.to_owned()));
-    let end = Command::End(subject.clone());
+    let (has_left, subject) = (hub.view().has_left(), Subject::Token(name.to_owned()));
+    let end = Command::end(subject.clone(), meant);
     authorization::exercise().await?;
     let erased = {
         let _alone = hub.changing_tokens.lock().await;
+        let taken = async { hub.view().service()?.command(end.clone().into()).await }.await;
+        // The file may hold a later revision than the one that is meant, and only the engine can tell.
+        if meant.is_some() && !has_left {
+            taken?;
+        }
         // The ledger's half is the one that a backup cannot bring back, so it ends even if the file fails.
         let (folder, name) = (hub.folder.clone(), name.to_owned());
-        let erased = blocking(move || erase(&folder, &name).map_err(unusable)).await;
-        drop(hub.decide(end.clone(), Duration::ZERO).await);
-        erased
+        blocking(move || erase(&folder, &name).map_err(unusable)).await
     };
     await_changes(hub, name, deadline).await?;
-    let is_unlisted = view.confirmed.as_ref().is_some_and(|own| own.latest(&subject).is_none());
-    // A mistyped name must not pass for a revocation.
-    if erased == Ok(false) && (is_unlisted || view.has_left()) {
-        return Err(Problem::new(Code::NotFound, format_args!("no token is named {name:?}")));
-    }
     // A bank that has left has no ledger, and no token keeps its rights beyond this process.
-    if view.has_left() {
-        return erased.map(drop);
-    }
-    hub.decide(end, deadline.saturating_duration_since(Instant::now())).await
+    let has_stood = if has_left {
+        erased?
+    } else {
+        hub.decide(end, deadline.saturating_duration_since(Instant::now())).await?;
+        let ending = hub.view().engine.decisions.latest(&subject);
+        erased == Ok(true) || ending.is_some_and(|it| it.has_stood())
+    };
+    // A mistyped name must not pass for a revocation.
+    has_stood
+        .then_some(())
+        .ok_or_else(|| Problem::new(Code::NotFound, format_args!("no token is named {name:?}")))
 }
 
 /// Removes the disk's half of a token, and says whether there was one.

@@ -211,7 +211,8 @@ pub enum Command {
     },
     /// This bank's word that a session's manual cut-off has come, or that a late session is to wait
     /// for no more books.
-    CutOff(String),
+    /// The revision is that of the approval which it is about.
+    CutOff(String, Option<Revision>),
     /// Vote to move the timed cut-off of a session that is not sealed.
     Extend {
         /// The session's name.
@@ -228,6 +229,12 @@ pub enum Command {
 }
 
 impl Command {
+    /// What it ends, if it is an ending.
+    pub fn ending(&self) -> Option<(&Subject, Option<Revision>)> {
+        let Self::Decide(command) = self else { return None };
+        command.ending()
+    }
+
     /// Ends this bank's approval of a session. If that has opened, this is its vote to cancel.
     pub fn cancel(session: String) -> Self {
         decisions::Command::End(Subject::Approval(session)).into()

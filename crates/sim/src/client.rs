@@ -242,7 +242,7 @@ impl Client {
                 offer.figures[0] -= i128::from(differs);
                 Command::Submit { session, offer }
             }
-            Task::CutOff => Command::CutOff(session),
+            Task::CutOff => Command::CutOff(session, None),
             Task::Cancel => Command::cancel(session),
         };
         (Errand { night, task }, command)

@@ -22,7 +22,7 @@ FILES = {
 }
 """The media types of the answers that are no JSON, or too large to parse twice."""
 
-LISTS = "GET /v1/(schedules|kept|results|records|tokens|audit)"
+LISTS = "GET /v1/(decisions|schedules|kept|results|records|tokens|audit)"
 
 FIELDS = {
     "GET /v1/status": {"readiness"},

@@ -236,9 +236,15 @@ class Client:
         answer = self._line.ask("GET", _schedule(prefix))
         return None if answer is None else dict(answer)
 
-    def clear_schedule(self, prefix: str | None = None, *, timeout: float | None = None) -> None:
+    def clear_schedule(
+        self,
+        prefix: str | None = None,
+        *,
+        revision: int | None = None,
+        timeout: float | None = None,
+    ) -> None:
         """Ends a standing order. Sessions that it has approved go on."""
-        self._line.decide("DELETE", _schedule(prefix), timeout=timeout)
+        self._line.end("order", prefix, _schedule, revision, timeout)
 
     def series(self, prefix: str, *, session: str | None = None) -> Json:
         """A series' orders, publications and reviews, with this night or else the last."""
@@ -463,30 +469,33 @@ class Client:
         """Which of this bank's books counts, and what became of a later one."""
         return dict(self._line.ask("GET", f"{_session(session)}/book"))
 
-    def cut_off(self, session: str, *, timeout: float | None = None) -> None:
+    def cut_off(
+        self, session: str, *, revision: int | None = None, timeout: float | None = None
+    ) -> None:
         """Says that a manual cut-off has come, or that a late session has waited enough."""
-        self._line.decide("POST", f"{_session(session)}/cutoff", timeout=timeout)
+        self._line.decide("POST", f"{_session(session)}/cutoff", revision=revision, timeout=timeout)
 
     def extend(self, session: str, to: datetime, *, timeout: float | None = None) -> None:
         """Votes to move a session's timed cut-off. Its receipts stand."""
         request = {"cutoff_unix_s": _unix_s(to)}
         self._line.decide("POST", f"{_session(session)}/extend", request, timeout=timeout)
 
-    def cancel(self, session: str, *, timeout: float | None = None) -> None:
+    def cancel(
+        self, session: str, *, revision: int | None = None, timeout: float | None = None
+    ) -> None:
         """Ends this bank's approval of a session. If it has opened, that is a vote to cancel."""
-        self._line.decide("POST", f"{_session(session)}/cancel", timeout=timeout)
+        self._line.decide("POST", f"{_session(session)}/cancel", revision=revision, timeout=timeout)
 
     def abandon(
         self,
         session: str,
         *,
         withdraw: bool = False,
-        revision: int = 1,
+        revision: int | None = None,
         timeout: float | None = None,
     ) -> None:
         """Votes to abandon a sealed session that cannot finish, or withdraws that vote."""
-        method, path = "DELETE" if withdraw else "POST", f"{_session(session)}/abandon"
-        self._line.decide(method, path, revision=None if withdraw else revision, timeout=timeout)
+        self._vote("abandon", session, withdraw, revision, timeout)
 
     def kept(self) -> list[Json]:
         """The kept nights, each with its arrays, expiry, holders and reads."""
@@ -497,12 +506,20 @@ class Client:
         session: str,
         *,
         withdraw: bool = False,
-        revision: int = 1,
+        revision: int | None = None,
         timeout: float | None = None,
     ) -> None:
         """Votes to erase a kept night or give up its readers' outputs, or withdraws that vote."""
-        method, path = "DELETE" if withdraw else "POST", f"{_session(session)}/forget"
-        self._line.decide(method, path, revision=None if withdraw else revision, timeout=timeout)
+        self._vote("forget", session, withdraw, revision, timeout)
+
+    def _vote(
+        self, kind: str, session: str, withdraw: bool, revision: int | None, timeout: float | None
+    ) -> None:
+        path = f"{_session(session)}/{kind}"
+        if withdraw:
+            self._line.end(kind, session, lambda _: path, revision, timeout)
+        else:
+            self._line.decide("POST", path, revision=revision, timeout=timeout)
 
     def wait(
         self,
@@ -631,9 +648,12 @@ class Client:
         """The tokens, with their rights and revisions."""
         return list(self._line.ask("GET", "/v1/tokens"))
 
-    def revoke_token(self, name: str, *, timeout: float | None = None) -> None:
+    def revoke_token(
+        self, name: str, *, revision: int | None = None, timeout: float | None = None
+    ) -> None:
         """Ends a token at once, and waits until no restore can revive it."""
-        self._line.decide("DELETE", f"/v1/tokens/{quote(name, safe='')}", timeout=timeout)
+        path = f"/v1/tokens/{quote(name, safe='')}"
+        self._line.end("token", name, lambda _: path, revision, timeout)
 
     def audit(self, last: int = 100) -> list[Json]:
         """The newest lines of the audit log, oldest first."""

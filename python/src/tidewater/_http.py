@@ -123,19 +123,48 @@ class Line:
         revision: int | None = None,
         timeout: float | None = None,
     ) -> Any:
-        """Sends a decision, again and again until the ledger has it or refuses it.
+        """Sends a decision, again and again until the ledger has it or refuses it."""
+        return self._repeat(
+            lambda line, left: line._post(method, path, body, revision, left), timeout
+        )
 
-        A node that has never answered has nothing to wait for.
+    def end(
+        self,
+        kind: str,
+        name: str | None,
+        path: Callable[[str | None], str],
+        revision: int | None,
+        timeout: float | None,
+    ) -> None:
+        """Sends an ending, of this revision or else of the first that the node says to stand.
+
+        So no retry ends a later one. A node that cannot tell gets the ending all the same.
         """
-        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+
+        def attempt(line: Line, left: float) -> None:
+            nonlocal name, revision
+            if revision is None:
+                with suppress(_Busy, RefusedError):
+                    listed = json.loads(line._send("GET", "/v1/decisions", None, {}))
+                    name, revision = _standing(listed, kind, name)
+            line._post("DELETE", path(name), None, revision, left)
+
+        self._repeat(attempt, timeout)
+
+    def _post(self, method: str, path: str, body: Body, revision: int | None, left: float) -> Any:
         path += "&" if "?" in path else "?"
         path += "" if revision is None else f"revision={operator.index(revision)}&"
+        target = f"{path}wait_s={min(left, _POLL_S):.3f}"
+        return json.loads(self._send(method, target, body, {}) or b"null")
+
+    def _repeat(self, attempt: Callable[[Line, float], Any], timeout: float | None) -> Any:
+        """A node that has never answered has nothing to wait for."""
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         has_answered = False
         while True:
             left = max(deadline - time.monotonic(), 0)
-            target = f"{path}wait_s={min(left, _POLL_S):.3f}"
             try:
-                return json.loads(self.within(left)._send(method, target, body, {}) or b"null")
+                return attempt(self.within(left), left)
             except (json.JSONDecodeError, UnicodeDecodeError):
                 raise TidewaterError("the answer is not a Tidewater node's") from None
             except UnavailableError as error:
@@ -281,3 +310,12 @@ def _refusal(status: int, content: bytes) -> TidewaterError:
     if code == "taken":
         return TakenError(message, problem["revision"])
     return _Busy(message) if code in ("unavailable", "pending") else RefusedError(code, message)
+
+
+def _standing(listed: list[Any], kind: str, name: str | None) -> tuple[str | None, int | None]:
+    """What an ending is about. Without a name, that is the only one of its kind in force."""
+    own = [it for it in listed if it["kind"] == kind]
+    own = [it for it in own if (not it["ended"] if name is None else it["name"] == name)]
+    if len(own) == 1:
+        return own[0]["name"], own[0]["revision"]
+    return name, None if name is None else 1

@@ -174,9 +174,13 @@ async fn follow_upgrade(
 }
 
 /// Takes this bank's approval back. The roster stays on file, in case a quorum was quicker.
-pub(crate) async fn withdraw(hub: &Hub, wait: Duration) -> Result<(), Problem> {
+pub(crate) async fn withdraw(
+    hub: &Hub,
+    meant: Option<Revision>,
+    wait: Duration,
+) -> Result<(), Problem> {
     let serving = hub.view().service()?.identity.roster.id();
-    decide(hub, serving, decisions::Command::End(Subject::Roster), wait).await?;
+    decide(hub, serving, decisions::Command::end(Subject::Roster, meant), wait).await?;
     tracing::info!("approval of a roster withdrawn");
     Ok(())
 }

@@ -33,7 +33,7 @@ impl Hub {
         let view = self.view();
         let service = view.service()?;
         // An ending acts at once. For anything else the request's token is checked as late as can be.
-        if !view.engine.active && !matches!(command, Command::Decide(decisions::Command::End(_))) {
+        if !view.engine.active && command.ending().is_none() {
             return service.check_membership().and(Err(Refusal::CatchingUp.into()));
         }
         match service.command(command).await? {

@@ -1,6 +1,6 @@
 //! Admits requests by their tokens, audits them, and manages the tokens.
 
-use super::wire::{LedgerWait, Numbered, parse};
+use super::wire::{LedgerWait, Meant, Numbered, parse};
 use crate::{
     accept::Caller,
     api::MIN_TOKEN,
@@ -229,14 +229,17 @@ fn check_name(name: &str) -> Result<(), Problem> {
 }
 
 /// End a token. It is refused from now on, even if the answer is `pending`.
-#[utoipa::path(delete, path = "/v1/tokens/{name}", params(("name" = String, Path), LedgerWait),
+#[utoipa::path(delete, path = "/v1/tokens/{name}", params(("name" = String, Path), Meant, LedgerWait),
     responses((status = NO_CONTENT, description = "The ledger has the ending, so no restore undoes it.")))]
 pub(super) async fn revoke_token(
     State(hub): State<Arc<Hub>>,
     Path(name): Path<String>,
+    Query(meant): Query<Meant>,
     Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
-    tokens::revoke(&hub, &name, wait.duration()?).await.map(|()| StatusCode::NO_CONTENT)
+    tokens::revoke(&hub, &name, meant.revision()?, wait.duration()?)
+        .await
+        .map(|()| StatusCode::NO_CONTENT)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -2,7 +2,7 @@
 
 use super::{
     access::{Detail, detail},
-    wire::{LedgerWait, Numbered},
+    wire::{LedgerWait, Meant, Numbered},
 };
 use crate::{
     api::{Code, KeptNight, Problem},
@@ -77,13 +77,15 @@ async fn check_forgotten(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
 }
 
 /// Withdraw this bank's vote to forget a session.
-#[utoipa::path(delete, path = "/v1/sessions/{name}/forget", params(("name" = String, Path), LedgerWait),
+#[utoipa::path(delete, path = "/v1/sessions/{name}/forget", params(("name" = String, Path), Meant, LedgerWait),
     responses((status = NO_CONTENT, description = "The ledger has the withdrawal.")))]
 pub(super) async fn withdraw_forgetting(
     State(hub): State<Arc<Hub>>,
     Path(name): Path<String>,
+    Query(meant): Query<Meant>,
     Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
-    hub.decide(decisions::Command::End(Subject::Forget(name)), wait.duration()?).await?;
+    hub.decide(decisions::Command::end(Subject::Forget(name), meant.revision()?), wait.duration()?)
+        .await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -4,6 +4,7 @@ mod access;
 mod bodies;
 mod books;
 mod connections;
+mod decisions;
 mod description;
 mod forgetting;
 mod layouts;
@@ -111,6 +112,7 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(access::tokens, access::new_token))
         .routes(routes!(access::revoke_token))
         .routes(routes!(access::audit))
+        .routes(routes!(decisions::decisions))
         .routes(routes!(status::withdraw))
         .routes(routes!(upgrade::stage, upgrade::unstage))
         .routes(routes!(upgrade::approve_upgrade, upgrade::withdraw_upgrade))

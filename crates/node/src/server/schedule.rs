@@ -2,7 +2,7 @@
 
 use super::{
     access::{Detail, detail},
-    wire::{LedgerWait, Numbered, parse},
+    wire::{LedgerWait, Meant, Numbered, parse},
 };
 use crate::{
     api::*,
@@ -174,11 +174,12 @@ async fn replace_early_approvals(
 }
 
 /// End a standing order. Sessions that it has approved go on.
-#[utoipa::path(delete, path = "/v1/schedule", params(WhichOrder, LedgerWait),
+#[utoipa::path(delete, path = "/v1/schedule", params(WhichOrder, Meant, LedgerWait),
     responses((status = NO_CONTENT, description = "The ledger has the ending.")))]
 pub(super) async fn clear_schedule(
     State(hub): State<Arc<Hub>>,
     Query(which): Query<WhichOrder>,
+    Query(meant): Query<Meant>,
     Query(wait): Query<LedgerWait>,
 ) -> Result<(Extension<Detail>, StatusCode), Problem> {
     let view = hub.view();
@@ -206,9 +207,10 @@ pub(super) async fn clear_schedule(
         }
     };
     // An order may be on its way to this node, so even a prefix that has none is ended.
-    hub.decide(Command::End(Subject::Order(prefix.clone())), wait.duration()?).await?;
+    hub.decide(Command::end(Subject::Order(prefix.clone()), meant.revision()?), wait.duration()?)
+        .await?;
     // A mistyped prefix must not pass for an order that has ended.
-    let has_stood = hub.view().decision_on(&prefix).is_some_and(|it| it.value != Value::Nothing);
+    let has_stood = hub.view().decision_on(&prefix).is_some_and(|it| it.has_stood());
     if !known.is_empty() && !known.contains(&prefix) && !has_stood {
         let cause = format!("there is no order for {prefix:?}; {}", listed(known));
         return Err(Problem::new(Code::NotFound, cause));

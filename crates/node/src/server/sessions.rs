@@ -2,7 +2,7 @@
 
 use super::{
     access::{Detail, detail},
-    wire::{LedgerWait, Numbered, Wait, parse},
+    wire::{LedgerWait, Meant, Numbered, Wait, parse},
 };
 use crate::{
     api::*,
@@ -25,7 +25,10 @@ use tidewater_program::{
     Job, declarations,
     kept::{Last, unbound},
 };
-use tidewater_protocol::{Command, Cutoff, Proposal, Refusal, decisions::Subject};
+use tidewater_protocol::{
+    Command, Cutoff, Proposal, Refusal,
+    decisions::{self, Subject},
+};
 use utoipa::IntoParams;
 
 /// A later cut-off is almost surely in milliseconds by mistake.
@@ -281,17 +284,18 @@ fn unfinished(view: &View, name: &str) -> Result<(), Problem> {
 }
 
 /// Give this bank's word that a manual cut-off has come, or that a late session has waited enough.
-#[utoipa::path(post, path = "/v1/sessions/{name}/cutoff", params(("name" = String, Path), LedgerWait),
+#[utoipa::path(post, path = "/v1/sessions/{name}/cutoff", params(("name" = String, Path), Meant, LedgerWait),
     responses((status = NO_CONTENT, description = "The ledger has the word, or the session has closed.")))]
 pub(super) async fn cut_off(
     State(hub): State<Arc<Hub>>,
     Path(name): Path<String>,
+    Query(meant): Query<Meant>,
     Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
     let wait = wait.duration()?;
     // The others' word may have been enough, also for a handover that waited for the session.
     if unfinished(&hub.view(), &name).is_ok() {
-        hub.decide(Command::CutOff(name), wait).await?;
+        hub.decide(Command::CutOff(name, meant.revision()?), wait).await?;
     }
     Ok(StatusCode::NO_CONTENT)
 }
@@ -321,22 +325,23 @@ pub(super) async fn extend(
 }
 
 /// End this bank's approval of a session that is not sealed. If it has opened, that is a vote to cancel it.
-#[utoipa::path(post, path = "/v1/sessions/{name}/cancel", params(("name" = String, Path), LedgerWait),
+#[utoipa::path(post, path = "/v1/sessions/{name}/cancel", params(("name" = String, Path), Meant, LedgerWait),
     responses((status = NO_CONTENT, description = "The ledger has the ending, or a quorum has cancelled the session.")))]
 pub(super) async fn cancel(
     State(hub): State<Arc<Hub>>,
     Path(name): Path<String>,
+    Query(meant): Query<Meant>,
     Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
-    let wait = wait.duration()?;
-    if interrupted::discard(&hub, name.clone(), wait).await? {
+    let (meant, wait) = (meant.revision()?, wait.duration()?);
+    if interrupted::discard(&hub, name.clone(), meant, wait).await? {
         return Ok(StatusCode::NO_CONTENT);
     }
     let view = hub.view();
     unfinished(&view, &name)?;
     // An approval may be on its way to this node, so even a name that nobody knows is ended.
-    hub.decide(Command::cancel(name.clone()), wait).await?;
-    if view.engine.active && !is_known(&view, &name) {
+    hub.decide(decisions::Command::end(Subject::Approval(name.clone()), meant), wait).await?;
+    if !is_known(&view, &name) && !is_known(&hub.view(), &name) {
         let cause = format!(
             "nobody has proposed a session named {name:?}, so check the name. This bank's first \
              revision of it is ended all the same, in case an approval is on its way"
@@ -348,7 +353,10 @@ pub(super) async fn cancel(
 
 /// Whether a name means anything here. A mistyped one must not pass for a night that is cancelled.
 fn is_known(view: &View, name: &str) -> bool {
-    view.engine.decisions.latest(&Subject::Approval(name.to_owned())).is_some()
+    view.engine
+        .decisions
+        .latest(&Subject::Approval(name.to_owned()))
+        .is_some_and(|it| it.has_stood())
         || view.engine.approvals.iter().any(|other| other.name == name)
         || view.has_run(name)
         || view.ending(name).is_some()
@@ -379,14 +387,19 @@ pub(super) async fn abandon(
 }
 
 /// Withdraw this bank's vote to abandon a session, unless a quorum has abandoned it.
-#[utoipa::path(delete, path = "/v1/sessions/{name}/abandon", params(("name" = String, Path), LedgerWait),
+#[utoipa::path(delete, path = "/v1/sessions/{name}/abandon", params(("name" = String, Path), Meant, LedgerWait),
     responses((status = NO_CONTENT, description = "The ledger has the withdrawal.")))]
 pub(super) async fn resume(
     State(hub): State<Arc<Hub>>,
     Path(name): Path<String>,
+    Query(meant): Query<Meant>,
     Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
     unfinished(&hub.view(), &name)?;
-    hub.decide(Command::resume(name), wait.duration()?).await?;
+    hub.decide(
+        decisions::Command::end(Subject::Abandonment(name), meant.revision()?),
+        wait.duration()?,
+    )
+    .await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -2,7 +2,7 @@
 
 use super::{
     access::{Detail, detail},
-    wire::{LedgerWait, Numbered, Wait, parse},
+    wire::{LedgerWait, Meant, Numbered, Wait, parse},
 };
 use crate::{
     api::*,
@@ -79,13 +79,16 @@ pub(super) async fn hand_over(
 }
 
 /// Withdraw this bank's approval of the next roster. A later approval needs a higher revision.
-#[utoipa::path(delete, path = "/v1/rosters/next", params(LedgerWait),
+#[utoipa::path(delete, path = "/v1/rosters/next", params(Meant, LedgerWait),
     responses((status = NO_CONTENT, description = "The ledger has the withdrawal.")))]
 pub(super) async fn withdraw(
     State(hub): State<Arc<Hub>>,
+    Query(meant): Query<Meant>,
     Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
-    handover::withdraw(&hub, wait.duration()?).await.map(|()| StatusCode::NO_CONTENT)
+    handover::withdraw(&hub, meant.revision()?, wait.duration()?)
+        .await
+        .map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Answers a probe that has no token.

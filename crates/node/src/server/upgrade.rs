@@ -2,7 +2,7 @@
 
 use super::{
     access::{Detail, detail},
-    wire::{LedgerWait, Numbered, parse},
+    wire::{LedgerWait, Meant, Numbered, parse},
 };
 use crate::{
     api::*,
@@ -62,10 +62,11 @@ pub(super) async fn approve_upgrade(
 }
 
 /// Withdraw that approval. A later one needs a higher revision.
-#[utoipa::path(delete, path = "/v1/upgrade/approval", params(LedgerWait),
+#[utoipa::path(delete, path = "/v1/upgrade/approval", params(Meant, LedgerWait),
     responses((status = NO_CONTENT, description = "The ledger has the withdrawal.")))]
 pub(super) async fn withdraw_upgrade(
     State(hub): State<Arc<Hub>>,
+    Query(meant): Query<Meant>,
     Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
     let view = hub.view();
@@ -79,5 +80,7 @@ pub(super) async fn withdraw_upgrade(
         let cause = format!("a quorum has already switched to release {}", needed.release);
         return Err(Problem::new(Code::Conflict, cause));
     }
-    handover::withdraw(&hub, wait.duration()?).await.map(|()| StatusCode::NO_CONTENT)
+    handover::withdraw(&hub, meant.revision()?, wait.duration()?)
+        .await
+        .map(|()| StatusCode::NO_CONTENT)
 }

@@ -97,6 +97,24 @@ impl Numbered {
     }
 }
 
+/// The revision that a cut-off or an ending is about.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Meant {
+    /// The revision that is meant. If a later one stands, the request is a `conflict` and changes nothing.
+    revision: Option<u64>,
+}
+
+impl Meant {
+    pub fn revision(&self) -> Result<Option<Revision>, Problem> {
+        let read = |number| match number {
+            0 => Ok(Revision::IMPORTED),
+            _ => Numbered { revision: Some(number) }.revision(),
+        };
+        self.revision.map(read).transpose()
+    }
+}
+
 /// Parses a request that holds no secret.
 pub(super) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
     // A clearing job has up to five arrays of the greatest length.

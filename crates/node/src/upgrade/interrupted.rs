@@ -14,7 +14,12 @@ use crate::{
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Disk, DiskError, Table};
-use tidewater_protocol::{Command, Proposal, inheritance::Unfinished, name_digest};
+use tidewater_protocol::{
+    Proposal,
+    decisions::{Command, Subject},
+    inheritance::Unfinished,
+    name_digest,
+};
 
 /// By the digest of the session's name, until its fate is settled.
 const PROPOSALS: Table<Digest, Proposal> = Table::public("interrupted-proposal", 1);
@@ -72,13 +77,18 @@ pub(crate) async fn note_rerun(hub: &Arc<Hub>, old: String, new: String) -> Resu
 }
 
 /// Erases an interrupted session's figures at the bank's wish. Says whether there is such a session.
-pub(crate) async fn discard(hub: &Arc<Hub>, name: String, wait: Duration) -> Result<bool, Problem> {
+pub(crate) async fn discard(
+    hub: &Arc<Hub>,
+    name: String,
+    meant: Option<tidewater_base::Revision>,
+    wait: Duration,
+) -> Result<bool, Problem> {
     let view = hub.view();
     match view.interruption(&name).filter(|_| view.fates.contains_key(&name)) {
         Some(refusal) if refusal.code != Code::Closed => Err(refusal),
         Some(_) => {
             // The others may yet open that name, and a backup must not bring the approval back.
-            match hub.decide(Command::cancel(name.clone()), wait).await {
+            match hub.decide(Command::end(Subject::Approval(name.clone()), meant), wait).await {
                 Err(problem) if problem.code != Code::Closed => return Err(problem),
                 Ok(()) | Err(_) => {}
             }

@@ -39,7 +39,28 @@ pub enum Command {
     Amend(Subject, Decision, Value),
     /// End the revision that stands, for good. The node acts on that at once, even if it has not caught up.
     End(Subject),
+    /// The same for this revision and any before it. It is refused if a later one stands.
+    EndRevision(Subject, Revision),
     /// List the orders and tokens that the bank had before it had decisions. The driver repeats this until
     /// [`OwnDecisions::has_imported`]. Only the bank's first import counts.
     Import(Import),
+}
+
+impl Command {
+    /// Ends the revision that the sender means, or else the one that stands.
+    pub fn end(subject: Subject, meant: Option<Revision>) -> Self {
+        match meant {
+            Some(revision) => Self::EndRevision(subject, revision),
+            None => Self::End(subject),
+        }
+    }
+
+    /// What it ends, if it is an ending.
+    pub fn ending(&self) -> Option<(&Subject, Option<Revision>)> {
+        match self {
+            Self::End(subject) => Some((subject, None)),
+            Self::EndRevision(subject, revision) => Some((subject, Some(*revision))),
+            Self::Start(..) | Self::Amend(..) | Self::Import(_) => None,
+        }
+    }
 }

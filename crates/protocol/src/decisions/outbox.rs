@@ -1,7 +1,7 @@
 //! The bank's decisions on their way to the ledger.
 //!
 //! They are saved, so that an ending acts at once and also after a restart, and so that it counts
-//! the node's votes that the log may yet order. A backup's are merely late votes. Nothing is read back
+//! the node's votes that the log may yet order. A backup's are merely late votes, which undo no ending. Nothing is read back
 //! from the ledger to the disk.
 
 use super::{
@@ -62,16 +62,9 @@ impl Outbox {
                 let decision = amend(&own, &subject, read, value)?;
                 (subject, decision)
             }
-            Command::End(subject) => {
-                let ending = match own.latest(&subject) {
-                    // That job means revision 1 if it runs again.
-                    Some(it) if it.revision == Revision::IMPORTED && subject.is_a_jobs_import() => {
-                        Decision::end(Revision::FIRST)
-                    }
-                    Some(standing) => Decision { ended: true, ..standing },
-                    None => Decision::end(Revision::FIRST),
-                };
-                (subject, ending)
+            Command::End(subject) => return self.end(disk, ledger, subject, None),
+            Command::EndRevision(subject, meant) => {
+                return self.end(disk, ledger, subject, Some(meant));
             }
             Command::Import(import) => {
                 self.import = Some(import);
@@ -81,8 +74,26 @@ impl Outbox {
         self.post(disk, ledger, subject, decision)
     }
 
+    fn end(
+        &mut self,
+        disk: &mut dyn Disk,
+        ledger: &Ledger,
+        subject: Subject,
+        meant: Option<Revision>,
+    ) -> Result<Reply, Refusal> {
+        let mut ending = ending(self.own(ledger).latest(&subject), &subject, meant)?;
+        // Once a session has opened this is only a vote, and the bank keeps its terms and its book.
+        if let Subject::Approval(name) = &subject
+            && ledger.session_named(name).is_none()
+            && self.own(ledger).latest(&subject) != Some(ending)
+        {
+            ending.value = Value::Nothing;
+        }
+        self.post(disk, ledger, subject, ending)
+    }
+
     /// Saves a decision, to be cast until the ledger takes or refuses it.
-    pub fn post(
+    fn post(
         &mut self,
         disk: &mut dyn Disk,
         ledger: &Ledger,
@@ -100,35 +111,41 @@ impl Outbox {
     }
 
     /// Notes an ending that comes before the node has caught up.
-    pub fn end_later(&mut self, disk: &mut dyn Disk, ledger: &Ledger, subject: &Subject) {
-        if subject.name().len() > MAX_NAME {
-            return;
+    pub fn end_later(
+        &mut self,
+        disk: &mut dyn Disk,
+        ledger: &Ledger,
+        subject: &Subject,
+        meant: Option<Revision>,
+    ) {
+        let ending = ending(self.own(ledger).latest(subject), subject, meant).ok();
+        let Some(ending) = ending.filter(|_| subject.name().len() <= MAX_NAME) else { return };
+        if self.pending.unnumbered.get(subject) < Some(&ending.revision) {
+            self.change(disk, |it| _ = it.unnumbered.insert(subject.clone(), ending.revision));
         }
-        let known = self.own(ledger).latest(subject).map(|it| it.revision);
-        let known = known.unwrap_or(Revision::FIRST).max(Revision::FIRST);
-        if self.pending.unnumbered.get(subject) < Some(&known) {
-            self.change(disk, |it| _ = it.unnumbered.insert(subject.clone(), known));
+        if meant.is_none() {
+            self.recent.insert(subject.clone());
         }
-        self.recent.insert(subject.clone());
     }
 
     /// Has this run's endings cover what it has since read of the log, in case it stops before it has caught up.
     pub fn follow_endings(&mut self, disk: &mut dyn Disk, ledger: &Ledger) {
-        self.recent.clone().iter().for_each(|subject| self.end_later(disk, ledger, subject));
+        self.recent.clone().iter().for_each(|subject| self.end_later(disk, ledger, subject, None));
     }
 
     /// Gives those endings back, now that their revisions can be read. One that was read from the disk
     /// may be a backup's, so it ends no revision that the disk did not know of.
-    pub fn take_unnumbered(&mut self, disk: &mut dyn Disk, ledger: &Ledger) -> Vec<Subject> {
+    pub fn take_unnumbered(&mut self, disk: &mut dyn Disk, ledger: &Ledger) -> Vec<Command> {
         if self.pending.unnumbered.is_empty() {
             return Vec::new();
         }
         let (own, recent) = (self.own(ledger), take(&mut self.recent));
-        let holds = |(subject, known): &(&Subject, &Revision)| {
-            recent.contains(subject) || own.latest(subject).is_none_or(|it| it.revision <= **known)
-        };
         self.change(disk, |it| it.unnumbered.clear());
-        own.pending.unnumbered.iter().filter(holds).map(|(subject, _)| subject.clone()).collect()
+        let known = own.pending.unnumbered.iter().map(|(subject, known)| {
+            let standing = own.latest(subject).map_or(*known, |it| it.revision);
+            Command::EndRevision(subject.clone(), standing.min(*known))
+        });
+        known.chain(recent.into_iter().map(Command::End)).collect()
     }
 
     /// Drops what the ledger has taken or never will, and returns the votes for the rest.
@@ -177,6 +194,27 @@ impl Outbox {
     }
 }
 
+/// The ending that a sender's request comes to: a new one, or the one that it repeats.
+fn ending(
+    standing: Option<Decision>,
+    subject: &Subject,
+    meant: Option<Revision>,
+) -> Result<Decision, Refusal> {
+    let Some(it) = standing else { return Ok(Decision::end(meant.unwrap_or(Revision::FIRST))) };
+    let is_approval = matches!(subject, Subject::Approval(_));
+    // To end a token or an order errs on the safe side, but to cancel a night voids receipts.
+    let is_later = meant.map_or(is_approval && it.follows_another(), |meant| meant < it.revision);
+    // A job that runs again, or has yet to land, means revision 1.
+    let is_a_jobs = is_approval || subject.is_a_jobs_import();
+    let least = meant.max(is_a_jobs.then_some(Revision::FIRST));
+    let revision = least.map_or(it.revision, |least| least.max(it.revision));
+    match it.ended {
+        true => Ok(Decision { revision, ..it }),
+        false if is_later => Err(it.is_not_meant(subject)),
+        false => Ok(Decision { revision, ended: true, ..it }.after(standing)),
+    }
+}
+
 /// The decision that a sender's request comes to: a new one, or the one that it repeats.
 fn start(
     own: &OwnDecisions,
@@ -191,7 +229,8 @@ fn start(
         Precedence::New if standing.ended && own.pending(subject).is_some() => {
             Err(Refusal::CatchingUp)
         }
-        Precedence::New => Ok(new),
+        // What the ledger lacks does not count, as a node that loses this disk will not count it either.
+        Precedence::New => Ok(new.after(own.logged(subject).or(Some(new)))),
         Precedence::Repeat => Ok(standing),
         Precedence::Taken(_) => Err(Refusal::Overruled(subject.clone(), standing.into())),
     }

@@ -1,6 +1,6 @@
 //! The banks' decisions, as the ledger has them. They outlast rosters, so nothing here names a `Party`.
 
-use crate::{limits::MAX_IDLE_DECISIONS, series::state::Order};
+use crate::{Refusal, limits::MAX_IDLE_DECISIONS, series::state::Order};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, sync::Arc};
 use tidewater_base::{Digest, Manifest, Precedence, Revision, Roster};
@@ -82,7 +82,7 @@ pub struct UpgradeTerms {
 pub struct Decision {
     /// The sender's number.
     pub revision: Revision,
-    /// How often the node has amended this revision, as when an order moves to other terms.
+    /// How many decisions on its subject came before it, as far as its node knew. Amendments and endings count.
     pub serial: u32,
     /// What was decided.
     pub value: Value,
@@ -181,6 +181,21 @@ impl Decision {
         Self { revision, serial: 0, value: Value::Nothing, ended: true }
     }
 
+    /// The same decision, made in the knowledge of that one.
+    pub fn after(self, known: Option<Self>) -> Self {
+        Self { serial: known.map_or(0, |it| it.serial.saturating_add(1)), ..self }
+    }
+
+    /// Whether a word that names no revision could be about an earlier one.
+    pub(crate) fn follows_another(self) -> bool {
+        self.revision > Revision::FIRST && self.serial > u32::from(self.ended)
+    }
+
+    /// Whether its subject was ever started. The ending of a mistyped name is in the ledger too.
+    pub fn has_stood(self) -> bool {
+        !self.ended || self.serial > 0 || self.value != Value::Nothing
+    }
+
     /// The digest of its document, unless it has ended.
     pub fn in_force(self) -> Option<Digest> {
         self.value.digest().filter(|_| !self.ended)
@@ -205,9 +220,20 @@ impl Decision {
         }
     }
 
+    /// Why a word on another revision than this one, or on none, is refused.
+    pub(crate) fn is_not_meant(self, subject: &Subject) -> Refusal {
+        let revision = self.revision;
+        Refusal::Conflict(format!(
+            "this bank's {subject} is at revision {revision}, and this request may be about another, so \
+             nothing has changed; if it is about that one and no retry, give `--revision {revision}`"
+        ))
+    }
+
     /// Whether it takes the place of the one that stands. Under one revision, only the next amendment or the ending does.
+    /// A start follows an ending only if its node knew of that, which one that waited in a backup did not.
     pub fn replaces(self, standing: Option<Self>) -> bool {
         match (self.revision.against(standing.map(|it| it.revision), true), standing) {
+            (Precedence::New, Some(old)) if old.ended => self.ended || self.serial > old.serial,
             (Precedence::New, _) => true,
             (Precedence::Repeat, Some(old)) => {
                 !old.ended && (self.ended || Some(self.serial) == old.serial.checked_add(1))

@@ -118,15 +118,50 @@ fn an_early_ending_that_is_read_from_a_disk_ends_no_revision_that_came_after_it(
         let mut bench = Bench::open(0);
         let station = &mut Station::new(&bench, 0);
         cast(&mut bench, token(), start(3, X));
-        station.io.outbox.end_later(&mut station.disk, &bench.ledger, &token());
+        station.io.outbox.end_later(&mut station.disk, &bench.ledger, &token(), None);
         if has_restarted {
             station.io.outbox = Outbox::load(&mut station.disk, &bench.members[0]);
         }
         assert!(station.io.outbox.own(&bench.ledger).has_ended(&token()));
         cast(&mut bench, token(), start(stands, X));
         let endings = station.io.outbox.take_unnumbered(&mut station.disk, &bench.ledger);
-        assert_eq!(endings.contains(&token()), is_posted);
+        endings.into_iter().for_each(|ending| drop(give(&bench, station, ending)));
+        assert_eq!(station.io.outbox.own(&bench.ledger).has_ended(&token()), is_posted);
     }
+}
+
+#[test]
+fn an_ending_that_names_its_revision_outlasts_a_stop_before_the_node_has_caught_up() {
+    for (stands, is_ended) in [(2, true), (3, false)] {
+        let mut bench = Bench::open(0);
+        let station = &mut Station::new(&bench, 0);
+        station.io.outbox.end_later(
+            &mut station.disk,
+            &bench.ledger,
+            &token(),
+            Some(Revision::SECOND),
+        );
+        station.io.outbox = Outbox::load(&mut station.disk, &bench.members[0]);
+        cast(&mut bench, token(), start(stands, X));
+        let endings = station.io.outbox.take_unnumbered(&mut station.disk, &bench.ledger);
+        endings.into_iter().for_each(|ending| drop(give(&bench, station, ending)));
+        assert_eq!(station.io.outbox.own(&bench.ledger).has_ended(&token()), is_ended);
+    }
+}
+
+#[test]
+fn a_start_that_waited_in_a_backup_follows_no_ending_that_came_since() {
+    let mut bench = Bench::open(0);
+    cast(&mut bench, token(), start(1, X));
+    let decide =
+        |bench: &Bench, command| give(bench, &mut Station::new(bench, 0), command).unwrap();
+    let second = Command::Start(token(), Revision::SECOND, Y);
+    let waiting = decide(&bench, second.clone());
+    let ending = decide(&bench, Command::End(token()));
+    let late = [ending, waiting].map(|it| (0, crate::Vote::decide(token(), it)));
+    assert_eq!(bench.commit(late), [Rejected::Repeated]);
+    let anew = decide(&bench, second);
+    assert_eq!(bench.commit([(0, crate::Vote::decide(token(), anew))]), []);
 }
 
 #[test]

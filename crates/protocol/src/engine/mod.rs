@@ -335,9 +335,9 @@ impl Engine {
     /// Posts the endings that came before this party had caught up, ahead of all that it does then.
     fn number_endings(&mut self, clock: Clock, disk: &mut dyn Disk) {
         if self.takes_commands() {
-            for subject in self.shared.io.outbox.take_unnumbered(disk, &self.shared.ledger) {
+            for ending in self.shared.io.outbox.take_unnumbered(disk, &self.shared.ledger) {
                 // Whoever gave it has been told to try again, and hears of any refusal then.
-                drop(self.command(clock, disk, decisions::Command::End(subject).into()));
+                drop(self.command(clock, disk, ending.into()));
             }
         }
     }
@@ -565,8 +565,8 @@ impl Conduct for Engine {
         command: Command,
     ) -> Result<Reply, Refusal> {
         if !self.takes_commands() {
-            if let Command::Decide(decisions::Command::End(subject)) = &command {
-                self.shared.io.outbox.end_later(disk, &self.shared.ledger, subject);
+            if let Some((subject, meant)) = command.ending() {
+                self.shared.io.outbox.end_later(disk, &self.shared.ledger, subject, meant);
             }
             return Err(Refusal::CatchingUp);
         }

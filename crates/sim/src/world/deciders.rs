@@ -203,7 +203,10 @@ impl World {
     }
 
     fn end(&mut self, party: Party, subject: Subject) {
-        match self.request(party, decisions::Command::End(subject.clone()).into()) {
+        // A job that cancels names the approval that it means.
+        let sent = self.deciders[party].starts.iter().filter(|(other, _)| *other == subject);
+        let meant = sent.map(|(_, revision)| *revision).max().filter(|_| subject.night().is_some());
+        match self.request(party, decisions::Command::end(subject.clone(), meant).into()) {
             Ok(Reply::Posted(_, ending)) => {
                 _ = self.deciders[party].ended_here.insert(subject, ending.revision)
             }
@@ -212,8 +215,10 @@ impl World {
                 self.checkers.tally.count("endings before catching up");
                 let decider = &mut self.deciders[party];
                 let known = decider.confirmed.get(&subject).map(|it| it.revision);
-                if let Some(process) =
-                    self.nodes[party].process.as_ref().filter(|_| decider.has_forgotten)
+                if let Some(process) = self.nodes[party]
+                    .process
+                    .as_ref()
+                    .filter(|_| decider.has_forgotten && meant.is_none())
                 {
                     decider.ended_in_run.insert(subject, known.unwrap_or(Revision::FIRST));
                     decider.follow_endings(&process.engine.engine().decisions(), false);

@@ -159,7 +159,8 @@ fn a_night_that_does_not_fit_alone_runs_once_disk_is_freed() -> Outcome {
 
 fn cut_off_the_open_night(world: &mut World) {
     let name = world.session(0).unwrap().terms.name.clone();
-    (0..3).for_each(|bank| assert!(world.command(bank, Command::CutOff(name.clone())).is_ok()));
+    (0..3)
+        .for_each(|bank| assert!(world.command(bank, Command::CutOff(name.clone(), None)).is_ok()));
 }
 
 /// Runs until a night's result is at three parties. Party 0 never has the stock of two nights.

@@ -33,7 +33,7 @@ pub fn await_filers(world: &mut World) -> Outcome {
 
 fn cut_off(world: &mut World, banks: PartySet) {
     for bank in banks.iter() {
-        world.command(bank, Command::CutOff(Scenario::name(0))).unwrap();
+        world.command(bank, Command::CutOff(Scenario::name(0), None)).unwrap();
     }
 }
 

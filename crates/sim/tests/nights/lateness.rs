@@ -48,7 +48,7 @@ fn a_late_night_waits_five_minutes_for_a_dead_member_also_across_a_restart() -> 
 fn a_quorum_can_cut_the_wait_short_but_not_a_session_that_is_not_late() -> Outcome {
     let mut world = World::new(late_feed());
     let cut_off =
-        |world: &mut World, party| world.command(party, Command::CutOff(Scenario::name(0)));
+        |world: &mut World, party| world.command(party, Command::CutOff(Scenario::name(0), None));
     world.run_for(seconds(20))?;
     assert!(matches!(cut_off(&mut world, 0), Err(Refusal::Conflict(_))));
     world.run_for(seconds(130))?;

@@ -133,22 +133,15 @@ impl Desk {
         CONSENT.put(disk, &(), &self.consent);
     }
 
-    /// Ends the bank's approval. Once the session has opened that is only a vote, and the bank keeps
-    /// its terms and its book.
-    pub(super) fn cancel(&mut self, cx: &mut Cx, name: String) -> Result<Reply, Refusal> {
-        let subject = Subject::Approval(name.clone());
-        let standing = cx.decisions().latest(&subject);
-        let ending = standing.filter(|it| it.ended).unwrap_or_else(|| {
-            // An order's approval has no sender's number, and a job that has yet to land has the first.
-            let revision = standing.map_or(Revision::FIRST, |it| it.revision.max(Revision::FIRST));
-            let kept = standing.filter(|_| cx.ledger.session_named(&name).is_some());
-            Decision {
-                value: kept.map_or(Value::Nothing, |it| it.value),
-                ..Decision::end(revision)
-            }
-        });
-        let reply = cx.io.outbox.post(cx.disk, cx.ledger, subject, ending)?;
-        self.note_decision(cx, &name);
+    /// Ends the bank's approval.
+    pub(super) fn cancel(
+        &mut self,
+        cx: &mut Cx,
+        name: &str,
+        meant: Option<Revision>,
+    ) -> Result<Reply, Refusal> {
+        let reply = cx.decide(decisions::Command::end(Subject::Approval(name.into()), meant))?;
+        self.note_decision(cx, name);
         Ok(reply)
     }
 

@@ -34,10 +34,12 @@ impl Desk {
                     None => decisions::Command::Start(subject, Revision::IMPORTED, value),
                 })
             }
-            Command::CutOff(name) => self.cut_off(cx, name),
+            Command::CutOff(name, meant) => self.cut_off(cx, name, meant),
             Command::Extend { session, until } => self.extend(cx, session, until),
-            Command::Decide(decisions::Command::End(Subject::Approval(name))) => {
-                self.cancel(cx, name)
+            Command::Decide(ref own)
+                if let Some((Subject::Approval(name), meant)) = own.ending() =>
+            {
+                self.cancel(cx, name, meant)
             }
             Command::Decide(command) => cx.decide(command),
             Command::Membership(_) | Command::Series(_) => {

@@ -7,7 +7,7 @@ use crate::{
         cx::{Cx, Timer},
         waits::Wait,
     },
-    decisions::{self, Decision, Subject, Value},
+    decisions::{self, Subject, Value},
     ledger::Session,
     session::Motion,
 };
@@ -61,8 +61,33 @@ fn revision_of(cutoff: Cutoff) -> Revision {
 
 /// Whether the bank has given its word that this cut-off of these terms has come.
 fn is_told(cx: &Cx, terms: &Terms, cutoff: Cutoff) -> bool {
-    let word = Decision::start(revision_of(cutoff), Value::Digest(terms.proposal));
-    cx.decisions().latest(&Subject::Cutoff(terms.name.clone())) == Some(word)
+    let word = cx.decisions().latest(&Subject::Cutoff(terms.name.clone()));
+    word.is_some_and(|it| {
+        (it.revision, it.in_force()) == (revision_of(cutoff), Some(terms.proposal))
+    })
+}
+
+/// Refuses a word on the cut-off that may be about another approval than the one of these terms.
+fn check_meaning(
+    cx: &Cx,
+    name: &str,
+    terms: Value,
+    meant: Option<Revision>,
+) -> Result<(), Refusal> {
+    let subject = Subject::Approval(name.to_owned());
+    let own = cx.decisions().latest(&subject);
+    // A standing order's night is timed, so it takes such a word only once its terms are fixed.
+    let Some(own) = own.filter(|it| it.revision != Revision::IMPORTED) else { return Ok(()) };
+    if meant.map_or(own.follows_another(), |meant| meant != own.revision) {
+        return Err(own.is_not_meant(&subject));
+    }
+    if own.in_force().is_some() && own.value != terms {
+        let why = format!(
+            "a quorum has opened {name:?} on other terms than this bank's; approve those first"
+        );
+        return Err(Refusal::Conflict(why));
+    }
+    Ok(())
 }
 
 impl Desk {
@@ -82,7 +107,12 @@ impl Desk {
     }
 
     /// Takes the bank's word that a manual cut-off has come, or that a late session has waited enough.
-    pub(super) fn cut_off(&self, cx: &mut Cx, name: String) -> Result<Reply, Refusal> {
+    pub(super) fn cut_off(
+        &self,
+        cx: &mut Cx,
+        name: String,
+        meant: Option<Revision>,
+    ) -> Result<Reply, Refusal> {
         if self.closure(cx, &name).is_some() {
             return Ok(Reply::Done);
         }
@@ -91,6 +121,7 @@ impl Desk {
         if cutoff != Cutoff::Manual && !is_late {
             return Err(Refusal::Conflict(format!("session {name:?} closes at its agreed time")));
         }
+        check_meaning(cx, &name, terms, meant)?;
         cx.decide(decisions::Command::Start(Subject::Cutoff(name), revision_of(cutoff), terms))
     }
 

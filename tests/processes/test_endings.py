@@ -1,0 +1,155 @@
+"""A cut-off or an ending acts on the decision that it means, and on no later one."""
+
+import shutil
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from threading import Thread
+
+import pytest
+from consortium import CATALOGUE, Consortium, Node, each, order, start
+
+from tidewater import Client
+
+REFUSED, TIMED_OUT = 4, 5
+
+
+def runs_again_in_vain(nodes: list[Node], *job: object) -> None:
+    for meant in ([], ["--revision", 1]):
+        for node in nodes:
+            done = node.answer(*job, *meant)
+            assert done.returncode == REFUSED and "--revision 2" in done.stderr, done
+
+
+def test_a_cutoff_that_runs_again_seals_no_later_terms(consortium: Consortium) -> None:
+    *quorum, last = nodes = consortium.found()
+    for node in quorum:
+        own = consortium.write("own.csv", f"{CATALOGUE}{node.folder.name},own,1.00\n")
+        node.ok("approve", "night", "--catalogue", own, "--yes")
+        node.ok("cutoff", "night")
+    consortium.open("night", nodes, [*consortium.clearing, "--revision", 2])
+    runs_again_in_vain(quorum, "cutoff", "night")
+    consortium.file("night", quorum)
+    consortium.file("night", [last])
+    each(lambda node: node.ok("cutoff", "night", "--revision", 2), nodes)
+    last.ok("result", "night", "--wait")
+
+
+def test_a_cutoff_is_no_word_on_terms_that_only_others_approved(consortium: Consortium) -> None:
+    *quorum, last = consortium.found()
+    own = consortium.write("own.csv", f"{CATALOGUE}own,own,1.00\n")
+    last.ok("approve", "night", "--catalogue", own, "--yes", "--revision", 7)
+    last.ok("cutoff", "night")
+    consortium.open("night", quorum)
+    last.ok("token", "new", "after-the-opening")
+    assert last.answer("cutoff", "night").returncode == REFUSED
+
+
+def test_a_cancel_that_runs_again_voids_no_later_receipt(consortium: Consortium) -> None:
+    *quorum, last = nodes = consortium.found()
+    for node in quorum:
+        consortium.open("night", [node])
+        node.ok("cancel", "night")
+        node.ok("cancel", "night")
+    consortium.open("night", nodes, [*consortium.clearing, "--revision", 2])
+    consortium.file("night", nodes)
+    runs_again_in_vain(quorum, "cancel", "night")
+    each(lambda node: Client.from_folder(node.folder).cut_off("night", revision=2), nodes)
+    last.ok("result", "night", "--wait")
+
+
+def test_an_ending_that_names_its_revision_ends_no_later_one(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    nightly = [*order("nightly", time.time() + 7200), *consortium.clearing]
+    endings = [["token", "revoke", "weak"], ["schedule", "clear", "nightly"]]
+    alder.token("read")
+    alder.ok(*nightly)
+    for ending in endings:
+        alder.ok(*ending, "--revision", 1)
+    token = alder.token("read", revision=2)
+    alder.ok(*nightly, "--revision", 2)
+    for has_lost_disk in (False, True):
+        if has_lost_disk:
+            alder.lose_disk()
+            alder.start()
+        for ending in endings:
+            assert alder.answer(*ending, "--revision", 1).returncode == REFUSED
+        alder.ok("--token-file", token, "audit")
+    alder.ok("token", "revoke", "weak")
+    assert alder.answer("--token-file", token, "audit").returncode != 0
+
+
+def test_a_mistyped_name_never_passes_for_an_ending(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    for ending in (["token", "revoke", "acounts"], ["cancel", "nihgt"]):
+        alder.kill()
+        alder.start()
+        assert [alder.answer(*ending).returncode for _ in range(2)] == [REFUSED] * 2
+
+
+def test_a_backups_waiting_token_undoes_no_later_revocation(consortium: Consortium) -> None:
+    alder, *others = consortium.found()
+    alder.ok("token", "new", "token")
+    each(Node.kill, others)
+    waiting = alder.run("token", "new", "token", "--revision", 2, "--timeout", 3)
+    assert waiting.returncode == TIMED_OUT, waiting
+    alder.kill()
+    backup = shutil.move(alder.folder / "data", consortium.root / "backup")
+    token = shutil.copy(alder.folder / "token", consortium.root / "token")
+    start([alder, *others])
+    alder.ok("token", "revoke", "token")
+
+    alder.lose_disk()
+    shutil.move(backup, alder.folder / "data")
+    shutil.copy(token, alder.folder / "token")
+    start([alder])
+    alder.ok("token", "new", "after-the-backups-vote")
+    assert alder.answer("--token-file", token, "audit").returncode != 0
+
+
+@contextmanager
+def losing_the_first_endings_answer(node: Node, meanwhile: Callable[[], object]) -> Iterator[str]:
+    """A proxy's address."""
+    due = [meanwhile]
+
+    class Proxy(BaseHTTPRequestHandler):
+        def forward(self) -> None:
+            with closing(HTTPConnection(*node.endpoint())) as line:
+                line.request(self.command, self.path, headers=dict(self.headers))
+                answer = line.getresponse()
+                status, headers, body = answer.status, dict(answer.getheaders()), answer.read()
+            if self.command == "DELETE" and status == 204 and due:
+                due.pop()()
+                status, body = 503, b'{"code": "pending", "message": "not yet"}'
+            self.send_response(status)
+            headers |= {"content-type": "application/json", "content-length": str(len(body))}
+            for header in headers.items():
+                self.send_header(*header)
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_GET = do_DELETE = forward
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        Thread(target=proxy.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{proxy.server_port}"
+        proxy.shutdown()
+    assert not due
+
+
+@pytest.mark.parametrize("client", ["command", "python"])
+def test_a_clients_own_retry_ends_no_later_order(consortium: Consortium, client: str) -> None:
+    alder, *_ = consortium.found()
+    nightly = [*order("nightly", time.time() + 7200), *consortium.clearing]
+    alder.ok(*nightly)
+    token = alder.token("approve")
+    with losing_the_first_endings_answer(alder, lambda: alder.ok(*nightly, "--revision", 2)) as url:
+        if client == "command":
+            done = alder.run("--url", url, "--token-file", token, "schedule", "clear")
+            assert done.returncode == REFUSED, done
+        else:
+            with pytest.raises(Exception, match="revision 2"):
+                Client(url, token.read_text().strip()).clear_schedule()
+    assert alder.json("schedule", "show")["revision"] == 2
