@@ -1,6 +1,10 @@
 """Changes of roster."""
 
-from consortium import Consortium, soon
+import time
+
+import pytest
+from clock import Clock
+from consortium import PATIENCE, Consortium, each, soon, start, utc
 from expected import expect
 
 
@@ -16,3 +20,48 @@ def test_a_bank_that_was_removed_while_away_gets_its_last_result(consortium: Con
     dogwood.ok("status")
     fetched = soon(lambda: dogwood.run("result", "monday").returncode == 0, 30)
     expect(fetched, "its book counted, and it has no result")
+
+
+def test_a_restored_node_vouches_for_no_roster_that_it_cannot_see(consortium: Consortium) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    serving = alder.json("status")["roster"]
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes)
+    elm = consortium.add("elm")
+    roster = consortium.propose(alder, "--remove", "dogwood", "--add", elm.card)
+    elm.ok("join", *roster)
+    elm.start()
+    each(lambda node: node.ok("roster", "approve", *roster), nodes)
+
+    def voters() -> list[str]:
+        return dogwood.json("status")["handover"]["votes"]
+
+    assert soon(lambda: len(voters()) == 4, PATIENCE)
+    alder.lose_disk()
+    start([alder])
+    elm.kill()
+    cedar.kill()
+    assert soon(lambda: voters() == ["cedar", "dogwood"], PATIENCE)
+    consortium.finish("monday", [alder, birch, dogwood])
+    consortium.night("tuesday", [alder, birch, dogwood])
+    assert birch.json("status")["roster"] == serving
+
+
+def test_one_wrong_clock_ends_no_approval_of_a_timed_change(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    birch.ok("rotate-key")
+    at = ["--at", utc("%Y-%m-%dT%H:%MZ", time.time() + 3600)]
+    roster = consortium.propose(birch, "--replace", birch.card, *at)
+    each(lambda node: node.ok("roster", "approve", *roster), nodes)
+
+    def votes() -> bool:
+        return "alder" in birch.json("status")["handover"]["votes"]
+
+    assert soon(votes, PATIENCE)
+    with pytest.MonkeyPatch.context() as environment:
+        Clock(environment, consortium.root).set(time.time() + 86_400, [alder])
+    assert soon(lambda: not votes(), PATIENCE)
+    assert not soon(lambda: alder.json("status")["handover"] is None, 30)
+    alder.kill()
+    start([alder])
+    assert soon(votes, PATIENCE)

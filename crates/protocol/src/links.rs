@@ -34,6 +34,8 @@ pub struct Links {
     pub peers: Vec<Link>,
     /// The parties whose blocks the log has not seen lately. Their votes will come late.
     pub behind_in_log: PartySet,
+    /// Whether at most t peers' wall clocks agree with this party's.
+    pub is_clock_doubted: bool,
 }
 
 /// The state of the link to one peer.

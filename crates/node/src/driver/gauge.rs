@@ -37,8 +37,12 @@ impl LinkReadings {
             };
             let peers = network.peers().into_iter().map(link).collect();
             let behind_in_log = service.log_view().status.behind();
-            self.links =
-                Links { uplink_mbit_s: known(network.uplink_mbit_s()), peers, behind_in_log };
+            self.links = Links {
+                uplink_mbit_s: known(network.uplink_mbit_s()),
+                peers,
+                behind_in_log,
+                is_clock_doubted: !service.clock_agrees(),
+            };
             self.rates_read = Some(Instant::now());
         }
         read_queues(&mut self.links, network);

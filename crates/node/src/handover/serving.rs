@@ -270,11 +270,13 @@ impl ServingRoster {
     fn tell_of_readiness(&mut self, node: &NodeState, view: &View) {
         let Some(own) = &view.engine.handover else { return };
         let is_founded = self.charter.as_ref().is_some_and(|(id, _)| *id == own.successor);
-        // A bank that leaves has no link to the new roster.
-        let is_running = view.candidate.as_ref().is_none_or(|next| {
-            next.absent(self.lineage.current(), &self.service().network).len()
-                <= next.roster.committee().t()
-        });
+        // A bank that leaves has no link to the new roster. One that has lost the roster's file cannot tell.
+        let can_tell = own.is_upgrade || view.approved(own.successor).is_some();
+        let is_running = can_tell
+            && view.candidate.as_ref().is_none_or(|next| {
+                next.absent(self.lineage.current(), &self.service().network).len()
+                    <= next.roster.committee().t()
+            });
         let strands_none =
             |next: &Approved| absentees(view, self.lineage.current(), &next.roster).is_empty();
         let is_ready =

@@ -14,7 +14,6 @@ use super::{
 use crate::{
     api::{AuditEntry, Problem, ResultSummary},
     hub::{Hub, blocking, unix_ms},
-    service::Service,
     tokens::KEEP_RESULTS,
 };
 use std::{
@@ -30,8 +29,6 @@ pub(crate) const CONFIRMED: Table<(), u64> = Table::public("times-confirmed", 1)
 /// When a result's term began, if the peers did not agree with the clock at its delivery.
 const LATE_STARTS: Table<u64, u64> = Table::public("kept-since", 1);
 
-/// Clocks that differ by no more than this agree.
-const TOLERATED_SKEW_MS: u64 = 60_000;
 /// The longest that a result must have been due, in running time.
 const LONGEST_HOLD: Duration = Duration::from_secs(3600);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
@@ -81,7 +78,7 @@ impl Sweeper {
     /// Removes what the node has made from discarded results, and gives those that may go next.
     fn sweep(&mut self, hub: &Hub) -> Result<Vec<ResultSummary>, Problem> {
         let view = hub.view();
-        let agrees = clock_agrees(view.service()?);
+        let agrees = view.service()?.clock_agrees();
         let now_ms = unix_ms();
         hub.transact(|disk| confirm_times(disk, &view.results, agrees.then_some(now_ms)))?;
         while let Some(summary) = view.results.get(self.discarded)
@@ -136,13 +133,6 @@ impl Due {
         self.0 = due.iter().map(|summary| (summary.index, since(summary.index))).collect();
         due.iter().filter(|summary| now - self.0[&summary.index] >= hold).collect()
     }
-}
-
-/// Whether t+1 peers, and so an honest one, have about the same time as this node.
-fn clock_agrees(service: &Service) -> bool {
-    let skews = service.network.peers().into_iter().filter_map(|peer| peer.clock_skew_ms);
-    let agreeing = skews.filter(|skew| skew.unsigned_abs() <= TOLERATED_SKEW_MS).count();
-    agreeing > service.identity.committee().t()
 }
 
 /// A result that came while the clock was years behind would be due as soon as that is set. So a

@@ -115,6 +115,14 @@ impl Service {
         Ok(reply)
     }
 
+    /// Whether t+1 peers' clocks, and so an honest one, agree with this node's.
+    pub fn clock_agrees(&self) -> bool {
+        const TOLERATED_SKEW_MS: u64 = 60_000;
+        let skews = self.network.peers().into_iter().filter_map(|peer| peer.clock_skew_ms);
+        let agreeing = skews.filter(|skew| skew.unsigned_abs() <= TOLERATED_SKEW_MS).count();
+        agreeing > self.identity.committee().t()
+    }
+
     /// Has the engine fetch a damaged result again.
     pub fn mend(&self, session: &str, place: Place) {
         tracing::warn!(session, "a result is damaged on this disk, and is being fetched again");

@@ -7,7 +7,10 @@ use super::{
 };
 use crate::{
     Attested, EpochChange, Ledger,
-    context::cx::Cx,
+    context::{
+        cx::{Cx, Timer},
+        waits::Wait,
+    },
     decisions::{self, OwnDecisions, Subject},
     ledger::Lasting,
     results::{Results, Signatures},
@@ -32,6 +35,8 @@ pub(crate) struct Membership {
     tested: Option<(Digest, Finding)>,
     /// What this party signs. It is set only with the saving of the state that it names.
     pub change: Option<EpochChange>,
+    /// Runs while the approval's time is over, by a clock that peers agree with.
+    over: Timer,
     signatures: Signatures,
     endings: Endings,
     pub certified: Option<Attested<EpochChange>>,
@@ -44,6 +49,7 @@ impl Membership {
             told: None,
             tested: None,
             change: None,
+            over: Timer::default(),
             signatures: Signatures::default(),
             endings: Endings::default(),
             certified,
@@ -102,9 +108,9 @@ impl Membership {
     fn follow(&mut self, cx: &mut Cx, own: Approval) {
         let has_come = |cx: &mut Cx, time: u64| {
             let left = Duration::from_secs(time).saturating_sub(cx.clock.unix);
-            if !left.is_zero() {
-                cx.wake_at(cx.now().saturating_add(left));
-            }
+            // The wall clock may be set, either way.
+            let poll = cx.wait(Wait::Clocks);
+            cx.wake_at(cx.now() + if left.is_zero() { poll } else { left.min(poll) });
             left.is_zero()
         };
         let is_over = own.change.at.is_some_and(|at| has_come(cx, at.saturating_add(PATIENCE_S)));
@@ -113,7 +119,14 @@ impl Membership {
             cx.decide(decisions::Command::End(Subject::Roster)).expect("no ending is refused");
             return cx.again();
         }
-        if is_over || own.has_lapsed(cx.ledger.record.sealed) {
+        // An ending cannot be undone, so this clock alone only lowers the stage.
+        let has_lapsed = if is_over && !cx.links.is_clock_doubted {
+            cx.after(&mut self.over, cx.wait(Wait::Clocks))
+        } else {
+            self.over = Timer::default();
+            false
+        };
+        if has_lapsed || own.has_lapsed(cx.ledger.record.sealed) {
             let in_the_way = cx.ledger.sessions_awaited(cx.committee).map(|it| &it.terms.name);
             let (successor, in_the_way) = (own.change.successor, Vec::from_iter(in_the_way));
             tracing::warn!(%successor, ?in_the_way, "the approval of a roster or release has lapsed");
@@ -121,7 +134,7 @@ impl Membership {
             return cx.again();
         }
         let stage = match own.change.at {
-            _ if !self.is_founded(own.change, Some(own)) => Stage::Approved,
+            _ if is_over || !self.is_founded(own.change, Some(own)) => Stage::Approved,
             Some(at) if !has_come(cx, at.saturating_sub(LEAD_S)) => Stage::Founded,
             Some(at) if !has_come(cx, at) => Stage::Near,
             Some(_) | None => Stage::Ready,
