@@ -1,5 +1,7 @@
 """A filer's job that runs again, or comes late."""
 
+import shutil
+
 from consortium import Consortium
 
 REFUSED = 4
@@ -34,3 +36,23 @@ def test_a_filer_that_missed_its_first_night_is_not_told_to_try_again(
     fund.ok(*file, "--session", "night-2")
     late = fund.run(*file, "--session", "night-1")
     assert late.returncode == REFUSED and "too late" in late.stderr, late
+
+
+def test_a_filers_key_alone_tests_no_guess_at_its_book(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    (fund,), register, (*submit, book, via, url) = consortium.admit_filers(1, alder)
+    consortium.open("night-1", nodes, [*consortium.clearing, *register])
+    to = [via, url, "--session", "night-1"]
+    fund.ok(*submit, book, *to)
+    shutil.rmtree(fund.folder / "nights")
+    thief = consortium.adopt("thief")
+    shutil.copytree(fund.folder, thief.folder, ignore=shutil.ignore_patterns("filer.salt"))
+
+    for has_ended in (False, True):
+        if has_ended:
+            consortium.file("night-1", nodes)
+            consortium.finish("night-1", nodes)
+        guesses = [book, consortium.book("222.00")]
+        right, wrong = (thief.answer(*submit, guess, *to) for guess in guesses)
+        assert right.returncode == wrong.returncode == 1 and "filer.salt" in right.stderr, right
+        assert [fund.answer(*submit, guess, *to).returncode for guess in guesses] == [0, REFUSED]

@@ -4,7 +4,7 @@
 //! until a receipt shows that it can never count. Its file is named by its revision and its digest, and
 //! is encrypted under the filer's key.
 
-use super::Filer;
+use super::{Filer, Night};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use serde::{Deserialize, Serialize};
 use std::{fs, io, path::PathBuf};
@@ -12,6 +12,8 @@ use tidewater_base::{Digest, Revision, codec};
 use tidewater_folder::Error;
 use tidewater_protocol::filers::Draft;
 use tidewater_tables::{Readers, save};
+
+const DOMAIN: &str = "tidewater 2 filer's draft";
 
 /// A book's revision and digest.
 pub(super) type DraftName = (Revision, Digest);
@@ -45,13 +47,16 @@ impl Filer {
     /// One of those, unless it is damaged.
     pub(super) fn read_draft(
         &self,
-        session: &str,
+        night: &Night,
         name: DraftName,
     ) -> Result<Option<KeptDraft>, Error> {
-        let path = self.draft_path(session, name);
+        let path = self.draft_path(night.name(), name);
         let sealed = fs::read(&path).map_err(|cause| Error::io(path, cause))?;
-        let opened = self.cipher(name).decrypt(&Nonce::default(), &sealed[..]);
-        Ok(opened.ok().and_then(|bytes| codec::decode(&bytes)))
+        let open = |domain| self.cipher(domain, name).decrypt(&Nonce::default(), &sealed[..]).ok();
+        Ok(match open(DOMAIN) {
+            Some(bytes) => codec::decode(&bytes),
+            None => self.fifth_draft(night, open),
+        })
     }
 
     /// Saves one durably.
@@ -62,7 +67,8 @@ impl Filer {
         draft: &KeptDraft,
     ) -> Result<(), Error> {
         let path = self.draft_path(session, name);
-        let sealed = self.cipher(name).encrypt(&Nonce::default(), &codec::encode(draft)[..]);
+        let sealed =
+            self.cipher(DOMAIN, name).encrypt(&Nonce::default(), &codec::encode(draft)[..]);
         let sealed = sealed.expect("no book is too long for the cipher");
         save(&path, &sealed, Readers::Owner).map_err(|cause| Error::io(path, cause))
     }
@@ -84,7 +90,7 @@ impl Filer {
     }
 
     /// A book's digest fixes its draft, so each key encrypts one text, and needs no nonce.
-    fn cipher(&self, name: DraftName) -> ChaCha20Poly1305 {
-        ChaCha20Poly1305::new(&self.secrets().derive("tidewater 1 filer's draft", &name).into())
+    fn cipher(&self, domain: &'static str, name: DraftName) -> ChaCha20Poly1305 {
+        ChaCha20Poly1305::new(&self.secrets().derive(domain, &name).into())
     }
 }

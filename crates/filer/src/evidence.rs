@@ -81,11 +81,20 @@ impl Filer {
     }
 
     /// Whether an accepted book has these figures.
-    pub fn is_for(&self, night: &Night, book: &Accepted, figures: &[i128]) -> Result<bool, Error> {
-        match book.evidence {
-            Evidence::EarlierReceipt(_) => self.has_earlier_book(night, book.seat.book, figures),
-            _ => Ok(book.label == night.form().label(self.secrets(), book.revision, figures)),
+    pub fn is_for(
+        &self,
+        night: &Night,
+        book: &Accepted,
+        figures: &[i128],
+    ) -> Result<bool, FilingError> {
+        if let Evidence::EarlierReceipt(_) = book.evidence {
+            return Ok(self.has_earlier_book(night, book.seat.book, figures)?);
         }
+        let known = match self.opens(night, (book.revision, book.label), figures)? {
+            None => self.has_fifth_book(night, book, figures)?,
+            known => known,
+        };
+        known.ok_or_else(|| FilingError::OtherSalt(night.name().into(), book.revision))
     }
 
     /// The folder's files get no more trust than a listener, as they may be another folder's.

@@ -2,6 +2,7 @@
 //!
 //! | Path | Holds |
 //! | --- | --- |
+//! | `filer.salt` | The secret that salts its books' labels. |
 //! | `layout.txt` | The layout of its books. |
 //! | `readers.allowed` | The readers that may get more than a night's public result. |
 //! | `nights/<session>/` | The night's terms, the drafts of its books, its receipt, the proof of its seat, and its report. |
@@ -82,7 +83,8 @@ impl Filer {
     /// The same with this key.
     pub fn with_key(path: &Path, pins: &Pins, secrets: &Secrets) -> Result<Self, Error> {
         Outsider::create(path, Role::Filer, pins, secrets)?;
-        Self::open(path)
+        let filer = Self::open(path)?;
+        filer.make_salt().map(|()| filer)
     }
 
     /// Opens a filer's folder, from which no other process can then file.

@@ -10,6 +10,7 @@ mod evidence;
 mod find;
 mod folder;
 mod keeping;
+mod labels;
 mod night;
 mod outsider;
 mod packets;
@@ -94,6 +95,11 @@ pub enum FilingError {
         "revision {1} of this filer's book is in the result of {0}, but these figures cannot be compared with it, as neither this folder nor these listeners have that night's terms; use the folder that filed it, or add a member of that time to --via"
     )]
     Uncompared(String, Revision),
+    /// The accepted book's label has the salt of another folder.
+    #[error(
+        "revision {1} of this filer's book is accepted for {0}, but these figures cannot be compared with it, as this folder lacks the filer.salt that it was filed with; restore that file, or use the folder that filed it. If version 0.4.0 filed it, the figures differ"
+    )]
+    OtherSalt(String, Revision),
     /// The listeners cannot say how things stand, and last said this.
     #[error("the listeners cannot say how this filer stands ({0}); run this again")]
     Unknown(String),

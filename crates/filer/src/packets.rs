@@ -44,7 +44,7 @@ impl<'a> Packets<'a> {
             let is_its =
                 |it: &KeptDraft| it.figures == figures && it.context == context(night, &it.draft);
             if let Some(KeptDraft { draft, header, .. }) =
-                filer.read_draft(night.name(), name)?.filter(is_its)
+                filer.read_draft(night, name)?.filter(is_its)
             {
                 drafts.insert((draft.entry.replaces, draft.packing), (name.1, header, draft));
             }
@@ -123,7 +123,10 @@ impl<'a> Packets<'a> {
         }
         let entry = form.entry(secrets.public_key(), self.wishes.revision, replaces)?;
         let (entropy, seeded) = (Entropy::new(fresh_entropy()), night.seeded(&wanted.hint));
-        let draft = form.draft(secrets, &entropy, entry, seeded, packing, figures);
+        filer.make_salt()?;
+        let label = filer.label(night, entry.revision, figures)?;
+        let mut draft = form.draft(secrets, &entropy, entry, seeded, packing, figures);
+        draft.label = label;
         let packet = form.deal_draft(secrets, &draft, packing, figures)?;
         let (book, header) = (packet.docket.digest(), packet.docket.header.digest());
         let kept =
@@ -137,7 +140,7 @@ impl<'a> Packets<'a> {
     fn undo(&self, name: DraftName, packing: usize) -> Result<Packet, FilingError> {
         let session = self.night.name();
         let is_here = self.filer.drafts(session)?.contains(&name);
-        let kept = is_here.then(|| self.filer.read_draft(session, name)).transpose()?.flatten();
+        let kept = is_here.then(|| self.filer.read_draft(self.night, name)).transpose()?.flatten();
         let Some(KeptDraft { draft, header, figures, .. }) = kept else {
             let cause = format!(
                 "the draft of the accepted book is {}, and a correction needs it; use the folder that \

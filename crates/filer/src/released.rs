@@ -1,14 +1,20 @@
-//! Reads what releases 3 and 4 left in a filer's folder, so that their receipts still verify.
+//! Reads what earlier releases left in a filer's folder, so that their receipts still verify.
 //!
-//! Their receipts name only a book's digest. What that covers is at the head of `N.packet`, and the salt
-//! of its label is in `N.salt`. The layouts here are theirs, and never change.
+//! The receipts of releases 3 and 4 name only a book's digest. What that covers is at the head of `N.packet`, and the salt
+//! of its label is in `N.salt`. Release 5 salted its labels by the key alone, and its drafts have none.
+//! The layouts here are theirs, and never change.
 
-use super::{Accepted, Evidence, Filer, Night, evidence::read, folder::read_if_there};
+use super::{
+    Accepted, Evidence, Filer, Night, drafts::KeptDraft, evidence::read, folder::read_if_there,
+};
 use serde::{Deserialize, Serialize};
 use std::{fs::File, io::Read, path::Path};
 use tidewater_base::{Digest, PartySet, PublicKey, Revision, codec};
 use tidewater_folder::{Error, files::exists};
-use tidewater_protocol::{Attested, Label, filers::Filed};
+use tidewater_protocol::{
+    Attested, Label,
+    filers::{self, Filed},
+};
 
 /// A packet begins with the lengths of its docket, of each Δ and of their list, in eight bytes each.
 const LENGTHS: usize = 24;
@@ -25,7 +31,47 @@ struct Header {
 /// A seat, its key, and the book that it replaces.
 type Entry = (u32, PublicKey, Option<Digest>);
 
+/// A draft of release 5: its entry, its seeded members, its packing and its nonce.
+type FifthDraft = (filers::Entry, PartySet, usize, [u8; 32]);
+
 impl Filer {
+    fn fifth_label(&self, night: &Night, revision: Revision, figures: &[i128]) -> Digest {
+        let salt = self.secrets().derive("tidewater 2 filer's salt", &(night.proposal(), revision));
+        Label::of_book(Digest(salt), figures)
+    }
+
+    /// A draft that release 5 kept, with the label that it was sent with. `open` decrypts its file.
+    pub(super) fn fifth_draft(
+        &self,
+        night: &Night,
+        open: impl Fn(&'static str) -> Option<Vec<u8>>,
+    ) -> Option<KeptDraft> {
+        let (context, draft, header, figures): (_, FifthDraft, _, Vec<i128>) =
+            codec::decode(&open("tidewater 1 filer's draft")?)?;
+        let label = self.fifth_label(night, draft.0.revision, &figures);
+        Some(KeptDraft {
+            context,
+            draft: codec::decode(&codec::encode(&(draft, label)))?,
+            header,
+            figures,
+        })
+    }
+
+    /// Whether a book that release 5 filed has these figures, if it is known to be one.
+    pub(super) fn has_fifth_book(
+        &self,
+        night: &Night,
+        book: &Accepted,
+        figures: &[i128],
+    ) -> Result<Option<bool>, Error> {
+        if book.label == self.fifth_label(night, book.revision, figures) {
+            return Ok(Some(true));
+        }
+        let name = (book.revision, book.seat.book);
+        let kept = self.drafts(night.name())?.contains(&name).then(|| self.read_draft(night, name));
+        Ok(kept.transpose()?.flatten().map(|kept| kept.figures == figures))
+    }
+
     /// A receipt from before revisions, if it is this filer's. Release 4 had later rosters sign one again.
     pub(super) fn kept_earlier_receipt(
         &self,

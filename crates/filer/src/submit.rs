@@ -219,7 +219,7 @@ impl Filing<'_> {
         let is_its =
             |it: &&Accepted| [self.wishes.revision, Revision::IMPORTED].contains(&it.revision);
         match self.accepted.as_ref().filter(is_its) {
-            Some(accepted) => Ok(self.filer.is_for(self.night, accepted, self.figures)?),
+            Some(accepted) => self.filer.is_for(self.night, accepted, self.figures),
             None => Ok(false),
         }
     }

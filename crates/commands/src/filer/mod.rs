@@ -193,7 +193,7 @@ impl Verify {
             let layout = saved_layout(&filer, &self.format)?;
             let files = self.format.open_all(&self.files)?;
             let figures = read(&night, files, layout.as_ref(), true)?.figures;
-            if !filer.is_for(&night, &accepted, &figures)? {
+            if !filer.is_for(&night, &accepted, &figures).map_err(classify)? {
                 return Err(Kind::Unsound.because("the accepted book has other figures than these"));
             }
             text += " It has these figures.";

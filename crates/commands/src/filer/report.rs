@@ -54,7 +54,7 @@ impl Report {
             let layout = saved_layout(&filer, &self.format)?;
             let figures =
                 read(&night, self.format.open_all(&self.files)?, layout.as_ref(), true)?.figures;
-            if !filer.is_for(&night, &counted, &figures)? {
+            if !filer.is_for(&night, &counted, &figures).map_err(crate::outsider::classify)? {
                 let cause = format!(
                     "revision {} counted, and has other figures than these",
                     counted.revision

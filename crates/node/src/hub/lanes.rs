@@ -20,6 +20,7 @@ pub(crate) struct Lane {
 }
 
 /// The right to hold a large body.
+#[derive(Debug)]
 pub(crate) struct Turn<'a> {
     _own: Option<OwnedSemaphorePermit>,
     _shared: Option<SemaphorePermit<'a>>,

@@ -14,6 +14,7 @@ use super::{
 use crate::{
     api::{AuditEntry, Problem, ResultSummary},
     hub::{Hub, blocking, unix_ms},
+    service::TOLERATED_SKEW_MS,
     tokens::KEEP_RESULTS,
 };
 use std::{

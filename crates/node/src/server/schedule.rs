@@ -27,7 +27,7 @@ use std::{
 };
 use tidewater_protocol::{
     Proposal,
-    decisions::{Command, Subject, Value},
+    decisions::{Command, Subject},
 };
 use utoipa::IntoParams;
 

@@ -56,6 +56,9 @@ pub(crate) struct Service {
     log: mpsc::Sender<LogWork>,
 }
 
+/// Clocks that differ by no more than this agree.
+pub(crate) const TOLERATED_SKEW_MS: u64 = 60_000;
+
 impl Service {
     pub fn new(
         identity: Identity,
@@ -117,7 +120,6 @@ impl Service {
 
     /// Whether t+1 peers' clocks, and so an honest one, agree with this node's.
     pub fn clock_agrees(&self) -> bool {
-        const TOLERATED_SKEW_MS: u64 = 60_000;
         let skews = self.network.peers().into_iter().filter_map(|peer| peer.clock_skew_ms);
         let agreeing = skews.filter(|skew| skew.unsigned_abs() <= TOLERATED_SKEW_MS).count();
         agreeing > self.identity.committee().t()

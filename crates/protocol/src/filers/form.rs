@@ -61,6 +61,8 @@ pub struct Draft {
     /// The packing that it was drafted for.
     pub packing: usize,
     nonce: [u8; 32],
+    /// The filer's commitment to the figures. Nobody can open it, unless the filer puts its own here.
+    pub label: Digest,
 }
 
 /// All that a book for one session must fit. It is cheap to clone.
@@ -207,13 +209,6 @@ impl Form {
         Ok(Entry { seat: self.seat_of(key)?, key, revision, replaces })
     }
 
-    /// A filer's commitment to the figures of one revision. Its salt comes from the key, so a folder
-    /// that lacks the packet can still tell whether a receipt is for these figures.
-    pub fn label(&self, secrets: &Secrets, revision: Revision, figures: &[i128]) -> Digest {
-        let salt = secrets.derive("tidewater 2 filer's salt", &(self.proposal, revision));
-        Label::of_book(Digest(salt), figures)
-    }
-
     /// The shape of such a book. Its lengths are the same for every entry.
     pub fn shape(&self, entry: &Entry, packing: usize) -> Shape {
         self.terms.shape(self.context, entry, packing)
@@ -249,7 +244,8 @@ impl Form {
         let keyed = secrets.derive("tidewater 1 filer's figures", &figures);
         let secret = entropy.seed("tidewater 1 filer's book", &keyed).expose();
         let nonce = dealing::nonce(&self.roster, &self.shape(&entry, packing), seeded, secret);
-        Draft { entry, seeded, packing, nonce }
+        let label = Label::of_book(Digest::of("tidewater 1 draft's salt", &secret), figures);
+        Draft { entry, seeded, packing, nonce, label }
     }
 
     /// Deals the figures that a draft was made of, and runs every member's check. Equal arguments give
@@ -263,7 +259,7 @@ impl Form {
     ) -> Result<Packet, Unfit> {
         assert!([1, draft.packing].contains(&packing), "a first tree's pad lasts for two dealings");
         self.check_release()?;
-        let Draft { entry, seeded, nonce, .. } = *draft;
+        let Draft { entry, seeded, nonce, label, .. } = *draft;
         let shape = self.shape(&entry, packing);
         let committee = self.roster.committee();
         if !seeded.is_subset(committee.all()) || seeded.len() != shape.seeded_count(committee) {
@@ -280,7 +276,6 @@ impl Form {
         if !dealing::is_proven(&self.roster, &shape, nonce, &self.plan, &dealt) {
             return Err(Unfit::Unsound);
         }
-        let label = self.label(secrets, entry.revision, figures);
         Ok(Packet::new(self.docket(secrets, entry, packing, dealt.header.clone(), label), dealt))
     }
 
