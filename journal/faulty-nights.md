@@ -1,5 +1,7 @@
 # Faulty nights after the cut-off
 
+> No book is forgone since 0.5.0: see [acting-ahead](acting-ahead.md).
+
 ## The problem
 
 On 100 machines a healthy night ended 2.17 s after its cut-off. `wan-faulty` took 5.00 s, `wan-crisis` 4.97 and `wan-killed` 4.51, once each. These are the median node's seconds, from all the nodes' logs.

@@ -1,5 +1,7 @@
 # Filers' revisions, and a signed root over their seats
 
+> Since 0.5.0 a label's salt comes from [a second secret](bugs/filers-key-tested-guesses.md).
+
 Written by a model. The options were argued, and only the chosen ones were built. Sizes are calculated unless they say otherwise.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Signing ahead of the log
 
+> Signing ahead was removed in 0.5.0: see [acting-ahead](acting-ahead.md).
+
 ## The problem
 
 Since [two restores gave a night two verdicts](bugs/record-2-result-and-abandonment.md), the ledger fixed an outcome before anybody signed it. That took three hops, and the signatures a fourth: 1.1 s of 3.7 among 16 banks on the standard WAN.

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tidewater_base::{Disk, Party, Revision};
 use tidewater_protocol::{
     Command, Cutoff, Engine, Offer, OwnSubmission, Receipt, Refusal, Reply, Sender, Status,
-    Submission,
+    Submission, decisions,
 };
 
 /// What a command was for.
@@ -229,6 +229,9 @@ impl Client {
                 ..engine.offer(scenario.proposal(night).digest(), revision, figures)
             }
         };
+        // It means the approval that its node shows.
+        let approval = decisions::Subject::Approval(session.clone());
+        let meant = engine.decisions().latest(&approval).map(|it| it.revision);
         let command = match task {
             Task::Approve => Command::Approve(scenario.proposal(night), diary.approval),
             Task::Submit(tag) => {
@@ -242,8 +245,8 @@ impl Client {
                 offer.figures[0] -= i128::from(differs);
                 Command::Submit { session, offer }
             }
-            Task::CutOff => Command::CutOff(session, None),
-            Task::Cancel => Command::cancel(session),
+            Task::CutOff => Command::CutOff(session, meant),
+            Task::Cancel => decisions::Command::end(approval, meant).into(),
         };
         (Errand { night, task }, command)
     }

@@ -198,7 +198,8 @@ impl Client<'_> {
             let convicts = liars.iter().filter(|liar| liar.offence == CONVICTION);
             let convicts = convicts.map(|liar| liar.bank.clone()).collect();
             self.bank.note(Event::CuttingOff { night, convicts })?;
-            self.cut_off(line, night)?;
+            let is_second = self.bank.journal().nights[night].has_voted(Vote::Reprieve);
+            self.cut_off(line, night, is_second.then_some(2))?;
         }
         Ok(())
     }

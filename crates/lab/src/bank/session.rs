@@ -160,7 +160,7 @@ impl<'a> Session<'a> {
             self.diary.cut_off = Some(line.disk);
             return Ok(());
         }
-        match self.cut_off(line, self.night) {
+        match self.cut_off(line, self.night, None) {
             Err(error) if code(&error) == "closed" => self.diary.cut_off = Some(line.disk),
             answer => answer?,
         }

@@ -130,9 +130,10 @@ pub trait Driver {
         Ok(())
     }
 
-    /// Gives the bank's word that the cut-off has come.
-    fn cut_off(&mut self, line: &Line, night: usize) -> Result<()> {
-        line.send("POST", &format!("sessions/{}/cutoff", night_name(night)), "")?;
+    /// Gives the bank's word that the cut-off has come. It must name any approval but its first.
+    fn cut_off(&mut self, line: &Line, night: usize, approval: Option<u64>) -> Result<()> {
+        let query = approval.map(|revision| format!("?revision={revision}")).unwrap_or_default();
+        line.send("POST", &format!("sessions/{}/cutoff{query}", night_name(night)), "")?;
         self.note(line, Note::CutOff { night, disk: line.disk })
     }
 }

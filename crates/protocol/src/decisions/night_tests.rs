@@ -111,7 +111,7 @@ fn a_liars_decisions_of_any_number_and_order_change_only_its_own_approval() {
                 ended: ends,
                 ..start(lie, &Terms { proposal: Digest([9; 32]), ..next.clone() })
             };
-            let mut words = [false_word, start(own, &next)];
+            let mut words = [false_word, start(own, &next).after(ends.then_some(false_word))];
             words.rotate_left(is_late.into());
             let words = words.map(|it| Vote::decide(Subject::Approval("next".into()), it));
             let listing = Vote::Terms(next.clone());

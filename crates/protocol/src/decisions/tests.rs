@@ -45,8 +45,9 @@ fn order(bench: &mut Bench, station: &mut Station) {
 #[test]
 fn any_order_of_a_banks_votes_leaves_the_same_decision() {
     let amended = Decision { serial: 1, ..start(1, Y) };
-    let history =
-        [start(1, X), amended, Decision::end(number(1)), start(3, X), Decision::end(number(3))];
+    let ended = Decision::end(number(1)).after(Some(amended));
+    let again = start(3, X).after(Some(ended));
+    let history = [start(1, X), amended, ended, again, Decision::end(number(3)).after(Some(again))];
     let mut bench = Bench::open(0);
     for len in 1..=history.len() {
         for order in 0..len.pow(len as u32) {

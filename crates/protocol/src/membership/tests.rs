@@ -59,6 +59,13 @@ impl Member {
         });
         station.order(bench);
     }
+
+    /// Takes a turn when the time of a change is over, and another a minute later.
+    fn outwait(&mut self, bench: &mut Bench) {
+        self.turn(bench, AT + PATIENCE_S);
+        self.0.now += Duration::from_secs(60);
+        self.turn(bench, AT + PATIENCE_S + 60);
+    }
 }
 
 #[test]
@@ -193,8 +200,21 @@ fn a_night_in_the_way_keeps_its_receipt_and_those_that_waited_open_half_an_hour_
     assert!(!is_open(&bench, "later"));
     members.iter_mut().for_each(|member| member.turn(&mut bench, AT + PATIENCE_S));
     assert!(is_open(&bench, "later") && bench.session().has_receipts());
+    members.iter_mut().for_each(|member| member.outwait(&mut bench));
     assert_eq!(bench.ledger.handovers.voters(TIMED, Stage::Approved), set(3..7));
     assert_eq!(bench.ledger.successor, None);
+}
+
+#[test]
+fn a_clock_that_no_peer_agrees_with_only_lowers_the_stage() {
+    let mut bench = Bench::open(0);
+    agree(&mut bench, 0..1, TIMED, Stage::Near);
+    let mut member = Member::start(&bench, 0);
+    member.0.links.is_clock_doubted = true;
+    member.outwait(&mut bench);
+    assert_eq!(bench.ledger.handovers.of(0).unwrap().stage, Stage::Approved);
+    member.turn(&mut bench, AT);
+    assert_eq!(bench.ledger.handovers.of(0).unwrap().stage, Stage::Ready);
 }
 
 /// The first member leaves, and the others' positions move.

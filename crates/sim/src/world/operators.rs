@@ -38,7 +38,11 @@ impl World {
         if self.is_closed(night) || self.session_at(party, night).is_none() {
             return self.is_closed(night);
         }
-        self.command(party, Command::cancel(Scenario::name(night))) != Err(Refusal::CatchingUp)
+        let approval = Subject::Approval(Scenario::name(night));
+        let own = self.nodes[party].process.as_ref().map(|it| it.engine.engine().decisions());
+        let meant = own.and_then(|own| Some(own.latest(&approval)?.revision));
+        let cancel = tidewater_protocol::decisions::Command::end(approval, meant);
+        self.command(party, cancel.into()) != Err(Refusal::CatchingUp)
     }
 
     /// Has a party approve a night again, once its vote to cancel stands. Says as much.

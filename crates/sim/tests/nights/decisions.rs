@@ -34,6 +34,11 @@ fn restore(world: &mut World, loss: Loss) -> Outcome {
     world.play(replace(0, loss).into_iter().chain([Step::CaughtUp(0), Step::Wait(seconds(30))]))
 }
 
+fn cancel_second() -> Command {
+    let approval = tidewater_protocol::decisions::Subject::Approval(Scenario::name(0));
+    tidewater_protocol::decisions::Command::EndRevision(approval, Revision::SECOND).into()
+}
+
 fn cancel() -> Command {
     Command::cancel(Scenario::name(0))
 }
@@ -117,7 +122,7 @@ fn an_ending_just_after_a_start_outlasts_the_next_restart() -> Outcome {
     tell(&mut world, own, || Command::Approve(proposal.clone(), Revision::SECOND))?;
     let restart = [Step::Crash(own), Step::Restart(own)];
     world.play([Step::Starve(own, Traffic::All)].into_iter().chain(restart))?;
-    assert_eq!(world.command(0, cancel()), Err(Refusal::CatchingUp));
+    assert_eq!(world.command(0, cancel_second()), Err(Refusal::CatchingUp));
     world.run_for(seconds(5))?;
     world.play(restart.into_iter().chain([Step::Feed(own), Step::Joined(0)]))?;
     world.run_for(seconds(10))?;
@@ -138,7 +143,7 @@ fn an_unconfirmed_ending_that_outlasts_its_run_spares_the_revisions_that_it_neve
     world.play([Step::Crash(own), Step::Backup(0), Step::Restart(own), Step::Feed(own)])?;
     world.play([Step::CaughtUp(0), Step::Wait(seconds(10))])?;
     assert_eq!(approvers(&world, &proposal), own);
-    tell(&mut world, own, cancel)?;
+    tell(&mut world, own, cancel_second)?;
     assert_eq!(approvers(&world, &proposal), set([]));
 
     tell(&mut world, own, || approve(3))?;

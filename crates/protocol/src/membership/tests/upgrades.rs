@@ -157,7 +157,7 @@ fn a_late_night_keeps_its_receipt_and_is_named_when_the_upgrade_lapses() {
     stage(&mut bench, 0..7, SIXTH);
     agree(&mut bench, 0..5, UPGRADE, Stage::Ready);
     find(&mut bench, 0..7, UPGRADE, Finding::Passed);
-    Member::start(&bench, 0).turn(&mut bench, AT + PATIENCE_S);
+    Member::start(&bench, 0).outwait(&mut bench);
     assert!(bench.ledger.successor.is_none() && bench.session().has_receipts());
     assert_eq!(progress(&bench, 6).run.end, Some(TestEnd::Lapsed(vec!["night".into()])));
 }
