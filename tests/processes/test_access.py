@@ -412,7 +412,7 @@ def test_a_tokens_endless_upload_keeps_nobody_from_filing_and_ends_with_it(
 ) -> None:
     alder, *_ = nodes = consortium.found()
     consortium.open("night", nodes)
-    large = consortium.write("large.csv", "cell,amount\nacme/fx,300.00\n" + "\n" * (2 << 20))
+    large = consortium.write("large.csv", "cell,amount\n" + "acme/fx,0.01\n" * 200_000)
     headers = bearer(alder.token("file")) | {"Content-Length": 200 << 20, "Expect": "100-continue"}
     head = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
     with (
@@ -449,3 +449,12 @@ def test_one_tokens_connections_keep_no_other_from_the_port(consortium: Consorti
         assert line.getresponse().status == 404
     for line in lines:
         line.close()
+
+
+def test_a_read_token_previews_an_order(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    for revision, (right, status) in enumerate([("file", 403), ("read", 400)], start=1):
+        token = alder.token(right, revision=revision)
+        with closing(http.client.HTTPConnection(*alder.endpoint())) as line:
+            line.request("POST", "/v1/schedule/preview", "{}", bearer(token))
+            assert line.getresponse().status == status

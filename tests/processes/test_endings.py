@@ -109,6 +109,22 @@ def test_a_backups_waiting_token_undoes_no_later_revocation(consortium: Consorti
     assert alder.answer("--token-file", token, "audit").returncode != 0
 
 
+def test_a_node_that_is_catching_up_guesses_no_order_to_clear(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    alder.ok(*order("first", time.time() + 7200), *consortium.clearing)
+    alder.back_up()
+    start([alder])
+    alder.ok(*order("second", time.time() + 7200), *consortium.clearing)
+    each(Node.kill, nodes)
+    alder.lose_disk()
+    alder.start()
+    alder.ok("status")
+    assert alder.run("schedule", "clear", "--timeout", 2).returncode == TIMED_OUT
+    start(others)
+    alder.ready()
+    assert alder.json("schedule", "show", "first")["revision"] == 1
+
+
 @contextmanager
 def losing_the_first_endings_answer(node: Node, meanwhile: Callable[[], object]) -> Iterator[str]:
     """A proxy's address."""

@@ -33,15 +33,18 @@ def test_a_restored_node_vouches_for_no_roster_that_it_cannot_see(consortium: Co
     elm.start()
     each(lambda node: node.ok("roster", "approve", *roster), nodes)
 
-    def voters() -> list[str]:
-        return dogwood.json("status")["handover"]["votes"]
+    def unready() -> list[str]:
+        return dogwood.json("status")["handover"]["waiting_for"]
 
-    assert soon(lambda: len(voters()) == 4, PATIENCE)
+    assert soon(
+        lambda: all(it.json("status")["handover"]["stage"] != "founding" for it in nodes), PATIENCE
+    )
+    assert soon(lambda: unready() == [], PATIENCE)
     alder.lose_disk()
     start([alder])
     elm.kill()
     cedar.kill()
-    assert soon(lambda: voters() == ["cedar", "dogwood"], PATIENCE)
+    assert soon(lambda: {"alder", "birch"} <= set(unready()), PATIENCE)
     consortium.finish("monday", [alder, birch, dogwood])
     consortium.night("tuesday", [alder, birch, dogwood])
     assert birch.json("status")["roster"] == serving
@@ -52,10 +55,11 @@ def test_one_wrong_clock_ends_no_approval_of_a_timed_change(consortium: Consorti
     birch.ok("rotate-key")
     at = ["--at", utc("%Y-%m-%dT%H:%MZ", time.time() + 3600)]
     roster = consortium.propose(birch, "--replace", birch.card, *at)
-    each(lambda node: node.ok("roster", "approve", *roster), nodes)
+    each(lambda node: node.ok("roster", "approve", *roster), nodes[:3])
 
     def votes() -> bool:
-        return "alder" in birch.json("status")["handover"]["votes"]
+        handover = birch.json("status")["handover"]
+        return handover["stage"] != "founding" and "alder" not in handover["waiting_for"]
 
     assert soon(votes, PATIENCE)
     with pytest.MonkeyPatch.context() as environment:

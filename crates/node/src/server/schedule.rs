@@ -196,11 +196,11 @@ pub(super) async fn clear_schedule(
         (None, Some(_)) if known.len() > 1 => {
             return Err(Problem::invalid(format_args!("name a prefix; {}", listed(known))));
         }
-        (None, Some(only)) => only.clone(),
+        (None, Some(only)) if view.engine.active => only.clone(),
         (None, None) if view.engine.active => {
             return Ok((detail("there was no order"), StatusCode::NO_CONTENT));
         }
-        (None, None) => {
+        (None, _) => {
             let cause = "this node is still catching up, so it cannot tell whether its disk has \
                          lost an order; name the prefix, or try again shortly";
             return Err(Problem::new(Code::Unavailable, cause));
