@@ -1,8 +1,34 @@
 """Lost disks."""
 
-from consortium import Consortium, soon
-from expected import expect, known_issue
-from test_recovery import key_of, wipe
+import os
+import shutil
+import time
+
+import pytest
+from consortium import (
+    PATIENCE,
+    Consortium,
+    Node,
+    each,
+    named,
+    order,
+    soon,
+    start,
+)
+from expected import expect, known_issue, racy_issue
+from releases import shim
+from steps import (
+    HOUR,
+    await_leaving,
+    change,
+    everyone,
+    program,
+    propose,
+    restore,
+    running,
+)
+from test_readers import admit, fetch, listen
+from test_recovery import key_of, recover, rotate_and_erase, wipe
 
 
 @known_issue("the ledger has only the digest of terms, and no record has them")
@@ -15,3 +41,133 @@ def test_terms_that_only_this_bank_approved_come_back_after_a_lost_disk(
     wipe(alder)
     alder.ok("recover", "--key", key_of(alder))
     expect(soon(lambda: alder.session("monday").get("approved"), 5), "it lacks the terms")
+
+
+@racy_issue("a record's piece may be signed by any key that the bank has had")
+def test_a_retired_key_and_one_liar_replace_no_record(consortium: Consortium) -> None:
+    alder, *_, liar = nodes = consortium.found()
+    setting = [*order("nightly", time.time() + 20 * HOUR), *consortium.clearing]
+    alder.ok(*setting)
+
+    def with_key_of(node: Node) -> Node:
+        key = shutil.copy(next((node.folder / "keys").glob("*.key")), consortium.root)
+        twin, at = consortium.adopt(f"second-{node.folder.name}"), consortium.free_address()
+        places = ["--address", at, "--listen", at, "--api", at, "--plain"]
+        twin.ok("init", "--name", node.folder.name, *places, "--key-command", f"cat {key}")
+        return twin
+
+    thief, carrier = with_key_of(alder), with_key_of(liar)
+    rotate_and_erase(consortium, alder, nodes)
+
+    # A second consortium of the same name makes the archive on which the liar then starts.
+    second = [thief, *map(consortium.add, ["elm", "fir", "ginkgo"]), carrier]
+    roster = consortium.root / "second.json"
+    thief.ok("roster", "new", "--name", "test", "--out", roster, *(it.card for it in second))
+    everyone(second, "join", *named(thief, roster))
+    start(second)
+    thief.ok(*setting)
+    change(consortium, second[:4], [liar], [])
+    await_leaving(carrier)
+    each(Node.kill, second)
+    liar.lose_disk()
+    shutil.copytree(carrier.folder / "data" / "archive", liar.folder / "data" / "archive")
+    liar.start()
+    time.sleep(15)
+
+    wipe(liar)
+    wipe(alder)
+    done = alder.answer("recover", "--key", key_of(alder))
+    expect(soon(lambda: alder.json("status")["orders"], 10), f"the order is lost: {done.stderr}")
+
+
+@known_issue("parts are in no record, and newcomers get none")
+def test_a_readers_part_outlasts_changes_of_members_and_one_lost_disk(
+    consortium: Consortium,
+) -> None:
+    alder, *others = members = consortium.found()
+    (reader,), readers = admit(consortium, alder, supervisor="nets")
+    consortium.night("monday", members, [*consortium.clearing, *readers])
+    for leaver, name in zip(others, ["elm", "fir", "ginkgo"], strict=True):
+        members = consortium.replace(leaver, name, members)
+    via = [listen(consortium, node) for node in members[:2]]
+    reader.ok(*fetch(consortium, "monday", *via), "--wait")
+    each(Node.kill, others)
+    wipe(alder)
+    recover(alder)
+    shutil.rmtree(consortium.root / "out")
+    done = reader.run(*fetch(consortium, "monday", *via), "--wait", "--timeout", 20)
+    expect(done.returncode == 0, done.stderr)
+
+
+@racy_issue("results get records only once their holders are few for the old roster's t")
+def test_t_lost_disks_of_a_grown_consortium_lose_no_old_result(consortium: Consortium) -> None:
+    alder, *_, dogwood = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    lost = change(consortium, nodes, [dogwood], [f"new-{number}" for number in range(7)])[:3]
+    dogwood.kill()
+    assert soon(lambda: alder.json("status")["margin"] == 3, PATIENCE)
+    time.sleep(10)
+    each(Node.lose_disk, lost)
+    start(lost)
+    each(recover, lost)
+    expect(soon(lambda: alder.run("result", "monday").returncode == 0, 15), "monday is lost")
+
+
+@racy_issue("a change asks only whether an absent member has ever caught up")
+def test_a_change_of_members_during_a_lost_disk_loses_no_old_result(consortium: Consortium) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    _, *voters = members = change(consortium, nodes, [birch], ["elm", "fir"])
+    consortium.night("tuesday", members)
+    alder.lose_disk()
+    roster, _ = propose(consortium, cedar, [cedar, dogwood], ["ginkgo"])
+    everyone(voters, "roster", "approve", *roster)
+    # The change may wait for the absent bank.
+    voters[-1].run("roster", "wait", roster[0], "--timeout", 60)
+    alder.start()
+    alder.ok("roster", "wait", roster[0])
+    alder.ready()
+    recover(alder)
+    expect(soon(lambda: alder.run("result", "monday").returncode == 0, 15), "monday is lost")
+
+
+@racy_issue("a book's revision and its figures are committed to two stores in turn")
+def test_a_crash_in_a_correction_leaves_one_of_the_two_books(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    alder, *others = consortium.found()
+    alder.kill()
+    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
+    monkeypatch.setenv("HUNG", str(hung := consortium.root / "hung"))
+    start([alder])
+    consortium.open("monday", [alder])
+    alder.ok("submit", "monday", consortium.book("111.00"), "--no-wait")
+    time.sleep(2)
+    hung.symlink_to("/engine")
+    with running(alder, "correct", "monday", consortium.book("222.00"), "--no-wait") as job:
+        assert not soon(lambda: job.poll() is not None, 4)
+    alder.kill()
+    hung.unlink()
+    start([alder])
+    consortium.open("monday", others)
+    consortium.file("monday", others)
+    expect(soon(lambda: "alder" in alder.session("monday")["filed"], 15), "neither book is dealt")
+
+
+@racy_issue("a node is caught up before it has the terms of its open nights")
+def test_disks_that_are_lost_in_turn_lose_no_open_nights_terms(consortium: Consortium) -> None:
+    alder, *_, dogwood = nodes = consortium.found()
+    source = "axis scenario\nparam shock[scenario]: integer\ninput x: integer in 0 .. 9\n"
+    job = program(consortium, source + "output worst: integer = sum(x) * max(shock, scenario)\n")
+    shocks = "".join(f"scenario-{os.urandom(16).hex()},2\n" for _ in range(200_000))
+    job += ["--table", consortium.write("shocks.csv", "scenario,shock\n" + shocks)]
+    for node in nodes:
+        node.kill()
+        node.configure(mbit_s="2")
+    start(nodes)
+    consortium.open("monday", nodes, job)
+    dogwood.ok("submit", "monday", book := consortium.write("x.csv", "x\n5\n"))
+    for node in nodes:
+        restore(node)
+    done = alder.run("submit", "monday", book, "--timeout", 60)
+    expect(done.returncode == 0, done.stderr)

@@ -16,3 +16,8 @@ def expect(right: object, otherwise: str) -> None:
 def known_issue(reason: str) -> pytest.MarkDecorator:
     """The test must show its bug in every run."""
     return pytest.mark.xfail(reason=reason, raises=BugError, strict=True)
+
+
+def racy_issue(reason: str) -> pytest.MarkDecorator:
+    """The bug, or the way to it, depends on a race or on real time. No outcome fails the run."""
+    return pytest.mark.xfail(reason=reason, strict=False)

@@ -1,9 +1,11 @@
-"""Links between nodes that a test can cut, one by one."""
+"""Links between nodes that a test can cut or delay, one by one."""
 
+import heapq
 import itertools
 import select
 import socket
 import threading
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
@@ -15,6 +17,8 @@ class Relay:
 
     def __init__(self) -> None:
         self.links = set(itertools.product(BANKS, repeat=2))
+        # Seconds, by sender and receiver.
+        self.delays: dict[tuple[str, str], float] = {}
         self.fronts: dict[str, socket.socket] = {}
         self.backs: dict[str, tuple[str, int]] = {}
         self.ended = threading.Event()
@@ -27,13 +31,19 @@ class Relay:
     def run(self) -> None:
         senders = {address: name for name, address in self.backs.items()}
         receivers = {front: name for name, front in self.fronts.items()}
+        under_way: list[tuple[float, str, str, bytes]] = []
         while not self.ended.is_set():
-            for front in select.select(list(receivers), [], [], 0.2)[0]:
+            for front in select.select(list(receivers), [], [], 0.01 if under_way else 0.2)[0]:
                 with suppress(OSError):
                     packet, source = front.recvfrom(65535)
                     sender, receiver = senders.get(source, ""), receivers[front]
                     if (sender, receiver) in self.links:
-                        self.fronts[sender].sendto(packet, self.backs[receiver])
+                        due = time.monotonic() + self.delays.get((sender, receiver), 0)
+                        heapq.heappush(under_way, (due, sender, receiver, packet))
+            while under_way and under_way[0][0] <= time.monotonic():
+                _, sender, receiver, packet = heapq.heappop(under_way)
+                with suppress(OSError):
+                    self.fronts[sender].sendto(packet, self.backs[receiver])
 
 
 @contextmanager

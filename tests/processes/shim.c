@@ -2,6 +2,7 @@
 // Or it kills the node at its KILL_AT'th sync. The file SYNCS
 // counts those, also across a change of binary, but for those whose paths contain UNCOUNTED. Nor does
 // it count those of files without a name, which no kill can leave behind: a probe's scratch copy is one.
+// Or, while the symbolic link HUNG exists, it holds up the syncs of paths that contain its target.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <signal.h>
@@ -24,6 +25,10 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 static int count(const char *call, int descriptor) {
     char link[32], path[4096] = "";
     sprintf(link, "/proc/self/fd/%d", descriptor);
+    char part[256] = "";
+    while (getenv("HUNG") && readlink(getenv("HUNG"), part, sizeof part - 1) > 0
+           && readlink(link, path, sizeof path - 1) > 0 && strstr(path, part))
+        usleep(50000);
     if (getenv("KILL_AT") && readlink(link, path, sizeof path - 1) > 0 && !strstr(path, getenv("UNCOUNTED"))
         && !strstr(path, " (deleted)")) {
         FILE *syncs = fopen(getenv("SYNCS"), "a");

@@ -1,0 +1,170 @@
+"""Filers and readers."""
+
+import re
+import time
+
+from consortium import (
+    PATIENCE,
+    Consortium,
+    Node,
+    each,
+    order,
+    soon,
+    utc,
+)
+from expected import expect, known_issue, racy_issue
+from relay import relayed
+from steps import (
+    HOUR,
+    INVALID,
+    REFUSED,
+    TIMEOUT,
+    await_leaving,
+    everyone,
+    rows,
+    running,
+)
+from test_readers import admit, fetch, listen
+
+
+class Night:
+    """An open night with filers, for whom the first bank listens."""
+
+    def __init__(self, consortium: Consortium, *terms: object, filers: int = 1) -> None:
+        self.consortium, self.nodes = consortium, consortium.found()
+        self.funds, register, file = consortium.admit_filers(filers, self.nodes[0])
+        self.fund, self.via = self.funds[0], file[-2:]
+        self.job = [*consortium.clearing, *register, *terms]
+        consortium.open("night-1", self.nodes, self.job)
+
+    def submit(self, amount: str, *more: object, session: str = "night-1") -> list[object]:
+        book = self.consortium.book(amount)
+        return ["filer", "submit", book, "--session", session, *self.via, *more]
+
+    def finish(self) -> None:
+        self.consortium.file("night-1", self.nodes, self.consortium.book("80.00"))
+        self.consortium.finish("night-1", self.nodes)
+
+
+@known_issue("a filer's input is renamed, and its range is looked up under the new name")
+def test_a_filers_range_for_a_named_input_is_checked(consortium: Consortium) -> None:
+    night = Night(consortium)
+    (night.fund.folder / "layout.txt").write_text("currency = USD\ngross = held=10..999\n")
+    done = night.fund.answer(*night.submit("20000.00"))
+    expect(done.returncode == INVALID, f"a book in cents exits {done.returncode}")
+
+
+@racy_issue("a leaver's listener keeps its last offer, and a filer takes the first that it gets")
+def test_a_filer_that_lists_a_leaver_files_through_its_other_listener(
+    consortium: Consortium,
+) -> None:
+    # A filer's key decides which listener it asks first.
+    night = Night(consortium, filers=12)
+    alder, birch, *_ = night.nodes
+    submit = night.submit("111.00", "--via", listen(consortium, birch), "--timeout", 90)
+    night.fund.ok("filer", "terms", "night-1", *night.via)
+    everyone(consortium.replace(alder, "elm", night.nodes), "watch", "night-1", "--until", "open")
+    await_leaving(alder)
+    failed = [done for done in each(lambda it: it.run(*submit), night.funds) if done.returncode]
+    expect(not failed, f"{len(failed)} are turned away: {failed and failed[0].stderr}")
+
+
+@racy_issue("a listener gives a kept receipt, however long it has been cut off")
+def test_a_listener_with_no_links_confirms_no_book_of_a_cancelled_night(
+    consortium: Consortium,
+) -> None:
+    with relayed(consortium) as relay:
+        night = Night(consortium)
+        alder, *others = night.nodes
+        night.fund.ok(*night.submit("111.00"))
+        relay.only(others)
+        everyone(others, "cancel", "night-1")
+        assert soon(lambda: alder.json("status")["margin"] < 0, PATIENCE)
+        done = night.fund.run(*night.submit("111.00", "--timeout", 20))
+        expect(done.returncode != 0, done.stdout)
+
+
+@racy_issue("a draft's file alone makes a lower revision `taken`")
+def test_a_filers_book_that_was_called_taken_does_not_count(consortium: Consortium) -> None:
+    night = Night(consortium, filers=2)
+    (fund, early), alder = night.funds, night.nodes[0]
+    # The next book then waits 20 s for its fold.
+    early.ok(*night.submit("500.00"))
+    assert fund.run(*night.submit("111.00", "--timeout", 4)).returncode == TIMEOUT
+    fund.run(*night.submit("222.00", "--replace", "--timeout", 2))
+    again = fund.run(*night.submit("111.00"))
+    assert soon(lambda: alder.session("night-1")["filers"]["filed"] == 2, PATIENCE)
+    night.finish()
+    # The net is within its limit only without the correction.
+    counts = rows(alder, "night-1", "cells")[0]["alert"] == "0"
+    expect(not (again.returncode == REFUSED and counts), f"it counts after: {again.stderr}")
+
+
+@racy_issue("the minute of a dispute is counted from the start of the whole wait")
+def test_a_waiting_filer_sits_out_a_restart_of_its_sound_listener(consortium: Consortium) -> None:
+    night = Night(consortium)
+    alder, birch, *_ = night.nodes
+    wrong = ["--via", listen(consortium, birch, public=consortium.free_address())]
+    submit = night.submit("111.00", *wrong, "--timeout", 600, session="night-2")
+    with running(night.fund, *submit) as job:
+        assert not soon(lambda: job.poll() is not None, 65)
+        alder.kill()
+        expect(not soon(lambda: job.poll() is not None, 10), "it gave up")
+
+
+@racy_issue("a job locks the filer's whole folder while it waits")
+def test_a_job_that_waits_for_the_next_night_bars_no_correction(consortium: Consortium) -> None:
+    night = Night(consortium)
+    night.fund.ok(*night.submit("111.00"))
+    with running(night.fund, *night.submit("500.00", session="night-2")) as job:
+        assert not soon(lambda: job.poll() is not None, 3)
+        done = night.fund.run(*night.submit("222.00", "--replace", "--timeout", 60))
+    expect(done.returncode != INVALID, done.stderr)
+
+
+@known_issue("a filer is given the proposal's cut-off, and not the ledger's")
+def test_a_filers_terms_show_an_extension(consortium: Consortium) -> None:
+    first, later = time.time() + HOUR, time.time() + 3.5 * HOUR
+    night = Night(consortium, "--cutoff", utc("%FT%TZ", first))
+    everyone(night.nodes, "extend", "night-1", "--to", utc("%FT%TZ", later))
+    assert soon(lambda: night.nodes[0].session("night-1")["cutoff_unix_s"] == int(later), PATIENCE)
+
+    def is_shown() -> bool:
+        terms = night.fund.ok("filer", "terms", "night-1", *night.via)
+        return bool(re.search(utc("[ T]%H:%M", later), terms))
+
+    expect(soon(is_shown, 5), "they give only the first cut-off")
+
+
+@known_issue("a repeat is checked against today's layout")
+def test_a_filer_gets_an_old_proof_after_its_range_has_moved(consortium: Consortium) -> None:
+    night = Night(consortium)
+    night.fund.ok(*night.submit("111.00"))
+    night.finish()
+    (night.fund.folder / "layout.txt").write_text("currency = USD\ngross = 500..999\n")
+    done = night.fund.answer(*night.submit("111.00"))
+    expect(done.returncode == 0, done.stderr)
+
+
+@known_issue("a listener looks for a signed root only once its node has caught up")
+def test_one_member_alone_gives_a_filer_its_proof(consortium: Consortium) -> None:
+    night = Night(consortium)
+    night.fund.ok(*night.submit("111.00"))
+    night.finish()
+    each(Node.kill, night.nodes)
+    night.nodes[0].start()
+    night.nodes[0].ok("result", "night-1")
+    done = night.fund.run(*night.submit("111.00", "--timeout", 15))
+    expect(done.returncode == 0, done.stderr)
+
+
+@known_issue("a listener knows only the endings of sessions that opened")
+def test_a_reader_is_told_of_a_night_that_all_have_passed_over(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    via = listen(consortium, alder)
+    (reader,), readers = admit(consortium, alder, supervisor="nets")
+    consortium.night("monday", nodes, job := [*consortium.clearing, *readers])
+    everyone(nodes, *order("night", cutoff := time.time() + HOUR), *job)
+    everyone(nodes, "cancel", night := utc("night-%F", cutoff))
+    done = reader.run(*fetch(consortium, night, via), "--wait", "--timeout", 10)
+    expect(done.returncode == REFUSED, done.stderr)
