@@ -180,9 +180,8 @@ impl SetOrder {
         let read =
             |path: &String| parse_json(&Source::open(Path::new(path))?, "a publisher's file");
         let publisher = self.publisher.as_ref().filter(is_file).map(read).transpose()?;
-        // `--follow` has always kept the series' job beside a currency.
-        let names_terms =
-            terms.job.has_terms() || self.publisher.is_some() && terms.currency().is_some();
+        // A currency alone names no job, so the series keeps its own.
+        let names_terms = terms.job.has_terms();
         let has_publisher = self.publisher.is_some() || self.follow.is_some();
         if names_terms && !has_publisher && !terms.job.is_given() {
             return Err(Kind::Invalid.because("those options need --catalogue or --publisher"));
@@ -227,7 +226,7 @@ impl SetOrder {
         };
         if terms.currency().is_some_and(|code| split_currency(&preview.source).0 != Some(code)) {
             return Err(Kind::Invalid.because(
-                "the series has other terms; give --currency beside --catalogue or --publisher",
+                "the series has other terms; give --currency beside --catalogue or --disclose",
             ));
         }
         warn(&preview);

@@ -19,7 +19,8 @@ fuzz_target!(|input: (&[u8], Vec<(u8, u8, i128)>)| {
         Publishing { name: "".into(), key: None, allow, max_change_percent: 10, max_holidays: 0 };
     let (prefix, publishing) = ("n".into(), Some(publishing));
     let terms = StandingTerms { prefix, job: program.into(), cold: false, publishing };
-    let published = Document(input.0.to_vec().into()).tables().unwrap_or_else(|_| job(&input.1));
+    let published = Document(input.0.to_vec().into()).tables();
+    let published = published.unwrap_or_else(|_| split(&job(&input.1)).1);
     if let Ok(built) = terms.build(&published, &reviewed) {
         let (kept, added) = built.maps["group_of"].split_at(3);
         assert_eq!((&built.axes["cell"][..3], kept), (&reviewed.axes["cell"][..], &[0, 1, 1][..]));

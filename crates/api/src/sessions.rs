@@ -23,10 +23,10 @@ pub enum Program {
         /// The catalogue, with columns `cell,group,limit`. An order with a publisher may leave it out.
         #[serde(default)]
         catalogue: TextFile,
-        /// `alerts`, `groups` (the default) or `cells`.
-        #[serde(default)]
-        #[schema(value_type = super::forms::DisclosureForm)]
-        disclose: Disclosure,
+        /// `alerts`, `groups` (the default) or `cells`. Without it, a standing order at `alerts` stays there.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<super::forms::DisclosureForm>)]
+        disclose: Option<Disclosure>,
         /// The filers, who run no node, with columns `filer,key`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         register: Option<TextFile>,

@@ -10,13 +10,13 @@ use std::path::{Path, PathBuf};
 use tidewater_api::{Nights, Problem, Program, TextFile};
 use tidewater_base::{MAX_PARTIES, MIN_PARTIES};
 use tidewater_program::{
-    Allowance, Plan, admit,
+    Allowance, Job, Plan, admit, declarations,
     kept::Period,
     library::{Disclosure, FilerReport, with_keep, with_report},
 };
 use tidewater_tables::{
     DecimalMark, Footer, Layout, Reading, Rounding, Source, Splits, Subtotals, Unknown,
-    clearing_with_readers, lookalikes, plan_with_readers, read_clearing,
+    clearing_with_readers, lookalikes, plan_with_readers, read_clearing, read_job,
 };
 
 /// The clearing job over a catalogue, or any program with its tables.
@@ -114,7 +114,7 @@ impl JobArgs {
                 let register = self.register(format)?.as_ref().map(TextFile::from);
                 Program::Clearing {
                     catalogue: path.as_ref().map(send).transpose()?.unwrap_or_default(),
-                    disclose: self.disclose.unwrap_or_default(),
+                    disclose: self.disclose,
                     register,
                     currency: self.currency.clone(),
                     window_mib: self.window,
@@ -147,6 +147,20 @@ impl JobArgs {
 
     fn readers(&self, format: &Format) -> Result<Option<Source>> {
         self.readers.as_deref().map(|path| format.for_another(None).open(path)).transpose()
+    }
+
+    /// Reads the job's tables for these banks. A program that names readers is not compiled, as only the
+    /// banks have their keys.
+    pub fn tables(&self, banks: &[String], format: &Format) -> Result<Job> {
+        let source = self
+            .program
+            .as_deref()
+            .map(|path| Source::open(path)?.text().map(String::from))
+            .transpose()?;
+        match source.filter(|it| declarations(it).is_ok_and(|it| !it.readers.is_empty())) {
+            Some(source) => Ok(read_job(&source, banks, &format.open_all(&self.tables)?)?),
+            None => Ok(Job::clone(self.plan(banks, format)?.job())),
+        }
     }
 
     /// Reads the job's files, and compiles it for these banks.

@@ -204,7 +204,7 @@ impl Publish {
     }
 
     fn make(&self, banks: &[String], holidays: &[String]) -> Result<(Publication, Document)> {
-        let plan = self.job.plan(banks, &self.format)?;
-        Publication::of(self.revision, plan.job(), holidays).map_err(|it| Kind::Invalid.because(it))
+        let job = self.job.tables(banks, &self.format)?;
+        Publication::of(self.revision, &job, holidays).map_err(|it| Kind::Invalid.because(it))
     }
 }

@@ -7,12 +7,12 @@ use crate::{
     api::{Code, Problem},
     hub::{Hub, View},
     series::{Series, date_in},
-    standing::Standing,
+    standing::{BETWEEN_LAYOUTS, Standing},
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Revision};
 use tidewater_program::{
-    Job, declarations,
+    Declarations, Job, declarations,
     library::{level, split_currency, with_currency},
 };
 use tidewater_protocol::{Refusal, decisions::Subject};
@@ -67,7 +67,7 @@ pub(crate) fn declare(mut order: Standing, age: Age, view: &View) -> Result<Stan
         let source = with_currency(&order.job.source, had);
         order.job = Job { source, ..Arc::unwrap_or_clone(order.job) }.into();
     }
-    let layout = order.layout.take().or_else(|| earlier?.layout.clone());
+    let layout = order.layout.take().or_else(|| earlier.as_ref()?.layouts().next().map(Into::into));
     let layout = layout.map(|text| Layout::parse(NAME, &text)).transpose()?;
     let lacks_currency = split_currency(&order.job.source).0.is_none();
     // Otherwise a quorum that left the currency out would open the series' nights without one.
@@ -86,12 +86,23 @@ pub(crate) fn declare(mut order: Standing, age: Age, view: &View) -> Result<Stan
         }));
     }
     // A program that does not parse is refused for that.
-    if let Some((layout, declared)) = layout.as_ref().zip(declarations(&order.job.source).ok()) {
-        layout.check_terms(&declared).map_err(Problem::invalid)?;
+    let declared = declarations(&order.job.source).ok();
+    if let Some((layout, declared)) = layout.as_ref().zip(declared.as_ref()) {
+        layout.check_terms(declared).map_err(Problem::invalid)?;
     }
     order.layout = layout.map(|layout| layout.to_string());
     order.request = Digest::of("tidewater 1 order request", &(order.request, &order.layout));
+    // Nights have the earlier terms until the new are agreed, and one that is open keeps them.
+    let mut kept = earlier.iter().flat_map(|it| it.layouts());
+    let kept = kept.find(|text| declared.as_ref().is_some_and(|it| !fits(text, it)));
+    if let Some((own, kept)) = order.layout.as_mut().zip(kept) {
+        own.extend([BETWEEN_LAYOUTS, kept]);
+    }
     Ok(order)
+}
+
+fn fits(layout: &str, declared: &Declarations) -> bool {
+    Layout::parse(NAME, layout).is_ok_and(|it| it.check_terms(declared).is_ok())
 }
 
 /// The layout for a session's book that comes with none. A session of no series needs none.
@@ -111,7 +122,9 @@ pub(crate) fn of_series(view: &View, session: &str) -> Result<Option<Layout>, Pr
         Some(_) => view.newest_order(&prefix).cloned(),
         None => view.given_orders().remove(&prefix),
     };
-    let (code, cause) = match order.as_ref().map(|order| &order.layout) {
+    let declared = view.plans.get(session).map(|(_, plan)| plan.declarations());
+    let is_unfit = |text: &&str| declared.is_some_and(|it| !fits(text, it));
+    let (code, cause) = match order.as_ref().map(|order| order.layouts().min_by_key(is_unfit)) {
         Some(Some(text)) => return Ok(Some(Layout::parse(NAME, text)?)),
         Some(None) => (
             Code::Invalid,

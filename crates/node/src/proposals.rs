@@ -34,7 +34,12 @@ pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Proble
             let [register, readers] =
                 [register, readers].map(|it| it.map(Source::try_from).transpose());
             let (catalogue, currency) = (catalogue.try_into()?, currency.as_deref());
-            let job = read_clearing(&catalogue, register?.as_ref(), disclose, currency)?;
+            let job = read_clearing(
+                &catalogue,
+                register?.as_ref(),
+                disclose.unwrap_or_default(),
+                currency,
+            )?;
             let job = Job { source: library::with_window(&job.source, window_mib), ..job };
             let job = library::with_keep(job, keep);
             clearing_with_readers(library::with_report(job, filer_report), readers?.as_ref())

@@ -74,8 +74,7 @@ impl View {
             roster: *roster,
             signature: *signature,
         };
-        let is_first = series.reviewed.is_none() && series.newest().is_some();
-        let first = is_first.then(|| "the series has no reviewed tables yet".into());
+        let first = series.awaits_reviews().map(Into::into);
         Ok(SeriesState {
             agreed: true,
             in_force: series.version.as_ref().map(|it| it.publication.revision.get()),
@@ -222,9 +221,13 @@ pub(crate) async fn review(
         hub.view().service()?.command(command.into()).await.map(drop)
     };
     let bank = hub.view().service()?.bank().to_owned();
+    // A copy in the bank's order is a review too, but that one ends when a night opens.
+    let is_cast = |it: &Listed| it.publication.digest() == digest && it.reviewers.contains(&bank);
+    let is_cast =
+        || hub.view().series(prefix).is_some_and(|it| it.publications.iter().any(is_cast));
     let outcome =
         |state: &SeriesState| match state.publications.iter().find(|it| it.digest == digest) {
-            Some(listed) => listed.reviewed_by.contains(&bank).then_some(Ok(())),
+            Some(_) => is_cast().then_some(Ok(())),
             None => {
                 Some(Err(Problem::new(Code::Taken, "later tables have taken its place meanwhile")))
             }
@@ -258,10 +261,8 @@ pub(crate) async fn read(
         terms.publishing.iter_mut().for_each(|it| it.allow.clear());
         let job = build(&hub, &terms, [new.tables; 2])?;
         let (name, cold) = (terms.prefix.clone(), terms.cold);
-        proposals::preview(
-            &Proposal { name, job: job.clone(), cutoff: Cutoff::Manual, cold },
-            &banks,
-        )?;
+        let night = Proposal { name, job: job.clone(), cutoff: Cutoff::Manual, cold };
+        proposals::check_resources(&night, &banks, &hub.resources(&service.identity.roster))?;
         // Reviewed tables may be those of an earlier program.
         let before = match old.as_ref().map(|it| build(&hub, &terms, [it.tables; 2])) {
             Some(Err(problem)) if problem.code != Code::Invalid => return Err(problem),

@@ -12,6 +12,13 @@ pub const REVIEWED: &str = "reviewed";
 pub const GROUP_REVIEWED: &str = "group_reviewed";
 /// How many of the register's first seats they have reviewed.
 pub const REVIEWED_FILERS: &str = "reviewed_filers";
+/// The parameter that is 0 for each new cell of a reviewed group, if the publisher may not change limits.
+pub const IN_GROUP_LIMIT: &str = "in_group_limit";
+
+/// The parameters of all guards.
+pub fn guards() -> impl Iterator<Item = &'static str> {
+    [REVIEWED, GROUP_REVIEWED, REVIEWED_FILERS, IN_GROUP_LIMIT].into_iter()
+}
 
 /// Pieces of the plain text, each with what the guard makes of it.
 type Edits = [(&'static str, &'static str)];
@@ -30,6 +37,10 @@ const FOR_CELLS: &Edits = &[
 const COLUMNS: &str = "output cells.reviewed[cell]: integer = reviewed\n\
                        output groups.reviewed[group]: integer = group_reviewed\n";
 const FOR_FILERS: &Edits = &[("axis filer\n", "axis filer\nparam reviewed_filers: integer\n")];
+const FOR_LIMITS: &Edits = &[
+    ("param limit[cell]", "param in_group_limit[cell]: integer\nparam limit[cell]"),
+    ("sum(limit, group_of)", "sum(limit * in_group_limit, group_of)"),
+];
 
 /// The clearing job's text, with the guards whose parameters this job has.
 pub(crate) fn guarded(mut source: String, job: &Job) -> String {
@@ -39,6 +50,9 @@ pub(crate) fn guarded(mut source: String, job: &Job) -> String {
     }
     if job.params.contains_key(REVIEWED_FILERS) {
         source = FOR_FILERS.iter().fold(source, edit);
+    }
+    if job.params.contains_key(IN_GROUP_LIMIT) {
+        source = FOR_LIMITS.iter().fold(source, edit);
     }
     source
 }
@@ -51,13 +65,14 @@ pub(crate) fn conditions(source: &str) -> [&'static str; 2] {
 /// The text that this one is with guards added, which reveals no less. Any other text is its own.
 pub fn unguarded(source: &str) -> String {
     let undo = |text: String, (plain, guarded): &(&str, &str)| text.replace(guarded, plain);
-    let plain = FOR_CELLS.iter().chain(FOR_FILERS).fold(source.replace(COLUMNS, ""), undo);
-    let is_guarded_by = |names: &[&str]| {
-        let params = names.iter().map(|name| (name.to_string(), Vec::new())).collect();
-        guarded(plain.clone(), &Job { params, ..Job::default() }) == source
-    };
-    let guards: [&[&str]; 3] = [&[REVIEWED], &[REVIEWED_FILERS], &[REVIEWED, REVIEWED_FILERS]];
-    if guards.into_iter().any(is_guarded_by) { plain } else { source.to_owned() }
+    let edits = FOR_CELLS.iter().chain(FOR_FILERS).chain(FOR_LIMITS);
+    let plain = edits.fold(source.replace(COLUMNS, ""), undo);
+    let named = guards().filter(|name| {
+        source.contains(&format!("param {name}[")) || source.contains(&format!("param {name}:"))
+    });
+    let job =
+        Job { params: named.map(|name| (name.into(), Vec::new())).collect(), ..Job::default() };
+    if guarded(plain.clone(), &job) == source { plain } else { source.to_owned() }
 }
 
 /// How many of the first seats banks have reviewed, if a publisher may have added others.

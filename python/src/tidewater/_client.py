@@ -162,7 +162,7 @@ class Client:
         `publisher` is a publisher's file or, like `follow`, a member's name. Any tables are then
         this bank's review of them. With no job, the series keeps the one that it has.
         """
-        card, kept = None, set() if publisher else {"currency"}
+        card = None
         if publisher and (Path(publisher).suffix == ".json" or Path(publisher).is_file()):
             card = json.loads(Path(publisher).read_bytes())
         elif publisher:
@@ -180,8 +180,10 @@ class Client:
             "max_holidays": max_holidays,
             "until_agreed": until_agreed,
         }
-        has_job = catalogue is not None or bool(job.keys() - kept)
+        has_job = catalogue is not None or bool(job.keys() - {"currency"})
         own = describe_job(catalogue, job, published=bool(card or follow) or not has_job)
+        if "disclose" not in job:
+            own.get("clearing", {}).pop("disclose", None)
         program = own if has_job else {"order": prefix}
         request: Json = {"timetable": timetable, "program": program, "cold": cold}
         request["layout"] = None if layout is None else layout_text(layout)
@@ -194,6 +196,9 @@ class Client:
                 raise
             request["program"] = own
             preview = look()
+        currency = job.get("currency")
+        if currency and not preview["source"].startswith(f"currency {currency}\n"):
+            raise ValueError("the series has other terms; give a catalogue or `disclose` too")
         for warning in preview["warnings"]:
             warnings.warn(warning, CatalogueWarning, stacklevel=2)
         order = self._line.decide(

@@ -175,11 +175,16 @@ pub(crate) fn note_edition(
     note(hub, session, Note::Edition(terms, edition))
 }
 
-/// Reads that note.
+/// Reads that note. A bank whose order has not approved the night takes it from the ledger, which forgets it.
 pub(crate) fn edition(hub: &Hub, session: &str, terms: Digest) -> Result<Option<Edition>, Problem> {
-    Ok(hub
-        .transact(|disk| NOTED.salvage(disk, &name_digest(session)))?
-        .and_then(|it| it.edition(terms)))
+    let noted = hub.transact(|disk| NOTED.salvage(disk, &name_digest(session)))?;
+    let noted = noted.and_then(|it| it.edition(terms));
+    let view = hub.view();
+    let mut fixed = view.engine.series.all.values().filter_map(|series| series.night(session));
+    match fixed.find(|night| noted.is_none() && night.proposal == Some(terms)) {
+        Some(night) => note_edition(hub, session, terms, night.into()).map(|()| Some(night.into())),
+        None => Ok(noted),
+    }
 }
 
 /// What the records of a session's notes hold, each with its serial.

@@ -72,7 +72,7 @@ pub(crate) fn warnings(
     Ok(warnings)
 }
 
-/// The publication that a night ran on, if this bank's order approved it on one.
+/// The publication that a night ran on, if orders approved it on one.
 pub(crate) fn publication(hub: &Hub, summary: &ResultSummary) -> Result<Option<Edition>, Problem> {
     let terms = certificate(hub, summary)?.map(|it| it.statement.proposal);
     terms.map_or(Ok(None), |terms| edition(hub, &summary.name, terms))

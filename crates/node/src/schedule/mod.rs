@@ -2,16 +2,19 @@
 //!
 //! `night` attends to one session, and `sources` gives it the job. `orders` says which orders stand.
 
+mod clocks;
 mod endings;
 mod night;
 mod orders;
 mod request;
 mod sources;
 mod status;
+mod summary;
 
 pub(crate) use orders::{save, set};
-pub(crate) use request::{explain, likely_job, read_order};
+pub(crate) use request::{counts_its_tables, read_order};
 pub(crate) use sources::{build, job_of, standing_terms};
+pub(crate) use summary::{explain, given_job, likely_job};
 
 use crate::{
     api::Scheduled,
@@ -20,6 +23,7 @@ use crate::{
     standing::{LATEST_JOIN_S, Remark, Standing},
     terms,
 };
+use clocks::{TOLERATED_SKEW_MS, is_within};
 use night::DueSession;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tidewater_base::Digest;
@@ -163,9 +167,16 @@ fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
         let late_s = now_s.checked_sub(night.cutoff_unix_s);
         late_s.is_some_and(|late_s| late_s <= LATEST_JOIN_S || view.opened.contains(&night.name))
     };
+    let next = order.upcoming(view, now_s);
+    let grace_s = match waiting.contains(&&next.name) {
+        true if view.opened.contains(&next.name) => u64::MAX,
+        true => LATEST_JOIN_S,
+        false => TOLERATED_SKEW_MS / 1000,
+    };
+    let span = next.approval_unix_s..next.cutoff_unix_s.saturating_add(grace_s);
+    let next = is_within(view, span, now_s).then_some(next);
     let past = waiting.into_iter().filter_map(|name| order.named(name));
     let past = past.filter(is_awaited);
-    let next = Some(order.upcoming(view, now_s)).filter(|night| is_due(view, night, now_s));
     let is_settled = |name: &str| {
         let is_joined = view.has_approved(name) && terms::opened(view, name).is_some();
         is_joined
@@ -174,23 +185,6 @@ fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
             || view.ran_earlier(name)
     };
     past.chain(next).filter(|night| !is_settled(&night.name)).collect()
-}
-
-/// A clock that is wrong from the start would fix a later day's terms. So a session is not due while
-/// most of the linked peers, and more than t, say that it is not, nor until t of them agree.
-fn is_due(view: &View, night: &Scheduled, now_s: u64) -> bool {
-    let Some(service) = view.service.as_ref().filter(|_| now_s >= night.approval_unix_s) else {
-        return false;
-    };
-    let peers = service.network.peers();
-    let skews: Vec<_> = peers.iter().filter_map(|peer| peer.clock_skew_ms).collect();
-    have_reached(night.approval_unix_s, now_s, &skews, service.identity.committee().t())
-}
-
-fn have_reached(unix_s: u64, now_s: u64, skews_ms: &[i64], t: usize) -> bool {
-    let is_before = |skew_ms: &&i64| now_s.saturating_add_signed(**skew_ms / 1000) < unix_s;
-    let doubters = skews_ms.iter().filter(is_before).count();
-    doubters <= t.max(skews_ms.len() / 2) && skews_ms.len() - doubters >= t
 }
 
 /// Shows the remarks on the orders of `seen`, and logs each new error.
@@ -211,18 +205,5 @@ fn publish(hub: &Hub, seen: &View, mut remarks: BTreeMap<String, Remark>) {
             view.orders.attended = attended;
             view.orders.remarks = Arc::new(remarks);
         });
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::have_reached;
-
-    #[test]
-    fn a_node_that_is_cut_off_does_not_trust_its_own_clock() {
-        let is_due = |skews_ms: &[i64]| have_reached(100_000, 100_001, skews_ms, 1);
-        let behind = -86_400_000;
-        assert!(!is_due(&[]) && !is_due(&[behind]) && !is_due(&[behind, behind, 0]));
-        assert!(is_due(&[0]) && is_due(&[behind, 0]));
     }
 }

@@ -22,7 +22,7 @@ use tidewater_program::{
 use tidewater_protocol::{
     MAX_APPROVALS, Phase, Proposal, SessionStatus,
     decisions::{Command, Decision, Subject, Value},
-    series::{Series, split},
+    series::{self, Series, split},
 };
 
 /// How long a night waits for a publication or a review that is being checked.
@@ -43,6 +43,8 @@ pub(super) struct DueSession {
     /// The terms that the order has approved. The session may open on some that it has just left.
     approved: BTreeSet<Digest>,
     refusal: Option<(Instant, Remark)>,
+    /// Its version's tables, at the last try.
+    tables: Option<[Digest; 2]>,
 }
 
 /// The terms that an order would approve.
@@ -56,7 +58,15 @@ struct Wanted {
 
 impl DueSession {
     pub fn new(order: Arc<Standing>, night: Scheduled) -> Self {
-        Self { order, night, since_s: None, wanted: None, approved: BTreeSet::new(), refusal: None }
+        Self {
+            order,
+            night,
+            since_s: None,
+            wanted: None,
+            approved: BTreeSet::new(),
+            refusal: None,
+            tables: None,
+        }
     }
 
     pub fn is_of(&self, order: &Standing) -> bool {
@@ -65,10 +75,16 @@ impl DueSession {
 
     pub async fn attend(&mut self, hub: &Arc<Hub>, now_s: u64) -> Remark {
         let is_paused = self.refusal.as_ref().is_some_and(|(at, _)| at.elapsed() < RETRY);
-        if !is_paused {
+        let view = hub.view();
+        let tables =
+            view.followed(&self.order).and_then(|it| Some(it.night(&self.night.name)?.tables));
+        if std::mem::replace(&mut self.tables, tables) != tables || !is_paused {
             match self.advance(hub, now_s).await {
                 Err(problem) if problem.code != Code::Unavailable => {
                     self.refusal = Some((Instant::now(), Remark::refusal(&problem)));
+                    if problem.code == Code::Invalid {
+                        self.refuse(&view).await;
+                    }
                 }
                 remark => {
                     self.refusal = None;
@@ -77,6 +93,20 @@ impl DueSession {
             }
         }
         self.refusal.as_ref().map(|(_, remark)| remark.clone()).unwrap_or_default()
+    }
+
+    /// Tells the ledger that this node cannot approve the night's tables. At t+1 such words the night takes
+    /// the next version. A word that is lost is said again after the next try.
+    async fn refuse(&self, view: &View) {
+        if let Some((service, tables)) = view.service.as_ref().zip(self.tables) {
+            let Scheduled { name, prefix, .. } = self.night.clone();
+            let night = view.series(&prefix).and_then(|it| it.night(&name));
+            let is_news = night.is_some_and(|it| !it.refusers.contains(service.bank()));
+            if is_news && terms::opened(view, &name).is_none() {
+                let vote = series::Command::Cast(prefix, series::Vote::Refuse(name, tables));
+                drop(service.command(vote.into()).await);
+            }
+        }
     }
 
     async fn advance(&mut self, hub: &Arc<Hub>, now_s: u64) -> Result<Remark, Problem> {

@@ -6,7 +6,7 @@
 use crate::{
     api::{Code, Problem},
     authorization,
-    hub::{Hub, View, blocking, unix_ms},
+    hub::{Hub, View, blocking},
     standing::{Standing, StandingOrders, store::DOCUMENTS},
 };
 use std::{
@@ -118,7 +118,7 @@ pub(crate) async fn set(
         let turn = hub.ordering.lock().await;
         let (seen, make) = (hub.view(), make.clone());
         let answer = match seen.engine.active {
-            true => post(hub, move |view| make(view, unix_ms())).await,
+            true => post(hub, move |view| make(view, super::clocks::common_unix_ms(view))).await,
             false => Err(Problem::new(Code::Pending, Refusal::CatchingUp)),
         };
         drop(turn);

@@ -1,21 +1,21 @@
-//! From a client's request to a standing order, and to its summary.
+//! From a client's request to a standing order.
 
-use super::sources::{build, kept_terms};
+use super::sources::kept_terms;
 use crate::{
-    api::{Code, Preview, Problem, Program, ScheduleRequest, TextFile},
+    api::{Code, Problem, Program, ScheduleRequest, TextFile},
     hub::{Hub, View, unix_ms},
     proposals, queries,
     standing::{Standing, publishing},
 };
 use std::sync::Arc;
-use tidewater_base::{Digest, Precedence, PublicKey, Revision, fresh_entropy};
+use tidewater_base::{Digest, Precedence, Revision, fresh_entropy};
 use tidewater_program::{
-    Filer, Job, Reader,
+    Job,
     kept::{Last, Read, unbound},
-    library::{self, FilerReport, level},
+    library::{Disclosure, level},
 };
 use tidewater_protocol::{
-    Proposal, Refusal,
+    Refusal,
     decisions::Command,
     series::{Publication, Signer, split},
 };
@@ -43,10 +43,6 @@ impl JobSource {
         let prefix = &order.timetable.prefix;
         let (standing, current) = (view.decision_on(prefix), view.newest_order(prefix));
         let objection = view.given_orders().get(prefix).and_then(|shown| view.objection(shown));
-        let start = |new: Arc<Standing>| {
-            let command = Command::Start(new.subject(), revision, new.value());
-            Ok((new, command))
-        };
         if let Self::Holidays(before) = self {
             let Some((standing, present)) = standing.zip(current) else {
                 let gone = || {
@@ -63,7 +59,9 @@ impl JobSource {
             let command = Command::Amend(new.subject(), standing, new.value());
             return Ok((new.into(), command));
         }
-        let same = current.filter(|it| it.request == order.request);
+        // A request that keeps the job may have had to give it the first time.
+        let is_kept = |it: &Standing| matches!(self, Self::Kept) && it.says_the_same(order);
+        let same = current.filter(|it| it.request == order.request || is_kept(it));
         match (revision.against(standing.map(|it| it.revision), same.is_some()), standing, same) {
             (Precedence::Taken(_), Some(standing), _) => {
                 let mut refusal =
@@ -74,7 +72,12 @@ impl JobSource {
                 }
                 return Err(refusal);
             }
-            (Precedence::Repeat, _, Some(same)) => return start(same.clone()),
+            (Precedence::Repeat, Some(standing), Some(same)) => {
+                return Ok((
+                    same.clone(),
+                    Command::Start(same.subject(), revision, standing.value),
+                ));
+            }
             _ => {}
         }
         let current = current.map(Arc::as_ref);
@@ -94,18 +97,12 @@ impl JobSource {
         new.previous = followed
             .or(current.map(|it| it.named.terms.digest))
             .filter(|_| new.timetable.until_agreed);
-        let series = view.series(prefix).filter(|_| new.gives_tables);
+        new.gives_tables = counts_its_tables(&new, view);
         let bank = view.service()?.bank();
-        if new.timetable.follow.as_deref() != Some(bank) {
-            // A bank that gives its old file again, to change something else, says nothing of the day's.
-            let is_old = |old: &Standing| {
-                split(&old.job).1 == split(&new.job).1 && old.request != new.request
-            };
-            let has_tables =
-                series.is_some_and(|it| it.reviewed.is_some() && it.terms.publisher.is_some());
-            new.gives_tables &= !(has_tables && current.is_some_and(is_old));
-        } else if let Some(own) =
-            series.filter(|it| it.terms.publisher == Some(Signer::member(bank)))
+        if new.gives_tables
+            && new.timetable.follow.as_deref() == Some(bank)
+            && let Some(own) =
+                view.series(prefix).filter(|it| it.terms.publisher == Some(Signer::member(bank)))
             && let Some(newest) = own.newest().filter(|it| it.revision >= revision)
         {
             let cause =
@@ -115,8 +112,56 @@ impl JobSource {
                 ..Problem::new(Code::Taken, cause)
             });
         }
-        start(new.salted(fresh_entropy()).into())
+        let new = new.salted(fresh_entropy());
+        let command = Command::Start(new.subject(), revision, new.value());
+        Ok((new.into(), command))
     }
+}
+
+/// Whether a new order's tables are the bank's review, or its publication. A bank that gives its old file
+/// again, to change something other than the program, says nothing of the day's.
+pub(crate) fn counts_its_tables(new: &Standing, view: &View) -> bool {
+    let prefix = &new.timetable.prefix;
+    let is_old = |old: &Arc<Standing>| {
+        old.request != new.request
+            && !has_waiting_copy(old, view)
+            && split(&old.job) == split(&new.job)
+    };
+    let is_refused = view.engine.series.objections.contains_key(prefix);
+    let series = view.series(prefix);
+    let has_tables =
+        series.is_some_and(|it| it.version.is_some() || it.reviewed.is_some() && !is_refused);
+    let publishes = new.timetable.follow.as_deref() == view.service.as_ref().map(|it| it.bank());
+    new.gives_tables && (publishes || !has_tables || !view.newest_order(prefix).is_some_and(is_old))
+}
+
+/// Whether an order's tables still wait for its terms, or for those to get their first version.
+fn has_waiting_copy(order: &Standing, view: &View) -> bool {
+    let prefix = &order.timetable.prefix;
+    let own = view.service.as_ref().zip(view.decision_on(prefix));
+    order.gives_tables
+        && view.series(prefix).is_none_or(|series| {
+            (series.terms != order.named.terms || series.version.is_none())
+                && own.is_none_or(|(it, own)| !series.has_spent(it.bank(), own.revision))
+        })
+}
+
+/// Keeps a request that names no level from revealing more than the order does, or from replacing its program.
+fn keep_level(hub: &Hub, prefix: &str, program: &mut Program) -> Result<(), Problem> {
+    let Program::Clearing { disclose: disclose @ None, catalogue, .. } = program else {
+        return Ok(());
+    };
+    let kept = match kept_terms(hub, prefix) {
+        Err(problem) if matches!(problem.code, Code::NotFound | Code::Conflict) => return Ok(()),
+        kept => level(&kept?.0.job),
+    };
+    if kept.is_none() && *catalogue == TextFile::default() {
+        return Err(Problem::invalid(
+            "the series has a program of its own; give --program, or --disclose for the clearing job",
+        ));
+    }
+    *disclose = kept.filter(|it| *it == Disclosure::Alerts);
+    Ok(())
 }
 
 pub(crate) fn read_order(
@@ -125,6 +170,7 @@ pub(crate) fn read_order(
 ) -> Result<(Standing, JobSource), Problem> {
     let ScheduleRequest { mut timetable, mut program, mut cold, holidays_before, layout } = request;
     queries::name_series(&mut program, &timetable.prefix);
+    keep_level(hub, &timetable.prefix, &mut program)?;
     let view = hub.view();
     let service = view.service()?;
     let banks = service.banks();
@@ -143,14 +189,22 @@ pub(crate) fn read_order(
     let (job, gives_tables) = match program {
         Program::Order(prefix) if prefix == timetable.prefix => {
             let (terms, job) = kept_terms(hub, &prefix)?;
-            cold |= terms.cold && earlier.is_none();
+            cold |= terms.cold;
+            if earlier.is_none() && has_publisher && level(&job) == Some(Disclosure::Cells) {
+                return Err(Problem::invalid(
+                    "the series shows each cell's net; give `--disclose cells`",
+                ));
+            }
             if let Some(kept) = terms.publishing.as_ref().filter(|_| !has_publisher) {
                 timetable = publishing::naming(timetable, kept);
             }
             // A series with a publisher starts from the tables that the banks have.
-            let has_tables = earlier.is_some_and(|it| it.gives_tables)
-                || has_publisher && terms.publishing.is_none();
-            (job, has_tables && view.series(&prefix).is_none_or(|it| it.version.is_none()))
+            let was_fixed = has_publisher && terms.publishing.is_none();
+            let has_version = view.series(&prefix).is_some_and(|it| it.version.is_some());
+            (
+                job,
+                was_fixed && !has_version || earlier.is_some_and(|it| has_waiting_copy(&it, &view)),
+            )
         }
         program if has_publisher && let Some(bare) = without_tables(&program, &banks) => {
             (bare.map_err(&blame)?.into(), false)
@@ -208,58 +262,4 @@ fn without_tables(program: &Program, banks: &[String]) -> Option<Result<Job, Pro
         }
         _ => None,
     }
-}
-
-/// The job that an order's next night would have, as things stand. With a publisher it may have no tables.
-pub(crate) fn likely_job(hub: &Hub, order: &Standing, view: &View) -> Arc<Job> {
-    let terms = order.terms();
-    let version = view.series(&terms.prefix).and_then(|series| series.version.as_ref());
-    let version = version.filter(|_| terms.publishing.is_some());
-    let built = version.map(|it| build(hub, &terms, [it.publication.tables, it.reviewed.tables]));
-    built.and_then(Result::ok).unwrap_or_else(|| order.job.clone())
-}
-
-/// What a night of an order reveals and costs, and what its publisher may do.
-pub(crate) fn explain(
-    hub: &Hub,
-    order: &Standing,
-    night: &Proposal,
-    view: &View,
-) -> Result<Preview, Problem> {
-    let night = queries::resolved(hub, view, night.clone())?;
-    let mut preview = explain_terms(order, &night, view)?;
-    queries::inform(hub, &night, &mut preview).map(|()| preview)
-}
-
-fn explain_terms(order: &Standing, night: &Proposal, view: &View) -> Result<Preview, Problem> {
-    let (terms, banks) = (order.terms(), view.service()?.banks());
-    let Some((mut summary, warning)) = publishing::summary(&terms) else {
-        return proposals::preview(night, &banks);
-    };
-    let mut preview = match (night.job == terms.job, level(&terms.job)) {
-        (false, _) => proposals::preview(night, &banks)?,
-        (true, Some(level)) => {
-            summary += "\nNothing is published yet, so the sizes below are those of one cell.";
-            let one = || vec!["sample".to_owned()];
-            let mut sample = library::clearing(level, one(), one(), vec![0], vec![0]);
-            if library::split_outsiders(&terms.job.source).1.report != FilerReport::None {
-                let filer = Filer { name: "sample".into(), key: PublicKey([0; 32]) };
-                sample = library::with_filers(sample, level, &[filer]);
-            }
-            let job = terms.build(&sample, &sample).map_err(Problem::invalid)?.into();
-            proposals::preview(&Proposal { job, ..night.clone() }, &banks)?
-        }
-        (true, None) => {
-            summary += "\nNothing is published yet, so the program is shown as it is written.";
-            for Reader { name, key } in Reader::all_of(&terms.job) {
-                summary += &format!(
-                    "\nThe reader {name:?} gets the public result, and what the program gives it. Its key is {key}."
-                );
-            }
-            Preview { explanation: terms.job.source.clone(), ..proposals::outline(night) }
-        }
-    };
-    preview.explanation = format!("{summary}\n\n{}", preview.explanation);
-    preview.warnings.extend(warning);
-    Ok(preview)
 }

@@ -10,7 +10,7 @@ use tidewater_base::{Digest, Revision};
 use tidewater_program::Job;
 use tidewater_protocol::{
     Refusal,
-    series::{Document, Series, Signer, StandingTerms, TermsId, split},
+    series::{Document, Series, Signer, StandingTerms, TermsId, Version, split},
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -30,9 +30,12 @@ impl View {
 
     /// The series, if this order approves nights under its standing terms.
     pub fn followed(&self, order: &Standing) -> Option<&Series> {
-        self.series(&order.timetable.prefix).filter(|Series { terms, .. }| {
+        let prefix = &order.timetable.prefix;
+        self.series(prefix).filter(|series @ Series { terms, .. }| {
+            let own = self.service.as_ref().zip(self.decision_on(prefix));
+            let is_waiting = own.is_none_or(|(it, own)| !series.has_left(it.bank(), own.revision));
             *terms == order.named.terms
-                || Some(terms.digest) == order.previous
+                || Some(terms.digest) == order.previous && is_waiting
                 || terms.publisher.is_some() && terms.publisher == self.old_leader(order)
         })
     }
@@ -75,7 +78,7 @@ pub(crate) fn standing_terms(hub: &Hub, digest: Digest) -> Result<StandingTerms,
 impl Source {
     /// That of a series' next night, as things stand. A series with a publisher may have no tables yet.
     pub fn in_force(series: &Series) -> Option<Self> {
-        let tables = series.version.as_ref().map(|it| [it.publication.tables, it.reviewed.tables]);
+        let tables = series.version.as_ref().map(Version::tables);
         (tables.is_some() || series.terms.publisher.is_none())
             .then_some(Self::Series(series.terms.digest, tables))
     }

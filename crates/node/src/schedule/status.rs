@@ -4,20 +4,18 @@ use crate::{
     api::{Code, EndedNight, MissingNight, ResultSummary, Right, Scheduled},
     authorization,
     hub::{View, unix_ms},
-    standing::{LATEST_JOIN_S, Remark, Standing},
+    standing::{LATEST_JOIN_S, LOOK_BACK_S, Remark, Standing},
 };
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::Digest;
 use tidewater_protocol::{Phase, series::Signer};
 
-/// How far back a night can be missing.
-const LOOK_BACK_S: u64 = 31 * 86_400;
 const PENDING: &str = "a change of this order waits for the ledger";
-const NO_TABLES: &str =
-    "it waits for a publication, and for `schedule review` at more banks than can be faulty";
+const NO_TABLES: &str = "it waits for a publication, and for `schedule review` at more banks than can be faulty. As many can \
+     give their own tables to `schedule set` instead";
 
 impl Standing {
-    /// [`Standing::next`], but for sessions that this bank or a quorum has cancelled.
+    /// [`Standing::next`], but for sessions that have their results, or that this bank or a quorum has cancelled.
     pub fn upcoming(&self, view: &View, unix_s: u64) -> Scheduled {
         self.first(unix_s, |name| !view.is_passed_over(name))
     }
@@ -121,7 +119,9 @@ impl View {
 
     /// Whether a standing order goes on with the night after this one.
     pub fn is_passed_over(&self, name: &str) -> bool {
-        self.is_cancelled(name) || self.interruption(name).is_some_and(|it| it.code == Code::Closed)
+        self.is_cancelled(name)
+            || self.result(name).is_some()
+            || self.interruption(name).is_some_and(|it| it.code == Code::Closed)
     }
 
     /// The digest of this bank's terms for each session that is open, or that it has approved. The log has

@@ -9,7 +9,7 @@ use crate::{
     authorization,
     hub::{Hub, View, blocking, parsing, unix_ms},
     layouts, proposals,
-    schedule::{self, explain, likely_job, read_order},
+    schedule::{self, counts_its_tables, explain, given_job, likely_job, read_order},
     standing::Standing,
     terms,
 };
@@ -132,8 +132,20 @@ pub(super) async fn preview_schedule(
 ) -> Result<Json<Preview>, Problem> {
     let preview = parsing(move || {
         let ((order, _), view) = (read_order(&hub, parse_order(&body)?)?, hub.view());
-        let night = order.proposal(&order.next(unix_ms() / 1000));
-        explain(&hub, &order, &Proposal { job: likely_job(&hub, &order, &view), ..night }, &view)
+        // Setting it says what is wrong with its layout.
+        let mut order = layouts::declare(order.clone(), layouts::Age::Old, &view).unwrap_or(order);
+        let is_old_file = order.gives_tables && !counts_its_tables(&order, &view);
+        order.gives_tables &= !is_old_file;
+        // What the bank confirms is what it reviews.
+        let job =
+            if order.gives_tables { given_job(&order) } else { likely_job(&hub, &order, &view) };
+        let night = Proposal { job, ..order.proposal(&order.next(unix_ms() / 1000)) };
+        let mut preview = explain(&hub, &order, &night, &view)?;
+        if is_old_file {
+            preview.explanation += "\nThe order has had these tables before, so they review nothing, and the \
+                                    sizes above are those in force.\n";
+        }
+        Ok(preview)
     });
     preview.await.map(Json)
 }
@@ -249,7 +261,7 @@ fn describe(hub: &Hub, order: &Standing, view: &View, may_read: bool) -> Result<
     Ok(Schedule {
         timetable: order.timetable.clone(),
         has_layout: order.layout.is_some(),
-        layout: order.layout.clone().filter(|_| may_read),
+        layout: order.layouts().next().filter(|_| may_read).map(Into::into),
         revision: view
             .decision_on(&order.timetable.prefix)
             .filter(|it| it.in_force() == Some(order.digest))

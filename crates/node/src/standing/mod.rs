@@ -25,6 +25,10 @@ use tidewater_protocol::{
 
 /// How long after its cut-off a bank that was away still joins by itself a night that has not opened.
 pub(crate) const LATEST_JOIN_S: u64 = 7 * 86_400;
+/// How far back a night can be missing.
+pub(crate) const LOOK_BACK_S: u64 = 31 * 86_400;
+/// A line that no layout has.
+pub(crate) const BETWEEN_LAYOUTS: &str = "\n\0\n";
 
 /// A bank's standing orders, by their prefixes.
 pub(crate) type StandingOrders = BTreeMap<String, Arc<Standing>>;
@@ -108,7 +112,7 @@ pub(crate) struct Standing {
     pub last_night: Option<Arc<Job>>,
     /// The standing terms that it also keeps to, while those are in force.
     pub previous: Option<Digest>,
-    /// The text of the layout of the bank's books. It is the bank's secret, and no part of the terms.
+    /// The text of the [layouts](Self::layouts) of the bank's books. It is the bank's secret, and no part of the terms.
     pub layout: Option<String>,
     /// The digest of what the sender gave under this revision, by which a repeat is known after an amendment.
     pub request: Digest,
@@ -213,7 +217,24 @@ impl Standing {
             old.cutoff == new.cutoff && old.days == new.days
         });
         let since_unix_ms = alike.map_or(now_unix_ms, |it| it.since_unix_ms.min(now_unix_ms));
+        // A holiday that has passed stays one, although the new list lacks it.
+        let now_s = now_unix_ms / 1000;
+        let past = self.due_between(now_s.saturating_sub(LOOK_BACK_S), now_s).into_iter();
+        let mut past = past.filter(|night| night.cutoff_unix_s <= now_s);
+        let holiday = past.rfind(|night| alike.is_some_and(|it| it.named(&night.name).is_none()));
+        let since_unix_ms = since_unix_ms.max(holiday.map_or(0, |it| it.cutoff_unix_s * 1000));
         Self { set_unix_ms: now_unix_ms, since_unix_ms, ..self }
+    }
+
+    /// Whether it has another's timetable, job and layout.
+    pub fn says_the_same(&self, other: &Self) -> bool {
+        (&self.timetable, &self.job, self.cold) == (&other.timetable, &other.job, other.cold)
+            && self.layouts().next() == other.layouts().next()
+    }
+
+    /// Its layout, and then any that it keeps for nights under its earlier terms.
+    pub fn layouts(&self) -> impl Iterator<Item = &str> {
+        self.layout.iter().flat_map(|all| all.split(BETWEEN_LAYOUTS))
     }
 
     fn calendar(&self) -> Calendar<'_> {

@@ -71,7 +71,7 @@ impl Market {
             readers: None,
             filer_report: Default::default(),
             catalogue: TextFile::new("catalogue.csv", CATALOGUE),
-            disclose: Disclosure::Cells,
+            disclose: Some(Disclosure::Cells),
             register: Some(TextFile::new("register.csv", format!("filer,key\n{rows}"))),
         };
         self.consortium.approve(&SessionRequest { program, cutoff_unix_s, ..clearing(name, "") });

@@ -236,7 +236,7 @@ pub fn clearing(name: &str, catalogue: &str) -> SessionRequest {
     let program = Program::Clearing {
         keep: None,
         catalogue,
-        disclose: Disclosure::Cells,
+        disclose: Some(Disclosure::Cells),
         register: None,
         currency: dollars(),
         window_mib: None,

@@ -43,7 +43,7 @@ impl Counter {
             readers: None,
             filer_report: Default::default(),
             catalogue: TextFile::new("catalogue.csv", CATALOGUE),
-            disclose: Disclosure::Cells,
+            disclose: Some(Disclosure::Cells),
             register: Some(TextFile::new("register.csv", format!("filer,key\n{rows}"))),
         };
         consortium.approve(&SessionRequest { program, ..clearing(NIGHT, "") });

@@ -17,7 +17,7 @@ fn daily(cutoff: u64) -> ScheduleRequest {
     let program = Program::Clearing {
         keep: None,
         catalogue,
-        disclose: Disclosure::Alerts,
+        disclose: Some(Disclosure::Alerts),
         register: None,
         currency: dollars(),
         window_mib: None,

@@ -43,7 +43,7 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
     let program = Program::Clearing {
         keep: None,
         catalogue,
-        disclose: Disclosure::Groups,
+        disclose: Some(Disclosure::Groups),
         register: None,
         currency: None,
         window_mib: None,

@@ -31,7 +31,7 @@ impl Office {
         request.timetable.publisher = Publisher::create(&path, "sec", consortium.roster.id()).ok();
         request.timetable.allow = Some(vec!["limits".into(), "cells".into()]);
         if let Program::Clearing { catalogue, disclose, .. } = &mut request.program {
-            (*catalogue, *disclose) = (TextFile::default(), Disclosure::Groups);
+            (*catalogue, *disclose) = (TextFile::default(), Some(Disclosure::Groups));
         }
         let summary = consortium.banks[0].client().preview_schedule(&request).unwrap().explanation;
         assert!(summary.contains("probe any cell that banks set aside"), "{summary}");

@@ -84,7 +84,7 @@ fn night(consortium: &Consortium, reader: &Reader, name: &str, level: Disclosure
     let mut request = clearing(name, &format!("cell,group,limit\n{rows}"));
     let Program::Clearing { readers, disclose, .. } = &mut request.program else { unreachable!() };
     let list = format!("reader,key,gets\nsupervisor,{},nets\n", reader.key());
-    (*readers, *disclose) = (Some(TextFile::new("readers.csv", list)), level);
+    (*readers, *disclose) = (Some(TextFile::new("readers.csv", list)), Some(level));
     consortium.approve(&request);
     let mut nets = vec![0; CELLS];
     for (at, bank) in consortium.running().enumerate() {

@@ -147,7 +147,7 @@ fn a_follower_takes_no_other_level_or_cut_off_even_from_more_members_than_can_be
         let mut terms =
             SessionRequest { cutoff_unix_s: Some(cutoff), ..clearing(&name, &regrouped()) };
         match (case, &mut terms.program) {
-            (0, Program::Clearing { disclose, .. }) => *disclose = Disclosure::Alerts,
+            (0, Program::Clearing { disclose, .. }) => *disclose = Some(Disclosure::Alerts),
             (1, _) => terms.cutoff_unix_s = Some(cutoff + 60),
             (2, Program::Clearing { currency, .. }) => *currency = Some("JPY".into()),
             _ => {}
@@ -180,7 +180,7 @@ fn followers_open_no_night_on_other_terms_for_more_members_than_can_be_faulty() 
     for case in 0..3 {
         let mut terms = usual.clone();
         match (case, &mut terms.program) {
-            (0, Program::Clearing { disclose, .. }) => *disclose = Disclosure::Alerts,
+            (0, Program::Clearing { disclose, .. }) => *disclose = Some(Disclosure::Alerts),
             (1, Program::Clearing { currency, .. }) => *currency = Some("JPY".into()),
             _ => terms.cutoff_unix_s = Some(cutoff + 60),
         }

@@ -88,7 +88,7 @@ impl Tasks {
             heir.advance(cx, &mut self.results);
         }
         self.proposals.follow_sought(cx);
-        self.editor.advance(cx);
+        self.editor.advance(cx, self.desk.resources());
         self.results.advance(cx, &mut self.proposals);
         self.receipts.advance(cx);
         self.records.make(cx, &mut self.desk, &self.proposals, &self.results);

@@ -69,14 +69,18 @@ impl Lasting {
 impl From<released::Lasting> for Lasting {
     fn from(old: released::Lasting) -> Self {
         let place = |released::Place { roster, sequence }| Place { roster, sequence };
-        let series = |(prefix, it): (_, series::released::Series)| (prefix, Arc::new(it.into()));
+        let decisions = old.decisions.into();
+        let series = |(prefix, it): (String, series::released::Series)| {
+            let series = Series::from(it).without_doubts(&decisions, &prefix);
+            (prefix, Arc::new(series))
+        };
         Self {
             names: EarlierNames { plain: old.names.plain, hashed: old.names.hashed },
-            decisions: old.decisions.into(),
             seats_roots: old.seats_roots,
             annexes: old.annexes.into_iter().map(place).collect(),
             kept: old.kept.into(),
             series: old.series.into_iter().map(series).collect(),
+            decisions,
         }
     }
 }

@@ -8,10 +8,10 @@ use super::publishing::Publishing;
 use std::collections::{HashMap, HashSet};
 use tidewater_program::{
     FILER_AXIS, Filer, Job,
-    reviews::{GROUP_REVIEWED, REVIEWED, REVIEWED_FILERS},
+    reviews::{GROUP_REVIEWED, IN_GROUP_LIMIT, REVIEWED, REVIEWED_FILERS},
 };
 
-const GROUP_LIMIT: &str = "group_limit";
+pub(super) const GROUP_LIMIT: &str = "group_limit";
 
 #[derive(Clone, Copy, PartialEq)]
 struct Row<'a> {
@@ -108,6 +108,11 @@ pub(super) fn merge<'a>(
         group_reviewed[place] &= i128::from(at < reviewed.rows.len());
         group_of.push(place as u32);
     }
+    // Without a limit of its own, a group has the sum of its cells'.
+    let reviewed_groups = group_of[..reviewed.rows.len()].iter().max();
+    let counts =
+        |(at, group)| i128::from(at < reviewed.rows.len() || Some(group) > reviewed_groups);
+    let in_group_limit = Vec::from_iter(group_of.iter().enumerate().map(counts));
     let cells = rows.iter().map(|row| row.cell.to_owned()).collect();
     let mut job = Job {
         axes: [("cell".into(), cells), ("group".into(), groups)].into(),
@@ -117,6 +122,8 @@ pub(super) fn merge<'a>(
     };
     if reviewed.group_limits.is_some() {
         job.params.insert(GROUP_LIMIT.into(), group_limits);
+    } else if !by.allows("limits") && in_group_limit.contains(&0) {
+        job.params.insert(IN_GROUP_LIMIT.into(), in_group_limit);
     }
     if by.allows("cells") {
         let cells = (0..rows.len()).map(|at| i128::from(at < reviewed.rows.len())).collect();

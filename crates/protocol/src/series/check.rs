@@ -5,44 +5,66 @@ use super::{
 };
 use crate::{Cutoff, HOLIDAY_NOTICE_DAYS, Limits, MAX_HOLIDAYS, Proposal};
 use std::collections::BTreeSet;
+use tidewater_program::{Footprint, Job};
 
 const YEAR_DAYS: i32 = 365;
 
-/// The holidays that would be granted, or why the version needs a review or cannot run.
-pub(super) type Checked = Result<BTreeSet<Day>, String>;
+/// What was found of a candidate, or why it needs a review or cannot run.
+pub(super) type Checked = Result<Finding, String>;
+
+pub(super) struct Finding {
+    pub granted: BTreeSet<Day>,
+    /// What a night on its publication needs. A review may come without that publication.
+    pub needs: Option<Footprint>,
+}
 
 impl Candidate {
     /// Checks it, given its [documents](Self::documents).
-    pub fn check(&self, documents: [Document; 5], limits: &Limits, members: &[String]) -> Checked {
-        let [terms, published, reviewed, opened, due] = documents;
-        let terms: StandingTerms = terms.read()?;
-        let (published, reviewed) = (published.tables()?, reviewed.tables()?);
-        if let Some(digests) = self.baselines {
-            for baseline in [opened].into_iter().chain((digests[0] != digests[1]).then_some(due)) {
+    pub fn check(&self, documents: [Document; 6], limits: &Limits, members: &[String]) -> Checked {
+        let [terms, earlier, published, reviewed, opened, due] = documents;
+        let (terms, reviewed) = (terms.read::<StandingTerms>()?, reviewed.tables()?);
+        if let Some(carried) = self.carried {
+            terms.inherit(&earlier.read()?, carried.is_contested)?;
+        }
+        let needs = |published: &Job| {
+            let (name, job) = (terms.prefix.clone(), terms.build(published, &reviewed)?.into());
+            let night = Proposal { name, job, cutoff: Cutoff::Manual, cold: terms.cold };
+            let plan = limits.admit(&night, members);
+            let plan = plan.map_err(|error| format!("its job cannot run: {}", error.cause))?;
+            Ok::<_, String>(plan.footprint().when(terms.cold))
+        };
+        let measured = || {
+            let published = published.tables()?;
+            let due = (self.baselines[0] != self.baselines[1]).then_some(due);
+            for baseline in [opened].into_iter().chain(due) {
                 terms.measure([&published, &reviewed, &baseline.tables()?])?;
             }
-        }
-        let granted =
-            self.grant(&terms.prefix, terms.publishing.as_ref().ok_or("it has no publisher")?)?;
-        let job = terms.build(&published, &reviewed)?.into();
-        let night = Proposal { name: terms.prefix, job, cutoff: Cutoff::Manual, cold: terms.cold };
-        limits
-            .admit(&night, members)
-            .map_err(|error| format!("its job cannot run: {}", error.cause))?;
-        Ok(granted)
+            needs(&published)
+        };
+        let is_reviewed = self.version.publication == self.version.reviewed;
+        let needs = match (!is_reviewed).then(measured) {
+            Some(Ok(needs)) => Some(needs),
+            Some(Err(cause)) if !self.is_review => return Err(cause),
+            _ => needs(&reviewed).map(|_| None).map_err(|cause| {
+                format!(
+                    "the last review, of revision {}, is of no use: {cause}",
+                    self.version.reviewed.revision
+                )
+            })?,
+        };
+        let by = terms.publishing.as_ref().ok_or("it has no publisher")?;
+        Ok(Finding { granted: self.grant(&terms.prefix, by)?, needs })
     }
 
-    /// Only a review takes a granted holiday back. The ledger has no clock, so otherwise the publisher
-    /// could withdraw those that have passed since the last night, and give as many anew.
-    fn grant(&self, prefix: &str, by: &Publishing) -> Checked {
+    /// The holidays that stand on the publisher's word.
+    fn grant(&self, prefix: &str, by: &Publishing) -> Result<BTreeSet<Day>, String> {
         let (published, reviewed) =
             (&self.version.publication.holidays, &self.version.reviewed.holidays);
         let last = self.last_night.as_ref().and_then(|name| Day::of_night(prefix, name));
         let is_past = |day: &Day| last.is_some_and(|last| *day <= last);
         let mut granted = &self.granted - reviewed;
         granted.retain(|day| last.is_none_or(|last| last.since(*day) < YEAR_DAYS));
-        if self.baselines.is_none() {
-            granted.retain(|day| !self.is_review || is_past(day) || published.contains(day));
+        if self.is_review {
             return Ok(granted);
         }
         let mut new = published.difference(reviewed).filter(|day| !is_past(day)).peekable();

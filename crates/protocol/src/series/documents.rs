@@ -10,7 +10,7 @@ use tidewater_program::Job;
 /// Those that some series needs, by their digests. Each value is a [`Document`]'s bytes.
 pub const DOCUMENTS: Table<Digest, Raw> = Table::public("archive/series-documents", 1);
 
-/// Encoded [`StandingTerms`](super::StandingTerms), or tables, which are a job with no source.
+/// Encoded [`StandingTerms`](super::StandingTerms), or tables, which are a job whose source only declares them.
 #[derive(Clone)]
 pub struct Document(pub Bytes);
 

@@ -2,8 +2,10 @@
 //!
 //! **Guarantee.** Standing terms are in force only once a quorum's orders name them. Tables are reviewed
 //! only once t+1 banks have named them. A version is in force only once a quorum has saved and checked it.
-//! Each night has one version, which is fixed before any order approves it. So whatever the publisher
-//! does, approvals do not split, and a total is shown only for a group that an honest bank has reviewed.
+//! Each night has one version, which is fixed before any order approves it, and stays unless t+1 banks
+//! cannot approve it. So whatever the publisher does, approvals do not split, and a total is shown only for
+//! a group that an honest bank has reviewed. Tables count only under a program that declares them as the one
+//! that read them did, and reviews only under the terms that they were given for.
 //!
 //! **Source.** A replicated register with one writer, whose writes a quorum validates.
 //!
@@ -14,9 +16,13 @@ mod catalogue;
 mod check;
 mod day;
 mod documents;
+mod doubts;
+mod nights;
 mod publishing;
 pub(crate) mod released;
+mod reviews;
 mod rules;
+mod shape;
 pub(crate) mod state;
 mod task;
 mod terms;

@@ -86,19 +86,29 @@ struct LastNight {
 
 impl From<Series> for today::Series {
     fn from(old: Series) -> Self {
+        let carried = today::Carried { terms: old.terms.digest, is_contested: false };
+        let last = old.last.map(|LastNight { name, publication, nights }| {
+            let fixed = old.nights.iter().find(|it| it.name == name).map(|it| it.tables[1]);
+            let reviewed = fixed.or(old.reviewed.as_ref().map(|it| it.tables)).unwrap_or_default();
+            today::LastNight { name, publication, reviewed, nights }
+        });
+        // They end with their epoch.
+        drop(old.checks);
         Self {
             terms: old.terms.into(),
             publications: old.publications.into_iter().map(Into::into).collect(),
             equivocation: old.equivocation.map(|both| both.map(Into::into)),
             reviewed: old.reviewed.map(Into::into),
-            has_review: old.has_review,
+            carried: (!old.has_review).then_some(carried),
+            floor: None,
+            had_quorum: BTreeMap::new(),
             spent: old.spent,
             version: old.version.map(Into::into),
             former: old.former.map(Into::into),
             granted: old.granted.into_iter().map(Day).collect(),
-            checks: old.checks,
+            checks: BTreeMap::new(),
             nights: old.nights.into_iter().map(Into::into).collect(),
-            last: old.last.map(Into::into),
+            last,
         }
     }
 }
@@ -145,12 +155,6 @@ impl From<Version> for today::Version {
 
 impl From<Fixed> for today::Fixed {
     fn from(Fixed { name, revision, tables, age, outdated }: Fixed) -> Self {
-        Self { name, revision, tables, age, outdated }
-    }
-}
-
-impl From<LastNight> for today::LastNight {
-    fn from(LastNight { name, publication, nights }: LastNight) -> Self {
-        Self { name, publication, nights }
+        Self { name, revision, tables, age, outdated, refusers: [].into(), proposal: None }
     }
 }

@@ -1,11 +1,11 @@
-//! Which standing terms, publications, reviews and versions the ledger takes.
+//! Which standing terms, publications and versions the ledger takes.
 
 use super::{
     day::Day,
-    state::{Fixed, LastNight, Listed, Order, Publication, Series, Signed, Signer, TermsId},
+    state::{Check, Listed, Order, Publication, Series, Signed, Signer, TermsId},
 };
 use crate::{
-    Ledger, MAX_FIXED_NIGHTS, MAX_HOLIDAYS, MAX_PUBLICATIONS, Rejected,
+    Ledger, MAX_HOLIDAYS, MAX_PUBLICATIONS, Rejected,
     decisions::{Decision, Decisions, Subject, Value},
 };
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use tidewater_base::{Digest, Party, Revision, Roster, Signature};
+use tidewater_base::{Committee, Digest, Party, Revision, Roster, Signature};
 
 /// A vote on the series of a prefix.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,13 +22,24 @@ pub enum Vote {
     Publish(Signed),
     /// The author's bank has reviewed the publication with this digest.
     Review(Digest),
-    /// The author has saved the documents of this candidate and found it fit, with these holidays granted.
-    Checked(Digest, BTreeSet<Day>),
+    /// The author has saved the documents of a candidate, and found that its reviewed tables fit.
+    Checked {
+        /// The candidate's digest.
+        candidate: Digest,
+        /// The holidays that it grants.
+        granted: BTreeSet<Day>,
+        /// Whether its publication is within the publisher's limits, and within the author's means.
+        takes_publication: bool,
+    },
+    /// The author has saved the listed tables with this digest.
+    Holds(Digest),
+    /// The author cannot approve the night of this name on these tables.
+    Refuse(String, [Digest; 2]),
 }
 
 impl Decisions {
     /// Each bank that has an order for this prefix, with its revision.
-    pub fn orders(&self, prefix: &str) -> impl Iterator<Item = (&str, Revision, Order)> {
+    pub fn orders(&self, prefix: &str) -> impl Iterator<Item = (&str, Revision, Order)> + use<'_> {
         let subject = Subject::Order(prefix.to_owned());
         self.rows().filter_map(move |(bank, row)| match row.get(&subject)? {
             Decision { value: Value::Order(order), ended: false, revision, .. } => {
@@ -37,17 +48,10 @@ impl Decisions {
             _ => None,
         })
     }
-
-    /// How many banks have called a night due under these standing terms.
-    pub fn callers(&self, night: &str, terms: TermsId) -> usize {
-        let subject = Subject::Due(night.to_owned());
-        let named = self.rows().filter_map(|(_, row)| row.get(&subject)?.in_force());
-        named.filter(|digest| *digest == terms.digest).count()
-    }
 }
 
 /// A value that at least so many of these are.
-fn common<T: Ord + Copy>(values: impl Iterator<Item = T>, needed: usize) -> Option<T> {
+pub(super) fn common<T: Ord + Copy>(values: impl Iterator<Item = T>, needed: usize) -> Option<T> {
     let mut counts = BTreeMap::<T, usize>::new();
     values.for_each(|value| *counts.entry(value).or_default() += 1);
     let (value, count) = counts.into_iter().max_by_key(|(_, count)| *count)?;
@@ -65,38 +69,32 @@ impl Series {
         Rejected::WrongAuthor.unless(key.is_some_and(|key| key.has_signed(statement, signature)))
     }
 
-    /// The banks whose orders' tables count as reviews, with those and the orders' revisions.
-    fn given<'a>(
-        &self,
-        decisions: &'a Decisions,
-        prefix: &str,
-    ) -> Vec<(&'a str, Revision, Digest)> {
-        let counts = |(bank, revision, order): &(&str, Revision, Order)| {
-            order.terms == self.terms && self.spent.get(*bank) < Some(revision)
-        };
-        let orders = decisions.orders(prefix).filter(counts);
-        orders.filter_map(|(bank, revision, it)| Some((bank, revision, it.tables?))).collect()
-    }
-
-    /// The banks that have reviewed a publication's tables, by its revision or with their own copies.
-    pub fn reviewers(&self, decisions: &Decisions, prefix: &str, it: &Listed) -> BTreeSet<String> {
-        reviewers(&self.given(decisions, prefix), it).map(Into::into).collect()
-    }
-
-    fn change_terms(&mut self, terms: TermsId) {
-        self.former = self.version.take().map(|it| it.publication).or(self.former.take());
-        if terms.publisher != self.terms.publisher {
-            // The next publisher has numbers of its own, and nothing stays on the last one's word alone.
-            (self.publications, self.equivocation, self.granted) = Default::default();
-            self.reviewed.iter_mut().for_each(|it| it.revision = Revision::IMPORTED);
-            self.forget_baseline();
+    /// The series under other terms. It has nothing of the old ones but what is named here.
+    fn under(mut self, terms: TermsId, decisions: &Decisions, prefix: &str, t: usize) -> Self {
+        let ended = decisions.orders(prefix).filter(|it| it.2.terms == self.terms);
+        self.had_quorum.extend(ended.map(|(bank, revision, _)| (bank.to_owned(), revision)));
+        self.spend(decisions, prefix, |order| order.terms != terms);
+        let carried = self.carried_to(terms, decisions, prefix, t);
+        let Self { spent, had_quorum, last, .. } = self;
+        let mut new = Self { terms, spent, had_quorum, last, ..Self::default() };
+        if terms.publisher.is_some() {
+            (new.reviewed, new.carried) = (self.reviewed, carried);
         }
-        (self.checks, self.nights, self.has_review) = Default::default();
-        self.terms = terms;
+        if terms.publisher == self.terms.publisher {
+            (new.publications, new.equivocation) = (self.publications, self.equivocation);
+            new.publications.iter_mut().for_each(|listed| listed.reviewers.clear());
+            new.floor = new.newest().map(|it| it.revision);
+            new.former = self.version.map(|it| it.publication).or(self.former);
+            new.granted = self.granted;
+        } else {
+            // The next publisher has numbers of its own.
+            new.reviewed.iter_mut().for_each(|it| it.revision = Revision::IMPORTED);
+            new.forget_baseline();
+        }
+        new
     }
 
-    fn forget_baseline(&mut self) {
-        self.former = None;
+    pub(super) fn forget_baseline(&mut self) {
         self.last.iter_mut().for_each(|night| night.publication.0 = Revision::IMPORTED);
     }
 
@@ -127,57 +125,30 @@ impl Series {
         Ok(())
     }
 
-    fn settle_reviews(&mut self, decisions: &Decisions, prefix: &str, t: usize) {
-        let given = self.given(decisions, prefix);
-        // A bank's own copy says nothing of the publisher's holidays.
-        let holidays = self.reviewed.as_ref().map(|it| it.holidays.clone()).unwrap_or_default();
-        let new = match self.publications.iter().rfind(|it| reviewers(&given, it).count() > t) {
-            Some(listed) if listed.reviewers.len() > t => listed.publication.clone(),
-            Some(listed) => Publication { holidays, ..listed.publication.clone() },
-            // New terms need no publisher to begin with.
-            None if self.version.is_none() && !self.has_review => {
-                let Some(tables) = common(given.iter().map(|it| it.2), t + 1) else { return };
-                self.publications.iter_mut().for_each(|listed| listed.reviewers.clear());
-                self.forget_baseline();
-                Publication { revision: Revision::IMPORTED, tables, holidays }
+    /// Notes a bank's check, and puts the version in force once a quorum has found the same.
+    fn count_check(
+        &mut self,
+        (bank, committee): (&str, Committee),
+        check: Check,
+        granted: BTreeSet<Day>,
+    ) -> Result<(), Rejected> {
+        let candidate = self.candidate().filter(|it| it.digest() == check.candidate);
+        let mut candidate = candidate.ok_or(Rejected::WrongPhase)?;
+        Rejected::Repeated.unless(self.checks.insert(bank.to_owned(), check) != Some(check))?;
+        let is_alike = |it: &&Check| (it.candidate, it.granted) == (check.candidate, check.granted);
+        let alike = self.checks.values().filter(is_alike);
+        let takers = alike.clone().filter(|it| it.takes_publication).count();
+        // No publication holds up a review. Liars alone can neither keep one beside it, nor drop one.
+        if (if candidate.is_review { alike.count() } else { takers }) >= committee.quorum() {
+            if takers <= committee.t() {
+                candidate.version.publication = candidate.version.reviewed.clone();
             }
-            None => return,
-        };
-        // The publisher may publish any of these again, which must not revive their reviews.
-        let older = self.publications.iter().filter(|it| it.publication.revision < new.revision);
-        let older = self.publications.drain(..older.count()).map(|listed| listed.publication);
-        let settled = older.chain(self.reviewed.replace(new.clone())).chain([new]);
-        let settled = BTreeSet::from_iter(settled.map(|it| it.tables));
-        let spent = given.iter().filter(|(.., tables)| settled.contains(tables));
-        self.spent.extend(spent.map(|(bank, revision, _)| (bank.to_string(), *revision)));
-        self.has_review = true;
-    }
-
-    /// Gives a night the version in force, if an honest bank has called it due.
-    fn fix(&mut self, decisions: &Decisions, name: &str, t: usize) {
-        let Some(version) = self.version.as_ref().filter(|_| self.night(name).is_none()) else {
-            return;
-        };
-        if decisions.callers(name, self.terms) > t {
-            let Publication { revision, tables, .. } = version.publication;
-            let last = self.last.as_ref().filter(|night| night.publication == (revision, tables));
-            let age = last.map_or(0, |night| night.nights);
-            let outdated = self.newest().is_some_and(|it| it.revision > revision);
-            let tables = [tables, version.reviewed.tables];
-            self.nights.push_back(Fixed { name: name.to_owned(), revision, tables, age, outdated });
-            self.nights.drain(..self.nights.len().saturating_sub(MAX_FIXED_NIGHTS));
+            (self.version, self.granted) = (Some(candidate.version), granted);
+            (self.checks, self.former) = Default::default();
+            self.confirm_carried();
         }
+        Ok(())
     }
-}
-
-fn reviewers<'a>(
-    given: &'a [(&str, Revision, Digest)],
-    listed: &'a Listed,
-) -> impl Iterator<Item = &'a str> {
-    let copies = given.iter().filter(|(bank, _, tables)| {
-        *tables == listed.publication.tables && !listed.reviewers.contains(*bank)
-    });
-    copies.map(|(bank, ..)| *bank).chain(listed.reviewers.iter().map(String::as_str))
 }
 
 impl Ledger {
@@ -191,35 +162,41 @@ impl Ledger {
         Rejected::WrongPhase.unless(self.takes_decisions())?;
         let (bank, committee) = (&roster.cards()[author].name, roster.committee());
         let series = Arc::make_mut(self.series.get_mut(prefix).ok_or(Rejected::WrongPhase)?);
+        let had_version = series.version.is_some();
         match vote {
             Vote::Publish(signed) => {
                 series.admit(roster, prefix, &signed)?;
                 series.list(bank, signed.publication, Some((signed.roster, signed.signature)))?;
+                series.settle_reviews(&self.decisions, prefix, committee.t());
             }
             Vote::Review(digest) => {
                 let mut all = series.publications.iter_mut();
                 let listed = all.rfind(|listed| listed.publication.digest() == digest);
                 let reviewers = &mut listed.ok_or(Rejected::WrongPhase)?.reviewers;
                 Rejected::Repeated.unless(reviewers.insert(bank.clone()))?;
+                series.settle_reviews(&self.decisions, prefix, committee.t());
             }
-            Vote::Checked(digest, granted) => {
-                let candidate = series.candidate().filter(|it| it.digest() == digest);
-                let version = candidate.ok_or(Rejected::WrongPhase)?.version;
-                let check = (digest, Digest::of("tidewater 1 granted holidays", &granted));
-                Rejected::Repeated
-                    .unless(series.checks.insert(bank.clone(), check) != Some(check))?;
-                if series.checks.values().filter(|it| **it == check).count() >= committee.quorum() {
-                    (series.granted, series.checks, series.former) =
-                        (granted, BTreeMap::new(), None);
-                    // Banks may have called a night when these terms were in force before.
-                    if series.version.replace(version).is_none() {
-                        self.fix_called_nights(roster);
-                    }
-                }
-                return Ok(());
+            Vote::Checked { candidate, granted: days, takes_publication } => {
+                let granted = Digest::of("tidewater 1 granted holidays", &days);
+                let check = Check { candidate, granted, takes_publication };
+                series.count_check((bank, committee), check, days)?;
+            }
+            Vote::Holds(tables) => {
+                let all = series.publications.iter_mut();
+                let all = all.filter(|listed| listed.publication.tables == tables);
+                let is_news = all.fold(false, |any, it| it.carriers.insert(bank.clone()) | any);
+                Rejected::Repeated.unless(is_news)?;
+            }
+            Vote::Refuse(name, tables) => {
+                Rejected::WrongPhase.unless(!self.names.contains(&name))?;
+                series.refuse(bank, &name, tables)?;
             }
         }
-        series.settle_reviews(&self.decisions, prefix, committee.t());
+        series.mend_nights(committee.t(), |name| !self.names.contains(name));
+        // Banks may have called a night when these terms were in force before.
+        if !had_version && series.version.is_some() {
+            self.fix_called_nights(roster);
+        }
         Ok(())
     }
 
@@ -245,7 +222,9 @@ impl Ledger {
         let agreed = common(decisions.orders(prefix).map(|it| it.2.terms), committee.quorum());
         if let Some(terms) = agreed.filter(|_| agreed != self.series.get(prefix).map(|it| it.terms))
         {
-            Arc::make_mut(self.series.entry(prefix.to_owned()).or_default()).change_terms(terms);
+            let old = Arc::unwrap_or_clone(self.series.remove(prefix).unwrap_or_default());
+            let new = old.under(terms, decisions, prefix, committee.t());
+            self.series.insert(prefix.to_owned(), new.into());
         }
         let Some(series) = self.series.get_mut(prefix).map(Arc::make_mut) else { return };
         for (bank, revision, tables) in series.given(decisions, prefix) {
@@ -258,30 +237,14 @@ impl Ledger {
         series.settle_reviews(decisions, prefix, committee.t());
     }
 
-    /// Notes that a session has opened, which may be a series' night.
-    pub(crate) fn note_opening(&mut self, name: &str) {
-        for (prefix, series) in &mut self.series {
-            let is_later = series.last.as_ref().is_none_or(|last| *last.name < *name);
-            if let Some(night) = series.night(name).filter(|_| is_later) {
-                let (publication, nights) = ((night.revision, night.tables[0]), night.age + 1);
-                let last = LastNight { name: name.to_owned(), publication, nights };
-                let series = Arc::make_mut(series);
-                series.last = Some(last);
-                // A bank's copy is only that day's. The publisher could otherwise come back to it.
-                let given = series.given(&self.decisions, prefix);
-                series
-                    .spent
-                    .extend(given.iter().map(|(bank, revision, _)| (bank.to_string(), *revision)));
-            }
-        }
-    }
-
     /// Drops the words of the banks that have left, and counts the others' by this roster's thresholds.
     pub(crate) fn begin_series(&mut self, roster: &Roster) {
         let is_member = |bank: &String| roster.cards().iter().any(|card| card.name == *bank);
         for series in self.series.values_mut().map(Arc::make_mut) {
             series.checks.clear();
             series.spent.retain(|bank, _| is_member(bank));
+            series.had_quorum.retain(|bank, _| is_member(bank));
+            series.nights.iter_mut().for_each(|night| night.refusers.clear());
             for listed in &mut series.publications {
                 listed.carriers.retain(is_member);
                 listed.reviewers.retain(is_member);
@@ -294,21 +257,5 @@ impl Ledger {
         });
         BTreeSet::from_iter(prefixes).iter().for_each(|prefix| self.follow_orders(roster, prefix));
         self.fix_called_nights(roster);
-    }
-
-    /// Looks again at every night that has been called due, and has yet to open.
-    fn fix_called_nights(&mut self, roster: &Roster) {
-        let all = self.decisions.rows().flat_map(|(_, row)| row.iter());
-        let called = all.filter_map(|(subject, it)| match subject {
-            Subject::Due(name) if !self.names.contains(name) => Some((subject, it.in_force()?)),
-            _ => None,
-        });
-        let mut counts = BTreeMap::<_, usize>::new();
-        called.for_each(|call| *counts.entry(call).or_default() += 1);
-        counts.retain(|_, callers| *callers > roster.committee().t());
-        let called = Vec::from_iter(counts.into_keys().map(|(it, terms)| (it.clone(), terms)));
-        for (subject, terms) in called {
-            self.follow_series(roster, &subject, Value::Digest(terms));
-        }
     }
 }

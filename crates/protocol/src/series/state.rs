@@ -64,9 +64,9 @@ pub struct Listed {
     pub publication: Publication,
     /// The roster and the signature, unless it came with a member's order.
     pub signature: Option<(Digest, Signature)>,
-    /// The members that have posted it, and so say that they have its tables.
+    /// The members that say that they have its tables.
     pub carriers: BTreeSet<String>,
-    /// The banks that have reviewed it by its revision.
+    /// The banks that have reviewed it by its revision, under the terms in force.
     pub reviewers: BTreeSet<String>,
 }
 
@@ -92,6 +92,10 @@ pub struct Fixed {
     pub age: u32,
     /// Whether there was a newer one, which was not in force.
     pub outdated: bool,
+    /// The banks that cannot approve it on these tables.
+    pub refusers: BTreeSet<String>,
+    /// The digest of the proposal that it has opened on, if orders have built that from these tables.
+    pub proposal: Option<Digest>,
 }
 
 /// The last night to open, which changes are measured from.
@@ -101,8 +105,28 @@ pub struct LastNight {
     pub name: String,
     /// The revision and the tables of its publication.
     pub publication: (Revision, Digest),
-    /// How many nights have opened on that.
+    /// Its reviewed tables.
+    pub reviewed: Digest,
+    /// How many nights have opened on that publication.
     pub nights: u32,
+}
+
+/// Where reviewed tables come from, if they were reviewed under earlier terms.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Carried {
+    /// The last terms that they are known to hold for.
+    pub terms: Digest,
+    /// Whether t+1 banks have given other tables with the new terms.
+    pub is_contested: bool,
+}
+
+/// What a bank has found of a candidate.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Check {
+    pub candidate: Digest,
+    /// The digest of the holidays that it grants.
+    pub granted: Digest,
+    pub takes_publication: bool,
 }
 
 /// A prefix whose standing terms a quorum's orders have named.
@@ -116,8 +140,11 @@ pub struct Series {
     pub equivocation: Option<[Signed; 2]>,
     /// What t+1 banks have reviewed last.
     pub reviewed: Option<Publication>,
-    /// Whether they did so under these terms.
-    pub(super) has_review: bool,
+    pub(super) carried: Option<Carried>,
+    /// The last revision that was published under earlier terms.
+    pub(super) floor: Option<Revision>,
+    /// For each bank, the revision of the last order whose terms have been in force, and then replaced.
+    pub(super) had_quorum: BTreeMap<String, Revision>,
     /// For each bank, the revision of the last order whose tables no longer count as a review.
     pub(super) spent: BTreeMap<String, Revision>,
     /// The version in force.
@@ -126,8 +153,8 @@ pub struct Series {
     pub(super) former: Option<Publication>,
     /// The holidays that the publisher's word alone has given. They count against its limit for a year.
     pub granted: BTreeSet<Day>,
-    /// The candidate that each bank has checked, and the digest of the holidays that it found granted.
-    pub(super) checks: BTreeMap<String, (Digest, Digest)>,
+    /// Each bank's last check.
+    pub(super) checks: BTreeMap<String, Check>,
     /// The last nights that t+1 banks have called due, oldest first.
     pub nights: VecDeque<Fixed>,
     /// The last of them to open.
@@ -139,10 +166,12 @@ pub struct Series {
 pub(super) struct Candidate {
     pub terms: Digest,
     pub version: Version,
+    /// Where its reviewed tables come from, unless they are known to hold for these terms.
+    pub carried: Option<Carried>,
     /// The tables that its changes are measured from: those of the last night to open, and of the last
-    /// to be due, which may yet open. A review is not measured.
-    pub baselines: Option<[Digest; 2]>,
-    /// Whether it is a review, and not just the version in force under new terms.
+    /// to be due, which may yet open. The reviewed ones stand for those of a night from before their review.
+    pub baselines: [Digest; 2],
+    /// Whether its reviewed tables have yet to come into force, which they do without the publication too.
     pub is_review: bool,
     pub last_night: Option<String>,
     pub granted: BTreeSet<Day>,
@@ -182,11 +211,19 @@ impl Candidate {
         Digest::of("tidewater 1 candidate version", self)
     }
 
-    /// The standing terms, the published tables, the reviewed ones and the baselines.
-    pub fn documents(&self) -> [Digest; 5] {
-        let Version { publication, reviewed } = &self.version;
-        let [opened, due] = self.baselines.unwrap_or([reviewed.tables; 2]);
-        [self.terms, publication.tables, reviewed.tables, opened, due]
+    /// The standing terms and those that tables are carried from, the published tables, the reviewed ones
+    /// and the baselines.
+    pub fn documents(&self) -> [Digest; 6] {
+        let ([published, reviewed], [opened, due]) = (self.version.tables(), self.baselines);
+        let earlier = self.carried.map_or(self.terms, |it| it.terms);
+        [self.terms, earlier, published, reviewed, opened, due]
+    }
+}
+
+impl Version {
+    /// The digests of the published tables and of the reviewed ones.
+    pub fn tables(&self) -> [Digest; 2] {
+        [self.publication.tables, self.reviewed.tables]
     }
 }
 
@@ -216,31 +253,44 @@ impl Series {
         self.candidate().is_some()
     }
 
-    /// A review comes into force first and by itself, so that no publication can hold it up.
+    /// Whether the terms of this order of a bank's have been in force since it was set, and then replaced.
+    pub fn has_left(&self, bank: &str, revision: Revision) -> bool {
+        self.had_quorum.get(bank) >= Some(&revision)
+    }
+
+    /// Why the newest publication needs reviews whatever it changes, if it does.
+    pub fn awaits_reviews(&self) -> Option<&'static str> {
+        let newest = self.newest()?.revision;
+        if self.reviewed.is_none() {
+            return Some("the series has no reviewed tables yet");
+        }
+        let is_left_over =
+            self.version.as_ref()?.publication.revision < newest && Some(newest) <= self.floor;
+        is_left_over.then_some("it was published under earlier terms")
+    }
+
+    /// A review comes into force first, and no newer publication with it, so that none can hold it up.
     pub(super) fn candidate(&self) -> Option<Candidate> {
         let reviewed = self.reviewed.as_ref()?;
-        let (publication, baselines) = match &self.version {
-            Some(version) if version.reviewed == *reviewed => {
-                let newest =
-                    self.newest().filter(|it| it.revision > version.publication.revision)?;
-                let opened = self.last.as_ref().map(|night| night.publication);
-                let due = self.nights.back().map(|night| (night.revision, night.tables[0]));
-                let baseline = |night: Option<(Revision, Digest)>| {
-                    let later = night.filter(|(revision, _)| *revision > reviewed.revision);
-                    later.map_or(reviewed.tables, |(_, tables)| tables)
-                };
-                (newest, Some([opened, due.or(opened)].map(baseline)))
-            }
-            version => {
-                let in_force = version.as_ref().map(|it| &it.publication).or(self.former.as_ref());
-                (in_force.filter(|it| it.revision > reviewed.revision).unwrap_or(reviewed), None)
-            }
+        let in_force = self.version.as_ref().map(|it| &it.publication).or(self.former.as_ref());
+        let in_force = in_force.filter(|it| it.revision > reviewed.revision).unwrap_or(reviewed);
+        let is_review = self.version.as_ref().is_none_or(|it| it.reviewed != *reviewed);
+        let is_new =
+            |it: &&Publication| Some(it.revision) > self.floor.max(Some(in_force.revision));
+        let publication = if is_review { in_force } else { self.newest().filter(is_new)? };
+        let opened =
+            self.last.as_ref().map(|it| (it.publication.0, [it.publication.1, it.reviewed]));
+        let due = self.nights.back().map(|night| (night.revision, night.tables));
+        let baseline = |night: Option<(Revision, [Digest; 2])>| {
+            let later = night.filter(|it| it.0 > reviewed.revision && it.1[1] == reviewed.tables);
+            later.map_or(reviewed.tables, |(_, tables)| tables[0])
         };
         Some(Candidate {
             terms: self.terms.digest,
             version: Version { publication: publication.clone(), reviewed: reviewed.clone() },
-            baselines,
-            is_review: baselines.is_none() && self.former.as_ref() != Some(publication),
+            carried: self.carried.filter(|it| it.terms != self.terms.digest),
+            baselines: [opened, due.or(opened)].map(baseline),
+            is_review,
             last_night: self.last.as_ref().map(|night| night.name.clone()),
             granted: self.granted.clone(),
         })

@@ -9,7 +9,7 @@ use super::{
     state::{Candidate, Series},
 };
 use crate::{
-    Ledger, MAX_DOCUMENT, MAX_TABLES, Request,
+    Ledger, MAX_DOCUMENT, MAX_TABLES, Request, Resources,
     context::{chores::Awaited, cx::Cx, pursuit::Pursuit, waits::Wait},
 };
 use std::{
@@ -25,6 +25,7 @@ const MAX_HELD: usize = 4;
 pub(super) const MAX_LISTED_BYTES: usize = MAX_HELD * MAX_TABLES;
 /// A test run tries each series at its size, so no version comes from this long before.
 const BEFORE_A_SWITCH: Duration = Duration::from_secs(600);
+const TOO_LARGE: &str = "its night needs more disk or memory than a quorum's nodes have";
 
 pub(crate) struct Editor {
     stored: BTreeSet<Digest>,
@@ -35,12 +36,18 @@ pub(crate) struct Editor {
     held: Vec<Digest>,
     /// The last check of each prefix.
     checks: BTreeMap<String, Check>,
+    /// Whether it lacks listed tables that a quorum has saved.
+    lacks_listed: bool,
+    /// Before this it starts to fetch no other listed tables, which bounds the work that a publisher causes.
+    rests_until: Duration,
 }
 
 struct Check {
     candidate: Candidate,
     awaited: Awaited<Checked>,
     checked: Option<Checked>,
+    /// Whether more than t members have said that they cannot afford its publication.
+    is_too_large: bool,
     /// No other publication is fetched or checked before this, which bounds the work that a publisher causes.
     rests_until: Duration,
 }
@@ -71,8 +78,9 @@ impl Ledger {
 
 impl Editor {
     pub fn load(disk: &mut dyn Disk) -> Self {
-        let (lengths, pursuits, held, checks) = Default::default();
-        Self { stored: DOCUMENTS.keys(disk).into_iter().collect(), lengths, pursuits, held, checks }
+        let (lengths, pursuits, held, checks, lacks_listed, rests_until) = Default::default();
+        let stored = DOCUMENTS.keys(disk).into_iter().collect();
+        Self { stored, lengths, pursuits, held, checks, lacks_listed, rests_until }
     }
 
     pub fn command(&mut self, cx: &mut Cx, command: Command) {
@@ -96,16 +104,17 @@ impl Editor {
         self.held.truncate(MAX_HELD);
     }
 
-    /// Whether it has all that nights need. Otherwise restores in turn could wear that away.
+    /// Whether it has all that nights and reviews need. Otherwise restores in turn could wear that away.
     pub fn is_current(&self, ledger: &Ledger) -> bool {
-        ledger.documents_in_use().all(|digest| self.stored.contains(&digest))
+        !self.lacks_listed && ledger.documents_in_use().all(|digest| self.stored.contains(&digest))
     }
 
     pub fn status(&self, ledger: &Ledger) -> SeriesStatus {
         let objection = |(prefix, check): (&String, &Check)| {
-            let cause = check.checked.as_ref()?.as_ref().err()?;
+            let too_large = check.is_too_large.then(|| TOO_LARGE.to_owned());
+            let cause = check.checked.as_ref()?.as_ref().err().cloned().or(too_large)?;
             let stands = ledger.series.get(prefix)?.candidate()? == check.candidate;
-            stands.then(|| (prefix.clone(), cause.clone()))
+            stands.then(|| (prefix.clone(), cause))
         };
         SeriesStatus {
             all: ledger.series.clone(),
@@ -115,42 +124,63 @@ impl Editor {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Cx) {
+    pub fn advance(&mut self, cx: &mut Cx, resources: &Resources) {
         let ledger = cx.ledger;
         if cx.thorough && !self.stored.is_empty() {
             self.stored = DOCUMENTS.keys(cx.disk).into_iter().collect();
         }
         self.checks.retain(|prefix, _| ledger.series.contains_key(prefix));
         let mut wanted = BTreeSet::from_iter(ledger.documents_in_use().chain(self.held.clone()));
+        self.lacks_listed = false;
         for (prefix, series) in &ledger.series {
+            wanted.extend(self.for_reviews(cx, prefix, series));
+            wanted.extend(series.carried.map(|it| it.terms));
+            wanted.extend(series.nights.back().map(|night| night.tables[0]));
             wanted.insert(series.terms.digest);
             wanted.extend(series.reviewed.as_ref().map(|it| it.tables));
             if let Some(candidate) = series.candidate() {
-                wanted.extend(self.check(cx, prefix, series, candidate).into_iter().flatten());
+                wanted.extend(
+                    self.check(cx, resources, (prefix, series), candidate).into_iter().flatten(),
+                );
             }
         }
         self.pursuits.retain(|digest, _| wanted.contains(digest) && !self.stored.contains(digest));
         (&wanted - &self.stored).into_iter().for_each(|digest| self.fetch(cx, digest));
         if cx.thorough {
-            ledger.series.values().for_each(|series| wanted.extend(self.for_reviews(cx, series)));
             let spent = self.stored.extract_if(.., |digest| !wanted.contains(digest));
             spent.for_each(|digest| DOCUMENTS.remove(cx.disk, &digest));
             self.lengths.retain(|digest, _| self.stored.contains(digest));
         }
     }
 
-    /// The tables of the newest publications that fit, and of those that this bank has reviewed.
-    fn for_reviews(&mut self, cx: &mut Cx, series: &Series) -> BTreeSet<Digest> {
+    /// The tables of the newest publications that fit, and of those that this bank has reviewed. It tells the
+    /// ledger which it has. One that it lacks counts as the largest, so it waits for none that others drop.
+    fn for_reviews(&mut self, cx: &mut Cx, prefix: &str, series: &Series) -> BTreeSet<Digest> {
         let bank = &cx.identity.roster.cards()[cx.me].name;
-        let (mut kept, mut bytes) = (BTreeSet::new(), 0);
+        let (mut kept, mut counted, mut bytes) = (BTreeSet::new(), BTreeSet::new(), [0; 2]);
         for listed in series.publications.iter().rev() {
             let digest = listed.publication.tables;
-            if self.stored.contains(&digest) && !kept.contains(&digest) {
+            let is_stored = self.stored.contains(&digest);
+            if counted.insert(digest) {
                 let read = || Document::load(cx.disk, digest).map_or(0, |it| it.0.len());
-                bytes += *self.lengths.entry(digest).or_insert_with(read);
+                let len = is_stored.then(|| *self.lengths.entry(digest).or_insert_with(read));
+                bytes = [bytes[0] + len.unwrap_or(0), bytes[1] + len.unwrap_or(MAX_TABLES)];
             }
-            if bytes <= MAX_LISTED_BYTES || listed.reviewers.contains(bank) {
+            let [fits, surely_fits] = bytes.map(|it| it <= MAX_LISTED_BYTES);
+            if is_stored && (fits || listed.reviewers.contains(bank)) {
                 kept.insert(digest);
+                if !listed.carriers.contains(bank) && cx.ledger.takes_decisions() {
+                    cx.vote(crate::Vote::Series(prefix.to_owned(), Vote::Holds(digest)));
+                }
+            } else if surely_fits {
+                // Liars may list tables that nobody has.
+                let is_owed = listed.carriers.len() >= cx.identity.committee().quorum();
+                self.lacks_listed |= is_owed;
+                if is_owed || self.pursuits.contains_key(&digest) || cx.now() >= self.rests_until {
+                    kept.insert(digest);
+                } else {
+                    cx.wake_at(self.rests_until);
+                }
             }
         }
         kept
@@ -168,6 +198,7 @@ impl Editor {
         let max_len = if is_terms { MAX_DOCUMENT } else { MAX_TABLES };
         let check = |bytes| Some(Document(bytes)).filter(|it| it.digest() == digest);
         if let Some(found) = pursuit.answer(cx, Request::Series(digest), holders, max_len, check) {
+            self.rests_until = self.rests_until.max(cx.now()) + rest(cx, &found);
             DOCUMENTS.put_bytes(cx.disk, &digest, found.0);
             self.stored.insert(digest);
             self.pursuits.remove(&digest);
@@ -179,22 +210,33 @@ impl Editor {
     fn check(
         &mut self,
         cx: &mut Cx,
-        prefix: &str,
-        series: &Series,
+        resources: &Resources,
+        (prefix, series): (&str, &Series),
         candidate: Candidate,
-    ) -> Option<[Digest; 5]> {
+    ) -> Option<[Digest; 6]> {
         if let Some(last) = self.checks.get_mut(prefix) {
             last.checked = last.checked.take().or_else(|| last.awaited.take());
             let checked = last.checked.as_ref()?;
             if last.candidate == candidate {
-                let (digest, granted) = (candidate.digest(), checked.clone().ok()?);
-                let logged = series.checks.get(&cx.identity.roster.cards()[cx.me].name);
-                if logged.is_none_or(|(checked, _)| *checked != digest) && may_change(cx) {
-                    cx.vote(crate::Vote::Series(prefix.to_owned(), Vote::Checked(digest, granted)));
+                let (candidate, found) = (candidate.digest(), checked.as_ref().ok()?);
+                let takes_publication =
+                    found.needs.is_some_and(|it| resources.shortfall(&it).is_none());
+                let said = |bank| {
+                    let check = series.checks.get(bank).filter(|it| it.candidate == candidate);
+                    check.map(|it| it.takes_publication)
+                };
+                let refusers = series.checks.keys().filter(|bank| said(*bank) == Some(false));
+                last.is_too_large =
+                    !last.candidate.is_review && refusers.count() > cx.identity.committee().t();
+                let bank = &cx.identity.roster.cards()[cx.me].name;
+                if said(bank) != Some(takes_publication) && may_change(cx) {
+                    let granted = found.granted.clone();
+                    let vote = Vote::Checked { candidate, granted, takes_publication };
+                    cx.vote(crate::Vote::Series(prefix.to_owned(), vote));
                 }
                 return None;
             }
-            if candidate.baselines.is_some() && cx.now() < last.rests_until {
+            if !candidate.is_review && cx.now() < last.rests_until {
                 cx.wake_at(last.rests_until);
                 return None;
             }
@@ -204,19 +246,26 @@ impl Editor {
             return Some(digests);
         }
         let loaded = digests.iter().filter_map(|digest| Document::load(cx.disk, *digest));
-        let Ok(documents) = <[Document; 5]>::try_from(Vec::from_iter(loaded)) else {
+        let Ok(documents) = <[Document; 6]>::try_from(Vec::from_iter(loaded)) else {
             self.stored = DOCUMENTS.keys(cx.disk).into_iter().collect();
             return Some(digests);
         };
-        let rest = cx.wait(Wait::Version) * (1 + (documents[1].0.len() >> 20) as u32);
-        let rests_until = cx.now() + candidate.baselines.map_or(Duration::ZERO, |_| rest);
+        let rest = if candidate.is_review { Duration::ZERO } else { rest(cx, &documents[2]) };
+        let rests_until = cx.now() + rest;
         let members = Vec::from_iter(cx.identity.roster.cards().iter().map(|it| it.name.clone()));
         let (own, limits) = (candidate.clone(), cx.limits.clone());
         let awaited = cx.chore(move || own.check(documents, &limits, &members));
-        self.checks
-            .insert(prefix.to_owned(), Check { candidate, awaited, checked: None, rests_until });
+        self.checks.insert(
+            prefix.to_owned(),
+            Check { candidate, awaited, checked: None, is_too_large: false, rests_until },
+        );
         None
     }
+}
+
+/// The pause after the work on a document.
+fn rest(cx: &Cx, document: &Document) -> Duration {
+    cx.wait(Wait::Version) * (1 + (document.0.len() >> 20) as u32)
 }
 
 /// Whether a new version may come now. None does around the switch to a staged release.

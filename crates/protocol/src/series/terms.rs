@@ -1,23 +1,21 @@
 //! Standing terms, and the job that they make of published and reviewed tables.
 
 use super::{
-    catalogue::{self, Catalogue},
+    catalogue::{self, Catalogue, GROUP_LIMIT},
     documents::Document,
     publishing::{ALLOWANCES, Publishing},
+    shape::{self, Change, changes, shape},
     state::{Publication, Signer, TermsId},
 };
 use crate::{MAX_HOLIDAYS, MAX_TABLES};
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 use tidewater_base::Revision;
 use tidewater_program::{
-    FILER_AXIS, Job, READER_AXIS, declarations,
+    Declarations, FILER_AXIS, Job, READER_AXIS, declarations,
     kept::{Last, stand_in, unbound},
-    library::{Disclosure, level, source_at},
-    reviews::{GROUP_REVIEWED, REVIEWED, REVIEWED_FILERS},
+    library::{Disclosure, clearing_source, level, source_at},
+    reviews::guards,
 };
 
 /// All that banks' orders must agree on. The timetable is each bank's own.
@@ -42,9 +40,9 @@ pub fn split(job: &Job) -> (Job, Job) {
     // A catalogue's optional columns, a register and the guards all change the text.
     if let Some(level) = level(job) {
         program.source = source_at(level, &program);
-        tables
-            .params
-            .retain(|name, _| ![REVIEWED, GROUP_REVIEWED, REVIEWED_FILERS].contains(&&**name));
+        tables.params.retain(|name, _| guards().all(|guard| guard != name));
+    } else {
+        tables.source = shape(&declarations(&job.source).unwrap_or_default());
     }
     (program, tables)
 }
@@ -82,7 +80,7 @@ impl StandingTerms {
     /// Refuses an allowance that this program has no use for, or cannot bear.
     pub fn check_allowances(&self) -> Result<(), String> {
         let Some(publishing) = &self.publishing else { return Ok(()) };
-        let declared = declarations(&self.job.source).map_err(|error| error.to_string())?;
+        let declared = self.declared()?;
         let axes = declared.axes.iter().map(|it| &*it.name).filter(|name| *name != FILER_AXIS);
         let maps = declared.maps.iter().map(|it| &*it.name);
         let params = declared.params.iter().map(|it| &*it.name);
@@ -104,17 +102,59 @@ impl StandingTerms {
         Ok(())
     }
 
+    fn declared(&self) -> Result<Declarations, String> {
+        declarations(&self.job.source).map_err(|error| error.to_string())
+    }
+
+    /// Refuses tables that were reviewed under the earlier terms, if that says nothing of them under these.
+    /// They are contested if t+1 banks have given others with these terms.
+    pub fn inherit(&self, earlier: &Self, is_contested: bool) -> Result<(), String> {
+        let own = self.declared()?.currency;
+        if let Some(other) = earlier.declared()?.currency.filter(|it| own.as_ref() != Some(it)) {
+            return Err(format!("the last review was of tables in {other}"));
+        }
+        if is_contested && self.job != earlier.job {
+            return Err(
+                "banks have given other tables than the reviewed ones with the new terms".into()
+            );
+        }
+        Ok(())
+    }
+
+    /// Refuses tables that mean something else under this program.
+    fn check_shape(&self, tables: &Job) -> Result<(), String> {
+        match level(&self.job) {
+            // The clearing job's tables have one shape, so they name none.
+            Some(_) if tables.source.is_empty() => Ok(()),
+            Some(level) => {
+                let source = clearing_source(level, tables.params.contains_key(GROUP_LIMIT));
+                shape::check(tables, &declarations(&source).unwrap_or_default())
+            }
+            None => shape::check(tables, &self.declared()?),
+        }
+    }
+
+    /// The first table that differs, of those that the publisher may not change.
+    fn forbidden<'a>(
+        &self,
+        by: &Publishing,
+        tables: [&'a Job; 2],
+    ) -> Result<Option<&'a str>, String> {
+        Ok(changes(tables, &self.declared()?).iter().map(|it| it.name).find(|it| !by.allows(it)))
+    }
+
     /// The job of a version. It has nothing of the published tables that the publisher may not change,
     /// whatever those are. It has yet to be admitted.
     pub fn build(&self, published: &Job, reviewed: &Job) -> Result<Job, String> {
         let Some(publishing) = &self.publishing else { return Ok(Job::clone(&self.job)) };
+        [reviewed, published].into_iter().try_for_each(|tables| self.check_shape(tables))?;
         let level = level(&self.job);
         let mut job = match level {
             Some(_) => {
                 self.check_allowances()?;
                 catalogue::merge(publishing, &Catalogue::of(published)?, &Catalogue::of(reviewed)?)
             }
-            None if changes(reviewed, published).all(|(name, ..)| publishing.allows(name)) => {
+            None if self.forbidden(publishing, [reviewed, published])?.is_none() => {
                 published.clone()
             }
             None => reviewed.clone(),
@@ -133,43 +173,27 @@ impl StandingTerms {
     /// Why published tables need a review, if they do. Changes count from the baseline's job.
     pub(super) fn measure(&self, [published, reviewed, baseline]: [&Job; 3]) -> Result<(), String> {
         let Some(publishing) = &self.publishing else { return Ok(()) };
+        // With no share at all, nothing stays that a night has had under other terms.
+        let baseline = if publishing.max_change_percent == 0 { reviewed } else { baseline };
         let (old, new) = (self.build(baseline, reviewed)?, self.build(published, reviewed)?);
         if level(&self.job).is_some() {
             let [published, reviewed, old, new] =
                 [published, reviewed, &old, &new].map(Catalogue::of);
             return catalogue::measure(publishing, [&published?, &reviewed?], [&old?, &new?]);
         }
-        let mut unreviewed = changes(reviewed, published);
-        if let Some((name, ..)) = unreviewed.find(|(name, ..)| !publishing.allows(name)) {
+        if let Some(name) = self.forbidden(publishing, [reviewed, published])? {
             return Err(format!("it changes the table {name:.64?}, which --allow does not name"));
         }
-        changes(&old, &new).try_for_each(|(name, count, [rows, _])| {
-            publishing.ration(count, &format!("changes to `{name}`, of"), rows)
-        })?;
-        changes(reviewed, published).try_for_each(|(name, _, [rows, now])| {
-            publishing.ration(
-                now.saturating_sub(rows),
-                &format!("more of `{name}` than the reviewed"),
-                rows,
-            )
-        })
+        let declared = self.declared()?;
+        for Change { name, count, lens } in changes([&unbound(old), &unbound(new)], &declared) {
+            publishing.ration(count, &format!("changes to `{name}`, of"), lens[0])?;
+        }
+        for Change { name, lens: [rows, now], .. } in changes([reviewed, published], &declared) {
+            let what = format!("more of `{name}` than the reviewed");
+            publishing.ration(now.saturating_sub(rows), &what, rows)?;
+        }
+        Ok(())
     }
-}
-
-/// Each table that differs, in how many places, and its old and new lengths.
-fn changes<'a>(old: &'a Job, new: &'a Job) -> impl Iterator<Item = (&'a str, usize, [usize; 2])> {
-    fn of<'a, T: PartialEq>(
-        old: &'a BTreeMap<String, Vec<T>>,
-        new: &'a BTreeMap<String, Vec<T>>,
-    ) -> impl Iterator<Item = (&'a str, usize, [usize; 2])> {
-        let names = BTreeSet::from_iter(old.keys().chain(new.keys())).into_iter();
-        names.filter(|name| old.get(*name) != new.get(*name)).map(move |name| {
-            let [old, new] = [old, new].map(|all| all.get(name).map_or(&[][..], Vec::as_slice));
-            let same = old.iter().zip(new).filter(|(old, new)| old == new).count();
-            (&**name, old.len().max(new.len()) - same, [old.len(), new.len()])
-        })
-    }
-    of(&old.axes, &new.axes).chain(of(&old.maps, &new.maps)).chain(of(&old.params, &new.params))
 }
 
 #[cfg(test)]

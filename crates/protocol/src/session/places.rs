@@ -82,7 +82,7 @@ impl Ledger {
             let (name, proposal) = (session.terms.name.clone(), session.terms.proposal);
             self.sessions.insert(session.id, session);
             self.enact_at_opening(roster, &name, proposal);
-            self.note_opening(&name);
+            self.note_opening(&name, proposal, committee.t());
         }
         if self.record.next_id > first_new {
             self.lapse(committee);

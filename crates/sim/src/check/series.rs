@@ -57,7 +57,11 @@ impl Auditor {
         }
         for night in &new.nights {
             let why = || format!("{} has changed its version", night.name);
-            Promise::Series.require(old.night(&night.name).is_none_or(|it| it == night), why)?;
+            // Only its opening adds to it.
+            let opened =
+                |it: &Fixed| Fixed { proposal: it.proposal.or(night.proposal), ..it.clone() };
+            Promise::Series
+                .require(old.night(&night.name).is_none_or(|it| opened(it) == *night), why)?;
             // A review may have followed it within the commit.
             let is_current =
                 new.version.as_ref().is_some_and(|it| it.reviewed.tables == night.tables[1]);

@@ -117,6 +117,10 @@ impl Desk {
         self.awake.iter().filter_map(|name| self.consent.approvals.get(name))
     }
 
+    pub fn resources(&self) -> &Resources {
+        &self.resources
+    }
+
     pub fn holds_others_than(&self, resources: &Resources) -> bool {
         self.resources.held != resources.held
     }

@@ -1,5 +1,10 @@
 //! The rules and the checks of a series, among seven banks of which two may lie.
 
+mod doubts;
+mod mending;
+mod new_terms;
+mod shares;
+
 use super::*;
 use crate::{
     Cutoff, Ledger, MAX_PUBLICATIONS, Rejected,
@@ -48,6 +53,15 @@ fn terms(level: Disclosure, allow: &str) -> StandingTerms {
     };
     let job = Job { source: library::clearing_source(level, false), ..Job::default() }.into();
     StandingTerms { prefix: PREFIX.into(), job, cold: false, publishing: Some(publishing) }
+}
+
+fn turn(station: &mut Station, rig: &Rig, editor: &mut Editor) {
+    station.bare_turn(&rig.bench, |cx| editor.advance(cx, &Default::default()));
+}
+
+/// Terms with this job's program.
+fn terms_of(job: &Job, allow: &str) -> StandingTerms {
+    StandingTerms { job: split(job).0.into(), ..terms(Disclosure::Groups, allow) }
 }
 
 struct Rig {
@@ -132,13 +146,25 @@ impl Rig {
         self.cast(banks, Vote::Review(publication.digest()))
     }
 
+    /// Has these banks say that they have all listed tables.
+    fn hold(&mut self, banks: Range<usize>) {
+        for listed in self.series().publications.clone() {
+            self.cast(banks.clone(), Vote::Holds(listed.publication.tables));
+        }
+    }
+
     /// Has a quorum check each candidate in turn.
     fn check(&mut self) -> Result<(), String> {
         let members = Vec::from_iter((0..7).map(|at| format!("bank-{at:03}")));
         while let Some(candidate) = self.series().candidate() {
             let documents = candidate.documents().map(|digest| self.documents[&digest].clone());
-            let granted = candidate.check(documents, &self.bench.limits, &members)?;
-            assert_eq!(self.cast(0..5, Vote::Checked(candidate.digest(), granted)), []);
+            let check::Finding { granted, needs } =
+                candidate.check(documents, &self.bench.limits, &members)?;
+            let (candidate, takes_publication) = (candidate.digest(), needs.is_some());
+            assert_eq!(
+                self.cast(0..5, Vote::Checked { candidate, granted, takes_publication }),
+                []
+            );
         }
         Ok(())
     }
@@ -217,15 +243,18 @@ fn no_new_cell_enters_a_job_that_has_no_guard() {
         assert_eq!(rig.job().axes, tables(USUAL, 0).axes);
     }
     let rash = terms(Disclosure::Cells, "cells");
-    assert!(rash.check_allowances().is_err() && rash.build(&grown, &tables(USUAL, 0)).is_err());
+    assert!(
+        rash.check_allowances().is_err()
+            && rash.build(&split(&grown).1, &split(&tables(USUAL, 0)).1).is_err()
+    );
 
     // Nor by a review that drops a cell from under a later publication.
     let mut rig = Rig::usual("limits");
     let shrunk = rig.publish(&tables("swap house", 0), &[]);
     rig.offer(&tables("swap house, loan house, fx zenith", 1), &[]).unwrap();
     rig.review(0..3, &shrunk);
-    rig.check().unwrap();
-    assert_eq!(rig.job(), tables("swap house", 1));
+    assert!(rig.check().unwrap_err().contains("new cells (2)"));
+    assert_eq!(rig.job(), tables("swap house", 0));
 }
 
 #[test]
@@ -341,12 +370,13 @@ fn a_version_takes_a_quorum_that_found_the_same() {
     let mut rig = Rig::usual("limits");
     rig.publish(&tables(USUAL, 1), &[]);
     let digest = rig.series().candidate().unwrap().digest();
-    rig.cast(0..4, Vote::Checked(digest, [].into()));
-    rig.cast(5..7, Vote::Checked(digest, [Day(7)].into()));
+    let checked = |granted| Vote::Checked { candidate: digest, granted, takes_publication: true };
+    rig.cast(0..4, checked([].into()));
+    rig.cast(5..7, checked([Day(7)].into()));
     assert!(rig.series().has_candidate());
     // A night has opened since, which the changes must be measured from.
     rig.night("2030-01-10");
-    assert_eq!(rig.cast(4..5, Vote::Checked(digest, [].into())), [Rejected::WrongPhase]);
+    assert_eq!(rig.cast(4..5, checked([].into())), [Rejected::WrongPhase]);
 }
 
 #[test]
@@ -384,7 +414,8 @@ fn new_terms_keep_the_publication_and_the_holidays_in_force_unless_the_publisher
         rig.terms.publishing.as_mut().unwrap().max_holidays += 1;
         rig.order(0..7, None);
     }
-    rig.check().unwrap_err();
+    rig.check().unwrap();
+    assert!(rig.series().awaits_reviews().is_some());
     assert_eq!(rig.job().params["limit"], tables(USUAL, 1).params["limit"]);
     assert_eq!(rig.series().holidays(), ["2030-01-20".parse().unwrap()].into());
 
@@ -475,10 +506,7 @@ fn another_program_takes_only_the_tables_that_are_allowed_and_never_a_reader() {
         let params = [("weight".into(), vec![weight; 10]), ("limit".into(), limits)].into();
         Job { source: source.into(), params, ..Job::default() }
     };
-    let own = |allow| StandingTerms {
-        job: split(&job(1, 0)).0.into(),
-        ..terms(Disclosure::Groups, allow)
-    };
+    let own = |allow| terms_of(&job(1, 0), allow);
     assert!(
         own("limits").check_allowances().is_err() && own(FILER_AXIS).check_allowances().is_err()
     );
@@ -527,17 +555,18 @@ fn no_version_comes_from_ten_minutes_before_a_staged_switch() {
         let upgrade = Some(UpgradeTerms { to: Default::default(), need: 5, test_only: false });
         rig.bench.approve_change(0..5, 1, Change { successor: SUCCESSOR, at: Some(1000), upgrade });
         rig.publish(&tables(USUAL, 1), &[]);
+        rig.hold(0..1);
         let mut station = Station::new(&rig.bench, 0);
         station.unix = std::time::Duration::from_secs(now_s);
         rig.documents
             .iter()
             .for_each(|(key, it)| DOCUMENTS.put_bytes(&mut station.disk, key, it.0.clone()));
         let mut editor = Editor::load(&mut station.disk);
-        (0..2).for_each(|_| station.bare_turn(&rig.bench, |cx| editor.advance(cx)));
+        (0..2).for_each(|_| turn(&mut station, &rig, &mut editor));
         assert_eq!(station.io.votes.len(), usize::from(checks), "at {now_s}");
 
         rig.bench.decide(0..5, Subject::Roster, Decision::end(Revision::FIRST));
-        station.bare_turn(&rig.bench, |cx| editor.advance(cx));
+        turn(&mut station, &rig, &mut editor);
         assert_eq!(station.io.votes.len(), 1, "the switch is called off");
     }
 }
@@ -558,7 +587,7 @@ fn a_flood_of_large_publications_takes_a_bounded_part_of_a_members_disk() {
         }
     }
     let mut editor = task::Editor::load(&mut station.disk);
-    station.bare_turn(&rig.bench, |cx| editor.advance(cx));
+    turn(&mut station, &rig, &mut editor);
     let newest = &digests[digests.len() - task::MAX_LISTED_BYTES / largest.len()..];
     assert_eq!(DOCUMENTS.keys(&mut station.disk), [&digests[..1], newest].concat());
 }

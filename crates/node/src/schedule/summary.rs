@@ -1,0 +1,101 @@
+//! What an order's nights would reveal and cost.
+
+use super::sources::{build, standing_terms};
+use crate::{
+    api::{Preview, Problem},
+    hub::{Hub, View},
+    proposals, queries,
+    standing::{Standing, publishing},
+};
+use std::sync::Arc;
+use tidewater_base::PublicKey;
+use tidewater_program::{
+    Filer, Job, Reader, declarations,
+    library::{self, FilerReport, level},
+    members_of,
+};
+use tidewater_protocol::{Proposal, series::split};
+
+/// The job that an order's next night would have, as things stand. With a publisher it has no tables,
+/// unless those in force fit its terms or it gives its own.
+pub(crate) fn likely_job(hub: &Hub, order: &Standing, view: &View) -> Arc<Job> {
+    let terms = order.terms();
+    let in_force = || {
+        let series = view.series(&terms.prefix).filter(|_| terms.publishing.is_some())?;
+        let mut tables = series.version.as_ref()?.tables();
+        if series.terms != order.named.terms {
+            let earlier =
+                standing_terms(hub, series.terms.digest).ok().filter(|_| !order.gives_tables)?;
+            terms.inherit(&earlier, false).ok()?;
+        }
+        if series.terms.publisher != order.named.terms.publisher {
+            tables[0] = tables[1];
+        }
+        let (job, banks) = (build(hub, &terms, tables).ok()?, view.service().ok()?.banks());
+        let fits =
+            members_of(&job, &declarations(&job.source).ok()?).is_none_or(|it| *it == *banks);
+        fits.then_some(job)
+    };
+    in_force().unwrap_or_else(|| given_job(order))
+}
+
+/// The job on the tables that an order gives, if it gives any.
+pub(crate) fn given_job(order: &Standing) -> Arc<Job> {
+    let terms = order.terms();
+    if !order.gives_tables {
+        return terms.job;
+    }
+    let tables = split(&order.job).1;
+    terms.build(&tables, &tables).map_or_else(|_| order.job.clone(), Arc::new)
+}
+
+/// What a night of an order reveals and costs, and what its publisher may do.
+pub(crate) fn explain(
+    hub: &Hub,
+    order: &Standing,
+    night: &Proposal,
+    view: &View,
+) -> Result<Preview, Problem> {
+    let night = queries::resolved(hub, view, night.clone())?;
+    let mut preview = explain_terms(order, &night, view)?;
+    if view.followed(order).is_some_and(|series| series.terms != order.named.terms) {
+        let note = "Until a quorum's orders name these terms, this order's nights have those in force. \
+                    `tidewater terms` shows a night's.";
+        preview.explanation = format!("{note}\n\n{}", preview.explanation);
+    }
+    queries::inform(hub, &night, &mut preview).map(|()| preview)
+}
+
+fn explain_terms(order: &Standing, night: &Proposal, view: &View) -> Result<Preview, Problem> {
+    let (terms, banks) = (order.terms(), view.service()?.banks());
+    let Some((mut summary, warning)) = publishing::summary(&terms) else {
+        return proposals::preview(night, &banks);
+    };
+    let mut preview = match (night.job == terms.job, level(&terms.job)) {
+        (false, _) => proposals::preview(night, &banks)?,
+        (true, Some(level)) => {
+            summary += "\nNothing is published yet for these terms, so the sizes below are those of one cell.";
+            let one = || vec!["sample".to_owned()];
+            let mut sample = library::clearing(level, one(), one(), vec![0], vec![0]);
+            if library::split_outsiders(&terms.job.source).1.report != FilerReport::None {
+                let filer = Filer { name: "sample".into(), key: PublicKey([0; 32]) };
+                sample = library::with_filers(sample, level, &[filer]);
+            }
+            let sample = split(&sample).1;
+            let job = terms.build(&sample, &sample).map_err(Problem::invalid)?.into();
+            proposals::preview(&Proposal { job, ..night.clone() }, &banks)?
+        }
+        (true, None) => {
+            summary += "\nNothing is published yet for these terms, so the program is shown as it is written.";
+            for Reader { name, key } in Reader::all_of(&terms.job) {
+                summary += &format!(
+                    "\nThe reader {name:?} gets the public result, and what the program gives it. Its key is {key}."
+                );
+            }
+            Preview { explanation: terms.job.source.clone(), ..proposals::outline(night) }
+        }
+    };
+    preview.explanation = format!("{summary}\n\n{}", preview.explanation);
+    preview.warnings.extend(warning);
+    Ok(preview)
+}

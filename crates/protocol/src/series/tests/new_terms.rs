@@ -1,0 +1,131 @@
+//! What comes across a change of terms, and what does not.
+
+use super::*;
+
+const COARSE: &str = "swap house, loan house, fx house";
+
+fn at_alerts() -> Rig {
+    Rig::running(terms(Disclosure::Alerts, "limits"), &tables(USUAL, 0))
+}
+
+fn replace_publisher(rig: &mut Rig) {
+    rig.terms.publishing.as_mut().unwrap().key = Some(PublicKey([7; 32]));
+}
+
+#[test]
+fn tables_count_only_under_the_declarations_that_read_them() {
+    let job = |limit: &str| Job {
+        source: format!(
+            "axis i = 2  axis j = 2  param limit{limit}\ninput x[i, j]: integer in 0 .. 9\n\
+             output o[i, j]: integer = sum(x, bank) > limit"
+        ),
+        params: [("limit".into(), vec![1, 2, 3, 4])].into(),
+        ..Job::default()
+    };
+    let first = job("[i, j]: integer");
+    for other in ["[i, j]: decimal(2)", "[j, i]: integer"].map(job) {
+        let mut rig = Rig::running(terms_of(&first, "limit"), &first);
+        let refusal = rig.offer(&other, &[]).unwrap_err();
+        assert!(refusal.contains("without `param limit[i = 2, j = 2]: integer`"), "{refusal}");
+
+        rig.terms = terms_of(&other, "limit");
+        rig.order(0..7, None);
+        assert!(rig.check().is_err() && rig.series().version.is_none());
+        rig.order(0..3, Some(&other));
+        rig.check().unwrap();
+        assert_eq!(rig.job(), other);
+    }
+    let mut rig = Rig::running(terms_of(&first, ""), &first);
+    rig.terms = terms_of(&job("[i, j]: integer  # whole dollars"), "");
+    rig.order(0..7, None);
+    rig.check().unwrap();
+    assert_eq!(rig.job().params, first.params);
+}
+
+#[test]
+fn limits_take_a_first_currency_and_no_second() {
+    let mut rig = Rig::usual("limits");
+    for (currency, holds) in [("USD", true), ("EUR", false), ("USD", true)] {
+        let source = library::with_currency(&rig.terms.job.source, Some(currency));
+        rig.terms.job = Job { source, ..Job::default() }.into();
+        rig.order(0..7, None);
+        assert_eq!((rig.check().is_ok(), rig.series().version.is_some()), (holds, holds));
+    }
+}
+
+#[test]
+fn tables_that_come_with_new_terms_replace_the_reviewed_ones_and_all_that_was_published() {
+    // The last copy comes with the quorum, or after the old tables have come across.
+    for first_with_copy in [0, 4] {
+        let mut rig = at_alerts();
+        rig.offer(&tables(USUAL, 1), &[]).unwrap();
+        rig.terms = terms(Disclosure::Groups, "limits");
+        for bank in 0..7 {
+            rig.order(bank..bank + 1, Some(&tables(COARSE, 0)).filter(|_| bank >= first_with_copy));
+            rig.check().unwrap();
+        }
+        assert_eq!(rig.job(), tables(COARSE, 0));
+        rig.offer(&tables(COARSE, 2), &[]).unwrap();
+        assert_eq!(rig.job(), tables(COARSE, 2));
+    }
+}
+
+#[test]
+fn copies_wait_for_their_terms_over_any_number_of_nights() {
+    let mut rig = at_alerts();
+    let old = std::mem::replace(&mut rig.terms, terms(Disclosure::Groups, "limits"));
+    rig.order(0..3, Some(&tables(COARSE, 0)));
+    let new = std::mem::replace(&mut rig.terms, old);
+    rig.night("2030-01-10");
+    rig.terms = new;
+    rig.order(3..7, None);
+    rig.check().unwrap();
+    assert_eq!(rig.job(), tables(COARSE, 0));
+}
+
+#[test]
+fn a_fixed_catalogue_ends_the_reviewed_tables() {
+    let mut rig = Rig::usual("limits");
+    let fixed =
+        StandingTerms { job: tables(COARSE, 0).into(), publishing: None, ..rig.terms.clone() };
+    for terms in [fixed, rig.terms.clone()] {
+        rig.terms = terms;
+        rig.order(0..7, None);
+        rig.check().unwrap();
+        assert!(rig.series().reviewed.is_none() && rig.series().version.is_none());
+    }
+}
+
+#[test]
+fn waiting_copies_undo_no_later_review_and_that_review_serves_no_other_program() {
+    for level in [Disclosure::Alerts, Disclosure::Groups] {
+        let mut rig = at_alerts();
+        let old = std::mem::replace(&mut rig.terms, terms(level, "limits"));
+        replace_publisher(&mut rig);
+        rig.order(0..3, Some(&tables(USUAL, 0)));
+        let new = std::mem::replace(&mut rig.terms, old);
+        let later = rig.publish(&tables(COARSE, 9), &[]);
+        rig.review(0..7, &later);
+        rig.check().unwrap();
+        rig.terms = new;
+        rig.order(3..7, None);
+        let goes_on = rig.check().is_ok();
+        assert_eq!(goes_on, level == Disclosure::Alerts);
+        let in_force = rig.series().version.as_ref().map(Version::tables);
+        assert_eq!(in_force, goes_on.then_some([later.tables; 2]));
+    }
+}
+
+#[test]
+fn the_ledger_knows_which_orders_have_had_their_quorum() {
+    let mut rig = Rig::usual("limits");
+    let old = std::mem::replace(&mut rig.terms, terms(Disclosure::Alerts, "limits"));
+    rig.order(0..1, None);
+    let revision = rig.revision;
+    assert!(!rig.series().has_left("bank-000", revision));
+    rig.order(1..7, None);
+    rig.terms = old;
+    rig.order(1..7, None);
+    assert!(rig.series().has_left("bank-000", revision));
+    assert!(!rig.series().has_left("bank-000", rig.revision));
+}

@@ -1,0 +1,297 @@
+"""A series runs on the terms and tables that the banks meant, whatever changes around it."""
+
+import json
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+import pytest
+from clock import Clock
+from consortium import (
+    CATALOGUE,
+    LAYOUT,
+    PATIENCE,
+    Consortium,
+    Done,
+    Node,
+    each,
+    order,
+    soon,
+    start,
+)
+
+import tidewater
+
+DAY = 86_400
+CUTOFF = 1_893_499_200
+"""Noon on the day of `TONIGHT`."""
+TONIGHT = "n-2030-01-01"
+OWN = (
+    "axis cell\n{}\ninput amount[cell]: decimal(2) gross 1_000_000.00\n"
+    "output alert[cell]: integer = sum({}amount, bank) > 5{}\n"
+)
+
+
+class Series:
+    """Four banks, two hours before a cut-off. Alder publishes."""
+
+    def __init__(self, consortium: Consortium, monkeypatch: pytest.MonkeyPatch) -> None:
+        self.consortium, self.clock = consortium, Clock(monkeypatch, consortium.root)
+        self.clock.move(CUTOFF - 7200)
+        self.nodes, self.revision = consortium.found(), 0
+        self.alder = self.nodes[0]
+
+    def command(self, *terms: object, cutoff: int = CUTOFF, layout: Path = LAYOUT) -> list[object]:
+        self.revision += 1
+        return [*order("n", cutoff, 60, layout), *terms, "--revision", self.revision]
+
+    def order(self, *terms: object, nodes: Sequence[Node] = (), **options: Any) -> str:
+        command = self.command(*terms, **options)
+        return [node.ok(*command) for node in nodes or self.nodes][-1]
+
+    def publish(self, *job: object) -> Done:
+        self.revision += 1
+        return self.alder.answer("publish", "n", "--revision", self.revision, *job)
+
+    def review(self) -> None:
+        review = ["schedule", "review", "n", "--revision", self.revision, "--yes"]
+        each(lambda node: node.ok(*review), self.nodes[:2])
+
+    def follow(self, *terms: object) -> None:
+        self.order("--follow", "alder", *terms)
+        self.until(lambda node: state(node)["in_force"] == self.revision)
+
+    def until(self, holds: Callable[[Node], object], nodes: Sequence[Node] = ()) -> None:
+        assert soon(lambda: all(map(holds, nodes or self.nodes)), PATIENCE)
+
+    def become_due(self, nodes: Sequence[Node] = ()) -> None:
+        self.clock.set(CUTOFF - 3000, nodes or self.nodes)
+
+    def opened_on(self, file: str) -> str:
+        self.until(is_open)
+        self.alder.ok("terms", TONIGHT, "--out", self.consortium.root / "terms")
+        return (self.consortium.root / "terms" / file).read_text()
+
+    def program(self, line: str, table: str, factor: str = "", to: str = "") -> list[object]:
+        write = self.consortium.write
+        tables = ["--table", write("own.csv", table), "--table", write("cells.csv", "cell\nc\n")]
+        return ["--program", write("own.tw", OWN.format(line, factor, to)), *tables]
+
+
+@pytest.fixture
+def series(consortium: Consortium, monkeypatch: pytest.MonkeyPatch) -> Series:
+    return Series(consortium, monkeypatch)
+
+
+def state(node: Node) -> Any:
+    node.ready()
+    return tidewater.Client.from_folder(node.folder).series("n")
+
+
+def scheduled(node: Node) -> Any:
+    return node.json("status")["scheduled"]
+
+
+def is_open(node: Node) -> bool:
+    session = node.session(TONIGHT)
+    return bool(session.get("phase") == "open" and session["approved"])
+
+
+def test_until_agreed_ends_once_the_new_terms_have_had_their_quorum(series: Series) -> None:
+    (alder, *others), job = series.nodes, [*series.consortium.clearing, "--disclose"]
+    series.order(*job, "cells")
+    series.order(*job, "alerts", "--until-agreed")
+    series.order(*job, "cells", nodes=others)
+    series.become_due()
+    series.until(is_open, others)
+    series.until(lambda it: is_open(it) or scheduled(it)["error"], [alder])
+    assert not is_open(alder) and "on other terms" in scheduled(alder)["error"]
+
+
+def large(series: Series, new_groups: int) -> list[object]:
+    """A night takes 61 MiB of disk, and 175 with 2,000 new groups."""
+    rows = (f"c{at},g{at % 200 if at < 20_000 else at},1\n" for at in range(20_000 + new_groups))
+    return ["--catalogue", series.consortium.write("l.csv", "cell,group,limit\n" + "".join(rows))]
+
+
+def test_a_publication_that_the_nodes_cannot_afford_stops_no_night(series: Series) -> None:
+    each(lambda node: node.configure(disk_mib="155"), series.nodes)
+    series.clock.set(CUTOFF - 7000, series.nodes)
+    series.follow(*large(series, 0), "--currency", "USD", "--allow", "limits,cells")
+    refused = series.publish(*large(series, 2000))
+    assert refused.returncode == 4 and "more disk or memory" in refused.stderr
+    review = series.alder.answer("schedule", "review", "n", "--revision", series.revision, "--yes")
+    assert review.returncode == 2 and "MiB of disk" in review.stderr
+    series.become_due()
+    assert series.opened_on("catalogue.csv").count("\n") == 20_001
+
+
+def test_a_due_night_that_outgrows_the_nodes_takes_the_next_tables(series: Series) -> None:
+    series.follow(*large(series, 0), "--currency", "USD", "--allow", "limits,cells")
+    assert series.publish(*large(series, 2000)).returncode == 0
+    each(lambda node: node.configure(disk_mib="155"), series.nodes)
+    series.become_due()
+    series.until(lambda node: "MiB of disk" in (scheduled(node)["error"] or ""))
+    assert series.publish(*large(series, 1)).returncode == 0
+    assert series.opened_on("catalogue.csv").count("\n") == 20_002
+
+
+def test_a_night_that_was_open_takes_the_tables_for_its_new_members(series: Series) -> None:
+    def weights() -> list[object]:
+        rows = "".join(f"{node.folder.name},1\n" for node in series.nodes)
+        return series.program("param weight[bank]: integer", "bank,weight\n" + rows, "weight * ")
+
+    series.become_due()
+    series.follow(*weights())
+    series.until(is_open)
+    series.nodes = series.consortium.replace(series.nodes[3], "elm", series.nodes)
+    series.order(nodes=series.nodes[3:])
+    assert series.publish(*weights()).returncode == 4
+    series.review()
+    assert "weight" in series.opened_on("program.tw")
+
+
+def test_tables_that_await_reviews_outlast_every_disk(series: Series) -> None:
+    series.follow(*series.consortium.clearing)
+    for limit in ("251", "252"):
+        today = series.consortium.write("today.csv", CATALOGUE.replace("250", limit))
+        assert series.publish("--catalogue", today).returncode == 4
+    read = ["schedule", "review", "n", "--revision", series.revision - 1, "--preview"]
+    each(lambda node: node.ok(*read), series.nodes)
+    # Each order follows its bank's word that it has the tables.
+    series.order()
+    for node in series.nodes:
+        node.lose_disk()
+        node.start()
+        series.until(lambda it: it.json("status")["readiness"] == "caught-up", [node])
+    assert "251" in series.alder.ok(*read)
+
+
+def test_a_bank_confirms_the_summary_of_the_tables_that_it_gives(series: Series) -> None:
+    series.follow(*series.consortium.clearing)
+    today = series.consortium.write("today.csv", CATALOGUE + "acme/ir,Acme,1\n")
+    done = series.nodes[1].answer(*series.command("--follow", "alder", "--catalogue", today))
+    assert "amount[cell: 3]" in done.stdout and "look alike" in done.stderr
+
+
+def test_a_program_with_another_parameter_comes_with_its_tables(series: Series) -> None:
+    series.follow(*series.program("param a: integer", "a\n1\n", "a * "))
+    new = series.program("param a: integer\nparam b: integer", "a,b\n1,7\n", "a * b * ")
+    series.follow(*new, "--until-agreed")
+    series.become_due()
+    assert series.opened_on("parameters.csv") == "a,b\n1,7\n"
+
+
+def test_a_publisher_needs_no_readers_key(series: Series) -> None:
+    consortium, pin = series.consortium, ["--roster", series.alder.json("status")["roster"]]
+    series.alder.configure(filers=f'{{listen = "{(listener := consortium.free_address())}"}}')
+    series.clock.set(CUTOFF - 7000, series.nodes)
+    sec, sup = consortium.adopt("sec"), consortium.adopt("sup")
+    card = consortium.write("sec.json", sec.ok("publisher", "init", "sec", *pin))
+    key = sup.json("reader", "init", "sup", *pin)["key"]
+    readers = consortium.write("readers.csv", f"reader,key\nsup,{key}\n")
+    job = series.program("param a: integer\nreader sup", "a\n3\n", "a * ", " to sup")
+    series.order(*job[:2], "--publisher", card, "--readers", readers)
+    done = sec.answer("publish", "n", "--revision", 1, *job, "--via", f"http://{listener}")
+    assert done.returncode == 4, done
+    series.review()
+    series.become_due()
+    assert series.opened_on("parameters.csv") == "a\n3\n"
+
+
+def test_an_order_that_keeps_its_job_stays_cold(series: Series) -> None:
+    series.order(*series.consortium.clearing, "--cold")
+    series.order(nodes=[series.alder])
+    assert state(series.alder)["differing"] == []
+
+
+def test_no_order_widens_the_level_unless_it_names_one(series: Series) -> None:
+    catalogue, birch = series.consortium.catalogue, series.nodes[1]
+    series.follow(*series.consortium.clearing, "--disclose", "alerts")
+    for job in (["--currency", "USD"], ["--catalogue", catalogue]):
+        assert "groups.net" not in series.order("--publisher", "alder", *job, nodes=[birch])
+        assert state(birch)["differing"] == []
+    for revision, file in enumerate([None, catalogue], 100):
+        terms: dict[str, Any] = {"cutoff": "12:00 UTC", "publisher": "alder", "currency": "USD"}
+        client = tidewater.Client.from_folder(birch.folder)
+        client.set_schedule("n", file, revision=revision, lead_minutes=1, **terms)
+        assert state(birch)["differing"] == []
+    series.revision = 200
+    assert "groups.net" not in series.order("--follow", "alder", "--keep", "1d", nodes=[birch])
+    assert "groups.net" in series.order("--follow", "alder", "--disclose", "groups", nodes=[birch])
+
+
+def test_a_followers_first_order_can_be_repeated(series: Series) -> None:
+    command = series.command("--follow", "alder", "--currency", "USD")
+    for _ in range(2):
+        series.nodes[1].ok(*command)
+    assert series.nodes[1].answer(*command, "--holidays", "2030-12-25").returncode == 4
+
+
+def test_a_bank_keeps_its_old_layout_until_a_new_currency_is_agreed(series: Series) -> None:
+    consortium = series.consortium
+    series.order(*consortium.clearing)
+    euros = consortium.write("euros.txt", LAYOUT.read_text().replace("USD", "EUR"))
+    new = ["--catalogue", consortium.catalogue, "--currency", "EUR", "--until-agreed"]
+    for _ in range(2):
+        series.order(*new, layout=euros, nodes=series.nodes[:2])
+    assert "USD" not in series.alder.json("schedule", "show")["layout"]
+    series.become_due()
+    series.until(is_open)
+    assert series.alder.answer("submit", TONIGHT, consortium.book("5000.00")).returncode == 2
+    consortium.file(TONIGHT, series.nodes)
+
+
+def test_a_bank_that_was_down_is_told_of_older_tables(series: Series) -> None:
+    *others, absent = series.nodes
+    series.follow(*series.consortium.clearing)
+    today = series.consortium.write("today.csv", CATALOGUE.replace("250", "5"))
+    assert series.publish("--catalogue", today).returncode == 4
+    absent.kill()
+    series.become_due(others)
+    series.consortium.file(TONIGHT, others)
+    series.clock.set(CUTOFF + 1, others)
+    series.alder.ok("result", TONIGHT, "--wait")
+    start([absent])
+    assert "revision 1" in absent.ok("result", TONIGHT, "--wait")
+    assert "older-tables" in json.dumps(absent.json("report", TONIGHT))
+
+
+def test_a_later_cut_off_does_not_announce_a_night_that_has_run(series: Series) -> None:
+    series.order(*series.consortium.clearing)
+    series.become_due()
+    series.consortium.file(TONIGHT, series.nodes)
+    series.clock.set(CUTOFF + 1, series.nodes)
+    series.alder.ok("result", TONIGHT, "--wait")
+    said = series.order(cutoff=CUTOFF + 7200, nodes=[series.alder])
+    assert "takes effect with n-2030-01-02" in said
+    assert scheduled(series.alder)["name"] == "n-2030-01-02"
+
+
+def test_a_new_list_of_holidays_opens_no_night_on_a_past_one(series: Series) -> None:
+    *others, forgetful = series.nodes
+    series.become_due()
+    series.order(*series.consortium.clearing, "--holidays", "2030-01-01", nodes=others)
+    series.order(*series.consortium.clearing, nodes=[forgetful])
+    series.until(lambda node: node.json("status")["proposals"], others)
+    series.clock.set(CUTOFF + 600, series.nodes)
+    series.until(lambda node: node.json("status")["proposals"], others)
+    # Each command returns once its order has attended to the nights that others wait with.
+    series.order("--holidays", "2031-01-01", nodes=others)
+    for node in others:
+        assert not node.session(TONIGHT) and not scheduled(node)["missing"]
+
+
+@pytest.mark.parametrize("days", [-400, 30])
+def test_a_wrong_clock_leaves_no_mark_on_an_order(
+    series: Series, monkeypatch: pytest.MonkeyPatch, days: int
+) -> None:
+    alder = series.alder
+    with monkeypatch.context() as patch:
+        (folder := series.consortium.root / "wrong").mkdir()
+        Clock(patch, folder).set(CUTOFF + days * DAY - 3000, [alder])
+    series.until(lambda it: it.json("status")["margin"] == 1, [alder])
+    series.order(*series.consortium.clearing)
+    assert alder.json("status")["sessions"] == []
+    series.clock.set(CUTOFF + 600, series.nodes)
+    assert (scheduled(alder)["missing"] or {}).get("name") == TONIGHT
