@@ -159,3 +159,27 @@ def test_the_answers_that_are_expected_are_those_that_the_node_describes(
                 assert FIELDS.get(pattern, set()) <= required(content["schema"]), request
                 assert (content["schema"].get("type") == "array") == (pattern == LISTS), request
     assert used == {*FILES, *FIELDS, LISTS}
+
+
+def test_no_figure_is_in_the_address_that_a_proxy_logs(tmp_path: Path) -> None:
+    paths: list[str] = []
+
+    def log(path: str, _: dict[str, str]) -> Answer:
+        paths.append(path)
+        return 400, "application/json", b'{"code": "invalid", "message": "logged"}'
+
+    layout, book = tmp_path / "layout.txt", [("a", 1)]
+    layout.write_text("gross = 731946..7319460\n")
+    with proxy(log) as url:
+        node = Client(url, "token")
+        calls: list[Callable[[], object]] = [
+            lambda: node.check("night", book, expect_net="731946.28"),
+            lambda: node.check("night", book, layout=layout),
+            lambda: node.submit("night", book, expect_gross=731946),
+            lambda: node.new_layout(book, layout, currency="USD", gross=(731946, 7319460)),
+        ]
+        for call in calls:
+            with pytest.raises(TidewaterError):
+                call()
+    assert {"check", "submissions", "layout"} <= set(re.split("[/? ]", " ".join(paths)))
+    assert not any("731946" in path for path in paths)

@@ -26,11 +26,11 @@ from ._errors import (
     UnavailableError,
 )
 from ._files import BookReading, Data, File, layout_text, load, load_book
-from ._frames import spell
 from ._http import Line, persist, safe_address, trusting
 from ._jobs import Job, describe_job
 from ._night import DailyJob
 from ._saving import Part, StrPath, replace_result, save
+from ._spelling import spell
 from ._values import Night, Report, Result, Submission, Totals, read_report, read_table, read_totals
 
 Show: TypeAlias = Literal["breaches", "own", "changes", "groups", "all"]
@@ -305,9 +305,11 @@ class Client:
 
         `gross` is the least and the greatest gross of such a book. Read the file's comments once.
         """
-        declared = {"currency": currency, "gross": "..".join(map(spell, gross))}
-        path = f"/v1/layout?{urlencode(declared | ({'totals': totals} if totals else {}))}"
-        answer = self._send_book(path, [load(sample, reading)], None, {})
+        file, bounds = load(sample, reading), map(spell, gross)
+        declared = {"currency": currency, "gross": "..".join(bounds), "totals": totals}
+        options = {"Tidewater-Options": f"{_query(**declared)}&{urlencode(file.as_query())}"}
+        line = self._line.within(None, len(file.content))
+        answer = line.ask("POST", "/v1/layout", file.content, options)
         save(out, answer["layout"].encode(), private=True)
         return read_totals(answer)
 
@@ -683,8 +685,8 @@ class Client:
         timeout: float | None = None,
     ) -> Json:
         line = self._line.within(timeout, sum(len(file.content) for file in files))
-        # A long layout does not fit in an address.
-        if len(files) > 1 or len(files[0].options.get("layout", "").encode()) > 8 << 10:
+        # A proxy logs the address.
+        if len(files) > 1 or files[0].has_figures():
             answer = line.ask("POST", path, {"files": [f.as_json() for f in files]}, headers)
         else:
             query = ("&" if "?" in path else "?") + urlencode(files[0].as_query())

@@ -13,7 +13,9 @@ from pathlib import Path
 from typing import IO, Any, Literal, TypeAlias, TypedDict
 
 from ._errors import InvalidError
-from ._frames import ArrowFrame, encode, spell, spell_option
+from ._frames import ArrowFrame, encode_frame, is_frame, values_of
+from ._rows import encode_rows
+from ._spelling import spell_amount, spell_option
 
 Data: TypeAlias = (
     "str | os.PathLike[str] | bytes | IO[Any] | ArrowFrame | Mapping[str, Any] | Iterable[Any]"
@@ -22,6 +24,7 @@ Data: TypeAlias = (
 
 # The node's own limit. Checking it here spares reading and sending a file that it would refuse.
 MAX_FILE_BYTES = 256 << 20
+_FIGURES = ("layout", "expect_rows", "expect_net", "expect_gross")
 
 
 class Reading(TypedDict, total=False):
@@ -37,6 +40,8 @@ class Reading(TypedDict, total=False):
     round: Literal["half_even", "half_up", "floor", "ceiling"] | None
     """Allows exponents and extra places, and rounds each entry once."""
     decimal: Literal["point", "comma"] | None
+    date_order: Literal["dmy", "mdy", "ymd"] | None
+    """The order of day, month and year in a date such as `01/02/2030`."""
     encoding: str | None
     sheet: str | None
     symbol: str | None
@@ -91,6 +96,10 @@ class File:
             **self.options,
         }
 
+    def has_figures(self) -> bool:
+        """Whether its options tell the book's size."""
+        return any(name in self.options for name in _FIGURES)
+
     def as_query(self) -> list[tuple[str, str]]:
         query = [("file", self.name)]
         for option, given in self.options.items():
@@ -124,19 +133,21 @@ def load(data: Data, reading: Reading, *, rejects: bool = False) -> File:
         for name, value in {**reading, "rejects": rejects}.items()
         if value or (name.startswith("expect_") and value is not None)
     }
+    if "unusual" in options:
+        options["unusual"] = str(options["unusual"]).lower() == "true"
     if "expect_rows" in options:
         options["expect_rows"] = operator.index(options["expect_rows"])
     for name in options.keys() & {"expect_net", "expect_gross"}:
-        if isinstance(options[name], float):
-            raise InvalidError(f"{name} is a float; give it as a str, int or Decimal")
-        options[name] = spell(options[name])
+        options[name] = spell_amount(name, options[name])
     if isinstance(options.get("expect_date"), Day):
         options["expect_date"] = f"{options['expect_date']:%Y-%m-%d}"
     for name in options.keys() & {"columns", "where", "constant"}:
-        options[name] = {key: spell_option(it, data, key) for key, it in options[name].items()}
+        options[name] = {
+            key: spell_option(it, values_of(data, key)) for key, it in options[name].items()
+        }
     for name in options.keys() & {"negate", "keep_sign"}:
         options[name] = {
-            key: [spell_option(it, data, key) for it in _all(own)]
+            key: [spell_option(it, values_of(data, key)) for it in _all(own)]
             for key, own in options[name].items()
         }
     if (ignored := reading.get("ignore")) is not None:
@@ -170,6 +181,6 @@ def _open(data: Any, options: dict[str, Any]) -> File:
         content = data.read()
         # Its byte-order mark overrides any encoding in a layout.
         return _open(content.encode("utf-8-sig") if isinstance(content, str) else content, options)
-    if options.get("decimal") == "comma":
-        raise InvalidError("a frame's numbers take a decimal point; convert them to Decimal")
-    return File("the frame", encode(data), options | {"decimal": "point"})
+    encode = encode_frame if is_frame(data) else encode_rows
+    content, decimal = encode(data, options.get("decimal"))
+    return File("the frame", content, options | ({"decimal": decimal} if decimal else {}))
