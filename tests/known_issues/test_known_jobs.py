@@ -3,7 +3,6 @@
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import pytest
 from clock import Clock
@@ -176,14 +175,3 @@ def test_pythons_submit_waits_for_its_night_through_a_restart(consortium: Consor
         assert not soon(job.done, 3)
         alder.kill()
         expect(not soon(job.done, 15), f"it gave up: {job.done() and job.exception()}")
-
-
-@known_issue("Python drops a currency that comes without a job")
-def test_pythons_order_takes_a_new_currency_or_refuses_it(consortium: Consortium) -> None:
-    alder, *_ = consortium.found()
-    alder.ok(*order("night", cutoff := time.time() + 20 * HOUR), *consortium.clearing)
-    with suppress(tidewater.InvalidError, TypeError):
-        client = tidewater.Client.from_folder(alder.folder)
-        client.set_schedule("night", cutoff=utc("%T UTC", cutoff), currency="EUR", revision=2)
-        source = alder.json("schedule", "show")["next"]["source"]
-        expect("currency EUR" in source, source.splitlines()[0])

@@ -19,6 +19,7 @@ from consortium import (
     soon,
     start,
 )
+from test_recovery import recover, wipe
 
 import tidewater
 
@@ -295,3 +296,62 @@ def test_a_wrong_clock_leaves_no_mark_on_an_order(
     assert alder.json("status")["sessions"] == []
     series.clock.set(CUTOFF + 600, series.nodes)
     assert (scheduled(alder)["missing"] or {}).get("name") == TONIGHT
+
+
+def test_an_order_takes_nothing_from_one_that_the_disk_has_lost(series: Series) -> None:
+    alder, consortium = series.alder, series.consortium
+    series.order(*consortium.clearing)
+    wipe(alder)
+    bare = [*order("n", CUTOFF, 60, None), *consortium.clearing, "--revision", 9, "--timeout", 5]
+    for more in ([], ["--layout", LAYOUT, "--disclose", "alerts", "--until-agreed"]):
+        done = alder.run(*bare, *more)
+        assert done.returncode == 5 and "tidewater recover" in done.stderr, done
+    recover(alder)
+    assert alder.json(*bare[:-2])["has_layout"]
+
+
+def test_python_refuses_a_new_currency_that_comes_with_no_job(series: Series) -> None:
+    series.order(*series.consortium.clearing)
+    client = tidewater.Client.from_folder(series.alder.folder)
+    with pytest.raises(tidewater.InvalidError, match="other terms"):
+        client.set_schedule("n", cutoff="12:00 UTC", currency="EUR", revision=2)
+
+
+def test_an_open_night_keeps_its_layout_when_the_order_is_cleared(series: Series) -> None:
+    alder, book = series.alder, series.consortium.book
+    series.order(*series.consortium.clearing)
+    series.become_due()
+    series.until(is_open)
+    alder.ok("schedule", "clear")
+    series.become_due([alder])
+    assert alder.answer("submit", TONIGHT, book("30000")).returncode == 2
+    alder.ok("submit", TONIGHT, book("300.00"))
+    assert alder.json("schedule", "list") == []
+
+
+def test_an_old_job_of_a_publisher_that_is_named_again_undoes_nothing(series: Series) -> None:
+    series.follow(*series.consortium.clearing)
+    old = ["publish", "n", "--revision", 2, "--catalogue", series.consortium.catalogue]
+    for _ in range(2):
+        assert series.publish(*old[-2:]).returncode == 0
+    for publisher in ("birch", "alder"):
+        series.order("--follow", publisher)
+    series.until(lambda node: not state(node)["differing"])
+    assert series.alder.answer(*old).returncode == 4
+    assert state(series.alder)["publications"] == []
+    assert series.publish(*old[-2:]).returncode == 0
+
+
+def test_a_series_is_shown_once_its_last_result_is_discarded(series: Series) -> None:
+    alder = series.alder
+    series.follow(*series.consortium.clearing)
+    series.become_due()
+    series.consortium.file(TONIGHT, series.nodes)
+    series.clock.set(CUTOFF + 1, series.nodes)
+    alder.ok("result", TONIGHT, "--wait")
+    alder.configure(keep_results='"1s"')
+    for _ in range(2):
+        # The second start leaves nothing of the result in memory.
+        series.clock.set(CUTOFF + 600, series.nodes)
+        series.until(lambda node: node.run("result", TONIGHT).returncode == 4, [alder])
+    assert state(alder)["in_force"] == 1

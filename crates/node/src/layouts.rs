@@ -15,7 +15,10 @@ use tidewater_program::{
     Declarations, Job, declarations,
     library::{level, split_currency, with_currency},
 };
-use tidewater_protocol::{Refusal, decisions::Subject};
+use tidewater_protocol::{
+    Refusal,
+    decisions::{Decision, Subject, Value},
+};
 use tidewater_tables::Layout;
 
 const NAME: &str = "the layout";
@@ -70,6 +73,16 @@ pub(crate) fn declare(mut order: Standing, age: Age, view: &View) -> Result<Stan
     let layout = order.layout.take().or_else(|| earlier.as_ref()?.layouts().next().map(Into::into));
     let layout = layout.map(|text| Layout::parse(NAME, &text)).transpose()?;
     let lacks_currency = split_currency(&order.job.source).0.is_none();
+    let standing = view.decision_on(prefix).filter(|it| !it.ended && earlier.is_none());
+    if let Some(Decision { value: Value::Order(lost), .. }) = standing {
+        let takes_books = !declarations(&order.job.source).is_ok_and(|it| it.is_query());
+        let needs_terms = is_clearing && lacks_currency || order.timetable.until_agreed;
+        if layout.is_none() && takes_books || needs_terms && order.terms().id() != lost.terms {
+            let cause = "this disk lacks the order that this one takes its layout, currency or earlier terms \
+                         from. Run `tidewater recover`, or give --layout and --currency, and no --until-agreed";
+            return Err(Problem::new(Code::NotYet, cause));
+        }
+    }
     // Otherwise a quorum that left the currency out would open the series' nights without one.
     let is_lacking = (lacks_currency && age != Age::Old) || (layout.is_none() && age == Age::New);
     if is_clearing && is_lacking {
@@ -112,14 +125,17 @@ pub(crate) fn of_series(view: &View, session: &str) -> Result<Option<Layout>, Pr
         return Err(Refusal::CatchingUp.into());
     }
     let listed = view.engine.decisions.all().filter_map(|(subject, decision)| match subject {
-        Subject::Order(prefix) => decision.in_force().map(|_| prefix.clone()),
+        // The nights that an order has approved go on when it is cleared.
+        Subject::Order(prefix) if !decision.ended || view.is_by_order(session) => {
+            Some(prefix.clone())
+        }
         _ => None,
     });
     let prefixes = listed.chain(view.given_orders().into_keys());
     let ours = prefixes.filter(|prefix| date_in(session, prefix).is_some());
     let Some(prefix) = ours.max_by_key(String::len) else { return Ok(None) };
     let order = match view.decision_on(&prefix) {
-        Some(_) => view.newest_order(&prefix).cloned(),
+        Some(it) => it.value.digest().and_then(|it| view.orders.documents.get(&it)).cloned(),
         None => view.given_orders().remove(&prefix),
     };
     let declared = view.plans.get(session).map(|(_, plan)| plan.declarations());

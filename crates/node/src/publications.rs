@@ -105,7 +105,7 @@ pub(crate) async fn state(
     let view = hub.view();
     let (state, series) = (view.series_state(prefix)?, view.series(prefix));
     let last = series.and_then(|it| it.nights.iter().map(|night| night.name.clone()).max());
-    let Some(name) = session.or(last) else { return Ok(state) };
+    let Some(name) = session.clone().or(last) else { return Ok(state) };
     if !crate::series::is_night_of(&name, prefix) {
         return Err(Problem::invalid(format_args!("{name:?} is no night of {prefix:?}")));
     }
@@ -114,8 +114,13 @@ pub(crate) async fn state(
     let (approved, accepted) = match view.result(&name).cloned() {
         Some(result) => {
             let hub = hub.clone();
-            let brief = blocking(move || results::brief(&hub, &result)).await?;
-            (brief.banks_that_are(Counting::Counted), brief.banks_that_are(Counting::Counted))
+            let brief = blocking(move || results::brief(&hub, &result)).await;
+            // A result that is discarded or damaged must not hide the series.
+            if brief.is_err() && session.is_none() {
+                return Ok(state);
+            }
+            let counted = brief?.banks_that_are(Counting::Counted);
+            (counted.clone(), counted)
         }
         None => {
             let subject = tidewater_protocol::decisions::Subject::Approval(name.clone());
@@ -143,17 +148,22 @@ pub(crate) async fn carry(
     if tables.0.len() > MAX_TABLES {
         return Err(Problem::too_large(MAX_TABLES));
     }
-    view.published(prefix)?.admit(&service.identity.roster, prefix, &signed).map_err(|why| {
-        match why {
-            Rejected::Malformed => {
-                Problem::invalid(format_args!("it has over {MAX_HOLIDAYS} holidays"))
-            }
-            Rejected::WrongPhase => {
-                Problem::new(Code::Unavailable, "it is signed for another roster")
-            }
-            _ => Problem::new(Code::Forbidden, format_args!("{prefix:?} has another publisher")),
+    let series = view.published(prefix)?;
+    series.admit(&service.identity.roster, prefix, &signed).map_err(|why| match why {
+        Rejected::Malformed => {
+            Problem::invalid(format_args!("it has over {MAX_HOLIDAYS} holidays"))
         }
+        Rejected::WrongPhase => Problem::new(Code::Unavailable, "it is signed for another roster"),
+        _ => Problem::new(Code::Forbidden, format_args!("{prefix:?} has another publisher")),
     })?;
+    // A publisher that is named again has no publication listed that would tell it so.
+    let highest = series.highest_revision().filter(|_| series.newest().is_none());
+    if let Some(stands) = highest.filter(|it| *it >= signed.publication.revision) {
+        let cause = format!(
+            "this publisher has given {prefix} revision {stands} before; give a higher one"
+        );
+        return Err(Problem { revision: Some(stands.get()), ..Problem::new(Code::Taken, cause) });
+    }
     let copy = tables.clone();
     if blocking(move || Ok(copy.digest())).await? != signed.publication.tables {
         return Err(Problem::invalid("these are not the tables that it names"));

@@ -198,7 +198,7 @@ class Client:
             preview = look()
         currency = job.get("currency")
         if currency and not preview["source"].startswith(f"currency {currency}\n"):
-            raise ValueError("the series has other terms; give a catalogue or `disclose` too")
+            raise InvalidError("the series has other terms; give a catalogue or `disclose` too")
         for warning in preview["warnings"]:
             warnings.warn(warning, CatalogueWarning, stacklevel=2)
         order = self._line.decide(

@@ -7,15 +7,16 @@ use crate::{
     api::{Code, Problem},
     authorization,
     hub::{Hub, View, blocking},
+    series::date_in,
     standing::{Standing, StandingOrders, store::DOCUMENTS},
 };
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tidewater_base::Digest;
+use tidewater_base::{Digest, Revision};
 use tidewater_protocol::{
-    Refusal,
+    Phase, Refusal, SessionStatus,
     decisions::{Command, Decision, Subject},
 };
 
@@ -95,14 +96,26 @@ impl View {
         lost.collect()
     }
 
-    /// Whether nothing can put this document in force again, and the status has no use for it.
+    /// Whether the bank's approval of a session is an order's. One by hand has a number.
+    pub fn is_by_order(&self, session: &str) -> bool {
+        let approval = self.engine.decisions.latest(&Subject::Approval(session.to_owned()));
+        approval.is_some_and(|it| it.revision == Revision::IMPORTED && !it.ended)
+    }
+
+    /// Whether nothing can put this document in force again, and neither the status nor a book has use for it.
     fn is_spent(&self, order: &Standing) -> bool {
         let logged = self.engine.decisions.logged(&order.subject());
         let is_here =
             |digest| digest != order.digest && self.orders.documents.contains_key(&digest);
+        let takes_books = |it: &SessionStatus| {
+            matches!(it.phase, Phase::Approving | Phase::Open)
+                && self.is_by_order(&it.name)
+                && date_in(&it.name, &order.timetable.prefix).is_some()
+        };
+        let is_done = || !self.engine.sessions.iter().any(takes_books);
         self.service.is_some()
             && self.is_outdated(order)
-            && logged.is_some_and(|it| it.in_force().is_none_or(is_here))
+            && logged.is_some_and(|it| it.in_force().map_or_else(is_done, is_here))
     }
 }
 

@@ -103,12 +103,11 @@ impl JobSource {
             && new.timetable.follow.as_deref() == Some(bank)
             && let Some(own) =
                 view.series(prefix).filter(|it| it.terms.publisher == Some(Signer::member(bank)))
-            && let Some(newest) = own.newest().filter(|it| it.revision >= revision)
+            && let Some(newest) = own.highest_revision().filter(|it| *it >= revision)
         {
-            let cause =
-                format!("this bank has published revision {}; give a higher one", newest.revision);
+            let cause = format!("this bank has published revision {newest}; give a higher one");
             return Err(Problem {
-                revision: Some(newest.revision.get()),
+                revision: Some(newest.get()),
                 ..Problem::new(Code::Taken, cause)
             });
         }

@@ -62,6 +62,12 @@ impl<'a> Catalogue<'a> {
         self.group_limits.as_ref()?.get(group).copied()
     }
 
+    /// The groups whose limit is the sum of their cells', as it is where the file leaves it blank.
+    fn summed_groups(&self) -> HashSet<&'a str> {
+        let sums = sums(&self.rows).into_iter();
+        sums.filter(|(group, sum)| self.group_limit(group) == Some(*sum)).map(|it| it.0).collect()
+    }
+
     /// Its rows whose cells the other lacks.
     fn beyond(&self, other: &Self) -> impl Iterator<Item = &Row<'a>> {
         self.rows.iter().filter(|row| !other.by_cell.contains_key(row.cell))
@@ -81,6 +87,35 @@ impl<'a> Catalogue<'a> {
     }
 }
 
+/// The sum of the limits in each group.
+fn sums<'a>(rows: &[Row<'a>]) -> HashMap<&'a str, i128> {
+    let mut sums = HashMap::<_, i128>::new();
+    for row in rows {
+        let sum = sums.entry(row.group).or_default();
+        *sum = sum.saturating_add(row.limit);
+    }
+    sums
+}
+
+/// The limits of these groups of merged rows. A publication's sums are over its own groups, in which
+/// reviewed cells may have moved, so they are taken again.
+fn group_limits<'a>(
+    by: &Publishing,
+    [published, reviewed]: [&Catalogue<'a>; 2],
+    rows: &[Row<'a>],
+    groups: &[String],
+) -> Vec<i128> {
+    let (sums, [are_sums, were_sums]) =
+        (sums(rows), [published, reviewed].map(Catalogue::summed_groups));
+    let limit = |group: &str| match (reviewed.group_limit(group), published.group_limit(group)) {
+        (Some(old), _) if !by.allows("limits") => old,
+        (Some(old), new) if new.is_none_or(|it| it == old) && !were_sums.contains(group) => old,
+        (_, Some(new)) if !are_sums.contains(group) => new,
+        _ => sums[group],
+    };
+    groups.iter().map(|group| limit(group)).collect()
+}
+
 /// The reviewed tables, with what the publisher may change or add. Reviewed rows come first, in their order.
 pub(super) fn merge<'a>(
     by: &Publishing,
@@ -96,12 +131,10 @@ pub(super) fn merge<'a>(
     let rows = Vec::from_iter(kept.chain(added));
 
     let (mut places, mut group_of) = (HashMap::new(), Vec::new());
-    let (mut groups, mut group_limits, mut group_reviewed) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut groups, mut group_reviewed) = (Vec::new(), Vec::new());
     for (at, Row { group, .. }) in rows.iter().enumerate() {
         let place = *places.entry(group).or_insert_with(|| {
-            let limit = [limits, reviewed, published].iter().find_map(|it| it.group_limit(group));
             groups.push(group.to_string());
-            group_limits.push(limit.unwrap_or(0));
             group_reviewed.push(1);
             groups.len() - 1
         });
@@ -121,7 +154,8 @@ pub(super) fn merge<'a>(
         ..Job::default()
     };
     if reviewed.group_limits.is_some() {
-        job.params.insert(GROUP_LIMIT.into(), group_limits);
+        let limits = group_limits(by, [published, reviewed], &rows, &job.axes["group"]);
+        job.params.insert(GROUP_LIMIT.into(), limits);
     } else if !by.allows("limits") && in_group_limit.contains(&0) {
         job.params.insert(IN_GROUP_LIMIT.into(), in_group_limit);
     }

@@ -100,7 +100,7 @@ impl From<Series> for today::Series {
             equivocation: old.equivocation.map(|both| both.map(Into::into)),
             reviewed: old.reviewed.map(Into::into),
             carried: (!old.has_review).then_some(carried),
-            floor: None,
+            floors: BTreeMap::new(),
             had_quorum: BTreeMap::new(),
             spent: old.spent,
             version: old.version.map(Into::into),

@@ -75,15 +75,15 @@ impl Series {
         self.had_quorum.extend(ended.map(|(bank, revision, _)| (bank.to_owned(), revision)));
         self.spend(decisions, prefix, |order| order.terms != terms);
         let carried = self.carried_to(terms, decisions, prefix, t);
-        let Self { spent, had_quorum, last, .. } = self;
-        let mut new = Self { terms, spent, had_quorum, last, ..Self::default() };
+        self.floors.extend(self.terms.publisher.zip(self.highest_revision()));
+        let Self { floors, spent, had_quorum, last, .. } = self;
+        let mut new = Self { terms, floors, spent, had_quorum, last, ..Self::default() };
         if terms.publisher.is_some() {
             (new.reviewed, new.carried) = (self.reviewed, carried);
         }
         if terms.publisher == self.terms.publisher {
             (new.publications, new.equivocation) = (self.publications, self.equivocation);
             new.publications.iter_mut().for_each(|listed| listed.reviewers.clear());
-            new.floor = new.newest().map(|it| it.revision);
             new.former = self.version.map(|it| it.publication).or(self.former);
             new.granted = self.granted;
         } else {
@@ -105,7 +105,7 @@ impl Series {
         signature: Option<(Digest, Signature)>,
     ) -> Result<(), Rejected> {
         let revision = publication.revision;
-        if revision > self.newest().map_or(Revision::IMPORTED, |newest| newest.revision) {
+        if revision > self.highest_revision().unwrap_or(Revision::IMPORTED) {
             let (carriers, reviewers) = ([carrier.to_owned()].into(), BTreeSet::new());
             self.publications.push_back(Listed { publication, signature, carriers, reviewers });
             self.publications.drain(..self.publications.len().saturating_sub(MAX_PUBLICATIONS));

@@ -141,8 +141,8 @@ pub struct Series {
     /// What t+1 banks have reviewed last.
     pub reviewed: Option<Publication>,
     pub(super) carried: Option<Carried>,
-    /// The last revision that was published under earlier terms.
-    pub(super) floor: Option<Revision>,
+    /// The last revision that each publisher has published under earlier terms.
+    pub(super) floors: BTreeMap<Signer, Revision>,
     /// For each bank, the revision of the last order whose terms have been in force, and then replaced.
     pub(super) had_quorum: BTreeMap<String, Revision>,
     /// For each bank, the revision of the last order whose tables no longer count as a review.
@@ -233,6 +233,15 @@ impl Series {
         self.publications.back().map(|listed| &listed.publication)
     }
 
+    /// The highest revision that its publisher has given, under any terms.
+    pub fn highest_revision(&self) -> Option<Revision> {
+        self.newest().map(|it| it.revision).max(self.floor())
+    }
+
+    pub(super) fn floor(&self) -> Option<Revision> {
+        self.floors.get(&self.terms.publisher?).copied()
+    }
+
     /// The publication of this revision, if it is among the last.
     pub fn listed(&self, revision: Revision) -> Option<&Listed> {
         self.publications.iter().find(|listed| listed.publication.revision == revision)
@@ -265,7 +274,7 @@ impl Series {
             return Some("the series has no reviewed tables yet");
         }
         let is_left_over =
-            self.version.as_ref()?.publication.revision < newest && Some(newest) <= self.floor;
+            self.version.as_ref()?.publication.revision < newest && Some(newest) <= self.floor();
         is_left_over.then_some("it was published under earlier terms")
     }
 
@@ -276,7 +285,7 @@ impl Series {
         let in_force = in_force.filter(|it| it.revision > reviewed.revision).unwrap_or(reviewed);
         let is_review = self.version.as_ref().is_none_or(|it| it.reviewed != *reviewed);
         let is_new =
-            |it: &&Publication| Some(it.revision) > self.floor.max(Some(in_force.revision));
+            |it: &&Publication| Some(it.revision) > self.floor().max(Some(in_force.revision));
         let publication = if is_review { in_force } else { self.newest().filter(is_new)? };
         let opened =
             self.last.as_ref().map(|it| (it.publication.0, [it.publication.1, it.reviewed]));

@@ -114,3 +114,23 @@ fn a_review_by_copy_takes_no_holiday_back() {
     assert_eq!(rig.series().version.as_ref().unwrap().reviewed.revision, revision);
     assert_eq!(rig.series().holidays(), ["2030-01-20".parse().unwrap()].into());
 }
+
+#[test]
+fn a_groups_limit_that_is_a_sum_is_over_its_reviewed_cells() {
+    let job = |rows, raised, limits: &[i128]| {
+        let mut job = tables(rows, raised);
+        job.params.insert("group_limit".into(), [limits, &[30]].concat());
+        Job { source: library::source_at(Disclosure::Groups, &job), ..job }
+    };
+    for (rows, raised, published, limits) in [
+        ("swap house, loan house, fx zenith", 0, &[200, 100][..], [100, 200]),
+        ("swap house, fx zenith", 0, &[100, 100], [100, 200]),
+        ("swap zenith, loan zenith, fx zenith", 1, &[301], [101, 200]),
+        ("swap house, loan house, fx zenith", 0, &[200, 7], [100, 7]),
+    ] {
+        let mut rig =
+            Rig::running(terms(Disclosure::Groups, "limits"), &job(USUAL, 0, &[100, 200]));
+        rig.offer(&job(rows, raised, published), &[]).unwrap();
+        assert_eq!(rig.job(), job(USUAL, raised, &limits), "{rows}");
+    }
+}
