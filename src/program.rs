@@ -207,8 +207,12 @@ impl DryRun {
         }
         let mut books = Vec::new();
         for (bank, name) in banks.iter().enumerate() {
-            let is_absent = is_query || self.absent.contains(name);
-            books.push(if is_absent { None } else { folder.figures(&plan, bank)? });
+            books.push(match (is_query, self.absent.contains(name)) {
+                // Each node deals a book of no figures, for its pads.
+                (true, _) => Some(Vec::new()),
+                (false, true) => None,
+                (false, false) => folder.figures(&plan, bank)?,
+            });
         }
         let quorum = Committee { n: banks.len() }.quorum();
         if books.iter().flatten().count() < quorum && !is_query {

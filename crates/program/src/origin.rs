@@ -52,6 +52,10 @@ pub(crate) struct Shown {
 }
 
 impl Origin {
+    /// Of the [bits](Origin::bits), the one that says that single banks' rows have nothing else in them: no public
+    /// value that differs between banks, and no repeat along an axis. Without it a reader assumes both.
+    const PLAIN: u8 = 1 << 6;
+
     /// An input of each of these banks.
     pub fn input(banks: PartySet) -> Self {
         Self {
@@ -68,15 +72,30 @@ impl Origin {
         let singles_out = self.singles_out || is_weighted || self.bins != 0;
         let is_zero_alone = self.alone == Some(Interval { low: 0, high: 0 });
         let flags = [bank, peer, !self.pooled.is_empty(), singles_out, self.filers, is_zero_alone];
-        flags.into_iter().rev().fold(0, |bits, flag| bits << 1 | u8::from(flag))
+        let is_uneven = self.along.iter().any(|it| it.uneven && !it.own.is_empty());
+        let is_plain = self.is_own() && !is_uneven && self.spread == 0;
+        let bits = flags.into_iter().rev().fold(0, |bits, flag| bits << 1 | u8::from(flag));
+        bits | if is_plain { Self::PLAIN } else { 0 }
     }
 
-    /// The same, as a later program among so many banks sees it.
-    pub fn from_bits(bits: u8, banks: usize) -> Self {
+    /// The bits of an array that has entries of two nights.
+    pub fn joint_bits(one: u8, other: u8) -> u8 {
+        (one | other) & !Self::PLAIN | one & other
+    }
+
+    /// The same, as a later program among so many banks sees it, with these axes of its own.
+    pub fn from_bits(bits: u8, banks: usize, axes: impl Iterator<Item = usize>) -> Self {
         let has = |bit: usize| bits >> bit & 1 == 1;
         let all = |bit| (0..banks).filter(|_| has(bit)).collect();
+        let is_mixed = |axis| has(axis) && bits & Self::PLAIN == 0;
+        let repeats = axes.filter(|_| is_mixed(0) || is_mixed(1));
         Self {
-            along: [0, 1].map(|axis| Strand { own: all(axis), ..Strand::default() }),
+            along: [0, 1].map(|axis| Strand {
+                own: all(axis),
+                uneven: is_mixed(axis),
+                ..Strand::default()
+            }),
+            spread: repeats.fold(0, |all, axis| all | Self::bit(axis)),
             pooled: all(2),
             singles_out: has(3),
             filers: has(4),

@@ -110,6 +110,18 @@ impl Description {
         declared.kept.iter().find_map(|wanted| self.find(wanted, declared).err())
     }
 
+    /// Each axis without labels that a program reads at another length, as the end of a sentence.
+    pub fn other_lengths(&self, declared: &Declarations) -> BTreeSet<String> {
+        let read = declared.kept.iter().filter_map(|wanted| self.find(wanted, declared).ok());
+        let other = |(axis, len): &(String, usize)| {
+            let own =
+                declared.axes.iter().find(|it| it.name == *axis)?.len.filter(|own| own != len)?;
+            let effect = if own < *len { "leaves the rest out" } else { "reads the rest as 0" };
+            Some(format!("has {len} positions on `{axis}`, and the program {own}, so it {effect}"))
+        };
+        read.flat_map(|at| &self.arrays[at].axes).filter_map(other).collect()
+    }
+
     /// Which of the arrays a `kept` line means.
     pub(super) fn find(
         &self,

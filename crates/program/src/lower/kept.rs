@@ -63,7 +63,16 @@ impl<'a> Lowering<'a> {
         self.build.circuit.nights = Some(Nights { present, statuses, in_each, in_all });
         let origin = Origin { kept: true, ..Origin::default() };
         let value = Value { axes: vec![NIGHT, BANK], origin, ..Value::scalar(in_each, 0) };
-        self.define_value("was_counted", value)
+        self.define_flags("was_counted", value)
+    }
+
+    /// Defines who counted. A bank that did not has only zeros, so those flags tell no banks apart, unless the
+    /// program has figures of another session to set them against.
+    pub fn define_flags(&mut self, name: &'a str, mut flags: Value) -> Result<(), Error> {
+        if self.build.circuit.nights.is_some() && (self.has_inputs || self.axes[NIGHT].len > 1) {
+            flags.origin = flags.origin.uneven(BANK);
+        }
+        self.define_value(name, flags)
     }
 
     /// The banks whose rows of a value count: those that counted wherever the rows come from. In a query
@@ -99,7 +108,7 @@ impl<'a> Lowering<'a> {
         let all: &[Bounds] = self.job.params.get(BOUNDS).map_or(&[], |all| all.as_chunks().0);
         let unfit = || self.build.error("the job does not describe this array in each night");
         // Nights with the same digits are read together, and widened together if need be.
-        let (mut ranges, mut bits) = (std::collections::BTreeMap::new(), 0);
+        let (mut ranges, mut bits) = (std::collections::BTreeMap::new(), None);
         for &[low, high, digits, origin] in
             all.chunks_exact(nights).nth(number).ok_or_else(unfit)?
         {
@@ -108,14 +117,15 @@ impl<'a> Lowering<'a> {
             if digits > 0 {
                 let hull: &mut Interval = ranges.entry(digits).or_insert(range);
                 *hull = hull.hull(range);
-                bits |= origin as u8;
+                bits = Some(Origin::joint_bits(origin as u8, bits.unwrap_or(origin as u8)));
                 if !(truncate::digits(self.build.base, *hull)..=MAX_DIGITS).contains(&digits) {
                     return Err(unfit());
                 }
             }
         }
         let banks = self.axes[BANK].len;
-        let mut origin = Origin::from_bits(bits, banks);
+        let own_axes = axes.iter().copied().filter(|axis| *axis != NIGHT);
+        let mut origin = Origin::from_bits(bits.unwrap_or(0), banks, own_axes);
         if ranges.is_empty() {
             // Nothing is computed from a missing night, so any range would do.
             ranges.insert(MAX_DIGITS, Interval::BIT);

@@ -150,7 +150,7 @@ impl<'a> Lowering<'a> {
             self.nights()?;
         }
         let counted = self.counted_in(&filed)?;
-        self.define_value("counted", counted)
+        self.define_flags("counted", counted)
     }
 
     fn refuse<T>(&self, cause: impl Into<String>) -> Result<T, Error> {

@@ -451,3 +451,56 @@ fn the_summaries_say_what_keeping_and_reading_give_away() {
         matches!(&plan.warnings()[..], [only] if only.starts_with("output rows: it is not aggregated"))
     );
 }
+
+/// A night that keeps each bank's figure: as it is, less a cap of its own, and less each bin.
+fn derived() -> Option<Night> {
+    let source = "axis bin = 9  input x: integer in 0 .. 8  keep for 1 day
+                  keep x[bank]: integer = x
+                  keep excess[bank]: integer = x - index(bank)
+                  keep gap[bank, bin]: integer = x - index(bin)
+                  output banks: integer = sum(counted, bank)";
+    Some(night(job(source), &[1, 7, 4, 8].map(|x| Some(vec![x])).into()))
+}
+
+fn is_warned(declarations: &str, output: &str, nights: &[Option<Night>]) -> bool {
+    let plan = reading(job(&format!("{declarations}\noutput {output}")), nights);
+    plan.warnings().iter().any(|it| it.contains("aggregated"))
+}
+
+#[test]
+fn a_bank_that_is_singled_out_through_a_kept_array_is_warned_of() {
+    for (kept, output, is_meant) in [
+        ("kept x[bank]: integer", "o: integer = sum(max(x, 3), bank)", false),
+        ("kept excess[bank]: integer", "o: integer = sum(excess, bank)", false),
+        ("kept excess[bank]: integer", "o: integer = sum(max(excess, 0), bank)", true),
+        ("axis bin = 9  kept gap[bank, bin]: integer", "o[bin]: integer = sum(gap, bank)", false),
+        (
+            "axis bin = 9  kept gap[bank, bin]: integer",
+            "o[bin]: integer = sum(gap == 0, bank)",
+            true,
+        ),
+    ] {
+        assert_eq!(is_warned(kept, output, &[derived()]), is_meant, "{output}");
+    }
+}
+
+#[test]
+fn a_bank_that_is_picked_by_the_nights_that_counted_it_is_warned_of() {
+    let (query, night) =
+        ("kept x[night, bank]: integer", "input y: integer in 0 .. 8  kept x[bank]: integer");
+    for (declarations, nights, picked, is_meant) in [
+        (query, 2, "x[night = 1] * (1 - was_counted[night = 0])", true),
+        (query, 2, "x[night = 1] * (1 - counted)", true),
+        (night, 1, "x * (1 - counted)", true),
+        (night, 1, "y * (1 - was_counted[night = 0])", true),
+        (query, 1, "x[night = 0] * counted", false),
+        (query, 2, "x[night = 1] + counted", false),
+    ] {
+        let output = format!("o: integer = sum({picked}, bank)");
+        assert_eq!(
+            is_warned(declarations, &output, &vec![derived(); nights]),
+            is_meant,
+            "{picked}"
+        );
+    }
+}
