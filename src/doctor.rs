@@ -198,6 +198,10 @@ impl Findings {
             let advice = "has been replaced; get the new one and run `tidewater roster approve`";
             self.add(Severity::Problem, "roster", advice);
         }
+        if status.handover.as_ref().is_some_and(|next| next.stage == HandoverStage::NeedsConsent) {
+            let advice = "the next one would now end kept nights; to agree, repeat `tidewater roster approve` with --forget-kept";
+            self.add(Severity::Problem, "roster", advice);
+        }
         self.results(status);
         for liar in &status.liars {
             let proof = format!("has lied: {} ({})", word(liar.offence), liar.evidence);

@@ -16,12 +16,9 @@ use std::{
 };
 use tidewater_base::{Card, Roster};
 use tidewater_folder::files::{read_card, read_roster};
-use tidewater_node::{
-    Client,
-    api::{
-        DecisionKind, Epoch, Readiness, RosterChange, RosterFile, Status, check_stayers, upgrading,
-        verify_lineage,
-    },
+use tidewater_node::api::{
+    DecisionKind, Epoch, Readiness, RosterChange, RosterFile, Status, check_stayers, upgrading,
+    verify_lineage,
 };
 use tidewater_protocol::membership::{LAPSE, PATIENCE_S};
 use tidewater_tables::Source;
@@ -57,6 +54,9 @@ pub enum RosterCommand {
         /// Take a time that is near a cut-off of one of this bank's series
         #[arg(long)]
         force: bool,
+        /// Agree that a change of members ends every kept night
+        #[arg(long)]
+        forget_kept: bool,
         #[command(flatten)]
         numbered: Numbered,
     },
@@ -125,9 +125,9 @@ impl RosterCommand {
                 context.print(&json!({ "fingerprint": id }), id.to_string())
             }
             Self::Change(change) => change.run(context),
-            Self::Approve { roster: path, fingerprint, force, numbered } => {
+            Self::Approve { roster: path, fingerprint, force, forget_kept, numbered } => {
                 let roster = read_confirmed(&path, &fingerprint)?;
-                approve(context, &roster, read_time(&path)?, force, &numbered)
+                approve(context, &roster, read_time(&path)?, force, forget_kept, &numbered)
             }
             Self::Withdraw(meant) => withdraw(context, &meant),
             Self::Wait { roster, patience } => {
@@ -247,11 +247,12 @@ fn approve(
     roster: &Roster,
     at_unix_s: Option<u64>,
     force: bool,
+    forget_kept: bool,
     numbered: &Numbered,
 ) -> Result<()> {
     let next = Epoch { roster: RosterFile { at_unix_s, ..roster.into() }, succession: None };
-    let request = if force { Client::force_hand_over } else { Client::hand_over };
-    let approved = numbered.decide(context, |node| request(node, &next));
+    let approved =
+        numbered.decide(context, |node| node.hand_over_despite(&next, force, forget_kept));
     // A quorum may have been quicker, and a node that is not in the new roster then takes no command.
     let folder = context.folder();
     let id = roster.id();

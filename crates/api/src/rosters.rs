@@ -49,6 +49,8 @@ pub enum HandoverStage {
     Chosen,
     /// This node lacks the file of a roster that its bank has approved or a quorum has signed. Approve it here.
     NeedsRoster,
+    /// It would end nights that were not kept when this bank approved it. Approve it again, with `forget_kept`.
+    NeedsConsent,
     /// A quorum has signed it. Those that leave get its last results, and those that stay learn of it.
     Certified,
     /// This node has the new roster, and awaits the proof that the old one has handed over.

@@ -323,12 +323,18 @@ impl Client {
     /// Approves the next roster. With its succession, as another member's [`Client::rosters`] lists
     /// it, a node that missed the handover follows it.
     pub fn hand_over(&self, next: &Epoch) -> Result<RosterChange> {
-        self.send_json(self.decision(Method::POST, "/v1/rosters"), next)
+        self.hand_over_despite(next, false, false)
     }
 
-    /// The same, although its time is near a cut-off.
-    pub fn force_hand_over(&self, next: &Epoch) -> Result<RosterChange> {
-        self.send_json(self.decision(Method::POST, "/v1/rosters?force=true"), next)
+    /// The same, with `force` although its time is near a cut-off, and with `forget_kept` although it ends kept nights.
+    pub fn hand_over_despite(
+        &self,
+        next: &Epoch,
+        force: bool,
+        forget_kept: bool,
+    ) -> Result<RosterChange> {
+        let path = format!("/v1/rosters?force={force}&forget_kept={forget_kept}");
+        self.send_json(self.decision(Method::POST, &path), next)
     }
 
     /// The tokens that have not ended.

@@ -31,6 +31,21 @@ pub(crate) struct Approving {
     pub wait: Duration,
     /// Whether its time may be near a cut-off.
     pub force: bool,
+    /// Whether it may end the kept nights.
+    pub forget_kept: bool,
+}
+
+/// The kept nights that a change ends. Shares lie at the members' positions, so even a new order of them does.
+fn ended_nights(view: &View, current: &Roster, next: &Roster) -> Vec<String> {
+    let ends_them = current.names().ne(next.names());
+    view.engine.kept.iter().filter(|_| ends_them).map(|night| night.name.clone()).collect()
+}
+
+impl Approved {
+    /// Whether it would now end kept nights without the bank's word. They may have opened since its approval.
+    pub(super) fn lacks_consent(&self, view: &View, current: &Roster) -> bool {
+        !self.may_forget && !ended_nights(view, current, &self.roster).is_empty()
+    }
 }
 
 /// Approves the next roster. If `next` holds its succession, the change is already a fact.
@@ -57,11 +72,18 @@ pub(crate) async fn approve(
     if successor == serving {
         return Ok(change);
     }
-    let approved = Arc::new(Approved { roster, epoch: next });
+    let approved = Arc::new(Approved { roster, epoch: next, may_forget: how.forget_kept });
     if approved.epoch.succession.is_some() || chosen(&view, serving) == Some(successor) {
         return keep(hub, approved).await.map(|()| change);
     }
     at.map_or(Ok(()), |at| check_time(&view, at, how.force))?;
+    if approved.lacks_consent(&view, &service.identity.roster) {
+        return Err(Problem::invalid(format_args!(
+            "a change of members ends every kept night, and no query could then read {}; to agree to that, \
+             give --forget-kept (`forget_kept=true` in the API)",
+            change.forgets.join(", ")
+        )));
+    }
     let start =
         decisions::Command::Start(Subject::Roster, how.revision, Change::to(successor, at).into());
     // The file is kept only for an approval that stands, or a stale one would displace it.
@@ -88,6 +110,7 @@ pub(crate) async fn approve(
 async fn keep(hub: &Arc<Hub>, approved: Arc<Approved>) -> Result<(), Problem> {
     hub.with_archive(move |hub| {
         let _writing = hub.writing();
+        hub.archive.set_forgets_for(approved.may_forget.then(|| approved.roster.id()))?;
         hub.archive.set_approved_epoch(&approved.epoch)?;
         hub.update(|view| view.successor = Some(approved));
         Ok(())
@@ -160,7 +183,7 @@ async fn follow_upgrade(
     }
     let (shared, epoch) = (hub.clone(), next.clone());
     let (roster, change) = blocking(move || examine(&shared, &upgraded, &epoch)).await?;
-    let brought = Arc::new(Approved { roster, epoch: next });
+    let brought = Arc::new(Approved { roster, epoch: next, may_forget: false });
     hub.update(|view| view.successor = Some(brought.clone()));
     let is_taken =
         |view: &View| view.successor.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &brought));
@@ -213,7 +236,7 @@ fn examine(
     let names = |roster: &Roster, keep: &dyn Fn(&Card) -> bool| {
         roster.cards().iter().filter(|card| keep(card)).map(|card| card.name.clone()).collect()
     };
-    let mut change = RosterChange {
+    let change = RosterChange {
         successor: roster.id(),
         added: names(&roster, &|card| find(current, card.name.clone()).is_none()),
         removed: names(current, &|card| find(&roster, card.name.clone()).is_none()),
@@ -222,11 +245,8 @@ fn examine(
         }),
         stays: hub.folder.identity_in(roster.clone()).map_err(Problem::invalid)?.is_some(),
         sessions: Vec::new(),
-        forgets: Vec::new(),
+        forgets: ended_nights(&hub.view(), current, &roster),
     };
-    if !change.added.is_empty() || !change.removed.is_empty() {
-        change.forgets.extend(hub.view().engine.kept.iter().map(|night| night.name.clone()));
-    }
     // The others count this bank among those that stay, and a node in a new folder brings nothing.
     let bank = hub.view().service()?.bank().to_owned();
     if next.succession.is_none() && !change.stays && change.changed.contains(&bank) {
@@ -269,6 +289,13 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
     status.stage = match &handover.stage {
         HandoverPhase::Founding if view.approved(handover.successor).is_none() => {
             HandoverStage::NeedsRoster
+        }
+        HandoverPhase::Founding
+            if view
+                .approved(handover.successor)
+                .is_some_and(|it| it.lacks_consent(view, current)) =>
+        {
+            HandoverStage::NeedsConsent
         }
         HandoverPhase::Founding => {
             let candidate = view.candidate.as_ref();

@@ -279,11 +279,18 @@ impl ServingRoster {
             });
         let strands_none =
             |next: &Approved| absentees(view, self.lineage.current(), &next.roster).is_empty();
-        let is_ready =
-            is_founded && is_running && view.approved(own.successor).is_some_and(strands_none);
+        let lacks_consent = view
+            .approved(own.successor)
+            .is_some_and(|next| next.lacks_consent(view, self.lineage.current()));
+        let is_ready = is_founded
+            && is_running
+            && !lacks_consent
+            && view.approved(own.successor).is_some_and(strands_none);
         let command = match own.stage {
             HandoverPhase::Founding if is_ready => Command::Founded(own.successor),
-            HandoverPhase::Proposed if !is_running => Command::Unready(own.successor),
+            HandoverPhase::Proposed if !is_running || lacks_consent => {
+                Command::Unready(own.successor)
+            }
             _ => return,
         };
         let is_telling = self.telling.as_ref().is_some_and(|task| !task.is_finished());

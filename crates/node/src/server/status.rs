@@ -52,13 +52,16 @@ pub(super) async fn rosters(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Epoc
     Ok(Json(if has_left { handover::proven_epochs(&epochs).to_vec() } else { epochs }))
 }
 
-/// Whether to overrule the check of a roster's time.
+/// What a bank agrees to beside a roster.
 #[derive(serde::Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Force {
     /// Take a time that is near a cut-off of one of this bank's series.
     #[serde(default)]
     force: bool,
+    /// Agree that a change of members ends every kept night, also those that are kept until then.
+    #[serde(default)]
+    forget_kept: bool,
 }
 
 /// Approve the next roster. With its succession, a node that missed the handover follows it.
@@ -68,11 +71,16 @@ pub(super) async fn hand_over(
     State(hub): State<Arc<Hub>>,
     Query(numbered): Query<Numbered>,
     Query(wait): Query<LedgerWait>,
-    Query(Force { force }): Query<Force>,
+    Query(Force { force, forget_kept }): Query<Force>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<RosterChange>), Problem> {
     let next: Epoch = blocking(move || parse(&body)).await?;
-    let how = handover::Approving { revision: numbered.revision()?, wait: wait.duration()?, force };
+    let how = handover::Approving {
+        revision: numbered.revision()?,
+        wait: wait.duration()?,
+        force,
+        forget_kept,
+    };
     crate::authorization::exercise().await?;
     let change = handover::approve(&hub, next, how).await?;
     Ok((detail(format_args!("the roster {}", change.successor)), Json(change)))
