@@ -1,5 +1,7 @@
 # One disk budget
 
+No kept night makes way any more, and parked books leave room for a night: see [room to keep](room-to-keep.md).
+
 ## The problem
 
 Each node chose for itself whose books to take, beside a reserve, and *stood aside* from the rest until a timer showed that it was needed. It had to choose before it could know which night would seal first.

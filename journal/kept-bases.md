@@ -1,5 +1,7 @@
 # Kept values as bases
 
+No kept night makes way any more, and parked books leave room for a night: see [room to keep](room-to-keep.md).
+
 ## The problem
 
 A second question about a night needed every bank and filer to file again. To keep its arrays shared, each honest member must be able to get its shares later: after an absence, a cheat or a lost disk.

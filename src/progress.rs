@@ -232,6 +232,9 @@ fn describe_session(session: &Session) -> String {
             state += "; only filers have filed, so it stays open until a quorum cancels it";
         }
     }
+    if session.not_kept {
+        state += "; it keeps NOTHING, for want of room";
+    }
     if let Some(cutoff) = session.extended_from_unix_s.and(session.cutoff_unix_s) {
         state += &format!("; extended to {}", utc(cutoff));
     }

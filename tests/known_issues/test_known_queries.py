@@ -56,7 +56,8 @@ def test_a_kept_night_outlasts_a_new_key_with_one_bank_slow_and_one_dead(
             assert soon(lambda: all(it.read_text() != first for it in files), PATIENCE, 0.01)
             dead.kill()
         everyone(live := [alder, birch, slow], "roster", "wait", roster[0])
-        soon(lambda: alder.json("kept")[0]["state"] == "kept", 30)
+        has_crossed = soon(lambda: alder.json("kept")[0]["state"] == "kept", 30)
+        expect(has_crossed, "it does not cross, so its readers wait")
         source = "input x: integer in 0 .. 9\noutput total: integer = sum(x)\n" + OVER
         job = [*program(consortium, source), "--read", "monday"]
         consortium.night("tuesday", live, job, consortium.write("x.csv", "x\n1\n"))

@@ -232,6 +232,7 @@ def test_no_folder_has_a_nights_shares_once_it_has_ended(consortium: Consortium,
         roster = consortium.propose(alder, "--add", elm.card, *leaving)
         elm.ok("join", *roster)
         elm.start()
+        roster.append("--forget-kept")
         assert "No query can then read monday" in alder.ok("roster", "approve", *roster)
         switch(roster, [birch, cedar], [alder, birch, cedar, elm])
     await_kept(nodes[:3], [])
@@ -459,3 +460,44 @@ def test_python_reads_a_night_after_an_upgrade_and_a_new_key(
         client.approve("q", program=program, read="m")
     assert table(nodes[0], "q", "net") == ["acme/fx,1200.00", "zen/fx,0.00"]
     assert [(night["name"], night["reads"]) for night in clients[0].kept()] == [("m", ["q"])]
+
+
+ROWS = """axis i = 137
+input x: integer in 0 .. 9
+keep for 1 hour
+keep x[bank]: integer = x
+keep y[i]: integer = sum(x * index(i), bank)
+output banks: integer = sum(counted, bank)
+"""
+
+
+def test_approvers_are_warned_of_an_axis_of_another_length(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    job = ["--program", consortium.write("rows.tw", ROWS)]
+    consortium.night("monday", nodes, job, consortium.write("x.csv", "x\n7\n"))
+    for length, effect in [
+        (100, ["leaves the rest out"]),
+        (137, []),
+        (200, ["reads the rest as 0"]),
+    ]:
+        source = f"axis i = {length}\nkept y[i]: integer\noutput total: integer = sum(y)"
+        query = ["--program", consortium.write("q.tw", source), "--read", "monday", "--preview"]
+        warnings = alder.json("approve", "q", *query)["warnings"]
+        assert [it.split(", so it ")[1] for it in warnings if "137 positions" in it] == effect
+
+
+def test_a_dry_run_of_a_query_gives_each_banks_private_rows(consortium: Consortium) -> None:
+    root, tool = consortium.root, consortium.adopt("tool")
+    for folder in ("books", "none"):
+        (root / folder).mkdir()
+    for bank in range(4):
+        consortium.write(f"books/bank-00{bank}.csv", f"x\n{bank + 1}\n")
+    night = consortium.write("rows.tw", ROWS)
+    tool.ok("program", "dry-run", night, root / "books", "--keep-in", root / "night")
+    query = consortium.write("q.tw", "kept x[bank]: integer\nprivate output own[bank]: integer = x")
+    tool.ok(
+        "program", "dry-run", query, root / "none", "--read", root / "night", "--out", root / "out"
+    )
+    assert (root / "out/own.csv").read_text().split()[1:] == [
+        f"bank-00{it},{it + 1}" for it in range(4)
+    ]

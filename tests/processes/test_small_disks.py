@@ -8,14 +8,22 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 import pytest
-from consortium import CATALOGUE, Consortium, Node, each, soon, start, utc
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
 from expected import expect
+from test_kept import await_kept, held, table
 
 LARGE = """axis lane = 100000
 input x: field
 let b = sum(x + index(lane), bank)
 repeat 60 { b = b * b + b }
 output out: field = sum(b)
+"""
+# It is charged 28 MiB for what it keeps.
+BULKY = """axis i = 300000
+input x: integer in 0 .. 1000
+keep for 7 days
+keep y[i]: integer = sum(x * index(i), bank)
+output total: integer = sum(x, bank)
 """
 
 
@@ -37,6 +45,28 @@ def disk_for(nights: float, job: list[object], node: Node) -> Iterator[None]:
     finally:
         node.kill()
         subprocess.run(["umount", data], check=True)
+
+
+def offer(mib: int, members: list[Node]) -> None:
+    """Makes this the disk budget."""
+    for node in members:
+        node.kill()
+        settings = node.folder / "node.toml"
+        rest = re.sub(r"(?m)^disk_mib.*\n", "", settings.read_text())
+        settings.write_text(f"disk_mib = {mib}\n{rest}")
+    start(members)
+    assert soon(lambda: members[0].json("status")["disk_budget_bytes"] == mib << 20, 300)
+
+
+def catalogue_of(consortium: Consortium, cells: int) -> list[object]:
+    rows = "".join(f"c{cell},g{cell % 50},100.00\n" for cell in range(cells))
+    return ["--catalogue", consortium.write("large.csv", f"{CATALOGUE}{rows}")]
+
+
+def holiday(consortium: Consortium, name: str, nodes: list[Node], job: list[object]) -> None:
+    """Opens a night, and lets its cut-off pass."""
+    consortium.open(name, nodes, [*job, "--cutoff", utc("%FT%TZ", time.time() + 3)])
+    assert soon(lambda: all(node.session(name).get("late") for node in nodes), PATIENCE)
 
 
 def test_a_carrier_with_free_disk_takes_a_crowds_books(consortium: Consortium) -> None:
@@ -81,16 +111,6 @@ def test_a_night_waits_for_the_budget_until_a_quorum_has_more_disk(consortium: C
     job = ["--catalogue", consortium.write("large.csv", f"{CATALOGUE}{rows}")]
     preview = alder.ok("--json", "approve", "probe", "--preview", *job)
     for_one = (int(re.findall(r'"disk\w*":(\d+)', preview)[0]) >> 20) + 2
-
-    def offer(mib: int, members: list[Node]) -> None:
-        for node in members:
-            node.kill()
-            settings = node.folder / "node.toml"
-            rest = re.sub(r"(?m)^disk_mib.*\n", "", settings.read_text())
-            settings.write_text(f"disk_mib = {mib}\n{rest}")
-        start(members)
-        assert soon(lambda: alder.json("status")["disk_budget_bytes"] == mib << 20, 300)
-
     offer(for_one, nodes)
     nights = [f"night-{number}" for number in range(8)]
     for hours, night in enumerate(nights, 1):
@@ -103,3 +123,58 @@ def test_a_night_waits_for_the_budget_until_a_quorum_has_more_disk(consortium: C
     assert {it["name"]: it["phase"] for it in status["sessions"]}[nights[-1]] == "approving"
     offer(8 * for_one, nodes[:3])
     alder.ok("watch", nights[-1], "--until", "open")
+
+
+def test_a_kept_night_makes_way_for_no_other(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    offer(45, nodes)
+    large, book = catalogue_of(consortium, 70_000), consortium.write("x.csv", "x\n7\n")
+    bulky: list[object] = ["--program", consortium.write("bulky.tw", BULKY)]
+    holiday(consortium, "holiday", nodes, [*large, "--disclose", "cells"])
+    consortium.night("monday", nodes, bulky, book)
+    await_kept(nodes, ["monday"])
+    consortium.rotate(nodes[3], nodes)
+    await_kept(nodes, ["monday"])
+
+    refused = alder.answer("approve", "tuesday", *bulky, "--yes")
+    assert refused.returncode == 2 and "no room to keep" in refused.stderr, refused
+    cutoff = time.time() + 25
+    tonight = utc("nightly-%F", cutoff)
+    layout = consortium.write("own-layout.txt", "gross = 1..99\n")
+    each(lambda node: node.ok(*order("nightly", cutoff, layout=layout), *bulky), nodes)
+    for node in nodes:
+        node.ok("watch", tonight, "--until", "open")
+        assert "it keeps NOTHING" in node.ok("status")
+    consortium.file(tonight, nodes[:3], book)
+    for node in nodes:
+        assert table(node, tonight, "total") == ["21"]
+        saved = node.json("result", tonight, "--out", node.folder.with_suffix(".out"))
+        assert "not-kept" in [warning["kind"] for warning in saved["warnings"]]
+        assert held(node) == {"monday": True}
+
+
+def test_nights_that_nobody_files_in_stop_no_later_one(consortium: Consortium) -> None:
+    nodes = consortium.found()
+    offer(7, nodes)
+    rows = "".join(f"counterparty-{i}/fx,g{i // 100},1000000.00\n" for i in range(2170))
+    job: list[object] = ["--catalogue", consortium.write("c.csv", f"cell,group,limit\n{rows}")]
+    for name in ["saturday", "sunday"]:
+        holiday(consortium, name, nodes, job)
+    book = consortium.write("book.csv", "cell,amount\ncounterparty-0/fx,5.00\n")
+    consortium.night("monday", nodes, job, book)
+    assert "lapsed" in nodes[0].answer("result", "saturday").stderr
+
+
+def test_one_banks_books_in_parked_nights_stop_no_later_one(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    offer(4, nodes)
+    source = "axis lane = 20000\ninput x[lane]: field\noutput out[lane]: field = sum(x, bank)"
+    job: list[object] = ["--program", consortium.write("job.tw", source)]
+    book = consortium.write("book.csv", "lane,x\n" + "".join(f"{i},{i}\n" for i in range(20_000)))
+    for name in (f"holiday-{day}" for day in range(5)):
+        holiday(consortium, name, nodes, job)
+        if alder.run("submit", name, book, "--timeout", 10).returncode:
+            break
+    else:
+        pytest.fail("the disk held every book")
+    consortium.night("later", nodes, job, book)

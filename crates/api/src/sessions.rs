@@ -272,6 +272,9 @@ pub struct Session {
     /// more, and runs once a quorum has filed.
     #[serde(default)]
     pub parked: bool,
+    /// Whether it runs without keeping what its terms say, as there was no room for that.
+    #[serde(default)]
+    pub not_kept: bool,
     /// The banks whose votes to cancel it stand, until it is sealed.
     #[serde(default)]
     pub cancelling: Vec<String>,

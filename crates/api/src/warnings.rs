@@ -30,6 +30,8 @@ pub enum WarningKind {
     OlderTables,
     /// A kept night that the session reads was missing, so some outputs are blank.
     MissingNight,
+    /// There was no room for what the session was to keep, so no query can read it.
+    NotKept,
     /// Changes were asked for, and there is no night before.
     NoEarlierNight,
     /// Rows were asked for by this bank's positions, which the node lacks.

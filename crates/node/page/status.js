@@ -15,13 +15,14 @@ const READINESS = {
   "active": ["Catching up", "warn", "voting, and still fetching"],
   "caught-up": ["Ready", "good", "holds all that it should"],
 };
-const WARNED = { "late-correction": "Correction not counted", "set-aside": "Counted in part", "older-tables": "On older tables", "missing-night": "A night was missing" };
+const WARNED = { "late-correction": "Correction not counted", "set-aside": "Counted in part", "older-tables": "On older tables", "missing-night": "A night was missing", "not-kept": "Not kept" };
 const HANDOVER = {
   "founding": "This bank has approved it, and a quorum of its members has yet to make its key.",
   "proposed": "This bank has approved it, and awaits a quorum and the sessions with receipts or an extension.",
   "withdrawing": "This bank is withdrawing its approval.",
   "chosen": "A quorum has chosen it. The sealed sessions finish first.",
   "needs-roster": "This node lacks that roster. Approve it here, so that this node can follow.",
+  "needs-consent": "It would now end kept nights. To agree to that, approve it again with --forget-kept.",
   "certified": "A quorum has signed it. This node leaves the old roster once no member needs it there.",
   "left": "This bank is not in that roster. Its node only serves the results that it has.",
   "incoming": "This node waits for the old roster to hand over.",
@@ -148,6 +149,7 @@ function sessionCard(session, { bank, peers, now_unix_ms }) {
     make("div.row", make("h3", session.name),
       make("span.faint", cutoff ? `cut-off ${utc(cutoff)}${left}` : "manual cut-off")),
     steps(session.phase),
+    session.not_kept && make("p.notice.warn", "It keeps nothing, for want of room."),
     session.parked && make("p.notice.warn", "It has given up its stock, and runs once a quorum has filed."),
     session.cancelling.length > 0 && make("p.notice.warn", `Voting to cancel it: ${session.cancelling.join(", ")}.`),
     session.abandoning.length > 0 && make("p.notice.warn", `Voting to abandon it: ${session.abandoning.join(", ")}.`),

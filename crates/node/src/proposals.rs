@@ -2,13 +2,13 @@
 
 use crate::{
     api::{Code, Cost, Preview, Problem, Program},
-    hub::{Hub, View},
+    hub::{Hub, View, blocking, unix_ms},
     names::check_name,
     queries::name_nights,
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Revision};
-use tidewater_program::{Job, Plan, library};
+use tidewater_program::{Job, Plan, declarations, library};
 use tidewater_protocol::{
     Command, Input, Limits, Missing, Proposal, Refusal, Resources, archive::PROPOSALS,
     decisions::Decision,
@@ -162,10 +162,36 @@ pub(crate) async fn approve(
     wait: Duration,
 ) -> Result<(), Problem> {
     prepare(hub, &proposal)?;
-    let session = proposal.name.clone();
+    let (session, view, own) = (proposal.name.clone(), hub.view(), proposal.clone());
+    blocking(move || check_room_to_keep(&view, &own)).await?;
     hub.decide(Command::Approve(proposal, revision), wait).await?;
     tracing::info!(session, %revision, "approved");
     Ok(())
+}
+
+/// Refuses a new approval of a session that could not keep what it says. An order's night runs all the same.
+fn check_room_to_keep(view: &View, proposal: &Proposal) -> Result<(), Problem> {
+    let (name, banks) = (&proposal.name, view.service()?.banks());
+    let keeps = declarations(&proposal.job.source).is_ok_and(|it| it.keep_seconds.is_some());
+    let is_decided = view.engine.names.contains(name) || view.kept(name).is_some();
+    let is_repeat = || view.session(name).is_some_and(|it| it.proposal == proposal.digest());
+    if !keeps || !view.engine.active || is_decided || is_repeat() {
+        return Ok(());
+    }
+    let plan = admit(proposal, &banks)?;
+    let from_s = crate::api::cutoff_unix_s(proposal.cutoff).unwrap_or(unix_ms() / 1000);
+    let (room, whole) = (&view.engine.kept_room, plan.disk_needs(proposal.cold).whole());
+    match plan.description(&banks) {
+        Some(it)
+            if !room.holds(whole, it.bytes() as u64, Some(from_s.saturating_add(it.seconds))) =>
+        {
+            Err(Problem::invalid(format_args!(
+                "there is no room to keep {name:?}: that would pass the caps on kept nights, or leave no \
+                 disk for another night; `forget` a kept night, free disk at a quorum, or keep nothing"
+            )))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Posts a standing order's approval, in place of the decision that it has read. Nobody waits for it.

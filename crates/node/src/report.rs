@@ -169,6 +169,7 @@ pub(crate) fn session(service: &Service, status: &SessionStatus) -> Session {
         attempt: status.attempt,
         step: status.step,
         parked: status.parked,
+        not_kept: status.unkept,
         cancelling: names(service, status.cancelling.iter().copied()),
         abandoning: names(service, status.abandoning.iter().copied()),
         filers: status.filers.map(|counts| crate::api::FilerCounts {

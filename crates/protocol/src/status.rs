@@ -3,6 +3,7 @@
 use crate::{
     Cutoff, Names, Rejected, Succession,
     decisions::OwnDecisions,
+    kept::KeptRoom,
     ledger::{Ended, Session},
     membership::{Handover, Upgrades},
     series::SeriesStatus,
@@ -32,8 +33,15 @@ pub struct Status {
     pub annexes: Vec<AnnexStatus>,
     /// The nights that keep arrays, from their opening until they are forgotten, oldest first.
     pub kept: Vec<KeptStatus>,
+    /// The last sessions that had no room to keep what their terms say.
+    pub unkept: Vec<String>,
+    /// The room for one more.
+    #[serde(skip)]
+    pub kept_room: KeptRoom,
     /// Every proposal that some member has approved, and that has not opened.
     pub approvals: Vec<Unopened>,
+    /// By name, those that a quorum had approved under the last roster, unless this node cannot run them.
+    pub carried: BTreeMap<String, Digest>,
     /// This bank's decisions.
     #[serde(skip)]
     pub decisions: OwnDecisions,
@@ -126,7 +134,7 @@ pub struct KeptStatus {
 pub enum KeptPhase {
     /// It has yet to compute or save them.
     Awaited,
-    /// They are from before an upgrade or a change of keys, and missing until they are folded.
+    /// They are from before an upgrade or a change of keys, and their readers wait until they are folded.
     Crossing,
     /// They can be read.
     Kept,
@@ -230,6 +238,8 @@ pub struct SessionStatus {
     pub stall: Option<Stall>,
     /// Whether it has given up its place and its stock, until a quorum has filed.
     pub parked: bool,
+    /// Whether it had no room to keep what its terms say.
+    pub unkept: bool,
     /// The members whose votes to cancel it stand, until it is sealed.
     pub cancelling: Vec<Party>,
     /// The members whose votes to abandon it stand.

@@ -132,7 +132,7 @@ impl<'a> Client<'a> {
             return Ok(());
         }
         self.bank.note(Event::ApprovingRoster)?;
-        line.post::<Value>("rosters", &json!({"roster": plan.rosters[era]}))?;
+        line.post::<Value>("rosters?forget_kept=true", &json!({"roster": plan.rosters[era]}))?;
         self.bank.note(Event::ApprovedRoster { disk: line.disk })
     }
 

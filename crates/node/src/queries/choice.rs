@@ -67,30 +67,52 @@ fn named(proposal: &Proposal) -> Vec<String> {
     Read::all_of(&proposal.job).into_iter().map(|read| read.night).collect()
 }
 
-/// A night that is forgotten keeps its place, or an older one would pass for it.
+/// A night that is forgotten keeps its place, and so does one that is still to open. An older one would otherwise
+/// pass for it.
 fn newest(view: &View, proposal: &Proposal, last: &Last) -> Vec<String> {
+    let t = view.service.as_ref().map_or(0, |it| it.identity.committee().t());
     let own_s = cutoff_unix_s(proposal.cutoff).unwrap_or_else(|| unix_ms() / 1000 + 1);
-    let is_earlier = |name: &str| {
-        let cutoff = view.kept(name).map(|it| it.cutoff).or(view.session(name).map(|it| it.cutoff));
-        match cutoff.and_then(cutoff_unix_s) {
-            Some(cutoff_s) => cutoff_s < own_s,
-            None => !is_night_of(&proposal.name, &last.series) || *name < *proposal.name,
-        }
+    let cutoff_of = |name: &str| {
+        let offered = view.engine.approvals.iter().find(|it| it.name == name && it.by.len() > t);
+        let cutoff = view.kept(name).map(|it| it.cutoff).or(offered.map(|it| it.cutoff));
+        cutoff.or(view.session(name).map(|it| it.cutoff)).and_then(cutoff_unix_s)
     };
-    let kept = view.engine.kept.iter().map(|it| &it.name);
-    let all = view.opened.iter().chain(kept).chain(view.results.iter().map(|it| &it.name));
-    let nights = BTreeSet::from_iter(all.filter(|name| {
+    let is_earlier = |name: &str| match cutoff_of(name) {
+        Some(cutoff_s) => cutoff_s < own_s && name != proposal.name,
+        None => !is_night_of(&proposal.name, &last.series) || *name < *proposal.name,
+    };
+    let is_meant = |name: &&String| {
         is_night_of(name, &last.series)
             && is_earlier(name)
-            && view.ending(name) != Some(Ending::Cancelled)
-    }));
-    let mut nights = nights.into_iter().rev();
-    // Only results tell of an earlier roster's nights, and a newcomer may lack them.
-    let in_ledger = |name: &&String| view.opened.contains(*name) || view.kept(name).is_some();
-    let night = |at| nights.next().filter(in_ledger).cloned().unwrap_or(Read::none(at).night);
+            && view.engine.names.ending(name) != Some(Ending::Cancelled)
+    };
+    let (used, kept) = (&view.engine.names, view.engine.kept.iter().map(|it| &it.name));
+    let listed = used.opened().chain(used.earlier().plain.keys()).chain(kept);
+    let mut listed = BTreeSet::from_iter(listed.filter(is_meant));
+    let latest = listed.last().copied();
+    let expected = view.engine.series.decisions.expected(t).filter(is_meant);
+    listed.extend(expected.filter(|name| Some(*name) > latest && cutoff_of(name).is_some()));
+    let waiting = awaiting_tables(view, &last.series, own_s);
+    listed.extend(waiting.as_ref().filter(is_meant));
+
+    // Only results tell of the nights whose names the ledger has as digests, and a newcomer may lack them.
+    let delivered = view.results.iter().map(|it| &it.name).filter(is_meant);
+    let mut nights = BTreeSet::from_iter(listed.iter().copied().chain(delivered)).into_iter().rev();
+    let night = |at| {
+        nights.next().filter(|it| listed.contains(it)).cloned().unwrap_or(Read::none(at).night)
+    };
     let mut names = Vec::from_iter((0..last.count).rev().map(night));
     names.reverse();
     names
+}
+
+/// The last night before this time of a series whose publisher has no tables in force. No bank has approved it.
+fn awaiting_tables(view: &View, prefix: &str, before_s: u64) -> Option<String> {
+    let series = view.engine.series.all.get(prefix)?;
+    let has_none = series.terms.publisher.is_some() && series.version.is_none();
+    let order = view.given_orders().remove(prefix).filter(|_| has_none)?;
+    let mut nights = order.due_between(before_s.saturating_sub(86_400), before_s).into_iter();
+    nights.rfind(|night| night.cutoff_unix_s < before_s).map(|night| night.name)
 }
 
 /// A series' night with the nights that it reads. One that it cannot read is missing, so that it runs all
@@ -159,9 +181,16 @@ fn reading(
         };
         let found = found.filter(|it| !is_by_order || is_fit(it));
         let kept = kept.filter(|_| found.is_some());
-        // A bank that approves late must name the count that the session opened on.
-        let before =
-            |reads: &[(String, _)]| reads.iter().take_while(|it| it.0 != proposal.name).count();
+        // A bank that approves late must name the count that the session opened on, also if a switch has dropped it.
+        let stands = |digest: Digest| {
+            view.engine.names.contains(&proposal.name)
+                || view.engine.carried.get(&proposal.name) == Some(&digest)
+                || view.engine.approvals.iter().any(|it| it.proposal == digest)
+        };
+        let before = |reads: &[(String, Digest)]| {
+            let own = reads.iter().rposition(|it| it.0 == proposal.name && stands(it.1));
+            own.unwrap_or(reads.len())
+        };
         let earlier = kept.filter(|_| !is_by_order).map(|it| before(&it.reads) as u32);
         nights.push((Read { night, description: kept.map(|it| it.description), earlier }, found));
     }

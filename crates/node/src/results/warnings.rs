@@ -69,6 +69,11 @@ pub(crate) fn warnings(
         );
         warn(WarningKind::OlderTables, text);
     }
+    if view.engine.unkept.contains(name) {
+        let text = "This night kept NOTHING, so no query can read it. Keeping it would have passed the \
+                    caps on kept nights, or left no disk for the next night.";
+        warn(WarningKind::NotKept, text.into());
+    }
     Ok(warnings)
 }
 

@@ -161,6 +161,9 @@ fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
         called.retain(|night| view.engine.series.decisions.callers(&night.name, series.terms) > 0);
     }
     waiting.extend(called.iter().map(|night| &night.name));
+    // After a switch, nobody may have offered the terms of its own approval yet.
+    let own = Vec::from_iter(view.engine.decisions.approvals().map(|it| it.0.to_owned()));
+    waiting.extend(&own);
     waiting.sort();
     waiting.dedup();
     let is_awaited = |night: &Scheduled| {

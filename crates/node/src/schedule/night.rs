@@ -5,6 +5,7 @@ use crate::{
     api::{AuditEntry, Code, Edition, Problem, Scheduled},
     hub::{Hub, View, blocking, unix_ms},
     proposals, queries, results,
+    series::is_night_of,
     standing::{Remark, Standing},
     terms,
     tokens::SCHEDULE,
@@ -14,9 +15,9 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tidewater_base::{Digest, Revision};
+use tidewater_base::{Committee, Digest, Revision};
 use tidewater_program::{
-    Job,
+    Job, declarations,
     kept::{Last, unbound},
 };
 use tidewater_protocol::{
@@ -27,8 +28,10 @@ use tidewater_protocol::{
 
 /// How long a night waits for a publication or a review that is being checked.
 const PATIENCE_S: u64 = 20;
-/// How long it waits for a night that it is to read, and that is due.
+/// How long one with inputs waits for a night that it is to read, and that no quorum has approved.
 const READERS_PATIENCE_S: u64 = 600;
+/// Any other wait for such a night ends this long before the cut-off, after which no bank would be the first to approve.
+const LAST_CALL_S: u64 = 10;
 /// The pause after a refusal, which is likely to last.
 const RETRY: Duration = Duration::from_secs(15);
 
@@ -112,12 +115,21 @@ impl DueSession {
     async fn advance(&mut self, hub: &Arc<Hub>, now_s: u64) -> Result<Remark, Problem> {
         let view = hub.view();
         let committee = view.service()?.identity.committee();
+        // A switch may have come since the night was found due, and the new ledger may be empty yet.
+        if !view.engine.active {
+            return Ok(Remark::default());
+        }
         let (name, standing) = (self.night.name.clone(), self.standing(&view));
         let approved = standing.and_then(Decision::in_force);
         self.approved.extend(approved);
         let series = view.followed(&self.order);
         let source = self.source(&view, series);
-        if let Some(digest) = terms::opened(&view, &name) {
+        // A night that a switch has dropped opens again on the terms that it had.
+        let carried = view.engine.carried.get(&name).copied();
+        if carried.is_some() && carried == approved && view.session(&name).is_some() {
+            return Ok(Remark::default());
+        }
+        if let Some(digest) = terms::opened(&view, &name).or(carried) {
             return self
                 .join(hub, &view, source.or(series.and_then(Source::in_force)), digest)
                 .await;
@@ -142,7 +154,9 @@ impl DueSession {
             };
         };
         let wanted = self.wanted(hub, source).await?;
-        if let Some(other) = self.awaited(&view, &wanted, now_s).filter(|_| approved.is_none()) {
+        if approved != Some(wanted.digest)
+            && let Some(other) = self.awaited(&view, &wanted, committee, now_s)
+        {
             return Ok(Remark::note(format!("it waits for {other} to open, which it reads")));
         }
         // A liar can name a digest in terms that differ in all else, so each entry counts by itself.
@@ -169,16 +183,33 @@ impl DueSession {
         Ok(Remark::default())
     }
 
-    /// A night that this one is to read, and that is about to open. After an outage both are due at once, and
-    /// this one would otherwise open on the night before.
-    fn awaited(&mut self, view: &View, wanted: &Wanted, now_s: u64) -> Option<String> {
-        let series = Last::of(&wanted.proposal.job)?.series;
-        let order = view.given_orders().remove(&series).filter(|it| view.is_in_force(it))?;
-        let (other, cutoff_s) = (order.upcoming(view, now_s), self.night.cutoff_unix_s);
+    /// A night that this one is to read, and that has yet to open. Until then no terms can say what it keeps.
+    fn awaited(
+        &mut self,
+        view: &View,
+        wanted: &Wanted,
+        committee: Committee,
+        now_s: u64,
+    ) -> Option<String> {
+        let (series, cutoff_s) = (Last::of(&wanted.proposal.job)?.series, self.night.cutoff_unix_s);
+        // The bank's own order knows of that night before the ledger does.
+        let order = view.given_orders().remove(&series).filter(|it| view.is_in_force(it));
+        let due = order.map(|it| it.upcoming(view, now_s));
+        let due = due.filter(|it| it.approval_unix_s <= now_s && it.cutoff_unix_s < cutoff_s);
+        let due = due.map(|it| it.name).filter(|name| !view.has_cancelled(name));
+        let names = wanted.nights.iter().map(|night| night.0.clone());
+        let names = names.filter(|name| is_night_of(name, &series)).chain(due);
+        let approvers = |name: &String| view.engine.series.decisions.approvers(name);
+        let other = names.filter(|name| !view.engine.names.contains(name)).max_by_key(approvers)?;
+
         let since_s = *self.since_s.get_or_insert(now_s);
-        let is_patient = now_s < (since_s + READERS_PATIENCE_S).min(since_s.midpoint(cutoff_s));
-        let is_due = other.approval_unix_s <= now_s && other.cutoff_unix_s < cutoff_s;
-        (is_patient && is_due && !view.has_run(&other.name)).then_some(other.name)
+        // Banks need time to file, so a night with inputs does not wait long for one that may never open.
+        let is_query = declarations(&wanted.proposal.job.source).is_ok_and(|it| it.is_query());
+        let until_s = match is_query || approvers(&other) >= committee.quorum() {
+            true => cutoff_s.saturating_sub(LAST_CALL_S).max(since_s.midpoint(cutoff_s)),
+            false => (since_s + READERS_PATIENCE_S).min(since_s.midpoint(cutoff_s)),
+        };
+        (now_s < until_s).then_some(other)
     }
 
     /// Where this night's job comes from, once that is known.
@@ -231,11 +262,15 @@ impl DueSession {
             None => None,
         };
         let name = &self.night.name;
-        let is_own = self.approved.contains(&digest)
-            || wanted.as_ref().is_some_and(|it| it.digest == digest);
+        let is_own = self.approved.contains(&digest);
         let has_publisher = wanted
             .as_ref()
             .is_some_and(|it| matches!(it.source, Source::LastNight | Source::Series(_, Some(_))));
+        // No member may have these terms any more.
+        if let Some(own) = wanted.as_ref().filter(|it| it.digest == digest) {
+            self.approve(hub, &own.proposal, digest, self.standing(view)).await?;
+            return Ok(Remark::default());
+        }
         // The ledger's nights may have changed since, too.
         let published = wanted.filter(|it| has_publisher || !it.nights.is_empty());
         let error = format!(

@@ -109,6 +109,7 @@ impl AnnexOpening {
         let lots: Vec<Vec<_>> = (0..plan.parts().len()).map(lots_of).collect::<Option<_>>()?;
         let masks = masks(session, stock)?;
         let (outputs, mut kept) = outputs.take()?;
+        kept.retain(|_| session.keeps().is_some());
         assert_eq!(kept.len(), masks.len(), "every kept array has a mask");
         kept.iter_mut().zip(masks).for_each(|(x, g)| x.add(g.part(0..x.len())));
         self.kept = kept;
@@ -178,7 +179,7 @@ impl AnnexOpening {
 
 /// This party's shares of the masks of the kept arrays: a column for each.
 fn masks<'a>(session: &Session, stock: &'a Stockroom) -> Option<&'a [Column]> {
-    match session.terms.kept.keeps {
+    match session.keeps() {
         Some(_) => stock.masks(session.online.attempt.annex.mask?),
         None => Some(&[]),
     }

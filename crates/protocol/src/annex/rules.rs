@@ -23,7 +23,7 @@ pub enum Motion {
 impl Session {
     /// Whether its members must keep their shares and go on evaluating, even once it has a result.
     pub fn awaits_annex(&self) -> bool {
-        let has_one = !self.terms.parts.is_empty() || self.terms.kept.keeps.is_some();
+        let has_one = !self.terms.parts.is_empty() || self.keeps().is_some();
         has_one && self.annex.fixed.is_none() && !self.is_abandoned()
     }
 
@@ -69,7 +69,7 @@ impl Session {
     /// Each attempt has masks of its own, as an earlier one's may have hidden its arrays already.
     pub(crate) fn open_keep_lot(&mut self, env: &mut Env) {
         let is_due = self.awaits_annex() && self.online.attempt.annex.mask.is_none();
-        if let Some(keeps) = self.terms.kept.keeps.as_ref().filter(|_| is_due) {
+        if let Some(keeps) = self.keeps().filter(|_| is_due) {
             let dealt = masks_for(env.committee, keeps.columns.iter().copied());
             self.online.attempt.annex.mask = Some(env.record.next_id.id());
             self.open_lot(env, LotUse::Keep, dealt);
@@ -100,9 +100,8 @@ impl Session {
     ) -> Result<(), Rejected> {
         Rejected::WrongPhase.unless(self.is_sealed() && self.awaits_annex())?;
         Rejected::Malformed.unless(contents.parts.len() == self.terms.parts.len())?;
-        Rejected::Malformed.unless(
-            contents.kept.map(|z| z.len) == self.terms.kept.keeps.as_ref().map(|it| it.bytes()),
-        )?;
+        Rejected::Malformed
+            .unless(contents.kept.map(|z| z.len) == self.keeps().map(|it| it.bytes()))?;
         self.online.attempt.named(attempt)?;
         let is_masked = self.keep_lot().is_some_and(|lot| lot.phase() != LotPhase::Dealing);
         Rejected::WrongPhase.unless(contents.kept.is_none() || is_masked)?;

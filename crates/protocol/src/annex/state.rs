@@ -42,6 +42,8 @@ pub struct Annex {
     pub holders: PartySet,
     /// Who votes to forget it.
     pub forgets: PartySet,
+    /// Whether there was no room for the kept arrays, so that it leaves them out.
+    pub is_denied: bool,
 }
 
 /// The part of an annex that goes with its attempt.

@@ -109,7 +109,9 @@ impl Keeping {
                 let thorough = cx.thorough || work.phase != KeptWorkPhase::Working;
                 let (disk, changed) = (&mut Shelves::of(cx.disk, night), cx.changed || thorough);
                 let cx = &mut Cx { disk, io: cx.io, thorough, changed, ..*cx };
-                work.advance(cx, night, keeper, may_begin);
+                // The cut-off that it would make way for may be that of a session which waits for it.
+                let is_awaited = || night.readable().is_none() && ledger.has_reader(&night.name);
+                work.advance(cx, night, keeper, may_begin || is_awaited());
             }
             work.follow_base(cx, night, keeper);
         }

@@ -190,7 +190,7 @@ impl Tasks {
             .map(|session| &session.terms)
             .chain(self.desk.consent.approvals.values())
             .map(|terms| terms.proposal)
-            .chain(cx.decisions().approvals().map(|(_, proposal)| proposal))
+            .chain(self.proposals.approved(&cx.decisions()))
             .chain(self.proposals.sought.iter().copied())
             .collect();
         let is_over =

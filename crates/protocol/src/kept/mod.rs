@@ -1,7 +1,8 @@
 //! Kept values: arrays that stay shared after their night, for later sessions to read.
 //!
 //! **Guarantee.** A session reads exactly what the night computed, or finds the night missing. Nothing
-//! of it is opened but under a fresh mask. Once a quorum has forgotten it, every honest member erases it.
+//! of it is opened but under a fresh mask. It stays until it expires or a quorum forgets it, and every
+//! honest member then erases it.
 //!
 //! **Source.** The [filers'](crate::filers) base and empty fold: a public z = x + g, where a mask lot
 //! shares g. Plain shares would not do, as only t+1 honest members may have them at the certificate.
@@ -13,6 +14,7 @@
 //! | --- | --- |
 //! | `state`, `keeper` | The ledger's part |
 //! | `rules`, `votes` | A night's life: its first base, folds, crossing and end |
+//! | `room` | Whether a night may keep |
 //! | `reading` | Counts reads, and fixes the bases that an attempt reads |
 //! | `store` | What a member saves, and erases |
 //!
@@ -28,6 +30,7 @@
 mod keeper;
 mod reading;
 pub(crate) mod released;
+mod room;
 mod rules;
 pub(crate) mod state;
 pub mod store;
@@ -36,5 +39,6 @@ mod tests;
 mod votes;
 
 pub use keeper::Keeper;
+pub use room::KeptRoom;
 pub use rules::Motion;
 pub use state::{BaseId, Keeps, Kept, KeptNight, KeptTerms, ReadTerms, Reading};

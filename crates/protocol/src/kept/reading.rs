@@ -1,12 +1,18 @@
 //! The rules of reads: each is counted when its session opens, and its seal fixes which nights are there.
 
 use super::state::{BaseId, KeptNight, ReadTerms, Reading};
-use crate::{Ledger, MAX_READS, Terms};
+use crate::{Cutoff, Ledger, MAX_READS, Terms, ledger::Session};
 use std::sync::Arc;
+use tidewater_base::Committee;
 
 impl KeptNight {
     fn answers(&self, read: &ReadTerms) -> bool {
         !self.is_forgotten && ReadTerms::tag(&self.name, Some(self.keeps.description)) == read.night
+    }
+
+    /// Whether a session had opened on these terms before a switch dropped it. It opens again on that entry.
+    fn has_counted(&self, terms: &Terms) -> bool {
+        self.reads.iter().any(|(name, proposal)| *proposal == terms.proposal && *name == terms.name)
     }
 }
 
@@ -17,16 +23,47 @@ impl Ledger {
         terms.kept.reads.iter().find_map(|read| {
             let earlier = read.earlier? as usize;
             let night = self.kept.nights.iter().find(|night| night.answers(read))?;
-            (earlier != night.reads.len() || earlier >= MAX_READS).then_some(night)
+            let is_current = earlier == night.reads.len() && earlier < MAX_READS;
+            (!is_current && !night.has_counted(terms)).then_some(night)
         })
+    }
+
+    /// Whether a session had opened on these terms, and a night that it reads still vouches for that.
+    pub(crate) fn has_counted(&self, terms: &Terms) -> bool {
+        self.kept.nights.iter().any(|night| night.has_counted(terms))
+    }
+
+    /// Whether a session's seal must wait for a night that is only slow: one that is crossing, or whose arrays
+    /// are sure to be computed. That ends at the latest when the night expires or is forgotten.
+    pub(crate) fn awaits_a_night(&self, committee: Committee, session: &Session) -> bool {
+        let goes_first = |night: &Session| match (night.closing.cutoff, session.closing.cutoff) {
+            (Cutoff::At(theirs), Cutoff::At(own)) if theirs < own => night.has_books(committee),
+            _ => night.is_sealed(),
+        };
+        let is_slow = |night: &KeptNight| match night.base {
+            Some(_) => !night.is_forgotten && night.readable().is_none(),
+            None => self
+                .session_named(&night.name)
+                .is_some_and(|it| it.awaits_annex() && goes_first(it)),
+        };
+        let names = session.reading.nights.iter().flatten();
+        !session.is_sealed() && names.filter_map(|name| self.kept.named(name)).any(is_slow)
+    }
+
+    /// Whether an open session reads a night of this name.
+    pub(crate) fn has_reader(&self, night: &str) -> bool {
+        let mut names = self.sessions.values().flat_map(|it| it.reading.nights.iter().flatten());
+        names.any(|name| name == night)
     }
 
     /// Counts the reads of a session that opens. A series waits for no night, so it finds a spent one missing.
     pub(crate) fn count_reads(&mut self, terms: &Terms) -> Reading {
         let count = |read| {
             let night = self.kept.nights.iter_mut().find(|night| night.answers(read))?;
-            crate::require(night.reads.len() < MAX_READS)?;
-            Arc::make_mut(&mut night.reads).push((terms.name.clone(), terms.proposal));
+            if !night.has_counted(terms) {
+                crate::require(night.reads.len() < MAX_READS)?;
+                Arc::make_mut(&mut night.reads).push((terms.name.clone(), terms.proposal));
+            }
             Some(night.name.clone())
         };
         let nights = Vec::from_iter(terms.kept.reads.iter().map(count));

@@ -44,7 +44,7 @@ struct BaseId {
 impl From<Kept> for today::Kept {
     fn from(old: Kept) -> Self {
         let nights = old.nights.into_iter().map(Into::into).collect();
-        Self { nights, members: old.members, gone: old.gone.into() }
+        Self { nights, members: old.members, gone: old.gone.into(), denied: Default::default() }
     }
 }
 

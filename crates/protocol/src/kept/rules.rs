@@ -3,11 +3,10 @@
 use super::keeper::Keeper;
 use super::state::{Keeps, KeptNight, KeptTerms};
 use crate::{
-    Cutoff, Ledger, Limits, LotId, MAX_ENDED, Rejected, SessionId, Terms,
+    Ledger, Limits, LotId, MAX_ENDED, Rejected, SessionId, Terms,
     ledger::{Base, Blob, BlobKind, Env, LotUse, Record, Session},
 };
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 use tidewater_base::{Committee, Digest, Party, PartySet, Roster};
 
 /// A vote on a kept night, within its [`Keeper`]'s session.
@@ -58,6 +57,11 @@ impl Keeper {
 }
 
 impl Session {
+    /// What its terms say that it keeps, unless there was no room for that.
+    pub fn keeps(&self) -> Option<&Keeps> {
+        self.terms.kept.keeps.as_ref().filter(|_| !self.annex.is_denied)
+    }
+
     /// Hands a sealed lot over, with its dealings and all that is under way about them.
     fn hand_lot_to(&mut self, keeper: &mut Self, id: LotId) {
         let mut lot = self.preprocessing.lots[&id].clone();
@@ -97,21 +101,18 @@ impl Ledger {
     }
 
     /// Lists a session that opens, if it keeps anything.
-    pub(crate) fn list_night(&mut self, roster: &Roster, terms: &Terms) {
-        let Some(keeps) = terms.kept.keeps.clone() else { return };
+    pub(crate) fn list_night(&mut self, roster: &Roster, session: &Session) {
+        let (terms, Some(keeps)) = (&session.terms, session.keeps().cloned()) else { return };
+        let before = self.kept.nights.extract_if(.., |night| night.name == terms.name).next();
         self.kept.members = members_of(roster);
         self.kept.nights.push(KeptNight {
             name: terms.name.clone(),
             proposal: terms.proposal,
             roster: roster.id(),
             cutoff: terms.cutoff,
-            // Banks and filers have consented to this date, so an extension does not move it.
-            until: match terms.cutoff {
-                Cutoff::At(time) => Some(time.saturating_add(keeps.seconds)),
-                Cutoff::Manual => None,
-            },
+            until: terms.kept_until(),
             keeps,
-            reads: Arc::default(),
+            reads: before.map(|night| night.reads).unwrap_or_default(),
             epoch: 0,
             base: None,
             counted: Vec::new(),
@@ -120,7 +121,7 @@ impl Ledger {
     }
 
     /// Makes the base of a session whose annex the last vote has fixed. Its attempt may not outlast the commit.
-    pub(crate) fn begin_keeping(&mut self, roster: &Roster, limits: &Limits, id: SessionId) {
+    pub(crate) fn begin_keeping(&mut self, roster: &Roster, id: SessionId) {
         let (committee, session) = (roster.committee(), self.sessions.get_mut(&id));
         let Some(session) = session else { return };
         let Some(root) = session.annex.fixed.as_ref().and_then(|it| it.kept) else { return };
@@ -140,65 +141,7 @@ impl Ledger {
         let mut times = session.online.attempt.annex.times.clone();
         times.sort_unstable();
         night.until.get_or_insert(times[times.len() / 2].saturating_add(night.keeps.seconds));
-        self.keepers.insert(name.clone(), keeper);
-        self.make_room(
-            |others| {
-                let bytes: u64 = others.iter().map(|night| night.keeps.bytes()).sum();
-                others.len() < limits.kept.nights && bytes + root.len <= limits.kept.bytes
-            },
-            &name,
-        );
-        // A night that is open needs the disk for its books until a quorum has filed. An overdue one may never run.
-        let open = self.sessions.values();
-        let open = open.filter(|it| !it.is_filled(committee) && !it.is_overdue(committee));
-        let open = Vec::from_iter(open.map(|session| session.terms.clone()));
-        open.iter().for_each(|terms| self.make_way_for(committee, terms));
-    }
-
-    /// Forgets the first nights to expire, other than the newcomer, until the rest `leave_room` for that.
-    fn make_room(&mut self, leave_room: impl Fn(&[&mut KeptNight]) -> bool, newcomer: &str) {
-        let nights = self.kept.nights.iter_mut().filter(|night| night.name != newcomer);
-        let mut nights = Vec::from_iter(nights.filter(|it| it.base.is_some() && !it.is_forgotten));
-        nights.sort_by_key(|night| night.until);
-        let needed = (0..=nights.len()).find(|gone| leave_room(&nights[*gone..]));
-        nights[..needed.unwrap_or(0)].iter_mut().for_each(|night| night.is_forgotten = true);
-    }
-
-    /// Makes way for the nights that a quorum has approved, and for late ones for which a quorum has submitted.
-    pub(crate) fn make_way_for_nights(&mut self, committee: Committee) {
-        if self.keepers.is_empty() {
-            return;
-        }
-        let approved = self.approvals.iter().filter(|(terms, by)| {
-            by.len() >= committee.quorum()
-                && !self.holds_back(committee, terms)
-                && self.miscounted(terms).is_none()
-        });
-        let spare =
-            self.budget.bytes(committee).unwrap_or(u64::MAX).saturating_sub(self.kept.charge());
-        // Any number may be parked, so the count of submissions comes last.
-        let late = self.sessions.values().filter(|session| {
-            session.terms.disk.whole() > spare
-                && (session.is_overdue(committee) || session.is_extended())
-                && !session.is_filled(committee)
-                && self.decisions.submitters(&session.terms.name) >= committee.quorum()
-        });
-        let nights = approved.map(|(terms, _)| terms).chain(late.map(|session| &session.terms));
-        for terms in Vec::from_iter(nights.cloned()) {
-            self.make_way_for(committee, &terms);
-        }
-    }
-
-    /// No night waits for kept ones to expire. They make way for one that the disk budget would not hold beside
-    /// them even once all other sessions have ended.
-    fn make_way_for(&mut self, committee: Committee, terms: &Terms) {
-        let Some(budget) = self.budget.bytes(committee).filter(|_| !terms.kept.is_query) else {
-            return;
-        };
-        let needs =
-            terms.disk.whole().saturating_add(terms.kept.keeps.as_ref().map_or(0, Keeps::charge));
-        let charges = |nights: &[&mut KeptNight]| nights.iter().map(|it| it.keeps.charge()).sum();
-        self.make_room(|nights| needs.saturating_add(charges(nights)) <= budget, &terms.name);
+        self.keepers.insert(name, keeper);
     }
 
     /// Whether the ledger would now take a member's word that it has lost a night's base under this lot.
@@ -261,15 +204,15 @@ impl Ledger {
     pub(crate) fn settle_kept(&mut self, committee: Committee, limits: &Limits) {
         self.follow_bases();
         let is_over = |night: &&KeptNight| match night.base {
+            // A switch has dropped its session, which may open again while an honest bank approves it.
+            None if !self.names.contains(&night.name) => {
+                self.decisions.approvers(&night.name) <= committee.t()
+            }
             None => !self.awaits_annex(&night.name),
             _ => night.is_forgotten && self.bases_in_use().all(|(name, _)| name != night.name),
         };
         let over = self.kept.nights.iter().filter(is_over).map(|night| night.name.clone());
         Vec::from_iter(over).into_iter().for_each(|name| self.drop_night(name));
-        // The choice drops sessions that have shown nothing, and that may open again under the same counts.
-        for night in self.kept.nights.iter_mut().filter(|_| self.successor.is_some()) {
-            Arc::make_mut(&mut night.reads).retain(|(name, _)| self.names.contains(name));
-        }
 
         let env = &mut Env { committee, limits, record: &mut self.record };
         let has_spare = |session: &Session| usize::from(session.filers.spare.is_some());
@@ -287,8 +230,11 @@ impl Ledger {
         }
     }
 
-    fn drop_night(&mut self, name: String) {
+    pub(crate) fn drop_night(&mut self, name: String) {
         self.kept.nights.retain(|night| night.name != name);
+        // The name may be listed again, for other arrays.
+        let readings = self.sessions.values_mut().flat_map(|session| &mut session.reading.nights);
+        readings.for_each(|night| _ = night.take_if(|it| *it == name));
         if self.is_over(&name) {
             self.decisions.end_night(&name);
         }
@@ -307,6 +253,9 @@ impl Ledger {
                 continue;
             }
             let night = self.kept.named_mut(&name);
+            if night.base.is_none() {
+                continue;
+            }
             night.epoch += 1;
             let mut keeper = Keeper::new(roster, &mut self.record, night);
             keeper.session.filers.refold = Some(self.record.next_id);
@@ -324,7 +273,8 @@ impl Ledger {
         for night in &self.kept.nights {
             let keeper = self.keepers.get(&night.name);
             ensure!(keeper.is_some() == night.base.is_some());
-            ensure!(keeper.is_none() == self.awaits_annex(&night.name));
+            let is_to_come = self.awaits_annex(&night.name) || !self.names.contains(&night.name);
+            ensure!(keeper.is_none() == is_to_come);
             ensure!(keeper.is_none() || night.until.is_some());
             let lot = keeper.and_then(|keeper| keeper.session.filers.base_lot());
             let present = night.base.filter(|base| base.epoch == night.epoch);

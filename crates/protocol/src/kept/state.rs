@@ -56,6 +56,8 @@ pub struct Kept {
     pub(super) members: Digest,
     /// The last nights to go, for a bank whose vote to forget comes after a quorum's.
     pub(super) gone: VecDeque<String>,
+    /// The last sessions that had no room to keep, newest first.
+    pub denied: VecDeque<String>,
 }
 
 /// A session that keeps arrays.
@@ -71,7 +73,7 @@ pub struct KeptNight {
     pub cutoff: Cutoff,
     /// What it keeps.
     pub keeps: Keeps,
-    /// The name and proposal of every session that has opened on it.
+    /// The name and proposal of every session that has opened on it. It only grows, as terms name its length.
     pub reads: Arc<Vec<(String, Digest)>>,
     /// How many epochs it has left.
     pub epoch: u64,

@@ -2,7 +2,8 @@
 
 use super::{Keeps, KeptNight, KeptTerms, Motion, ReadTerms, store};
 use crate::{
-    Cutoff, Ledger, LotId, MAX_READS, Purpose, Rejected, SessionId, Terms, Vote, annex, avss,
+    Cutoff, Ledger, LotId, MAX_READS, MAX_SESSIONS, Purpose, Rejected, SessionId, Terms, Vote,
+    annex, avss,
     bench::{Bench, set},
     decisions::{Decision, Subject, Value},
     filers::Motion::{Cut, Folded},
@@ -79,6 +80,30 @@ impl Bench {
         let mut bench = Self::open(0);
         bench.keep("a", 60);
         bench
+    }
+
+    /// One kept night, and a budget for so many. It also gives the charge of each.
+    fn with_room_for(nights: u64) -> (Self, u64) {
+        let mut bench = Self::keeping_one();
+        let each = bench.night("a").keeps.charge();
+        bench.commit((0..7).map(|party| (party, Vote::Offer(nights * each))));
+        (bench, each)
+    }
+
+    fn open_sized(&mut self, name: &str, cutoff: Cutoff, full: u64, kept: KeptTerms) -> bool {
+        let disk = DiskNeeds { full, ..DiskNeeds::default() };
+        self.approve_terms(0..7, &Terms { disk, cutoff, ..self.terms_with(name, kept) });
+        self.ledger.names.contains(name)
+    }
+
+    /// Goes on to the next epoch, among the same members.
+    fn switch(&mut self) {
+        self.choose_successor();
+        let carried = self.ledger.carried.clone();
+        self.ledger =
+            Ledger::starting_from(&self.members[0].roster, self.ledger.lasting().unwrap());
+        self.commit([]);
+        assert_eq!(self.ledger.carried, carried, "orders would move in between");
     }
 
     fn night(&self, name: &str) -> &KeptNight {
@@ -228,66 +253,115 @@ fn a_query_that_opened_before_its_night_never_reads_it() {
 }
 
 #[test]
-fn the_first_to_expire_makes_way_for_a_further_night_but_not_for_a_query() {
+fn a_night_beyond_the_cap_runs_and_keeps_nothing() {
     let mut bench = Bench::open(0);
-    for (name, seconds) in [("a", 50), ("b", 20), ("c", 30), ("d", 40), ("e", 10)] {
-        bench.keep(name, seconds);
-    }
-    assert_eq!(bench.kept(), ["a", "c", "d", "e"]);
-    let each = bench.night("a").keeps.charge();
-    bench.commit((0..7).map(|party| (party, Vote::Offer(10 * each))));
-    assert_eq!(bench.ledger.budget.used, 4 * each);
-    for (name, kept, size) in
-        [("query", query("a", None), 7), ("vast", keeps(9), 10), ("f", keeps(9), 7)]
-    {
-        let disk = DiskNeeds { full: size * each, ..DiskNeeds::default() };
-        bench.approve_terms(0..7, &Terms { disk, ..bench.terms_with(name, kept) });
-        assert_eq!(bench.ledger.names.contains(name), name == "f");
-        assert_eq!(bench.kept().len() == 4, name != "f");
-    }
-    assert_eq!(bench.kept(), ["a", "d"]);
+    ["a", "b", "c", "d"].into_iter().for_each(|name| bench.keep(name, 60));
+    assert!(bench.open_with("e", keeps(60)));
+    let session = bench.ledger.session_named("e").unwrap();
+    assert!(!session.awaits_annex() && session.online.attempt.annex.mask.is_none());
+    assert_eq!(bench.kept(), ["a", "b", "c", "d"]);
+    assert_eq!(bench.ledger.kept.denied, ["e"]);
+    bench.forget("a", 0..5);
+    bench.keep("f", 60);
 }
 
 #[test]
-fn nights_that_are_kept_later_leave_an_open_one_its_disk_and_a_dip_erases_none() {
-    let mut bench = Bench::keeping_one();
-    let each = bench.night("a").keeps.charge();
-    let offer =
-        |bench: &mut Bench, bytes| bench.commit((0..7).map(|party| (party, Vote::Offer(bytes))));
-    offer(&mut bench, 10 * each);
-    let disk = DiskNeeds { full: 8 * each, ..DiskNeeds::default() };
-    bench.approve_terms(0..7, &Terms { disk, ..bench.terms_with("main", KeptTerms::default()) });
-    bench.keep("b", 70);
-    bench.keep("c", 80);
-    let (committee, main) =
-        (bench.members[0].committee(), bench.ledger.session_named("main").unwrap());
-    assert!(bench.ledger.has_disk_for_book(committee, main));
-    offer(&mut bench, 8 * each);
-    assert_eq!(bench.kept(), ["b", "c"]);
+fn neither_a_larger_night_nor_a_falling_budget_erases_a_kept_one() {
+    let (mut bench, each) = Bench::with_room_for(10);
+    assert!(!bench.open_sized("vast", Cutoff::Manual, 10 * each, KeptTerms::default()));
+    bench.commit((0..7).map(|party| (party, Vote::Offer(each / 2))));
+    bench.commit((0..7).map(|party| (party, Vote::Offer(10 * each))));
+    assert_eq!(bench.kept(), ["a"]);
+    bench.forget("a", 0..5);
+    assert!(bench.ledger.names.contains("vast"));
 }
 
 #[test]
-fn a_parked_night_takes_the_disk_of_kept_ones_only_once_a_quorum_has_submitted() {
+fn a_night_keeps_only_if_that_leaves_the_disk_for_those_that_are_due_meanwhile() {
+    let (mut bench, each) = Bench::with_room_for(10);
+    assert!(bench.open_sized("main", Cutoff::At(5000), 9 * each, KeptTerms::default()));
+    assert!(bench.open_sized("long", Cutoff::At(1000), 0, keeps(4000)));
+    assert!(bench.open_sized("short", Cutoff::At(1000), 0, keeps(3999)));
+    assert_eq!(bench.ledger.kept.denied, ["long"]);
+    bench.cancel("short", 0..5);
+
+    // The next night of its kind has yet to be approved.
+    bench.submit("main", 0..5);
+    bench.file("main", 0..5);
+    bench.cast_in("main", 0..5, Seal(Cutoff::At(5000)));
+    bench.cast_in("main", 0..5, Done);
+    assert!(bench.open_with("later", keeps(60)));
+    assert_eq!(bench.ledger.kept.denied, ["later", "long"]);
+}
+
+#[test]
+fn a_night_that_nobody_filed_for_in_time_gives_up_its_room_to_keep() {
+    let (mut bench, _) = Bench::with_room_for(2);
+    assert!(bench.open_with("holiday", keeps(60)));
+    bench.cast_in("holiday", 0..5, Seal(Cutoff::Manual));
+    bench.keep("b", 60);
+    assert_eq!(bench.kept(), ["a", "b"]);
+    assert!(bench.ledger.session_named("holiday").unwrap().keeps().is_none());
+}
+
+#[test]
+fn a_dropped_query_opens_again_on_its_own_read_and_a_lapsed_one_does_not() {
     let mut bench = Bench::keeping_one();
-    let each = bench.night("a").keeps.charge();
-    bench.commit((0..7).map(|party| (party, Vote::Offer(10 * each))));
-    let disk = DiskNeeds { full: 9 * each, ..DiskNeeds::default() };
-    bench.approve_terms(0..7, &Terms { disk, ..bench.terms_with("late", KeptTerms::default()) });
-    let submit = |bench: &mut Bench, banks| {
-        let filed = Decision::start(Revision::FIRST, Value::Nothing);
-        assert_eq!(bench.decide(banks, Subject::Book("late".into()), filed), None);
+    let [evening, first, second] = [("evening", 0), ("first", 1), ("second", 1)]
+        .map(|(name, count)| bench.terms_with(name, query("a", Some(count))));
+    bench.approve_terms(0..7, &evening);
+    bench.approve_terms(0..4, &first);
+    bench.approve_terms(0..7, &second);
+    bench.switch();
+    let is_carried = |bench: &Bench| {
+        ["evening", "first", "second"].map(|it| bench.ledger.carried.contains_key(it))
     };
-    submit(&mut bench, 0..4);
-    bench.file("late", 0..4);
-    bench.cast_in("late", 0..5, Seal(Cutoff::Manual));
-    bench.keep("b", 70);
-    bench.keep("c", 80);
-    assert!(bench.ledger.session_named("late").unwrap().is_parked());
-    assert_eq!(bench.kept(), ["a", "b", "c"]);
-    submit(&mut bench, 4..5);
-    assert_eq!(bench.kept(), ["c"]);
-    bench.file("late", 4..5);
-    assert!(bench.ledger.session_named("late").unwrap().is_sealed());
+    assert_eq!(is_carried(&bench), [true, false, true]);
+    [first, second, evening].iter().for_each(|terms| _ = bench.approve_terms(0..7, terms));
+    assert!(bench.ledger.names.opened().eq(["evening", "second"]));
+    assert_eq!((bench.night("a").reads.len(), is_carried(&bench)), (2, [false; 3]));
+}
+
+#[test]
+fn a_dropped_night_keeps_its_readers_unless_it_is_cancelled_or_keeps_something_else() {
+    for (seconds, is_read) in [(Some(60), true), (Some(61), false), (None, false)] {
+        let mut bench = Bench::open(0);
+        let reader = bench.terms_with("q", query("a", Some(0)));
+        let again = seconds.map(|seconds| bench.terms_with("a", keeps(seconds)));
+        assert!(bench.open_with("a", keeps(60)));
+        bench.approve_terms(0..7, &reader);
+        bench.switch();
+        bench.approve_terms(0..7, &reader);
+        match again {
+            Some(terms) => _ = bench.approve_terms(0..7, &terms),
+            None => _ = bench.cancel("a", 0..5),
+        }
+        assert_eq!(bench.ledger.has_reader("a"), is_read);
+    }
+}
+
+#[test]
+fn a_seal_waits_until_a_crossing_night_is_folded_or_forgotten_and_holds_up_no_other() {
+    for is_folded in [true, false] {
+        let mut bench = Bench::keeping_one();
+        let reads = KeptTerms { is_query: false, ..query("a", None) };
+        let readers =
+            (0..MAX_SESSIONS).map(|at| bench.terms_with(&format!("r{at}"), reads.clone()));
+        let all = Vec::from_iter(readers.chain([bench.terms_with("other", KeptTerms::default())]));
+        bench.switch();
+        for terms in &all {
+            bench.approve_terms(0..7, terms);
+            bench.file(&terms.name, 0..5);
+            bench.cast_in(&terms.name, 0..5, Seal(Cutoff::Manual));
+        }
+        assert_eq!(bench.ledger.session_named("other").unwrap().sequence(), Some(0));
+        match is_folded {
+            true => bench.refold("a"),
+            false => _ = bench.forget("a", 0..5),
+        }
+        assert!(bench.ledger.sessions.values().all(Session::is_sealed));
+        assert_eq!(bench.ledger.bases_in_use().count(), usize::from(is_folded) * MAX_SESSIONS);
+    }
 }
 
 #[test]
@@ -333,7 +407,8 @@ fn a_closed_epoch_keeps_its_nights_as_they_are_and_only_the_same_members_get_the
     assert!(ledger.kept.nights.is_empty());
     bench.ledger = Ledger::starting_from(&bench.members[0].roster, lasting);
     bench.commit([]);
-    assert!(bench.ledger.kept.nights.len() == 1 && bench.night("a").reads.is_empty());
+    assert!(bench.kept() == ["a"] && bench.night("unkept").base.is_none());
+    assert_eq!(bench.night("a").reads.len(), 1);
     assert_eq!((bench.night("a").readable(), bench.ledger.keepers["a"].forgets), (None, set(0..2)));
     bench.refold("a");
     assert_eq!(bench.night("a").readable().map(|base| base.epoch), Some(1));

@@ -126,6 +126,7 @@ impl Ledger {
             kept,
             ..Self::new(roster.committee())
         };
+        ledger.carry(roster.committee());
         ledger.cross(roster);
         ledger.begin_series(roster);
         ledger

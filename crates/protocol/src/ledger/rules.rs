@@ -3,7 +3,7 @@
 use super::{Env, Ledger, Session};
 use crate::{Limits, Motion, Rejected, Vote};
 use bytes::Bytes;
-use tidewater_base::{Party, Roster};
+use tidewater_base::{Committee, Party, Roster};
 
 impl Ledger {
     /// Applies one commit of the log, and returns the author of each ignored vote, with the reason.
@@ -23,17 +23,25 @@ impl Ledger {
         }
         self.end_sessions(committee);
         self.follow_roster_decisions(roster);
-        self.make_way_for_nights(committee);
         self.open_sessions(roster, limits);
-        let with_books = self.sessions.values().filter(|session| session.has_receipts()).count();
-        let mut env = Env { committee, limits, record: &mut self.record };
-        self.sessions.values_mut().for_each(|session| session.settle(&mut env, with_books));
+        self.settle_sessions(committee, limits);
         self.list_seats_roots(roster);
         self.list_annexes(roster);
         self.open_lots(committee, limits);
         self.settle_membership(roster);
+        self.settle_carried(committee);
         self.settle_kept(committee, limits);
         rejected
+    }
+
+    /// A session's seal may wait for a night that it reads, so each sees what this commit has done to the older ones.
+    fn settle_sessions(&mut self, committee: Committee, limits: &Limits) {
+        let with_books = self.sessions.values().filter(|session| session.has_receipts()).count();
+        for id in Vec::from_iter(self.sessions.keys().copied()) {
+            let may_seal = !self.awaits_a_night(committee, &self.sessions[&id]);
+            let env = &mut Env { committee, limits, record: &mut self.record };
+            self.sessions.get_mut(&id).expect("none ends here").settle(env, with_books, may_seal);
+        }
     }
 
     /// Counts one vote against its author's allowance for the commit, which bounds the work that
@@ -73,7 +81,7 @@ impl Ledger {
                 let session = self.sessions.get_mut(&id).ok_or(Rejected::NoSession)?;
                 let mut env = Env { committee, limits, record: &mut self.record };
                 session.apply(&mut env, author, motion)?;
-                self.begin_keeping(roster, limits, id);
+                self.begin_keeping(roster, id);
                 Ok(())
             }
         }
@@ -95,11 +103,11 @@ impl Session {
     }
 
     /// Draws the consequences of the votes so far. So many sessions have books.
-    fn settle(&mut self, env: &mut Env, with_books: usize) {
+    fn settle(&mut self, env: &mut Env, with_books: usize, may_seal: bool) {
         self.drop_convicts(env);
         self.complete_dealings(env);
         self.settle_books(env);
-        self.seal(env);
+        self.seal(env, may_seal);
         self.settle_lots(env);
         self.settle_attempt(env);
         self.settle_folds(env);

@@ -39,6 +39,8 @@ pub struct Ledger {
     // Those above are the lasting state. The rest ends with the epoch.
     /// Proposals that have not opened, oldest first, with their approvers.
     pub approvals: Vec<(Terms, PartySet)>,
+    /// By name, those that a quorum stands by across a switch, until they open.
+    pub carried: BTreeMap<String, Digest>,
     /// The sessions that a quorum has neither delivered nor cancelled.
     pub sessions: BTreeMap<SessionId, Session>,
     /// Every session that has or will have a signed root over its filers' seats, with the signers' roster.
@@ -66,6 +68,7 @@ impl Ledger {
     pub fn new(committee: Committee) -> Self {
         Self {
             approvals: Vec::new(),
+            carried: BTreeMap::new(),
             decisions: Decisions::default(),
             series: BTreeMap::new(),
             names: Names::default(),

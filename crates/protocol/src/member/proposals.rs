@@ -3,6 +3,7 @@
 use crate::{
     Limits, Proposal, Terms,
     context::{cx::Cx, pursuit::Pursuit},
+    decisions::{OwnDecisions, Subject},
     results::archive::{KEPT, PROPOSALS},
     session::Request,
 };
@@ -58,6 +59,14 @@ impl Proposals {
 
     pub fn count(&self) -> usize {
         self.stored.len()
+    }
+
+    /// Those that may open on the bank's word. Until the ledger has its last decisions, that is any that it has left.
+    pub fn approved(&self, own: &OwnDecisions) -> BTreeSet<Digest> {
+        let is_moving =
+            |it: &Subject| matches!(it, Subject::Approval(_)) && own.pending(it).is_some();
+        let left = own.all().any(|(it, _)| is_moving(it)).then_some(&self.stored);
+        own.approvals().map(|it| it.1).chain(left.into_iter().flatten().copied()).collect()
     }
 
     pub fn has(&self, digest: Digest) -> bool {
@@ -159,5 +168,36 @@ impl Proposals {
         self.stored
             .extract_if(.., |key| !kept.contains(key))
             .for_each(|key| PROPOSALS.remove(disk, &key));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        bench::{Bench, Station},
+        decisions::{Command, Decision, Value},
+    };
+    use tidewater_base::Revision;
+
+    #[test]
+    fn a_proposal_stays_until_the_ledger_has_the_decision_that_leaves_it() {
+        let mut bench = Bench::open(0);
+        let mut station = Station::new(&bench, 0);
+        let mut proposals = Proposals::open(&mut station.disk);
+        let (subject, old, new) = (Subject::Approval("n".into()), Digest([1; 32]), Digest([2; 32]));
+        let [first, second] = [(1, old), (2, new)].map(|(revision, digest)| {
+            proposals.put(&mut station.disk, digest, Bytes::new());
+            Decision::start(Revision::new(revision).unwrap(), Value::Digest(digest))
+        });
+        bench.decide([0], subject.clone(), first);
+        let leave = Command::Start(subject.clone(), second.revision, second.value);
+        station.bare_turn(&bench, |cx| cx.decide(leave)).unwrap();
+        for is_kept in [true, false] {
+            let live = station.bare_turn(&bench, |cx| proposals.approved(&cx.decisions()));
+            proposals.sweep(&mut station.disk, &live, [].into_iter());
+            assert_eq!([old, new].map(|it| proposals.has(it)), [is_kept, true]);
+            bench.decide([0], subject.clone(), second);
+        }
     }
 }

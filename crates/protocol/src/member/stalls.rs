@@ -28,6 +28,8 @@ const NO_QUORUM: &str = "fewer than a quorum of members can be reached";
 const NO_BUDGET: &str = "the disk budget does not hold it beside the other sessions and kept nights; it \
                          goes on once they end or are cancelled or forgotten, or a quorum of \
                          members has more disk";
+const NO_SPARE_NIGHT: &str = "the disk budget holds no further night beside it, so its books get their \
+                              receipts only once a quorum of banks has submitted";
 
 impl Outlook<'_> {
     /// The lack of a quorum comes before any other reason. What waited for nothing since `idle` has
@@ -127,7 +129,10 @@ impl Outlook<'_> {
         let abandoners = session.abandons;
         let (reason, parties) = match phase {
             Phase::Open if is_wanted && !ledger.has_disk_for_book(committee, session) => {
-                (NO_BUDGET, PartySet::default())
+                let fits = ledger.has_disk_to_open(committee, &session.terms);
+                // Until a book waits or is due, it is no fault that too few banks have submitted.
+                crate::require(!fits || cutoff.is_some() || self.desk.awaits_receipt(session))?;
+                (if fits { NO_SPARE_NIGHT } else { NO_BUDGET }, PartySet::default())
             }
             Phase::Open | Phase::Evaluating
                 if is_wanted
@@ -147,6 +152,11 @@ impl Outlook<'_> {
                     inputs.map(|input| input.dealer).collect(),
                 )
             }
+            Phase::Open if cutoff.is_some() && ledger.awaits_a_night(committee, session) => (
+                "a kept night that it reads is not ready, as `kept` shows; if it never will be, `forget` \
+                 that night, and what depends on it is blank",
+                self.silent,
+            ),
             Phase::Open if cutoff.is_some() && is_query => (
                 "fewer than a quorum of members are ready to run it",
                 committee.all() - session.closing.seals,

@@ -6,9 +6,13 @@
 //! with the largest run. So whichever session seals first can run, once the others have
 //! [given their stock up](super::places). And the last to take a book can take them all, so sessions that
 //! are filed for together never wait for each other in a circle.
+//!
+//! A night that no quorum submits for may never end. So it takes a book only if all such nights then still
+//! leave the disk for a whole one. Those without any book [lapse](super::lapsing) when that needs their disk.
 
 use crate::{
     Cutoff, Ledger, Terms,
+    kept::Keeps,
     ledger::{Session, SessionPhase},
 };
 use tidewater_base::Committee;
@@ -25,6 +29,10 @@ impl Session {
         self.is_sealed() || filed.count() >= committee.quorum()
     }
 
+    fn has_filers(&self) -> bool {
+        !self.filers.seats.is_empty() || !self.filers.books.is_empty()
+    }
+
     /// The disk that it cannot be made to give back.
     pub(crate) fn charge(&self, committee: Committee) -> u64 {
         let needs = &self.terms.disk;
@@ -33,14 +41,18 @@ impl Session {
         } else if self.is_filled(committee) {
             return needs.full;
         }
-        let has_filers = !self.filers.seats.is_empty() || !self.filers.books.is_empty();
         let held = total([
             needs.empty,
             needs.banks_book.saturating_mul(self.input_ids().count() as u64),
             needs.filers_book.saturating_mul(self.filers.dealings().count() as u64),
-            if has_filers { needs.folds } else { 0 },
+            if self.has_filers() { needs.folds } else { 0 },
         ]);
         held.min(needs.full)
+    }
+
+    /// Before its seal, that and the room for what it is to keep.
+    pub(super) fn held(&self, committee: Committee) -> u64 {
+        total([self.charge(committee), self.keeps().map_or(0, Keeps::charge)])
     }
 
     /// The disk for its stock and its evaluation, and for a refill if it has one.
@@ -60,19 +72,54 @@ impl Ledger {
         total(self.sessions.values().map(|it| it.charge(committee)).chain([self.kept.charge()]))
     }
 
+    /// The same, without the sessions that would lapse if their disk were needed.
+    pub(crate) fn firm_charges(&self, committee: Committee) -> u64 {
+        self.charges(committee).saturating_sub(self.held_by_deserted(committee))
+    }
+
+    pub(super) fn held_by_deserted(&self, committee: Committee) -> u64 {
+        total(self.deserted(committee).map(|session| session.held(committee)))
+    }
+
+    /// Whether a session will run without any further word of a bank's.
+    pub(super) fn is_wanted(&self, committee: Committee, session: &Session) -> bool {
+        session.terms.kept.is_query
+            || self.decisions.submitters(&session.terms.name) >= committee.quorum()
+    }
+
     /// Whether the budget lets a session take another book now.
     pub fn has_disk_for_book(&self, committee: Committee, session: &Session) -> bool {
-        session.is_filled(committee) || self.fits(committee, &session.terms, session.closing.cutoff)
+        session.is_filled(committee)
+            || self.excess(committee, &session.terms, session.closing.cutoff) == 0
+                && (self.leaves_a_night(committee, session) || self.is_wanted(committee, session))
     }
 
     /// Whether it lets a session open on these terms.
     pub fn has_disk_to_open(&self, committee: Committee, terms: &Terms) -> bool {
-        self.fits(committee, terms, terms.cutoff)
+        self.excess(committee, terms, terms.cutoff) <= self.held_by_deserted(committee)
     }
 
-    /// Whether the whole of a session fits beside the others. It leaves the disk for those that are due before it.
-    fn fits(&self, committee: Committee, terms: &Terms, cutoff: Cutoff) -> bool {
+    /// Whether another whole night would fit, if this session took one more book and none that lacks a quorum ever ended.
+    fn leaves_a_night(&self, committee: Committee, session: &Session) -> bool {
         let Some(budget) = self.budget.bytes(committee) else { return true };
+        let (needs, own) = (&session.terms.disk, session.charge(committee));
+        let folds = if session.has_filers() { 0 } else { needs.folds };
+        let book = needs.banks_book.max(total([needs.filers_book, folds]));
+        let mut held = total([self.kept.charge(), book.min(needs.full.saturating_sub(own))]);
+        let mut night = needs.whole().max(self.budget.usual_night(committee));
+        for other in self.sessions.values().filter(|it| !it.is_filled(committee)) {
+            held = total([held, other.charge(committee)]);
+            if !other.is_overdue(committee) && !other.is_parked() {
+                night = night.max(other.terms.disk.whole());
+            }
+        }
+        total([held, night]) <= budget
+    }
+
+    /// By how much the whole of a session passes the budget beside the others. It leaves the disk for those that
+    /// are due before it.
+    pub(super) fn excess(&self, committee: Committee, terms: &Terms, cutoff: Cutoff) -> u64 {
+        let Some(budget) = self.budget.bytes(committee) else { return 0 };
         let (mut books, mut largest_run, mut sealed_runs) = (terms.disk.full, terms.disk.run, 0);
         for other in self.sessions.values().filter(|other| other.terms.name != terms.name) {
             let is_due_first = !other.is_overdue(committee)
@@ -88,8 +135,6 @@ impl Ledger {
                 sealed_runs = total([sealed_runs, other.run_bytes()]);
             }
         }
-        let unlisted = terms.kept.keeps.as_ref().filter(|_| self.kept.named(&terms.name).is_none());
-        let kept = total([self.kept.charge(), unlisted.map_or(0, |keeps| keeps.charge())]);
-        total([books, kept, largest_run.max(sealed_runs)]) <= budget
+        total([books, self.kept.charge(), largest_run.max(sealed_runs)]).saturating_sub(budget)
     }
 }

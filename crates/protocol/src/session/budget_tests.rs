@@ -33,6 +33,10 @@ fn opens(bench: &mut Bench, name: &str, cutoff: Cutoff) -> bool {
     bench.ledger.session_named(name).is_some()
 }
 
+fn takes_a_book(bench: &Bench, name: &str) -> bool {
+    bench.ledger.has_disk_for_book(bench.committee, bench.ledger.session_named(name).unwrap())
+}
+
 fn has_stock(bench: &Bench, name: &str) -> bool {
     !bench.ledger.session_named(name).unwrap().preprocessing.lots.is_empty()
 }
@@ -49,23 +53,44 @@ fn liars_keep_the_budget_among_the_honest_offers_and_a_quorum_raises_it() {
 }
 
 #[test]
-fn nights_in_which_one_bank_files_pile_up_only_as_far_as_the_budget_holds_their_books() {
+fn nights_in_which_one_bank_files_leave_the_disk_for_one_that_a_quorum_files_in() {
     let mut bench = with_budget(NEEDS.whole() + 99 * 11);
-    for night in 0..100 {
+    for night in 0..120 {
         let name = format!("night-{night}");
         assert!(opens(&mut bench, &name, NOON));
-        bench.file(&name, 0..1);
+        bench.submit(&name, 0..1);
+        assert_eq!(takes_a_book(&bench, &name), night < 99);
+        bench.file(&name, 0..usize::from(night < 99));
         bench.cast_in(&name, 0..5, Motion::Seal(NOON));
     }
-    assert!(!opens(&mut bench, "one-more", NOON));
-    bench.cancel("night-7", 0..5);
+    assert!(opens(&mut bench, "one-more", NOON));
+    bench.submit("one-more", 0..5);
+    bench.file("one-more", 0..5);
     assert!(has_stock(&bench, "one-more"));
+    assert_eq!(bench.ledger.sessions.values().filter(|it| it.has_receipts()).count(), 99 + 1);
+}
+
+#[test]
+fn nights_without_books_lapse_once_a_quorum_has_submitted_for_one_that_needs_their_disk() {
+    let mut bench = with_budget(NEEDS.whole() + 1);
+    for (name, banks) in [("friday", 4), ("saturday", 1), ("sunday", 1)] {
+        assert!(opens(&mut bench, name, NOON));
+        bench.submit(name, 0..banks);
+        bench.cast_in(name, 0..5, Motion::Seal(NOON));
+    }
+    assert!(opens(&mut bench, "monday", NOON));
+    bench.submit("monday", 0..4);
+    assert!(!takes_a_book(&bench, "monday") && bench.ledger.names.ended().count() == 0);
+    bench.submit("monday", 4..5);
+    assert!(takes_a_book(&bench, "monday") && has_stock(&bench, "monday"));
+    assert!(bench.ledger.names.ended().map(|(name, _)| name).eq(["friday", "saturday"]));
 }
 
 #[test]
 fn of_two_nights_books_in_one_commit_only_those_are_taken_that_fit() {
     let mut bench = with_budget(NEEDS.whole() + 1);
     assert!(opens(&mut bench, "a", NOON) && opens(&mut bench, "b", NOON));
+    ["a", "b"].into_iter().for_each(|name| bench.submit(name, 0..7));
     let deal = avss::Motion::Deal {
         purpose: Purpose::Input { version: 1 },
         seeded: set(0..2),
@@ -84,6 +109,7 @@ fn of_two_nights_books_in_one_commit_only_those_are_taken_that_fit() {
 fn pending_books_that_may_complete_a_quorum_hold_the_whole_nights_disk() {
     let mut bench = with_budget(NEEDS.whole() + 51);
     assert!(opens(&mut bench, "a", NOON));
+    bench.submit("a", 0..5);
     (0..5).for_each(|bank| _ = post(&mut bench, "a", bank));
     assert!(!opens(&mut bench, "b", NOON));
 }

@@ -12,7 +12,7 @@ pub enum Ending {
     #[error("a quorum cancelled it")]
     Cancelled,
     /// With no book, long after its cut-off.
-    #[error("it lapsed, as no bank had filed for it when later sessions needed its place")]
+    #[error("it lapsed, as it had no book when later sessions needed its place or its disk")]
     Lapsed,
     /// By a quorum's votes for a successor roster, under an earlier release.
     #[error(

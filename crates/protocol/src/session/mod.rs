@@ -20,10 +20,12 @@ mod approvals;
 mod budget;
 #[cfg(test)]
 mod budget_tests;
+mod carried;
 mod closing;
 #[cfg(test)]
 mod early_tests;
 mod ending;
+mod lapsing;
 mod names;
 mod offers;
 mod places;

@@ -2,18 +2,17 @@
 //!
 //! A session without a quorum of books gives its place up when a later one needs it. It is then
 //! *parked*: it has no stock, but keeps its books, takes more, and seals as soon as a quorum has
-//! filed. A parked session that is past its cut-off and has no book at all *lapses* in the end.
+//! filed. A parked session that is past its cut-off and has no book at all [lapses](super::lapsing) in the end.
 //! One that has its books and finds no place is *queued*: it seals as usual, and has no stock yet.
 //! So is any session from the first on whose run the [budget](super::budget) does not hold, and every
 //! session after a sealed one that has the *right of way*, which members with less than the budget ask for.
 
 use crate::{
-    Cutoff, Ending, Limits, MAX_SESSIONS, SessionId,
+    Cutoff, Limits, MAX_SESSIONS,
     ledger::{Env, Ledger, Session, SessionPhase},
 };
 use std::cmp::Reverse;
 use tidewater_base::{Committee, Roster};
-use tidewater_evidence::End;
 
 impl Session {
     /// How many banks count as having filed. A query needs no book, so a vote to seal it stands for one.
@@ -74,43 +73,28 @@ impl Ledger {
             })
         {
             let mut session = Session::new(roster, &mut self.record, terms.clone());
+            session.annex.is_denied = self.denies_keeping(committee, limits, &session.terms);
             session.filers.packing = limits.rungs(committee)[0];
             self.approvals.retain(|(terms, _)| terms.name != session.terms.name);
-            self.names.take(&session.terms.name);
             session.reading = self.count_reads(&session.terms);
-            self.list_night(roster, &session.terms);
+            self.list_night(roster, &session);
+            self.names.take(&session.terms.name);
             let (name, proposal) = (session.terms.name.clone(), session.terms.proposal);
             self.sessions.insert(session.id, session);
             self.enact_at_opening(roster, &name, proposal);
             self.note_opening(&name, proposal, committee.t());
         }
         if self.record.next_id > first_new {
-            self.lapse(committee);
+            self.lapse_for_newcomers(committee);
         }
+        self.lapse_for_books(committee);
         self.share_places(committee, self.record.next_id > first_new);
     }
 
-    /// Whether another session may open. Only those with a quorum of books can keep it out.
+    /// Whether another session may open. Only those that have a quorum of books, and wait for no kept night, can keep it out.
     pub fn has_place(&self, committee: Committee) -> bool {
-        self.sessions.values().filter(|session| session.has_books(committee)).count() < MAX_SESSIONS
-    }
-
-    /// Ends the oldest sessions that nobody filed for in time, while there are too many.
-    fn lapse(&mut self, committee: Committee) {
-        let excess = self.sessions.len().saturating_sub(MAX_SESSIONS);
-        // Books may be waiting at their banks for the disk.
-        let is_empty = |_: &SessionId, session: &mut Session| {
-            session.is_overdue(committee)
-                && session.input_ids().next().is_none()
-                && !session.has_receipts()
-                && self.decisions.submitters(&session.terms.name) <= committee.t()
-        };
-        for (_, session) in Vec::from_iter(self.sessions.extract_if(.., is_empty).take(excess)) {
-            self.decisions.end_night(&session.terms.name);
-            self.record.end_for_filers(&session, End::Lapsed);
-            self.record.note_end(session.terms.name.clone(), session.terms.proposal);
-            self.names.end(session.terms.name, Ending::Lapsed);
-        }
+        let filed = self.sessions.values().filter(|session| session.has_books(committee));
+        filed.filter(|session| !self.awaits_a_night(committee, session)).count() < MAX_SESSIONS
     }
 
     /// Shares the places out again, as this commit's books and seals may have changed the order.

@@ -90,7 +90,7 @@ impl Session {
     }
 
     /// The common subset: a quorum of seal votes, and every input complete by then.
-    pub(crate) fn seal(&mut self, env: &mut Env) {
+    pub(crate) fn seal(&mut self, env: &mut Env, may_seal: bool) {
         if self.is_sealed() {
             return;
         }
@@ -99,6 +99,9 @@ impl Session {
             self.enter_phase(SessionPhase::Open);
         }
         self.closing.note_lateness(env.committee, books);
+        if !may_seal {
+            return;
+        }
         // A convict can file no book.
         let expected = env.committee.n - env.record.convicts.len();
         let is_early = self.closing.is_due_early(env.committee, books) && !self.has_pending_books();
@@ -127,7 +130,9 @@ impl Ledger {
             let is_kept = self.keepers.contains_key(&session.terms.name);
             let stays = |subject: &Subject| is_kept && matches!(subject, Subject::Forget(_));
             self.decisions.end_night_but(&session.terms.name, stays);
-            if !session.is_sealed() {
+            if session.is_sealed() {
+                self.budget.note_run(&session.terms);
+            } else {
                 self.record.end_for_filers(&session, End::Cancelled);
                 self.record.note_end(session.terms.name.clone(), session.terms.proposal);
                 self.names.end(session.terms.name, Ending::Cancelled);

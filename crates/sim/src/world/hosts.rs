@@ -249,6 +249,8 @@ impl World {
             self.scenario.limits().compile(&last, self.nodes.len()).expect("a drawn program");
         let members = Vec::from_iter(self.nodes[party].identity.roster.names());
         let kept = KeptTerms::of(&last.job, &plan, &members).keeps.map_or(0, |it| it.charge());
+        let earlier = self.ledger().kept.nights.iter().filter(|night| night.name != last.name);
+        let kept = kept + earlier.map(|night| night.keeps.charge()).sum::<u64>();
         // Half a run is for the terms of whatever else its bank approves.
         self.set_disk(party, largest.whole() + largest.run / 2 + others + kept);
     }

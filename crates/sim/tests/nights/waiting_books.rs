@@ -148,6 +148,10 @@ fn a_banks_own_figures_for_waiting_nights_stay_within_its_disk() -> Outcome {
         let filed = (0..48).filter(|night| world.submit(0, *night, 2, figures.clone()).is_ok());
         assert_eq!(filed.count(), approved);
         world.run_for(seconds(60))?;
+        // Such disks hold no book of a night that no quorum submits for.
+        assert!(world.ledger().sessions.values().all(|night| !night.has_receipts()));
+        world.submit(2, 0, 2, figures.clone()).unwrap();
+        world.run_for(seconds(60))?;
         assert!(world.ledger().sessions.values().any(|night| night.accepted_of(0).is_some()));
     }
     Ok(())
@@ -193,12 +197,30 @@ fn late_nights_cost_the_next_only_their_books() -> Outcome {
 }
 
 #[test]
+fn a_late_night_gets_no_receipt_that_would_leave_the_next_one_byte_short() -> Outcome {
+    let scenario = after_late_nights([60, 80]);
+    let disk = least_disk(&scenario, 4) - 1;
+    let mut world = on_disks(scenario, everyone(4), disk);
+    run_to_result(&mut world, 2)?;
+    assert_eq!(tags(&mut world, 2), [1; 4], "every book counts");
+    assert_eq!(
+        [0, 1].map(|night| world.session(night).unwrap().accepted().count()).iter().sum::<usize>(),
+        3
+    );
+    Ok(())
+}
+
+#[test]
 fn a_night_that_lacks_one_byte_says_so_and_runs_after_a_cancel_or_on_a_larger_budget() -> Outcome {
     for cancels in [false, true] {
         let scenario = after_late_nights([60, 80]);
         let disk = least_disk(&scenario, 4);
-        let mut world = on_disks(scenario, everyone(4), disk - 1);
-        world.run_for(seconds(240))?;
+        let mut world = on_disks(scenario, everyone(4), disk);
+        let books =
+            |world: &World| world.ledger().sessions.values().flat_map(|it| it.accepted()).count();
+        world.run_until(|world| books(world) == 4)?;
+        (0..4).for_each(|bank| world.set_disk(bank, disk - 1));
+        world.run_for(seconds(240) - world.now())?;
         for bank in 0..3 {
             world.run_for(seconds(10))?;
             assert!(waits_for_disk(&world, 0, 2) && world.session(2).is_none());

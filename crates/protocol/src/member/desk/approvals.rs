@@ -15,6 +15,7 @@ use crate::{
     results::{Results, archive::PROPOSALS},
 };
 use tidewater_base::{Digest, Disk, Revision, codec};
+use tidewater_program::kept::{Last, Read};
 
 impl Desk {
     /// Posts an approval. `decide` gives the command for its subject and value.
@@ -26,6 +27,7 @@ impl Desk {
         decide: impl FnOnce(Subject, Value) -> decisions::Command,
     ) -> Result<Reply, Refusal> {
         let (terms, encoded) = self.check_approval(cx, proposal)?;
+        check_counts(cx, &terms)?;
         self.check_disk_to_wait(cx, &terms)?;
         let in_the_way = self.in_the_way(cx, &terms.name)?;
         let subject = Subject::Approval(terms.name.clone());
@@ -58,16 +60,6 @@ impl Desk {
             }
             Some(_) => {}
             None if let Some(refusal) = self.closure(cx, name) => return Err(refusal),
-            None if let Some(night) = cx.ledger.miscounted(&terms) => {
-                let (night, count) = (&night.name, night.reads.len());
-                return Err(Refusal::Conflict(match count {
-                    MAX_READS.. => format!("{night:?} has had all its {MAX_READS} reads"),
-                    _ => format!(
-                        "{count} sessions have now read {night:?}, and these terms name another \
-                         count; propose the session anew"
-                    ),
-                }));
-            }
             None => {}
         }
         Ok((terms, encoded))
@@ -104,6 +96,7 @@ impl Desk {
         if self.consent.approvals.get(&name).is_some_and(|earlier| *earlier != terms) {
             self.forget(cx.disk, &name);
         }
+        self.unfit.remove(&terms.proposal);
         proposals.compile(cx.disk, cx.limits, terms.proposal, cx.committee.n);
         self.filings.entry(name.clone()).or_insert_with(|| Filings::load(cx.disk, &name));
         self.consent.approvals.insert(name.clone(), terms);
@@ -185,6 +178,10 @@ impl Desk {
                 continue;
             };
             match self.check_approval(cx, &proposal) {
+                Ok((terms, _)) if has_stale_nights(cx, &proposal, &terms) => {
+                    tracing::info!(session = name, "its order chooses its kept nights again");
+                    self.unfit.insert(digest);
+                }
                 Ok((terms, _)) if terms.name == name && terms.proposal == digest => {
                     self.keep(cx, proposals, terms)
                 }
@@ -210,6 +207,30 @@ impl Desk {
             }
         }
     }
+}
+
+/// Whether an order chose these terms' nights under the last roster, and none has counted the read. The choice
+/// may then be wrong: a newer night may have been held back, or other members may keep it.
+fn has_stale_nights(cx: &Cx, proposal: &Proposal, terms: &Terms) -> bool {
+    let is_an_orders = |read: &Read| read.description.is_some() && read.earlier.is_none();
+    cx.ledger.carried.contains_key(&terms.name)
+        && Last::of(&proposal.job).is_some()
+        && Read::all_of(&proposal.job).iter().any(is_an_orders)
+        && !cx.ledger.has_counted(terms)
+}
+
+/// Refuses terms that have not seen every read of their nights.
+fn check_counts(cx: &Cx, terms: &Terms) -> Result<(), Refusal> {
+    let night = cx.ledger.miscounted(terms).filter(|_| !cx.ledger.names.contains(&terms.name));
+    let Some(night) = night else { return Ok(()) };
+    let (night, count) = (&night.name, night.reads.len());
+    Err(Refusal::Conflict(match count {
+        MAX_READS.. => format!("{night:?} has had all its {MAX_READS} reads"),
+        _ => format!(
+            "{count} sessions have now read {night:?}, and these terms name another count; propose \
+             the session anew"
+        ),
+    }))
 }
 
 /// Checks a proposal, and returns its terms and its encoding.

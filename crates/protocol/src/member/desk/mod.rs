@@ -15,7 +15,7 @@ use super::{
     room::Room,
 };
 use crate::{
-    Refusal, Resources, SessionId, Terms, context::cx::Cx, decisions::OwnDecisions,
+    Ledger, Refusal, Resources, SessionId, Terms, context::cx::Cx, decisions::OwnDecisions,
     ledger::Session, results::Results,
 };
 use serde::{Deserialize, Serialize};
@@ -82,6 +82,13 @@ impl Desk {
 
     pub fn approves(&self, terms: &Terms) -> bool {
         self.consent.approvals.get(&terms.name) == Some(terms)
+    }
+
+    /// The [carried](Ledger::carried) proposals, but for those that this node cannot run under this roster.
+    pub fn carried(&self, ledger: &Ledger) -> BTreeMap<String, Digest> {
+        let mut carried = ledger.carried.clone();
+        carried.retain(|_, proposal| !self.unfit.contains(proposal));
+        carried
     }
 
     /// The bank's submissions to a session. A bank deals figures only to a session that it approved.

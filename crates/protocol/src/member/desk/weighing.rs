@@ -50,12 +50,18 @@ impl Desk {
         let others = self.consent.approvals.values().filter(|it| it.name != terms.name);
         let waiting = others.filter(is_waiting).chain([terms]).map(|it| it.disk);
         let in_use = waiting.clone().map(|it| it.whole() - it.empty);
-        let charges = cx.ledger.charges(cx.committee);
-        let open = cx.ledger.sessions.values().filter(|it| !it.is_abandoned());
-        let budget = cx.ledger.budget.bytes(cx.committee).unwrap_or(u64::MAX);
-        let runs = open.map(|it| charges.saturating_add(it.to_run(cx.committee)));
+        // A night that nobody has filed for gives up its stock to a newcomer, and lapses if that needs the rest.
+        let (ledger, committee) = (cx.ledger, cx.committee);
+        let open = ledger.sessions.values().filter(|it| !it.is_abandoned());
+        let (deserted, open): (Vec<_>, Vec<_>) =
+            open.partition(|it| ledger.is_deserted(committee, it));
+        let charges = ledger.firm_charges(committee);
+        let stock = deserted.iter().filter(|it| it.is_running()).map(|it| it.to_run(committee));
+        let given_back = stock.fold(ledger.charges(committee) - charges, u64::saturating_add);
+        let budget = ledger.budget.bytes(committee).unwrap_or(u64::MAX);
+        let runs = open.iter().map(|it| charges.saturating_add(it.to_run(committee)));
         let in_use = in_use.chain(runs.filter(|bytes| *bytes <= budget));
-        let in_use = in_use.fold(cx.ledger.budget.used, u64::max);
+        let in_use = in_use.fold(ledger.budget.used.saturating_sub(given_back), u64::max);
         if waiting.map(|it| it.empty).fold(in_use, u64::saturating_add) <= disk {
             return Ok(());
         }

@@ -1,0 +1,72 @@
+//! The sessions that cross a change of epoch unopened.
+//!
+//! A switch drops each open session, as its keys and stock belong to the old roster. Its approvals are decisions,
+//! and outlast that. So the next ledger knows from its start which proposals a quorum stands by, before any member
+//! has listed their terms again. Standing orders leave those as they are.
+
+use crate::{
+    Ledger,
+    decisions::{Decisions, Subject},
+};
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::{Committee, Digest};
+
+impl Decisions {
+    /// How many banks approve any terms under this name, and have not voted to cancel.
+    pub fn approvers(&self, night: &str) -> usize {
+        let subject = Subject::Approval(night.into());
+        self.rows().filter_map(|(_, row)| row.get(&subject)?.in_force()).count()
+    }
+
+    /// The nights that are not over, and that more than `t` banks approve or have called due.
+    pub fn expected(&self, t: usize) -> impl Iterator<Item = &String> {
+        let mut banks = BTreeMap::<_, BTreeSet<_>>::new();
+        for (bank, row) in self.rows() {
+            for (subject, _) in row.iter().filter(|(_, it)| it.in_force().is_some()) {
+                if let Subject::Approval(name) | Subject::Due(name) = subject
+                    && row.get(&Subject::Approval(name.clone())).is_none_or(|it| !it.ended)
+                {
+                    banks.entry(name).or_default().insert(bank);
+                }
+            }
+        }
+        banks.into_iter().filter(move |(_, banks)| banks.len() > t).map(|(name, _)| name)
+    }
+
+    /// How many stand by this proposal. A vote to cancel a session that was open leaves that.
+    fn standing_by(&self, night: &str, proposal: Digest) -> usize {
+        let subject = Subject::Approval(night.into());
+        let named = self.rows().filter_map(|(_, row)| row.get(&subject)?.value.digest());
+        named.filter(|it| *it == proposal).count()
+    }
+}
+
+impl Ledger {
+    /// Notes the proposals that a quorum stands by.
+    pub(crate) fn carry(&mut self, committee: Committee) {
+        let all = self.decisions.rows().flat_map(|(_, row)| row.iter());
+        let approved = all.filter_map(|(subject, it)| match subject {
+            Subject::Approval(name) => Some((name.clone(), it.value.digest()?)),
+            _ => None,
+        });
+        self.carry_of(committee, BTreeSet::from_iter(approved));
+    }
+
+    /// Drops those that have opened, or have lost their quorum. The old epoch notes them too, from the choice that drops
+    /// its sessions: what an order decides then is posted in the next.
+    pub(crate) fn settle_carried(&mut self, committee: Committee) {
+        if self.successor.is_some() {
+            return self.carry(committee);
+        }
+        let carried = std::mem::take(&mut self.carried);
+        self.carry_of(committee, carried);
+    }
+
+    fn carry_of(&mut self, committee: Committee, all: impl IntoIterator<Item = (String, Digest)>) {
+        let stands = |(name, proposal): &(String, Digest)| {
+            !self.names.contains(name)
+                && self.decisions.standing_by(name, *proposal) >= committee.quorum()
+        };
+        self.carried = all.into_iter().filter(stands).collect();
+    }
+}

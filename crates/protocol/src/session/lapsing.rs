@@ -1,0 +1,65 @@
+//! The end of sessions that are past their cut-offs with no book, as on a holiday that no order lists.
+//!
+//! Their banks may only be late. So one *lapses* only when a later session needs its place or its disk.
+
+use crate::{
+    Ending, MAX_SESSIONS, SessionId,
+    ledger::{Ledger, Session},
+};
+use tidewater_base::Committee;
+use tidewater_evidence::End;
+
+impl Ledger {
+    /// Whether a session is past its cut-off with no book, and none is on its way that could make it run.
+    pub(crate) fn is_deserted(&self, committee: Committee, session: &Session) -> bool {
+        session.is_overdue(committee)
+            && session.input_ids().next().is_none()
+            && !session.has_receipts()
+            && !self.is_wanted(committee, session)
+    }
+
+    /// Those sessions, oldest first.
+    pub(super) fn deserted(&self, committee: Committee) -> impl Iterator<Item = &Session> {
+        self.sessions.values().filter(move |session| self.is_deserted(committee, session))
+    }
+
+    /// Ends the oldest of them while there are too many sessions, or the budget lacks room for the newcomers' terms.
+    pub(super) fn lapse_for_newcomers(&mut self, committee: Committee) {
+        // Books may be waiting at their banks for the disk.
+        let is_empty = |it: &&Session| self.decisions.submitters(&it.terms.name) <= committee.t();
+        let empty = self.deserted(committee).filter(is_empty).map(|session| session.id);
+        let excess = self.sessions.len().saturating_sub(MAX_SESSIONS);
+        Vec::from_iter(empty.take(excess)).into_iter().for_each(|id| self.lapse(id));
+        let budget = self.budget.bytes(committee).unwrap_or(u64::MAX);
+        self.lapse_for(committee, self.charges(committee).saturating_sub(budget));
+    }
+
+    /// Ends as many as keep a session from running for which a quorum has submitted.
+    pub(super) fn lapse_for_books(&mut self, committee: Committee) {
+        let held = self.held_by_deserted(committee);
+        let unfilled = self.sessions.values().filter(|it| held > 0 && !it.is_filled(committee));
+        let wanted = unfilled.filter(|session| self.is_wanted(committee, session));
+        let lacks = wanted.map(|it| self.excess(committee, &it.terms, it.closing.cutoff));
+        self.lapse_for(committee, lacks.filter(|bytes| *bytes <= held).max().unwrap_or(0));
+    }
+
+    fn lapse_for(&mut self, committee: Committee, mut bytes: u64) {
+        let oldest =
+            |ledger: &Self| ledger.deserted(committee).next().map(|it| (it.id, it.held(committee)));
+        while bytes > 0
+            && let Some((id, held)) = oldest(self)
+        {
+            bytes = bytes.saturating_sub(held);
+            self.lapse(id);
+        }
+    }
+
+    fn lapse(&mut self, id: SessionId) {
+        let session = self.sessions.remove(&id).expect("it is open");
+        self.drop_night(session.terms.name.clone());
+        self.decisions.end_night(&session.terms.name);
+        self.record.end_for_filers(&session, End::Lapsed);
+        self.record.note_end(session.terms.name.clone(), session.terms.proposal);
+        self.names.end(session.terms.name, Ending::Lapsed);
+    }
+}
