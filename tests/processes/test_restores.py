@@ -186,3 +186,16 @@ def test_an_order_that_ended_with_the_banks_membership_is_not_counted(
     said = elm.ok("recover", "--key", key_of(elm))
     assert "Brought back nothing. The orders in the records no longer stand" in said
     assert elm.json("status")["orders"] == []
+
+
+def test_a_node_starts_on_new_volumes(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    alder.lose_disk()
+    for volume in [alder.folder / "data", alder.folder / "data" / "kept"]:
+        volume.mkdir(mode=0o700)
+        (volume / "lost+found").mkdir()
+        # No mode keeps root out, but a loop does.
+        for name in ["owner", "index"]:
+            (volume / "lost+found" / name).symlink_to(name)
+    alder.start()
+    assert alder.run("status", "--wait", "--timeout", 60).returncode == 0

@@ -90,12 +90,15 @@ pub fn exists(path: &Path) -> Result<bool, Error> {
     path.try_exists().map_err(|cause| Error::io(path, cause))
 }
 
-/// The folders in a folder, in order of their names.
+/// The folders in a folder, in order of their names, but for the one that a file system keeps for root.
 pub fn folders_in(parent: &Path) -> Result<Vec<PathBuf>, Error> {
     let mut folders = Vec::new();
     for entry in fs::read_dir(parent).map_err(|cause| Error::io(parent, cause))? {
         let path = entry.map_err(|cause| Error::io(parent, cause))?.path();
-        if exists(&path)? && path.metadata().map_err(|cause| Error::io(&path, cause))?.is_dir() {
+        if !path.ends_with("lost+found")
+            && exists(&path)?
+            && path.metadata().map_err(|cause| Error::io(&path, cause))?.is_dir()
+        {
             folders.push(path);
         }
     }

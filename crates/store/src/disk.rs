@@ -87,7 +87,8 @@ impl Disk for StoreDisk {
 
     fn salvage(&mut self, key: &str) -> Option<Bytes> {
         self.attempt(|files| match (files.get(key), files.index.lookup().place(key)) {
-            (Err(StoreError::Damaged(_)), Some(Place::Packed(_))) => {
+            (Err(StoreError::Damaged(pack)), Some(Place::Packed(_))) => {
+                packs::note_damage(&pack, key);
                 files.remove(key);
                 Ok(None)
             }

@@ -57,7 +57,12 @@ fn claim(folder: &Path, owner: Owner) -> Result<()> {
     for entry in fs::read_dir(folder).at(folder)? {
         let entry = entry.at(folder)?;
         let index = entry.path().join(crate::index::FILE);
-        if !entry.file_type().at(folder)?.is_file() && index.try_exists().at(&index)? {
+        // A volume of its own has this folder, which only root may look into.
+        let is_foreign = entry.file_name() == "lost+found";
+        if !is_foreign
+            && !entry.file_type().at(folder)?.is_file()
+            && index.try_exists().at(&index)?
+        {
             return Err(StoreError::Damaged(folder.join(OWNER_FILE)));
         }
     }

@@ -9,13 +9,18 @@ use crate::files::{self, checksum};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
 
 const BLOCK: u64 = 4096;
 const CHECKSUM_LEN: u64 = 8;
+/// How often a value that gives an error is read, with pauses that grow by this much.
+const READS: u32 = 3;
+const READ_PAUSE: Duration = Duration::from_millis(100);
 
 /// Where a value lies.
 #[derive(Clone, Copy)]
@@ -171,17 +176,47 @@ impl Packs {
 /// Reads the value of `key` from a pack in `folder`.
 pub fn read(folder: &Path, key: &str, extent: Extent) -> Result<Bytes> {
     let path = path(folder, extent.pack);
-    let mut file = File::open(&path).at(&path)?;
-    file.seek(SeekFrom::Start(extent.offset)).at(&path)?;
-    // Reading into spare capacity saves zeroing the buffer first.
-    let mut bytes = Vec::with_capacity((extent.len + CHECKSUM_LEN) as usize);
-    file.take(extent.len + CHECKSUM_LEN).read_to_end(&mut bytes).at(&path)?;
+    let bytes = read_span(&mut File::open(&path).at(&path)?, extent).at(&path)?;
     match bytes.split_at_checked(extent.len as usize) {
         Some((value, sum)) if sum == checksum(key.as_bytes(), value) => {
             Ok(Bytes::from(bytes).slice(..extent.len as usize))
         }
         _ => Err(StoreError::Damaged(path)),
     }
+}
+
+/// A value with its checksum. Drives and file systems report damage as an error of the read. So do passing
+/// faults, and a damaged value is dropped for good, so only an error that stays counts.
+fn read_span(file: &mut (impl Read + Seek), extent: Extent) -> io::Result<Vec<u8>> {
+    for attempt in 0..READS {
+        thread::sleep(attempt * READ_PAUSE);
+        file.seek(SeekFrom::Start(extent.offset))?;
+        // Reading into spare capacity saves zeroing the buffer first.
+        let mut bytes = Vec::with_capacity((extent.len + CHECKSUM_LEN) as usize);
+        match file.by_ref().take(extent.len + CHECKSUM_LEN).read_to_end(&mut bytes) {
+            Err(error) if reports_damage(&error) => {}
+            read => return read.map(|_| bytes),
+        }
+    }
+    Err(io::ErrorKind::InvalidData.into())
+}
+
+fn reports_damage(error: &io::Error) -> bool {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::io::Errno;
+        matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+    }
+    #[cfg(not(target_os = "linux"))]
+    {
+        const EIO: i32 = 5;
+        error.raw_os_error() == Some(EIO)
+    }
+}
+
+/// Logs that a value is dropped. Its key names a table and a session, and holds no secret.
+pub fn note_damage(pack: &Path, key: &str) {
+    tracing::error!(file = %pack.display(), key, "a stored value is damaged; check the disk");
 }
 
 fn path(folder: &Path, pack: u64) -> PathBuf {
@@ -191,4 +226,38 @@ fn path(folder: &Path, pack: u64) -> PathBuf {
 /// A pack that is gone needs no erasing. Its loss shows when one of its values is read.
 fn unless_lost(erased: Result<()>) -> Result<()> {
     if matches!(erased, Err(StoreError::Damaged(_))) { Ok(()) } else { erased }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use rustix::io::Errno;
+
+    /// A file of zeros, whose first reads fail.
+    struct Failing(u32, Errno);
+
+    impl Read for Failing {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            let Some(left) = self.0.checked_sub(1) else { return io::repeat(0).read(buffer) };
+            self.0 = left;
+            Err(self.1.into())
+        }
+    }
+
+    impl Seek for Failing {
+        fn seek(&mut self, _: SeekFrom) -> io::Result<u64> {
+            Ok(0)
+        }
+    }
+
+    #[test]
+    fn a_bad_sector_is_damage_and_a_passing_error_is_not() {
+        let extent = Extent { pack: 0, offset: 0, len: 1 };
+        let read = |mut file| read_span(&mut file, extent).at(Path::new("0.pack"));
+        for cause in [Errno::IO, Errno::BADMSG, Errno::UCLEAN] {
+            assert!(matches!(read(Failing(u32::MAX, cause)), Err(StoreError::Damaged(_))));
+        }
+        assert!(read(Failing(2, Errno::IO)).is_ok());
+        assert!(matches!(read(Failing(1, Errno::NOMEM)), Err(StoreError::Io(..))));
+    }
 }
