@@ -8,7 +8,11 @@ import pytest
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch
 from test_recovery import BREACH, key_of, positions, proves, wipe
 
+import tidewater
+
 TIMEOUT = 5
+FIGURE = bytes([0xF6, 0x94, 0x87, 0xEE, 0xDF, 0x05])
+"""987654321.23, as the store encodes it."""
 
 
 def public_of(node: Node) -> Path:
@@ -199,3 +203,42 @@ def test_a_node_starts_on_new_volumes(consortium: Consortium) -> None:
             (volume / "lost+found" / name).symlink_to(name)
     alder.start()
     assert alder.run("status", "--wait", "--timeout", 60).returncode == 0
+
+
+def damage(node: Node, marker: bytes) -> None:
+    """Stops the node, and changes a bit of these bytes in its archive."""
+    node.kill()
+    packs = (node.folder / "data" / "archive").glob("*/*.pack")
+    (pack,) = (path for path in packs if marker in path.read_bytes())
+    pack.write_bytes(pack.read_bytes().replace(marker, bytes([marker[0] ^ 1]) + marker[1:]))
+
+
+def test_a_report_says_what_the_disk_has_damaged(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    book = consortium.write("own.csv", "cell,amount\nacme/fx,987654321.23\nodd,777777.00\n")
+    consortium.open("monday", nodes)
+    alder.ok("submit", "monday", book, "--unknown", "set-aside")
+    alder.ok("recover", "--reseal")
+    damage(alder, b"777777")
+    damage(alder, FIGURE)
+    start([alder])
+    consortium.file("monday", others)
+    consortium.finish("monday", nodes)
+
+    report = alder.json("report", "monday")
+    assert [it["kind"] for it in report["warnings"]] == ["damaged-notes"]
+    assert any("damaged the bank's saved positions" in note for note in report["notes"])
+    assert "a stored value is damaged" in alder.log.read_text()
+    alder.ok("recover", "--key", key_of(alder))
+    assert [it["kind"] for it in alder.json("report", "monday")["warnings"]] == ["set-aside"]
+
+
+def test_refused_books_leave_few_records(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    for revision in range(2, 12):
+        late = alder.answer("submit", "monday", consortium.book("1.00"), "--revision", revision)
+        assert late.returncode == 4, late
+    records = tidewater.Client.from_folder(alder.folder)._line.ask("GET", "/v1/records")
+    assert sum(it["kind"] == "notes" for it in records) <= 4
+    assert "Revision 11 of" in alder.json("report", "monday")["warnings"][0]["text"]

@@ -36,4 +36,6 @@ pub enum WarningKind {
     NoEarlierNight,
     /// Rows were asked for by this bank's positions, which the node lacks.
     UnknownPositions,
+    /// The disk damaged what other warnings rest on, so those may be missing.
+    DamagedNotes,
 }

@@ -7,7 +7,7 @@ use super::{
     brief::{BRIEFS, READINGS},
     cutoffs::cutoff,
     member::{COMPARED_WITH, REPORTS},
-    noted::NOTED,
+    noted::{DAMAGED_NOTES, NOTED},
     own::POSITIONS,
     read::is_discarded,
 };
@@ -92,6 +92,7 @@ impl Sweeper {
                 COMPARED_WITH.remove(disk, &summary.index);
                 POSITIONS.remove(disk, &summary.index);
                 NOTED.remove(disk, &name_digest(&summary.name));
+                DAMAGED_NOTES.remove(disk, &name_digest(&summary.name));
                 LATE_STARTS.remove(disk, &summary.index);
             })?;
             self.discarded += 1;

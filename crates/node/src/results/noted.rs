@@ -10,12 +10,17 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Digest, Revision, Table, codec};
+use tidewater_base::{Digest, Disk, Revision, Table, codec};
 use tidewater_protocol::name_digest;
 use tidewater_tables::Totals;
 
 /// By the digest of the session's name.
 pub(super) const NOTED: Table<Digest, Noted> = Table::secret("night-notes", 1);
+/// The sessions whose notes the disk has damaged, until the bank's records give them back.
+pub(super) const DAMAGED_NOTES: Table<Digest, ()> = Table::public("damaged-notes", 1);
+
+/// The most notes of refused books on one night. Any `file` token can send those, and each note is a record.
+const MAX_REFUSED: usize = 3;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Noted {
@@ -68,6 +73,15 @@ impl Sealed {
 }
 
 impl Noted {
+    pub fn read(disk: &mut dyn Disk, key: &Digest) -> Option<Self> {
+        let was_saved = NOTED.contains(disk, key);
+        let noted = NOTED.salvage(disk, key);
+        if was_saved && noted.is_none() {
+            DAMAGED_NOTES.put(disk, key, &());
+        }
+        noted
+    }
+
     /// The rows that were last set aside of a book. The same figures from a file without those rows
     /// take nothing back, since the bank still holds them.
     pub fn set_aside(&self, id: &Option<String>) -> &[SetAside] {
@@ -111,8 +125,18 @@ impl Noted {
                 self.set_aside(book) != set_aside
             }
             Note::Filed { book, .. } => !self.has(note) && self.set_aside(book).is_empty(),
-            Note::Refused(_) | Note::Edition(..) => !self.has(note),
+            Note::Refused(revision) => Some(*revision) > self.refused(),
+            Note::Edition(..) => !self.has(note),
         }
+    }
+
+    /// The serial of a note, if it is news. One refused book too many takes the place of the last.
+    fn serial_for(&self, note: &Note, now_ms: u64) -> Option<u64> {
+        let is_refusal = |note: &Note| matches!(note, Note::Refused(_));
+        let mut refusals = self.notes.iter().filter(|(_, it)| is_refusal(it) && is_refusal(note));
+        let next = self.notes.keys().next_back().map_or(0, |last| last.saturating_add(1));
+        let serial = refusals.nth(MAX_REFUSED - 1).map_or(next.max(now_ms), |(serial, _)| *serial);
+        self.is_news(note).then_some(serial)
     }
 }
 
@@ -130,7 +154,7 @@ fn save(
     let key = name_digest(session);
     hub.transact(|disk| {
         let empty = || Noted { session: session.to_owned(), ..Noted::default() };
-        let mut noted = NOTED.salvage(disk, &key).unwrap_or_else(empty);
+        let mut noted = Noted::read(disk, &key).unwrap_or_else(empty);
         if let Some(serial) = serial(&noted, &note) {
             noted.notes.insert(serial, note);
             NOTED.put(disk, &key, &noted);
@@ -139,10 +163,7 @@ fn save(
 }
 
 fn note(hub: &Hub, session: &str, note: Note) -> Result<(), Problem> {
-    save(hub, session, note, |noted, note| {
-        let next = noted.notes.keys().next_back().map_or(0, |last| last.saturating_add(1));
-        noted.is_news(note).then(|| next.max(unix_ms()))
-    })
+    save(hub, session, note, |noted, note| noted.serial_for(note, unix_ms()))
 }
 
 /// Notes a book, and those of its rows that were set aside.
@@ -177,7 +198,7 @@ pub(crate) fn note_edition(
 
 /// Reads that note. A bank whose order has not approved the night takes it from the ledger, which forgets it.
 pub(crate) fn edition(hub: &Hub, session: &str, terms: Digest) -> Result<Option<Edition>, Problem> {
-    let noted = hub.transact(|disk| NOTED.salvage(disk, &name_digest(session)))?;
+    let noted = hub.transact(|disk| Noted::read(disk, &name_digest(session)))?;
     let noted = noted.and_then(|it| it.edition(terms));
     let view = hub.view();
     let mut fixed = view.engine.series.all.values().filter_map(|series| series.night(session));
@@ -189,7 +210,7 @@ pub(crate) fn edition(hub: &Hub, session: &str, terms: Digest) -> Result<Option<
 
 /// What the records of a session's notes hold, each with its serial.
 pub(crate) fn notes_to_seal(hub: &Hub, session: &str) -> Result<Vec<(u64, Vec<u8>)>, Problem> {
-    let noted = hub.transact(|disk| NOTED.salvage(disk, &name_digest(session)))?;
+    let noted = hub.transact(|disk| Noted::read(disk, &name_digest(session)))?;
     let seal = |(serial, note)| (serial, Sealed { session: session.into(), serial, note }.padded());
     Ok(noted.unwrap_or_default().notes.into_iter().map(seal).collect())
 }
@@ -199,7 +220,8 @@ pub(crate) fn recover_note(hub: &Hub, encoded: &[u8]) -> Result<(), Problem> {
     let refusal = || Problem::invalid("the record holds no note that this release reads");
     let (Sealed { session, serial, note }, _) =
         codec::decode_prefix(encoded).ok_or_else(refusal)?;
-    save(hub, &session, note, |_, _| Some(serial))
+    save(hub, &session, note, |_, _| Some(serial))?;
+    hub.transact(|disk| DAMAGED_NOTES.remove(disk, &name_digest(&session)))
 }
 
 /// Erases the notes on sessions that have ended without a result.
@@ -208,7 +230,7 @@ pub(super) fn forget_ended(hub: &Hub) -> Result<(), Problem> {
     let delivered = BTreeSet::from_iter(view.results.iter().map(|it| name_digest(&it.name)));
     hub.transact(|disk| {
         for key in NOTED.keys(disk).iter().filter(|key| !delivered.contains(key)) {
-            if NOTED.salvage(disk, key).is_some_and(|it| view.ending(&it.session).is_some()) {
+            if Noted::read(disk, key).is_some_and(|it| view.ending(&it.session).is_some()) {
                 NOTED.remove(disk, key);
             }
         }
@@ -216,7 +238,7 @@ pub(super) fn forget_ended(hub: &Hub) -> Result<(), Problem> {
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(NOTED), format::<Sealed>("record-note"));
+tidewater_golden::pin!(table(NOTED), table(DAMAGED_NOTES), format::<Sealed>("record-note"));
 
 #[cfg(test)]
 mod tests {

@@ -59,7 +59,9 @@ impl WholeReport {
         }
         if own.was_damaged {
             notes.push(
-                "This node's disk damaged the bank's saved positions. A backup has them.".into(),
+                "This node's disk damaged the bank's saved positions. A backup has them, or run \
+                 `tidewater recover` and submit the same book again."
+                    .into(),
             );
         }
         if kept.is_converted {

@@ -71,6 +71,7 @@ pub(super) fn settle_books(hub: &Hub, has_given_up: bool) -> Result<(), Problem>
             None if is_sure || has_given_up => {}
             None => continue,
         }
+        let _alone = hub.recent.positions.lock().expect("the lock is not poisoned");
         hub.transact(|disk| BOOKS.remove(disk, &key))?;
     }
     Ok(())
@@ -90,11 +91,18 @@ pub(super) fn positions(hub: &Hub, summary: &ResultSummary) -> Result<Own, Probl
             own
         })
     })?;
-    if !own.positions.is_whole()
-        && let Some(positions) = of_counted_book(hub, summary)?
-    {
-        own = Own { positions, was_damaged: false };
-        hub.transact(|disk| POSITIONS.put(disk, index, &own))?;
+    if !own.positions.is_whole() {
+        let name = name_digest(&summary.name);
+        let copies = || hub.transact(|disk| BOOKS.keys_under(disk, &name).len());
+        let before = copies()?;
+        if let Some(positions) = of_counted_book(hub, summary)? {
+            own = Own { positions, was_damaged: false };
+            hub.transact(|disk| POSITIONS.put(disk, index, &own))?;
+        } else if copies()? < before {
+            // Reading a damaged copy removes it.
+            own.was_damaged = true;
+            hub.transact(|disk| POSITIONS.put(disk, index, &own))?;
+        }
     }
     let used = recovered::add_to(hub, summary, &mut own.positions)?;
     if !used.is_empty() {

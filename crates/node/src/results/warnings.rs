@@ -2,7 +2,7 @@
 
 use super::{
     brief::READINGS,
-    noted::{NOTED, Noted, SetAside, edition},
+    noted::{DAMAGED_NOTES, Noted, SetAside, edition},
     read::certificate,
 };
 use crate::{
@@ -24,7 +24,7 @@ pub(crate) fn warnings(
 ) -> Result<Vec<Warning>, Problem> {
     let view = hub.view();
     let (bank, name) = (view.service()?.bank(), &summary.name);
-    let noted = hub.transact(|disk| NOTED.salvage(disk, &name_digest(name)))?.unwrap_or_default();
+    let noted = hub.transact(|disk| Noted::read(disk, &name_digest(name)))?.unwrap_or_default();
     let mut warnings = Vec::new();
     let mut warn = |kind, text| warnings.push(Warning { kind, text });
     let why_not = match brief.own {
@@ -62,6 +62,11 @@ pub(crate) fn warnings(
             );
             warn(WarningKind::SetAside, text);
         }
+    }
+    if hub.transact(|disk| DAMAGED_NOTES.contains(disk, &name_digest(name)))? {
+        let text = "This node's disk damaged its notes on this night, so warnings may be missing. \
+                    `tidewater recover` brings them back.";
+        warn(WarningKind::DamagedNotes, text.into());
     }
     if let Some(edition) = publication(hub, summary)?.filter(|it| it.age > 0 || it.outdated) {
         let text = format!(
