@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -242,3 +243,87 @@ def test_refused_books_leave_few_records(consortium: Consortium) -> None:
     records = tidewater.Client.from_folder(alder.folder)._line.ask("GET", "/v1/records")
     assert sum(it["kind"] == "notes" for it in records) <= 4
     assert "Revision 11 of" in alder.json("report", "monday")["warnings"][0]["text"]
+
+
+def test_a_result_that_was_passed_over_has_its_positions_when_it_comes(
+    consortium: Consortium,
+) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes, consortium.write("book.csv", BREACH))
+    alder.kill()
+    consortium.finish("monday", nodes[1:])
+    whole = positions(dogwood, "monday")
+    for node in [birch, cedar]:
+        discard_all(node, "monday")
+    dogwood.kill()
+    start([alder])
+    assert soon(lambda: "goes on asking" in alder.run("result", "monday").stderr, PATIENCE)
+    # Its books are settled before a later result is summed up.
+    consortium.open("tuesday", nodes[:3])
+    consortium.file("tuesday", nodes[:3])
+    each(lambda node: node.answer("cutoff", "tuesday"), nodes[:3])
+    assert soon(lambda: alder.json("status")["last_contribution"], PATIENCE)
+
+    start([dogwood])
+    alder.kill()
+    start([alder])
+    assert soon(lambda: alder.run("result", "monday").returncode == 0, PATIENCE)
+    assert positions(alder, "monday") == whole
+
+
+def has_figure(node: Node) -> bool:
+    with suppress(FileNotFoundError):
+        return any(FIGURE in path.read_bytes() for path in (node.folder / "data").rglob("*.pack"))
+    return True
+
+
+def test_a_leavers_late_result_gets_its_positions_from_recover(consortium: Consortium) -> None:
+    *others, dogwood = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes, consortium.book("987654321.23"))
+    dogwood.kill()
+    consortium.finish("monday", others)
+    whole = positions(others[0], "monday")
+    members = consortium.replace(dogwood, "elm", others)
+    history = consortium.root / "history.json"
+    members[0].ok("roster", "history", "--out", history)
+    each(Node.kill, members)
+    dogwood.start()
+    assert soon(lambda: dogwood.run("roster", "follow", history).returncode == 0, PATIENCE)
+    assert soon(lambda: not has_figure(dogwood), PATIENCE)
+
+    start(members)
+    assert soon(lambda: dogwood.run("result", "monday").returncode == 0, PATIENCE)
+    dogwood.ok("recover", "--key", key_of(dogwood))
+    assert positions(dogwood, "monday") == whole
+
+
+def test_a_leaver_discards_old_results(consortium: Consortium) -> None:
+    *_, dogwood = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    consortium.replace(dogwood, "elm", nodes)
+    assert soon(lambda: "has left" in dogwood.run("status").stdout, PATIENCE)
+    dogwood.kill()
+    dogwood.configure(keep_results='"1s"')
+    dogwood.start()
+    assert soon(lambda: "no longer kept" in dogwood.run("result", "monday").stderr, 60)
+
+
+def test_a_node_that_is_to_keep_no_positions_erases_those_that_it_has(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    book = consortium.book("987654321.23")
+    consortium.night("monday", nodes, book=book)
+    consortium.open("tuesday", nodes)
+    consortium.file("tuesday", nodes, book)
+    alder.kill()
+    assert has_figure(alder)
+    alder.configure(keep_positions="false")
+    start([alder])
+    consortium.finish("tuesday", nodes)
+    alder.ok("recover", "--key", key_of(alder))
+    for night in ["monday", "tuesday"]:
+        assert not any(own for *_, own in positions(alder, night))
+    assert soon(lambda: not has_figure(alder), PATIENCE)

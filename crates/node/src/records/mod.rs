@@ -8,7 +8,7 @@ pub(crate) use orders::{admit_order, secure_order};
 use crate::{
     api::{Code, Problem, ResultSummary},
     hub::{Hub, View, blocking},
-    results::{self, positions},
+    results::{self, positions, sealed_books},
     service::Service,
 };
 use std::{
@@ -71,6 +71,11 @@ async fn tend(hub: &Arc<Hub>, view: &View, settled: &mut BTreeSet<u64>) -> Resul
     }
     let own = hub.clone();
     let sealed = service.query(|engine, _| engine.records().sealed()).await?;
+    for name in sealed.iter().map(|head| head.name).filter(|_| !hub.config.keep_positions) {
+        if let Kind::Groups(input) | Kind::Cells(input) = name.kind {
+            service.tell(Input::Keep((name.bucket, name.kind, input), None));
+        }
+    }
     let inputs = BTreeSet::from_iter(sealed.iter().filter_map(|head| head.name.kind.input()));
     blocking(move || positions::retain_recovered(&own, &inputs)).await?;
     seal_recovered(hub, service).await
@@ -246,6 +251,14 @@ pub(crate) async fn restore(
 ) -> Result<(), Problem> {
     let own = hub.clone();
     match content {
+        Content::Groups { .. } | Content::Cells { .. } | Content::Book(..)
+            if !hub.config.keep_positions =>
+        {
+            return Err(Problem::new(Code::Closed, "this node keeps no positions"));
+        }
+        Content::Book(key, figures) => {
+            blocking(move || sealed_books::put_back(&own, key, &figures)).await?
+        }
         Content::Groups { input, positions } => {
             blocking(move || positions::recover(&own, input, None, &positions)).await?;
         }

@@ -11,6 +11,7 @@ mod own;
 pub(crate) mod positions;
 mod read;
 mod recovered;
+pub(crate) mod sealed_books;
 mod showing;
 mod warnings;
 
@@ -40,7 +41,7 @@ use tidewater_protocol::Missing;
 
 /// Fewer digits after an `@` are part of a name.
 const MIN_ROSTER_DIGITS: usize = 8;
-/// How long a bank that has left keeps a book for the report on a result that it lacks. Those who could
+/// How long a bank that has left keeps a book readable for the report on a result that it lacks. Those who could
 /// serve that may all be gone, and nothing would tell it so.
 const LAST_RESULTS: Duration = Duration::from_secs(15);
 /// How long it waits for its next result before it says that none comes.

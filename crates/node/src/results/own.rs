@@ -5,8 +5,9 @@
 
 use super::{
     counted::Counted,
-    read::{has_expired, load},
+    read::{has_expired, is_discarded, load},
     recovered::{self, RECOVERED},
+    sealed_books,
 };
 use crate::{
     api::{Problem, ResultSummary},
@@ -20,7 +21,7 @@ use tidewater_protocol::name_digest;
 use tidewater_report::Positions;
 
 /// This bank's figures, by the digest of the session's name and a number for each submission.
-const BOOKS: Table<(Digest, u64), Vec<i128>> = Table::secret("report-book", 1);
+pub(super) const BOOKS: Table<(Digest, u64), Vec<i128>> = Table::secret("report-book", 1);
 /// By the result's index.
 pub(crate) const POSITIONS: Table<u64, Own> = Table::secret("positions", 1);
 
@@ -56,6 +57,14 @@ pub(crate) fn keep_book(
 
 /// Erases the books of sessions that have ended, once any positions are saved or the node `has_given_up`.
 pub(super) fn settle_books(hub: &Hub, has_given_up: bool) -> Result<(), Problem> {
+    if !hub.config.keep_positions {
+        return hub.transact(|disk| {
+            BOOKS.clear(disk);
+            POSITIONS.clear(disk);
+            RECOVERED.clear(disk);
+            sealed_books::SEALED_BOOKS.clear(disk);
+        });
+    }
     // Listed first, so that the view knows every session that they are for.
     let books = hub.transact(|disk| BOOKS.keys(disk))?;
     let view = hub.view();
@@ -66,19 +75,31 @@ pub(super) fn settle_books(hub: &Hub, has_given_up: bool) -> Result<(), Problem>
             continue;
         }
         match view.results.iter().rfind(|result| is_named(&result.name)) {
-            Some(result) if result.abandoned || has_expired(hub, result)? => {}
+            Some(result) if result.abandoned || is_discarded(hub, result)? => {}
+            // It was passed over, and may yet come. Its certificate tells the drafts already.
+            Some(result) if has_expired(hub, result)? => {
+                let copy = hub.transact(|disk| BOOKS.salvage(disk, &key))?.unwrap_or_default();
+                let may_count = |it: Counted| it.opening.is_none() || it.has(&copy);
+                if Counted::in_result(hub, result)?.is_some_and(may_count) {
+                    continue;
+                }
+            }
             Some(result) => drop(positions(hub, result)?),
-            None if is_sure || has_given_up => {}
+            None if is_sure => {}
+            None if has_given_up => sealed_books::seal(hub, key)?,
             None => continue,
         }
         let _alone = hub.recent.positions.lock().expect("the lock is not poisoned");
         hub.transact(|disk| BOOKS.remove(disk, &key))?;
     }
-    Ok(())
+    sealed_books::erase_spent(hub, &view, is_sure)
 }
 
 /// What is known of the positions in a result. It takes them from a copy of the book, or from the bank's records.
 pub(super) fn positions(hub: &Hub, summary: &ResultSummary) -> Result<Own, Problem> {
+    if !hub.config.keep_positions {
+        return Ok(Own::default());
+    }
     let _alone = hub.recent.positions.lock().expect("the lock is not poisoned");
     let index = &summary.index;
     let mut own = hub.transact(|disk| {

@@ -6,6 +6,7 @@ use crate::{
     authorization,
     hub::{Hub, blocking},
     records,
+    results::sealed_books,
 };
 use axum::{
     Json,
@@ -58,7 +59,17 @@ pub(super) async fn records(
         let session = names.get(&head.name.bucket).map(|name| (*name).clone());
         SealedRecord { id: head.name.id().to_string(), kind, session, has_other_key }
     };
-    Ok(Json(heads.into_iter().map(shown).collect()))
+    let own = hub.clone();
+    let books =
+        blocking(move || sealed_books::list(&own)).await?.into_iter().map(|(id, session)| {
+            SealedRecord {
+                id: id.to_string(),
+                kind: RecordKind::Positions,
+                session,
+                has_other_key: false,
+            }
+        });
+    Ok(Json(books.chain(heads.into_iter().map(shown)).collect()))
 }
 
 /// Give one record, as an age file.
@@ -71,6 +82,10 @@ pub(super) async fn record(
 ) -> Result<Response, Problem> {
     let service = hub.view().service()?.clone();
     let read = service.query(move |engine, disk| engine.records().read(disk, id)).await?;
+    let read = match read {
+        None => blocking(move || sealed_books::read(&hub, id)).await?.map(Some),
+        read => read,
+    };
     let sealed =
         read.ok_or_else(|| Problem::new(Code::NotFound, "this bank has no such record"))?;
     let partial = "part of that record is still being fetched from the other members";

@@ -512,7 +512,7 @@ impl Conduct for Engine {
             Input::Damaged(place) => {
                 self.tasks.results.note_damage(disk, &mut self.tasks.proposals, place)
             }
-            Input::Expire(place) if self.shared.active => {
+            Input::Expire(place) if self.shared.active || self.shared.has_left() => {
                 let Tasks { results, proposals, .. } = &mut self.tasks;
                 results.expire(disk, &self.shared.ledger, proposals, place);
                 self.tasks.records.review();

@@ -49,6 +49,8 @@ pub enum Content {
     Order(Bytes),
     /// A note for a report's warnings, as the node encodes it.
     Note(Bytes),
+    /// A whole book, with the node's key for its copy. No peer ever holds one.
+    Book((Digest, u64), Vec<i128>),
 }
 
 /// A result in a record.

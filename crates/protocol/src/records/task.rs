@@ -347,7 +347,8 @@ impl Records {
             Content::Groups { .. }
             | Content::Cells { .. }
             | Content::Order(_)
-            | Content::Note(_) => return,
+            | Content::Note(_)
+            | Content::Book(..) => return,
         }
         results.unpad_recovered(cx, proposals);
         self.review();
