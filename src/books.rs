@@ -334,7 +334,13 @@ impl ShowReceipt {
     pub fn run(self, context: &Context) -> Result<()> {
         let name = &self.session;
         let (own, counted) = loop {
-            let own = context.ask(|node| node.own_book(name))?;
+            let own = context.ask(|node| match node.own_book(name)? {
+                own if own.awaits_receipt => {
+                    let cause = "this node is fetching the book's receipt again; try again shortly";
+                    Err(ClientError::Refused(Problem::new(Code::Unavailable, cause)))
+                }
+                own => Ok(own),
+            })?;
             let counted = own.counted.clone().or(own.interrupted.clone());
             let Some(counted) = counted else { return self.give_certificate(context, &own) };
             let Some(path) = &self.proof else { break (own, counted) };

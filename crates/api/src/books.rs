@@ -144,6 +144,9 @@ pub struct OwnBook {
     /// The last book with a receipt, if an upgrade interrupted the session. It binds nobody.
     #[serde(default)]
     pub interrupted: Option<Submission>,
+    /// Whether the node lacks the receipt of the book that counts, and may still get it from its peers.
+    #[serde(default)]
+    pub awaits_receipt: bool,
     /// All this in one sentence.
     pub note: String,
 }

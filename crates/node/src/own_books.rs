@@ -92,19 +92,24 @@ pub(crate) struct OwnBooks {
     submissions: Vec<Submission>,
     counted: Option<CountedBook>,
     is_sure: bool,
+    may_regain_receipt: bool,
 }
 
 impl OwnBooks {
     pub async fn of(hub: &Arc<Hub>, name: &str) -> Result<Self, Problem> {
         hub.view().named_result(name)?;
         let (service, session) = (hub.view().service()?.clone(), name.to_owned());
-        let protocol::OwnBooks { submissions, counted, is_sure } =
-            service.query(move |engine, disk| engine.books(disk, &session)).await?;
+        let asked = service.query(move |engine, disk| {
+            (engine.books(disk, &session), engine.may_regain_receipt(&session))
+        });
+        let (protocol::OwnBooks { submissions, counted, is_sure }, may_regain_receipt) =
+            asked.await?;
         let is_sure = is_sure && is_known(&hub.view(), name);
         Ok(Self {
             submissions: submissions.into_iter().map(Into::into).collect(),
             counted,
             is_sure,
+            may_regain_receipt,
         })
     }
 
@@ -159,7 +164,14 @@ impl OwnBooks {
         {
             let note = format!("{} has a receipt that binds nobody: {message}", own.title());
             let interrupted = Some(own.clone());
-            return Ok(OwnBook { counts: false, counted: None, later: None, interrupted, note });
+            return Ok(OwnBook {
+                counts: false,
+                counted: None,
+                later: None,
+                interrupted,
+                awaits_receipt: false,
+                note,
+            });
         }
         if !self.is_sure {
             return Err(doubt(view, name));
@@ -173,6 +185,9 @@ impl OwnBooks {
             (None, Some(Some(revision))) => format!(
                 "Revision {revision} of the book for {name} counts, and this node has no receipt for it"
             ),
+            (None, Some(None)) if self.may_regain_receipt => {
+                format!("A book of this bank's counts in {name}, and its receipt is still to come")
+            }
             (None, Some(None)) => format!(
                 "A book of this bank's counts in {name}, but its receipt is lost: this node's disk is \
                  older than that book"
@@ -186,7 +201,9 @@ impl OwnBooks {
             Some((title, SubmissionState::Late)) => note += &format!("; {title} came too late"),
             Some(_) | None => {}
         }
-        Ok(OwnBook { counts: self.counted.is_some(), counted, later, interrupted: None, note })
+        let counts = self.counted.is_some();
+        let awaits_receipt = counts && counted.is_none() && self.may_regain_receipt;
+        Ok(OwnBook { counts, counted, later, interrupted: None, awaits_receipt, note })
     }
 }
 

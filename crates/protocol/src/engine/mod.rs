@@ -213,6 +213,13 @@ impl Engine {
         self.tasks.records.is_settled(&self.tasks.results)
     }
 
+    /// Whether a receipt that this bank lacks for its book in a session may still come.
+    pub fn may_regain_receipt(&self, session: &str) -> bool {
+        let Tasks { records, results, .. } = &self.tasks;
+        !self.shared.has_left()
+            && (!results.has_result(session) || records.may_regain_receipt(results, session))
+    }
+
     /// Whether this party has its own records, and the results of this roster that they belong to.
     pub fn can_recover(&self) -> bool {
         self.tasks.records.is_current() && !self.tasks.results.is_behind(self.ledger())

@@ -347,6 +347,10 @@ impl Own {
         }
     }
 
+    pub fn is_gathering_receipt(&self, session: &str) -> bool {
+        self.unsigned.values().any(|(claim, _)| claim.session == session)
+    }
+
     /// Asks for the receipts that a lost disk never had, as that disk would have.
     pub fn gather_receipts(&mut self, cx: &mut Cx) {
         self.unsigned.retain(|posted, (claim, signatures)| {

@@ -189,6 +189,10 @@ impl Records {
         self.is_current && self.own.has_looked_over(results)
     }
 
+    pub(crate) fn may_regain_receipt(&self, results: &Results, session: &str) -> bool {
+        !self.is_settled(results) || self.own.is_gathering_receipt(session)
+    }
+
     pub(crate) fn used_percent(&self) -> u64 {
         self.store.own_usage().percent()
     }

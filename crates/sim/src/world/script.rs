@@ -107,9 +107,14 @@ impl World {
         })
     }
 
+    /// The engine of a party, if it is up.
+    pub fn engine(&self, party: Party) -> Option<&tidewater_protocol::Engine> {
+        Some(self.nodes[party].process.as_ref()?.engine.engine())
+    }
+
     /// The records that a party holds, if it is up.
     pub fn records(&self, party: Party) -> Option<&tidewater_protocol::records::Records> {
-        Some(self.nodes[party].process.as_ref()?.engine.engine().records())
+        Some(self.engine(party)?.records())
     }
 
     /// A party's keys.

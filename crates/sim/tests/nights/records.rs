@@ -142,6 +142,21 @@ fn a_receipt_that_a_lost_disk_never_had_comes_after_the_night() -> Outcome {
 }
 
 #[test]
+fn a_receipt_is_not_called_lost_while_it_may_come() -> Outcome {
+    let mut world = World::new(Scenario::calm(4, 1, &[SUMS]));
+    world.reach(0, Milestone::Over)?;
+    hold_back(&mut world, |_, to, _| to == 0);
+    world.play(replace(0, Loss::Empty))?;
+    world.run_until(|world| world.delivery(0, 0).is_some())?;
+    let may_come = |world: &World| world.engine(0).unwrap().may_regain_receipt(&Scenario::name(0));
+    assert!(may_come(&world) && REGAINED.keys(world.disk(0)).is_empty());
+    world.set_snare(|_| false);
+    world.run_until(|world| !may_come(world))?;
+    assert_eq!(REGAINED.keys(world.disk(0)).len(), 1);
+    Ok(())
+}
+
+#[test]
 fn records_go_with_their_draft_and_with_their_result_and_no_backup_revives_them() -> Outcome {
     let mut world = World::new(long_night(4, SUMS, 60));
     await_receipts(&mut world, everyone(4))?;
