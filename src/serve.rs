@@ -9,8 +9,16 @@ use tidewater_node::Exit;
 /// How long a stopped node waits for a reader of its output.
 const LAST_WORDS: Duration = Duration::from_secs(2);
 
+/// Log rotation and closed terminals send SIGHUP. Unlike a handler, this outlasts the switch to another binary.
+#[allow(unsafe_code)]
+fn ignore_hangups() {
+    // SAFETY: Ignoring a signal runs no code.
+    unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
+}
+
 /// Runs the node. With `--json` its log is JSON.
 pub fn run(context: Context) -> ExitCode {
+    ignore_hangups();
     let most = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
     tidewater_node::init_logs(context.json);

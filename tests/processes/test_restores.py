@@ -1,6 +1,7 @@
 """A restore or a reseal succeeds only once the manual's next step is safe."""
 
 import shutil
+import signal
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -327,3 +328,32 @@ def test_a_node_that_is_to_keep_no_positions_erases_those_that_it_has(
     for night in ["monday", "tuesday"]:
         assert not any(own for *_, own in positions(alder, night))
     assert soon(lambda: not has_figure(alder), PATIENCE)
+
+
+def test_a_recovery_key_that_others_can_read_is_refused(consortium: Consortium) -> None:
+    alder = consortium.add("alder")
+    key_of(alder).chmod(0o644)
+    refused = alder.run("recover", "--key", key_of(alder), "--timeout", 0)
+    assert refused.returncode == 2, refused
+    assert "chmod 600" in refused.stderr
+
+
+def test_sighup_does_not_end_a_node_that_waits_for_its_roster(consortium: Consortium) -> None:
+    alder = consortium.add("alder")
+    alder.start()
+    assert soon(lambda: "waits for `tidewater join`" in alder.log.read_text(), PATIENCE)
+    assert alder.process
+    alder.process.send_signal(signal.SIGHUP)
+    alder.process.terminate()
+    assert alder.process.wait() != -signal.SIGHUP
+
+
+@pytest.mark.parametrize("role", ["reader", "publisher"])
+def test_init_takes_an_outsiders_key_from_a_backup(consortium: Consortium, role: str) -> None:
+    lost, new = consortium.adopt("lost"), consortium.adopt("new")
+    init = [role, "init", "sup", "--roster", "ab" * 32]
+    card = lost.ok(*init)
+    new.folder.mkdir(mode=0o700)
+    shutil.copy(lost.folder / f"{role}.key", new.folder)
+    assert new.ok(*init) == card
+    assert new.run(*init).returncode == 2

@@ -96,7 +96,7 @@ pub struct Heard<'a, A> {
 }
 
 impl Outsider {
-    /// Makes a new folder. The `pins` must have the field `roster`.
+    /// Makes a new folder, around a key from a backup if that is all that it has. The `pins` must have the field `roster`.
     pub fn create(
         path: &Path,
         role: Role,
@@ -104,6 +104,11 @@ impl Outsider {
         secrets: &Secrets,
     ) -> Result<Self, Error> {
         if let Some(held) = Role::of(path)? {
+            // A filer's key alone cannot tell its earlier books, so its whole folder is restored.
+            if held == role && role != Role::Filer && !exists(&role.pins_path(path))? {
+                let outsider = Self::open(path, role)?;
+                return outsider.write_pins(pins).map(|()| outsider);
+            }
             return Err(Error::file(path, format!("it already holds a {held}; name a new folder")));
         }
         private_folder(path)?;

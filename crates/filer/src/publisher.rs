@@ -44,8 +44,8 @@ impl Publisher {
     pub fn create(path: &Path, name: &str, roster: Digest) -> Result<PublisherCard, FilingError> {
         check_name(name).map_err(FilingError::Invalid)?;
         let secrets = Secrets::from_seed(fresh_entropy());
-        Outsider::create(path, Role::Publisher, &Pins { roster }, &secrets)?;
-        Ok(PublisherCard { publisher: name.into(), key: secrets.public_key() })
+        let made = Outsider::create(path, Role::Publisher, &Pins { roster }, &secrets)?;
+        Ok(PublisherCard { publisher: name.into(), key: made.secrets().public_key() })
     }
 
     /// Opens a folder.

@@ -105,7 +105,11 @@ pub struct RecoverySecrets(Vec<Box<dyn age::Identity + Send + Sync>>);
 impl RecoverySecrets {
     /// Reads a file as `age-keygen` writes it.
     pub fn read(path: &Path) -> Result<Self, Error> {
-        let text = Zeroizing::new(files::read_text(path)?);
+        // A pipe has no mode that says who can read the key.
+        let text = match path.is_file() {
+            true => crate::secrets::read_secret(path)?,
+            false => Zeroizing::new(files::read_text(path)?),
+        };
         let file = IdentityFile::from_buffer(text.as_bytes()).ok();
         let keys =
             file.and_then(|file| file.into_identities().ok()).filter(|keys| !keys.is_empty());

@@ -219,7 +219,5 @@ fn stop_on_signals(
             hub.end(Ok(()));
         });
     }
-    // Log rotation and closed terminals send it. The handler outlives this listener.
-    drop(signal(SignalKind::hangup())?);
     Ok(())
 }
