@@ -62,6 +62,15 @@ pub fn run(context: &Context) -> Result<()> {
                 let skews = status.peers.iter().filter_map(|p| Some((&*p.name, p.clock_skew_ms?)));
                 found.clocks(&skews.collect::<Vec<_>>());
                 found.buffers(&status);
+                if let Ok(keys) = context.folder().recovery_keys()
+                    && status
+                        .recovery_keys
+                        .is_some_and(|read| Some(read) != keys.map(|it| it.digest()))
+                {
+                    let advice = "the node seals to other keys than keys/recovery.pub now has; put that \
+                                  file back, or run `tidewater recover --reseal` if it is right";
+                    found.add(Severity::Problem, "recovery", advice);
+                }
                 // Only the owner can list them, and only once the node has caught up.
                 let records = context.client()?.records().unwrap_or_default();
                 if let Some(advice) = crate::recover::other_keys(&status, &records) {

@@ -357,3 +357,15 @@ def test_init_takes_an_outsiders_key_from_a_backup(consortium: Consortium, role:
     shutil.copy(lost.folder / f"{role}.key", new.folder)
     assert new.ok(*init) == card
     assert new.run(*init).returncode == 2
+
+
+def test_a_reseal_needs_no_restart(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    new = consortium.add("spare")
+    shutil.copy(public_of(new), public_of(alder))
+    assert "other keys than keys/recovery.pub now has" in alder.answer("doctor").stdout
+    alder.ok("recover", "--reseal")
+    consortium.night("tuesday", nodes)
+    wipe(alder)
+    assert alder.json("recover", "--key", key_of(new))["recovered"]["proof"] == 2

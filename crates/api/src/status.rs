@@ -108,6 +108,9 @@ pub struct Status {
     /// Whether the bank's records name other recovery keys than the node has. It then refuses new books and orders.
     #[serde(default)]
     pub doubts_recovery_key: bool,
+    /// The digest of the recovery keys that the node has read.
+    #[serde(default)]
+    pub recovery_keys: Option<Digest>,
     /// A change of roster, if one is under way.
     pub handover: Option<HandoverStatus>,
     /// Its release's number, and how things stand with the next.

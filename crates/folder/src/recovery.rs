@@ -16,6 +16,7 @@ use std::{
     str::FromStr,
     sync::Arc,
 };
+use tidewater_base::Digest;
 use zeroize::Zeroizing;
 
 /// Each adds 100 bytes to every record, or 1.5 kB if it is post-quantum.
@@ -82,6 +83,11 @@ impl RecoveryKeys {
         Self::new(lines.map(key).collect::<Result<_, _>>()?)
     }
 
+    /// Names them.
+    pub fn digest(&self) -> Digest {
+        Digest::of("tidewater 1 recovery keys", &self.to_string())
+    }
+
     /// An age file that each of the keys opens.
     pub fn seal(&self, plain: &[u8]) -> Vec<u8> {
         let encryptor = self.encryptor().expect("there are keys, of one kind");
@@ -146,7 +152,7 @@ impl Folder {
         files::exists(&path)?.then(read).transpose()
     }
 
-    /// Replaces them. A running node reads them at its next start.
+    /// Replaces them. A running node reads them at its next start or reseal.
     pub fn set_recovery_keys(&self, keys: &RecoveryKeys) -> Result<(), Error> {
         private_folder(&self.keys_path())?;
         files::write_text(&self.recovery_keys_path(), &keys.to_string())

@@ -89,6 +89,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         orders,
         lost_orders: view.lost_orders(),
         doubts_recovery_key: view.engine.doubts_recovery_key,
+        recovery_keys: view.engine.recovery_key,
         handover: handover::status(view),
         upgrade: crate::staging::status(view, service),
     })

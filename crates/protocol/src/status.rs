@@ -70,6 +70,8 @@ pub struct Status {
     pub records_used_percent: u64,
     /// Whether those name another recovery key than this party has.
     pub doubts_recovery_key: bool,
+    /// Names the one that it has.
+    pub recovery_key: Option<Digest>,
     /// The sessions whose private outputs cannot be read without this bank's key of their day.
     pub needs_key: Vec<String>,
     /// Whether a result of an earlier roster may yet come, and need the key of its day.

@@ -94,7 +94,7 @@ impl RunningRoster {
         uploads.into_iter().for_each(|upload| service.tell(Input::Upload(upload.into())));
         service.tell(Input::Past(past::epochs(hub, &service.identity, service.has_left)?));
         service.tell(Input::Lineage(past::lineage(hub)?));
-        service.tell(Input::Sealer(hub.sealer.clone()));
+        service.tell(Input::Sealer(hub.sealer()));
         if let Part::Left(leavers) = part {
             service.tell(Input::Left(leavers));
         }

@@ -42,7 +42,7 @@ pub(crate) struct Hub {
     pub ordering: tokio::sync::Mutex<()>,
     /// Held while the staging is checked or changed.
     pub staging: tokio::sync::Mutex<()>,
-    pub sealer: Arc<AgeSealer>,
+    pub sealer: Mutex<Arc<AgeSealer>>,
     writing: Mutex<()>,
     view: watch::Sender<View>,
     /// Set once, when the node must stop.
@@ -70,7 +70,7 @@ impl Hub {
         let on_failure = move |cause: DiskError| end_with(&ending, Err(cause.into()));
         let config = folder.config()?;
         Ok(Self {
-            sealer: AgeSealer::new(&folder, &config)?.into(),
+            sealer: Mutex::new(AgeSealer::new(&folder, &config)?.into()),
             config,
             kept: KeptStore::at(folder.kept_path()),
             audit: AuditLog::new(&folder),

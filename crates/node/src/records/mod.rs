@@ -213,6 +213,8 @@ pub(crate) async fn reseal(
     service: &Service,
     wait: Duration,
 ) -> Result<(), Problem> {
+    let own = hub.clone();
+    service.tell(Input::Sealer(blocking(move || own.read_sealer()).await?));
     service.tell(Input::Reseal);
     service.query(|engine, _| engine.records().check_key()).await??;
     // If this request is broken off, the node goes on by itself.

@@ -10,7 +10,10 @@ use crate::{
 };
 use bytes::Bytes;
 use tidewater_base::{Digest, Raw, Table, codec};
-use tidewater_protocol::{name_digest, records::Content};
+use tidewater_protocol::{
+    name_digest,
+    records::{Content, Sealer},
+};
 
 /// Under the keys that their readable copies had.
 pub(super) const SEALED_BOOKS: Table<(Digest, u64), Raw> = Table::secret("sealed-book", 1);
@@ -20,9 +23,8 @@ fn id(key: &(Digest, u64)) -> Digest {
 }
 
 pub(super) fn seal(hub: &Hub, key: (Digest, u64)) -> Result<(), Problem> {
-    let keys = hub.folder.ensure_recovery_keys().map_err(Problem::invalid)?;
     let Some(figures) = hub.transact(|disk| BOOKS.salvage(disk, &key))? else { return Ok(()) };
-    let sealed = keys.seal(&codec::encode(&Content::Book(key, figures)));
+    let sealed = hub.sealer().seal(&codec::encode(&Content::Book(key, figures)));
     hub.transact(|disk| SEALED_BOOKS.put_bytes(disk, &key, sealed.into()))
 }
 

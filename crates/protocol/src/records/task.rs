@@ -193,6 +193,10 @@ impl Records {
         !self.is_settled(results) || self.own.is_gathering_receipt(session)
     }
 
+    pub(crate) fn key(&self) -> Option<Digest> {
+        self.own.sealer.as_ref().map(|sealer| sealer.key())
+    }
+
     pub(crate) fn used_percent(&self) -> u64 {
         self.store.own_usage().percent()
     }
