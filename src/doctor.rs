@@ -230,6 +230,9 @@ impl Findings {
     }
 
     fn results(&mut self, status: &Status) {
+        if let Some(lost) = crate::progress::lost_results(status) {
+            self.add(Severity::Problem, "results", lost);
+        }
         for name in &status.damaged {
             let advice = format!("{name} is damaged, and is being fetched again; check the disk");
             self.add(Severity::Warning, "results", advice);

@@ -136,6 +136,7 @@ fn describe_status(status: &Status) -> String {
     facts.extend(
         status.awaited_rosters.iter().map(|id| ("Awaited", format!("results of roster {id}"))),
     );
+    facts.extend(lost_results(status).map(|lost| ("Lost", lost)));
     facts.extend(status.proposals.iter().map(|terms| {
         (
             "Proposed",
@@ -297,6 +298,15 @@ impl Watch {
 /// A night of a standing order that has no result.
 pub fn describe_missing(night: &MissingNight) -> String {
     format!("{}, whose cut-off was {}", night.name, utc(night.cutoff_unix_s))
+}
+
+/// What to do about results of earlier rosters that no member has.
+pub fn lost_results(status: &Status) -> Option<String> {
+    let rosters = Vec::from_iter(status.lost_rosters.iter().map(ToString::to_string));
+    let advice = "unless `tidewater recover` brings them back, only a backup of data/ has them";
+    (!rosters.is_empty()).then(|| {
+        format!("no member has the remaining results of roster {}; {advice}", listed(&rosters))
+    })
 }
 
 /// What to do about an order that stands, and that the node's disk lacks.

@@ -3,7 +3,7 @@
 use crate::{
     context::{Context, Patience, listed},
     failure::Kind,
-    progress::await_readiness,
+    progress::{await_readiness, lost_results},
 };
 use anyhow::Result;
 use clap::Args;
@@ -77,8 +77,12 @@ impl Recover {
         if self.reseal {
             text += "A quorum has all the bank's records under the keys in keys/recovery.pub. ";
         }
-        if !await_readiness(context, &self.patience, Readiness::CaughtUp)?.has_left() {
-            text += "The node has caught up.";
+        let status = await_readiness(context, &self.patience, Readiness::CaughtUp)?;
+        if !status.has_left() {
+            text += "The node has caught up. ";
+        }
+        if let Some(lost) = lost_results(&status).filter(|_| self.key.is_some()) {
+            return Err(Kind::Refused.because(format!("{text}But {lost}")));
         }
         context.print(&json!({ "recovered": count(&outcome.back) }), text)
     }

@@ -369,3 +369,66 @@ def test_a_reseal_needs_no_restart(consortium: Consortium) -> None:
     consortium.night("tuesday", nodes)
     wipe(alder)
     assert alder.json("recover", "--key", key_of(new))["recovered"]["proof"] == 2
+
+
+def test_a_report_that_is_read_before_recover_is_made_again(consortium: Consortium) -> None:
+    alder, *leavers = nodes = consortium.found()
+    consortium.night("night-1", nodes)
+    for leaver, name in zip(leavers, ["elm", "fir", "gum"], strict=True):
+        nodes = consortium.replace(leaver, name, nodes)
+        leaver.kill()
+    consortium.night("night-2", nodes)
+    wipe(alder)
+    assert alder.json("report", "night-2")["previous"] is None
+    assert "no member has the remaining results" in alder.answer("doctor").stdout
+    alder.ok("recover", "--key", key_of(alder))
+    assert alder.json("report", "night-2")["previous"] == "night-1"
+
+    # Of the first leaver's roster, only one member is left to give it its records.
+    birch = leavers[0]
+    birch.lose_disk()
+    birch.start()
+    recovered = birch.run("--json", "recover", "--key", key_of(birch), "--timeout", PATIENCE - 20)
+    assert '"proof":1' in recovered.stdout, recovered
+
+
+def test_recover_fails_if_results_are_lost(consortium: Consortium) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    elm, fir, gum = (consortium.add(name) for name in ["elm", "fir", "gum"])
+
+    def change(added: list[Node], removed: list[Node], voters: list[Node]) -> None:
+        words = [f"--add={it.card}" for it in added] + [
+            f"--remove={it.folder.name}" for it in removed
+        ]
+        roster = consortium.propose(cedar, *words)
+        for node in added:
+            node.ok("join", *roster)
+            node.start()
+        switch(roster, voters, [it for it in voters + added if it not in removed])
+        each(Node.kill, removed)
+
+    change([elm, fir], [birch], nodes)
+    consortium.night("tuesday", [alder, cedar, dogwood, elm, fir])
+    alder.lose_disk()
+    change([gum], [cedar, dogwood], [cedar, dogwood, elm, fir])
+    alder.start()
+    done = alder.answer("recover", "--key", key_of(alder))
+    is_back = alder.answer("result", "monday").returncode == 0
+    assert (done.returncode == 0) == is_back, done
+
+
+def test_a_night_that_was_cancelled_in_a_banks_absence_leaves_no_record(
+    consortium: Consortium,
+) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", [alder])
+    alder.kill()
+    each(lambda node: node.ok("cancel", "monday"), others)
+    roster = consortium.rotate(others[0], others)
+    shutil.copy(public_of(consortium.add("spare")), public_of(alder))
+    alder.start()
+    alder.ok("roster", "wait", roster)
+    alder.ok("recover", "--reseal")
+    assert tidewater.Client.from_folder(alder.folder)._line.ask("GET", "/v1/records") == []

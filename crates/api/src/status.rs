@@ -89,6 +89,9 @@ pub struct Status {
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub awaited_rosters: Vec<Digest>,
+    /// The bank's earlier rosters with results that neither this node nor any member has.
+    #[serde(default)]
+    pub lost_rosters: Vec<Digest>,
     /// The sessions whose results are damaged on this disk, and being fetched again from peers.
     pub damaged: Vec<String>,
     /// The sessions whose private tables cannot be read until the bank's key of their day is back in

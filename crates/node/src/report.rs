@@ -79,6 +79,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         last_result: view.latest().filter(|_| view.knows_the_latest()).cloned(),
         interrupted: view.interrupted_sessions().cloned().collect(),
         awaited_rosters: view.engine.awaited.clone(),
+        lost_rosters: view.engine.lost_rosters.clone(),
         damaged: view.engine.damaged.clone(),
         needs_key: view.engine.needs_key.clone(),
         last_contribution: view

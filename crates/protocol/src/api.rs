@@ -67,7 +67,7 @@ pub enum Input {
     Seek(Digest),
     /// One of the [chores](Effects::chores) is done.
     ChoreDone,
-    /// The roster that the bank has approved to follow this one.
+    /// The roster that the bank has approved to follow this one, or the newest if it has left.
     Successor(Arc<Roster>),
     /// What seals the bank's records. It comes before any event from the log.
     Sealer(Arc<dyn Sealer>),

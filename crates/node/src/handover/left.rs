@@ -12,6 +12,7 @@ use crate::{
 };
 use std::sync::Arc;
 use tidewater_base::{Digest, Identity, Roster};
+use tidewater_protocol::Input;
 use tokio::sync::mpsc;
 
 /// Serves the archive under the bank's last roster, and takes no command. It has the newest roster that it knows of.
@@ -53,6 +54,7 @@ impl LeftRoster {
             let mut ticks = tokio::time::interval(notices::PERIOD);
             ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
             loop {
+                running.service.tell(Input::Successor(newest.clone()));
                 let needed = node.hub.view().release.needed;
                 tokio::select! {
                     () = node.hub.ended() => break None,

@@ -72,6 +72,7 @@ pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<Kept, Problem> 
     if let Some(kept) = saved(summary)? {
         return Ok(kept);
     }
+    let lost = hub.view().engine.lost_rosters.clone();
     let mut due = Vec::new();
     let mut night = summary.clone();
     let mut last = loop {
@@ -89,8 +90,16 @@ pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<Kept, Problem> 
         }
         night = previous;
     };
+    // `recover` or a backup may yet bring the night before.
+    let is_provisional = !lost.is_empty()
+        && due.last().is_some_and(|(night, previous)| {
+            previous.as_ref().is_none_or(|it| it.roster != night.roster)
+        });
     for (night, previous) in due.into_iter().rev() {
         last = compare(hub, &*load(hub, &night)?, previous, &last)?;
+        if is_provisional {
+            continue;
+        }
         hub.transact(|disk| {
             REPORTS.put(disk, &night.index, &last);
             COMPARED_WITH.put(disk, &night.index, &last.previous);

@@ -55,6 +55,7 @@ impl Engine {
             last_ended: ledger.record.last_ended.iter().cloned().collect(),
             has_left_without_last: self.shared.has_left() && tasks.results.lacks_the_last(),
             awaited: tasks.results.awaited(),
+            lost_rosters: tasks.results.lost_rosters(),
             inherited: tasks.heir.as_ref().and_then(|heir| heir.succession.clone()),
             damaged: tasks.results.damaged().cloned().collect(),
             resting: self.shared.io.rest.count(),

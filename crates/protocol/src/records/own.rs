@@ -48,12 +48,12 @@ pub(super) struct Own {
     pub sealer: Option<Arc<dyn Sealer>>,
     /// Whether some record is sealed to another key, once that was asked since the last review.
     has_other_keys: OnceCell<bool>,
-    /// Whether the openings under other keys have been looked over since then.
-    has_resealed: bool,
+    /// Whether the records of nights without a result have been looked over since then.
+    has_seen_the_rest: bool,
     /// How many records have found no room since one was last discarded.
     refusals: usize,
     pub lanes: Lanes,
-    /// The roster that the bank has approved to follow this one.
+    /// The roster that the bank has approved to follow this one, or the newest if it has left.
     pub successor: Option<Arc<Roster>>,
     /// The listed results before this one have been looked over.
     next: usize,
@@ -71,7 +71,7 @@ impl Own {
         Self {
             sealer: None,
             has_other_keys: OnceCell::new(),
-            has_resealed: false,
+            has_seen_the_rest: false,
             refusals: 0,
             lanes,
             successor: None,
@@ -84,11 +84,11 @@ impl Own {
 
     /// Looks over everything again, as the disk or the store has changed behind it.
     pub fn review(&mut self) {
-        (self.next, self.swept, self.has_other_keys, self.has_resealed) = Default::default();
+        (self.next, self.swept, self.has_other_keys, self.has_seen_the_rest) = Default::default();
     }
 
     pub fn has_looked_over(&self, results: &Results) -> bool {
-        self.next == results.listing().len() && self.has_resealed
+        self.next == results.listing().len() && self.has_seen_the_rest
     }
 
     fn key(&self) -> Digest {
@@ -320,7 +320,7 @@ impl Own {
         let listing = results.listing();
         let end = listing.len().min(self.next + PER_TURN);
         while self.next < end {
-            self.next += 1;
+            (self.next, self.has_seen_the_rest) = (self.next + 1, false);
             let has_sealed_it =
                 self.look_over(cx, store, results, &listing[self.next - 1]).is_some();
             if has_sealed_it {
@@ -329,7 +329,8 @@ impl Own {
         }
         if self.next < listing.len() {
             cx.again();
-        } else if !std::mem::replace(&mut self.has_resealed, true) {
+        } else if !std::mem::replace(&mut self.has_seen_the_rest, true) {
+            self.blank_unrun(cx, store, results);
             // Those of nights whose results are still to come.
             for name in Vec::from_iter(self.under_other_keys(store).map(|head| head.name)) {
                 if let Kind::Opening(input) = name.kind {
@@ -344,6 +345,21 @@ impl Own {
             for (name, _) in ledger.names.ended() {
                 self.blank(cx, store, Bucket::of(cx.identity.roster.id(), name), |_| true);
             }
+        }
+    }
+
+    /// Discards the secrets of the nights that an earlier roster ended without, perhaps while this bank was away.
+    fn blank_unrun(&mut self, cx: &mut Cx, store: &mut Store, results: &Results) {
+        let (mut rosters, mut run) = (BTreeSet::new(), BTreeSet::new());
+        for (roster, verdicts) in results.whole_rosters() {
+            rosters.insert(roster);
+            run.extend(verdicts.iter().map(|verdict| Bucket::of(roster, &verdict.session)));
+        }
+        let buckets = store.own_from(Bucket::default()).map(|head| head.name.bucket);
+        for bucket in BTreeSet::from_iter(
+            buckets.filter(|it| rosters.contains(&it.roster) && !run.contains(it)),
+        ) {
+            self.blank(cx, store, bucket, |kind| !matches!(kind, Kind::Receipt(_)));
         }
     }
 

@@ -225,7 +225,16 @@ impl Records {
             self.givers = PartySet::default();
             self.own.lanes.invite_all();
         }
-        let (others, compared) = (cx.others(), self.following.compared());
+        let (mut others, compared) = (cx.others(), self.following.compared());
+        // Those that have left since serve nobody.
+        if let Some(newest) =
+            self.own.successor.as_ref().filter(|_| cx.io.has_left() && !self.is_current)
+        {
+            let stays = |peer: &Party| {
+                newest.cards().iter().any(|it| it.name == cx.identity.roster.cards()[*peer].name)
+            };
+            others = others.iter().filter(stays).collect();
+        }
         if !self.is_current && !compared.is_empty() && (others - compared).len() <= cx.committee.t()
         {
             tracing::info!("this node holds the records that its peers do");

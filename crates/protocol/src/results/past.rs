@@ -46,6 +46,19 @@ impl Results {
         lacking.filter(|roster| !self.lost.contains(roster)).collect()
     }
 
+    /// The earlier rosters with results that this party lacks, and that no member will give.
+    pub fn lost_rosters(&self) -> Vec<Digest> {
+        self.lost.iter().copied().collect()
+    }
+
+    /// The verdicts of each earlier roster of which this party has them all.
+    pub fn whole_rosters(&self) -> impl Iterator<Item = (Digest, &[Verdict])> {
+        self.past.iter().filter_map(|epoch| {
+            let chain = &self.earlier[&epoch.roster.id()];
+            chain.reaches(epoch.last?).then(|| (epoch.roster.id(), &chain.verdicts[..]))
+        })
+    }
+
     /// Whether the last earlier roster that has any result lacks some that no member will give.
     pub fn lacks_the_last(&self) -> bool {
         let last = self.past.iter().rfind(|epoch| epoch.last != Some(epoch.roster.id()));
