@@ -95,6 +95,11 @@ async fn grant(guest: &Guest, name: &str) -> Result<Granted, Problem> {
 async fn annex(guest: &Guest, place: Place) -> Result<Attested<Annexed>, Problem> {
     let hub = guest.desk.hub.clone();
     let annex = blocking(move || hub.transact(|disk| archive::annex(disk, place))).await?;
+    let view = guest.desk.hub.view();
+    if annex.is_none() && view.service()?.query(move |it, _| it.has_lost_annex(place)).await? {
+        let cause = "this member has the result, but no member has this reader's part any more";
+        return Err(Problem::new(Code::NotFound, cause));
+    }
     let cause = "this member has the result, and this reader's part is still to come";
     annex.ok_or_else(|| Problem::new(Code::Unavailable, cause))
 }

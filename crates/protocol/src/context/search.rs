@@ -19,6 +19,8 @@ pub(crate) struct Search {
     rest: Option<Timer>,
     /// Whether there has been such a round. It is still sought, but nothing waits for it.
     pub has_failed: bool,
+    /// Whether every peer said in that round that it lacks it.
+    pub is_hopeless: bool,
 }
 
 impl Search {
@@ -56,7 +58,12 @@ impl Search {
                     || cx.after(&mut self.patience, cx.wait(Wait::Discarded))) =>
             {
                 tracing::warn!(?request, "no member has this document for now");
-                *self = Self { rest: Some(Timer::default()), has_failed: true, ..Self::default() };
+                *self = Self {
+                    rest: Some(Timer::default()),
+                    has_failed: true,
+                    is_hopeless: holders.is_empty(),
+                    ..Self::default()
+                };
                 cx.again();
             }
             None => {}

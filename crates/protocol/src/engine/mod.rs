@@ -220,6 +220,11 @@ impl Engine {
             && (!results.has_result(session) || records.may_regain_receipt(results, session))
     }
 
+    /// Whether every member has said that it lacks the readers' parts of a result.
+    pub fn has_lost_annex(&self, place: crate::archive::Place) -> bool {
+        self.tasks.results.has_lost_annex(place)
+    }
+
     /// Whether this party has its own records, and the results of this roster that they belong to.
     pub fn can_recover(&self) -> bool {
         self.tasks.records.is_current() && !self.tasks.results.is_behind(self.ledger())

@@ -50,6 +50,11 @@ impl Parts {
         !session.awaits_annex() && missing.is_none_or(|it| it.search.has_failed)
     }
 
+    /// Whether this party and all its peers lack a result's annex.
+    pub fn is_lost(&self, place: Place) -> bool {
+        self.missing.get(&place).is_some_and(|it| it.search.is_hopeless)
+    }
+
     /// Whether it lacks an annex that others count on it for, and that it may yet get.
     pub fn is_fetching(
         &self,

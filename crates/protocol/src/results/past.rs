@@ -128,6 +128,10 @@ impl Results {
         }
     }
 
+    pub fn has_lost_annex(&self, place: Place) -> bool {
+        self.parts.is_lost(place)
+    }
+
     pub fn note_damage(&mut self, disk: &mut dyn Disk, proposals: &mut Proposals, place: Place) {
         proposals.recount(disk);
         self.parts.recheck(Some(place));
