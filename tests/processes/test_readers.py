@@ -329,3 +329,20 @@ def test_a_filers_report_joins_its_book_and_no_request_depends_on_that(
     for filer, name in [(absent, "night-1"), (funds[0], "night-2")]:
         refused = filer.answer("filer", "report", name, "--via", url)
         assert refused.returncode == REFUSED and "no report" in refused.stderr, refused
+
+
+def test_a_reader_is_told_that_its_part_is_lost(consortium: Consortium) -> None:
+    alder, *leavers = nodes = consortium.found()
+    (reader,), listed = admit(consortium, alder, supervisor="")
+    job = ["--program", consortium.write("drill.tw", DRILL), *listed]
+    consortium.night("monday", nodes, job, consortium.write("x.csv", "x\n300.00\n"))
+    fetch = ["reader", "fetch", "monday", "--via", listen(consortium, alder), "--wait"]
+    reader.ok(*fetch, "--out", consortium.root / "before")
+    for leaver, name in zip(leavers, ["elm", "fir", "gum"], strict=True):
+        nodes = consortium.replace(leaver, name, nodes)
+        leaver.kill()
+    alder.lose_disk()
+    alder.start()
+    alder.ok("recover", "--key", alder.folder / "keys" / "recovery.secret")
+    lost = reader.run(*fetch, "--out", consortium.root / "after", "--timeout", 60)
+    assert lost.returncode == REFUSED, lost

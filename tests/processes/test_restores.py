@@ -432,3 +432,21 @@ def test_a_night_that_was_cancelled_in_a_banks_absence_leaves_no_record(
     alder.ok("roster", "wait", roster)
     alder.ok("recover", "--reseal")
     assert tidewater.Client.from_folder(alder.folder)._line.ask("GET", "/v1/records") == []
+
+
+def test_a_token_reads_no_whole_book_unless_its_owner_lets_it(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("night-1", nodes, book=consortium.book("12.00"))
+    consortium.night("night-2", nodes)
+    token = ["--token-file", alder.token("read")]
+
+    def cells(*caller: object) -> list[object]:
+        group = alder.json(*caller, "report", "night-1", "--group", "acme")["rows"]
+        trend = alder.json(*caller, "report", "night-2", "--nights", 2)["earlier"][0]["rows"]
+        return [row["own"] for row in group + trend if row["cell"]]
+
+    assert (cells(), cells(*token)) == (["12.00"] * 2, [None])
+    alder.kill()
+    alder.configure(tokens_read_books="true")
+    start([alder])
+    assert cells(*token) == cells()

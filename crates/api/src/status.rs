@@ -91,6 +91,7 @@ pub struct Status {
     pub awaited_rosters: Vec<Digest>,
     /// The bank's earlier rosters with results that neither this node nor any member has.
     #[serde(default)]
+    #[schema(value_type = Vec<String>)]
     pub lost_rosters: Vec<Digest>,
     /// The sessions whose results are damaged on this disk, and being fetched again from peers.
     pub damaged: Vec<String>,
@@ -113,6 +114,7 @@ pub struct Status {
     pub doubts_recovery_key: bool,
     /// The digest of the recovery keys that the node has read.
     #[serde(default)]
+    #[schema(value_type = Option<String>)]
     pub recovery_keys: Option<Digest>,
     /// A change of roster, if one is under way.
     pub handover: Option<HandoverStatus>,

@@ -1,6 +1,7 @@
 //! Seals the bank's records to its recovery keys, for the engine.
 
 use crate::{Config, Error, Folder, api::Problem, hub::Hub};
+use std::sync::Arc;
 use tidewater_base::Digest;
 use tidewater_folder::RecoveryKeys;
 use tidewater_program::{Job, declarations, nets_plain_amounts};
