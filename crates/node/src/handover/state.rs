@@ -52,9 +52,11 @@ impl NodeState {
     /// quorum would not do, since liars could keep one up.
     pub fn ask_for_notice(&self, service: &Service, since: Digest) {
         let (links, ear) = (service.network.peers(), self.ear(service.identity.roster.id()));
-        let unlinked =
-            tidewater_log::others(&service.identity).iter().filter(|peer| !links[*peer].up);
-        let addresses = Vec::from_iter(unlinked.map(|peer| service.addresses[peer].clone()));
+        let peers = tidewater_log::others(&service.identity);
+        // A leaver's links tell it nothing of later rosters, which a member without a link may have left.
+        let asks_all = service.has_left && peers.iter().any(|peer| !links[peer].up);
+        let asked = peers.iter().filter(|peer| asks_all || !links[*peer].up);
+        let addresses = Vec::from_iter(asked.map(|peer| service.addresses[peer].clone()));
         if let Some(address) = notices::any(&addresses) {
             self.host.port.ask(address, since, move |notice| ear.answer(notice));
         }

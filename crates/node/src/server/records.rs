@@ -4,7 +4,7 @@ use super::{description::FileBytes, wire::LedgerWait};
 use crate::{
     api::{Code, Problem, RecordKind, SealedRecord},
     authorization,
-    hub::{Hub, blocking},
+    hub::{Hub, View, blocking},
     records,
     results::sealed_books,
 };
@@ -15,12 +15,15 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tidewater_base::{Digest, codec};
 use tidewater_protocol::{
     Input,
     records::{Bucket, Head, Kind},
 };
+
+/// Far longer than the status takes to follow the engine.
+const STATUS_LAG: Duration = Duration::from_secs(10);
 
 fn not_yet() -> Problem {
     let message = "this node has yet to hear a quorum on the bank's records; `tidewater status` \
@@ -38,12 +41,20 @@ pub(super) async fn records(
     let heads = service.query(|engine, _| {
         let records = engine.records();
         let heads = records.sealed().into_iter().map(|head| (head, records.has_other_key(&head)));
-        engine.can_recover().then(|| Vec::from_iter(heads))
+        engine
+            .can_recover()
+            .then(|| (Vec::from_iter(heads), records.doubts_key(), engine.lost_rosters()))
     });
-    let mut heads = heads.await?.ok_or_else(not_yet)?;
+    let (mut heads, doubts, lost) = heads.await?.ok_or_else(not_yet)?;
     // A job goes on as soon as its order is back, and must then find all of its report.
     heads.sort_by_key(|(head, _)| matches!(head.name.kind, Kind::Order(_)));
-    let view = hub.view();
+    // The status lags behind the engine, and one that is read after this answer must agree with it.
+    let agrees =
+        |view: &View| view.engine.doubts_recovery_key == doubts && view.engine.lost_rosters == lost;
+    let view = hub.view_when(STATUS_LAG, agrees).await;
+    if !agrees(&view) {
+        return Err(Problem::interrupted());
+    }
     let open = view.engine.sessions.iter().map(|it| (service.identity.roster.id(), &it.name));
     let all = view.results.iter().map(|result| (result.roster, &result.name)).chain(open);
     let names = BTreeMap::from_iter(all.map(|(roster, name)| (Bucket::of(roster, name), name)));

@@ -225,6 +225,11 @@ impl Engine {
         self.tasks.results.has_lost_annex(place)
     }
 
+    /// The earlier rosters with results that this party lacks, and that no member has.
+    pub fn lost_rosters(&self) -> Vec<Digest> {
+        self.tasks.results.lost_rosters()
+    }
+
     /// Whether this party has its own records, and the results of this roster that they belong to.
     pub fn can_recover(&self) -> bool {
         self.tasks.records.is_current() && !self.tasks.results.is_behind(self.ledger())
