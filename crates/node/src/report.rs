@@ -132,6 +132,9 @@ fn explain(missing: Missing) -> &'static str {
             "its shares of the stock, which come from their dealers or else with new stock"
         }
         Missing::FilersShares => "its shares of filers' books, which come with the next fold",
+        Missing::Terms => {
+            "its terms, which it is fetching; if no member has them, approve them again"
+        }
         Missing::Tables => "the tables of a series, which it is fetching",
         Missing::KeptShares => {
             "its shares of the kept arrays; if too few members have theirs, only `forget` or their expiry ends that"

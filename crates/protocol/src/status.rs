@@ -181,6 +181,8 @@ pub enum Missing {
     KeptShares,
     /// The standing terms and tables that a series' nights run on.
     Tables,
+    /// The proposal of a session that has opened, or that this bank and more than t others have approved.
+    Terms,
 }
 
 impl Lack {

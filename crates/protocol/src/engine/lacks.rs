@@ -17,6 +17,7 @@ impl Engine {
         let idle = awake.filter(|session| tasks.is_idle_in(session));
         let idle = idle.filter(|session| self.shared.active && self.has_lost_while_idle(session));
         lacks.extend(idle.map(|it| Lack::of(Missing::InputShares, it, PartySet::default())));
+        lacks.extend(self.lacks_of_terms());
         lacks.extend(tasks.keeping.lacks(self.ledger()));
         let is_fetching = self.shared.active && tasks.results.is_fetching(self.ledger());
         if !tasks.results.is_current(self.ledger()) || is_fetching {
@@ -33,6 +34,20 @@ impl Engine {
             lacks.push(Lack::general(Missing::Verdict));
         }
         lacks
+    }
+
+    /// Restores in turn would lose terms that each node was still fetching. Those that no honest peer is
+    /// sure to have are not waited for.
+    fn lacks_of_terms(&self) -> impl Iterator<Item = Lack> {
+        let (ledger, identity) = (self.ledger(), &self.shared.identity);
+        let awake = self.shared.io.rest.awake(ledger).into_iter();
+        let open =
+            awake.filter(|it| self.tasks.may_work_on(it) && !it.is_abandoned()).map(|it| &it.terms);
+        let approved = ledger.approvals.iter().filter_map(move |(terms, by)| {
+            (by.contains(identity.me) && by.len() > identity.committee().t() + 1).then_some(terms)
+        });
+        let lacking = open.chain(approved).filter(|it| !self.tasks.proposals.has(it.proposal));
+        lacking.map(|it| Lack { session: Some(it.name.clone()), ..Lack::general(Missing::Terms) })
     }
 
     /// Whether it lacks what it acked in a session that it does no work for. Receipts may rest on that,

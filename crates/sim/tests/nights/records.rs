@@ -8,6 +8,7 @@ use tidewater_protocol::{
     Missing, Request,
     archive::{CERTIFICATES, Place, REGAINED},
     records::{self, Bucket, Kind, Lane, Name},
+    session,
 };
 use tidewater_sim::{Machine, Milestone, Traffic};
 
@@ -312,4 +313,21 @@ fn a_wrong_recovery_key_shows_before_the_first_night_too() -> Outcome {
 
     world.tell(0, Input::Reseal);
     world.run_until(has_book)
+}
+
+#[test]
+fn a_node_has_not_caught_up_until_it_has_the_terms_of_an_open_night() -> Outcome {
+    let mut scenario = long_night(4, SUMS, 600);
+    scenario.nights[0].banks[0].books.clear();
+    let mut world = World::new(scenario);
+    await_receipts(&mut world, set(1..4))?;
+    world.set_snare(|it| {
+        matches!(it.answers, Some(Request::Session(session::Request::Proposal(_))))
+    });
+    world.play(replace(0, Loss::Empty).into_iter().chain([Step::Wait(seconds(120))]))?;
+    let lacks = Vec::from_iter(world.status(0).unwrap().lacks.iter().map(|lack| lack.what));
+    assert_eq!(lacks, [Missing::Terms]);
+    world.set_snare(|_| false);
+    world.play([Step::CaughtUp(0)])?;
+    world.finish().map(drop)
 }
