@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch
-from test_recovery import BREACH, key_of, positions, proves, wipe
+from test_recovery import BREACH, key_of, positions, proves, rotate_and_erase, wipe
 
 import tidewater
 
@@ -450,3 +450,19 @@ def test_a_token_reads_no_whole_book_unless_its_owner_lets_it(consortium: Consor
     alder.configure(tokens_read_books="true")
     start([alder])
     assert cells(*token) == cells()
+
+
+def test_restored_members_with_new_keys_still_serve_a_leaver(consortium: Consortium) -> None:
+    *others, dogwood = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes)
+    dogwood.kill()
+    consortium.finish("monday", others)
+    alder, *rest = members = consortium.replace(dogwood, "elm", others)
+    rotate_and_erase(consortium, alder, members)
+    alder.ok("recover", "--reseal")
+    wipe(alder)
+    alder.ok("recover", "--key", key_of(alder))
+    each(Node.kill, rest)
+    dogwood.start()
+    assert soon(lambda: dogwood.run("result", "monday").returncode == 0, PATIENCE)

@@ -32,4 +32,6 @@ pub enum RecordKind {
     Result,
     /// What a report's warnings rest on.
     Notes,
+    /// What lets the node answer members of an earlier roster, once it has erased its key of that time.
+    LinkKey,
 }

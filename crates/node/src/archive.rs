@@ -103,6 +103,11 @@ impl Archive {
         self.get(LINK_KEYS, roster)
     }
 
+    /// The rosters that have one.
+    pub fn link_keyed(&self) -> Result<Vec<Digest>> {
+        self.transact(|disk| LINK_KEYS.keys(disk))
+    }
+
     pub fn set_link_key(&self, roster: Digest, me: Party, key: [u8; 32]) -> Result<()> {
         self.set(LINK_KEYS, roster, Some(&(me, key)))
     }

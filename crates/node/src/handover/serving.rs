@@ -135,12 +135,16 @@ impl ServingRoster {
     /// Follows the engine and the peers until the epoch ends.
     pub fn watch(
         &mut self,
-        node: &NodeState,
+        node: &mut NodeState,
         news: &mut mpsc::UnboundedReceiver<(Digest, RosterNews)>,
     ) -> Result<End, Error> {
-        let mut views = node.hub.watch();
+        let (mut views, mut link_keys) = (node.hub.watch(), 0);
         loop {
             let view = views.borrow_and_update().clone();
+            if std::mem::replace(&mut link_keys, view.regained_link_keys) != view.regained_link_keys
+            {
+                node.answer_for_past(&self.lineage, None)?;
+            }
             if let Some(epochs) = self.inherited(&view) {
                 return Ok(End::Proven(epochs));
             }

@@ -52,6 +52,8 @@ pub(crate) struct View {
     pub confirmed: Option<tidewater_protocol::decisions::OwnDecisions>,
     /// Whether the bank has left, and its node has long waited in vain for a result that it lacks.
     pub is_unanswered: bool,
+    /// How many link keys of earlier rosters the bank's records have given back.
+    pub regained_link_keys: u64,
     /// What has become of the sessions that an upgrade interrupted.
     pub fates: Arc<Fates>,
     /// The lies that earlier releases had proven of this roster's members.

@@ -1,4 +1,4 @@
-//! The records that the node makes, where the engine makes the others: positions, notes and standing orders.
+//! The records that the node makes, where the engine makes the others: positions, notes, link keys and standing orders.
 
 mod orders;
 
@@ -51,6 +51,7 @@ async fn tend(hub: &Arc<Hub>, view: &View, settled: &mut BTreeSet<u64>) -> Resul
         return Ok(());
     }
     orders::tend(hub).await?;
+    seal_link_keys(hub, service).await?;
     if let Some(successor) = hub.with_archive(|hub| hub.archive.approved_epoch()).await?
         && successor.roster.predecessor == Some(service.identity.roster.id())
         && let Ok(roster) = successor.roster.roster()
@@ -79,6 +80,22 @@ async fn tend(hub: &Arc<Hub>, view: &View, settled: &mut BTreeSet<u64>) -> Resul
     let inputs = BTreeSet::from_iter(sealed.iter().filter_map(|head| head.name.kind.input()));
     blocking(move || positions::retain_recovered(&own, &inputs)).await?;
     seal_recovered(hub, service).await
+}
+
+/// Without these, a member that was away or has left finds nobody to ask under its own roster.
+async fn seal_link_keys(hub: &Arc<Hub>, service: &Service) -> Result<(), Problem> {
+    let record = |roster| (Bucket::ORDERS, Kind::LinkKey(roster), roster);
+    let rosters = hub.with_archive(|hub| hub.archive.link_keyed()).await?;
+    let due = service.query(move |engine, _| {
+        Vec::from_iter(rosters.into_iter().filter(|it| engine.records().is_due(record(*it))))
+    });
+    for roster in due.await? {
+        if let Some((me, key)) = hub.with_archive(move |hub| hub.archive.link_key(roster)).await? {
+            service
+                .tell(Input::Keep(record(roster), Some(Content::LinkKey(roster, me, key).into())));
+        }
+    }
+    Ok(())
 }
 
 /// Seals the positions again that have come back from under another key, and that no result has taken yet.
@@ -268,6 +285,10 @@ pub(crate) async fn restore(
             blocking(move || positions::recover(&own, input, Some(cells), &positions)).await?;
         }
         Content::Note(encoded) => blocking(move || results::recover_note(&own, &encoded)).await?,
+        Content::LinkKey(roster, me, key) => {
+            hub.with_archive(move |hub| hub.archive.set_link_key(roster, me, key)).await?;
+            hub.update(|view| view.regained_link_keys += 1);
+        }
         Content::Order(encoded) => orders::restore(hub, encoded).await?,
         Content::Result(ref result) => {
             let place = result.place();

@@ -107,7 +107,10 @@ pub(super) async fn discard_forgotten(hub: &Hub) -> Result<(), Problem> {
         })
     };
     for head in service.query(|engine, _| engine.records().sealed()).await? {
-        if head.name.bucket == Bucket::ORDERS && view.engine.active && !is_known(head.name.kind) {
+        if matches!(head.name.kind, Kind::Order(_))
+            && view.engine.active
+            && !is_known(head.name.kind)
+        {
             service.tell(Input::Keep((Bucket::ORDERS, head.name.kind, Digest::default()), None));
         }
     }

@@ -64,6 +64,7 @@ pub(super) async fn records(
             Kind::Opening(_) | Kind::Receipt(_) => RecordKind::Proof,
             Kind::Groups(_) | Kind::Cells(_) => RecordKind::Positions,
             Kind::Note(_) => RecordKind::Notes,
+            Kind::LinkKey(_) => RecordKind::LinkKey,
             Kind::Rows => RecordKind::PrivateOutputs,
             Kind::Result(_) => RecordKind::Result,
         };

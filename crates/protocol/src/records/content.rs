@@ -6,7 +6,7 @@ use crate::{Certificate, archive::Opening, archive::Place};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use tidewater_base::Digest;
+use tidewater_base::{Digest, Party};
 use tidewater_evidence::{Cutoff, Job, OwnRows};
 
 /// Seals records to the bank's recovery key. That takes randomness, so the driver does it.
@@ -51,6 +51,8 @@ pub enum Content {
     Note(Bytes),
     /// A whole book, with the node's key for its copy. No peer ever holds one.
     Book((Digest, u64), Vec<i128>),
+    /// An earlier roster, with the bank's place and link key in it. The rest of that key is erased.
+    LinkKey(Digest, Party, [u8; 32]),
 }
 
 /// A result in a record.

@@ -21,7 +21,7 @@ pub struct Bucket {
 }
 
 impl Bucket {
-    /// The standing orders, which belong to no night.
+    /// The standing orders and link keys, which belong to no night.
     pub const ORDERS: Self = Self { roster: Digest([0; 32]), night: Digest([0; 32]) };
 
     /// The bucket of a session.
@@ -50,6 +50,8 @@ pub enum Kind {
     Order(Digest),
     /// The node's note with this serial, for the report's warnings.
     Note(u64),
+    /// The bank's link key in the earlier roster with this fingerprint.
+    LinkKey(Digest),
 }
 
 impl Kind {
@@ -57,7 +59,9 @@ impl Kind {
     pub fn input(self) -> Option<Digest> {
         match self {
             Self::Opening(it) | Self::Groups(it) | Self::Cells(it) | Self::Receipt(it) => Some(it),
-            Self::Rows | Self::Result(_) | Self::Order(_) | Self::Note(_) => None,
+            Self::Rows | Self::Result(_) | Self::Order(_) | Self::Note(_) | Self::LinkKey(_) => {
+                None
+            }
         }
     }
 }

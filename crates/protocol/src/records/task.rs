@@ -365,7 +365,8 @@ impl Records {
             | Content::Cells { .. }
             | Content::Order(_)
             | Content::Note(_)
-            | Content::Book(..) => return,
+            | Content::Book(..)
+            | Content::LinkKey(..) => return,
         }
         results.unpad_recovered(cx, proposals);
         self.review();
