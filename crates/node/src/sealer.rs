@@ -1,7 +1,6 @@
 //! Seals the bank's records to its recovery keys, for the engine.
 
-use crate::{Config, Error, Folder, api::Problem, hub::Hub};
-use std::sync::Arc;
+use crate::{Config, Error, Folder};
 use tidewater_base::Digest;
 use tidewater_folder::RecoveryKeys;
 use tidewater_program::{Job, declarations, nets_plain_amounts};
@@ -22,23 +21,6 @@ impl AgeSealer {
             tracing::warn!("{advice}");
         }
         Ok(Self { name: keys.digest(), keys, keeps_positions: config.keep_positions })
-    }
-}
-
-impl Hub {
-    pub fn sealer(&self) -> Arc<AgeSealer> {
-        self.sealer.lock().expect("the lock is not poisoned").clone()
-    }
-
-    /// Takes up the recovery keys that the folder has now.
-    pub fn read_sealer(&self) -> Result<Arc<AgeSealer>, Problem> {
-        let missing =
-            || Problem::invalid("keys/recovery.pub is missing; put the bank's keys in it");
-        self.folder.recovery_keys().map_err(Problem::invalid)?.ok_or_else(missing)?;
-        let sealer =
-            Arc::new(AgeSealer::new(&self.folder, &self.config).map_err(Problem::invalid)?);
-        *self.sealer.lock().expect("the lock is not poisoned") = sealer.clone();
-        Ok(sealer)
     }
 }
 

@@ -42,7 +42,7 @@ pub(crate) struct Hub {
     pub ordering: tokio::sync::Mutex<()>,
     /// Held while the staging is checked or changed.
     pub staging: tokio::sync::Mutex<()>,
-    pub sealer: Mutex<Arc<AgeSealer>>,
+    sealer: Mutex<Arc<AgeSealer>>,
     writing: Mutex<()>,
     view: watch::Sender<View>,
     /// Set once, when the node must stop.
@@ -50,6 +50,21 @@ pub(crate) struct Hub {
 }
 
 impl Hub {
+    pub fn sealer(&self) -> Arc<AgeSealer> {
+        self.sealer.lock().expect("the lock is not poisoned").clone()
+    }
+
+    /// Takes up the recovery keys that the folder has now.
+    pub fn read_sealer(&self) -> Result<Arc<AgeSealer>, Problem> {
+        let missing =
+            || Problem::invalid("keys/recovery.pub is missing; put the bank's keys in it");
+        self.folder.recovery_keys().map_err(Problem::invalid)?.ok_or_else(missing)?;
+        let sealer =
+            Arc::new(AgeSealer::new(&self.folder, &self.config).map_err(Problem::invalid)?);
+        *self.sealer.lock().expect("the lock is not poisoned") = sealer.clone();
+        Ok(sealer)
+    }
+
     pub fn new(folder: Folder, archive: Archive) -> Result<Self, Error> {
         let view = View {
             results: archive.summaries(unix_ms())?.into(),

@@ -7,7 +7,7 @@ use super::{
     counted::Counted,
     read::{has_expired, is_discarded, load},
     recovered::{self, RECOVERED},
-    sealed_books,
+    sealed_books::{self, BOOKS},
 };
 use crate::{
     api::{Problem, ResultSummary},
@@ -20,8 +20,6 @@ use tidewater_program::{Status, nets_plain_amounts};
 use tidewater_protocol::name_digest;
 use tidewater_report::Positions;
 
-/// This bank's figures, by the digest of the session's name and a number for each submission.
-pub(super) const BOOKS: Table<(Digest, u64), Vec<i128>> = Table::secret("report-book", 1);
 /// By the result's index.
 pub(crate) const POSITIONS: Table<u64, Own> = Table::secret("positions", 1);
 

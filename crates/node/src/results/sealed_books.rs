@@ -3,7 +3,7 @@
 //! Nothing would tell it that none ever will, so it cannot keep them readable. It seals them to its recovery
 //! key, as records that only this disk holds. If a result comes after all, `recover` gives its report the book.
 
-use super::{own::BOOKS, read::is_discarded};
+use super::read::is_discarded;
 use crate::{
     api::Problem,
     hub::{Hub, View},
@@ -15,6 +15,8 @@ use tidewater_protocol::{
     records::{Content, Sealer},
 };
 
+/// The readable copies of this bank's figures, by the digest of the session's name and a number for each submission.
+pub(super) const BOOKS: Table<(Digest, u64), Vec<i128>> = Table::secret("report-book", 1);
 /// Under the keys that their readable copies had.
 pub(super) const SEALED_BOOKS: Table<(Digest, u64), Raw> = Table::secret("sealed-book", 1);
 
