@@ -9,6 +9,9 @@ use super::piece::Kind;
 /// A piece counts as at least this part of a cap, which bounds the memory for its heads.
 const MAX_PIECES: u64 = 1 << 16;
 
+/// No true receipt is longer, even among the most members.
+const MAX_RECEIPT: u32 = 16 << 10;
+
 /// With this part of a cap used, in percent, a bank adds no night to it. The rest is for what must follow:
 /// that night's other records, orders, and a job that moves from one result's record to the next.
 pub(super) const FULL_PERCENT: u64 = 93;
@@ -17,6 +20,7 @@ pub(super) const FULL_PERCENT: u64 = 93;
 pub(crate) struct Usage {
     cap: u64,
     results: u64,
+    /// Each counts as the least that a piece does.
     remains: u64,
     others: u64,
 }
@@ -29,25 +33,25 @@ impl Usage {
 
     /// With one more piece.
     pub fn with(mut self, kind: Kind, len: u32) -> Self {
-        *self.account(kind, len) += self.charge(len);
+        let (account, charge) = self.charge(kind, len);
+        *account += charge;
         self
     }
 
     /// Without one that it has.
     pub fn without(mut self, kind: Kind, len: u32) -> Self {
-        *self.account(kind, len) -= self.charge(len);
+        let (account, charge) = self.charge(kind, len);
+        *account -= charge;
         self
     }
 
-    fn charge(&self, len: u32) -> u64 {
-        u64::from(len).max(self.cap / MAX_PIECES)
-    }
-
-    fn account(&mut self, kind: Kind, len: u32) -> &mut u64 {
+    /// What a piece counts towards, and how much.
+    fn charge(&mut self, kind: Kind, len: u32) -> (&mut u64, u64) {
+        let least = self.cap / MAX_PIECES;
         match (kind, len) {
-            (_, 0) | (Kind::Receipt(_), _) => &mut self.remains,
-            (Kind::Result(_), _) => &mut self.results,
-            _ => &mut self.others,
+            (_, 0) | (Kind::Receipt(_), ..=MAX_RECEIPT) => (&mut self.remains, least),
+            (Kind::Result(_), _) => (&mut self.results, least.max(len.into())),
+            _ => (&mut self.others, least.max(len.into())),
         }
     }
 
