@@ -99,7 +99,8 @@ pub(super) fn previous_cutoff(
         let other = Series::of(&result.name);
         // Among equal cut-offs, such as none at all, the seals decide.
         let is_earlier = (other.cutoff(), seal) < (own.cutoff(), own_seal);
-        if own.is_with(other) && is_earlier {
+        // One that was sealed later must not count either, or a report would depend on when it is made.
+        if own.is_with(other) && is_earlier && seal < own_seal {
             earlier.push(result);
         }
     }

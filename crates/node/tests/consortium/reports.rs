@@ -86,6 +86,11 @@ fn a_night_is_compared_with_the_previous_cutoff_of_its_prefix() {
     assert_eq!(night("n-2030-03-31").previous.as_deref(), Some(first));
     assert_eq!(night("one-off").previous, None);
     assert_eq!(night("n-2030-04-02").previous.as_deref(), Some("n-2030-04-01"));
+
+    let mut consortium = consortium;
+    crate::receipts_kept::lose_disk(&mut consortium.banks[0]);
+    let again = consortium.banks[0].client().report("n-2030-04-01", &Selection::default()).unwrap();
+    assert_eq!(again.previous.as_deref(), Some(first));
 }
 
 #[test]
