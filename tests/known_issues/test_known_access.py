@@ -28,7 +28,7 @@ from steps import (
     paused,
     running,
 )
-from test_recovery import key_of, rotate_and_erase
+from test_recovery import rotate_and_erase
 
 import tidewater
 
@@ -108,14 +108,6 @@ def test_a_trial_run_saves_private_tables_for_their_owner_alone(consortium: Cons
     table = next(consortium.root.glob("out/*/own.csv"))
     is_open = all(folder.stat().st_mode & 0o001 for folder in table.parents[:2])
     expect(not (is_open and table.stat().st_mode & 0o004), "every user can read them")
-
-
-@known_issue("the recovery key's mode is not looked at")
-def test_a_recovery_key_that_all_can_read_does_not_pass_unremarked(consortium: Consortium) -> None:
-    alder, *_ = consortium.found()
-    key_of(alder).chmod(0o644)
-    done = alder.answer("recover", "--key", key_of(alder))
-    expect(done.returncode or key_of(alder).name in done.stderr, "it is taken without a word")
 
 
 @known_issue("only the link is removed")

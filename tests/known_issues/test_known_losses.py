@@ -1,6 +1,5 @@
 """Lost disks."""
 
-import os
 import shutil
 import time
 
@@ -22,9 +21,7 @@ from steps import (
     await_leaving,
     change,
     everyone,
-    program,
     propose,
-    restore,
     running,
 )
 from test_readers import admit, fetch, listen
@@ -152,22 +149,3 @@ def test_a_crash_in_a_correction_leaves_one_of_the_two_books(
     consortium.open("monday", others)
     consortium.file("monday", others)
     expect(soon(lambda: "alder" in alder.session("monday")["filed"], 15), "neither book is dealt")
-
-
-@racy_issue("a node is caught up before it has the terms of its open nights")
-def test_disks_that_are_lost_in_turn_lose_no_open_nights_terms(consortium: Consortium) -> None:
-    alder, *_, dogwood = nodes = consortium.found()
-    source = "axis scenario\nparam shock[scenario]: integer\ninput x: integer in 0 .. 9\n"
-    job = program(consortium, source + "output worst: integer = sum(x) * max(shock, scenario)\n")
-    shocks = "".join(f"scenario-{os.urandom(16).hex()},2\n" for _ in range(200_000))
-    job += ["--table", consortium.write("shocks.csv", "scenario,shock\n" + shocks)]
-    for node in nodes:
-        node.kill()
-        node.configure(mbit_s="2")
-    start(nodes)
-    consortium.open("monday", nodes, job)
-    dogwood.ok("submit", "monday", book := consortium.write("x.csv", "x\n5\n"))
-    for node in nodes:
-        restore(node)
-    done = alder.run("submit", "monday", book, "--timeout", 60)
-    expect(done.returncode == 0, done.stderr)

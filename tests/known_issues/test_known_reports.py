@@ -16,7 +16,6 @@ from steps import (
     program,
     warnings,
 )
-from test_recovery import recover, wipe
 
 ADAPTED = """axis cell
 axis group
@@ -80,23 +79,6 @@ def test_the_book_that_counted_is_no_late_correction(consortium: Consortium) -> 
     consortium.night("monday", nodes)
     alder.answer("submit", "monday", consortium.book("300.00"), "--revision", 2)
     expect("late-correction" not in warnings(alder, "monday"), "its figures are called outdated")
-
-
-@known_issue("a report that is made again also looks at nights that were sealed later")
-def test_a_lost_disk_changes_no_reports_night_before(consortium: Consortium) -> None:
-    alder, *_ = nodes = consortium.found()
-
-    def previous() -> object:
-        return alder.json("report", "night-2030-01-03", "--wait")["previous"]
-
-    consortium.night("night-2030-01-01", nodes)
-    consortium.night("night-2030-01-03", nodes)
-    before = previous()
-    consortium.night("night-2030-01-02", nodes)
-    wipe(alder)
-    alder.ok("result", "night-2030-01-02", "--wait")
-    recover(alder)
-    expect(previous() == before, f"it was {before}, and is {previous()}")
 
 
 @known_issue("the chain keeps only each link's certificate")

@@ -319,6 +319,8 @@ fn a_wrong_recovery_key_shows_before_the_first_night_too() -> Outcome {
 fn a_node_has_not_caught_up_until_it_has_the_terms_of_an_open_night() -> Outcome {
     let mut scenario = long_night(4, SUMS, 600);
     scenario.nights[0].banks[0].books.clear();
+    // Or its client would give it the terms again.
+    scenario.nights[0].banks[0].approves = None;
     let mut world = World::new(scenario);
     await_receipts(&mut world, set(1..4))?;
     world.set_snare(|it| {
