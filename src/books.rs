@@ -30,9 +30,10 @@ use tidewater_tables::{Readers, Source, read_book};
 /// After a "not yet", a book is sent again after the first of these pauses, which doubles up to the second.
 const RESEND: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(10)];
 
-/// Whether a file's options can go in an address. Otherwise it is sent as JSON, as several files are.
+/// Whether a file's options can go in an address, which a proxy logs. Otherwise
+/// it is sent as JSON, as several files are.
 fn fits_a_query(file: &Source) -> bool {
-    file.reading.layout.as_ref().is_none_or(|text| text.len() <= 8 << 10)
+    file.reading.layout.is_none() && !file.reading.has_totals()
 }
 
 /// The arguments of `check`.

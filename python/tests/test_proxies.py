@@ -161,7 +161,7 @@ def test_the_answers_that_are_expected_are_those_that_the_node_describes(
     assert used == {*FILES, *FIELDS, LISTS}
 
 
-def test_no_figure_is_in_the_address_that_a_proxy_logs(tmp_path: Path) -> None:
+def test_no_figure_is_in_the_address_that_a_proxy_logs(folders: list[Path], tmp_path: Path) -> None:
     paths: list[str] = []
 
     def log(path: str, _: dict[str, str]) -> Answer:
@@ -181,5 +181,9 @@ def test_no_figure_is_in_the_address_that_a_proxy_logs(tmp_path: Path) -> None:
         for call in calls:
             with pytest.raises(TidewaterError):
                 call()
+        (file := tmp_path / "book.csv").write_text("cell,amount\na,1\n")
+        for option in ["--expect-net=731946.28", f"--layout={layout}"]:
+            for words in (["submit", "night"], ["check", "--session=night"]):
+                assert "logged" in command(folders[0], url, *words, file, option).stderr
     assert {"check", "submissions", "layout"} <= set(re.split("[/? ]", " ".join(paths)))
     assert not any("731946" in path for path in paths)

@@ -2,7 +2,6 @@
 
 import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clock import Clock
@@ -25,14 +24,10 @@ from steps import (
     await_leaving,
     call,
     everyone,
-    program,
     rows,
     running,
 )
-from test_kept import await_kept, keep
 from test_recovery import recover, rotate_and_erase, wipe
-
-import tidewater
 
 
 def daily_job(consortium: Consortium, *more: object) -> list[object]:
@@ -147,31 +142,3 @@ def test_no_file_of_another_night_stays_in_the_folder(consortium: Consortium, co
     else:
         alder.run("night", "night", consortium.root / "none.csv", "--session=night-2", "--out", out)
     expect(not report.exists() or report.read_text() != first, "the report of night-1 stays")
-
-
-@known_issue("Python does not know the table of a session's kept nights")
-def test_python_leaves_no_table_of_another_session(consortium: Consortium) -> None:
-    alder, *_ = nodes = consortium.found()
-    keep(consortium, "monday", nodes)
-    consortium.finish("monday", nodes)
-    await_kept(nodes, ["monday"])
-    source = "axis cell\nkept cell_net[cell]: decimal(2)\ninput x: decimal(2) in 0 .. 9\n"
-    job = program(consortium, source + "output total: decimal(2) = sum(x) + sum(cell_net)\n")
-    book = consortium.write("x.csv", "x\n1\n")
-    consortium.night("tuesday", nodes, [*job, "--read", "monday"], book)
-    for night in ["tuesday", "monday"]:
-        tidewater.Client.from_folder(alder.folder).save_result(night, consortium.root / "out")
-    done = alder.run("verify", consortium.root / "out")
-    expect(done.returncode == 0, done.stderr)
-
-
-@racy_issue("Python's wait bears only with `not-yet` and a reset connection")
-def test_pythons_submit_waits_for_its_night_through_a_restart(consortium: Consortium) -> None:
-    alder, *_ = consortium.found()
-    alder.ok(*order("night", cutoff := time.time() + HOUR), *consortium.clearing)
-    client, book = tidewater.Client.from_folder(alder.folder), consortium.book("300.00")
-    with ThreadPoolExecutor() as pool:
-        job = pool.submit(client.submit, utc("night-%F", cutoff), book, timeout=30)
-        assert not soon(job.done, 3)
-        alder.kill()
-        expect(not soon(job.done, 15), f"it gave up: {job.done() and job.exception()}")

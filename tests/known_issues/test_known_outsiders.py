@@ -46,14 +46,6 @@ class Night:
         self.consortium.finish("night-1", self.nodes)
 
 
-@known_issue("a filer's input is renamed, and its range is looked up under the new name")
-def test_a_filers_range_for_a_named_input_is_checked(consortium: Consortium) -> None:
-    night = Night(consortium)
-    (night.fund.folder / "layout.txt").write_text("currency = USD\ngross = held=10..999\n")
-    done = night.fund.answer(*night.submit("20000.00"))
-    expect(done.returncode == INVALID, f"a book in cents exits {done.returncode}")
-
-
 @racy_issue("a leaver's listener keeps its last offer, and a filer takes the first that it gets")
 def test_a_filer_that_lists_a_leaver_files_through_its_other_listener(
     consortium: Consortium,
@@ -134,16 +126,6 @@ def test_a_filers_terms_show_an_extension(consortium: Consortium) -> None:
         return bool(re.search(utc("[ T]%H:%M", later), terms))
 
     expect(soon(is_shown, 5), "they give only the first cut-off")
-
-
-@known_issue("a repeat is checked against today's layout")
-def test_a_filer_gets_an_old_proof_after_its_range_has_moved(consortium: Consortium) -> None:
-    night = Night(consortium)
-    night.fund.ok(*night.submit("111.00"))
-    night.finish()
-    (night.fund.folder / "layout.txt").write_text("currency = USD\ngross = 500..999\n")
-    done = night.fund.answer(*night.submit("111.00"))
-    expect(done.returncode == 0, done.stderr)
 
 
 @known_issue("a listener looks for a signed root only once its node has caught up")

@@ -501,3 +501,19 @@ def test_a_dry_run_of_a_query_gives_each_banks_private_rows(consortium: Consorti
     assert (root / "out/own.csv").read_text().split()[1:] == [
         f"bank-00{it},{it + 1}" for it in range(4)
     ]
+
+
+def test_python_leaves_no_table_of_another_session(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    keep(consortium, "monday", nodes)
+    consortium.finish("monday", nodes)
+    await_kept(nodes, ["monday"])
+    source = "axis cell\nkept cell_net[cell]: decimal(2)\ninput x: decimal(2) in 0 .. 9\n"
+    source += "output total: decimal(2) = sum(x) + sum(cell_net)\n"
+    job = ["--program", consortium.write("job.tw", source)]
+    book = consortium.write("x.csv", "x\n1\n")
+    consortium.night("tuesday", nodes, [*job, "--read", "monday"], book)
+    for night in ["tuesday", "monday"]:
+        tidewater.Client.from_folder(alder.folder).save_result(night, consortium.root / "out")
+    done = alder.run("verify", consortium.root / "out")
+    assert done.returncode == 0, done.stderr

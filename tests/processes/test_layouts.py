@@ -221,3 +221,22 @@ def test_a_layout_that_is_too_long_for_an_address_is_taken(consortium: Consortiu
     layout = ["--layout", consortium.write("long.txt", USUAL + sides)]
     assert "net -900.00" in alder.ok("check", book, "--session", "monday", *layout)
     assert "net -900.00" in alder.ok("submit", "monday", book, *layout)
+
+
+def test_a_filers_named_range_holds_until_its_book_has_counted(consortium: Consortium) -> None:
+    nodes = consortium.found()
+    (fund,), register, (*_, via) = consortium.admit_filers(1, nodes[0])
+    consortium.open("night-1", nodes, [*consortium.clearing, *register])
+    file = ["filer", "submit", "--session", "night-1", "--via", via]
+    layout = fund.folder / "layout.txt"
+    layout.write_text("currency = USD\ngross = held=10..999\n")
+    assert "above its layout's range" in fund.answer(*file, consortium.book("20000.00")).stderr
+    fund.ok(*file, consortium.book("111.00"))
+    # A bank has no such input, so nothing would check its book.
+    own = nodes[0].answer("submit", "night-1", consortium.book("80.00"), "--layout", layout)
+    assert (own.returncode, "no range for" in own.stderr) == (INVALID, True), own
+    consortium.file("night-1", nodes, consortium.book("80.00"))
+    consortium.finish("night-1", nodes)
+    layout.write_text("currency = USD\ngross = 500..999\n")
+    assert "counted in night-1" in fund.ok(*file, consortium.book("111.00"))
+    assert "with other figures" in fund.answer(*file, consortium.book("112.00")).stderr

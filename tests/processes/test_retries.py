@@ -9,12 +9,15 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
 import pytest
-from consortium import PATIENCE, UNAVAILABLE, Consortium, Node, each, soon, start, utc
+from consortium import PATIENCE, UNAVAILABLE, Consortium, Node, each, order, soon, start, utc
 from expected import expect
+
+import tidewater
 
 THIRTEEN_HOURS_AHEAD = """
 #define _GNU_SOURCE
@@ -359,3 +362,14 @@ def test_a_node_that_runs_for_half_a_second_at_a_time_takes_a_book(consortium: C
     job.wait()
     taken = alder.answer("receipt", "night")
     assert taken.returncode == 0, f"the node has not taken the book: {taken.stderr}"
+
+
+def test_pythons_submit_waits_for_its_night_through_a_restart(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    alder.ok(*order("night", cutoff := time.time() + 3600), *consortium.clearing)
+    client, book = tidewater.Client.from_folder(alder.folder), consortium.book("300.00")
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(client.submit, utc("night-%F", cutoff), book, timeout=30)
+        assert not soon(job.done, 3)
+        alder.kill()
+        assert not soon(job.done, 15), f"it gave up: {job.done() and job.exception()}"

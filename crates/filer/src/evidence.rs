@@ -97,8 +97,9 @@ impl Filer {
         known.ok_or_else(|| FilingError::OtherSalt(night.name().into(), book.revision))
     }
 
-    /// The folder's files get no more trust than a listener, as they may be another folder's.
-    pub(super) fn kept_proof(&self, session: &str) -> Result<Option<SeatProof>, Error> {
+    /// The saved proof of how a night ended, if it is sound. The folder's files get no more trust than
+    /// a listener, as they may be another folder's.
+    pub fn kept_proof(&self, session: &str) -> Result<Option<SeatProof>, Error> {
         let Some(proof) = read::<SeatProof>(&self.proof_path(session))? else { return Ok(None) };
         Ok(self.signers_of(session, &proof)?.and(Some(proof)))
     }

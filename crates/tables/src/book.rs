@@ -13,7 +13,7 @@ use crate::{
     roles::{all_of, check_roles},
     rows::{Rows, check_cut, check_split, ends_in_quotes},
     sheet::outside::{check_above, check_unread},
-    sheet::{Sheet, Text, check_filters, decode, find, find_all},
+    sheet::{Sheet, Text, check_filters, decode_for, find, find_all},
     words::is_name,
 };
 use std::{ptr, slice};
@@ -95,7 +95,7 @@ pub fn read_book_for(
 pub(crate) fn decode_book<'a>(plan: &Plan, files: &'a [Source]) -> Result<Vec<Text<'a>>, Error> {
     let inputs = inputs_as_filed(plan);
     let names: Vec<_> = inputs.iter().flat_map(|input| columns(&input.array)).collect();
-    let mut texts = decode(files, &names)?;
+    let mut texts = decode_for(plan.declarations(), files, &names)?;
     texts.iter_mut().try_for_each(Text::take_control)?;
     Ok(texts)
 }
@@ -215,7 +215,7 @@ fn read(
             layouts
                 .iter()
                 .flatten()
-                .try_for_each(|it| it.check_gross(input, &ways))
+                .try_for_each(|it| it.check_gross(plan, input, &ways))
                 .map_err(refuse)?;
         }
     }

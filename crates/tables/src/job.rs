@@ -11,7 +11,7 @@ use crate::{
     register,
     rows::Rows,
     sheet::outside::check_public,
-    sheet::{Sheet, Text, check_filters, decode, find, fold},
+    sheet::{Sheet, Text, check_filters, decode, decode_for, find, fold},
 };
 use foldhash::fast::RandomState;
 use indexmap::IndexSet;
@@ -79,7 +79,7 @@ pub fn read_job(program: &str, banks: &[String], tables: &[Source]) -> Result<Jo
     let register = (!declared.filer_inputs.is_empty()).then(|| register::COLUMNS.to_vec());
     let headers: Vec<_> = maps.chain(declared.params.iter().map(columns)).chain(register).collect();
     let axes = declared.axes.iter().map(|axis| axis.name.as_str());
-    let texts = decode(tables, &axes.chain(headers.concat()).collect::<Vec<_>>())?;
+    let texts = decode_for(&declared, tables, &axes.chain(headers.concat()).collect::<Vec<_>>())?;
     let lists = declared.axes.iter().map(|axis| vec![axis.name.as_str()]);
     let sheets = headers.iter().cloned().chain(lists).flat_map(|header| find(&texts, &header));
     let sheets: Vec<_> = sheets.collect();

@@ -171,11 +171,19 @@ impl Layout {
     /// quotes no amount, and so no bound.
     pub(crate) fn check_gross(
         &self,
+        plan: &Plan,
         input: &InputDeclaration,
         ways: &[I256],
     ) -> Result<(), String> {
         let name = &input.array.name;
-        let Some(range) = self.gross.get(name).or(self.gross.get("")) else { return Ok(()) };
+        // A filer's one input may be read under the name of the banks'.
+        let declared = if let [only] = plan.inputs() { &only.array.name } else { name };
+        let Some(range) = [declared, name, ""].into_iter().find_map(|it| self.gross.get(it)) else {
+            return match plan.inputs().iter().any(|it| self.gross.contains_key(&it.array.name)) {
+                true => Ok(()),
+                false => Err(format!("the layout has no range for {declared:?}; add one")),
+            };
+        };
         let ten = |power| I256::new(10).pow(power);
         let [low, high] = range.map(|bound| I256::new(bound) * ten(input.array.scale));
         let mut ways = ways.iter().map(|gross| gross.saturating_mul(ten(PLACES)));
@@ -200,7 +208,11 @@ impl Layout {
         plan.inputs().iter().try_for_each(|input| {
             let len = input.array.axes.iter().filter_map(|axis| plan.axis_len(axis)).product();
             let own = figures.split_off(..len).unwrap_or_default();
-            self.check_gross(input, &[own.iter().map(|it| I256::from(it.unsigned_abs())).sum()])
+            self.check_gross(
+                plan,
+                input,
+                &[own.iter().map(|it| I256::from(it.unsigned_abs())).sum()],
+            )
         })
     }
 }

@@ -258,8 +258,13 @@ impl Reading {
     /// Fills in what these options leave open from a layout's.
     pub(crate) fn inherit(&mut self, saved: &Self) {
         fn fill<T: Clone>(own: &mut BTreeMap<String, T>, saved: &BTreeMap<String, T>) {
+            let given: Vec<_> = own.keys().cloned().collect();
             for (name, value) in saved {
-                if !own.keys().any(|key| fold(key) == fold(name)) {
+                // A layout may name both `d` and `D`.
+                let overrides = |key: &String| {
+                    key == name || (fold(key) == fold(name) && !saved.contains_key(key))
+                };
+                if !given.iter().any(overrides) {
                     own.insert(name.clone(), value.clone());
                 }
             }
@@ -301,7 +306,7 @@ impl Reading {
     }
 
     /// Whether the options state any control total.
-    pub(crate) fn has_totals(&self) -> bool {
+    pub fn has_totals(&self) -> bool {
         self.expect_rows.is_some() || self.expect_net.is_some() || self.expect_gross.is_some()
     }
 }

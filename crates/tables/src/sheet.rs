@@ -3,7 +3,7 @@
 mod decode;
 pub(crate) mod outside;
 
-pub(crate) use decode::decode;
+pub(crate) use decode::{decode, decode_for};
 
 use crate::{
     Error, Reading, Source,
@@ -26,6 +26,8 @@ const MAX_HEADER_BYTES: usize = 64 << 10;
 const MAX_WRAPS: usize = 64;
 /// How many of a header's columns a refusal lists.
 const LISTED_COLUMNS: usize = 30;
+/// What a column's name may have for an underscore.
+const SPACES: [char; 3] = [' ', '-', '\u{a0}'];
 pub(crate) const SEPARATORS: [u8; 4] = *b",;\t|";
 
 /// A decoded file, or one sheet of a workbook.
@@ -44,6 +46,8 @@ pub(crate) struct Text<'a> {
     pub other_controls: Vec<Control>,
     /// Its workbook's hidden sheets, which are not read.
     pub hidden: Arc<[String]>,
+    /// The folded names that the program has in several letter cases.
+    pub twins: Arc<[String]>,
 }
 
 /// A line that may be a header, split at one separator.
@@ -56,6 +60,12 @@ struct HeaderLine {
 }
 
 impl Text<'_> {
+    /// A name as it is compared: [folded](fold), unless only its case tells it from another.
+    fn key(&self, name: &str) -> String {
+        let folded = fold(name);
+        if self.twins.contains(&folded) { name.trim().replace(SPACES, "_") } else { folded }
+    }
+
     /// Takes a line of control totals off the end, if there is one.
     pub fn take_control(&mut self) -> Result<(), Error> {
         let rows = self.content.trim_end_matches(|c: char| c.is_whitespace() || ",;|".contains(c));
@@ -87,7 +97,7 @@ impl Text<'_> {
                 let start = span.start + skipped;
                 let end = self.wrapped_end(start..span.end, separator).unwrap_or(span.end);
                 let fields = fields_of(&self.content[start..end], separator);
-                let names = fields.iter().map(|field: &String| fold(field)).collect();
+                let names = fields.iter().map(|field: &String| self.key(field)).collect();
                 HeaderLine { line: span.start..end, separator, fields, names }
             })
         })
@@ -129,7 +139,7 @@ impl Text<'_> {
                 }
             }
         }
-        header.names = header.fields.iter().map(|field| fold(field)).collect();
+        header.names = header.fields.iter().map(|field| self.key(field)).collect();
     }
 
     /// Whether it has a header with all of `columns`.
@@ -155,7 +165,7 @@ impl Text<'_> {
     /// The table whose header has all of `columns`, if there is one.
     fn find(&self, columns: &[&str]) -> Result<Option<Sheet<'_>>, Error> {
         let reading = &self.source.reading;
-        let whole = wanted(reading, columns);
+        let whole = wanted(self, columns);
         // `Debit-Credit` is a difference, unless a column has that very name.
         let last = whole.last().filter(|parts| parts.len() == 1).map_or("", |parts| parts[0]);
         let differences = last.match_indices('-').map(|(at, _)| {
@@ -165,14 +175,15 @@ impl Text<'_> {
         });
         let found = [(whole.clone(), false)].into_iter().chain(differences).find_map(
             |(wanted, subtracts)| {
-                let fits =
-                    |header: &HeaderLine| header.count(&wanted) == wanted.iter().flatten().count();
+                let fits = |header: &HeaderLine| {
+                    header.count(self, &wanted) == wanted.iter().flatten().count()
+                };
                 Some((self.headers().find(fits)?, wanted, subtracts))
             },
         );
         let Some((mut header, wanted, subtracts)) = found else { return Ok(None) };
         let place = |header: &HeaderLine, name: &str| {
-            let name = fold(name);
+            let name = self.key(name);
             let mut found = (0..header.names.len()).filter(|&place| header.names[place] == name);
             let first = found.next();
             let cause = || format!("two columns are named {name:?}; rename or remove one");
@@ -265,15 +276,16 @@ fn ignores(reading: &Reading, column: &str) -> bool {
 }
 
 impl HeaderLine {
-    fn count(&self, wanted: &[Vec<&str>]) -> usize {
-        wanted.iter().flatten().filter(|name| self.names.contains(&fold(name))).count()
+    fn count(&self, text: &Text, wanted: &[Vec<&str>]) -> usize {
+        wanted.iter().flatten().filter(|name| self.names.contains(&text.key(name))).count()
     }
 }
 
 /// For each column, the names that the file has for its parts.
-fn wanted<'a>(reading: &'a Reading, columns: &[&'a str]) -> Vec<Vec<&'a str>> {
+fn wanted<'a>(text: &'a Text, columns: &[&'a str]) -> Vec<Vec<&'a str>> {
     let parts = |column: &&'a str| {
-        let given = reading.columns.iter().find(|(name, _)| fold(name) == fold(column));
+        let given =
+            text.source.reading.columns.iter().find(|(name, _)| text.key(name) == text.key(column));
         given.map_or(vec![*column], |(_, parts)| parts.split('+').collect())
     };
     columns.iter().map(parts).collect()
@@ -314,11 +326,11 @@ fn tables<'a>(
 /// row, so it must have one of the wanted names, or no field that could be an amount.
 fn no_header(texts: &[Text], columns: &[&str]) -> Error {
     let named = |text: &Text| {
-        let wanted = wanted(&text.source.reading, columns);
+        let wanted = wanted(text, columns);
         let is_name = |field: &String| field.starts_with(|c: char| c.is_alphabetic() || c == '#');
         let is_word = |field: &String| is_name(field) && !field.contains(char::is_numeric);
         let lines = text.headers().filter(|header| header.fields.len() > 1).map(|header| {
-            let count = header.count(&wanted);
+            let count = header.count(text, &wanted);
             let plain = header.fields.iter().filter(|f| is_word(f) || (count > 0 && is_name(f)));
             (count, plain.map(|name| without_digits(name)).collect::<Vec<_>>(), header.fields.len())
         });
@@ -331,9 +343,8 @@ fn no_header(texts: &[Text], columns: &[&str]) -> Error {
         let last = columns.last().unwrap_or(&"");
         format!(", and found `{}`; name another column as in --column {last}=NAME", names.join(","))
     });
-    let expected = texts
-        .first()
-        .map_or(columns.join(","), |text| wanted(&text.source.reading, columns).concat().join(","));
+    let expected =
+        texts.first().map_or(columns.join(","), |text| wanted(text, columns).concat().join(","));
     let cause = format!(
         "expected a header with the columns `{expected}` in the first {MAX_HEADER_LINE} lines{}",
         found.unwrap_or_default()
@@ -373,7 +384,7 @@ impl Error {
 
 /// `Sum Squares` names the column `sum_squares`.
 pub(crate) fn fold(name: &str) -> String {
-    name.trim().to_lowercase().replace([' ', '-', '\u{a0}'], "_")
+    name.trim().to_lowercase().replace(SPACES, "_")
 }
 
 /// A table, and the columns wanted from it.

@@ -404,13 +404,14 @@ class Client:
                 raise
 
         while True:
+            began = time.monotonic()
             try:
                 saved = persist(send, timeout, NotYetError)
             except UnavailableError as error:
-                if not isinstance(error.__cause__, ConnectionResetError):
+                if not early and not isinstance(error.__cause__, ConnectionResetError):
                     raise
-                # The node ended before its answer, and may have the book, so it is waited for.
-                saved = persist(send, timeout)
+                # The node was there, and may have the book, so it is waited for.
+                saved = persist(send, timeout and max(began + timeout - time.monotonic(), 0))
             if answer := self._follow(path, saved, timeout):
                 return saved, answer
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import re
 import sys
 import uuid
 from collections.abc import Sequence
@@ -88,17 +89,22 @@ def _files_of_another(folder: Path, session: str) -> list[str]:
     with suppress(OSError, ValueError, LookupError, TypeError):
         evidence = json.loads((folder / "evidence.json").read_bytes())
         if evidence["certificate"]["statement"]["session"] != session:
-            files += [f"{table}.csv" for table in _tables(evidence["outcome"]["outputs"])]
+            files += [f"{table}.csv" for table in _tables(evidence)]
             files += ["private.json", "evidence.json"]
     return files
 
 
-def _tables(outputs: list[dict[str, Any]]) -> list[str]:
-    """The names that the node gives these outputs' tables."""
+def _tables(evidence: dict[str, Any]) -> list[str]:
+    """The names that the node gives a result's tables."""
+    outputs, source = evidence["outcome"]["outputs"], evidence["proposal"]["job"]["source"]
+    is_query = not re.search(r"\binput\s+\w", re.sub("#.*", "", source))
     kinds = dict.fromkeys((it["name"].partition(".")[0], *it["axes"]) for it in outputs)
-    seats = ("filers' seats",)
-    tables = ["contributors", "filers"] if seats in kinds else ["contributors"]
-    for name, *_ in (kind for kind in kinds if kind != seats):
+    own = {"filers' seats": "filers", "night contributors": "nights"}
+    tables = ["contributors", *(own[name] for name, *_ in kinds if name in own)]
+    if is_query:
+        # Its nights' contributors are its only ones.
+        tables = ["contributors"]
+    for name in (name for name, *_ in kinds if name not in own):
         while name in tables:
             name += "_"
         tables.append(name)

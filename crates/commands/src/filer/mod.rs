@@ -159,7 +159,7 @@ impl Submit {
         // The files are opened only for a night that a quorum has signed.
         let (book, accepted) =
             self.via.with_night(context, &filer, name, |night, via, wishes| {
-                let book = read(&night, self.book.open()?, layout.as_ref(), false)?;
+                let book = read_to_file(&filer, &night, self.book.open()?, layout.as_ref())?;
                 self.book.save_rejects(&BookCheck::of(&book))?;
                 let accepted =
                     filer.file(&night, via, &book.figures, Wishes { revision, ..wishes });
@@ -217,6 +217,24 @@ fn read(
 ) -> Result<Book> {
     let occasion = Occasion { session: Some(night.name()), layout, was_filed };
     Ok(read_book_for(night.plan(), &names(night.form().roster()), files, occasion)?)
+}
+
+/// A repeat is not held to today's layout. Once the night has ended, no book can be anything else.
+fn read_to_file(
+    filer: &Filer,
+    night: &Night,
+    files: Vec<Source>,
+    layout: Option<&Layout>,
+) -> Result<Book> {
+    let has_ended = filer.kept_proof(night.name())?.is_some();
+    read(night, files.clone(), layout, has_ended).or_else(|refusal| {
+        let accepted = filer.kept_evidence(night.name()).ok().flatten();
+        let repeat = accepted.and_then(|accepted| {
+            let book = read(night, files, layout, true).ok()?;
+            filer.is_for(night, &accepted, &book.figures).ok()?.then_some(book)
+        });
+        repeat.ok_or(refusal)
+    })
 }
 
 fn needed_layout(filer: &Filer, format: &BookFormat) -> Result<Option<Layout>> {

@@ -7,7 +7,26 @@ use crate::{
     parquet,
     workbook::{self, SheetText},
 };
-use std::{borrow::Cow, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
+use tidewater_program::Declarations;
+
+/// As [`decode`], for any program. Its language tells `d` from `D`, so its files must too.
+pub(crate) fn decode_for<'a>(
+    declared: &Declarations,
+    files: &'a [Source],
+    columns: &[&str],
+) -> Result<Vec<Text<'a>>, Error> {
+    let inputs = declared.inputs.iter().chain(&declared.filer_inputs).map(|input| &input.array);
+    let names = (inputs.chain(&declared.params).map(|array| &array.name))
+        .chain(declared.maps.iter().map(|map| &map.name))
+        .chain(declared.axes.iter().map(|axis| &axis.name));
+    let mut seen = BTreeMap::new();
+    let has_twin = |name: &&str| *seen.entry(fold(name)).or_insert(name.to_string()) != *name;
+    let names = names.map(String::as_str).chain(columns.iter().copied());
+    let twins: Arc<[_]> = names.filter(has_twin).map(fold).collect();
+    let texts = decode(files, columns)?.into_iter();
+    Ok(texts.map(|text| Text { twins: twins.clone(), ..text }).collect())
+}
 
 /// Decodes files, and checks that their options name only these columns.
 pub(crate) fn decode<'a>(files: &'a [Source], columns: &[&str]) -> Result<Vec<Text<'a>>, Error> {
@@ -36,6 +55,7 @@ pub(crate) fn decode<'a>(files: &'a [Source], columns: &[&str]) -> Result<Vec<Te
             control: None,
             other_controls: Vec::new(),
             hidden: Arc::default(),
+            twins: Arc::default(),
         };
         if workbook::is_workbook(&source.bytes) {
             let sheets = workbook::sheets(source)?;

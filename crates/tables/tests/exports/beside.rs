@@ -141,3 +141,22 @@ fn an_amount_beside_the_header_is_named_by_its_position() {
     // A column that moves there has no role yet.
     refused("cell,amount,side\nacme/fx,1,Short\n", "ignore #3", &["no role"]);
 }
+
+#[test]
+fn names_that_differ_only_in_case_have_their_own_columns() {
+    let source = "axis i = 1\nparam r[i]: integer\nparam R[i]: integer\n\
+        input d[i]: integer in 0 .. 999\ninput D[i]: integer in 0 .. 999\n\
+        output y[i]: integer = sum(d * r + D * R, bank)\n";
+    assert!(program(source, &["i,r\n0,2\n"]).is_err_and(|error| error.cause.contains("`i,R`")));
+    let plan = program(source, &["I,R,r\n0,3,2\n"]).unwrap();
+    assert_eq!(["r", "R"].map(|name| plan.job().params[name][0]), [2, 3]);
+    let read = |texts: &[&str], options| {
+        let files: Vec<_> = texts.iter().map(|text| file("f", *text, options)).collect();
+        read_book(&plan, &[], &files).map(|book| book.figures).map_err(|error| error.cause)
+    };
+    assert_eq!(read(&["i,d\n0,1\n", "i,D\n0,50\n"], ""), Ok(vec![1, 50]));
+    assert_eq!(read(&["I,D,d\n0,50,1\n"], ""), Ok(vec![1, 50]));
+    assert!(read(&["i,d\n0,1\n"], "").is_err_and(|cause| cause.contains("`i,D`")));
+    let renamed = "layout gross = 1..99\ncolumn = d=One\ncolumn = D=Other";
+    assert_eq!(read(&["i,one,other\n0,1,50\n"], renamed), Ok(vec![1, 50]));
+}
