@@ -17,7 +17,6 @@ from expected import expect, known_issue, racy_issue
 from relay import relayed
 from steps import (
     HOUR,
-    REFUSED,
     everyone,
     paused,
     program,
@@ -63,32 +62,6 @@ def test_a_kept_night_outlasts_a_new_key_with_one_bank_slow_and_one_dead(
         consortium.night("tuesday", live, job, consortium.write("x.csv", "x\n1\n"))
         answer = rows(alder, "tuesday", "over")
         expect(answer == [{"over": "1"}], f"it is certified as {answer}")
-
-
-@known_issue("a query opens a row for each bank that has dealt its pads")
-def test_a_query_opens_no_private_row_to_a_bank_that_did_not_count(consortium: Consortium) -> None:
-    *others, absent = nodes = consortium.found()
-    keep_monday(consortium, nodes, others)
-    source = "axis cell\nkept cell_net[cell]: decimal(2)\n"
-    source += "private output mine.net[bank, cell]: decimal(2) = cell_net + 0 * index(bank)\n"
-    # With one member down, no quorum can seal without this bank.
-    others.pop().kill()
-    consortium.open("query", [*others, absent], [*program(consortium, source), "--read", "monday"])
-    mine = rows(absent, "query", "mine")
-    expect(not any(row["net"] for row in mine), f"it reads {mine}")
-
-
-@known_issue("a query's statuses are its night's, whoever has dealt pads")
-def test_a_bank_that_was_down_in_a_query_gets_its_rows_or_a_warning(consortium: Consortium) -> None:
-    *others, late = nodes = consortium.found()
-    keep_monday(consortium, nodes, nodes)
-    late.kill()
-    consortium.open("query", others, [*program(consortium, BREACHES), "--read", "monday"])
-    everyone(others, "result", "query", "--wait")
-    start([late])
-    done = late.answer("result", "query", "--wait", "--out", consortium.root / "out")
-    is_told = done.returncode == REFUSED or "warn" in (done.stdout + done.stderr).lower()
-    expect(is_told or rows(late, "query", "mine"), "it counted, and its table is empty")
 
 
 @racy_issue("a query seals only once it is stocked, and gets the disk only once it is sealed")

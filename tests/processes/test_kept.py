@@ -155,10 +155,10 @@ def test_a_query_counts_its_nights_banks_and_filers_with_a_member_dead(
         "night-1,cedar,counted",
         "night-1,dogwood,absent",
     ]
-    for node, own in [(birch, "birch,200.00"), (dogwood, "dogwood,0.00")]:
-        assert table(node, "q", "own") == [own]
-        node.ok("result", "q", "--out", consortium.root / own)
-        node.ok("verify", consortium.root / own)
+    for node, own in [(birch, ["birch,200.00"]), (dogwood, [])]:
+        assert table(node, "q", "own") == own
+        node.ok("result", "q", "--out", out := consortium.root / f"q-{node.folder.name}")
+        node.ok("verify", out)
     start([cedar])
     assert table(cedar, "q", "own") == []
     assert cedar.json("result", "q", "--out", consortium.root / "late")["warnings"] == []

@@ -32,6 +32,8 @@ pub enum WarningKind {
     MissingNight,
     /// There was no room for what the session was to keep, so no query can read it.
     NotKept,
+    /// This bank counted in a query's nights, but its node dealt no pads in time.
+    NoPrivateRows,
     /// Changes were asked for, and there is no night before.
     NoEarlierNight,
     /// Rows were asked for by this bank's positions, which the node lacks.

@@ -7,7 +7,7 @@ use std::{
     time::Instant,
 };
 use tidewater_program::Status;
-use tidewater_protocol::Delivery;
+use tidewater_protocol::{Certificate, Delivery};
 use tidewater_report::Night;
 use tidewater_tables::{Table, tabulate};
 
@@ -25,10 +25,26 @@ impl Loaded {
         tabulate(&self.record.proposal.job, &self.record.outcome, &self.banks)
     }
 
+    /// Whether this bank counted, but has no private rows.
+    pub fn missed_own_rows(&self) -> bool {
+        let Delivery { outcome, certificate, .. } = &self.record;
+        outcome.outputs.iter().any(|output| output.private)
+            && self.me.is_some_and(|me| lacks_pads(outcome.statuses.get(me), certificate, me))
+    }
+
     /// It as a clearing night, if it is one.
     pub fn night(&self) -> Option<Night<'_>> {
         Night::new(&self.record.proposal.job, &self.record.outcome, &self.banks)
     }
+}
+
+/// What a bank is told of a result that has none of its private rows, although it counted.
+pub(crate) const MISSED_ROWS: &str = "this bank's private rows were NOT opened, as its node was away when the \
+    query ran. Ask it again under another name";
+
+/// A query counts whoever its nights counted, but opens rows only under the pads that were dealt to itself.
+fn lacks_pads(status: Option<&Status>, certificate: &Certificate, bank: usize) -> bool {
+    status == Some(&Status::Counted) && certificate.statement.inputs.get(bank) == Some(&None)
 }
 
 /// The result that was read last.
@@ -71,6 +87,13 @@ pub(crate) struct Brief {
 }
 
 impl Brief {
+    /// Whether a bank counted, but has no private rows.
+    pub fn missed_rows_of(&self, bank: &str, certificate: &Certificate) -> bool {
+        let mut own = self.banks.iter().enumerate().filter(|(_, (name, _))| name == bank);
+        self.tables.iter().any(|(_, is_private)| *is_private)
+            && own.any(|(me, (_, status))| lacks_pads(Some(status), certificate, me))
+    }
+
     pub fn members(&self) -> usize {
         self.banks.len()
     }

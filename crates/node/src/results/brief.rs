@@ -39,6 +39,7 @@ pub(crate) fn brief(hub: &Hub, summary: &ResultSummary) -> Result<Brief, Problem
     let outcome = &loaded.record.outcome;
     let (needs_key, in_doubt) = (loaded.record.needs_key, loaded.record.is_in_doubt);
     let is_blank = needs_key || in_doubt;
+    let lacks_rows = is_blank || loaded.missed_own_rows();
     let brief = Brief {
         tables: tables.iter().map(|table| (table.name.clone(), table.private)).collect(),
         banks: loaded.banks.iter().cloned().zip(outcome.statuses.iter().copied()).collect(),
@@ -47,7 +48,7 @@ pub(crate) fn brief(hub: &Hub, summary: &ResultSummary) -> Result<Brief, Problem
             Some(Status::OutOfRange) => Contribution::OutOfRange,
             _ => Contribution::Absent,
         },
-        alerts: tables.iter().filter(|it| !(it.private && is_blank)).flat_map(alerts).collect(),
+        alerts: tables.iter().filter(|it| !(it.private && lacks_rows)).flat_map(alerts).collect(),
         needs_key,
         in_doubt,
         is_clearing: loaded.night().is_some(),

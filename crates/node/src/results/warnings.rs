@@ -8,7 +8,7 @@ use super::{
 use crate::{
     api::{Contribution, Edition, Problem, ResultSummary, Submission, Warning, WarningKind},
     hub::Hub,
-    loaded::Brief,
+    loaded::{Brief, MISSED_ROWS},
     own_books::OwnBooks,
 };
 use std::sync::Arc;
@@ -40,6 +40,9 @@ pub(crate) fn warnings(
         if why_not.is_some() && !reading.lacks_a_night {
             let text = format!("{bank} was NOT counted in every night that this query reads.");
             warn(WarningKind::NotCounted, text);
+        }
+        if certificate(hub, summary)?.is_some_and(|it| brief.missed_rows_of(bank, &it)) {
+            warn(WarningKind::NoPrivateRows, format!("{bank} counted, but {MISSED_ROWS}."));
         }
     } else if let Some(why) = why_not {
         let text = format!("{bank} was NOT counted: {why}. No figure here includes its book.");

@@ -4,7 +4,7 @@ use super::wire::{Wait, json};
 use crate::{
     api::*,
     hub::{Hub, blocking},
-    loaded::Loaded,
+    loaded::{Loaded, MISSED_ROWS},
     results,
 };
 use axum::{
@@ -35,8 +35,11 @@ async fn render(
     .await
 }
 
-/// Refuses to go on if the bank's private outputs are blank only because they are still padded.
+/// Refuses to go on if the bank's private outputs are blank only because they are still padded, or had no pads.
 pub(super) fn require_own_rows(loaded: &Loaded) -> Result<(), Problem> {
+    if loaded.missed_own_rows() {
+        return Err(Problem::new(Code::Conflict, MISSED_ROWS));
+    }
     if loaded.record.is_in_doubt {
         let cause = "this result's private tables are withheld: an earlier release made it, and the \
             bank's values can be read in more than one way. No key helps; run the job again";

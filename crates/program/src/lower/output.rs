@@ -177,7 +177,7 @@ impl<'a> Lowering<'a> {
         Ok(Value { node: self.arrange(&value, &axes)?, axes, ..value })
     }
 
-    /// Each bank's row, opened under its own pad, and the rows that are opened. Any other bank has no pad.
+    /// Each bank's row, opened under its own pad, and the rows that are opened: those of the banks that count.
     fn padded(&mut self, value: &Value) -> Result<(NodeId, Option<NodeId>), Error> {
         let [BANK, row @ ..] = &value.axes[..] else {
             return self.refuse("the first axis of a private output must be `bank`");
@@ -186,7 +186,14 @@ impl<'a> Lowering<'a> {
         let row = self.len(row)?;
         let pad = self.build.node(Op::Pad(self.build.circuit.outputs.len()), row, None)?;
         let pads = self.build.stack(pad, banks)?;
-        let counted = self.build.node(Op::Counted, banks, None)?;
+        let counted = match self.build.circuit.nights.filter(|_| !self.has_inputs) {
+            // Every node deals pads for a query, whether or not its bank counted in the nights.
+            Some(nights) => {
+                let has_pads = self.counted()?.node;
+                self.build.multiply(has_pads, nights.in_all)?
+            }
+            None => self.build.node(Op::Counted, banks, None)?,
+        };
         let shown = self.build.view(counted, 0, vec![(banks, 1), (row, 0)])?;
         Ok((self.build.open_padded(value.node, pads, shown)?, Some(shown)))
     }

@@ -324,7 +324,7 @@ fn bounds_in_a_job_that_reads_nothing_change_nothing() {
 }
 
 #[test]
-fn a_private_row_goes_to_whoever_dealt_a_pad_and_counted_stays_the_nights() {
+fn a_private_row_goes_only_to_a_bank_that_dealt_a_pad_and_counted_in_the_night() {
     let source = "axis group  kept position[bank, group]: decimal(2)
                   private output own[bank]: decimal(2) = sum(position, group) + counted";
     let (plan, nights) = (reading(job(source), &[monday()]), vec![monday()]);
@@ -335,7 +335,8 @@ fn a_private_row_goes_to_whoever_dealt_a_pad_and_counted_stays_the_nights() {
         plan.unpad(&mut outcome, bank, crate::harness::pad_seed(bank));
         values(&outcome, "own")[bank]
     });
-    assert_eq!(own, [Some(350), None, Some(0)]);
+    assert_eq!(own, [Some(350), None, None]);
+    assert_eq!(values(&outcome, "own")[1..3], [None; 2]);
     assert_eq!(outcome.statuses, monday().unwrap().statuses);
 }
 

@@ -18,6 +18,8 @@ type Arrays = BTreeMap<String, [Vec<i128>; 2]>;
 #[derive(Clone, Default)]
 pub(crate) struct Kept {
     pub arrays: Arrays,
+    /// The banks that each of those nights counted.
+    pub counted: BTreeMap<String, PartySet>,
     /// Whether each sealed session that reads found all its nights there.
     found: BTreeMap<String, bool>,
     /// The night and the dealings of each sealed mask lot.
@@ -45,7 +47,8 @@ impl Kept {
         let named =
             |z: Vec<Column>| (Digest::of("tidewater 1 simulated fold", &ring::encode(&z)), z);
         let opened = self.opened.clone().into_iter().chain(folds.into_iter().map(named)).collect();
-        Self { arrays: self.arrays.clone(), opened, told: self.told(s), ..Self::default() }
+        let (arrays, counted) = (self.arrays.clone(), self.counted.clone());
+        Self { arrays, counted, opened, told: self.told(s), ..Self::default() }
     }
 
     fn told(&self, s: &Scenario) -> BTreeMap<String, PartySet> {
@@ -136,6 +139,10 @@ impl Kept {
         let read = |back: &usize| &self.arrays[&Scenario::name(night - back)];
         let nights =
             self.found[&Scenario::name(night)].then(|| kept.reads.iter().map(read).collect());
+        let counted = |back: &usize| self.counted.get(&Scenario::name(night - back));
+        let owner = owner.filter(|bank| {
+            kept.reads.iter().all(|back| counted(back).is_some_and(|it| it.contains(*bank)))
+        });
         let all = keeping::outputs(nights, (program.lanes, s.committee.n), owner);
         all[..2 + usize::from(kept.is_query && program.private)].into()
     }

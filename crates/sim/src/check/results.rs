@@ -206,6 +206,8 @@ fn check_outcome(
     // What a register adds is checked once the filers have their receipts.
     let own = if night.filers.is_empty() { usize::MAX } else { expected.len() };
     found.truncate(own);
+    kept.counted
+        .insert(name.clone(), (0..inputs.len()).filter(|it| inputs[*it].is_some()).collect());
     kept.arrays.insert(name, crate::keeping::arrays(&books));
     require(found == expected, format!("the outputs are {found:?}, not {expected:?}"))?;
     // A padded value is uniform in at least 32 bits, so it is nowhere near the value itself.

@@ -351,6 +351,33 @@ fn a_clock_that_was_wrong_takes_its_vote_on_expiry_back() -> Outcome {
 }
 
 #[test]
+fn an_outage_over_a_querys_cutoff_costs_no_bank_its_private_rows() -> Outcome {
+    let (all, half) = (everyone(4), set([2, 3]));
+    let staggered = [Step::Restart(set([2])), Step::Wait(seconds(5)), Step::Restart(set([3]))];
+    for (outage, end) in [
+        (Step::Starve(all, Traffic::All), vec![Step::Feed(all)]),
+        (Step::Crash(half), staggered.into()),
+    ] {
+        let night = long_night(4, Program { private: true, ..SUMS }, 10);
+        let mut scenario = with_query(0, keeping(DAY, night));
+        scenario.nights[1].cutoff = Cutoff::At(100);
+        let mut world = World::new(scenario.clone());
+        world.run_for(seconds(40))?;
+        approve(&mut world, &scenario, 1, all);
+        world.run_for(seconds(50))?;
+        world.play([outage])?;
+        world.run_for(seconds(700))?;
+        assert!(world.session(1).is_some_and(|it| it.is_stocked() && !it.is_sealed()));
+        world.play(end)?;
+        world.run_until(|world| world.delivery(0, 1).is_some())?;
+        let pads = &world.delivery(0, 1).unwrap().certificate.statement.inputs;
+        assert_eq!(pads.iter().flatten().count(), 4);
+        finish_with(world, 1)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_query_and_a_fold_let_a_near_cutoff_go_first() -> Outcome {
     let mut scenario = Scenario::calm(4, 1, &[SUMS; 2]);
     scenario.nights[1].cutoff = Cutoff::At(70);

@@ -47,20 +47,29 @@ impl QueryWaits {
     /// Whether to vote for the seal of a query whose cut-off has come. Every later result waits for a sealed
     /// session, so it should have nothing left to wait for.
     pub(super) fn are_over(&mut self, cx: &mut Cx, session: &Session) -> bool {
+        // Nothing that it waits for can happen in an outage, so each wait begins again after one.
+        if cx.io.reachable.len() < cx.committee.quorum() {
+            return false;
+        } else if self.since != cx.io.quorum_back {
+            *self = Self { since: cx.io.quorum_back, behind: self.behind, ..Self::default() };
+        }
         let is_overdue = cx.after(&mut self.longest, cx.wait(Wait::Longest));
         // Only its seal wins a parked session its place back.
         let has_stock =
             session.is_stocked() || session.terms.cold || session.is_parked() && is_overdue;
         has_stock
-            && (is_overdue || has_shares(cx, session) && self.has_pads(cx, session))
+            && (is_overdue || has_shares(cx, session))
+            && self.has_pads(cx, session)
             && !self.yields(cx)
     }
 
+    /// A bank without pads gets no private rows. A quorum's are sure to come, and the others may never.
     fn has_pads(&mut self, cx: &mut Cx, session: &Session) -> bool {
         let dealt: PartySet = session.accepted().map(|pads| pads.dealer).collect();
+        let convicts = cx.ledger.record.convicts.keys().copied().collect();
         session.terms.shared.is_empty()
             || dealt.len() >= cx.committee.quorum()
-                && (cx.io.reachable.is_subset(dealt)
+                && ((cx.committee.all() - dealt).is_subset(convicts)
                     || cx.after(&mut self.pads, cx.wait(Wait::Pads)))
     }
 

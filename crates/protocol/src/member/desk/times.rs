@@ -18,6 +18,8 @@ pub(crate) struct Times {
 /// The waits before a vote to seal a session without inputs.
 #[derive(Clone, Copy, Default)]
 pub(super) struct QueryWaits {
+    /// The end of the last outage before its timers began.
+    pub since: Duration,
     /// Runs from its cut-off.
     pub longest: Timer,
     /// Runs once a quorum has dealt pads.
