@@ -162,13 +162,21 @@ impl Join {
                 folder.roster_path().display()
             )));
         }
-        // A newcomer's package may be ahead of the consortium.
-        let is_earlier = |it: &u32| *it < release_number() && release::binary(*it).is_ok();
-        if let Some(served) = release::of_roster(&self.roster).filter(is_earlier)
+        // A newcomer's package may be ahead of the consortium, and its folder may be behind.
+        if let Some(served) = release::of_roster(&self.roster)
             && !folder.roster_path().try_exists()?
         {
-            release::set(folder.path(), served)?;
-            return Err(binary::run(served, std::env::args_os().skip(1)));
+            match release::binary(served) {
+                Ok(_) if served != release_number() => {
+                    release::set(folder.path(), served)?;
+                    return Err(binary::run(served, std::env::args_os().skip(1)));
+                }
+                Err(cause) if served > release_number() => {
+                    return Err(Kind::Outdated
+                        .because(format!("this roster needs release {served}: {cause}")));
+                }
+                _ => release::set(folder.path(), release_number())?,
+            }
         }
         folder.set_roster(&roster)?;
         let bank = &roster.cards()[identity.me].name;

@@ -168,3 +168,20 @@ def test_a_bank_that_has_not_staged_a_release_does_not_wait_for_it(
     for node, release in [(dogwood, NEXT), (ready[0], NEXT + 1)]:
         refused = node.run("upgrade", "wait", release)
         assert refused.returncode == 4 and f"has not staged release {release}" in refused.stderr
+
+
+def test_a_newcomer_whose_card_is_from_the_last_release_joins_on_this_one(
+    consortium: Consortium, package: Package
+) -> None:
+    nodes = found_on_the_last_release(consortium, package)
+    elm = consortium.add("elm")
+    package.install(OWN)
+    stage(nodes, OWN)
+    approve(nodes, release=OWN)
+    wait(nodes, OWN)
+    roster = consortium.propose(nodes[0], "--add", elm.card)
+    assert release_of(elm) == OWN - 1
+    elm.ok("join", *roster)
+    assert release_of(elm) == OWN
+    elm.start()
+    switch(roster, nodes, [*nodes, elm])

@@ -39,7 +39,13 @@ pub fn choose() -> Result<()> {
     else {
         return Ok(());
     };
-    if arguments.array_windows().any(is_for_any_folder)
+    // The roster decides, and the `join` of 0.4.0 takes no later release from it.
+    let is_joining = wanted < own
+        && arguments.iter().any(|word| word == "join")
+        && Folder::at(&folder).config_path().exists()
+        && !Folder::at(&folder).roster_path().exists();
+    if is_joining
+        || arguments.array_windows().any(is_for_any_folder)
         || !MARKS.iter().any(|mark| folder.join(mark).exists())
     {
         return Ok(());

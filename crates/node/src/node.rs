@@ -42,8 +42,8 @@ pub fn run(folder: &Folder) -> Result<Exit, Error> {
         }
         // `join` gives the folder to the release that the consortium runs.
         let joined = tidewater_folder::release::of(folder.path());
-        if let Some(earlier) = joined.filter(|it| *it < tidewater_protocol::release_number()) {
-            return Ok(Exit::Upgraded(earlier));
+        if let Some(other) = joined.filter(|it| *it != tidewater_protocol::release_number()) {
+            return Ok(Exit::Upgraded(other));
         }
     }
     Node::launch(folder, Hooks::default(), true)?.wait()
