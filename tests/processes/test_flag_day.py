@@ -381,3 +381,23 @@ def test_a_full_disk_at_the_upgrade_is_no_cause_to_leave_the_node_down(
     finally:
         alder.kill()
         subprocess.run(["umount", keys], check=True)
+
+
+@pytest.mark.usefixtures("old_release")
+def test_a_night_that_was_cancelled_while_a_bank_was_down_is_not_interrupted(
+    consortium: Consortium,
+) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    consortium.open("tuesday", nodes)
+    consortium.file("tuesday", [alder])
+    alder.kill()
+    each(lambda node: node.ok("cancel", "tuesday"), others)
+    for node in others:
+        assert "cancelled" in node.run("result", "tuesday", "--wait").stderr
+    upgrade(others)
+    upgrade([alder])
+    assert soon(lambda: not alder.json("status")["interrupted"], PATIENCE)
+    refused = alder.answer("receipt", "tuesday")
+    assert refused.returncode == REFUSED and "cancelled" in refused.stderr
+    assert alder.answer("approve", "again", "--from", "tuesday", "--yes").returncode == REFUSED

@@ -222,7 +222,8 @@ impl View {
     pub fn interruption(&self, name: &str) -> Option<Problem> {
         let is_listed = self.engine.names.earlier().usage(name) == Some(Usage::Interrupted);
         let fate = self.fates.get(name).or(is_listed.then_some(&Fate::Settled));
-        let advice = match fate.filter(|_| !self.has_run(name))? {
+        let has_ended = fate == Some(&Fate::Settled) && self.ending(name).is_some();
+        let advice = match fate.filter(|_| !self.has_run(name) && !has_ended)? {
             _ if !self.engine.active || !self.engine.awaited.is_empty() => {
                 return Some(self.behind());
             }

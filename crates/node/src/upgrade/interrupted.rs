@@ -13,7 +13,7 @@ use crate::{
     upgrade::jobs::revived,
 };
 use std::{sync::Arc, time::Duration};
-use tidewater_base::{Digest, Disk, DiskError, Table};
+use tidewater_base::{Digest, Disk, DiskError, Release, Table};
 use tidewater_protocol::{
     Proposal,
     decisions::{Command, Subject},
@@ -106,6 +106,7 @@ pub(crate) async fn tend(hub: Arc<Hub>) {
             let next = match fate {
                 Fate::Settled => None,
                 _ if view.has_left() => Some(Fate::Settled),
+                Fate::Waiting if was_ended(view, name) => Some(Fate::Settled),
                 Fate::Waiting => {
                     (view.has_run(name) && view.engine.caught_up).then(|| Fate::Rerun(name.clone()))
                 }
@@ -129,6 +130,14 @@ pub(crate) async fn tend(hub: Arc<Hub>) {
             return;
         }
     }
+}
+
+/// Whether a quorum ended it while this node was away. The first two releases archived no endings, so for
+/// their sessions the ledger has only the members' guess.
+fn was_ended(view: &View, name: &str) -> bool {
+    let mut steps = view.epochs.iter().filter_map(|epoch| epoch.roster.step());
+    let flag_day = steps.rfind(|step| step.from < Release::FIRST_TO_STAGE);
+    view.ending(name).is_some() && flag_day.is_some_and(|step| step.from > 2)
 }
 
 fn decide(hub: &Hub, name: &str, fate: Fate) -> Result<(), DiskError> {
