@@ -84,10 +84,10 @@ def test_a_node_of_the_last_release_that_unstages_during_the_test_run_has_not_pa
 ) -> None:
     alder, *_ = nodes = found_on_the_last_release(consortium, package)
     held = f"until [ -e {consortium.root}/go ]; do sleep 0.1; done"
-    package.wrap(OWN, test_run=f'case "$4" in *alder) ;; *) {held};; esac; exec $real "$@"')
+    package.wrap(OWN, test_run=f'{held}; exec $real "$@"')
     stage(nodes, OWN)
     approve(nodes, release=OWN)
-    assert soon((alder.folder / "data/test-run").exists, PATIENCE)
+    assert soon(lambda: package.calls_for(alder, "test-run"), PATIENCE)
     alder.run("upgrade", "unstage", "--timeout", 2)
     assert soon(lambda: not (alder.folder / "staged.json").exists(), PATIENCE)
     consortium.write("go", "")

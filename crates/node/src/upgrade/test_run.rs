@@ -46,7 +46,7 @@ pub fn test_run(
         return Err(Error::file(scratch, "it exists; name a new folder"));
     }
     // The node of 0.4.0 says that it has passed, whatever has become of its disk and its staging.
-    let (room, was_staged) = (check_room(folder), exists(&folder.staged_path())?);
+    let (room, is_a_nodes) = (check_room(folder), scratch.starts_with(folder.data_path()));
     let own_folder = folder.clone();
     let check = thread::spawn(move || room.and_then(|()| check_archive(&own_folder)));
     let Config {
@@ -85,7 +85,7 @@ pub fn test_run(
     }
     run.stay(own.me)?;
     run.node.stop()?;
-    if was_staged && !exists(&folder.staged_path())? {
+    if is_a_nodes && !exists(&folder.staged_path())? {
         return Err(Error::start("this bank has unstaged the release during its test run"));
     }
     checked
