@@ -6,7 +6,7 @@ Tables, reviews and banks' copies outlived the terms that they were given for, a
 
 1. Tables carry the declarations that read them, and the members if they go along `bank`. They count only under a program and a roster with the same.
 2. Reviews and waiting publications end with their terms. New terms start from an empty series, and name what comes across: the reviewed tables if there is still a publisher, and the publication in force if it is the same one.
-3. t+1 like copies that come with new terms replace both. A later review ends copies that still wait for their terms.
+3. t+1 like copies that come with new terms replace both, until their first night opens. A later review ends copies that still wait for their terms.
 4. Reviewed tables do not cross into another currency, or into another program with which t+1 banks gave others.
 5. A publication is measured against the reviewed tables, by labels, whenever either they or the terms change. Only a night on those reviewed tables is a baseline. If it fails, the reviewed tables run alone.
 6. A night keeps its version, unless t+1 banks cannot approve it.

@@ -141,7 +141,11 @@ pub(super) async fn preview_schedule(
             if order.gives_tables { given_job(&order) } else { likely_job(&hub, &order, &view) };
         let night = Proposal { job, ..order.proposal(&order.next(unix_ms() / 1000)) };
         let mut preview = explain(&hub, &order, &night, &view)?;
-        if is_old_file {
+        if order.gives_tables {
+            preview.explanation += "\nThese are the tables that this bank reviews. Nights have them once more \
+                                    banks than can be faulty have done so, and the publisher has published \
+                                    them or they come with new terms.\n";
+        } else if is_old_file {
             preview.explanation += "\nThe order has had these tables before, so they review nothing, and the \
                                     sizes above are those in force.\n";
         }

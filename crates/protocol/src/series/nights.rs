@@ -93,6 +93,8 @@ impl Ledger {
             if series.last.as_ref().is_none_or(|last| *last.name < *name) {
                 // A bank's copy is only that day's. The publisher could otherwise come back to it.
                 series.spend(&self.decisions, prefix, |order| order.terms == terms);
+                // The terms are no longer new, so other tables now need the publisher too.
+                series.carried = None;
             }
             // A night that a change of epoch has dropped opens a second time.
             series.last = series.last.take().filter(|last| *last.name > *name).or(Some(new));

@@ -111,7 +111,7 @@ pub struct LastNight {
     pub nights: u32,
 }
 
-/// Where reviewed tables come from, if they were reviewed under earlier terms.
+/// Where reviewed tables come from, if they were reviewed under earlier terms and no night has opened since.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Carried {
     /// The last terms that they are known to hold for.
@@ -252,9 +252,10 @@ impl Series {
         self.nights.iter().find(|night| night.name == name)
     }
 
-    /// The holidays of the version in force.
+    /// The holidays of the version in force. They stay while new terms have none.
     pub fn holidays(&self) -> BTreeSet<Day> {
-        self.version.as_ref().map(|it| &it.reviewed.holidays | &self.granted).unwrap_or_default()
+        let reviewed = self.version.as_ref().map(|it| &it.reviewed).or(self.reviewed.as_ref());
+        reviewed.map(|it| &it.holidays | &self.granted).unwrap_or_default()
     }
 
     /// Whether a review or a publication has yet to come into force.

@@ -129,3 +129,25 @@ fn the_ledger_knows_which_orders_have_had_their_quorum() {
     assert!(rig.series().has_left("bank-000", revision));
     assert!(!rig.series().has_left("bank-000", rig.revision));
 }
+
+#[test]
+fn copies_need_the_publisher_once_new_terms_have_had_a_night() {
+    let mut rig = at_alerts();
+    rig.terms = terms(Disclosure::Groups, "limits");
+    rig.order(0..7, None);
+    rig.check().unwrap();
+    rig.night("2030-01-10");
+    rig.order(4..7, Some(&tables(COARSE, 0)));
+    rig.check().unwrap();
+    assert_eq!(rig.job(), tables(USUAL, 0));
+}
+
+#[test]
+fn holidays_stay_while_new_terms_are_checked() {
+    let mut rig = Rig::usual("holidays");
+    rig.night("2030-01-01");
+    rig.offer(&tables(USUAL, 0), &["2030-01-20"]).unwrap();
+    rig.terms.cold = true;
+    rig.order(0..7, None);
+    assert!(rig.series().version.is_none() && rig.series().holidays().len() == 1);
+}
