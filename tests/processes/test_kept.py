@@ -517,3 +517,27 @@ def test_python_leaves_no_table_of_another_session(consortium: Consortium) -> No
         tidewater.Client.from_folder(alder.folder).save_result(night, consortium.root / "out")
     done = alder.run("verify", consortium.root / "out")
     assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize("end", ["read", "forget"])
+def test_lapsed_approvals_of_queries_stop_no_standing_order(
+    consortium: Consortium, end: str
+) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    keep(consortium, "monday", nodes)
+    consortium.finish("monday", nodes)
+    await_kept(nodes, ["monday"])
+    job = ["--program", consortium.write("q.tw", FIGURES), "--read", "monday"]
+    for number in range(16):
+        consortium.open(f"q{number}", [alder, birch], job)
+    if end == "read":
+        consortium.open("q0", [cedar], job)
+        each(lambda node: node.ok("result", "q0", "--wait"), nodes)
+        consortium.open("current", [alder, birch], job)
+    else:
+        each(lambda node: node.ok("forget", "monday"), nodes)
+        await_kept(nodes, [])
+    cutoff = time.time() + 3600
+    each(lambda node: node.ok(*order("night", cutoff, 120), *consortium.clearing), nodes)
+    dogwood.ok("watch", utc("night-%F", cutoff), "--until", "open")
+    assert bool(alder.session("current")) == (end == "read")

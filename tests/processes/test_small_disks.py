@@ -178,3 +178,18 @@ def test_one_banks_books_in_parked_nights_stop_no_later_one(consortium: Consorti
     else:
         pytest.fail("the disk held every book")
     consortium.night("later", nodes, job, book)
+
+
+def test_a_query_takes_the_disk_of_a_night_that_is_hours_away(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    offer(20, nodes)
+    cells = "".join(f"c{number},g{number // 100},1000.00\n" for number in range(4000))
+    consortium.write("catalogue.csv", CATALOGUE + cells)
+    consortium.night("monday", nodes, [*consortium.clearing, "--keep", "1h"])
+    cutoff = utc("%FT%TZ", time.time() + 40_000)
+    consortium.open("tuesday", nodes, [*consortium.clearing, "--cutoff", cutoff])
+    alder.ok("watch", "tuesday", "--until", "stocked")
+    source = "axis cell\nkept cell_net[cell]: decimal(2)\n"
+    query = consortium.write("q.tw", source + "output over: integer = sum(abs(cell_net) > 100.00)")
+    consortium.open("query", nodes, ["--program", query, "--read", "monday"])
+    assert table(alder, "query", "over") == ["1"]

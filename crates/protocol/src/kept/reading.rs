@@ -28,6 +28,13 @@ impl Ledger {
         })
     }
 
+    /// Whether these terms name the reads of a night that has had another since, or has gone.
+    pub(crate) fn has_outlived(&self, terms: &Terms) -> bool {
+        let is_gone = |read: &ReadTerms| !self.kept.nights.iter().any(|night| night.answers(read));
+        self.miscounted(terms).is_some()
+            || terms.kept.reads.iter().any(|it| it.earlier.is_some() && is_gone(it))
+    }
+
     /// Whether a session had opened on these terms, and a night that it reads still vouches for that.
     pub(crate) fn has_counted(&self, terms: &Terms) -> bool {
         self.kept.nights.iter().any(|night| night.has_counted(terms))

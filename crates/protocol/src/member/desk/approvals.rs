@@ -65,8 +65,8 @@ impl Desk {
         Ok((terms, encoded))
     }
 
-    /// The approval that must go before one more may await a quorum. It is the one whose cut-off is
-    /// longest past, or nights that never opened would block all later ones.
+    /// The approval that must go before one more may await a quorum. It is one that has lapsed, or else the one
+    /// whose cut-off is longest past, or nights that never opened would block all later ones.
     fn in_the_way(&self, cx: &Cx, name: &str) -> Result<Option<(Subject, Decision)>, Refusal> {
         let approvals = self.consent.approvals.values();
         let waiting =
@@ -76,6 +76,7 @@ impl Desk {
             return Ok(None);
         }
         let overdue = waiting.filter_map(|terms| match terms.cutoff {
+            _ if cx.ledger.has_outlived(terms) => Some((0, terms.name.clone())),
             Cutoff::At(time) if time <= cx.clock.unix.as_secs() => Some((time, terms.name.clone())),
             _ => None,
         });

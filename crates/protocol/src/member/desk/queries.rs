@@ -54,9 +54,9 @@ impl QueryWaits {
             *self = Self { since: cx.io.quorum_back, behind: self.behind, ..Self::default() };
         }
         let is_overdue = cx.after(&mut self.longest, cx.wait(Wait::Longest));
-        // Only its seal wins a parked session its place back.
-        let has_stock =
-            session.is_stocked() || session.terms.cold || session.is_parked() && is_overdue;
+        // Only its seal wins it the disk of a night that is still open, or a parked session its place.
+        let gets_none = if session.is_parked() { is_overdue } else { !session.is_running() };
+        let has_stock = session.is_stocked() || session.terms.cold || gets_none;
         has_stock
             && (is_overdue || has_shares(cx, session))
             && self.has_pads(cx, session)
