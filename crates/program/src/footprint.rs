@@ -29,6 +29,8 @@ const SPARE_BYTES: u64 = 1 << 20;
 const ROWS_HELD: u64 = 5;
 /// Up to this size, a stock's spares and dropped candidates can be as large as itself.
 const SMALL_STOCK: u64 = 256 << 10;
+/// What is allowed for each king in each kind of such a stock, however few of its items are wanted.
+const BYTES_FOR_EACH_KIND: u64 = 1 << 10;
 /// The folds of the last minutes, in which a tenth of the books come and none waits for others.
 const LAST_FOLDS: u64 = 24;
 /// The default size of a carrier's spool.
@@ -276,7 +278,8 @@ impl Plan {
         let lasting =
             overhead + own + 2 * result + filers.disk + filers.spooled + self.annex_disk();
         // After a setback the ledger makes an eighth more stock, and a small stock may double.
-        let passing = making + making / 8 + making.min(SMALL_STOCK) + opened;
+        let spares = making + demand.iter().count() as u64 * n * BYTES_FOR_EACH_KIND;
+        let passing = making + making / 8 + spares.min(SMALL_STOCK) + opened;
         // Kinds share lots, and a lot's dealings and products stay until its last kind is used up.
         let shared_lots = if demand.iter().count() > 1 { 2 * cold_lots } else { 0 };
         // Each further step in flight holds its shares and its masks.

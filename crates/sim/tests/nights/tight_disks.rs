@@ -175,3 +175,9 @@ fn a_correction_that_broke_off_after_a_small_disk_saved_it_holds_up_no_other() {
         assert!((0..3).all(has_receipt), "a correction has no receipt, with seed {seed}");
     }
 }
+
+/// Its largest night needs 22 kinds of stock, and only a few items of most.
+#[test]
+fn a_small_stock_of_many_kinds_stays_within_its_estimate() -> Outcome {
+    tidewater_sim::epochs::drawn(910_024, tidewater_sim::Mix::Disks, 4..=7).map(drop)
+}
