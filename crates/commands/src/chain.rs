@@ -2,12 +2,16 @@
 //!
 //! Each verdict names the one before it, and each change of roster names the old roster's last.
 
-use crate::{context::Context, failure::Kind, result_folder::EVIDENCE};
+use crate::{
+    context::Context,
+    failure::Kind,
+    result_folder::{EVIDENCE, RECEIPT},
+};
 use anyhow::{Context as _, Result};
 use serde_json::json;
 use std::{
     collections::BTreeMap,
-    fs,
+    fs, io,
     path::{Path, PathBuf},
 };
 use tidewater_api::{Epoch, verify_lineage};
@@ -18,6 +22,12 @@ use tidewater_protocol::{Certificate, Statement, Verdict};
 pub struct ChainLink {
     pub path: PathBuf,
     pub certificate: Certificate,
+    /// Whether it has an outcome, of which no table was checked.
+    pub lacks_tables: bool,
+    /// Its files that nothing vouches for.
+    pub unchecked: Vec<String>,
+    /// Those that rest on the bank's own signature alone.
+    pub vouched: Vec<String>,
 }
 
 impl ChainLink {
@@ -39,15 +49,25 @@ pub fn results_under(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
             results.push(path.clone());
             continue;
         }
-        let is_hidden = |entry: &Path| {
-            entry.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
-        };
         for entry in fs::read_dir(path)? {
             results.extend(Some(entry?.path()).filter(|entry| !is_hidden(entry)));
         }
     }
     results.sort();
     Ok(results)
+}
+
+/// Whether this is what the daily job leaves of a night without a result: its key, and perhaps a receipt.
+/// If that night had a result after all, the links show the gap.
+pub fn is_without_result(path: &Path) -> bool {
+    let is_left = |entry: io::Result<fs::DirEntry>| {
+        entry.is_ok_and(|it| is_hidden(&it.path()) || it.file_name() == RECEIPT)
+    };
+    fs::read_dir(path).is_ok_and(|mut entries| entries.all(is_left))
+}
+
+fn is_hidden(entry: &Path) -> bool {
+    entry.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
 }
 
 /// The rosters, oldest first.
@@ -119,11 +139,26 @@ impl RosterChain {
 }
 
 /// Says that these results are an unbroken chain, or names every break.
-pub fn check(context: &Context, epochs: &[Epoch], links: Vec<ChainLink>) -> Result<()> {
+pub fn check(
+    context: &Context,
+    epochs: &[Epoch],
+    links: Vec<ChainLink>,
+    without_result: &[PathBuf],
+) -> Result<()> {
     if links.is_empty() {
         return Err(Kind::Invalid.because("those folders hold no result"));
     }
     let lineage = RosterChain::of(epochs, &links)?;
+    let files = |names: fn(&ChainLink) -> &[String]| {
+        Vec::from_iter(links.iter().flat_map(|it| names(it).iter().map(|name| it.path.join(name))))
+    };
+    let bare = links.iter().filter(|link| link.lacks_tables).map(|link| link.path.clone());
+    let gaps = [
+        ("without_tables", "No table was checked for", bare.collect()),
+        ("unchecked", "Not checked", files(|link| &link.unchecked)),
+        ("vouched", "Only the bank's own node vouches for", files(|link| &link.vouched)),
+        ("without_result", "These folders hold no result", without_result.to_vec()),
+    ];
     // Several copies of one verdict count once.
     let mut ordered = BTreeMap::new();
     for link in links {
@@ -144,7 +179,7 @@ pub fn check(context: &Context, epochs: &[Epoch], links: Vec<ChainLink>) -> Resu
     let is_abandoned = |link: &&ChainLink| link.verdict().outcome == Verdict::abandoned();
     let abandoned: Vec<_> =
         links.iter().filter(is_abandoned).map(|it| &it.verdict().session).collect();
-    let text = format!(
+    let mut text = format!(
         "Valid: an unbroken chain of {}, from {} to {}, with {} abandoned.\nNothing is shown of \
          results before or after those. A cancelled session has no certificate, and leaves no gap.",
         links.len(),
@@ -152,5 +187,13 @@ pub fn check(context: &Context, epochs: &[Epoch], links: Vec<ChainLink>) -> Resu
         sessions[sessions.len() - 1],
         abandoned.len()
     );
-    context.print(&json!({ "kind": "chain", "sessions": sessions, "abandoned": abandoned }), text)
+    let mut facts = json!({ "kind": "chain", "sessions": sessions, "abandoned": abandoned });
+    for (key, title, paths) in gaps {
+        let paths = Vec::from_iter(paths.iter().map(|path| path.display().to_string()));
+        if !paths.is_empty() {
+            text += &format!("\n{title}: {}.", paths.join(", "));
+        }
+        facts[key] = json!(paths);
+    }
+    context.print(&facts, text)
 }

@@ -2,10 +2,12 @@
 
 use crate::context::{names, write_file};
 use anyhow::{Context as _, Result};
+use serde_json::Value;
 use std::{fs, io::ErrorKind, path::Path};
 use tidewater_api::Evidence;
+use tidewater_base::Revision;
 use tidewater_program::{ArrayDeclaration, Output, declarations};
-use tidewater_protocol::Certificate;
+use tidewater_protocol::Receipt;
 use tidewater_tables::{Readers, tabulate};
 
 /// The certificate's file in a result's folder.
@@ -14,6 +16,8 @@ pub const CERTIFICATE: &str = "certificate.json";
 pub const EVIDENCE: &str = "evidence.json";
 /// The file in which the bank's node vouches for the private tables.
 pub const PRIVATE: &str = "private.json";
+/// The receipt that the daily job saves beside the result.
+pub const RECEIPT: &str = "receipt.json";
 /// The bank's report, which the daily job saves beside the result.
 pub const REPORT: &str = "report.json";
 /// Its rows.
@@ -50,13 +54,29 @@ pub fn remove(folder: &Path, name: &str) -> Result<()> {
     }
 }
 
-/// The files of another session's result, as its evidence names them. The user's own are not among them.
+/// Removes the folder's receipt if it is for a book before this revision.
+pub fn remove_earlier_receipt(folder: &Path, revision: Revision) -> Result<()> {
+    match serde_json::from_slice::<Receipt>(&fs::read(folder.join(RECEIPT)).unwrap_or_default()) {
+        Ok(saved) if saved.statement.revision < revision => remove(folder, RECEIPT),
+        _ => Ok(()),
+    }
+}
+
+/// The receipt and the report of another session, and the files that its evidence names. The user's own
+/// are not among them.
 fn files_of_another(folder: &Path, session: &str) -> Vec<String> {
     let read = |name| fs::read(folder.join(name)).unwrap_or_default();
     let mut files = Vec::new();
-    let certificate = serde_json::from_slice::<Certificate>(&read(CERTIFICATE));
-    if certificate.is_ok_and(|it| it.statement.session != session) {
-        files.push(CERTIFICATE.to_owned());
+    for (pointer, names) in [
+        ("/statement/session", &[CERTIFICATE][..]),
+        ("/statement/session", &[RECEIPT]),
+        // The file that names the session goes last.
+        ("/summary/name", &[REPORT_ROWS, REPORT]),
+    ] {
+        let saved = serde_json::from_slice::<Value>(&read(names[names.len() - 1]));
+        if saved.is_ok_and(|saved| saved.pointer(pointer).is_some_and(|name| name != session)) {
+            files.extend(names.iter().map(ToString::to_string));
+        }
     }
     if let Ok(Evidence { roster, certificate, proposal, mut outcome, .. }) =
         serde_json::from_slice(&read(EVIDENCE))

@@ -51,6 +51,7 @@ pub(super) struct Proven {
     pub facts: Value,
     /// Its certificate, unless it is about a receipt.
     certificate: Option<Certificate>,
+    files: FolderFiles,
 }
 
 impl Proven {
@@ -64,6 +65,7 @@ impl Proven {
             text: format!("Valid, with {signers} signatures: {text}."),
             facts,
             certificate: None,
+            files: FolderFiles::default(),
         }
     }
 }
@@ -103,9 +105,12 @@ impl FileJudge<'_> {
     /// Checks one result of a chain.
     pub fn link(&self) -> Result<ChainLink> {
         let receipt = || format!("{} is a receipt, and no result", self.path.display());
-        let certificate =
-            self.any()?.certificate.ok_or_else(|| Kind::Invalid.because(receipt()))?;
-        Ok(ChainLink { path: self.path.to_owned(), certificate })
+        let Proven { certificate, files, .. } = self.any()?;
+        let certificate = certificate.ok_or_else(|| Kind::Invalid.because(receipt()))?;
+        let FolderFiles { checked, vouched, unchecked } = files;
+        let lacks_tables =
+            checked.is_empty() && certificate.statement.outcome != Verdict::abandoned();
+        Ok(ChainLink { path: self.path.to_owned(), certificate, lacks_tables, unchecked, vouched })
     }
 
     fn receipt(&self, file: &Source) -> Result<Proven> {
@@ -240,9 +245,9 @@ impl FileJudge<'_> {
             }
             text += &format!(".\nNot checked: {unchecked}");
         }
-        let FolderFiles { checked, vouched, unchecked } = files;
+        let FolderFiles { checked, vouched, unchecked } = &files;
         let more = json!({ "counted": counted, "checked": checked, "vouched": vouched, "unchecked": unchecked });
-        self.verdict("result", &evidence.certificate, text, more)
+        Ok(Proven { files, ..self.verdict("result", &evidence.certificate, text, more)? })
     }
 
     fn compare_certificate(

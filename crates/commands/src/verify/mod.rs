@@ -65,9 +65,11 @@ impl Verify {
         let judge =
             |path| FileJudge { rosters: &rosters, ends: &ends, path, partial: self.certified_only };
         let Some(path) = &self.path else {
-            let paths = chain::results_under(&self.chain)?;
+            let paths = chain::results_under(&self.chain)?.into_iter();
+            let (empty, paths): (Vec<_>, Vec<_>) =
+                paths.partition(|it| chain::is_without_result(it));
             let links = paths.iter().map(|path| judge(path).link()).collect::<Result<_>>()?;
-            return chain::check(context, &epochs, links);
+            return chain::check(context, &epochs, links, &empty);
         };
         let finding = match self.book.is_empty() {
             true => judge(path).any()?,
