@@ -59,23 +59,36 @@ impl Init {
         let config = Config { listen, api, plain, key_command, ..Config::default() };
         let folder = context.folder();
         let is_repeat = folder.card_path().try_exists()?;
+        // The options that documented steps change later, as the first run had them.
+        let first_path = folder.path().join("init.txt");
+        let options = format!(
+            "{}\n{}",
+            self.address.text,
+            keys.as_ref().map(ToString::to_string).unwrap_or_default()
+        );
         if is_repeat {
+            let is_as_first = std::fs::read(&first_path).is_ok_and(|it| it == options.as_bytes());
             let (card, own) = (folder.card()?, folder.config()?);
             let recovery = keys.as_ref().zip(folder.recovery_keys()?);
+            let is_replaced = recovery.is_some_and(|(new, old)| new.to_string() != old.to_string());
+            // A member's folder may lack that file, or its command may have followed one such step.
+            let joined = folder.roster_path().try_exists()?.then(|| folder.roster()).transpose()?;
+            let has_joined = joined.is_some();
+            let earlier = folder.history()?.into_iter().flat_map(|epoch| epoch.roster.roster());
+            let mut cards = earlier.chain(joined).flat_map(|roster| roster.cards().to_vec());
+            let had_address =
+                cards.any(|it| it.name == self.name && it.address == self.address.text);
             // What the command leaves open, the operator may have set since.
             let differences = [
                 ("--name", card.name != self.name),
-                ("--address", card.address != self.address.text),
+                ("--address", card.address != self.address.text && !had_address && !is_as_first),
                 ("--listen", self.listen.is_some_and(|it| it != own.listen)),
                 ("--api", api.is_some() && (api, plain) != (own.api, own.plain)),
                 (
                     "--key-command",
                     config.key_command.is_some() && config.key_command != own.key_command,
                 ),
-                (
-                    "--recovery",
-                    recovery.is_some_and(|(new, old)| new.to_string() != old.to_string()),
-                ),
+                ("--recovery", is_replaced && !has_joined && !is_as_first),
             ];
             if let Some((option, _)) = differences.iter().find(|(_, differs)| *differs) {
                 let path = folder.path().display();
@@ -84,8 +97,18 @@ impl Init {
                 );
                 return Err(Kind::Invalid.because(cause));
             }
+            if is_replaced {
+                eprintln!(
+                    "warning: keys/recovery.pub has other keys than --recovery, and they stay in use"
+                );
+            }
         } else {
             Folder::create(folder.path(), &self.name, &self.address.text, &config)?;
+            crate::context::write_file(
+                &first_path,
+                options.as_bytes(),
+                tidewater_tables::Readers::Owner,
+            )?;
         }
         if let (Some(keys), None) = (keys, folder.recovery_keys()?) {
             folder.set_recovery_keys(&keys)?;
