@@ -51,6 +51,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The API's certificate is about to expire, or its renewal is refused. Run tidewater doctor."}
+      - alert: TidewaterFilersCertificate
+        expr: tidewater_filers_certificate_expiry_timestamp_seconds - time() < 14 * 86400 or tidewater_filers_certificate_refused == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of the filers' listener is about to expire, or its renewal is refused. Run tidewater doctor."}
       - alert: TidewaterDamagedResults
         expr: tidewater_damaged_results > 0
         for: 30m

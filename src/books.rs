@@ -119,6 +119,9 @@ impl Submit {
             self.file(context, &files, self.revision.unwrap_or(default))?;
         let mut text = conclude(name, &submission)?;
         let Submission { revision, version, state, later, receipt, .. } = submission;
+        if let Some(path) = self.receipt.as_ref().filter(|_| receipt.is_none()) {
+            write_json(path, &context.ask(|node| node.certificate(name))?)?;
+        }
         if let Some((path, receipt)) = self.receipt.zip(receipt.as_ref()) {
             if later.is_some() && holds_later_receipt(&path, receipt)? {
                 text += &format!(" {} keeps the later receipt.", path.display());
@@ -295,6 +298,11 @@ pub fn conclude(session: &str, submission: &Submission) -> Result<String> {
     use SubmissionState::{Accepted, Dealing, Interrupted, Late, Replaced};
     let subject = format!("{} of the book for {session}", submission.title());
     let (code, refusal) = match (submission.state, submission.later) {
+        (Accepted, None) if submission.receipt.is_none() => {
+            return Ok(format!(
+                "{subject} counted. The result's certificate stands for its receipt."
+            ));
+        }
         (Accepted, None) => return Ok(format!("{subject} is accepted.")),
         (Accepted, Some(_)) => {
             return Ok(format!("{subject} had its receipt, and a later one corrects it."));

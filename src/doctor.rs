@@ -12,7 +12,9 @@ use std::{fs, os::unix::fs::PermissionsExt};
 use tidewater_net::SocketBuffers;
 use tidewater_node::{
     Folder,
-    api::{Contribution, HandoverStage, MissingNight, Peer, Readiness, Status, word},
+    api::{
+        ApiCertificate, Contribution, HandoverStage, MissingNight, Peer, Readiness, Status, word,
+    },
 };
 
 /// Nothing is timed so finely that this much skew does harm.
@@ -53,7 +55,7 @@ pub fn run(context: &Context) -> Result<()> {
                 let advice = "has left the roster; save its results, and stop it";
                 found.add(Severity::Warning, "node", advice);
                 found.results(&status);
-                found.certificate(&status);
+                found.certificates(&status);
             }
             Ok(status) => {
                 found.node(&status);
@@ -217,7 +219,7 @@ impl Findings {
             self.add(Severity::Warning, &liar.bank, proof);
         }
         self.twin(status);
-        self.certificate(status);
+        self.certificates(status);
         for bank in &status.debtors {
             self.add(Severity::Warning, bank, crate::progress::DEBT);
         }
@@ -254,17 +256,22 @@ impl Findings {
         }
     }
 
-    fn certificate(&mut self, status: &Status) {
-        let Some(certificate) = &status.api_certificate else { return };
+    fn certificates(&mut self, status: &Status) {
+        self.certificate("api", status.api_certificate.as_ref(), status);
+        self.certificate("filers", status.filers_certificate.as_ref(), status);
+    }
+
+    fn certificate(&mut self, port: &str, certificate: Option<&ApiCertificate>, status: &Status) {
+        let Some(certificate) = certificate else { return };
         if let Some(cause) = &certificate.refused {
-            self.add(Severity::Problem, "api", format!("keeps its earlier certificate: {cause}"));
+            self.add(Severity::Problem, port, format!("keeps its earlier certificate: {cause}"));
         }
         let left_s = certificate.expires_unix_s.checked_sub(status.now_unix_ms / 1000);
         match left_s.map(|seconds| seconds / 86_400) {
-            None => self.add(Severity::Problem, "api", "has a certificate that has expired"),
+            None => self.add(Severity::Problem, port, "has a certificate that has expired"),
             Some(days) => {
                 let level = if days < RENEWAL_DAYS { Severity::Warning } else { Severity::Ok };
-                self.add(level, "api", format!("has a certificate for {days} more days"));
+                self.add(level, port, format!("has a certificate for {days} more days"));
             }
         }
     }

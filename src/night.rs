@@ -9,12 +9,12 @@ use crate::{
     context::{Context, Patience, pretty, write_file, write_json},
     failure::Kind,
     report::{self, SHOWN_ROWS},
-    result_folder::{self, REPORT, REPORT_ROWS},
+    result_folder::{self, RECEIPT, REPORT, REPORT_ROWS},
     results::{self, ResultReader, code_of},
 };
 use anyhow::{Context as _, Result};
 use clap::Args;
-use serde_json::{Value, json};
+use serde_json::json;
 use std::{
     fs,
     io::ErrorKind,
@@ -22,14 +22,16 @@ use std::{
     time::Instant,
 };
 use tidewater_base::{Digest, Revision, fresh_entropy};
-use tidewater_node::api::{
-    Code, Contribution, Phase, Progress, Report, Selection, Submission, SubmissionState, Warning,
-    parse_key,
+use tidewater_node::{
+    ClientError,
+    api::{
+        Code, Contribution, Phase, Problem, Progress, Report, Selection, Submission,
+        SubmissionState, Warning, parse_key,
+    },
 };
 use tidewater_tables::{Readers, Source, Totals};
 
 const KEY: &str = ".key";
-const RECEIPT: &str = "receipt.json";
 
 /// The arguments of `night`.
 #[derive(Args)]
@@ -66,15 +68,17 @@ impl Night {
     fn attempt(self, context: &Context) -> Result<()> {
         let Self { prefix, book, out, session, revision, patience } = self;
         let start = Instant::now();
-        let files = book.open()?;
+        // A book that has yet to arrive must not leave the last night in the folder.
+        let files = book.open();
         let tonight = || {
             context
                 .insist(&patience, |node| node.tonight(&prefix, start.elapsed()))
                 .map(|it| it.name)
         };
         let name = session.map_or_else(tonight, Ok)?;
+        result_folder::replace(&out, &name, &[])?;
+        let files = files?;
         let submit = Submit::unattended(name.clone(), book, revision, key(&out)?);
-        clear_other_night(&out, &name)?;
         let mut job = Job { context, name, out, files, revision, submit, patience, start };
         let outcome = job.count();
         if outcome.as_ref().is_err_and(|error| Kind::of(error) != Kind::Refused || !job.is_sealed())
@@ -144,17 +148,49 @@ impl Job<'_> {
         let mut last = None;
         loop {
             self.submit.patience = self.left();
-            let (submitted, own) = self.submit.file(self.context, &self.files, self.revision)?;
+            let (submitted, own) = match self.submit.file(self.context, &self.files, self.revision)
+            {
+                Err(refusal) if Kind::of(&refusal) == Kind::Refused => {
+                    self.await_comparison(refusal)?;
+                    continue;
+                }
+                filed => filed?,
+            };
             let has_lapsed = own.withdrawn || own.state == SubmissionState::Interrupted;
             // The same submission again means that the node has taken no new one.
             if has_lapsed && last.replace((own.version, own.id.clone())) != last {
                 continue;
             }
             books::conclude(&self.name, &own)?;
-            if let Some(receipt) = own.receipt.as_ref().filter(|_| own.later.is_none()) {
-                write_json(&self.out.join(RECEIPT), receipt)?;
+            match (&own.receipt, own.later) {
+                (Some(receipt), None) => write_json(&self.out.join(RECEIPT), receipt)?,
+                // The certificate stands for it.
+                (None, None) => result_folder::remove_earlier_receipt(&self.out, own.revision)?,
+                (_, Some(_)) => {}
             }
             return Ok((submitted.book.totals, own));
+        }
+    }
+
+    /// Passes a refusal on only if the book is known not to count. If `recover` can tell, it waits for that.
+    fn await_comparison(&self, refusal: anyhow::Error) -> Result<()> {
+        let own = match self.context.insist(&self.left(), |node| node.own_book(&self.name)) {
+            Err(none) if Kind::of(&none) == Kind::Refused => return Err(refusal),
+            own => own?,
+        };
+        let may_be_it = own.counts && own.revision.is_none_or(|it| it == self.revision);
+        let doubt = format!("{}. This node cannot tell whether it is this book", own.note);
+        match code_of(&refusal) {
+            _ if !may_be_it => Err(refusal),
+            Some(Code::Taken | Code::Closed) if own.is_unrecovered => {
+                let wait = Problem::new(Code::NotYet, doubt + "; run `tidewater recover`");
+                self.context.insist(&self.left(), |node| match node.own_book(&self.name)? {
+                    own if own.is_unrecovered => Err(ClientError::Refused(wait.clone())),
+                    _ => Ok(()),
+                })
+            }
+            Some(Code::Taken) => Err(refusal),
+            _ => Err(Kind::Failed.because(format!("{doubt}: {refusal:#}"))),
         }
     }
 
@@ -214,21 +250,4 @@ fn key(folder: &Path) -> Result<String> {
     let key = Digest(fresh_entropy()).to_string()[..32].to_owned();
     write_file(&path, key.as_bytes(), Readers::Owner)?;
     Ok(key)
-}
-
-/// Removes another night's files, so that a job which fails leaves none that pass for tonight's.
-fn clear_other_night(folder: &Path, session: &str) -> Result<()> {
-    let is_another = |file: &str, pointer: &str| {
-        let saved =
-            serde_json::from_slice::<Value>(&fs::read(folder.join(file)).unwrap_or_default());
-        saved.is_ok_and(|saved| saved.pointer(pointer).is_some_and(|name| name != session))
-    };
-    if is_another(REPORT, "/summary/name") {
-        result_folder::remove(folder, REPORT_ROWS)?;
-        result_folder::remove(folder, REPORT)?;
-    }
-    if is_another(RECEIPT, "/statement/session") {
-        result_folder::remove(folder, RECEIPT)?;
-    }
-    result_folder::replace(folder, session, &[])
 }

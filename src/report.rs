@@ -177,7 +177,7 @@ fn describe_row(row: &ReportRow) -> Vec<String> {
         flags.iter().filter(|(is, _)| *is).map(|(_, flag)| flag.to_string()).collect();
     state.extend(row.change.map(word));
     let or_blank = |value: &Option<String>| value.clone().unwrap_or("-".into());
-    let names = [row.group.clone(), or_blank(&row.cell), state.join(", "), row.limit.clone()];
+    let names = [row.group.clone(), or_blank(&row.cell), state.join(", "), or_blank(&row.limit)];
     names
         .into_iter()
         .chain([&row.own, &row.use_percent, &row.net, &row.share_percent].map(or_blank))

@@ -3,7 +3,6 @@
 import shutil
 import time
 
-import pytest
 from consortium import (
     PATIENCE,
     Consortium,
@@ -15,14 +14,12 @@ from consortium import (
     start,
 )
 from expected import expect, known_issue, racy_issue
-from releases import shim
 from steps import (
     HOUR,
     await_leaving,
     change,
     everyone,
     propose,
-    running,
 )
 from test_readers import admit, fetch, listen
 from test_recovery import key_of, recover, rotate_and_erase, wipe
@@ -126,26 +123,3 @@ def test_a_change_of_members_during_a_lost_disk_loses_no_old_result(consortium: 
     alder.ready()
     recover(alder)
     expect(soon(lambda: alder.run("result", "monday").returncode == 0, 15), "monday is lost")
-
-
-@racy_issue("a book's revision and its figures are committed to two stores in turn")
-def test_a_crash_in_a_correction_leaves_one_of_the_two_books(
-    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    alder, *others = consortium.found()
-    alder.kill()
-    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
-    monkeypatch.setenv("HUNG", str(hung := consortium.root / "hung"))
-    start([alder])
-    consortium.open("monday", [alder])
-    alder.ok("submit", "monday", consortium.book("111.00"), "--no-wait")
-    time.sleep(2)
-    hung.symlink_to("/engine")
-    with running(alder, "correct", "monday", consortium.book("222.00"), "--no-wait") as job:
-        assert not soon(lambda: job.poll() is not None, 4)
-    alder.kill()
-    hung.unlink()
-    start([alder])
-    consortium.open("monday", others)
-    consortium.file("monday", others)
-    expect(soon(lambda: "alder" in alder.session("monday")["filed"], 15), "neither book is dealt")

@@ -111,11 +111,14 @@ impl Submission {
 
 impl From<OwnSubmission> for Submission {
     fn from(OwnSubmission { version, revision, label, later, state }: OwnSubmission) -> Self {
-        use protocol::Submission::{Accepted, Dealing, Interrupted, Late, Replaced, Withdrawn};
+        use protocol::Submission::{
+            Accepted, Certified, Dealing, Interrupted, Late, Replaced, Withdrawn,
+        };
         let withdrawn = state == Withdrawn;
         let (state, receipt) = match state {
             Dealing => (SubmissionState::Dealing, None),
             Accepted { receipt } => (SubmissionState::Accepted, Some(receipt)),
+            Certified => (SubmissionState::Accepted, None),
             Replaced | Withdrawn => (SubmissionState::Replaced, None),
             Interrupted => (SubmissionState::Interrupted, None),
             Late => (SubmissionState::Late, None),
@@ -137,6 +140,13 @@ impl From<OwnSubmission> for Submission {
 pub struct OwnBook {
     /// Whether one does: the result names it, or it is accepted while there is no result yet.
     pub counts: bool,
+    /// Its revision, if this node knows that.
+    #[serde(default)]
+    #[schema(value_type = Option<u64>)]
+    pub revision: Option<Revision>,
+    /// Whether one counts that this node cannot tell from another book, as after a lost disk until `recover`.
+    #[serde(default)]
+    pub is_unrecovered: bool,
     /// That book, with its receipt. It is null if this node lacks the receipt, as after a restore.
     pub counted: Option<Submission>,
     /// The last submission, if it has no receipt: it is being dealt, was late, or was interrupted.
@@ -157,13 +167,12 @@ pub struct OwnBook {
 pub enum SubmissionState {
     /// It is being dealt.
     Dealing,
-    /// It has a receipt. It counts unless a higher revision has one too.
+    /// It has a receipt, or else the result's certificate names it. It counts unless a higher revision does.
     Accepted,
     /// Another book took its place, or the bank left its terms.
     Replaced,
     /// The session closed first.
     Late,
-    /// Its roster or session ended before this node had its receipt. The result, if any, says
-    /// whether the bank was counted.
+    /// Its roster or session ended before this node had its receipt, and no result here counts it.
     Interrupted,
 }

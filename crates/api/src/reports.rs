@@ -94,8 +94,8 @@ pub struct ReportRow {
     pub change: Option<Change>,
     /// For a group, whether the Herfindahl index of the positions is above a quarter.
     pub concentrated: Option<bool>,
-    /// The limit.
-    pub limit: String,
+    /// The limit, unless the program compares the net with something else.
+    pub limit: Option<String>,
     /// This bank's position. The notes say why, if it is unknown.
     pub own: Option<String>,
     /// Its size, in per cent of the limit.
@@ -119,7 +119,7 @@ impl From<&Line> for ReportRow {
             breach: line.breach,
             change: line.change,
             concentrated: line.concentrated,
-            limit: money(line.limit),
+            limit: line.limit.map(money),
             own: line.own.map(money),
             use_percent: line.limit_use().map(percent),
             net: line.net.ok().map(money),

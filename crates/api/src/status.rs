@@ -73,6 +73,9 @@ pub struct Status {
     pub twin_seen_by: Vec<String>,
     /// The certificate of the API's port, if that speaks TLS.
     pub api_certificate: Option<ApiCertificate>,
+    /// The same for the filers' listener.
+    #[serde(default)]
+    pub filers_certificate: Option<ApiCertificate>,
     /// UDP payload sent since the node started, resends included.
     pub bytes_sent: u64,
     /// The rate that this node has found its uplink to carry, in Mbit/s.
@@ -85,6 +88,9 @@ pub struct Status {
     pub results: u64,
     /// The newest of them. It is null while the node is catching up, and may lack a newer one.
     pub last_result: Option<ResultSummary>,
+    /// The last session that has ended without a result since that was sealed.
+    #[serde(default)]
+    pub last_ended: Option<EndedNight>,
     /// The fingerprints of the earlier rosters whose results this node lacks, and some member may have.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]

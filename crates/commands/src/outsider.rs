@@ -7,7 +7,10 @@ use crate::{
 };
 use anyhow::Result;
 use clap::Args;
-use std::{sync::Once, time::Instant};
+use std::{
+    sync::Once,
+    time::{Duration, Instant},
+};
 use tidewater_api::{Code, Problem};
 use tidewater_base::Digest;
 use tidewater_client::ClientError;
@@ -97,10 +100,9 @@ impl Via {
             _ => shows(stage),
         };
         let gives_up = || start.elapsed() >= self.patience.duration();
-        work(
-            &via,
-            Wishes { gives_up: Some(&gives_up), watches: Some(&watches), ..Wishes::default() },
-        )
+        // With no timeout, the outsider's own patience applies.
+        let gives_up = (self.patience.duration() != Duration::MAX).then_some(&gives_up as _);
+        work(&via, Wishes { gives_up, watches: Some(&watches), ..Wishes::default() })
     }
 }
 

@@ -154,6 +154,16 @@ impl Carrier {
         parse(&self.get(secrets, &format!("/v1/seats/{name}{query}"))?)
     }
 
+    /// The same, with a quorum's answer to a challenge.
+    pub(super) fn challenge(
+        &self,
+        secrets: &Secrets,
+        name: &str,
+        challenge: Digest,
+    ) -> Result<Standing> {
+        parse(&self.get(secrets, &format!("/v1/seats/{name}?challenge={challenge}"))?)
+    }
+
     /// The upload of a body of this length.
     pub(super) fn put(
         &self,

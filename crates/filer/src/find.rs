@@ -72,7 +72,7 @@ impl Filer {
                 return Ok(night);
             }
             let (t, unix) = (search.t.unwrap_or(via.len()), tidewater_clock::unix());
-            if let Some(cause) = search.setbacks.verdict(t, unix, wishes.gives_up.is_some()) {
+            if let Some(cause) = search.setbacks.verdict(t, unix, wishes, false) {
                 return Err(cause);
             }
             if !wishes.goes_on(Stage::Finding(&search.setbacks.news())) {

@@ -7,13 +7,16 @@
 //! | `readers.allowed` | The readers that may get more than a night's public result. |
 //! | `nights/<session>/` | The night's terms, the drafts of its books, its receipt, the proof of its seat, and its report. |
 
-use super::{FilingError, Outsider, Role};
+use super::{FilingError, Outsider, Role, Stage, Wishes};
 use serde::{Deserialize, Serialize};
 use std::{
-    fs::{self, File},
+    fs::{self, DirBuilder, File, TryLockError},
     io,
     ops::Deref,
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 use tidewater_api::names::is_plain_name;
 use tidewater_base::{Digest, Secrets, fresh_entropy};
@@ -24,6 +27,7 @@ use tidewater_program::{
 };
 
 const NIGHTS: &str = "nights";
+const LOCK_POLL: Duration = Duration::from_millis(100);
 
 /// What a filer trusts. None of it may come from a listener.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,8 +66,6 @@ impl Pins {
 /// An outsider that files books.
 pub struct Filer {
     outsider: Outsider,
-    /// One of two runs at once could send a lower revision after the other's higher one.
-    _lock: Option<File>,
 }
 
 impl Deref for Filer {
@@ -87,15 +89,26 @@ impl Filer {
         filer.make_salt().map(|()| filer)
     }
 
-    /// Opens a filer's folder, from which no other process can then file.
+    /// Opens a filer's folder. Other commands may use it at the same time.
     pub fn open(path: &Path) -> Result<Self, Error> {
-        let outsider = Outsider::open(path, Role::Filer)?;
-        Ok(Self { _lock: Some(outsider.lock()?), outsider })
+        Ok(Self { outsider: Outsider::open(path, Role::Filer)? })
     }
 
-    /// Opens it for a command that files nothing, so that its wait holds up no correction.
-    pub fn open_to_read(path: &Path) -> Result<Self, Error> {
-        Ok(Self { outsider: Outsider::open(path, Role::Filer)?, _lock: None })
+    /// Waits for any other filing for this night, and keeps the next out until the file is dropped. One of
+    /// two at once could send a lower revision after the other's higher one.
+    pub(super) fn lock_night(&self, session: &str, wishes: Wishes) -> Result<File, FilingError> {
+        let path = self.night_path(session);
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&path);
+        let lock = made.and_then(|()| File::open(&path)).map_err(|it| Error::io(&path, it))?;
+        let busy = format!("another command is filing for {session} from this folder");
+        loop {
+            match lock.try_lock() {
+                Ok(()) => return Ok(lock),
+                Err(TryLockError::Error(cause)) => return Err(Error::io(path, cause).into()),
+                Err(_) if wishes.goes_on(Stage::Finding(&busy)) => thread::sleep(LOCK_POLL),
+                Err(_) => return Err(FilingError::NotYet(busy)),
+            }
+        }
     }
 
     /// What it trusts.

@@ -35,6 +35,7 @@ pub use night::Night;
 pub use outsider::{Heard, Outsider, Role};
 pub use publisher::Publisher;
 pub use reader::{Fetched, Reader, ReaderProof, Readout};
+pub use setbacks::{RESPITE, SILENCE};
 pub use wishes::{Stage, Wishes};
 
 use tidewater_base::Revision;

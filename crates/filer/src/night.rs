@@ -21,6 +21,7 @@ pub struct Night {
     name: String,
     form: Form,
     pub(super) cutoff_unix_s: Option<u64>,
+    extended_to_unix_s: Option<u64>,
 }
 
 /// What a filer keeps of a night beside its proposal, so that it can check a receipt offline.
@@ -44,6 +45,7 @@ impl Night {
             name: proposal.name.clone(),
             form: form().map_err(|cause| FilingError::Untrusted(cause.to_string()))?,
             cutoff_unix_s: cutoff_unix_s(proposal.cutoff),
+            extended_to_unix_s: None,
         })
     }
 
@@ -55,7 +57,9 @@ impl Night {
     ) -> Result<Self, FilingError> {
         let limits = &Limits::default();
         let form = || Form::of_any_release(roster.into(), limits, &offered.opened, proposal);
-        Self::new(pins, proposal, form)
+        let night = Self::new(pins, proposal, form)?;
+        let is_later = offered.cutoff_unix_s > night.cutoff_unix_s;
+        Ok(Self { extended_to_unix_s: offered.cutoff_unix_s.filter(|_| is_later), ..night })
     }
 
     fn ended(pins: &Pins, roster: Roster, proposal: &Proposal) -> Result<Self, FilingError> {
@@ -70,6 +74,11 @@ impl Night {
     /// The cut-off that it opened with, unless that is manual.
     pub fn cutoff_unix_s(&self) -> Option<u64> {
         self.cutoff_unix_s
+    }
+
+    /// The later cut-off that a quorum has since given it, on one listener's word.
+    pub fn extended_to_unix_s(&self) -> Option<u64> {
+        self.extended_to_unix_s
     }
 
     /// The digest of its terms.

@@ -16,7 +16,7 @@ use super::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fmt,
-    fs::{File, TryLockError},
+    fs::File,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -118,7 +118,7 @@ impl Outsider {
         Ok(outsider)
     }
 
-    /// Opens a folder. Other processes may use it too, unless one [locks](Self::lock) it.
+    /// Opens a folder. Other processes may use it too.
     pub fn open(path: &Path, role: Role) -> Result<Self, Error> {
         if !exists(&role.key_path(path))? {
             let advice = format!("it is no {role}'s folder; make one with `tidewater {role} init`");
@@ -127,17 +127,11 @@ impl Outsider {
         Ok(Self { path: path.into(), role, secrets: read_key(&role.key_path(path))? })
     }
 
-    /// Keeps every other caller of this out, until the file is dropped.
-    pub fn lock(&self) -> Result<File, Error> {
+    /// Waits for every other caller of this, and keeps them out until the file is dropped.
+    pub(super) fn lock_pins(&self) -> Result<File, Error> {
         let key = self.role.key_path(&self.path);
-        let lock = File::open(&key).map_err(|cause| Error::io(&key, cause))?;
-        lock.try_lock().map_err(|cause| match cause {
-            TryLockError::WouldBlock => {
-                Error::file(&self.path, "another command is using this folder")
-            }
-            TryLockError::Error(cause) => Error::io(key, cause),
-        })?;
-        Ok(lock)
+        let locked = File::open(&key).and_then(|file| file.lock().map(|()| file));
+        locked.map_err(|cause| Error::io(key, cause))
     }
 
     /// Its folder.
@@ -232,7 +226,7 @@ impl Outsider {
                     Err(cause) => setbacks.note(at, cause),
                 }
             }
-            if let Some(cause) = setbacks.verdict(t, tidewater_clock::unix(), true) {
+            if let Some(cause) = setbacks.verdict(t, tidewater_clock::unix(), wishes, true) {
                 break cause;
             }
             let waits = waits || setbacks.is_any_busy() && began.elapsed() < BUSY;

@@ -90,7 +90,11 @@ impl<'a> Packets<'a> {
                  job again, or give this book a higher --revision",
                 night.name()
             );
-            return Err(FilingError::Taken { revision, message });
+            // A carrier may still fold a book that has been sent.
+            return Err(match self.drafts.is_empty() {
+                true => FilingError::Taken { revision, message },
+                false => FilingError::NotYet(format!("either book may count: {message}")),
+            });
         }
         Ok(())
     }

@@ -34,7 +34,11 @@ impl Outsider {
         rosters.iter().try_for_each(|roster| self.keep_roster(roster))?;
         let newest = rosters.pop().expect("the pinned one is among them");
         if newest.id() != pin {
-            self.pin(newest.id())?;
+            // Another command may have followed further meanwhile.
+            let _alone = self.lock_pins()?;
+            if self.heir(&newest, self.pinned()?)?.is_none() {
+                self.pin(newest.id())?;
+            }
         }
         Ok(newest)
     }

@@ -1,22 +1,21 @@
 //! When a filer stops without a quorum's word. No member signs that a night is sealed or has yet to open,
 //! and some listeners may never answer.
 
-use super::FilingError;
+use super::{FilingError, Wishes};
 use std::time::Duration;
 use tidewater_api::Code;
 use tidewater_client::ClientError;
 
 /// A listener must refuse so often, since it may be a moment behind the others.
 const REFUSALS: usize = 2;
-/// How long too few listeners may refuse while the others fail. The folder is locked meanwhile, and
-/// another night may have taken this one's place.
+/// How long too few listeners may refuse while the others fail. Another night may have taken this one's place.
 const DISPUTE: Duration = Duration::from_secs(60);
 /// How long all may fail, unless there is a reason to wait for longer.
-const SILENCE: Duration = Duration::from_secs(10 * 60);
+pub const SILENCE: Duration = Duration::from_secs(10 * 60);
 
 /// After a failure the listeners are left alone for this long. Each takes one request a second, and a
 /// visit can make three, so any less and the last of them might be refused for ever.
-const RESPITE: Duration = Duration::from_secs(4);
+pub const RESPITE: Duration = Duration::from_secs(4);
 /// Most failures are of a moment, so the first respite is shorter.
 const FIRST_RESPITE: Duration = Duration::from_secs(1);
 
@@ -26,6 +25,8 @@ pub(super) struct Setbacks {
     last: Vec<(usize, Option<FilingError>)>,
     /// When the first of them came.
     since: Option<Duration>,
+    /// Since when too few have refused, while none has said that the night is still to come.
+    disputed_since: Option<Duration>,
     respite: Duration,
 }
 
@@ -63,6 +64,7 @@ impl Setbacks {
         Self {
             last: (0..listeners).map(|_| (0, None)).collect(),
             since: None,
+            disputed_since: None,
             respite: Duration::ZERO,
         }
     }
@@ -116,8 +118,15 @@ impl Setbacks {
         firm > t || firm == self.last.len()
     }
 
-    /// How the filer ends, if it does. It sits out failures for as long as it `has_time`.
-    pub fn verdict(&mut self, t: usize, unix: Duration, has_time: bool) -> Option<FilingError> {
+    /// How the filer ends, if it does. With a timeout of its own, only refusals that it believes end it
+    /// sooner. Without one, it sits out failures for as long as it `has_time`.
+    pub fn verdict(
+        &mut self,
+        t: usize,
+        unix: Duration,
+        wishes: Wishes,
+        has_time: bool,
+    ) -> Option<FilingError> {
         let lasted = unix.saturating_sub(*self.since.get_or_insert(unix));
         let is_firm = |(times, _): &(usize, _)| *times >= REFUSALS;
         if self.believes(t, REFUSALS) {
@@ -126,9 +135,11 @@ impl Setbacks {
         }
         // A liar's refusal must not end the wait for a night that another says is still to come.
         let is_awaited = self.last.iter().any(|it| matches!(it.1, Some(FilingError::NotYet(_))));
-        let is_over = self.last.iter().any(is_firm) && !is_awaited && lasted >= DISPUTE
+        let is_disputed = self.last.iter().any(is_firm) && !is_awaited;
+        self.disputed_since = is_disputed.then(|| self.disputed_since.unwrap_or(unix));
+        let is_over = self.disputed_since.is_some_and(|since| unix >= since + DISPUTE)
             || !has_time && lasted >= SILENCE;
-        is_over.then(|| self.at_the_end(t))
+        (is_over && wishes.gives_up.is_none()).then(|| self.at_the_end(t))
     }
 }
 
@@ -157,7 +168,7 @@ mod tests {
                 setbacks.note(at, says(String::new()));
             }
             let unix = Duration::from_secs(second);
-            Some((second, setbacks.verdict(1, unix, second <= patient_until)?))
+            Some((second, setbacks.verdict(1, unix, Wishes::default(), second <= patient_until)?))
         };
         (0..100_000).find_map(round).expect("it ends")
     }
@@ -166,9 +177,25 @@ mod tests {
     fn a_filing_always_ends_and_one_refusal_among_failures_is_not_believed() {
         assert!(matches!(end("r", 0), (1, FilingError::Refused(_))));
         assert!(matches!(end("rrff", 0), (1, FilingError::Refused(_))));
-        assert!(matches!(end("rf", 0), (60, FilingError::Unknown(_))));
+        assert!(matches!(end("rf", 0), (61, FilingError::Unknown(_))));
         assert!(matches!(end("ff", 0), (600, FilingError::Unknown(_))));
         assert!(matches!(end("ff", 5000), (5001, FilingError::Unknown(_))));
+    }
+
+    #[test]
+    fn a_restart_beside_a_listener_that_refuses_ends_no_wait_before_its_timeout() {
+        let ends = |down: std::ops::Range<u64>, wishes| {
+            let mut setbacks = Setbacks::new(2);
+            (0..500).any(|second| {
+                let says =
+                    if down.contains(&second) { FilingError::Unknown } else { FilingError::NotYet };
+                setbacks.note(0, says(String::new()));
+                setbacks.note(1, FilingError::Refused(String::new()));
+                setbacks.verdict(1, Duration::from_secs(second), wishes, false).is_some()
+            })
+        };
+        assert!(!ends(65..71, Wishes::default()) && ends(65..200, Wishes::default()));
+        assert!(!ends(65..200, Wishes { gives_up: Some(&|| false), ..Wishes::default() }));
     }
 
     #[test]

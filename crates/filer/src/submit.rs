@@ -3,7 +3,7 @@
 //! Success needs a quorum's word on a book whose label opens to these figures, under this revision.
 //!
 //! A receipt outlasts a correction, and its night's cancellation. So one that this run has not earned is
-//! believed only once every listener has been asked, and none has a higher one or the night's signed end.
+//! believed only once a quorum has confirmed it, under a challenge that this run has drawn.
 
 use super::{
     Accepted, Carrier, Evidence, Filer, FilingError, Night, Stage, Wishes,
@@ -22,12 +22,12 @@ use tidewater_api::{
     Code,
     filing::{Standing, State, Wanted},
 };
-use tidewater_base::{Digest, Precedence, Revision};
+use tidewater_base::{Digest, Precedence, Revision, fresh_entropy};
 use tidewater_client::ClientError;
 use tidewater_folder::files::write_json;
 use tidewater_protocol::{
-    Limits,
-    filers::{FilerReceipt, FoldedBook, Seat},
+    Attested, Limits,
+    filers::{Confirmed, FilerReceipt, FoldedBook, Seat},
 };
 
 const POLL: Duration = Duration::from_secs(1);
@@ -59,8 +59,9 @@ struct Filing<'a> {
     handed_over: Option<(usize, Digest, Instant)>,
     /// Those that have had it in vain. A quick liar must not get it again before the others.
     spent: Vec<usize>,
-    /// Since when some listener has borne out a receipt that this run has not earned.
+    /// Since when some listener has borne out a receipt for a night from before roots.
     borne_out: Option<Instant>,
+    challenge: Digest,
     /// The top rung, and each packing that a listener has asked for.
     packings: BTreeSet<usize>,
 }
@@ -69,7 +70,7 @@ struct Filing<'a> {
 enum Visit {
     /// Nothing that another listener says could change the outcome.
     Settled,
-    /// It has the accepted book, which leaves nothing to send.
+    /// It says that a night from before roots has its result.
     BearsOut,
     /// The packet is with the carrier in this place, or need not be.
     Holds(usize),
@@ -85,6 +86,7 @@ impl Filer {
         figures: &[i128],
         wishes: Wishes,
     ) -> Result<Accepted, FilingError> {
+        let _alone = self.lock_night(night.name(), wishes)?;
         let via = self.in_own_order(via);
         let mut filing = Filing {
             filer: self,
@@ -99,6 +101,7 @@ impl Filer {
             handed_over: None,
             spent: Vec::new(),
             borne_out: None,
+            challenge: Digest(fresh_entropy()),
             packings: [Limits::default().rungs(night.form().roster().committee())[0]].into(),
         };
         match self.kept_proof(night.name())? {
@@ -136,7 +139,7 @@ impl Filing<'_> {
             let is_early = self.night.cutoff_unix_s.is_some_and(|cutoff| unix.as_secs() <= cutoff);
             if self.holder.is_none()
                 && self.borne_out.is_none()
-                && let Some(cause) = self.setbacks.verdict(t, unix, is_early)
+                && let Some(cause) = self.setbacks.verdict(t, unix, self.wishes, is_early)
             {
                 return Err(cause);
             }
@@ -168,7 +171,11 @@ impl Filing<'_> {
         let (name, asked) =
             (night.name().to_owned(), self.packets.likeliest(self.seat().map(|seat| seat.book)));
         let is_first = self.accepted.is_none() && self.packets.is_first();
+        let challenge = (!self.has_news()).then_some(self.challenge);
         let question = move |carrier: &Carrier, secrets: &_| {
+            if let Some(challenge) = challenge {
+                return carrier.challenge(secrets, &name, challenge);
+            }
             let invitation = is_first.then(|| carrier.invitation(secrets, &name)).flatten();
             invitation.map_or_else(|| carrier.standing(secrets, &name, asked, holder.is_some()), Ok)
         };
@@ -274,7 +281,7 @@ impl Filing<'_> {
             }
         }
         Ok(match state {
-            State::Running { receipt, barred, is_held, has_queue, wanted } => {
+            State::Running { receipt, confirmation, barred, is_held, has_queue, wanted } => {
                 let is_queued = self.handed_over.is_some_and(|(carrier, book, since)| {
                     has_queue
                         && carrier != at
@@ -284,6 +291,7 @@ impl Filing<'_> {
                 return self.visit_running(
                     at,
                     receipt,
+                    confirmation.as_deref(),
                     barred,
                     asked.filter(|_| is_held || is_queued),
                     &wanted,
@@ -319,11 +327,19 @@ impl Filing<'_> {
         &mut self,
         at: usize,
         receipt: Option<Box<FilerReceipt>>,
+        confirmation: Option<&Attested<Confirmed>>,
         barred: Option<String>,
         held: Option<Digest>,
         wanted: &Wanted,
     ) -> Result<Visit, FilingError> {
         let Self { filer, night, via, wishes, .. } = *self;
+        let claim = receipt.as_ref().map(|it| Confirmed::of(&it.statement, self.challenge));
+        let is_confirmed = match confirmation.filter(|it| Some(it.statement) == claim) {
+            Some(it) => {
+                filer.is_signed_for(night, it, (it.statement.proposal, it.statement.position))?
+            }
+            None => false,
+        };
         let brought = receipt.as_ref().map(|receipt| receipt.statement.seat.book);
         if let Some(receipt) = receipt
             && self.seat().is_none_or(|seat| seat.count < receipt.statement.seat.count)
@@ -338,8 +354,10 @@ impl Filing<'_> {
         if let Some(seat) = seat.filter(|_| !self.has_news()) {
             let behind = || FilingError::Unknown(format!("{} is behind", via[at].url()));
             return Ok(match brought == Some(seat.book) {
-                true if self.packets.is_new(seat.book) => Visit::Settled,
-                true => Visit::BearsOut,
+                true if is_confirmed || self.packets.is_new(seat.book) => Visit::Settled,
+                true => Visit::Setback(FilingError::NotYet(
+                    "no quorum has confirmed that the earlier receipt still stands".into(),
+                )),
                 false => Visit::Setback(behind()),
             });
         }
@@ -350,7 +368,10 @@ impl Filing<'_> {
                 .map(|it| format!("; its revision {} is accepted", it.revision));
             return Ok(Visit::Setback(FilingError::Refused(cause + &kept.unwrap_or_default())));
         }
-        self.packets.check()?;
+        match self.packets.check() {
+            Err(cause @ FilingError::NotYet(_)) => return Ok(Visit::Setback(cause)),
+            checked => checked?,
+        }
         if held.is_some() && held == self.packets.fitting(seat.map(|it| it.book), wanted.packing) {
             return Ok(Visit::Holds(at));
         }

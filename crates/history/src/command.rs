@@ -53,9 +53,7 @@ pub(crate) fn ask<T: DeserializeOwned>(
     }
     let output = command.args(["--timeout", TIMEOUT_S]).output()?;
     let message = String::from_utf8_lossy(&output.stderr).into_owned();
-    // The command of a recorder that was killed may still be running.
-    let is_locked = message.contains("another command is using this folder");
-    match output.status.code().filter(|_| !is_locked) {
+    match output.status.code() {
         Some(0) => Ok(Some(Ok(serde_json::from_slice(&output.stdout)?))),
         Some(code @ (INVALID | REFUSED | UNSOUND)) => {
             Ok(Some(Err(Refusal { closed: code == REFUSED, message })))

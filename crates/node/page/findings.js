@@ -44,7 +44,7 @@ function row(line) {
     make("td", name(line.group)),
     line.cell === null ? make("td.faint", "whole group") : make("td", name(line.cell)),
     make("td", make("ul.chips", flags)),
-    make("td", money(line.limit)),
+    make("td", line.limit === null ? "–" : money(line.limit)),
     make("td", line.own === null ? "–" : money(line.own)),
     make("td", percent(line.use_percent)),
     line.net === null ? make("td.faint", HIDDEN[line.net_hidden]) : make("td", money(line.net)),

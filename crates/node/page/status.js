@@ -56,10 +56,10 @@ function listed(names) {
 
 const down = ({ peers }) => peers.filter((peer) => !peer.up).map((peer) => peer.name);
 
-// The node knows those of its standing orders, and this tab any that it saw open.
+// The node knows the last one and those of its standing orders, and this tab any that it saw open.
 function endedNights(status) {
-  const known = status.orders.map(({ ended }) => ended).filter(Boolean);
-  return [...known, ...cancelled(status).filter(({ name }) => !known.some((night) => night.name === name))];
+  const all = [...status.orders.map(({ ended }) => ended), status.last_ended, ...cancelled(status)].filter(Boolean);
+  return all.filter((night) => night === all.find(({ name }) => name === night.name));
 }
 
 function notices(status) {
@@ -92,10 +92,10 @@ function notices(status) {
   ];
 }
 
-function lastNight({ last_result: last, last_contribution: own, orders, readiness }) {
+function lastNight({ last_result: last, last_contribution: own, last_ended, orders, readiness }) {
   const label = "This bank's last night";
-  const order = orders.find(({ ended }) => ended?.is_last);
-  if (order) return tile(label, "No result", "bad", `${order.ended.name}: ${order.ended.cause}`);
+  const ended = last_ended ?? orders.find((order) => order.ended?.is_last)?.ended;
+  if (ended) return tile(label, "No result", "bad", `${ended.name}: ${ended.cause}`);
   if (!last && readiness !== "caught-up") return tile(label, "Not known", "plain", "this node is catching up");
   if (!last) return tile(label, "None yet", "plain");
   if (last.abandoned) return tile(label, "Abandoned", "bad", `${last.name} has no result`);

@@ -1,5 +1,6 @@
 //! Why a node cannot start, or had to stop.
 
+use crate::api::{Code, Problem};
 use std::{fmt::Display, path::PathBuf};
 use tidewater_store::StoreError;
 
@@ -63,4 +64,12 @@ impl Error {
             _ => Self::file(folder.path(), cause),
         }
     }
+}
+
+/// The answer to a request that the folder has failed. Only what will not pass by itself gets this `code`.
+pub(crate) fn folder_problem(cause: impl Into<Error>, code: Code) -> Problem {
+    use tidewater_folder::Error::{Io, KeyCommand};
+    let cause = cause.into();
+    let may_pass = matches!(cause, Error::Folder(Io { .. } | KeyCommand(_)));
+    Problem::new(if may_pass { Code::Unavailable } else { code }, cause)
 }

@@ -1,14 +1,16 @@
 //! Hands this bank's books to the engine, and puts its answer on which of them counts into words.
 
 use crate::{
-    api::{Code, OwnBook, Problem, Submission, SubmissionState, cutoff_unix_s},
+    api::{Code, OwnBook, Problem, Right, Submission, SubmissionState, cutoff_unix_s},
     authorization,
     hub::{Hub, View, blocking, unix_ms},
     results,
+    service::Service,
 };
 use std::sync::Arc;
 use tidewater_protocol::{
-    self as protocol, Command, CountedBook, Offer, OwnSubmission, Phase, Reply, decisions::Subject,
+    self as protocol, Command, CountedBook, Offer, OwnSubmission, Phase, Reply, Sender,
+    decisions::Subject,
 };
 use tidewater_tables::is_clearing;
 
@@ -25,10 +27,25 @@ pub(crate) async fn submit(
     let is_reported = is_reported || view.result(session).is_some();
     let copy = (is_reported && hub.config.keep_positions).then(|| offer.figures.clone());
     let (roster, revision) = (offer.roster, offer.revision);
-    let command = Command::Submit { session: session.to_owned(), offer };
-    let version = match view.service()?.command(command).await {
+    let needed_key = offer.key.filter(|_| offer.sender == Sender::Blind);
+    let service = view.service()?;
+    let is_sealed = view.session(session).map_or(view.result(session).is_some(), |it| {
+        !matches!(it.phase, Phase::Approving | Phase::Open)
+    });
+    let (offer, same) = match is_sealed {
+        true => compare_with_counted(hub, session, offer).await?,
+        false => (offer, None),
+    };
+    let reply = match same.as_ref().filter(|it| view.has_left() && it.revision == revision) {
+        // A leaver's engine takes no command, and a repeat changes nothing.
+        Some(repeated) => Ok(Reply::Submitted(repeated.version)),
+        None => service.command(Command::Submit { session: session.to_owned(), offer }).await,
+    };
+    let version = match reply {
         Ok(Reply::Submitted(version)) => version,
         Ok(_) => unreachable!("the engine answers a submission with its version"),
+        // The figures that count lack no correction.
+        Err(closed) if closed.code == Code::Closed && same.is_some() => return Err(closed),
         Err(closed) if closed.code == Code::Closed => {
             let (own, name) = (hub.clone(), session.to_owned());
             blocking(move || results::note_refused(&own, &name, revision)).await?;
@@ -46,11 +63,41 @@ pub(crate) async fn submit(
         let (hub, session) = (hub.clone(), session.to_owned());
         blocking(move || results::keep_book(&hub, &session, roster, version, &copy)).await?;
     }
-    OwnBooks::of(hub, session).await?.take(version).ok_or_else(Problem::interrupted)
+    let filed = OwnBooks::of(hub, session).await?.take(version).ok_or_else(Problem::interrupted)?;
+    if let Some(key) = needed_key {
+        let (hub, session, filed) = (hub.clone(), session.to_owned(), filed.clone());
+        blocking(move || results::note_key(&hub, &session, &filed, key)).await?;
+    }
+    Ok(filed)
+}
+
+/// Gives the offer for a sealed session back, with the submission that counts if that has the same figures.
+async fn compare_with_counted(
+    hub: &Arc<Hub>,
+    session: &str,
+    mut offer: Offer,
+) -> Result<(Offer, Option<Submission>), Problem> {
+    // No other book can come to count, so one who has this one's key may compare as a reader does.
+    if let Some(key) = offer.key.filter(|_| offer.sender == Sender::Blind)
+        && let Some(counting) = OwnBooks::of(hub, session).await?.counting()
+    {
+        let (hub, session) = (hub.clone(), session.to_owned());
+        if blocking(move || results::came_with(&hub, &session, &counting, key)).await? {
+            offer.sender = Sender::Reader;
+        }
+    }
+    let (service, name) = (hub.view().service()?.clone(), session.to_owned());
+    let compared = service.query(move |engine, disk| {
+        let version = engine.counted_with(disk, &name, &offer);
+        let mut all = engine.books(disk, &name).submissions.into_iter();
+        (offer, all.find(|own| Some(own.version) == version).map(Into::into))
+    });
+    compared.await
 }
 
 /// Refuses to go on waiting for a night that so many banks have cancelled that it did not open by its
-/// cut-off. Nothing else ends such a night, since votes end only one that has opened.
+/// cut-off. Nothing else ends such a night, since votes end only one that has opened. Those banks may yet
+/// approve it again, so the book is withdrawn first, and only one who may file is refused.
 pub(crate) async fn check_not_called_off(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
     let view = hub.view();
     let waiting = view.session(name).filter(|it| it.phase == Phase::Approving);
@@ -58,21 +105,35 @@ pub(crate) async fn check_not_called_off(hub: &Arc<Hub>, name: &str) -> Result<(
     if !view.engine.active || cutoff_s.is_none_or(|cutoff_s| unix_ms() / 1000 < cutoff_s) {
         return Ok(());
     }
-    let (service, subject) = (view.service()?, Subject::Approval(name.to_owned()));
+    let service = view.service()?;
+    let cancelled = cancellers(service, name).await?;
+    if cancelled.len() <= service.identity.committee().t()
+        || !authorization::has_any(&[Right::File])
+        || !service.clock_agrees()
+    {
+        return Ok(());
+    }
+    match service.command(Command::WithdrawBook(name.to_owned())).await {
+        Err(opened) if opened.code == Code::Conflict => return Ok(()),
+        withdrawn => withdrawn?,
+    };
+    let message = format!(
+        "{name:?} has not opened by its cut-off, and cannot while these banks have cancelled it: {}. \
+         The book is withdrawn",
+        cancelled.join(", ")
+    );
+    Err(Problem::new(Code::Closed, message))
+}
+
+/// The banks whose last word on a night is `cancel`.
+pub(crate) async fn cancellers(service: &Service, name: &str) -> Result<Vec<String>, Problem> {
+    let subject = Subject::Approval(name.to_owned());
     let cancelled = service.query(move |engine, _| {
         let rows = engine.ledger().decisions.rows();
         let ended = rows.filter(|(_, row)| row.get(&subject).is_some_and(|it| it.ended));
         Vec::from_iter(ended.map(|(bank, _)| bank.to_owned()))
     });
-    let cancelled = cancelled.await?;
-    if cancelled.len() <= service.identity.committee().t() {
-        return Ok(());
-    }
-    let message = format!(
-        "{name:?} has not opened by its cut-off, and cannot while these banks have cancelled it: {}",
-        cancelled.join(", ")
-    );
-    Err(Problem::new(Code::Closed, message))
+    cancelled.await
 }
 
 /// The refusal for the books of a night without a result.
@@ -154,6 +215,11 @@ impl OwnBooks {
         })
     }
 
+    /// The same, also if only the certificate names it.
+    pub fn counting(&self) -> Option<Submission> {
+        self.receipted().or_else(|| self.take(self.counted.as_ref()?.version?))
+    }
+
     /// Says which book counts. A session that has ended without a result has none.
     pub fn describe(&self, view: &View, name: &str) -> Result<OwnBook, Problem> {
         if view.result(name).is_some_and(|result| result.abandoned) {
@@ -166,6 +232,8 @@ impl OwnBooks {
             let interrupted = Some(own.clone());
             return Ok(OwnBook {
                 counts: false,
+                revision: None,
+                is_unrecovered: false,
                 counted: None,
                 later: None,
                 interrupted,
@@ -177,8 +245,10 @@ impl OwnBooks {
             return Err(doubt(view, name));
         }
         let counted = self.receipted();
-        let is_later =
-            |last: &&Submission| last.receipt.is_none() && last.state != SubmissionState::Replaced;
+        let is_later = |last: &&Submission| {
+            last.receipt.is_none()
+                && !matches!(last.state, SubmissionState::Replaced | SubmissionState::Accepted)
+        };
         let later = self.submissions.last().filter(is_later).cloned();
         let mut note = match (&counted, self.counted.as_ref().map(|it| it.revision)) {
             (Some(own), _) => format!("{} of the book for {name} counts", own.title()),
@@ -203,7 +273,16 @@ impl OwnBooks {
         }
         let counts = self.counted.is_some();
         let awaits_receipt = counts && counted.is_none() && self.may_regain_receipt;
-        Ok(OwnBook { counts, counted, later, interrupted: None, awaits_receipt, note })
+        Ok(OwnBook {
+            counts,
+            revision: self.counted.as_ref().and_then(|it| it.revision),
+            is_unrecovered: self.counted.as_ref().is_some_and(|it| !it.is_comparable),
+            counted,
+            later,
+            interrupted: None,
+            awaits_receipt,
+            note,
+        })
     }
 }
 

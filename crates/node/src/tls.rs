@@ -6,6 +6,7 @@ use crate::{
     ciphers::{ciphers, validity},
     config::Tls,
     files,
+    hub::{Hub, View},
     secrets::read_secret,
 };
 use std::{
@@ -15,6 +16,7 @@ use std::{
     ops::RangeInclusive,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 use tidewater_base::Digest;
 use tokio_rustls::{
@@ -44,6 +46,25 @@ struct Pair {
     digest: Digest,
     valid: RangeInclusive<u64>,
     acceptor: TlsAcceptor,
+}
+
+/// How often the certificate's files are looked at while nobody connects.
+const RENEWAL_PERIOD: Duration = Duration::from_secs(1);
+
+/// Keeps this `field` of the view true of the certificate in service.
+pub(crate) async fn watch_certificate(
+    tls: Option<&Mutex<Certified>>,
+    hub: &Hub,
+    field: fn(&mut View) -> &mut Option<ApiCertificate>,
+) {
+    let Some(tls) = tls else { return };
+    loop {
+        let report = Some(renewed(tls).report());
+        if *field(&mut hub.view()) != report {
+            hub.update(|view| *field(view) = report);
+        }
+        tokio::time::sleep(RENEWAL_PERIOD).await;
+    }
 }
 
 /// The certificate, after a look at its files.

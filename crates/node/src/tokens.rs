@@ -130,8 +130,8 @@ fn text_of(tokens: Vec<Token>) -> String {
     serde_json::to_string_pretty(&file).expect("it has text keys") + "\n"
 }
 
-fn unusable(cause: impl ToString) -> Problem {
-    Problem::new(Code::Conflict, cause)
+fn unusable(cause: impl Into<Error>) -> Problem {
+    crate::error::folder_problem(cause, Code::Conflict)
 }
 
 /// Whose secret this is.
@@ -248,7 +248,7 @@ pub(crate) async fn grant(
         let (folder, own) = (hub.folder.clone(), token.clone());
         let mut draft = blocking(move || draft(&folder, own, &new.token).map_err(unusable)).await?;
         hub.view().service()?.command(start.clone().into()).await?;
-        blocking(move || draft.commit().map_err(unusable)).await?;
+        blocking(move || draft.commit().map_err(|it| Problem::new(Code::Unavailable, it))).await?;
     }
     await_changes(hub, &token.grant.name, deadline).await?;
     hub.decide(start, deadline.saturating_duration_since(Instant::now())).await?;

@@ -1,4 +1,4 @@
-//! Whether an adapted clearing job still nets the amounts as they are filed.
+//! Whether an adapted clearing job still nets the amounts as they are filed, against the same limits.
 //!
 //! A bank's report sets its own amounts beside the limits and the nets. That is false for a program
 //! that converts or weights them first, so this errs towards a no.
@@ -61,7 +61,57 @@ pub fn nets_plain_amounts(source: &str) -> bool {
     true
 }
 
-fn forget_assigned(statement: &Statement, known: &mut HashMap<&str, Meaning>) {
+/// What an expression has to do with the catalogue's limits.
+#[derive(Clone, Copy, PartialEq)]
+enum Limit {
+    OfCells,
+    Summed,
+    OfGroups,
+}
+
+/// A limit, and whether the expression says that something is above it, or else is that limit.
+type Bound = (Limit, bool);
+
+/// Whether the cells' alerts, and the groups', say that something is above the catalogue's very limit.
+pub fn alerts_on_limits(source: &str) -> [bool; 2] {
+    let Ok(statements) = parse(source) else { return [false; 2] };
+    let mut known = HashMap::from([("limit", (Limit::OfCells, false))]);
+    let is_given = Declarations::of(&statements).takes_param("group_limit");
+    known.extend(is_given.then_some(("group_limit", (Limit::OfGroups, false))));
+    let mut outputs = HashMap::new();
+    for statement in &statements {
+        match &statement.kind {
+            StatementKind::Let(name, value) => {
+                let found = bound(value, &known);
+                known.extend(found.map(|bound| (name.as_str(), bound)));
+            }
+            StatementKind::Output(output) if output.readers.is_empty() => {
+                outputs.extend(bound(&output.value, &known).map(|it| (&*output.array.name, it)));
+            }
+            _ => forget_assigned(statement, &mut known),
+        }
+    }
+    let of_groups = if is_given { Limit::OfGroups } else { Limit::Summed };
+    [("cells.alert", Limit::OfCells), ("groups.alert", of_groups)]
+        .map(|(name, limit)| outputs.get(name) == Some(&(limit, true)))
+}
+
+fn bound(expression: &Expression, known: &HashMap<&str, Bound>) -> Option<Bound> {
+    let tested = |side| bound(side, known).filter(|it| !it.1).map(|(limit, _)| (limit, true));
+    match &expression.kind {
+        ExpressionKind::Name(name) => known.get(name.as_str()).copied(),
+        ExpressionKind::Call(function, arguments) if function == "sum" => {
+            let [value, over] = &arguments[..] else { return None };
+            (over.name()? == "group_of" && bound(value, known)? == (Limit::OfCells, false))
+                .then_some((Limit::Summed, false))
+        }
+        ExpressionKind::Binary(Operator::Greater | Operator::AtLeast, sides) => tested(&sides[1]),
+        ExpressionKind::Binary(Operator::Less | Operator::AtMost, sides) => tested(&sides[0]),
+        _ => None,
+    }
+}
+
+fn forget_assigned<T>(statement: &Statement, known: &mut HashMap<&str, T>) {
     if let StatementKind::Assign(name, _) = &statement.kind {
         known.remove(name.as_str());
     } else if let StatementKind::Repeat(_, body) = &statement.kind {
@@ -115,6 +165,17 @@ mod tests {
             assert!(nets_plain_amounts(&clearing_source(level, true)));
             assert!(nets_plain_amounts(&clearing_source_with_filers(level, false)));
         }
+    }
+
+    #[test]
+    fn only_the_catalogues_own_limits_pass_for_the_thresholds() {
+        for (level, given) in Disclosure::ALL.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            assert_eq!(alerts_on_limits(&clearing_source(level, given)), [true; 2]);
+            assert_eq!(alerts_on_limits(&clearing_source_with_filers(level, given)), [true; 2]);
+        }
+        let source = clearing_source(Disclosure::Alerts, false);
+        assert_eq!(alerts_on_limits(&source.replace("> limit", "> 2 * limit")), [false, true]);
+        assert_eq!(alerts_on_limits(&source.replace("sum(limit, group_of)", "cap")), [true, false]);
     }
 
     #[test]

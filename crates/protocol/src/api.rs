@@ -4,7 +4,7 @@ use crate::{
     Chore, Ending, Message, Offer, Proposal, Resources, Taken, UsedNames, Vote,
     archive::Place,
     decisions::{self, Decision, Subject},
-    filers::{FilerReceipt, Upload},
+    filers::{Confirmed, FilerReceipt, Upload},
     membership,
     records::{Content, Sealer, Tagged},
     series,
@@ -89,6 +89,15 @@ pub enum Input {
         /// The filer's position in the register.
         seat: u32,
     },
+    /// A filer wants to know that its receipt still stands. If it does, that comes among the [`Effects`].
+    ConfirmReceipt {
+        /// The digest of the session's proposal.
+        proposal: Digest,
+        /// The filer's position in the register.
+        seat: u32,
+        /// The filer's random number.
+        challenge: Digest,
+    },
     /// The signed root of this session's seats could not be read, and is to be fetched again.
     DamagedSeats(String),
     /// Every roster of the consortium so far. Any may have signed a root of filers' seats.
@@ -139,6 +148,8 @@ pub struct Effects {
     pub snapshots: Vec<(u64, Bytes)>,
     /// Receipts for filers: those that were sought, and those of the books that this party carried.
     pub receipts: Vec<FilerReceipt>,
+    /// The answers to filers' challenges.
+    pub confirmations: Vec<crate::Attested<Confirmed>>,
     /// What to compute beside the engine, such as the dealing of a book.
     pub chores: Vec<Chore>,
     /// When to take another turn, if no input comes first. It may be now.
@@ -213,6 +224,8 @@ pub enum Command {
     /// for no more books.
     /// The revision is that of the approval which it is about.
     CutOff(String, Option<Revision>),
+    /// Withdraw the book for a session that has not opened.
+    WithdrawBook(String),
     /// Vote to move the timed cut-off of a session that is not sealed.
     Extend {
         /// The session's name.

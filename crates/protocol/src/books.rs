@@ -91,6 +91,8 @@ pub struct CountedBook {
     pub version: Option<u32>,
     /// Its revision, unless only the certificate is left of it.
     pub revision: Option<Revision>,
+    /// Whether this disk has what tells its figures from others.
+    pub is_comparable: bool,
     /// Its receipt, once that is here.
     pub receipt: Option<Receipt>,
 }
@@ -130,4 +132,6 @@ pub enum Submission {
     Withdrawn,
     /// Its roster ended, or its figures were lost, before it got a receipt.
     Interrupted,
+    /// Its roster ended before it got a receipt, but the result's certificate names it.
+    Certified,
 }

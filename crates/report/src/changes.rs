@@ -2,11 +2,13 @@
 //!
 //! A breach that no longer shows is held against the night on which it last did, however long ago
 //! that was. It has ended only if the books that made it could have made it again: everybody who
-//! counted then counts now, on the same cells, and under no higher limit.
+//! counted then counts now, on the same cells, and under no higher limit. Where a program
+//! compares with something else than the limit, its whole job must be the same.
 
-use crate::{Change, Contributors, Hidden, Level, Line, Night};
+use crate::{Change, Contributors, Hidden, Level, Line, Night, night::is_raised};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
+use std::cell::LazyCell;
 use tidewater_base::Digest;
 
 /// The breaches that last showed on one night.
@@ -14,6 +16,8 @@ use tidewater_base::Digest;
 pub struct Sighting {
     night: String,
     counted: Contributors,
+    /// The digest of its job, if some breach has no limit.
+    terms: Option<Digest>,
     breaches: Vec<Breach>,
 }
 
@@ -22,7 +26,7 @@ pub struct Sighting {
 struct Breach {
     group: String,
     cell: Option<String>,
-    limit: i128,
+    limit: Option<i128>,
     /// For a group, the digest of its cells' names.
     cells: Option<Digest>,
 }
@@ -71,6 +75,7 @@ impl Night<'_> {
         let left: Vec<_> = missing.iter().map(|who| who.without(&invited)).collect();
         let mut open = vec![Vec::new(); sightings.len()];
         let members = self.members();
+        let terms = LazyCell::new(|| self.terms());
         let mut lines = Vec::new();
         for level in [Level::Group, Level::Cell] {
             let seen = || {
@@ -85,7 +90,7 @@ impl Night<'_> {
                 self.labels(level).iter().zip(self.alerts(level)).enumerate()
             {
                 let was = old.remove(&**label);
-                if level == Level::Cell && *alert != Some(1) && was.is_none() {
+                if level == Level::Cell && !is_raised(*alert) && was.is_none() {
                     continue;
                 }
                 let line = self.line(level, at);
@@ -99,7 +104,9 @@ impl Night<'_> {
                         if alert.is_none() || missing[on] != left[on] {
                             open[on].push(breach.clone());
                         }
-                        Some(if alert.is_none() || !missing[on].is_empty() {
+                        let is_comparable = line.limit.and(breach.limit).is_some()
+                            || sightings[on].terms == Some(*terms);
+                        Some(if alert.is_none() || !missing[on].is_empty() || !is_comparable {
                             Change::Unconfirmed
                         } else if line.limit > breach.limit {
                             Change::LimitRaised
@@ -124,7 +131,12 @@ impl Night<'_> {
             }
             if !breaches.is_empty() {
                 let counted = sightings[at].counted.without(&left[at]);
-                comparison.unconfirmed.push(Sighting { night, counted, breaches });
+                comparison.unconfirmed.push(Sighting {
+                    night,
+                    counted,
+                    terms: sightings[at].terms,
+                    breaches,
+                });
             }
         }
         comparison
@@ -134,13 +146,14 @@ impl Night<'_> {
         let members = self.members();
         let mut breaches = Vec::new();
         for level in [Level::Group, Level::Cell] {
-            for (at, _) in self.alerts(level).iter().enumerate().filter(|(_, it)| **it == Some(1)) {
+            for (at, _) in self.alerts(level).iter().enumerate().filter(|(_, it)| is_raised(**it)) {
                 let Line { group, cell, limit, .. } = self.line(level, at);
                 let cells = cell.is_none().then(|| digest(&members[at]));
                 breaches.push(Breach { group, cell, limit, cells });
             }
         }
-        Sighting { night: name.to_owned(), counted: self.counted(), breaches }
+        let terms = breaches.iter().any(|it| it.limit.is_none()).then(|| self.terms());
+        Sighting { night: name.to_owned(), counted: self.counted(), terms, breaches }
     }
 
     /// Each group's cells.

@@ -28,7 +28,7 @@ pub enum Change {
     /// It has ended, and every bank and filer that counted when it last showed counts now.
     Cured,
     /// It does not show, but its alert is suppressed, or a bank or filer that counted when it last
-    /// showed does not count now.
+    /// showed does not count now, or this bank set rows aside, or an adapted job has changed.
     Unconfirmed,
     /// It does not show, but its limit is higher now.
     LimitRaised,
@@ -63,8 +63,8 @@ pub struct Line {
     pub concentrated: Option<bool>,
     /// Absent if there was no night before, no breach on either, or no alert to compare with.
     pub change: Option<Change>,
-    /// The limit.
-    pub limit: i128,
+    /// The limit, unless the program compares the net with something else.
+    pub limit: Option<i128>,
     /// This bank's position, if it is known.
     pub own: Option<i128>,
     /// The net of all counted banks.
@@ -141,7 +141,7 @@ impl Line {
             number(Some(self.breach.into()), 0),
             self.change.map_or(Field::Blank, |change| Field::Text(change.word())),
             number(self.concentrated.map(Into::into), 0),
-            number(Some(self.limit), CENTS),
+            number(self.limit, CENTS),
             number(self.own, CENTS),
             number(self.limit_use(), 1),
             number(self.net.ok(), CENTS),
@@ -162,7 +162,7 @@ impl Line {
 
     /// The size of this bank's position against the limit, in tenths of a per cent.
     pub fn limit_use(&self) -> Option<i128> {
-        per_mille(self.own?.checked_abs()?, self.limit)
+        per_mille(self.own?.checked_abs()?, self.limit?)
     }
 
     /// This bank's position against the net, in tenths of a per cent. It is negative if it offsets.

@@ -3,7 +3,8 @@
 use crate::{Hidden, Level, Line};
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
-use tidewater_program::{Job, Outcome, Status, declarations};
+use tidewater_base::Digest;
+use tidewater_program::{Job, Outcome, Status, alerts_on_limits, declarations};
 use tidewater_tables::{CENTS, Register, by_group, is_clearing};
 
 /// A result of the clearing job, or of a program that has kept its names.
@@ -12,8 +13,9 @@ pub struct Night<'a> {
     outcome: &'a Outcome,
     banks: &'a [String],
     pub(crate) group_of: &'a [u32],
-    cell_limits: &'a [i128],
-    group_limits: Vec<i128>,
+    /// Each is here only if it is what the alerts are compared with.
+    cell_limits: Option<&'a [i128]>,
+    group_limits: Option<Vec<i128>>,
 }
 
 /// Banks and filers, by name.
@@ -54,7 +56,9 @@ impl<'a> Night<'a> {
         let summed = by_group(job.axes.get("group")?.len(), group_of, cell_limits);
         // A certified job may have entries that its program never read.
         let given = job.params.get("group_limit").filter(|_| declared.takes_param("group_limit"));
-        let group_limits = given.cloned().unwrap_or(summed);
+        let [cells, groups] = alerts_on_limits(&job.source);
+        let group_limits = groups.then(|| given.cloned().unwrap_or(summed));
+        let cell_limits = cells.then_some(&cell_limits[..]);
         let night = Self { job, outcome, banks, group_of, cell_limits, group_limits };
         [Level::Cell, Level::Group]
             .iter()
@@ -116,13 +120,19 @@ impl<'a> Night<'a> {
         Line {
             group: if is_cell { self.group_at(at).to_owned() } else { label.clone() },
             cell: is_cell.then(|| label.clone()),
-            breach: self.alerts(level)[at] == Some(1),
-            concentrated: self.output(level, "concentrated").and_then(|it| Some(it[at]? == 1)),
+            breach: is_raised(self.alerts(level)[at]),
+            concentrated: self.output(level, "concentrated").and_then(|it| Some(it[at]? != 0)),
             change: None,
-            limit: if is_cell { self.cell_limits[at] } else { self.group_limits[at] },
+            limit: if is_cell { self.cell_limits } else { self.group_limits.as_deref() }
+                .map(|it| it[at]),
             own: None,
             net: nets.and_then(|nets| nets[at].ok_or(why)),
         }
+    }
+
+    /// The digest of the program and all its tables, on any of which an alert may depend.
+    pub(crate) fn terms(&self) -> Digest {
+        Digest::of("tidewater 1 a report's job", self.job)
     }
 
     pub(crate) fn alerts(&self, level: Level) -> &'a [Option<i128>] {
@@ -139,4 +149,9 @@ impl<'a> Night<'a> {
         });
         found.map(|output| &output.values[..])
     }
+}
+
+/// A program may grade its alerts.
+pub(crate) fn is_raised(alert: Option<i128>) -> bool {
+    alert.is_some_and(|grade| grade != 0)
 }

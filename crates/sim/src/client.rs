@@ -100,7 +100,10 @@ impl Diary {
                 Submission::Dealing => continue,
                 Submission::Accepted { receipt } => _ = self.receipts.insert(tag, receipt),
                 Submission::Late => self.late.push(tag),
-                Submission::Replaced | Submission::Withdrawn | Submission::Interrupted => {
+                Submission::Replaced
+                | Submission::Withdrawn
+                | Submission::Interrupted
+                | Submission::Certified => {
                     // A restored node may find its draft overtaken by one that it has forgotten.
                     self.told.versions.remove(&version);
                     self.told.replaced.insert(version, tag);

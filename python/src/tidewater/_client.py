@@ -365,8 +365,8 @@ class Client:
         the session of today's date in the order's zone. A night that ran without this book is
         saved all the same, and then raises `RefusedError`. The `timeout` is for the whole job.
         """
-        files = load_book((book, *more), reading, rejects)
-        return DailyJob(self, files, Path(out), revision, rejects, timeout).run(prefix, session)
+        job = DailyJob(self, Path(out), revision, rejects, timeout)
+        return job.run(prefix, session, lambda: load_book((book, *more), reading, rejects))
 
     def _file(
         self,
@@ -432,7 +432,8 @@ class Client:
         if state != "accepted":
             raise RefusedError(state, f"{subject} {_fate(answer)}")
         totals = read_totals(saved["book"])
-        return Submission(saved["version"], totals, answer["receipt"], answer["later"], revision)
+        receipt = answer["receipt"] or self._line.ask("GET", f"{_result(session)}/certificate")
+        return Submission(saved["version"], totals, receipt, answer["later"], revision)
 
     def _follow(self, path: str, saved: Json, timeout: float | None) -> Json | None:
         """What became of a submission, or nothing if the node has lost it with its disk."""

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote
 
-from ._errors import RefusedError, TakenError
+from ._errors import NotYetError, RefusedError, TakenError, TidewaterError
 from ._files import File
 from ._http import Line, persist
 from ._saving import StrPath, replace_result, save
@@ -31,21 +31,25 @@ class DailyJob:
     def __init__(
         self,
         node: Client,
-        files: list[File],
         out: Path,
         revision: int,
         rejects: StrPath | None,
         timeout: float | None,
     ) -> None:
-        self.node, self.files, self.out = node, files, out
+        self.node, self.out = node, out
+        self.files: list[File] = []
         self.revision, self.rejects = revision, rejects
         self.began = time.monotonic()
         self.deadline = self.began + (math.inf if timeout is None else timeout)
 
-    def run(self, prefix: str, session: str | None) -> Night:
-        name = session or self.tonight(prefix)
+    def run(self, prefix: str, session: str | None, load: Callable[[], list[File]]) -> Night:
+        try:
+            self.files = load()
+        finally:
+            # A book that has yet to arrive must not leave the last night in the folder.
+            name = session or self.tonight(prefix)
+            replace_result(self.out, name, [])
         key = _key(self.out)
-        _clear_other_night(self.out, name)
         try:
             submission = self.count(name, key)
         except RefusedError as refusal:
@@ -93,18 +97,52 @@ class DailyJob:
         """Files the book until it has its receipt: again after a change of terms or of roster."""
         node, last = self.node, None
         while True:
-            saved, own = self.insist(
-                lambda: node._file(name, self.files, self.revision, key, self.left(), self.rejects)
-            )
+            try:
+                saved, own = self.insist(
+                    lambda: node._file(
+                        name, self.files, self.revision, key, self.left(), self.rejects
+                    )
+                )
+            except RefusedError as refusal:
+                self.await_comparison(name, refusal)
+                continue
             has_lapsed = own["withdrawn"] or own["state"] == "interrupted"
             # The same submission again means that the node has taken no new one.
             if not has_lapsed or last == _identity(own):
                 break
             last = _identity(own)
         submission = node._conclude(name, self.revision, saved, own)
-        if submission.later is None:
-            save(self.out / "receipt.json", _pretty(submission.receipt), private=False)
+        path = self.out / "receipt.json"
+        if own["receipt"] is None:
+            # The certificate stands for it.
+            with suppress(FileNotFoundError, ValueError, LookupError, TypeError):
+                if json.loads(path.read_bytes())["statement"]["revision"] < self.revision:
+                    path.unlink()
+        elif submission.later is None:
+            save(path, _pretty(submission.receipt), private=False)
         return submission, own
+
+    def await_comparison(self, name: str, refusal: RefusedError) -> None:
+        """Passes a refusal on only if the book is known not to count, or waits for `recover`."""
+        path = f"/v1/sessions/{quote(name, safe='')}/book"
+        try:
+            own = self.get(path)
+        except RefusedError:
+            raise refusal from None
+        if not own["counts"] or own.get("revision", 0) not in (None, self.revision):
+            raise refusal
+        doubt = f"{own['note']}. This node cannot tell whether it is this book"
+
+        def check_recovered() -> None:
+            if self.get(path)["is_unrecovered"]:
+                raise NotYetError(f"{doubt}; run `tidewater recover`")
+
+        if refusal.code in ("taken", "closed") and own["is_unrecovered"]:
+            self.insist(check_recovered)
+        elif refusal.code in ("closed", "conflict", "not-found"):
+            raise TidewaterError(f"{doubt}: {refusal}") from refusal
+        else:
+            raise refusal
 
     def is_sealed(self, name: str) -> bool:
         running = self.get(f"/v1/sessions/{quote(name, safe='')}").get("running")
@@ -154,19 +192,3 @@ def _key(folder: Path) -> str:
     key = uuid.uuid4().hex
     save(folder / ".key", key.encode(), private=True)
     return key
-
-
-def _clear_other_night(folder: Path, session: str) -> None:
-    """Removes another night's files, so that after a failure none passes for tonight's."""
-
-    def is_another(file: str, part: str, field: str) -> bool:
-        with suppress(OSError, ValueError, LookupError, TypeError):
-            return bool(json.loads((folder / file).read_bytes())[part][field] != session)
-        return False
-
-    if is_another("report.json", "summary", "name"):
-        (folder / "report.csv").unlink(missing_ok=True)
-        (folder / "report.json").unlink()
-    if is_another("receipt.json", "statement", "session"):
-        (folder / "receipt.json").unlink()
-    replace_result(folder, session, [])

@@ -81,11 +81,17 @@ def replace_result(folder: Path, session: str, parts: Sequence[Part]) -> None:
 
 
 def _files_of_another(folder: Path, session: str) -> list[str]:
-    """The files of another session's result, as its evidence names them, and none of the user's."""
+    """Another session's receipt, report and result, and none of the user's files."""
     files = []
-    with suppress(OSError, ValueError, LookupError, TypeError):
-        certificate = json.loads((folder / "certificate.json").read_bytes())
-        files += ["certificate.json"] if certificate["statement"]["session"] != session else []
+    for part, field, names in [
+        ("statement", "session", ["certificate.json"]),
+        ("statement", "session", ["receipt.json"]),
+        # The file that names the session goes last.
+        ("summary", "name", ["report.csv", "report.json"]),
+    ]:
+        with suppress(OSError, ValueError, LookupError, TypeError):
+            if json.loads((folder / names[-1]).read_bytes())[part][field] != session:
+                files += names
     with suppress(OSError, ValueError, LookupError, TypeError):
         evidence = json.loads((folder / "evidence.json").read_bytes())
         if evidence["certificate"]["statement"]["session"] != session:

@@ -64,7 +64,10 @@ class Submission:
     """The node's count of its dealings."""
     totals: tuple[Totals, ...]
     receipt: dict[str, Any] = field(repr=False)
-    """A quorum's signatures. Saved as JSON, it is what `tidewater verify` takes."""
+    """A quorum's signatures. Saved as JSON, it is what `tidewater verify` takes.
+
+    If the night's roster ended before this node had a receipt, it is the result's certificate.
+    """
     later: int | None = None
     """The version that corrects it, if one has been submitted since."""
     revision: int = 1

@@ -6,7 +6,7 @@
 //! | `GET /v1/nights` | An [`Offer`] |
 //! | `GET /v1/nights/{proposal}` | The encoded proposal |
 //! | `PUT /v1/nights/{proposal}/books/{book}?revision=&replaces=&packing=&undo_packing=` | 202 for a packet and any undo. That is no receipt |
-//! | `GET /v1/seats/{name}?book=&waits=` | A [`Standing`]. With `waits`, a carrier of that book first waits up to 2 s for its receipt |
+//! | `GET /v1/seats/{name}?book=&waits=&challenge=` | A [`Standing`]. With `waits`, a carrier of that book first waits up to 2 s for its receipt |
 //! | `GET /v1/seats/{name}/terms` | The encoded proposal of a night that has ended, if the member keeps it |
 //! | `GET /v1/seats/{name}/report` | The encoded report that its root names, for a filer that counted |
 //! | `GET /v1/results/{name}` | What is [`Signed`] of a result, for one of its readers |
@@ -26,7 +26,7 @@ use std::time::Duration;
 use tidewater_base::{Digest, Party};
 use tidewater_protocol::{
     Annexed, Attested, Certificate,
-    filers::{FilerReceipt, Opened, SeatProof},
+    filers::{Confirmed, FilerReceipt, Opened, SeatProof},
 };
 
 /// What a listener has for one filer. The filer believes only what a quorum has signed.
@@ -48,7 +48,7 @@ pub struct Offer {
 pub struct Offered {
     /// A quorum's word that it has opened.
     pub opened: Attested<Opened>,
-    /// Its cut-off, unless that is manual.
+    /// The cut-off in force, unless that is manual.
     pub cutoff_unix_s: Option<u64>,
     /// Whether this member still takes books for it.
     pub is_open: bool,
@@ -73,6 +73,8 @@ pub enum State {
     Running {
         /// For the filer's newest folded book, if it has one.
         receipt: Option<Box<FilerReceipt>>,
+        /// A quorum's word that it still stands, if the filer gave a challenge.
+        confirmation: Option<Box<Attested<Confirmed>>>,
         /// Why no further book of its can count, if none can.
         barred: Option<String>,
         /// Whether this member has the packet that was asked about, or that book is complete.

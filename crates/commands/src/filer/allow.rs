@@ -47,7 +47,7 @@ impl Longest {
 
 impl Allow {
     pub(super) fn run(self, context: &Context) -> Result<()> {
-        let filer = Filer::open_to_read(context.folder().path())?;
+        let filer = Filer::open(context.folder().path())?;
         let (mut facts, mut texts) = (json!({}), Vec::new());
         if let Some(path) = &self.readers {
             let (readers, text) = allow_readers(&filer, &Source::open(path)?)?;

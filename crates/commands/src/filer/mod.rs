@@ -156,14 +156,18 @@ impl Submit {
         let layout = needed_layout(&filer, &self.book.format)?;
         let usual = if self.replace { Revision::SECOND } else { Revision::FIRST };
         let revision = self.revision.unwrap_or(usual);
-        // The files are opened only for a night that a quorum has signed.
+        // The files are opened only for a night that a quorum has signed, and only once, as one may be a pipe.
+        let mut files = Vec::new();
         let (book, accepted) =
             self.via.with_night(context, &filer, name, |night, via, wishes| {
-                let book = read_to_file(&filer, &night, self.book.open()?, layout.as_ref())?;
+                if files.is_empty() {
+                    files = self.book.open()?;
+                }
+                let book = read_to_file(&filer, &night, files.clone(), layout.as_ref())?;
                 self.book.save_rejects(&BookCheck::of(&book))?;
                 let accepted =
                     filer.file(&night, via, &book.figures, Wishes { revision, ..wishes });
-                Ok((book, accepted.map_err(classify)?))
+                Ok((book, accepted?))
             })?;
         let totals = book::describe(&book.totals);
         let (kind, path) = match accepted.evidence {

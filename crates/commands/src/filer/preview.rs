@@ -36,11 +36,14 @@ impl Terms {
             }
         }
         let (proposal, explanation) = (night.proposal(), night.plan().explain());
-        let cutoff = night.cutoff_unix_s().map_or("manual".into(), utc);
+        let mut cutoff = night.cutoff_unix_s().map_or("manual".into(), utc);
+        let extended_to = night.extended_to_unix_s();
+        cutoff
+            .extend(extended_to.map(|it| format!(", extended to {}, as a listener says", utc(it))));
         context.print(
             &json!({
                 "session": name, "proposal": proposal, "cutoff_unix_s": night.cutoff_unix_s(),
-                "explanation": explanation,
+                "extended_to_unix_s": extended_to, "explanation": explanation,
             }),
             format!("Session   {name}\nCut-off   {cutoff}\nProposal  {proposal}\n\n{explanation}"),
         )

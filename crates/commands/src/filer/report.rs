@@ -44,7 +44,7 @@ pub struct Report {
 
 impl Report {
     pub fn run(self, context: &Context) -> Result<()> {
-        let (filer, name) = (Filer::open_to_read(context.folder().path())?, &self.session);
+        let (filer, name) = (Filer::open(context.folder().path())?, &self.session);
         let (night, counted, outputs) =
             self.listeners.ask(context, &filer, |via, how| filer.report(via, name, how))?;
 

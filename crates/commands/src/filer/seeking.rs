@@ -2,14 +2,15 @@
 
 use crate::{
     context::{Context, printable},
-    outsider::{Via, follow_or_classify},
+    outsider::{Via, classify, follow_or_classify},
 };
 use anyhow::Result;
 use std::{
     io::{IsTerminal, stderr},
-    time::Duration,
+    thread,
+    time::Instant,
 };
-use tidewater_filer::{Carrier, Filer, FilingError, Night, Stage, Wishes};
+use tidewater_filer::{Carrier, Filer, FilingError, Night, RESPITE, SILENCE, Stage, Wishes};
 
 /// Takes a terminal's cursor to the start of its line, and erases that.
 const CLEAR_LINE: &str = "\r\x1b[K";
@@ -18,13 +19,14 @@ const BAR: usize = 30;
 const NEWS: usize = 50;
 
 impl Via {
-    /// Waits for the night, and then runs `work` within the same timeout.
+    /// Waits for the night, and then runs `work` within the same timeout. A night that a change of roster
+    /// drops is opened again, so then both begin anew.
     pub(super) fn with_night<T>(
         &self,
         context: &Context,
         filer: &Filer,
         name: &str,
-        work: impl FnOnce(Night, &[Carrier], Wishes) -> Result<T>,
+        mut work: impl FnMut(Night, &[Carrier], Wishes) -> Result<T>,
     ) -> Result<T> {
         let is_watched = !context.json && stderr().is_terminal();
         let shows = |stage: Stage| {
@@ -32,19 +34,29 @@ impl Via {
                 eprint!("{CLEAR_LINE}{}", progress(stage));
             }
         };
+        let mut handed_over = None;
+        let mut has_time = |wishes: Wishes| match wishes.gives_up {
+            Some(gives_up) => !gives_up(),
+            None => handed_over.get_or_insert_with(Instant::now).elapsed() < SILENCE,
+        };
         self.reach(context, filer, "Waiting for the night", shows, |via, wishes| {
-            // With no timeout, the filer's own patience applies.
-            let gives_up = wishes.gives_up.filter(|_| self.patience.duration() != Duration::MAX);
-            let wishes = Wishes { gives_up, ..wishes };
-            let found = filer.await_night(via, name, wishes).or_else(|cause| match cause {
-                FilingError::Outdated(_) | FilingError::Invalid(_) => Err(cause),
-                _ => filer.check_release(via).and(Err(cause)),
-            });
-            let done = work(found.map_err(|cause| follow_or_classify(filer, cause))?, via, wishes);
-            if is_watched {
-                eprint!("{CLEAR_LINE}");
+            loop {
+                let found = filer.await_night(via, name, wishes).or_else(|cause| match cause {
+                    FilingError::Outdated(_) | FilingError::Invalid(_) => Err(cause),
+                    _ => filer.check_release(via).and(Err(cause)),
+                });
+                let done =
+                    work(found.map_err(|cause| follow_or_classify(filer, cause))?, via, wishes);
+                if is_watched {
+                    eprint!("{CLEAR_LINE}");
+                }
+                match done.map_err(anyhow::Error::downcast::<FilingError>) {
+                    Err(Ok(FilingError::HandedOver)) if has_time(wishes) => thread::sleep(RESPITE),
+                    done => {
+                        return done.map_err(|cause| cause.map_or_else(|other| other, classify));
+                    }
+                }
             }
-            done
         })
     }
 }

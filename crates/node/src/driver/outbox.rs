@@ -48,6 +48,7 @@ impl TurnOutbox {
             to_log(tidewater_log::Input::Snapshot { index, state });
         }
         service.receipts.add(effects.receipts);
+        service.receipts.confirm(effects.confirmations);
         let network = &service.network;
         for (party, ticket) in effects.withdrawn {
             network.withdraw(party, ticket);

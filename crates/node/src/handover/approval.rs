@@ -6,6 +6,7 @@ use crate::{
         Code, Epoch, HandoverStage, HandoverStatus, Problem, RosterChange, check_stayers,
         upgrading, verify_lineage,
     },
+    error::folder_problem,
     hub::{Approved, Hub, View, blocking, unix_ms},
 };
 use std::{sync::Arc, time::Duration};
@@ -243,7 +244,11 @@ fn examine(
         changed: names(&roster, &|card| {
             find(current, card.name.clone()).is_some_and(|old| old != *card)
         }),
-        stays: hub.folder.identity_in(roster.clone()).map_err(Problem::invalid)?.is_some(),
+        stays: hub
+            .folder
+            .identity_in(roster.clone())
+            .map_err(|it| folder_problem(it, Code::Invalid))?
+            .is_some(),
         sessions: Vec::new(),
         forgets: ended_nights(&hub.view(), current, &roster),
     };

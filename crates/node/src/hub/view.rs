@@ -39,6 +39,8 @@ pub(crate) struct View {
     pub with_results: Arc<Vec<Arc<Roster>>>,
     /// A result in brief, with its index.
     pub last_brief: Option<(u64, Arc<Brief>)>,
+    /// The same for the last result up to that one which is no query's.
+    pub last_with_books: Option<Arc<Brief>>,
     pub orders: OrdersView,
     /// The successor of the roster in service that this bank last approved.
     pub successor: Option<Arc<Approved>>,
@@ -47,6 +49,7 @@ pub(crate) struct View {
     /// Whether the roster in service lacks the proof that its predecessor handed over.
     pub awaits_transfer: bool,
     pub api_certificate: Option<ApiCertificate>,
+    pub filers_certificate: Option<ApiCertificate>,
     /// The bank's decisions when this process last had caught up. Only this node changes them, so they
     /// hold during a switch, and after the bank has left.
     pub confirmed: Option<tidewater_protocol::decisions::OwnDecisions>,

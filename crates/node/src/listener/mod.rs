@@ -40,7 +40,7 @@ use crate::{
     Error, FilersConfig,
     accept::{Bounds, accept},
     hub::Hub,
-    tls::Certified,
+    tls::{Certified, watch_certificate},
 };
 use axum::serve::ListenerExt;
 use std::{
@@ -108,9 +108,12 @@ impl Listener {
         runtime.spawn(results::learn_readers(hub.clone(), desk.readers.clone()));
         let port = port.tap_io(|it| drop(it.set_nodelay(true)));
         let app = routes::router(desk);
+        let (hub, tls) = (hub.clone(), tls.map(Mutex::new));
         runtime.spawn(async move {
-            accept(port, tls.map(Mutex::new).as_ref(), crate::accept::by_address, &app, BOUNDS)
-                .await
+            tokio::join!(
+                watch_certificate(tls.as_ref(), &hub, |view| &mut view.filers_certificate),
+                accept(port, tls.as_ref(), crate::accept::by_address, &app, BOUNDS)
+            );
         });
         tracing::info!(%address, "listening for filers");
         Ok(Self { address, runtime: Some(runtime) })

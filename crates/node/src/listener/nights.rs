@@ -21,7 +21,7 @@ use tidewater_tables::Register;
 
 #[derive(Default)]
 pub(super) struct Nights {
-    /// The consortium's rosters. There are none until the engine has first been active.
+    /// The consortium's rosters. There are none until the engine has first answered.
     pub epochs: Arc<Vec<Epoch>>,
     /// The fingerprint of the last of them, if each has its predecessor's signatures.
     proven: Option<Digest>,
@@ -37,7 +37,7 @@ pub(super) struct Nights {
 pub(super) struct Night {
     /// Each filer's position in the register. A session without filers has none.
     pub seats: Arc<HashMap<PublicKey, u32>>,
-    /// That of its terms.
+    /// That of its terms, unless a quorum has extended it.
     pub cutoff_unix_s: Option<u64>,
     pub unfinished: Option<Unfinished>,
     /// Whether the ledger still takes books. After a restart the engine's word follows a little later.
@@ -91,14 +91,14 @@ impl Nights {
 
 pub(super) async fn refresh(hub: Arc<Hub>, known: Arc<Nights>) -> Result<Nights, Problem> {
     let view = hub.view();
-    // Its epoch is over, so it offers no night, and shows filers the one that has followed.
-    if view.release.needed.is_some() && !view.has_left() {
-        let known_filers = view.service()?.query(|engine, _| engine.known_filers()).await?;
-        return Ok(Nights { epochs: view.epochs, known_filers, ..Nights::default() });
+    let service = view.service()?.clone();
+    // Its ledger is behind, or its epoch is over. So it offers no night, but still shows filers the newest
+    // roster, and lets them fetch what a quorum has signed.
+    if !view.engine.active || view.has_left() || view.release.needed.is_some() {
+        let known_filers = service.query(|engine, _| engine.known_filers()).await?;
+        let is_whole = view.has_left();
+        return Ok(Nights { epochs: view.epochs, known_filers, is_whole, ..Nights::default() });
     }
-    // A node that is catching up would turn filers away as strangers.
-    let service = view.service().ok().filter(|_| view.engine.active);
-    let service = service.ok_or_else(Problem::interrupted)?.clone();
     let lacks_results = view.engine.lacks.iter().any(|lack| lack.what == Missing::Results);
     let (words, known_filers) =
         service.query(|engine, _| (words(engine), engine.known_filers())).await?;
@@ -113,7 +113,13 @@ pub(super) async fn refresh(hub: Arc<Hub>, known: Arc<Nights>) -> Result<Nights,
         }
         for word in words {
             match night(&hub, &word, known.all.get(&word.proposal))? {
-                Some(night) => _ = nights.all.insert(word.proposal, night),
+                Some(mut night) => {
+                    let status =
+                        view.engine.sessions.iter().find(|it| it.proposal == word.proposal);
+                    let extended_to = status.and_then(|it| it.extended_to);
+                    night.cutoff_unix_s = extended_to.or(night.cutoff_unix_s);
+                    nights.all.insert(word.proposal, night);
+                }
                 None => nights.is_whole = false,
             }
         }

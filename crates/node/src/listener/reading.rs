@@ -4,7 +4,7 @@ use super::{
     desk::Guest,
     download::download,
     rations::Costly,
-    results::{Readable, damaged, place},
+    results::{Readable, check_not_passed_over, damaged, place},
 };
 use crate::{
     api::{Code, Problem},
@@ -82,6 +82,7 @@ async fn grant(guest: &Guest, name: &str) -> Result<Granted, Problem> {
     if !desk.readers.borrow().keys.contains(&guest.key) {
         return Err(unnamed());
     }
+    check_not_passed_over(&desk.hub, name).await?;
     let (hub, own) = (desk.hub.clone(), name.to_owned());
     let place = blocking(move || place(&hub, &own)).await?;
     let (hub, own) = (desk.hub.clone(), name.to_owned());

@@ -3,6 +3,7 @@
 use crate::{
     api::{Code, Problem},
     hub::{Hub, View, blocking},
+    own_books::cancellers,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -97,6 +98,20 @@ pub(super) fn place(hub: &Hub, name: &str) -> Result<Place, Problem> {
     };
     let gone = || Problem::new(Code::NotFound, "this member no longer keeps that result");
     hub.transact(kept)?.ok_or_else(gone)
+}
+
+/// Refuses a night that a quorum has cancelled before it opened.
+pub(super) async fn check_not_passed_over(hub: &Hub, name: &str) -> Result<(), Problem> {
+    let view = hub.view();
+    if view.engine.active
+        && !view.engine.names.contains(name)
+        && let Some(service) = &view.service
+        && cancellers(service, name).await?.len() >= service.identity.committee().quorum()
+    {
+        let cause = format!("a quorum cancelled {name} before it opened");
+        return Err(Problem::new(Code::Closed, cause));
+    }
+    Ok(())
 }
 
 fn no_result(view: &View, name: &str) -> Problem {

@@ -14,8 +14,8 @@ use serde::Deserialize;
 use std::time::Duration;
 use tidewater_base::{Digest, Disk, PublicKey};
 use tidewater_protocol::{
-    Engine, Input, Usage,
-    filers::{Barred, FilerReceipt, FoldedBook},
+    Attested, Engine, Input, Usage,
+    filers::{Barred, Confirmed, FilerReceipt, FoldedBook},
 };
 
 /// How long a request waits for a quorum's signatures.
@@ -27,6 +27,7 @@ pub(super) struct About {
     /// Whether the answer may wait a little for that book's receipt.
     #[serde(default)]
     waits: bool,
+    challenge: Option<Digest>,
 }
 
 /// What the engine has under a name.
@@ -47,22 +48,25 @@ pub(super) async fn seat(
 ) -> Result<Json<Standing>, Problem> {
     let hub = &guest.desk.hub;
     let view = hub.view();
-    // A ledger that is behind may lack a night, or still have one that is cancelled.
-    let service =
-        view.service().ok().filter(|_| view.engine.active || view.release.needed.is_some());
-    let service = service.ok_or_else(Problem::interrupted)?.clone();
+    let service = view.service()?.clone();
     let own = name.clone();
     let state = match service.query(move |engine, _| find(engine, &own)).await? {
         Found::Root => {
             let night = guest.desk.ended.night(hub, &name).await?;
             State::Ended(night.prover.prove(guest.key).into())
         }
-        // That may last for days, so no filer is to wait for it as for one that is busy.
+        // These may last for days, so no filer is to wait for it as for one that is busy.
+        _ if view.has_left() => {
+            let cause = "this member has left the roster; add another to --via";
+            return Err(Problem::new(Code::Pending, cause));
+        }
         _ if view.release.needed.is_some() => {
             let cause =
                 "this member has yet to follow the others to a new release; add another to --via";
             return Err(Problem::new(Code::Pending, cause));
         }
+        // A ledger that is behind may lack a night, or still have one that is cancelled.
+        _ if !view.engine.active => return Err(Problem::interrupted()),
         Found::Promise => return Err(fetching()),
         Found::Running(proposal) => running(&guest, &service, proposal, about).await?,
         Found::Otherwise(state) => state,
@@ -94,7 +98,8 @@ pub(super) async fn invitations(
             };
             let wanted = Wanted { packing, hint: hint.iter().collect() };
             let (receipt, barred, is_held, has_queue) = (None, None, false, false);
-            let state = State::Running { receipt, barred, is_held, has_queue, wanted };
+            let state =
+                State::Running { receipt, confirmation: None, barred, is_held, has_queue, wanted };
             Some((night.session, Standing { roster, state }))
         }))
     };
@@ -121,7 +126,7 @@ async fn running(
     guest: &Guest,
     service: &Service,
     proposal: Digest,
-    About { book, waits }: About,
+    About { book, waits, challenge }: About,
 ) -> Result<State, Problem> {
     let key = guest.key;
     let night = guest.desk.nights.borrow().all.get(&proposal).cloned();
@@ -131,6 +136,7 @@ async fn running(
         let barred = Some(Barred::NoSeat.to_string());
         return Ok(State::Running {
             receipt: None,
+            confirmation: None,
             barred,
             is_held: false,
             has_queue: false,
@@ -144,7 +150,11 @@ async fn running(
     let SeatView { seat, barred, is_complete, has_queue, packing } =
         service.query(read).await?.ok_or_else(fetching)?;
     let mut receipt = match seat {
-        Some(seat) => Some(receipt(service, proposal, position, seat.count).await?.into()),
+        Some(seat) => {
+            let awaits_another = (is_held || is_complete) && book != Some(seat.book);
+            let may_be_old = awaits_another || challenge.is_some();
+            Some(receipt(service, (proposal, position), seat.count, may_be_old).await?.into())
+        }
         None => None,
     };
     // A carrier gathers the receipts of its own packets unasked.
@@ -152,15 +162,28 @@ async fn running(
         let next = seat.map_or(1, |seat| seat.count + 1);
         receipt = service
             .receipts
-            .wait((proposal, position), next, GATHERING)
+            .take_fresh((proposal, position), next, GATHERING)
             .await
             .map(Box::new)
             .or(receipt);
     }
+    let confirmation = match receipt.as_ref().zip(challenge) {
+        Some((it, challenge)) => {
+            Some(confirm(service, Confirmed::of(&it.statement, challenge)).await?.into())
+        }
+        None => None,
+    };
     let barred = barred.map(|cause| cause.to_string());
     let hint = night.unfinished.iter().flat_map(|it| it.counter.hint.iter()).collect();
     let wanted = Wanted { packing, hint };
-    Ok(State::Running { receipt, barred, is_held: is_held || is_complete, has_queue, wanted })
+    Ok(State::Running {
+        receipt,
+        confirmation,
+        barred,
+        is_held: is_held || is_complete,
+        has_queue,
+        wanted,
+    })
 }
 
 /// What the ledger has for one filer.
@@ -195,18 +218,35 @@ fn read_seat(
     })
 }
 
+/// A member that is cut off hears of no correction or cancellation. Its peers sign only the newest book of
+/// a live night, so they sign anew for each answer, unless the filer will not take this for a success.
 async fn receipt(
     service: &Service,
-    proposal: Digest,
-    seat: u32,
+    at @ (proposal, seat): (Digest, u32),
     count: u8,
+    may_be_old: bool,
 ) -> Result<FilerReceipt, Problem> {
-    // One that is kept may be from before a correction.
-    let kept = |wait| service.receipts.wait((proposal, seat), count, wait);
-    if let Some(receipt) = kept(Duration::ZERO).await {
+    let receipts = &service.receipts;
+    let kept = match may_be_old {
+        true => receipts.of_any_age(at, count),
+        false => receipts.take_fresh(at, count, Duration::ZERO).await,
+    };
+    if let Some(receipt) = kept {
         return Ok(receipt);
     }
     service.tell(Input::SeekReceipt { proposal, seat });
-    let unsigned = || Problem::new(Code::Unavailable, "the members are still signing the receipt");
-    kept(GATHERING).await.ok_or_else(unsigned)
+    receipts.take_fresh(at, count, GATHERING).await.ok_or_else(unsigned)
+}
+
+async fn confirm(service: &Service, claim: Confirmed) -> Result<Attested<Confirmed>, Problem> {
+    if let Some(signed) = service.receipts.confirmation(claim, Duration::ZERO).await {
+        return Ok(signed);
+    }
+    let Confirmed { proposal, position: seat, challenge, .. } = claim;
+    service.tell(Input::ConfirmReceipt { proposal, seat, challenge });
+    service.receipts.confirmation(claim, GATHERING).await.ok_or_else(unsigned)
+}
+
+fn unsigned() -> Problem {
+    Problem::new(Code::Unavailable, "the members are still signing the receipt")
 }

@@ -3,7 +3,7 @@
 use super::read::{has_expired, load};
 use crate::{
     api::{Alerts, Contribution, Problem, ResultSummary},
-    hub::Hub,
+    hub::{Hub, View},
     loaded::Brief,
     series::Series,
 };
@@ -64,6 +64,21 @@ pub(crate) fn brief(hub: &Hub, summary: &ResultSummary) -> Result<Brief, Problem
         hub.transact(|disk| BRIEFS.put(disk, &summary.index, &brief))?;
     }
     Ok(brief)
+}
+
+/// The newest result that is no query's, in brief.
+pub(super) fn last_with_books(hub: &Hub, view: &View) -> Result<Option<Brief>, Problem> {
+    for result in view.in_seal_order().into_iter().rev() {
+        if result.abandoned || has_expired(hub, result)? {
+            break;
+        }
+        let brief = brief(hub, result)?;
+        let reading = hub.transact(|disk| READINGS.salvage(disk, &result.index))?;
+        if !reading.is_some_and(|it| it.is_query) {
+            return Ok(Some(brief));
+        }
+    }
+    Ok(None)
 }
 
 fn alerts<'a>(table: &'a Table) -> impl Iterator<Item = Alerts> + 'a {

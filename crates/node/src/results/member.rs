@@ -19,7 +19,7 @@ use tidewater_program::nets_plain_amounts;
 use tidewater_report::{Before, Comparison, sort_lines};
 
 /// By the result's index. A damaged one is made again.
-pub(super) const REPORTS: Table<u64, Kept> = Table::public("comparison", 1);
+pub(super) const REPORTS: Table<u64, Kept> = Table::public("comparison", 2);
 /// The night that each was compared with, so that one which is made again says the same.
 pub(crate) const COMPARED_WITH: Table<u64, Option<String>> = Table::public("compared-with", 1);
 
@@ -60,11 +60,29 @@ pub(crate) fn report(
     let mut kept = if brief.is_clearing { kept(hub, &summary)? } else { Kept::default() };
     let has_positions = brief.is_clearing && !kept.is_converted;
     let own = if has_positions { own::positions(hub, &summary)? } else { Own::default() };
+    if warnings.iter().any(|it| it.kind == WarningKind::SetAside) {
+        doubt_cures(hub, &mut kept)?;
+    }
     let lines = &mut kept.comparison.lines;
     lines.iter_mut().for_each(|line| own.positions.fill(line));
     sort_lines(lines);
     let publication = publication(hub, &summary)?;
     Ok(WholeReport { summary, bank, brief, kept, own, shows_book, warnings, publication })
+}
+
+/// A row that was set aside may be a position of the night before, under another name.
+fn doubt_cures(hub: &Hub, kept: &mut Kept) -> Result<(), Problem> {
+    let previous = kept.previous.as_ref().and_then(|name| hub.view().result(name).cloned());
+    let held = match previous {
+        Some(previous) if !has_expired(hub, &previous)? => own::positions(hub, &previous)?,
+        _ => Own::default(),
+    };
+    for line in kept.comparison.lines.iter_mut().filter(|it| it.change == Some(Change::Cured)) {
+        if held.positions.get(line.level(), line.label()) != Some(0) {
+            line.change = Some(Change::Unconfirmed);
+        }
+    }
+    Ok(())
 }
 
 /// A night passes its unconfirmed breaches on to the next. So any earlier reports that this one rests

@@ -21,7 +21,10 @@ pub(crate) use self::{
     cutoffs::cutoff,
     expiry::{CONFIRMED, discard_old},
     member::COMPARED_WITH,
-    noted::{edition, note_edition, note_filed, note_refused, notes_to_seal, recover_note},
+    noted::{
+        came_with, edition, note_edition, note_filed, note_key, note_refused, notes_to_seal,
+        recover_note,
+    },
     own::{Own, POSITIONS, keep_book},
     read::{certificate, load},
     showing::choose,
@@ -205,7 +208,11 @@ fn tend(hub: &Arc<Hub>, has_given_up: bool) -> Result<(), Problem> {
         let made = brief(hub, last);
         if let Ok(brief) = made {
             let is_clearing = brief.is_clearing;
-            hub.update(|view| view.last_brief = Some((last.index, Arc::new(brief))));
+            let with_books = brief::last_with_books(hub, &view).ok().flatten().map(Arc::new);
+            hub.update(|view| {
+                view.last_brief = Some((last.index, Arc::new(brief)));
+                view.last_with_books = with_books;
+            });
             // While the night before is still kept. If this fails, the first reader makes it.
             if is_clearing && view.knows_the_latest() {
                 drop(member::kept(hub, last));

@@ -44,6 +44,8 @@ enum Note {
     Refused(Revision),
     /// The terms with this digest are built from this publication.
     Edition(Digest, Edition),
+    /// The [digest](keyed) of a book's id and of the key that it came with.
+    Keyed(Digest),
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -126,7 +128,7 @@ impl Noted {
             }
             Note::Filed { book, .. } => !self.has(note) && self.set_aside(book).is_empty(),
             Note::Refused(revision) => Some(*revision) > self.refused(),
-            Note::Edition(..) => !self.has(note),
+            Note::Edition(..) | Note::Keyed(_) => !self.has(note),
         }
     }
 
@@ -179,6 +181,31 @@ pub(crate) fn note_filed(
     });
     let (book, revision) = (book.id.clone(), book.revision);
     note(hub, session, Note::Filed { book, revision, set_aside: set_aside.collect() })
+}
+
+fn keyed(book: &Submission, key: [u8; 16]) -> Note {
+    Note::Keyed(Digest::of("tidewater 1 noted key", &(&book.id, key)))
+}
+
+/// Notes a book's key. Its label shows the same, but only until the bank's own key is erased.
+pub(crate) fn note_key(
+    hub: &Hub,
+    session: &str,
+    book: &Submission,
+    key: [u8; 16],
+) -> Result<(), Problem> {
+    note(hub, session, keyed(book, key))
+}
+
+/// Whether a book came with this key, by that note.
+pub(crate) fn came_with(
+    hub: &Hub,
+    session: &str,
+    book: &Submission,
+    key: [u8; 16],
+) -> Result<bool, Problem> {
+    let noted = hub.transact(|disk| NOTED.salvage(disk, &name_digest(session)))?;
+    Ok(noted.is_some_and(|it| it.has(&keyed(book, key))))
 }
 
 /// Notes a book that came after the seal.

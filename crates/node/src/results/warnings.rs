@@ -6,7 +6,9 @@ use super::{
     read::certificate,
 };
 use crate::{
-    api::{Contribution, Edition, Problem, ResultSummary, Submission, Warning, WarningKind},
+    api::{
+        Contribution, Edition, OwnBook, Problem, ResultSummary, Submission, Warning, WarningKind,
+    },
     hub::Hub,
     loaded::{Brief, MISSED_ROWS},
     own_books::OwnBooks,
@@ -48,7 +50,8 @@ pub(crate) fn warnings(
         let text = format!("{bank} was NOT counted: {why}. No figure here includes its book.");
         warn(WarningKind::NotCounted, text);
     } else if view.result(name) == Some(summary) {
-        let own = Handle::current().block_on(OwnBooks::of(hub, name))?.describe(&view, name)?;
+        let books = Handle::current().block_on(OwnBooks::of(hub, name))?;
+        let own = OwnBook { counted: books.counting(), ..books.describe(&view, name)? };
         if let Some(late) = late_correction(&own.counted, own.later, &noted) {
             let text = format!(
                 "{late} of {bank}'s book came too late. Every figure here is of an earlier book, \

@@ -3,7 +3,7 @@
 //! The ledger has that for its own roster. The node keeps a copy, which outlasts a change of roster.
 
 use crate::{
-    api::{Problem, ResultSummary},
+    api::{EndedNight, Problem, ResultSummary},
     hub::{Hub, View, blocking},
 };
 use std::sync::Arc;
@@ -24,6 +24,15 @@ impl View {
     fn ended_in_ledger(&self) -> impl Iterator<Item = (Digest, &Ended)> {
         let roster = self.service.as_ref().map(|service| service.identity.roster.id());
         self.engine.last_ended.iter().filter_map(move |it| Some((roster?, it)))
+    }
+
+    /// The last session that ended unsealed, however it was approved, unless a result has followed.
+    pub(crate) fn last_ended(&self) -> Option<EndedNight> {
+        let newest = self.engine.last_ended.iter().next_back();
+        let name = &newest.or(self.orders.ended.last().map(|(_, it)| it))?.name;
+        let is_last = !self.latest().is_some_and(|latest| self.follows_the_end(latest, name));
+        let cause = self.ending(name).filter(|_| is_last)?.to_string();
+        Some(EndedNight { name: name.clone(), cause, is_last })
     }
 
     /// Whether a result is known to have been sealed after the session of this name ended.

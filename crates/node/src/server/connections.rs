@@ -11,16 +11,13 @@ use crate::{
     accept::{Bounds, accept, by_address},
     hub::Hub,
     socket,
-    tls::{Certified, renewed},
+    tls::{Certified, watch_certificate},
 };
 use axum::{Router, serve::ListenerExt};
 use std::{
     fs, net::SocketAddr, os::unix::fs::PermissionsExt, path::PathBuf, sync::Mutex, time::Duration,
 };
-use tokio::{
-    net::{TcpListener, UnixListener, UnixStream},
-    time::sleep,
-};
+use tokio::net::{TcpListener, UnixListener, UnixStream};
 
 /// For the port, and again for each socket.
 pub(crate) const BOUNDS: Bounds = Bounds {
@@ -30,8 +27,6 @@ pub(crate) const BOUNDS: Bounds = Bounds {
     head_patience: Duration::from_secs(30),
     is_public: false,
 };
-/// How often the certificate's files are looked at while nobody connects.
-const RENEWAL_PERIOD: Duration = Duration::from_secs(1);
 
 /// The API's sockets and port.
 pub(crate) struct Listeners {
@@ -78,7 +73,7 @@ impl Listeners {
             let Some(Port { listener, tls, .. }) = port else { return };
             let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
             tokio::join!(
-                watch_certificate(tls.as_ref(), hub),
+                watch_certificate(tls.as_ref(), hub, |view| &mut view.api_certificate),
                 accept(listener, tls.as_ref(), by_address, &app, BOUNDS)
             );
         };
@@ -119,16 +114,4 @@ fn bind(path: PathBuf) -> Result<(UnixListener, SocketFile), Error> {
 fn is_owner(peer: &UnixStream) -> bool {
     let own = rustix::process::geteuid().as_raw();
     peer.peer_cred().is_ok_and(|peer| [0, own].contains(&peer.uid()))
-}
-
-/// Keeps the status true of the certificate in service.
-async fn watch_certificate(tls: Option<&Mutex<Certified>>, hub: &Hub) {
-    let Some(tls) = tls else { return };
-    loop {
-        let report = Some(renewed(tls).report());
-        if hub.view().api_certificate != report {
-            hub.update(|view| view.api_certificate = report);
-        }
-        sleep(RENEWAL_PERIOD).await;
-    }
 }

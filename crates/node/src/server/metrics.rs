@@ -25,7 +25,7 @@ pub(super) async fn metrics(State(hub): State<Arc<Hub>>) -> Result<impl IntoResp
     node(&mut page, &status);
     access(&mut page, &hub);
     results(&mut page, &view);
-    sessions(&mut page, &status.sessions, &status.bank);
+    sessions(&mut page, &status.sessions, &status.bank, &view);
     peers(&mut page, &status);
     view.service.iter().for_each(|service| threads(&mut page, service));
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], page.0))
@@ -59,15 +59,25 @@ fn node(page: &mut Page, status: &Status) {
     one("results_total", "Results delivered.", status.results as f64);
     let witnesses = status.twin_seen_by.len() as f64;
     one("twin_witnesses", "Peers that say that another node uses this bank's key.", witnesses);
-    if let Some(certificate) = &status.api_certificate {
-        let expires = certificate.expires_unix_s as f64;
-        one(
+    for (certificate, expiry, refused) in [
+        (
+            &status.api_certificate,
             "api_certificate_expiry_timestamp_seconds",
-            "When the one in service expires.",
-            expires,
+            "api_certificate_refused",
+        ),
+        (
+            &status.filers_certificate,
+            "filers_certificate_expiry_timestamp_seconds",
+            "filers_certificate_refused",
+        ),
+    ] {
+        let Some(certificate) = certificate else { continue };
+        one(expiry, "When the one in service expires.", certificate.expires_unix_s as f64);
+        one(
+            refused,
+            "1 if the one in the files cannot be served.",
+            certificate.refused.is_some().into(),
         );
-        let refused = certificate.refused.is_some().into();
-        one("api_certificate_refused", "1 if the one in the files cannot be served.", refused);
     }
     let interrupted = status.interrupted.len() as f64;
     one("interrupted_sessions", "Sessions that an upgrade interrupted.", interrupted);
@@ -99,10 +109,11 @@ fn results(page: &mut Page, view: &View) {
     let last_ms = view.latest().map_or(0, |last| last.delivered_unix_ms);
     let delivered = [(SampleLabels::new(), last_ms as f64 / 1000.0)];
     page.family("last_result_timestamp_seconds", "When the newest was delivered.", delivered);
-    let last = view.last_brief().filter(|_| view.knows_the_latest());
+    let last =
+        view.last_brief().and(view.last_with_books.as_deref()).filter(|_| view.knows_the_latest());
     let counted =
         last.map(|last| (SampleLabels::new(), f64::from(last.own == Contribution::Counted)));
-    page.family("last_result_counted", "1 if the newest result counts this bank.", counted);
+    page.family("last_result_counted", "1 if the newest that had books counts this bank.", counted);
     let alerts = || last.into_iter().flat_map(Brief::public_alerts);
     let label = |output: &String| vec![("output", output.clone())];
     // A zero would say that all is well.
@@ -124,11 +135,17 @@ fn results(page: &mut Page, view: &View) {
     }
 }
 
-fn sessions(page: &mut Page, sessions: &[Session], bank: &String) {
+fn sessions(page: &mut Page, sessions: &[Session], bank: &String, view: &View) {
     let label = |session: &Session| ("session", session.name.clone());
     let phases = sessions.iter().map(|one| (vec![label(one), ("phase", word(one.phase))], 1.0));
     page.family("session_phase", "Each unfinished session's phase.", phases);
-    let own = sessions.iter().map(|one| (vec![label(one)], one.filed.contains(bank).into()));
+    let takes_books = |one: &&Session| {
+        view.plans.get(&one.name).is_none_or(|(_, plan)| !plan.declarations().is_query())
+    };
+    let own = sessions
+        .iter()
+        .filter(takes_books)
+        .map(|one| (vec![label(one)], one.filed.contains(bank).into()));
     page.family("session_own_filed", "1 if this bank has an accepted input.", own);
     let cutoffs =
         sessions.iter().filter_map(|one| Some((vec![label(one)], one.cutoff_unix_s? as f64)));
@@ -252,7 +269,12 @@ mod tests {
             "step": 0, "parked": true, "abandoning": ["a", "b"],
         });
         let mut page = Page::default();
-        sessions(&mut page, &[serde_json::from_value(session).unwrap()], &"a".into());
+        sessions(
+            &mut page,
+            &[serde_json::from_value(session).unwrap()],
+            &"a".into(),
+            &View::default(),
+        );
         assert!(page.0.contains("\ntidewater_session_parked{session=\"n\"} 1\n"));
         assert!(page.0.contains("\ntidewater_session_abandon_votes{session=\"n\"} 2\n"));
     }

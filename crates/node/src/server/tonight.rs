@@ -2,13 +2,15 @@
 
 use crate::{
     api::{Code, Problem, Tonight},
-    hub::{Hub, unix_ms},
+    hub::{Hub, View, unix_ms},
+    series::{date_in, is_night_of},
 };
 use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use std::sync::Arc;
+use jiff::{Timestamp, tz::offset};
+use std::{collections::BTreeSet, sync::Arc};
 use tidewater_protocol::Refusal;
 use utoipa::IntoParams;
 
@@ -28,6 +30,7 @@ pub(super) async fn tonight(
     Query(began): Query<Began>,
 ) -> Result<Json<Tonight>, Problem> {
     let view = hub.view();
+    let began_s = (unix_ms() / 1000).saturating_sub(began.ago_s.unwrap_or(0));
     // Until then the order may be a backup's.
     if !view.engine.active && !view.has_left() {
         return Err(Refusal::CatchingUp.into());
@@ -41,15 +44,22 @@ pub(super) async fn tonight(
             let cause = format!("this disk lacks the order {prefix:?}; run `tidewater recover`");
             return Problem::new(Code::NotYet, cause);
         }
+        // Without the order its zone is unknown, and a guess could put a book into another day's night.
+        let near = nights_near(&view, &prefix, began_s);
+        if !near.is_empty() {
+            return Problem::invalid(format_args!(
+                "this node has no standing order for {prefix:?}, so it cannot tell which night is \
+                 today's; name the session, such as {}",
+                Vec::from_iter(near).join(" or ")
+            ));
+        }
         let cause = format!(
             "this node has no standing order for {prefix:?}; see `tidewater schedule list`, or name \
              the session"
         );
         Problem::new(Code::NotFound, cause)
     })?;
-    let (date, is_listed, mut names) = view
-        .with_holidays(order)
-        .today((unix_ms() / 1000).saturating_sub(began.ago_s.unwrap_or(0)));
+    let (date, is_listed, mut names) = view.with_holidays(order).today(began_s);
     // A day may have become a holiday after its night opened.
     names.retain(|name| is_listed || view.session(name).is_some() || view.has_run(name));
     match &names[..] {
@@ -63,4 +73,15 @@ pub(super) async fn tonight(
             several.join(", ")
         ))),
     }
+}
+
+/// The sessions and results with this prefix whose date it is at that time, in some zone.
+fn nights_near<'a>(view: &'a View, prefix: &str, unix_s: u64) -> BTreeSet<&'a str> {
+    let now = Timestamp::from_second(unix_s as i64).unwrap_or_default();
+    let [first, last] = [-12, 14].map(|hours| Some(offset(hours).to_datetime(now).date()));
+    let sessions = view.engine.sessions.iter().map(|it| &*it.name);
+    let names = sessions.chain(view.results.iter().map(|it| &*it.name));
+    names
+        .filter(|it| is_night_of(it, prefix) && (first..=last).contains(&date_in(it, prefix)))
+        .collect()
 }

@@ -34,6 +34,7 @@ const MIGRATIONS: &[(RangeInclusive<u32>, Migration)] = &[
     (3..=4, list_known_filers),
     (1..=4, super::orders::make_documents),
     (4..=4, |_, disk| super::copies::make_records(disk)),
+    (5..=5, forget_comparisons),
 ];
 
 /// A fault of the disk needs no `Err`: it fails the disk, and so the upgrade.
@@ -55,6 +56,12 @@ fn give_books_revision_zero(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Erro
 /// These took unknown alerts for ones that are not raised. They are made again when needed.
 fn forget_briefs(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
     Table::<u64, ()>::public("brief", 1).clear(disk);
+    Ok(())
+}
+
+/// These could call an adapted program's breach cured. They are made again, against the same nights.
+fn forget_comparisons(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
+    Table::<u64, ()>::public("comparison", 1).clear(disk);
     Ok(())
 }
 

@@ -111,9 +111,13 @@ fn the_receipt_of_a_cancelled_night_is_no_success_with_one_honest_listener_among
     assert_eq!(submit(filer, &market.via(1)).unwrap().seat, accepted.seat);
     market.consortium.banks[..3].iter().for_each(|bank| bank.client().cancel(NIGHT).unwrap());
 
-    // Liars alone can hide that, but cannot make it say more than its receipt does.
+    // Liars alone can hide that, but cannot make it succeed.
     let mut via = Vec::from_iter((0..5).map(|_| replays(&accepted)));
-    assert_eq!(submit(filer, &via).unwrap(), accepted);
+    let rounds = std::sync::atomic::AtomicU32::new(0);
+    let gives_up = || rounds.fetch_add(1, std::sync::atomic::Ordering::Relaxed) > 1;
+    let brief = Wishes { gives_up: Some(&gives_up), ..Wishes::default() };
+    let repeat = filer.file(&filer.kept_night(NIGHT).unwrap(), &via, &BOOK, brief);
+    assert!(matches!(repeat, Err(FilingError::Timeout(_))), "{repeat:?}");
     via.extend(market.via(0));
     assert!(refusal_after_the_end(&market, &via).starts_with("a quorum cancelled night-1"));
     assert!(matches!(filer.kept_evidence(NIGHT), Err(FilingError::Refused(_))), "also offline");

@@ -432,6 +432,25 @@ fn a_cancelled_night_is_the_last_whatever_the_result_before_it_is_called() {
     tells_of_a_cancelled_night("noon-2020-01-01");
 }
 
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn a_new_tab_tells_of_a_cancelled_night_that_was_approved_by_hand() {
+    let consortium = Consortium::found(4);
+    consortium.night(&clearing("monday", CATALOGUE), "bolt-fx,3\n");
+    consortium.approve(&clearing("tuesday", CATALOGUE));
+    let (bank, others) = consortium.banks.split_first().unwrap();
+    bank.file("tuesday", "bolt-fx,3\n");
+    others.iter().for_each(|other| other.client().cancel("tuesday").unwrap());
+    eventually("the night ends", || bank.client().status().unwrap().sessions.is_empty());
+
+    let browser = Browser::open();
+    browser.visit(bank);
+    browser.shows("#tiles .bad", "tuesday: a quorum cancelled it");
+    browser.shows("#notices", "tuesday has ended without a result");
+    consortium.night(&clearing("wednesday", CATALOGUE), "bolt-fx,3\n");
+    browser.shows("#tiles", "in wednesday");
+}
+
 fn tells_of_a_cancelled_night(earlier: &str) {
     let consortium = Consortium::found(4);
     consortium.night(&clearing(earlier, CATALOGUE), "bolt-fx,3\n");

@@ -106,7 +106,7 @@ fn a_correction_that_counts_without_a_receipt_is_named_after_a_change_of_roster(
     eventually("the new roster", || bank.client().status().is_ok_and(|it| it.roster == roster));
     bank.ready();
     assert_the_correction_counts(bank);
-    assert_eq!(states(bank)[1], (SubmissionState::Interrupted, None));
+    assert_eq!(states(bank)[1], (SubmissionState::Accepted, None));
 }
 
 #[test]

@@ -26,7 +26,11 @@ use crate::{
     decisions::{self, Decision, OwnDecisions, Subject},
     filers::{Barred, Counter, Entry},
     inheritance::Heir,
-    member::{desk::Desk, filing::Filings, proposals::Proposals},
+    member::{
+        desk::Desk,
+        filing::{Filings, use_spares},
+        proposals::Proposals,
+    },
     membership::{self, Membership, Start},
     records::Records,
     results::{Results, archive::Listed},
@@ -146,6 +150,7 @@ impl Engine {
         let committee = identity.committee();
         let entropy = Entropy::new(entropy);
         let io = Io::new(&identity, &limits, &entropy, disk);
+        use_spares(disk, identity.roster.id());
         let desk = Desk::load(disk);
         let mut proposals = Proposals::open(disk);
         for terms in desk.consent.approvals.values() {
@@ -285,6 +290,19 @@ impl Engine {
     pub fn books(&self, disk: &mut dyn Disk, session: &str) -> OwnBooks {
         let EngineState { identity, ledger, active, .. } = &self.shared;
         Filings::load(disk, session).report(identity, ledger, &self.tasks.results, *active, disk)
+    }
+
+    /// The version of the book that counts in a session, if it has an offer's figures, under any revision.
+    /// They are compared only for a sender that could repeat that book.
+    pub fn counted_with(&self, disk: &mut dyn Disk, session: &str, offer: &Offer) -> Option<u32> {
+        let EngineState { identity, ledger, .. } = &self.shared;
+        Filings::load(disk, session).counted_with(
+            identity,
+            ledger,
+            &self.tasks.results,
+            offer,
+            disk,
+        )
     }
 
     /// A book of the owner's that was read with this proposal, under this engine's roster.
@@ -561,6 +579,9 @@ impl Conduct for Engine {
                 self.shared.io.rest.wake(upload.book.docket.session);
                 self.tasks.carriers.entry(upload.book.docket.session).or_default().offer(*upload)
             }
+            Input::ConfirmReceipt { proposal, seat, challenge } => {
+                self.tasks.receipts.confirm(proposal, seat, challenge)
+            }
             Input::SeekReceipt { proposal, seat } => self.tasks.receipts.seek(proposal, seat),
             Input::DamagedSeats(session) => self.tasks.results.roots.recheck(disk, &session),
             Input::Lineage(rosters) => {
@@ -654,6 +675,7 @@ impl Conduct for Engine {
         let at_once = has_answered_itself.then_some(clock.now);
         let wakes = [at_once, effects.wake, self.shared.io.wake.take(), self.review.wake()];
         effects.wake = wakes.into_iter().flatten().min();
+        effects.confirmations = std::mem::take(&mut self.tasks.receipts.confirmed);
         effects.receipts = std::mem::take(&mut self.tasks.receipts.gathered);
         effects.votes = std::mem::take(&mut self.shared.io.votes);
         effects.chores = std::mem::take(&mut self.shared.io.chores);

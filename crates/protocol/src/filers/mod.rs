@@ -18,12 +18,13 @@
 //! | `cutter`, `lowering` | Decide when to call for a cut, and for a lower packing |
 //! | `fold` | Computes each fold |
 //! | `debts` | Notices what this member vouched for and has lost |
-//! | `receipts` | Signs and gathers what filers are told while a session runs |
+//! | `receipts`, `confirmed` | Signs and gathers what filers are told while a session runs |
 //! | `endings`, `seats` | The ledger's part in the root over a session's seats, and its leaves |
 //! | `roots`, `search` | Signs that root, keeps it for good, and fetches those that are missing |
 //! | `unfinished` | Notes the sessions that an upgrade must not interrupt |
 
 pub(crate) mod carrier;
+mod confirmed;
 mod cutter;
 pub(crate) mod debts;
 pub(crate) mod docket;
@@ -44,6 +45,7 @@ pub(crate) mod state;
 #[cfg(test)]
 mod tests;
 
+pub use confirmed::Confirmed;
 pub use docket::{Docket, Entry, Posted};
 pub use form::{Draft, Form, Unfit};
 pub use packet::{Lengths, Packet, PacketPart, Parts, Upload};
@@ -76,4 +78,6 @@ pub enum Request {
     },
     /// On the [`SeatsRoot`] of a session that ended unsealed, by a digest of its name.
     Ending(Digest),
+    /// On this statement.
+    Confirmation(Confirmed),
 }

@@ -1,7 +1,7 @@
 //! What members sign for filers while a session is in the ledger: that it has opened, and that a book is
 //! folded. Any member signs from its ledger whenever it is asked, and any member gathers a quorum.
 
-use super::{Request, form::Form, roots::Roots};
+use super::{Confirmed, Request, form::Form, roots::Roots};
 use crate::{
     Attested, Ledger, SessionId, Statement,
     context::{
@@ -13,7 +13,7 @@ use crate::{
     ledger::Session,
     results::Signatures,
 };
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use tidewater_base::{Digest, PartySet};
 use tidewater_evidence::{FilerReceipt, Folded, FoldedBook, Opened};
 
@@ -36,19 +36,24 @@ pub struct Counter {
 
 /// A proposal, and a position in its register.
 type Seat = (Digest, u32);
+/// A seat, and whether its receipt is to be confirmed, or else signed.
+type Errand = (Seat, bool);
 
 #[derive(Default)]
 pub(crate) struct Receipts {
     /// For each open session with filers.
     pub opened: BTreeMap<SessionId, Attested<Opened>>,
     openings: BTreeMap<SessionId, Signatures>,
-    /// The seats that wait or are being served. Each has one place, however often its filer asks.
-    sought: BTreeSet<Seat>,
+    /// Those that wait or are being served, with the last challenge. Each has one place, however often its
+    /// filer asks.
+    sought: BTreeMap<Errand, Option<Digest>>,
     /// In the order in which they asked.
-    waiting: VecDeque<Seat>,
-    served: BTreeMap<Seat, Gathering>,
+    waiting: VecDeque<Errand>,
+    served: BTreeMap<Errand, Gathering>,
     /// Receipts for the driver.
     pub gathered: Vec<FilerReceipt>,
+    /// Likewise.
+    pub confirmed: Vec<Attested<Confirmed>>,
 }
 
 #[derive(Default)]
@@ -63,8 +68,18 @@ impl Receipts {
     /// Gathers the receipt of a seat's newest book, or else of its book in the tranche. Those requests wait
     /// at the members until that is folded, which saves a hop.
     pub fn seek(&mut self, proposal: Digest, seat: u32) {
-        if self.sought.insert((proposal, seat)) {
-            self.waiting.push_back((proposal, seat));
+        self.enqueue((proposal, seat), None);
+    }
+
+    /// Gathers a quorum's answer to a filer's challenge.
+    pub fn confirm(&mut self, proposal: Digest, seat: u32, challenge: Digest) {
+        self.enqueue((proposal, seat), Some(challenge));
+    }
+
+    fn enqueue(&mut self, seat: Seat, challenge: Option<Digest>) {
+        let errand = (seat, challenge.is_some());
+        if self.sought.insert(errand, challenge).is_none() {
+            self.waiting.push_back(errand);
         }
     }
 
@@ -76,19 +91,26 @@ impl Receipts {
         {
             self.served.insert(seat, Gathering::default());
         }
-        let is_over = |seat: &Seat, gathering: &mut Gathering| {
+        let is_over = |errand @ (seat, _): &Errand, gathering: &mut Gathering| {
             let known = folded(cx.ledger, *seat);
             let is_folded = known.is_some();
             // A fold may stall, and must then keep no other seat waiting.
             let foreseen = || foreseen(cx.ledger, *seat).filter(|_| self.waiting.is_empty());
             let Some(folded) = known.or_else(foreseen) else { return true };
-            let receipt = gathering.advance(cx, folded).filter(|_| is_folded);
-            let is_signed = receipt.is_some();
-            self.gathered.extend(receipt);
+            let (proposal, seat) = *seat;
+            let is_signed = if let Some(challenge) = self.sought[errand] {
+                let claim = Confirmed::of(&folded, challenge);
+                let signed = gathering.advance(cx, Request::Confirmation(claim), claim);
+                signed.map(|it| self.confirmed.push(it)).is_some()
+            } else {
+                let request = Request::Receipt { proposal, seat, statement: folded.digest() };
+                let signed = gathering.advance(cx, request, folded).filter(|_| is_folded);
+                signed.map(|it| self.gathered.push(it)).is_some()
+            };
             is_signed || cx.after(&mut gathering.patience, cx.wait(Wait::Receipt))
         };
-        for (seat, _) in self.served.extract_if(.., is_over) {
-            self.sought.remove(&seat);
+        for (errand, _) in Vec::from_iter(self.served.extract_if(.., is_over)) {
+            self.sought.remove(&errand);
         }
         if self.served.len() < at_once && !self.waiting.is_empty() {
             cx.again();
@@ -123,6 +145,9 @@ impl Receipts {
                 let own = folded(view.ledger, (proposal, seat));
                 own.map(|own| own.digest()).filter(|own| *own == statement)
             }
+            Request::Confirmation(claim) => folded(view.ledger, (claim.proposal, claim.position))
+                .filter(|own| own.digest() == claim.receipt)
+                .map(|_| claim.digest()),
             Request::Ending(session) => return Roots::sign_ending(view, session),
         };
         statement.map(|digest| view.sign(digest)).into()
@@ -130,15 +155,18 @@ impl Receipts {
 }
 
 impl Gathering {
-    fn advance(&mut self, cx: &mut Cx, folded: Folded) -> Option<FilerReceipt> {
-        let statement = folded.digest();
+    fn advance<S: Statement>(
+        &mut self,
+        cx: &mut Cx,
+        request: Request,
+        claim: S,
+    ) -> Option<Attested<S>> {
+        let statement = claim.digest();
         // The patience runs on, or a filer could keep its place with corrections.
         if self.statement != statement {
             (self.statement, self.signatures) = (statement, Signatures::default());
         }
-        let request =
-            Request::Receipt { proposal: folded.proposal, seat: folded.position, statement };
-        self.signatures.collect(cx, request.into(), folded)
+        self.signatures.collect(cx, request.into(), claim)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::Desk;
 use crate::{
-    Offer, Refusal, avss,
+    Offer, Refusal, Reply, avss,
     context::cx::Cx,
     ledger::Session,
     member::{
@@ -76,6 +76,15 @@ impl Desk {
         }
         records.admit_book()?;
         filings.file(cx, offer)
+    }
+
+    /// Withdraws the book that waits for a night to open. None of it has left this node.
+    pub(super) fn withdraw_book(&mut self, cx: &mut Cx, name: &str) -> Result<Reply, Refusal> {
+        if cx.ledger.names.contains(name) {
+            return Err(Refusal::Conflict(format!("{name:?} has opened")));
+        }
+        self.filings.get_mut(name).into_iter().for_each(|it| it.withdraw(cx.disk));
+        Ok(Reply::Done)
     }
 
     pub(super) fn follow_books(&mut self, cx: &mut Cx, results: &Results) {

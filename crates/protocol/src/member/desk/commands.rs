@@ -35,6 +35,7 @@ impl Desk {
                 })
             }
             Command::CutOff(name, meant) => self.cut_off(cx, name, meant),
+            Command::WithdrawBook(name) => self.withdraw_book(cx, &name),
             Command::Extend { session, until } => self.extend(cx, session, until),
             Command::Decide(ref own)
                 if let Some((Subject::Approval(name), meant)) = own.ending() =>

@@ -34,6 +34,24 @@ const SUBMISSIONS: Table<Digest, Saved> = Table::public("archive/submissions", 1
 /// committed together. A crash may leave a submission without them, but then its client was told nothing.
 const DRAFTS: Table<Digest, Draft> = Table::public("draft", 1);
 const FIGURES: Table<Digest, Figures> = Table::secret("figures", 1);
+/// A copy of both, with their roster, for a submission that replaces one without a receipt. It is committed
+/// with the word that the other is replaced, so that no crash leaves the bank with neither.
+const SPARES: Table<Digest, (Digest, Draft, Figures)> = Table::secret("archive/spare-draft", 1);
+
+/// Puts back the drafts that a crash took, and erases all copies.
+pub(crate) fn use_spares(disk: &mut dyn Disk, roster: Digest) {
+    for key in SPARES.keys(disk) {
+        if let Some((_, draft, figures)) = SPARES.salvage(disk, &key).filter(|it| it.0 == roster)
+            && DRAFTS.get(disk, &key).is_none_or(|saved| saved.number < draft.number)
+            && let Some(last) = SUBMISSIONS.salvage(disk, &key).and_then(|mut it| it.entries.pop())
+            && (last.number, last.state) == (draft.number, State::Dealing)
+        {
+            DRAFTS.put(disk, &key, &draft);
+            FIGURES.put(disk, &key, &figures);
+        }
+        SPARES.remove(disk, &key);
+    }
+}
 
 /// What tables file a session under.
 pub fn name_digest(session: &str) -> Digest {
@@ -151,7 +169,9 @@ impl Filings {
     }
 
     pub fn erase_figures(&mut self, disk: &mut dyn Disk) {
-        self.draft = None;
+        if self.draft.take().is_some() && SPARES.contains(disk, &self.key()) {
+            SPARES.remove(disk, &self.key());
+        }
         DRAFTS.remove(disk, &self.key());
         FIGURES.remove(disk, &self.key());
     }
@@ -222,7 +242,9 @@ pub fn import_submissions(
             Submission::Replaced => (State::Replaced, None),
             Submission::Late => (State::Late, None),
             Submission::Withdrawn => (State::Withdrawn, None),
-            Submission::Dealing | Submission::Interrupted => (State::Interrupted, None),
+            Submission::Dealing | Submission::Interrupted | Submission::Certified => {
+                (State::Interrupted, None)
+            }
         };
         let book = label.map(|(label, salt)| Commitment { label, salt, key: None });
         Entry { number, revision: Revision::IMPORTED, book, input, state }
@@ -232,4 +254,39 @@ pub fn import_submissions(
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(SUBMISSIONS), table(DRAFTS), table(FIGURES));
+tidewater_golden::pin!(table(SUBMISSIONS), table(DRAFTS), table(FIGURES), table(SPARES));
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Engine, Limits, Offer,
+        archive::holds,
+        bench::{Bench, Station},
+    };
+
+    #[test]
+    fn a_correction_outlasts_a_crash_after_only_the_archive_has_committed() {
+        let (bench, _) = Bench::with_proofs();
+        let mut station = Station::new(&bench, 0);
+        let file = |station: &mut Station, revision, figure| {
+            station.turn(&bench, |cx, session| {
+                let (roster, proposal) = (cx.identity.roster.id(), session.terms.proposal);
+                let offer = Offer::new(roster, proposal, revision, vec![figure]);
+                Filings::load(cx.disk, "night").file(cx, offer).unwrap();
+            });
+        };
+        file(&mut station, Revision::FIRST, 1);
+        let own = station.disk.keys("").into_iter().filter(|key| !holds(key));
+        let own = Vec::from_iter(own.map(|key| (station.disk.get(&key).unwrap(), key)));
+        file(&mut station, Revision::SECOND, 2);
+        let disk = &mut station.disk;
+        own.into_iter().for_each(|(value, key)| disk.put(&key, value));
+
+        Engine::new(bench.members[0].clone(), Limits::default(), [7; 32], disk);
+        let filings = Filings::load(disk, "night");
+        assert_eq!(filings.newest().map(|draft| draft.revision), Some(Revision::SECOND));
+        assert_eq!(filings.figures(disk).unwrap().values, [2]);
+        assert!(SPARES.keys(disk).is_empty());
+    }
+}

@@ -4,8 +4,11 @@
 
 use super::{Entry, Filings, State};
 use crate::{
-    CountedBook, Ledger, OwnBooks, OwnSubmission, Submission,
-    results::{Results, archive::REGAINED},
+    CountedBook, Ledger, OwnBooks, OwnSubmission, Submission, Verdict,
+    results::{
+        Results,
+        archive::{CERTIFICATES, REGAINED},
+    },
 };
 use tidewater_base::{Disk, Identity};
 
@@ -24,12 +27,18 @@ impl Filings {
         let is_sure = results.place_of(name).is_some() || (is_current && is_live);
         let counted = self.counted(identity, ledger, results, disk).filter(|_| is_sure);
         let is_lost = counted.as_ref().is_some_and(|counted| counted.entry.is_none());
+        let is_abandoned = |disk: &mut dyn Disk| {
+            let signed =
+                results.place_of(name).and_then(|(_, place)| CERTIFICATES.get(disk, &place));
+            signed.is_some_and(|it| it.statement.outcome == Verdict::abandoned())
+        };
         let mut state_of = |at, own: &Entry| {
             if let Some(counted) = counted.as_ref().filter(|counted| counted.entry == Some(at)) {
                 return match counted.receipt.clone() {
                     Some(receipt) => Submission::Accepted { receipt },
                     None if counted.roster == identity.roster.id() => Submission::Dealing,
-                    None => Submission::Interrupted,
+                    None if is_abandoned(disk) => Submission::Interrupted,
+                    None => Submission::Certified,
                 };
             }
             match (own.input.and_then(|input| REGAINED.salvage(disk, &input)), own.state) {
@@ -57,6 +66,7 @@ impl Filings {
         let counted = counted.map(|counted| CountedBook {
             version: counting.map(|at| self.saved.entries[at].number),
             revision: counted.revision,
+            is_comparable: self.commitment_to(disk, &counted).is_some(),
             receipt: counted.receipt,
         });
         OwnBooks { submissions, counted, is_sure }

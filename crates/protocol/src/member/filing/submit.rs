@@ -3,14 +3,14 @@
 //! "The same figures, or a refusal" would let whoever may file find a book by guesses. So figures are
 //! compared only for a sender that may read the book, or that has the key that it came with.
 
-use super::{Commitment, Draft, Entry, FIGURES, Figures, Filings, State, counted::Counted};
+use super::{Commitment, Draft, Entry, FIGURES, Figures, Filings, SPARES, State, counted::Counted};
 use crate::{
-    Label, MAX_SUBMISSIONS, OWNERS_SUBMISSIONS, Offer, Refusal, Sender, Taken,
+    Label, Ledger, MAX_SUBMISSIONS, OWNERS_SUBMISSIONS, Offer, Refusal, Sender, Taken,
     context::cx::Cx,
     decisions::{Command, Subject, Value},
     results::{Results, archive::OPENINGS, pad_seed},
 };
-use tidewater_base::{Digest, Precedence, Revision, Secrets};
+use tidewater_base::{Digest, Disk, Identity, Precedence, Revision, Secrets};
 
 /// What the bank's records say of its books.
 pub(crate) trait OwnRecords {
@@ -87,7 +87,7 @@ impl Filings {
         if !has_secret
             && offer.sender >= Sender::Reader
             && counted.fits(offer)
-            && self.commitment_to(cx, &counted).is_none()
+            && self.commitment_to(cx.disk, &counted).is_none()
         {
             if records.has_opening(counted.roster, &self.name, counted.input) {
                 return Err(Refusal::Unrecovered(self.name.clone()));
@@ -140,15 +140,34 @@ impl Filings {
         }
     }
 
+    /// The version of the book that counts, if the sender may know that it has these figures, and it has.
+    pub fn counted_with(
+        &self,
+        identity: &Identity,
+        ledger: &Ledger,
+        results: &Results,
+        offer: &Offer,
+        disk: &mut dyn Disk,
+    ) -> Option<u32> {
+        let counted = self.counted(identity, ledger, results, disk)?;
+        let is_same = (counted.roster, counted.proposal) == (offer.roster, offer.proposal)
+            && self.commitment_to(disk, &counted)?.is_repeated_by(offer);
+        counted.entry.filter(|_| is_same).map(|at| self.saved.entries[at].number)
+    }
+
     fn taken(&self, revision: Revision, counted: Option<Counted>, is_open: bool) -> Refusal {
         let receipt = counted.filter(|it| it.revision == Some(revision)).and_then(|it| it.receipt);
         Refusal::Taken(Box::new(Taken { session: self.name.clone(), revision, receipt, is_open }))
     }
 
     /// What opens the label of the book that counts, unless a lost disk took it.
-    fn commitment_to(&self, cx: &mut Cx, counted: &Counted) -> Option<Commitment> {
+    pub(super) fn commitment_to(
+        &self,
+        disk: &mut dyn Disk,
+        counted: &Counted,
+    ) -> Option<Commitment> {
         counted.entry.and_then(|at| self.saved.entries[at].book).or_else(|| {
-            let opening = OPENINGS.salvage(cx.disk, &counted.input)?;
+            let opening = OPENINGS.salvage(disk, &counted.input)?;
             Some(Commitment { label: opening.posting.label, salt: opening.salt, key: None })
         })
     }
@@ -163,7 +182,7 @@ impl Filings {
     ) -> Option<u32> {
         let revision = counted.revision.filter(|_| counted.fits(offer))?;
         let own = counted.entry.map(|at| &self.saved.entries[at]);
-        let saved = self.commitment_to(cx, counted);
+        let saved = self.commitment_to(cx.disk, counted);
         let book = saved.filter(|book| book.is_repeated_by(offer)).or_else(|| {
             let secrets = results.epoch(counted.roster)?.secrets.as_ref()?;
             let book = Commitment::new(secrets, offer, offer.key?);
@@ -212,6 +231,7 @@ impl Filings {
         });
         let book = Commitment::new(&cx.identity.secrets, &offer, key);
         cx.decide(Command::Start(Subject::Book(self.name.clone()), revision, Value::Nothing))?;
+        let takes_a_place = self.awaits_receipt();
         self.conclude(cx.disk, State::Replaced);
         let state = State::Dealing;
         self.saved.entries.push(Entry {
@@ -223,12 +243,14 @@ impl Filings {
         });
         self.save(cx.disk);
         let label = book.label.digest();
-        self.set_draft(
-            cx.disk,
-            Draft { number: version, proposal, revision, label, version, dealt: None },
-        );
+        let draft = Draft { number: version, proposal, revision, label, version, dealt: None };
         let seed = cx.fresh("tidewater 1 submission", &(proposal, version, &offer.figures));
-        FIGURES.put(cx.disk, &self.key(), &Figures { seed, values: offer.figures });
+        let figures = Figures { seed, values: offer.figures };
+        self.set_draft(cx.disk, draft);
+        FIGURES.put(cx.disk, &self.key(), &figures);
+        if takes_a_place {
+            SPARES.put(cx.disk, &self.key(), &(cx.identity.roster.id(), draft, figures));
+        }
         Ok(version)
     }
 }

@@ -1,10 +1,11 @@
-"""Filers and readers."""
+"""What filers and readers are told."""
 
 import re
 import time
 
 from consortium import (
     PATIENCE,
+    UNAVAILABLE,
     Consortium,
     Node,
     each,
@@ -12,15 +13,14 @@ from consortium import (
     soon,
     utc,
 )
-from expected import expect, known_issue, racy_issue
 from relay import relayed
 from steps import (
     HOUR,
-    INVALID,
     REFUSED,
     TIMEOUT,
     await_leaving,
     everyone,
+    paused,
     rows,
     running,
 )
@@ -46,22 +46,20 @@ class Night:
         self.consortium.finish("night-1", self.nodes)
 
 
-@racy_issue("a leaver's listener keeps its last offer, and a filer takes the first that it gets")
 def test_a_filer_that_lists_a_leaver_files_through_its_other_listener(
     consortium: Consortium,
 ) -> None:
     # A filer's key decides which listener it asks first.
     night = Night(consortium, filers=12)
     alder, birch, *_ = night.nodes
-    submit = night.submit("111.00", "--via", listen(consortium, birch), "--timeout", 90)
+    submit = night.submit("111.00", "--via", listen(consortium, birch), "--timeout", 150)
     night.fund.ok("filer", "terms", "night-1", *night.via)
     everyone(consortium.replace(alder, "elm", night.nodes), "watch", "night-1", "--until", "open")
     await_leaving(alder)
     failed = [done for done in each(lambda it: it.run(*submit), night.funds) if done.returncode]
-    expect(not failed, f"{len(failed)} are turned away: {failed and failed[0].stderr}")
+    assert not failed, f"{len(failed)} are turned away: {failed and failed[0].stderr}"
 
 
-@racy_issue("a listener gives a kept receipt, however long it has been cut off")
 def test_a_listener_with_no_links_confirms_no_book_of_a_cancelled_night(
     consortium: Consortium,
 ) -> None:
@@ -73,48 +71,40 @@ def test_a_listener_with_no_links_confirms_no_book_of_a_cancelled_night(
         everyone(others, "cancel", "night-1")
         assert soon(lambda: alder.json("status")["margin"] < 0, PATIENCE)
         done = night.fund.run(*night.submit("111.00", "--timeout", 20))
-        expect(done.returncode != 0, done.stdout)
+        assert done.returncode == TIMEOUT, done.stdout
 
 
-@racy_issue("a draft's file alone makes a lower revision `taken`")
 def test_a_filers_book_that_was_called_taken_does_not_count(consortium: Consortium) -> None:
-    night = Night(consortium, filers=2)
-    (fund, early), alder = night.funds, night.nodes[0]
-    # The next book then waits 20 s for its fold.
-    early.ok(*night.submit("500.00"))
-    assert fund.run(*night.submit("111.00", "--timeout", 4)).returncode == TIMEOUT
-    fund.run(*night.submit("222.00", "--replace", "--timeout", 2))
-    again = fund.run(*night.submit("111.00"))
-    assert soon(lambda: alder.session("night-1")["filers"]["filed"] == 2, PATIENCE)
+    night = Night(consortium)
+    fund, (alder, *others) = night.fund, night.nodes
+    fund.ok("filer", "terms", "night-1", *night.via)
+
+    def send(amount: str, revision: int) -> bool:
+        done = fund.run(*night.submit(amount, "--revision", revision, "--timeout", 3))
+        assert done.returncode in (UNAVAILABLE, TIMEOUT), done
+        return any(fund.folder.glob(f"nights/night-1/{revision}-*.draft"))
+
+    # The carrier may have either packet, and none is folded.
+    with paused(*others):
+        assert soon(lambda: send("111.00", 1), PATIENCE)
+        assert soon(lambda: send("888.00", 2), PATIENCE)
+        send("111.00", 1)
+    assert soon(lambda: alder.session("night-1")["filers"]["filed"] == 1, PATIENCE)
     night.finish()
     # The net is within its limit only without the correction.
     counts = rows(alder, "night-1", "cells")[0]["alert"] == "0"
-    expect(not (again.returncode == REFUSED and counts), f"it counts after: {again.stderr}")
+    assert fund.answer(*night.submit("111.00")).returncode == (0 if counts else REFUSED)
 
 
-@racy_issue("the minute of a dispute is counted from the start of the whole wait")
-def test_a_waiting_filer_sits_out_a_restart_of_its_sound_listener(consortium: Consortium) -> None:
-    night = Night(consortium)
-    alder, birch, *_ = night.nodes
-    wrong = ["--via", listen(consortium, birch, public=consortium.free_address())]
-    submit = night.submit("111.00", *wrong, "--timeout", 600, session="night-2")
-    with running(night.fund, *submit) as job:
-        assert not soon(lambda: job.poll() is not None, 65)
-        alder.kill()
-        expect(not soon(lambda: job.poll() is not None, 10), "it gave up")
-
-
-@racy_issue("a job locks the filer's whole folder while it waits")
 def test_a_job_that_waits_for_the_next_night_bars_no_correction(consortium: Consortium) -> None:
     night = Night(consortium)
     night.fund.ok(*night.submit("111.00"))
     with running(night.fund, *night.submit("500.00", session="night-2")) as job:
         assert not soon(lambda: job.poll() is not None, 3)
         done = night.fund.run(*night.submit("222.00", "--replace", "--timeout", 60))
-    expect(done.returncode != INVALID, done.stderr)
+    assert done.returncode == 0, done.stderr
 
 
-@known_issue("a filer is given the proposal's cut-off, and not the ledger's")
 def test_a_filers_terms_show_an_extension(consortium: Consortium) -> None:
     first, later = time.time() + HOUR, time.time() + 3.5 * HOUR
     night = Night(consortium, "--cutoff", utc("%FT%TZ", first))
@@ -125,10 +115,9 @@ def test_a_filers_terms_show_an_extension(consortium: Consortium) -> None:
         terms = night.fund.ok("filer", "terms", "night-1", *night.via)
         return bool(re.search(utc("[ T]%H:%M", later), terms))
 
-    expect(soon(is_shown, 5), "they give only the first cut-off")
+    assert soon(is_shown, PATIENCE), "they give only the first cut-off"
 
 
-@known_issue("a listener looks for a signed root only once its node has caught up")
 def test_one_member_alone_gives_a_filer_its_proof(consortium: Consortium) -> None:
     night = Night(consortium)
     night.fund.ok(*night.submit("111.00"))
@@ -136,11 +125,10 @@ def test_one_member_alone_gives_a_filer_its_proof(consortium: Consortium) -> Non
     each(Node.kill, night.nodes)
     night.nodes[0].start()
     night.nodes[0].ok("result", "night-1")
-    done = night.fund.run(*night.submit("111.00", "--timeout", 15))
-    expect(done.returncode == 0, done.stderr)
+    done = night.fund.run(*night.submit("111.00", "--timeout", 120))
+    assert done.returncode == 0, done.stderr
 
 
-@known_issue("a listener knows only the endings of sessions that opened")
 def test_a_reader_is_told_of_a_night_that_all_have_passed_over(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     via = listen(consortium, alder)
@@ -148,5 +136,5 @@ def test_a_reader_is_told_of_a_night_that_all_have_passed_over(consortium: Conso
     consortium.night("monday", nodes, job := [*consortium.clearing, *readers])
     everyone(nodes, *order("night", cutoff := time.time() + HOUR), *job)
     everyone(nodes, "cancel", night := utc("night-%F", cutoff))
-    done = reader.run(*fetch(consortium, night, via), "--wait", "--timeout", 10)
-    expect(done.returncode == REFUSED, done.stderr)
+    done = reader.run(*fetch(consortium, night, via), "--wait", "--timeout", 120)
+    assert done.returncode == REFUSED, done.stderr

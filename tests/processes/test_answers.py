@@ -9,18 +9,21 @@ from consortium import (
     BANKS,
     LAYOUT,
     PATIENCE,
+    UNAVAILABLE,
     Consortium,
-    Done,
     order,
     soon,
+    start,
     utc,
 )
-from expected import expect, known_issue, racy_issue
 from relay import relayed
+from releases import shim
 from steps import (
     DAY,
     HOUR,
+    INVALID,
     REFUSED,
+    TIMEOUT,
     await_leaving,
     call,
     everyone,
@@ -29,12 +32,13 @@ from steps import (
 )
 from test_recovery import recover, rotate_and_erase, wipe
 
+import tidewater
+
 
 def daily_job(consortium: Consortium, *more: object) -> list[object]:
     return ["night", "night", consortium.book("300.00"), "--out", consortium.root / "out", *more]
 
 
-@known_issue("`night` takes any refusal for a book that did not count")
 @pytest.mark.parametrize("event", ["lost disk", "cleared order", "leaving"])
 def test_the_job_of_a_book_that_counted_never_exits_4(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch, event: str
@@ -48,6 +52,13 @@ def test_the_job_of_a_book_that_counted_never_exits_4(
         assert soon((consortium.root / "out" / "receipt.json").exists, PATIENCE)
     clock.set(noon + 1, nodes)
     alder.ok(*job)
+
+    def in_python(timeout: float) -> tidewater.Night:
+        client, out = tidewater.Client.from_folder(alder.folder), consortium.root / "out"
+        return client.night(
+            "night", consortium.book("300.00"), out=out, session=night, timeout=timeout
+        )
+
     if event == "lost disk":
         wipe(alder)
         shutil.rmtree(consortium.root / "out")
@@ -59,19 +70,27 @@ def test_the_job_of_a_book_that_counted_never_exits_4(
         consortium.replace(alder, "elm", nodes)
         await_leaving(alder)
         job += ["--session", night]
-    runs: list[Done] = []
-    soon(lambda: runs.append(alder.run(*job, "--timeout", 10)) or runs[-1].returncode in (0, 4), 60)
-    expect(runs[-1].returncode != REFUSED, runs[-1].stderr)
+    if event == "lost disk":
+        assert soon(lambda: "recover" in alder.run(*job, "--timeout", 2).stderr, PATIENCE)
+        assert alder.run(*job, "--timeout", 2).returncode in (UNAVAILABLE, TIMEOUT)
+        with pytest.raises((tidewater.NotYetError, TimeoutError)):
+            in_python(2)
+        recover(alder)
+    elif event == "cleared order":
+        done = alder.answer(*job)
+        assert done.returncode == INVALID and night in done.stderr, done
+        job += ["--session", night]
+    alder.ok(*job)
+    assert in_python(PATIENCE).session == night
 
 
-@racy_issue("only a night's own roster signs receipts, and the job waits for one")
 def test_a_counted_books_job_succeeds_after_a_crash_and_a_new_key(consortium: Consortium) -> None:
     with relayed(consortium) as relay:
         alder, *others = nodes = consortium.found()
         consortium.open("monday", nodes)
         consortium.file("monday", others)
         # The others then accept the book well before its own node hears of that.
-        relay.delays = {(sender, "alder"): 1.5 for sender in BANKS}
+        relay.delays = {(sender, "alder"): 2.5 for sender in BANKS}
         alder.ok("submit", "monday", book := consortium.book("111.00"), "--no-wait")
         assert soon(lambda: "alder" in others[0].session("monday")["filed"], PATIENCE, 0.02)
         alder.kill()
@@ -81,36 +100,41 @@ def test_a_counted_books_job_succeeds_after_a_crash_and_a_new_key(consortium: Co
         alder.start()
         alder.ok("roster", "wait", roster)
         assert {"bank": "alder", "status": "counted"} in rows(alder, "monday", "contributors")
-        done = alder.run("submit", "monday", book, "--timeout", 20)
-        expect(done.returncode == 0, done.stderr)
+        assert alder.json("submit", "monday", book)["receipt"] is None
+        out = consortium.root / "out"
+        alder.ok("night", "night", book, "--session", "monday", "--out", out)
+        alder.ok("verify", out)
+        filed = tidewater.Client.from_folder(alder.folder).night(
+            "night", book, out=out, session="monday"
+        )
+        assert "outcome" in filed.submission.receipt["statement"]
 
 
-@racy_issue("the refusal ends the job's wait, and the node keeps the book")
 def test_a_book_whose_job_exited_4_does_not_count(consortium: Consortium) -> None:
     alder, birch, *passers = consortium.found()
     setting = [*order("night", cutoff := time.time() + 25), *consortium.clearing]
     everyone(passers, *setting)
     everyone(passers, "cancel", night := utc("night-%F", cutoff))
     everyone([alder, birch], *setting)
-    done = alder.run(*daily_job(consortium, "--session", night, "--timeout", 45))
+    done = alder.answer(*daily_job(consortium, "--session", night))
+    assert done.returncode == REFUSED, done
     everyone(passers, "approve", night, "--proposed-by", "alder", "--revision", 2, "--yes")
     consortium.file(night, passers)
-    soon(lambda: "alder" in birch.session(night).get("filed", ["alder"]), 10)
-    birch.answer("submit", night, consortium.book("300.00"))
-    counts = {"bank": "alder", "status": "counted"} in rows(birch, night, "contributors")
-    expect(not (done.returncode == REFUSED and counts), f"it counts after: {done.stderr}")
+    assert not soon(lambda: "alder" in birch.session(night).get("filed", ["alder"]), 5)
+    consortium.file(night, [birch])
+    everyone([birch, *passers], "cutoff", night, "--revision", 2)
+    assert {"bank": "alder", "status": "absent"} in rows(birch, night, "contributors")
 
 
-@known_issue("a recovered opening has no digest of its sender's key")
 def test_a_keyed_repeat_is_not_taken_after_a_new_key_and_a_lost_disk(
     consortium: Consortium,
 ) -> None:
     alder, *others = nodes = consortium.found()
     token, book = alder.token("file").read_text().strip(), consortium.book("111.00").read_text()
 
-    def send() -> tuple[int, str]:
+    def send(key: str = "5a") -> tuple[int, str]:
         path = "/v1/sessions/monday/submissions"
-        return call(alder, token, "POST", path, book, Idempotency_Key="5a" * 16)
+        return call(alder, token, "POST", path, book, Idempotency_Key=key * 16)
 
     consortium.open("monday", nodes)
     assert soon(lambda: send()[0] == 200, PATIENCE)
@@ -121,10 +145,10 @@ def test_a_keyed_repeat_is_not_taken_after_a_new_key_and_a_lost_disk(
     wipe(alder)
     recover(alder)
     assert soon(lambda: send()[0] != 503, PATIENCE)
-    expect('"taken"' not in (answer := send()[1]), answer)
+    assert send()[0] == 200
+    assert '"taken"' in send("6b")[1], "another key lets nobody guess"
 
 
-@known_issue("`result --out` removes no report or receipt, and `night` opens its book first")
 @pytest.mark.parametrize("command", ["result", "night"])
 def test_no_file_of_another_night_stays_in_the_folder(consortium: Consortium, command: str) -> None:
     alder, *others = nodes = consortium.found()
@@ -141,4 +165,28 @@ def test_no_file_of_another_night_stays_in_the_folder(consortium: Consortium, co
         alder.ok("result", "night-2", "--out", out)
     else:
         alder.run("night", "night", consortium.root / "none.csv", "--session=night-2", "--out", out)
-    expect(not report.exists() or report.read_text() != first, "the report of night-1 stays")
+    assert not report.exists() or report.read_text() != first, "the report of night-1 stays"
+
+
+def test_a_crash_in_a_correction_leaves_one_of_the_two_books(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    alder, *others = consortium.found()
+    alder.kill()
+    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
+    monkeypatch.setenv("HUNG", str(hung := consortium.root / "hung"))
+    start([alder])
+    consortium.open("monday", [alder])
+    alder.ok("submit", "monday", consortium.book("111.00"), "--no-wait")
+    time.sleep(2)
+    hung.symlink_to("/engine")
+    with running(alder, "correct", "monday", consortium.book("222.00"), "--no-wait") as job:
+        assert not soon(lambda: job.poll() is not None, 4)
+    alder.kill()
+    hung.unlink()
+    start([alder])
+    consortium.open("monday", others)
+    consortium.file("monday", others)
+    assert soon(lambda: "alder" in alder.session("monday")["filed"], PATIENCE), (
+        "neither book is dealt"
+    )

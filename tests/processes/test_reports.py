@@ -1,0 +1,153 @@
+"""What reports, auditors and monitors are shown."""
+
+import json
+import re
+import subprocess
+import time
+
+from consortium import (
+    PATIENCE,
+    Consortium,
+    Node,
+    soon,
+    start,
+    utc,
+)
+from steps import (
+    REFUSED,
+    call,
+    everyone,
+    open_by_order,
+    program,
+    secret_of,
+    warnings,
+)
+from test_kept import await_kept, keep
+
+ADAPTED = """axis cell
+axis group
+map group_of: cell -> group
+param limit[cell]: decimal(2)
+input amount[cell]: decimal(2) gross 90_000_000_000_000.00
+let size = abs(sum(amount, bank))
+"""
+
+
+def changes(node: Node, night: str, level: str) -> list[str]:
+    """There are none if the night has no report."""
+    done = node.answer("--json", "report", night)
+    found = json.loads(done.stdout)["rows"] if done.returncode == 0 else []
+    return [row["change"] for row in found if row["level"] == level]
+
+
+def test_a_breach_whose_row_was_set_aside_is_not_cured(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    for night, cell in [("night-1", "acme/fx"), ("night-2", "ACME plc")]:
+        consortium.open(night, nodes)
+        book = consortium.write("book.csv", f"cell,amount\n{cell},1500.00\nzen/fx,100.00\n")
+        alder.ok("submit", night, book, "--unknown", "set-aside")
+        consortium.file(night, others, consortium.book("1.00"))
+        consortium.finish(night, nodes)
+    assert "cured" not in changes(alder, "night-2", "cell"), "it is called cured"
+
+
+def test_an_alert_of_2_is_not_cured(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    source = f"""{ADAPTED}
+output cells.alert[cell]: integer = (size > limit) + (size > 2 * limit)
+output groups.alert[group]: integer = abs(sum(amount, group_of, bank)) > sum(limit, group_of)
+"""
+    job = [*program(consortium, source), "--table", consortium.catalogue]
+    consortium.night("night-1", nodes, job)
+    consortium.night("night-2", nodes, job, consortium.book("9000.00"))
+    assert "cured" not in changes(alder, "night-2", "cell"), "a worse breach is called cured"
+
+
+def test_a_raised_threshold_of_another_name_cures_nothing(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    source = f"""{ADAPTED}
+param cap[group]: decimal(2)
+output cells.alert[cell]: integer = size > limit
+output groups.alert[group]: integer = abs(sum(amount, group_of, bank)) > cap
+"""
+    job = [*program(consortium, source), "--table", consortium.catalogue, "--table"]
+    for night, cap in [("night-1", 100), ("night-2", 5000)]:
+        caps = consortium.write("caps.csv", f"group,cap\nacme,{cap}\nzen,{cap}\n")
+        consortium.night(night, nodes, [*job, caps], consortium.book("200.00"))
+    assert "cured" not in changes(alder, "night-2", "group"), "the same books are called cured"
+
+
+def test_the_book_that_counted_is_no_late_correction(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    alder.answer("submit", "monday", consortium.book("300.00"), "--revision", 2)
+    assert "late-correction" not in warnings(alder, "monday"), "its figures are called outdated"
+
+
+def test_a_chain_names_the_files_that_it_did_not_check(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    alder.ok("result", "monday", "--out", consortium.root / "nights" / "monday")
+    sound = alder.ok("verify", "--chain", consortium.root / "nights")
+    false = alder.json("report", "monday") | {"rows": []}
+    consortium.write("nights/monday/report.json", json.dumps(false))
+    consortium.write("nights/monday/report.csv", "level,group,cell,breach\ngroup,acme,,0\n")
+    done = alder.run("verify", "--chain", consortium.root / "nights")
+    assert done.stdout != sound or "report" in done.stderr, "a false report changes no word"
+
+
+def test_the_folder_of_a_cancelled_night_breaks_no_chain(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    nights, book = consortium.root / "nights", consortium.book("300.00")
+    consortium.night("monday", nodes)
+    alder.ok("result", "monday", "--out", nights / "monday")
+    everyone(nodes, "cancel", night := open_by_order(consortium, nodes))
+    job = alder.answer("night", "night", book, "--session", night, "--out", nights / night)
+    assert job.returncode == REFUSED, job
+    done = alder.run("verify", "--chain", nights)
+    assert done.returncode == 0, done.stderr
+
+
+def test_the_pages_status_names_a_last_night_that_was_cancelled(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    consortium.open("tuesday", nodes)
+    consortium.file("tuesday", [alder])
+    everyone(others, "cancel", "tuesday")
+    assert alder.answer("result", "tuesday", "--wait").returncode == REFUSED
+    assert soon(lambda: not alder.session("tuesday"), PATIENCE)
+    assert "tuesday" in alder.ok("--json", "status"), "the page can show only monday"
+
+
+def metric(node: Node, name: str) -> list[str]:
+    return re.findall(rf"(?m)^{name}\S* (\S+)", call(node, secret_of(node), "GET", "/metrics")[1])
+
+
+def test_a_query_raises_no_alert_and_ends_none(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    keep(consortium, "monday", nodes)
+    consortium.finish("monday", nodes)
+    consortium.night("tuesday", others)
+    assert soon(lambda: metric(alder, "tidewater_last_result_counted") == ["0"], PATIENCE)
+    await_kept(nodes, ["monday"])
+    source = "axis cell\nkept cell_net[cell]: decimal(2)\noutput net: decimal(2) = sum(cell_net)\n"
+    consortium.open("now", nodes, job := [*program(consortium, source), "--read", "monday"])
+    everyone(nodes, "result", "now", "--wait")
+    consortium.open("later", nodes, [*job, "--cutoff", utc("%FT%TZ", time.time() + 900)])
+    alder.ok("watch", "later", "--until", "open")
+    counted = metric(alder, "tidewater_last_result_counted")
+    filed = metric(alder, "tidewater_session_own_filed")
+    assert "0" in counted and "0" not in filed, f"counted is {counted}, and own_filed {filed}"
+
+
+def test_the_expiry_of_the_filers_certificate_has_a_metric(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    alder.kill()
+    making = "openssl req -x509 -newkey rsa:2048 -nodes -days 1 -keyout filers.key -out filers.crt"
+    name = ["-subj", "/CN=filers", "-addext", f"subjectAltName=IP:{consortium.host}"]
+    subprocess.run([*making.split(), *name], cwd=alder.folder, check=True)
+    pair = '{certificate = "filers.crt", key = "filers.key"}'
+    alder.configure(filers=f'{{listen = "{consortium.free_address()}", tls = {pair}}}')
+    start([alder])
+    assert metric(alder, "tidewater_")
+    assert soon(lambda: metric(alder, r"\w*certificate_expiry"), 3), "no metric has it"
