@@ -183,7 +183,7 @@ def test_a_job_that_does_not_wait_is_told_the_real_state(
     assert submit(200, "correct") == (3, "dealing")
     with pytest.raises(subprocess.CalledProcessError, match="exit status 4"):
         submit(100, "submit")
-    bank.cancel("unopened")
+    bank.cancel("unopened", revision=2)
 
 
 def test_submit_keeps_its_timeout_while_the_node_catches_up(tmp_path: Path) -> None:

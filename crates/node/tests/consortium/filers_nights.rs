@@ -303,6 +303,7 @@ fn an_invitation_that_another_folders_book_has_overtaken_costs_only_an_upload() 
     let night = filer.await_night(&via, NIGHT, Wishes::default()).unwrap();
     let folder = tempfile::TempDir::new().unwrap();
     let twin = Filer::with_key(folder.path(), &filer.pins().unwrap(), filer.secrets()).unwrap();
+    fs::copy(filer.path().join("filer.salt"), folder.path().join("filer.salt")).unwrap();
     submit(&twin, &market.via(1)).unwrap();
     let refusal = filer.file(&night, &via, &[1, 2, 3], Wishes::default());
     assert!(matches!(refusal, Err(FilingError::Taken { .. })), "{refusal:?}");

@@ -217,7 +217,11 @@ impl Consortium {
     pub fn finish(&self, session: &str) {
         for bank in self.running() {
             // A quorum's word is enough, so the last banks may find the session closed.
-            let said = bank.client().cut_off(session);
+            let decisions = bank.client().decisions().unwrap_or_default().into_iter();
+            let approval = decisions
+                .filter(|it| it.kind == DecisionKind::Approval && it.name == session)
+                .filter_map(|it| tidewater_base::Revision::new(it.revision).ok());
+            let said = approval.fold(bank.client(), Client::with_revision).cut_off(session);
             assert!(said.is_ok() || code(said) == Code::Closed);
         }
         self.running().for_each(|bank| drop(bank.reach(session, Milestone::Delivered)));

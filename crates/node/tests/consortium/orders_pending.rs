@@ -62,7 +62,7 @@ fn comes_back(is_empty: bool, clear: impl Fn(&Client) -> Result<(), ClientError>
 
 #[test]
 fn an_order_that_is_cleared_on_an_old_disk_stays_so() {
-    assert!(!comes_back(false, Client::clear_schedule));
+    assert!(!comes_back(false, |client| client.clear_schedule_of("night")));
 }
 
 #[test]
