@@ -1,6 +1,6 @@
 //! The banks' decisions, as the ledger has them. They outlast rosters, so nothing here names a `Party`.
 
-use crate::{Refusal, limits::MAX_IDLE_DECISIONS, series::state::Order};
+use crate::{limits::MAX_IDLE_DECISIONS, series::state::Order};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, sync::Arc};
 use tidewater_base::{Digest, Manifest, Precedence, Revision, Roster};
@@ -218,15 +218,6 @@ impl Decision {
             ),
             (_, None) => cause,
         }
-    }
-
-    /// Why a word on another revision than this one, or on none, is refused.
-    pub(crate) fn is_not_meant(self, subject: &Subject) -> Refusal {
-        let revision = self.revision;
-        Refusal::Conflict(format!(
-            "this bank's {subject} is at revision {revision}, and this request may be about another, so \
-             nothing has changed; if it is about that one and no retry, give `--revision {revision}`"
-        ))
     }
 
     /// Whether it takes the place of the one that stands. Under one revision, only the next amendment or the ending does.
