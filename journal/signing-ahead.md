@@ -10,7 +10,7 @@ The floor is the one hop of the signatures.
 ## The rule
 
 The outcome follows from the seal. So a member needs no ordered digest, only an ordered record that it *may* have signed. It casts `Ready` with six hops left, and that is ordered while they run.
-[The protocol](../docs/protocol.md#signing-ahead-of-the-log) has the rules.
+The protocol has the rules.
 
 By itself it gains 0.8 s: 3.67 s became 2.78 to 2.93, and with t killed 5.02 became 4.25 to 4.28. From the outcome to the last delivery takes 0.29 s, which is the floor. With t dead it takes 0.76 s, since members then wait to hear that a quorum has the outcome.
 [The early seal](early-seal.md#what-it-gains) has all the runs.
