@@ -1,5 +1,6 @@
 """Tokens, keys, endings, and who can read what."""
 
+import json
 import os
 import re
 import subprocess
@@ -182,3 +183,28 @@ def test_a_proxy_that_was_let_in_to_the_socket_stays_in_after_a_restart(
     alder.kill()
     start([alder])
     expect(socket.stat().st_mode & 0o060 == 0o060, "only the node's user can open api.sock")
+
+
+@racy_issue("openings and submissions are public tables, and no discard removes the latter")
+def test_a_discard_erases_the_salt_of_a_books_proof(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    alder.ok("receipt", "monday", "--proof", proof := consortium.root / "proof.json")
+    salt = bytes.fromhex(json.loads(proof.read_text())["salt"])
+    alder.kill()
+    alder.configure(keep_results='"1s"')
+    start([alder])
+    assert soon(lambda: "no longer kept" in alder.run("result", "monday").stderr, PATIENCE, 1)
+    time.sleep(10)
+    alder.kill()
+    files = [path for path in (alder.folder / "data").rglob("*") if path.is_file()]
+    left = [path.name for path in files if salt in path.read_bytes()]
+    expect(not left, f"it is still in {left}")
+
+
+@known_issue("the mode of a client's token is not looked at")
+def test_a_token_file_that_all_can_read_does_not_pass_unremarked(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    (token := alder.token("read")).chmod(0o644)
+    done = alder.answer("--token-file", token, "results")
+    expect(done.returncode or token.name in done.stderr, "it is taken without a word")

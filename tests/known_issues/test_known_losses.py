@@ -22,7 +22,7 @@ from steps import (
     propose,
 )
 from test_readers import admit, fetch, listen
-from test_recovery import key_of, recover, rotate_and_erase, wipe
+from test_recovery import key_of, positions, recover, rotate_and_erase, wipe
 
 
 @known_issue("the ledger has only the digest of terms, and no record has them")
@@ -123,3 +123,23 @@ def test_a_change_of_members_during_a_lost_disk_loses_no_old_result(consortium: 
     alder.ready()
     recover(alder)
     expect(soon(lambda: alder.run("result", "monday").returncode == 0, 15), "monday is lost")
+
+
+@racy_issue("members take no record from a bank that has left")
+def test_the_positions_in_a_leavers_last_report_outlast_a_lost_disk(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes)
+    alder.kill()
+    consortium.finish("monday", others)
+    change(consortium, others, [alder], ["elm"])
+    alder.start()
+    alder.ok("result", "monday", "--wait")
+    before = positions(alder, "monday")
+    assert ("acme", "acme/fx", "300.00") in before
+    time.sleep(10)
+    alder.lose_disk()
+    alder.start()
+    recover(alder)
+    alder.ok("result", "monday", "--wait")
+    expect((after := positions(alder, "monday")) == before, f"they are {after}")

@@ -8,16 +8,21 @@ from consortium import (
     PATIENCE,
     Consortium,
     each,
+    order,
     soon,
+    utc,
 )
-from expected import expect, racy_issue
+from expected import expect, known_issue, racy_issue
 from relay import relayed
-from releases import shim
+from releases import Package, is_outdated, shim
 from steps import (
+    HOUR,
     await_caught_up,
     call,
+    everyone,
     program,
 )
+from test_outdated import switch_releases
 
 
 @racy_issue("a fetched result is decoded whole, twice at once, whatever memory the node has")
@@ -67,3 +72,29 @@ def test_a_node_whose_disk_hangs_is_not_ready(
     hung.symlink_to("/alder/data/")
     consortium.finish("monday", others)
     expect(soon(lambda: call(alder, "", "GET", "/readyz")[0] != 200, 30, 1), "it is still ready")
+
+
+@known_issue("an outdated node that has restarted has no ledger to ask about a token")
+def test_an_outdated_node_serves_its_results_to_a_token_after_a_restart(
+    consortium: Consortium, package: Package
+) -> None:
+    *others, dogwood = nodes = consortium.found()
+    token = dogwood.token("read")
+    consortium.night("monday", nodes)
+    switch_releases(package, others)
+    assert is_outdated(dogwood)
+    dogwood.kill()
+    dogwood.start()
+    assert is_outdated(dogwood)
+    done = dogwood.run("--token-file", token, "result", "monday")
+    expect(done.returncode == 0, done.stderr)
+
+
+@known_issue("an approval with a manual cut-off never makes room for another")
+def test_stale_approvals_by_hand_stop_no_standing_order(consortium: Consortium) -> None:
+    alder, birch, _, dogwood = nodes = consortium.found()
+    for number in range(16):
+        consortium.open(f"stale-{number}", [alder, birch])
+    everyone(nodes, *order("night", cutoff := time.time() + HOUR, 120), *consortium.clearing)
+    done = dogwood.run("watch", utc("night-%F", cutoff), "--until", "open", "--timeout", 15)
+    expect(done.returncode == 0, f"it does not open: {alder.json('status')['scheduled']['error']}")
