@@ -60,6 +60,7 @@ mod notices;
 mod outgoing;
 mod pacer;
 mod parity;
+mod patience;
 mod rate;
 mod rest;
 mod scheduler;

@@ -67,7 +67,8 @@ pub(crate) fn transport(link_settings: LinkSettings) -> Arc<TransportConfig> {
         .send_window(layout.send_window().into())
         // Otherwise QUIC finishes one stream's resends before it looks at a more urgent stream.
         .send_fairness(true)
-        .max_idle_timeout(Some(IDLE_TIMEOUT.try_into().expect("a short time")))
+        // The mesh ends silent connections, since it knows how long each should wait.
+        .max_idle_timeout(None)
         .keep_alive_interval(Some(KEEP_ALIVE))
         .ack_frequency_config(Some(acks))
         // Only time declares a loss, since jitter can deliver packets out of order.

@@ -27,6 +27,7 @@ use crate::{
     layout::StreamLayout,
     pacer::mbit_s,
     parity::{self, Frame},
+    patience::Patience,
     rate::{BudgetChange, Report},
     shared::MeshId,
     udp::{self, Route},
@@ -59,6 +60,7 @@ pub(crate) struct Link {
     pub party: Option<Party>,
     /// The caller proved its address before it was answered.
     pub proven: bool,
+    pub patience: Patience,
     pub began: Instant,
     pub heard: Instant,
     pub stage: Stage,
@@ -88,6 +90,7 @@ impl Link {
             mesh: settings.mesh,
             party,
             proven: false,
+            patience: Patience::default(),
             began: now,
             heard: now,
             stage: Stage::Candidate,
@@ -108,6 +111,10 @@ impl Link {
 
     pub fn proven(self, proven: bool) -> Self {
         Self { proven, ..self }
+    }
+
+    pub fn with(self, patience: Patience) -> Self {
+        Self { patience, ..self }
     }
 
     /// Derives the tag of the link's frames from the finished handshake.

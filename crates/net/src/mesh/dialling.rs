@@ -1,7 +1,9 @@
 //! Dials the members that have no link, and answers their calls.
 
 use super::Mesh;
-use crate::{LinkError, link::Link, shared::MeshCommand, switchboard::Switchboard};
+use crate::{
+    LinkError, link::Link, patience::Patience, shared::MeshCommand, switchboard::Switchboard,
+};
 use quinn_proto::{ClientConfig, ConnectionHandle, ConnectionId, Incoming as Call, Transmit};
 use std::{
     io,
@@ -15,7 +17,7 @@ use tidewater_base::Party;
 /// A further dial starts this often. The one before stays alive, and each tries again after 1 s and
 /// 3 s, so no gap is longer than 2 s.
 const REDIAL: Duration = Duration::from_secs(4);
-/// A call's first connection id begins with this much of the roster's fingerprint.
+/// A call's first connection id begins with this much of the roster's fingerprint. Its patience comes next.
 const ROSTER_MARK: usize = 10;
 
 impl Mesh {
@@ -81,6 +83,7 @@ impl Mesh {
         let turn = peer.dials.checked_rem(found.len());
         let mut address = found[turn.ok_or("it has no IPv4 address, and we listen on IPv4")?];
         peer.dials += 1;
+        peer.vain_dials += 1;
         peer.ip = Some(address.ip());
         if self.ipv6
             && let IpAddr::V4(ip) = address.ip()
@@ -98,13 +101,17 @@ impl Mesh {
         address: SocketAddr,
         board: &mut Switchboard,
     ) -> Result<usize, String> {
-        let first_id = [&self.roster.0[..ROSTER_MARK], &rand::random::<[u8; 10]>()].concat();
+        let patience = Patience::of_dial(self.peers[party].vain_dials);
+        let first_id =
+            [&self.roster.0[..ROSTER_MARK], &[patience.0], &rand::random::<[u8; 9]>()].concat();
         let mut config = ClientConfig::new(self.tls.client(party));
         config.transport_config(self.transport.clone());
         config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&first_id)));
         let dialled = board.endpoint.connect(now, config, address, "tidewater");
         let (ConnectionHandle(id), connection) = dialled.map_err(|error| error.to_string())?;
-        board.links.insert(id, Link::new(connection, Some(party), self.link_settings, now));
+        board
+            .links
+            .insert(id, Link::new(connection, Some(party), self.link_settings, now).with(patience));
         Ok(id)
     }
 
@@ -116,10 +123,14 @@ impl Mesh {
     /// Answers a caller. Any reply is left in the switchboard.
     pub fn accept(&self, now: Instant, call: Call, board: &mut Switchboard) -> Option<Transmit> {
         let proven = call.remote_address_validated();
+        // Anyone may call, so it gets no more than this end's own dials have come to.
+        let asked = Patience(call.orig_dst_cid().get(ROSTER_MARK).copied().unwrap_or(0));
+        let dials = self.peers.iter().map(|peer| peer.vain_dials).max().unwrap_or(0);
+        let patience = asked.min(Patience::most_of(dials));
         match board.endpoint.accept(call, now, &mut board.reply, Some(self.server.clone())) {
             Ok((ConnectionHandle(id), connection)) => {
                 let link = Link::new(connection, None, self.link_settings, now);
-                board.links.insert(id, link.proven(proven));
+                board.links.insert(id, link.proven(proven).with(patience));
                 None
             }
             Err(refusal) => refusal.response,

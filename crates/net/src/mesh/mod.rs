@@ -6,7 +6,7 @@
 //! Nodes may start in any order. A starting node dials everyone, and its links are up after two to
 //! three round trips, even if its peers have not noticed that it was gone. A missing peer is tried
 //! at least every 2 s. A link that is silent for 6 s and a round trip is down; a pause of 3 s
-//! breaks nothing.
+//! breaks nothing. Some dials [wait longer](crate::patience), so a path of any delay gets a link.
 
 mod choosing;
 mod dialling;
@@ -30,9 +30,8 @@ use std::{
 use tidewater_base::{Committee, Digest, Party, PartySet};
 use tokio::sync::watch;
 
-/// A connection that is not up by then is given up. It takes two round trips, and a third after a
-/// loss. Between two far banks each can last nearly as long as the idle timeout.
-const MAX_SETUP: Duration = Duration::from_secs(20);
+/// How long a caller has to prove its address, which takes it a round trip.
+const ADDRESS_PROOF: Duration = Duration::from_secs(3600);
 /// A link is reset when this much is queued for it. Bodies are shared, so many peers that lag on
 /// the same data hold it only once.
 const MAX_BACKLOG: usize = 512 << 20;
@@ -53,6 +52,8 @@ struct Contact {
     greeted: Greeted,
     next_dial: Instant,
     dials: usize,
+    /// Those of them since its link was last up.
+    vain_dials: u32,
     resolving: bool,
 }
 
@@ -84,7 +85,10 @@ impl Mesh {
         let link_settings = settings::link(config, id, n);
         let transport = settings::transport(link_settings);
         let mut server = ServerConfig::with_crypto(tls.server());
-        server.transport_config(transport.clone()).migration(false);
+        server
+            .transport_config(transport.clone())
+            .migration(false)
+            .retry_token_lifetime(ADDRESS_PROOF);
         let peer = |address| Contact {
             address,
             ip: None,
@@ -96,6 +100,7 @@ impl Mesh {
             displaced: Displaced::default(),
             next_dial: Instant::now(),
             dials: 0,
+            vain_dials: 0,
             resolving: false,
         };
         Self {
@@ -173,11 +178,9 @@ impl Mesh {
                 link.measure(now, budget, &mut self.gauges[party].status.lock());
             }
         }
-        // QUIC's own idle timer starts again at the first unanswered packet, and stretches after a
-        // slow acknowledgement, so it can be seconds late.
         let is_dead = |link: &Link| match link.is_up() {
             true => now - link.heard > IDLE_TIMEOUT + link.least_rtt(),
-            false => now - link.began > MAX_SETUP,
+            false => link.patience.is_over(now - link.began, now - link.heard),
         };
         for id in board.links.find(|link| link.mesh == self.id && is_dead(link)) {
             self.end(now, id, LinkError::Unreachable, board);

@@ -46,6 +46,20 @@ fn a_crashed_peer_is_back_before_its_silence_is_noticed() {
 }
 
 #[test]
+fn a_link_comes_up_and_carries_messages_over_a_round_trip_of_fourteen_seconds() {
+    let cluster = Cluster::new();
+    let [a, b] = [0, 1].map(|party| cluster.start(party, wan(7000, 0.0)));
+    for node in [&a, &b] {
+        let event = node.events.recv_timeout(Duration::from_secs(150));
+        assert!(matches!(event, Ok(Event::Up(_))), "{event:?}");
+    }
+    a.send(1, Lane::Log, pattern(9));
+    assert_eq!(b.message().2, pattern(9));
+    b.send(0, Lane::Log, pattern(9));
+    assert_eq!(a.message().2, pattern(9));
+}
+
+#[test]
 fn a_stopping_node_says_so_and_frees_its_port() {
     let cluster = Cluster::new();
     let (a, b) = cluster.pair(wan(20, 0.0));
