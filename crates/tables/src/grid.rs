@@ -12,6 +12,8 @@ const SHEET_ROWS: u32 = (1 << 20) - 1;
 pub enum Field<'a> {
     /// An identifier or a word.
     Text(&'a str),
+    /// A label on an axis that is only numbered. It is written as text.
+    Position(usize),
     /// A count of 10^-scale, and that scale.
     Number(i128, u32),
     /// A value that is suppressed or unknown.
@@ -24,6 +26,7 @@ impl Field<'_> {
         match *self {
             Self::Text(text) => Some(text),
             Self::Number(value, scale) => Some(write_decimal(value, scale, buffer)),
+            Self::Position(at) => Some(write_decimal(at as i128, 0, buffer)),
             Self::Blank => None,
         }
     }

@@ -1,6 +1,6 @@
 //! An outcome as tables.
 
-use crate::{Field, Grid, Readers, Register, labels_of, make_folder, save, to_csv};
+use crate::{Field, Grid, Labels, Readers, Register, make_folder, save, to_csv};
 use serde::{Serialize, Serializer, ser::SerializeStruct};
 use std::{borrow::Cow, io, path::Path};
 use tidewater_program::{Job, Outcome, Output, Status, declarations, kept};
@@ -15,8 +15,30 @@ pub struct Table<'a> {
     /// Whether it holds a private output, so that banks see it differently.
     pub private: bool,
     /// Each axis's name and labels.
-    axes: Vec<(&'a str, Cow<'a, [String]>)>,
+    axes: Vec<(&'a str, Axis<'a>)>,
     columns: Vec<ResultColumn<'a>>,
+}
+
+enum Axis<'a> {
+    Listed(Cow<'a, [String]>),
+    /// Its length. As strings, its labels would take more memory than the values.
+    Numbered(usize),
+}
+
+impl Axis<'_> {
+    fn len(&self) -> usize {
+        match self {
+            Self::Listed(labels) => labels.len(),
+            Self::Numbered(len) => *len,
+        }
+    }
+
+    fn label(&self, at: usize) -> Field<'_> {
+        match self {
+            Self::Listed(labels) => Field::Text(&labels[at]),
+            Self::Numbered(_) => Field::Position(at),
+        }
+    }
 }
 
 enum ResultColumn<'a> {
@@ -33,7 +55,7 @@ pub fn tabulate<'a>(job: &'a Job, outcome: &'a Outcome, banks: &'a [String]) -> 
     let mut tables = vec![Table {
         name: "contributors".into(),
         private: false,
-        axes: vec![("bank", banks[..outcome.statuses.len().min(banks.len())].into())],
+        axes: vec![("bank", Axis::Listed(banks[..outcome.statuses.len().min(banks.len())].into()))],
         columns: vec![ResultColumn::Statuses((&outcome.statuses).into())],
     }];
     if let Some(seats) = outcome.seats() {
@@ -43,15 +65,19 @@ pub fn tabulate<'a>(job: &'a Job, outcome: &'a Outcome, banks: &'a [String]) -> 
             name: "filers".into(),
             private: false,
             columns: vec![ResultColumn::Statuses((0..names.len() as u32).map(status).collect())],
-            axes: vec![("filer", names.into())],
+            axes: vec![("filer", Axis::Listed(names.into()))],
         });
     }
     // A job that has an outcome compiles.
     let declared = declarations(&job.source).unwrap_or_default();
+    let labels = Labels { job, declared: &declared, banks };
+    let axis = |name: &'a str| {
+        let listed = || Axis::Listed(crate::listed(job, &declared, banks, name).into());
+        (name, labels.fixed_len(name).map_or_else(listed, Axis::Numbered))
+    };
     if let Some(statuses) = kept::contributors(outcome) {
         // A query has no contributors but those of its nights.
         let own = tables.pop_if(|_| declared.is_query());
-        let axis = |axis| (axis, labels_of(job, &declared, banks, axis));
         tables.push(Table {
             name: own.map_or("nights".into(), |table| table.name),
             private: false,
@@ -69,11 +95,10 @@ pub fn tabulate<'a>(job: &'a Job, outcome: &'a Outcome, banks: &'a [String]) -> 
         while tables.iter().any(|table| table.name == name) {
             name.push('_');
         }
-        let axis = |axis: &'a String| (&**axis, labels_of(job, &declared, banks, axis));
         tables.push(Table {
             name,
             private: columns.iter().any(|output| output.private),
-            axes: first.axes.iter().map(axis).collect(),
+            axes: first.axes.iter().map(|name| axis(name)).collect(),
             columns: columns.into_iter().map(ResultColumn::Numbers).collect(),
         });
     }
@@ -106,7 +131,7 @@ impl Table<'_> {
         if let Some([(_, labels), later @ ..]) = self.axes.get(column..) {
             // The last axis runs fastest, so this one moves on once for all the later ones' labels.
             let stride: usize = later.iter().map(|(_, labels)| labels.len()).product();
-            return Field::Text(&labels[at / stride % labels.len()]);
+            return labels.label(at / stride % labels.len());
         }
         match &self.columns[column - self.axes.len()] {
             ResultColumn::Statuses(statuses) => Field::Text(statuses[at].word()),
