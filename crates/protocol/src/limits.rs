@@ -19,7 +19,7 @@
 //!   counts as n of them. The log stops while the engine is 64 MiB behind.
 //! - Open complaints: 64, of which 8 are heard at once.
 //! - Decisions: 16 approvals that have not opened, 8 orders, 1,024 tokens, and 1,024 that nothing
-//!   acts on.
+//!   acts on. Ended orders and tokens stay, under at most 4,096 names each.
 //! - Open sessions: At most 8 have stock, and the others are parked or queued.
 //! - Inputs: One accepted and one pending per session, and 64 dealings in all.
 //! - Filers' books: 16 incomplete per session, or fewer large ones, and no more complete ones once
@@ -55,9 +55,11 @@ pub const MAX_TOKENS: usize = 1024;
 pub const MAX_IMPORTS: usize = 384;
 /// The names of an earlier release's sessions in one vote.
 pub const MAX_INHERITED_NAMES: usize = 256;
-/// The decisions of one bank that the ledger keeps although nothing acts on them, such as endings.
-/// A job that runs again after so many later ones could undo the ending that followed it.
+/// The decisions of one bank that the ledger keeps although nothing acts on them, such as the withdrawal
+/// of an approval. A job that runs again after so many later ones could undo that.
 pub const MAX_IDLE_DECISIONS: usize = 1024;
+/// The names that a bank may ever give to tokens, and likewise to orders. Their endings are kept for good.
+pub const MAX_LASTING_NAMES: usize = 4096;
 /// The sessions that ended unsealed whose terms and places the ledger keeps.
 pub const MAX_ENDED: usize = 64;
 /// The publications of a series that banks may still review.
@@ -386,8 +388,14 @@ impl Limits {
     pub(crate) fn rules(&self) -> impl Serialize {
         let lengths = (MAX_NAME, MAX_TERMS, MAX_DOCUMENT);
         let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
-        let kept =
-            (MAX_IDLE_DECISIONS, MAX_TOKENS, MAX_IMPORTS, MAX_INHERITED_NAMES, OWNERS_SUBMISSIONS);
+        let kept = (
+            MAX_IDLE_DECISIONS,
+            MAX_LASTING_NAMES,
+            MAX_TOKENS,
+            MAX_IMPORTS,
+            MAX_INHERITED_NAMES,
+            OWNERS_SUBMISSIONS,
+        );
         let series =
             (MAX_PUBLICATIONS, MAX_FIXED_NIGHTS, MAX_HOLIDAYS, HOLIDAY_NOTICE_DAYS, MAX_TABLES);
         (self, lengths, caps, kept, MAX_ORDERS, MAX_ENDED, MAX_READS, DISK_PER_KEPT_BYTE, series)

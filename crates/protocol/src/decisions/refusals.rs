@@ -19,6 +19,10 @@ pub(super) fn answer(
         (_, Rejected::Malformed) => {
             Refusal::Invalid(format!("a name has at most {MAX_NAME} bytes"))
         }
+        (_, Rejected::Rationed) => Refusal::Conflict(format!(
+            "the {subject} needs a name that this bank has used before, as it may use only {}",
+            crate::MAX_LASTING_NAMES
+        )),
         (_, Rejected::Full) => Refusal::Conflict(format!(
             "there is no room for the {subject}, as a bank has at most {} of those; end one",
             subject.cap().unwrap_or_default()

@@ -1,7 +1,7 @@
 //! Which decisions the ledger takes.
 
 use super::{Decision, Extent, Subject, Value};
-use crate::{Ledger, MAX_IMPORTS, MAX_NAME, MAX_ORDERS, MAX_TOKENS, Rejected};
+use crate::{Ledger, MAX_IMPORTS, MAX_LASTING_NAMES, MAX_NAME, MAX_ORDERS, MAX_TOKENS, Rejected};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, mem::discriminant};
 use tidewater_base::{Party, Revision, Roster};
@@ -54,7 +54,8 @@ impl Ledger {
                     open.chain(self.listed_by(author)).map(|it| it.name.clone()),
                 );
                 let is_idle = |subject: &Subject, it: Decision| {
-                    subject.night().map_or(it.ended, |name| !busy.contains(name))
+                    let lasts = subject.cap().is_some() && it.has_stood();
+                    subject.night().map_or(it.ended && !lasts, |name| !busy.contains(name))
                 };
                 self.decisions.row_mut(bank).trim(is_idle);
             }
@@ -98,7 +99,9 @@ impl Ledger {
         Rejected::Repeated.unless(new.replaces(row.get(subject)))?;
         let Some(cap) = subject.cap() else { return Ok(()) };
         let is_alike = |other: &Subject| discriminant(other) == discriminant(subject);
-        let others = row.iter().filter(|(it, own)| is_alike(it) && *it != subject && !own.ended);
-        Rejected::Full.unless(new.ended || others.count() < cap)
+        let others = || row.iter().filter(|(it, _)| is_alike(it) && *it != subject);
+        let names = others().filter(|(_, own)| own.has_stood()).count();
+        Rejected::Rationed.unless(!new.has_stood() || names < MAX_LASTING_NAMES)?;
+        Rejected::Full.unless(new.ended || others().filter(|(_, own)| !own.ended).count() < cap)
     }
 }

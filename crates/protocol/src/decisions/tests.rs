@@ -235,6 +235,25 @@ fn no_ending_is_refused_for_lack_of_room_and_nothing_in_force_is_dropped_for_it(
 }
 
 #[test]
+fn what_has_stood_stays_ended_and_only_new_names_run_out() {
+    let mut bench = Bench::open(0);
+    let name = |at: usize| Subject::Token(at.to_string());
+    let end = Decision::end(Revision::FIRST).after(Some(start(1, X)));
+    let order = Subject::Order("night".into());
+    for subject in [order.clone()].into_iter().chain((0..crate::MAX_LASTING_NAMES).map(name)) {
+        assert_eq!([start(1, X), end].map(|it| cast(&mut bench, subject.clone(), it)), [None; 2]);
+    }
+    for subject in [order, name(0)] {
+        assert_eq!(cast(&mut bench, subject, start(1, X)), Some(Rejected::Repeated));
+    }
+    for decision in [start(1, X), end] {
+        assert_eq!(cast(&mut bench, name(usize::MAX), decision), Some(Rejected::Rationed));
+    }
+    assert_eq!(cast(&mut bench, name(0), start(2, X).after(Some(end))), None);
+    assert_eq!(cast(&mut bench, Subject::Order("other".into()), start(1, X)), None);
+}
+
+#[test]
 fn the_largest_import_fits_a_vote() {
     let entry = (Subject::Token("x".repeat(crate::MAX_NAME)), X);
     let mut all = vec![entry; crate::MAX_IMPORTS];
