@@ -279,6 +279,7 @@ def test_a_leavers_tokens_end_with_its_process_and_its_owner_reads_on(
     alder.kill()
     alder.start()
     assert "has left" in alder.answer("--token-file", token, "result", "monday").stderr
+    assert "no ledger lists" in alder.answer("--token-file", token, "status").stderr
     alder.ok("result", "monday")
     alder.ok("token", "revoke", "weak")
     assert "Bearer" in alder.answer("--token-file", token, "status").stderr

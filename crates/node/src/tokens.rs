@@ -50,6 +50,9 @@ struct Token {
     grant: Grant,
     /// Of its secret, so that a comparison takes the same time whatever the lengths.
     digest: Digest,
+    /// Keeps other members from testing guesses at the secret. The file `token` has no place for one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    salt: Option<Digest>,
 }
 
 /// What the ledger says of a token that is on the disk.
@@ -63,7 +66,20 @@ enum Listing {
 
 impl Token {
     fn new(grant: Grant, secret: &str) -> Self {
-        Self { grant, digest: digest(secret) }
+        Self { grant, digest: digest(secret), salt: None }
+    }
+
+    /// Salts it as any earlier request for it was salted, so that a retry is a repeat.
+    fn salted(self, hub: &Hub) -> Result<Self, Problem> {
+        let view = hub.view();
+        let listed = view.engine.decisions.latest(&self.subject()).and_then(Decision::in_force);
+        if self.grant.name == FOLDER_TOKEN || listed == Some(self.value()) {
+            return Ok(self);
+        }
+        let is_same = |it: &Self| it.grant.name == self.grant.name && it.digest == self.digest;
+        let saved = others(&hub.folder).map_err(unusable)?.into_iter().find(is_same);
+        let salt = view.service()?.identity.secrets.derive("tidewater 6 token salt", &self.digest);
+        Ok(Self { salt: saved.map_or(Some(Digest(salt)), |it| it.salt), ..self })
     }
 
     fn subject(&self) -> Subject {
@@ -72,7 +88,8 @@ impl Token {
 
     /// The ledger's half. It depends on no key, so a rotation ends no token.
     fn value(&self) -> Digest {
-        Digest::of("tidewater 5 token", &(&self.grant, self.digest))
+        let plain = Digest::of("tidewater 5 token", &(&self.grant, self.digest));
+        self.salt.map_or(plain, |salt| Digest::of("tidewater 6 salted token", &(plain, salt)))
     }
 
     fn listing(&self, decisions: Option<&OwnDecisions>) -> Listing {
@@ -241,7 +258,7 @@ pub(crate) async fn grant(
     wait: Duration,
 ) -> Result<(), Problem> {
     let deadline = Instant::now() + wait;
-    let token = Token::new(new.grant, &new.token);
+    let token = Token::new(new.grant, &new.token).salted(hub)?;
     let start = Command::Start(token.subject(), revision, Value::Digest(token.value()));
     {
         // The engine says whether the revision is free, and the files must change in its order. They are

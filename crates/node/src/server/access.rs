@@ -68,26 +68,20 @@ fn admit(hub: &Hub, holder: &TokenHolder, method: &Method, route: &str) -> Resul
     let (TokenHolder::Named(grant) | TokenHolder::Unconfirmed(grant)) = holder else {
         return Ok(());
     };
+    if matches!(holder, TokenHolder::Unconfirmed(_)) && hub.view().has_left() {
+        let cause = "this bank has left the roster, so no ledger lists its tokens;";
+        return Err(Problem::new(Code::Forbidden, format_args!("{cause} {AS_OWNER}")));
+    }
     let Some(rights) = needs(method, route) else { return Ok(()) };
     if rights.iter().any(|right| grant.rights.contains(right)) {
+        let TokenHolder::Unconfirmed(_) = holder else { return Ok(()) };
         // Its disk may be a backup from before a revocation that only the new release's ledger has.
-        if let TokenHolder::Unconfirmed(_) = holder {
-            let view = hub.view();
-            let may_follow = view.release.is_checking || view.release.staged.is_some();
-            let release = view.release.needed.filter(|_| !may_follow).map(|it| it.release);
-            view.check_release().map_err(|outdated| Problem { release, ..outdated })?;
-        }
-        let (code, cause) = match holder {
-            TokenHolder::Unconfirmed(_) if hub.view().has_left() => {
-                (Code::Forbidden, "this bank has left the roster, so no ledger lists its tokens;")
-            }
-            TokenHolder::Unconfirmed(_) => (
-                Code::Unavailable,
-                "this node has yet to see this token in the ledger; try again shortly, or",
-            ),
-            _ => return Ok(()),
-        };
-        return Err(Problem::new(code, format_args!("{cause} {AS_OWNER}")));
+        let view = hub.view();
+        let may_follow = view.release.is_checking || view.release.staged.is_some();
+        let release = view.release.needed.filter(|_| !may_follow).map(|it| it.release);
+        view.check_release().map_err(|outdated| Problem { release, ..outdated })?;
+        let cause = "this node has yet to see this token in the ledger; try again shortly, or";
+        return Err(Problem::new(Code::Unavailable, format_args!("{cause} {AS_OWNER}")));
     }
     let advice = match rights.first() {
         Some(right) => format!("use a token with the right `{}`", word(right)),
