@@ -91,8 +91,9 @@ pub struct Submit {
     /// This book's number. The highest counts, so a retry never undoes a correction [default: 1, or 2 for `correct`]
     #[arg(long, value_name = "N")]
     revision: Option<Revision>,
-    /// A random UUID. With it a job can repeat its book without the right `read`, and after a lost disk
-    #[arg(long, value_name = "UUID")]
+    /// A random UUID. With it a job can repeat its book without the right `read`, and after a lost disk.
+    /// Other users can read a command's arguments, so give it in the environment
+    #[arg(long, value_name = "UUID", env = "TIDEWATER_BOOK_KEY", hide_env_values = true)]
     key: Option<String>,
     /// Save the receipt in this file
     #[arg(long, value_name = "FILE")]

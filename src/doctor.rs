@@ -8,7 +8,10 @@ use crate::{
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+};
 use tidewater_net::SocketBuffers;
 use tidewater_node::{
     Folder,
@@ -125,6 +128,19 @@ impl Findings {
             if !is_socket && fs::metadata(&path).is_ok_and(is_public) {
                 let advice = format!("every user can change this; chmod o-w {}", path.display());
                 self.add(Severity::Problem, "folder", advice);
+            }
+        }
+        let owner = fs::metadata(folder.path())?.uid();
+        let listed = [folder.path(), &folder.keys_path()].map(fs::read_dir).into_iter().flatten();
+        for path in listed.flatten().flatten().map(|entry| entry.path()) {
+            let is_roots =
+                |it: fs::Metadata| it.is_file() && it.uid() == 0 && it.mode() & 0o044 == 0;
+            if owner != 0 && fs::metadata(&path).is_ok_and(is_roots) {
+                let advice = format!(
+                    "the folder's owner cannot read this; chown {owner} {}",
+                    path.display()
+                );
+                self.add(Severity::Warning, "folder", advice);
             }
         }
         let is_member = |name: &&String| identity.roster.cards().iter().any(|c| c.name == **name);

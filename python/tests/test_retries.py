@@ -128,6 +128,7 @@ def test_a_token_that_may_only_file_knows_its_own_retry_whatever_its_key(
     for bank in banks:
         bank.approve(night, CATALOGUE)
     token = tmp_path / "token"
+    token.touch(0o600)
     token.write_text(banks[0].new_token(night, "file"))
     node, path = (folders[0] / "endpoint").read_text().strip(), book(tmp_path, 100)
     with faulty_proxy(node, "POST", passes_on=True, meanwhile=lambda: None) as url:

@@ -10,7 +10,7 @@ fn a_token_that_cannot_be_saved_does_not_end_the_old_one() {
         desk.fails(&format!("-C a token new feed --revision 2 --out {path}"), 1, "cannot write");
         desk.ok("-C a --token-file tokens/feed status");
     }
-    desk.write("old", &desk.read("tokens/feed"));
+    std::fs::copy(desk.path("tokens/feed"), desk.path("old")).unwrap();
     desk.ok("-C a token new feed --revision 2 --out tokens/feed");
     desk.ok("-C a --token-file tokens/feed status");
     desk.fails("-C a --token-file old status", 4, "Bearer");

@@ -19,6 +19,7 @@ use tidewater_api::{Code, DecisionKind, ListedDecision};
 use tidewater_base::{Revision, Roster};
 use tidewater_client::{Client, ClientError};
 use tidewater_folder::Folder;
+use tidewater_folder::secrets::read_secret;
 use tidewater_tables::{Readers, Source, save};
 
 /// How long a single request bears with a node that is catching up, from its first refusal.
@@ -315,7 +316,9 @@ impl Context {
     /// Made anew for each request, since a token's file may change.
     pub fn client(&self) -> Result<Client> {
         let folder = self.folder();
-        let read = |path: &PathBuf| anyhow::Ok(Source::open(path)?.text()?.trim().to_owned());
+        let read = |path: &PathBuf| {
+            anyhow::Ok(read_secret(path)?.trim_start_matches('\u{feff}').trim().to_owned())
+        };
         let token = self.token_file.as_ref().map(read).transpose()?;
         let Some(url) = &self.url else {
             folder.config().context("name the bank's folder with --folder")?;

@@ -4,11 +4,12 @@ use crate::Error;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fs,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 use tidewater_api::{FORMAT, RosterFile, UPGRADE_FORMAT, check_format};
 use tidewater_base::{Card, Roster};
-use tidewater_tables::{Readers, save};
+use tidewater_tables::{DraftFile, Readers};
 
 /// A file's contents with the version of their format.
 #[derive(Serialize, Deserialize)]
@@ -82,7 +83,20 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), Error> {
 
 /// Replaces a file atomically and durably. Only its owner may read it.
 pub fn write_text(path: &Path, text: &str) -> Result<(), Error> {
-    save(path, text.as_bytes(), Readers::Owner).map_err(|cause| Error::io(path, cause))
+    let write = || {
+        let mut draft = DraftFile::write(path, text.as_bytes(), Readers::Owner)?;
+        if let Some((user, group)) = draft.folder().and_then(heir_in) {
+            draft.give_to(user, group)?;
+        }
+        draft.commit()
+    };
+    write().map_err(|cause| Error::io(path, cause))
+}
+
+/// Who gets what root makes in another user's folder. A node of that user could not read it otherwise.
+pub(crate) fn heir_in(folder: &Path) -> Option<(u32, u32)> {
+    let folder = fs::metadata(folder).ok().filter(|folder| folder.uid() != 0)?;
+    rustix::process::geteuid().is_root().then(|| (folder.uid(), folder.gid()))
 }
 
 /// Whether something is at this path. A failure to find out is an error, and not a no.

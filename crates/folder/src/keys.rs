@@ -7,7 +7,8 @@ use crate::{
     secrets::{self, KEY_PREFIX, parse_key, read_secret},
 };
 use std::{
-    fs,
+    fs, io,
+    os::unix::fs::{MetadataExt, lchown},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -32,7 +33,7 @@ impl Folder {
             Some(last) => last,
             None => self.write_key()?,
         };
-        private_folder(&self.keys_path())?;
+        self.make_keys_folder()?;
         let card = secrets.card(name, address);
         files::write_json(&self.card_path(), &Versioned { format: FORMAT, body: &card })?;
         Ok(card)
@@ -116,9 +117,17 @@ impl Folder {
         secrets::fetch_keys(&command, &self.path)
     }
 
+    pub(crate) fn make_keys_folder(&self) -> Result<(), Error> {
+        let path = self.keys_path();
+        let heir = files::heir_in(&self.path).filter(|_| !path.exists());
+        private_folder(&path)?;
+        let give = |(user, group)| lchown(&path, Some(user), Some(group));
+        heir.map_or(Ok(()), give).map_err(|cause| Error::io(&path, cause))
+    }
+
     fn write_key(&self) -> Result<Secrets, Error> {
         let secrets = Secrets::from_seed(fresh_entropy());
-        private_folder(&self.keys_path())?;
+        self.make_keys_folder()?;
         write_key(&self.key_path(&secrets), &secrets)?;
         Ok(secrets)
     }
@@ -135,7 +144,7 @@ impl Folder {
         for (path, key) in self.key_files()? {
             // The folder may be a read-only mount, which only the operator can change.
             if key.seed() == secrets.seed()
-                && let Err(cause) = fs::remove_file(&path)
+                && let Err(cause) = erase(&path)
             {
                 tracing::warn!(?path, %cause, "this key is retired and could not be erased; erase it");
             }
@@ -146,6 +155,20 @@ impl Folder {
     fn key_path(&self, secrets: &Secrets) -> PathBuf {
         let public = secrets.card("", "").signing_key;
         self.keys_path().join(format!("{}.key", hex::encode(&public.0[..8])))
+    }
+}
+
+/// Removes a file, and the link to it if this is one. It fails if the file is still there by another name.
+fn erase(path: &Path) -> io::Result<()> {
+    let file = fs::canonicalize(path).and_then(|file| Ok((file.metadata()?.nlink(), file)));
+    // The link goes first, since one that leads nowhere would stop the next start.
+    fs::remove_file(path)?;
+    let (names, file) = file?;
+    let stays = |cause| Err(io::Error::other(format!("{}: {cause}", file.display())));
+    match fs::remove_file(&file) {
+        Err(cause) if cause.kind() != io::ErrorKind::NotFound => stays(cause.to_string()),
+        _ if names > 1 => stays("it has another hard link".into()),
+        _ => Ok(()),
     }
 }
 

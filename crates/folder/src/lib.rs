@@ -256,7 +256,8 @@ impl Folder {
         self.path.join("endpoint")
     }
 
-    fn keys_path(&self) -> PathBuf {
+    /// The folder of the bank's keys.
+    pub fn keys_path(&self) -> PathBuf {
         self.path.join("keys")
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The node reads only the public halves. Only the command `recover` reads a secret one.
 
-use crate::{Error, Folder, files, private_folder};
+use crate::{Error, Folder, files};
 use age::{
     Decryptor, Encryptor, IdentityFile,
     pq::{self, Identity},
@@ -111,11 +111,7 @@ pub struct RecoverySecrets(Vec<Box<dyn age::Identity + Send + Sync>>);
 impl RecoverySecrets {
     /// Reads a file as `age-keygen` writes it.
     pub fn read(path: &Path) -> Result<Self, Error> {
-        // A pipe has no mode that says who can read the key.
-        let text = match path.is_file() {
-            true => crate::secrets::read_secret(path)?,
-            false => Zeroizing::new(files::read_text(path)?),
-        };
+        let text = crate::secrets::read_secret(path)?;
         let file = IdentityFile::from_buffer(text.as_bytes()).ok();
         let keys =
             file.and_then(|file| file.into_identities().ok()).filter(|keys| !keys.is_empty());
@@ -154,7 +150,7 @@ impl Folder {
 
     /// Replaces them. A running node reads them at its next start or reseal.
     pub fn set_recovery_keys(&self, keys: &RecoveryKeys) -> Result<(), Error> {
-        private_folder(&self.keys_path())?;
+        self.make_keys_folder()?;
         files::write_text(&self.recovery_keys_path(), &keys.to_string())
     }
 
@@ -169,7 +165,7 @@ impl Folder {
         let before = Zeroizing::new(before.map_or_else(String::new, |text| text + "\n"));
         let (public, secret) = (key.to_public(), key.to_string());
         let text = format!("{}# public key: {public}\n{}\n", *before, secret.expose_secret());
-        private_folder(&self.keys_path())?;
+        self.make_keys_folder()?;
         files::write_text(&path, &Zeroizing::new(text)).map_err(|cause| {
             // A disk that is full or failing may be mended with no change to the folder.
             if rustix::fs::access(self.keys_path(), rustix::fs::Access::WRITE_OK).is_ok() {

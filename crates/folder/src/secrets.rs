@@ -44,14 +44,14 @@ pub fn withdraw(path: &Path, rights: u32) {
 }
 
 /// Reads a file that only its owner can. One of root's may also be readable by its group, as that is
-/// how an administrator hands a secret to a service.
+/// how an administrator hands a secret to a service. A pipe or a terminal keeps nothing to be read.
 pub fn read_secret(path: &Path) -> Result<Zeroizing<String>, Error> {
     let metadata = || fs::metadata(path).map_err(|cause| Error::io(path, cause));
-    if metadata()?.mode() & OTHERS == 0 {
+    if metadata()?.is_file() && metadata()?.mode() & OTHERS == 0 {
         withdraw(path, GROUP);
     }
     let file = metadata()?;
-    if !is_private(file.mode(), file.uid()) {
+    if file.is_file() && !is_private(file.mode(), file.uid()) {
         return Err(Error::file(path, "other users have access to it; run chmod 600 on it"));
     }
     files::read_text(path).map(Zeroizing::new)

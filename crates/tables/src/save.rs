@@ -5,7 +5,7 @@ use std::{
     io::{self, Write},
     os::{
         fd::AsFd,
-        unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+        unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown},
     },
     path::{Path, PathBuf},
 };
@@ -47,6 +47,16 @@ impl DraftFile {
                 Ok(Self(Some((draft(&path, bytes, readers)?, path))))
             }
         }
+    }
+
+    /// Gives it to this user and group, which only root can.
+    pub fn give_to(&self, user: u32, group: u32) -> io::Result<()> {
+        self.0.iter().try_for_each(|(file, _)| fchown(file.as_file(), Some(user), Some(group)))
+    }
+
+    /// The folder that it is in, after any links.
+    pub fn folder(&self) -> Option<&Path> {
+        self.0.as_ref().map(|(_, path)| parent(path))
     }
 
     /// Gives it its name, durably. If that fails, it can still be kept.

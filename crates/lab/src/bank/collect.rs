@@ -6,11 +6,11 @@ use crate::{
     site::create,
 };
 use anyhow::{Context, Result, ensure};
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, path::Path};
 use tidewater_base::Roster;
 use tidewater_node::api::{Evidence, Overview};
 use tidewater_program::Status;
-use tidewater_tables::Register;
+use tidewater_tables::{Readers, Register};
 
 pub(super) fn collect(
     line: &Line,
@@ -25,17 +25,24 @@ pub(super) fn collect(
     ensure!(signers.id() == roster.id(), "its certificate is from another roster");
 
     create(folder)?;
-    let save = |file: &str, bytes: &[u8]| {
+    let save = |file: &str, bytes: &[u8], readers| {
         let path = folder.join(file);
-        fs::write(&path, bytes).with_context(|| format!("cannot write {}", path.display()))
+        tidewater_tables::save(&path, bytes, readers)
+            .with_context(|| format!("cannot write {}", path.display()))
     };
     let mut tables = BTreeMap::new();
-    for table in line.get::<Overview>(&path)?.tables {
+    let overview: Overview = line.get(&path)?;
+    for table in overview.tables {
+        let is_private = overview.private_tables.contains(&table);
         let text = line.send("GET", &format!("{path}/tables/{table}"), "")?;
-        save(&format!("{table}.csv"), &text)?;
+        save(
+            &format!("{table}.csv"),
+            &text,
+            if is_private { Readers::Owner } else { Readers::Usual },
+        )?;
         tables.insert(table, file_digest(&text));
     }
-    save("certificate.json", &serde_json::to_vec_pretty(&evidence.certificate)?)?;
+    save("certificate.json", &serde_json::to_vec_pretty(&evidence.certificate)?, Readers::Usual)?;
 
     let seats = evidence.outcome.seats().unwrap_or_default();
     let status = |seat: usize| seats.get(&(seat as u32)).map_or(Status::Absent, |seat| seat.status);

@@ -57,7 +57,11 @@ impl Listeners {
             Some(api) => Some(Port::open(folder, config, api).await?),
             None => None,
         };
-        let (admin, tokens) = (bind(folder.admin_socket_path())?, bind(folder.socket_path())?);
+        // A group that was let into the folder, such as a proxy's, may use the socket that asks for a token.
+        let admits_group =
+            fs::metadata(folder.path()).is_ok_and(|it| it.permissions().mode() & 0o010 != 0);
+        let admin = bind(folder.admin_socket_path(), 0o600)?;
+        let tokens = bind(folder.socket_path(), if admits_group { 0o660 } else { 0o600 })?;
         Ok(Self { admin, tokens, port })
     }
 
@@ -102,11 +106,11 @@ impl Port {
     }
 }
 
-fn bind(path: PathBuf) -> Result<(UnixListener, SocketFile), Error> {
+fn bind(path: PathBuf, mode: u32) -> Result<(UnixListener, SocketFile), Error> {
     drop(fs::remove_file(&path));
     let failed = |cause| Error::io(&path, cause);
     let socket = socket::reach(&path, |path| UnixListener::bind(path)).map_err(failed)?;
-    fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).map_err(failed)?;
+    fs::set_permissions(&path, fs::Permissions::from_mode(mode)).map_err(failed)?;
     Ok((socket, SocketFile(path)))
 }
 
