@@ -35,6 +35,7 @@ pub(crate) enum Age {
 }
 
 pub(crate) async fn age(hub: &Hub, prefix: String, wait: Duration) -> Result<Age, Problem> {
+    hub.view().service.iter().try_for_each(|service| service.check_membership())?;
     hub.view_when(wait, |view| view.engine.active).await;
     let view = hub.view();
     if !view.engine.active {

@@ -130,6 +130,7 @@ pub(crate) async fn set(
     loop {
         let turn = hub.ordering.lock().await;
         let (seen, make) = (hub.view(), make.clone());
+        seen.service.iter().try_for_each(|service| service.check_membership())?;
         let answer = match seen.engine.active {
             true => post(hub, move |view| make(view, super::clocks::common_unix_ms(view))).await,
             false => Err(Problem::new(Code::Pending, Refusal::CatchingUp)),
