@@ -160,8 +160,8 @@ def test_a_query_counts_its_nights_banks_and_filers_with_a_member_dead(
         node.ok("result", "q", "--out", out := consortium.root / f"q-{node.folder.name}")
         node.ok("verify", out)
     start([cedar])
-    assert table(cedar, "q", "own") == []
-    assert cedar.json("result", "q", "--out", consortium.root / "late")["warnings"] == []
+    late = cedar.run("result", "q", "--wait", "--out", consortium.root / "late")
+    assert late.returncode == REFUSED and "NOT opened" in late.stderr, late
     cedar.ok("verify", consortium.root / "late")
     cedar.ok("report", "q")
 
