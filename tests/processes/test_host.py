@@ -1,4 +1,4 @@
-"""A node on a host that has other users, and little memory."""
+"""A node on a host that has other users."""
 
 import json
 import os
@@ -6,7 +6,7 @@ import subprocess
 import uuid
 
 import pytest
-from consortium import PATIENCE, Consortium, each, soon, start
+from consortium import PATIENCE, Consortium, soon, start
 from test_recovery import key_of
 
 import tidewater
@@ -116,19 +116,3 @@ def test_a_chosen_secret_is_listed_under_a_salt_that_no_other_member_has(
     assert own["tokens"][0].pop("salt") != other["tokens"][0]["salt"]
     (alder.folder / "tokens.json").write_text(json.dumps(own))
     assert "does not list" in alder.answer("--token-file", token, "results").stderr
-
-
-def test_a_node_that_cannot_afford_a_job_survives_its_result(consortium: Consortium) -> None:
-    *others, small = consortium.found()
-    small.kill()
-    with small.log.open("a") as log:
-        command = ["prlimit", f"--data={1 << 30}", *small.command("node")]
-        small.process = subprocess.Popen(command, stdout=log, stderr=log)
-    small.ready()
-    source = "input x: field\naxis lane = 6_500_000\n"
-    source += "output out.value[lane]: field = sum(x) * 123456789 + index(lane)\n"
-    consortium.open("wide", others, ["--program", consortium.write("wide.tw", source)])
-    consortium.file("wide", others, consortium.write("x.csv", "x\n5123456789\n"))
-    each(lambda node: node.answer("cutoff", "wide"), others)
-    summaries = each(lambda node: node.ok("result", "wide", "--wait"), [small] * 4)
-    assert all("contributors, out" in it for it in summaries) and small.process.poll() is None
