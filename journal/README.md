@@ -50,7 +50,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [cost-of-a-fold](cost-of-a-fold.md) | Folds keep their pace, and whole blocks' parity sums are freed. | Arithmetic is an eighth of a fold's cost. A night takes about 40 MiB less. | Holds |
 | [the-rush-at-scale](the-rush-at-scale.md) | A steep rush is dealt ahead. Filers and members ask ahead, and a stalled rung is left sooner. | 138 receipts a second on 100 machines. The slowest 1% wait 20 s in place of 23. | Holds |
 | [filers-held-up](filers-held-up.md) | A quorum confirms an old receipt afresh. Transfers are compared with each other, and have no minimum rate. | An honest upload beside 500 cheats takes 66 s in a model, where 62 could stop it for hours. | In part. See [signed-seats](signed-seats.md) |
-| [signed-seats](signed-seats.md) | Filers number their revisions and name their night. A signed root proves each seat once the night has ended. | No rerun undoes a correction, and any one member proves a seat. Four mechanisms went. | Holds |
+| [signed-seats](signed-seats.md) | Filers number their revisions and name their night. A signed root proves each seat once the night has ended. | No rerun undoes a correction, and any one member proves a seat. Four mechanisms went. | In part |
 | [queries](queries.md) | A job names its nights' digests and ranges, and labels are matched at the start. All that depends on a missing night becomes a constant. | A second question needs no book, and a missing night opens nothing. | Holds |
 | [readers-and-reports](readers-and-reports.md) | Readers are an axis of the job, and fetch from the archive. The seats' root names a salted report. | A supervisor needs no node, and 200,000 alerts take a filer 25 kB. | Holds |
 
@@ -84,10 +84,11 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [cold-dealers](cold-dealers.md) | A cold dealer at its cap on memory drops the shares that it has sent. | A slow simulated night misses its limit in one run of eight, where it missed it in six. | Holds |
 | [cold-windows](cold-windows.md) | A job can name its window, and the first is planned for a quorum of dealers. | Twice the window saved an eighth, in one pair of runs. | Holds |
 | [annex](annex.md) | A reader's outputs are opened after the result, under streams that it can check and replace by itself. | An offline reader bears t false dealers, with a part of 3.4 MB in place of 108. | Holds |
-| [kept-bases](kept-bases.md) | A kept array is a base that the annex opens, and an empty fold takes it to the next epoch. | A second question needs no new books. | Holds |
+| [kept-bases](kept-bases.md) | A kept array is a base that the annex opens, and an empty fold takes it to the next epoch. | A second question needs no new books. | In part |
 | [review-of-kept-values](review-of-kept-values.md) | A reviewer read kept values, the window gate and the check of lots. | Four finds, none a wrong answer or a leak. | Holds |
 | [footprint](footprint.md) | A job's memory, disk and bytes are estimated from its plan. | A node refuses what it cannot afford. Memory is mostly right to within a third, for a night without faults. | Holds |
-| [disk-budget](disk-budget.md) | The ledger keeps all nights within one disk budget. | A sealed night always has disk. Standing aside and the reserve are gone. | Holds |
+| [disk-budget](disk-budget.md) | The ledger keeps all nights within one disk budget. | A sealed night always has disk. Standing aside and the reserve are gone. | In part |
+| [room-to-keep](room-to-keep.md) | The ledger decides at its opening whether a night has room to keep. | No kept night is evicted. | Holds |
 | [resting-sessions](resting-sessions.md) | Turns pass over parked nights in which nothing is under way. | A thousand cost a later night 0.2 s of CPU, where 400 cost 1.7 s. | Holds |
 
 ## The log
@@ -133,10 +134,15 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 
 | Entry | Decided | Gained | Today |
 | --- | --- | --- | --- |
-| [sealed-records](sealed-records.md) | Every member holds every bank's signed records, sealed to a key that is off its host. | A lost disk loses no order, proof, position or private output. | Holds |
+| [sealed-records](sealed-records.md) | Every member holds every bank's signed records, sealed to a key that is off its host. | A lost disk loses no order, proof, position or private output. | In part |
+| [what-a-record-promises](what-a-record-promises.md) | Nothing that needs a record succeeds without it, and one record names the recovery key. | No receipt, order or reseal rests on one disk. | Holds |
 | [early-seal](early-seal.md) | Members vote to seal one trip before a timed cut-off, which counts while no book is pending. | 1.1 s less after the cut-off. | In part. See [faulty-nights](faulty-nights.md) |
-| [faulty-nights](faulty-nights.md) | The early seal passes a dead or lying bank's book, and steps take more spare senders after faults. | The seal of a night with such a book comes about a second sooner. | Holds |
-| [signing-ahead](signing-ahead.md) | The log orders a member's right to sign while the last layers run. | 0.8 s less, from a job's second night on. | Holds |
+| [faulty-nights](faulty-nights.md) | The early seal passes a dead or lying bank's book, and steps take more spare senders after faults. | The seal of a night with such a book comes about a second sooner. | In part |
+| [signing-ahead](signing-ahead.md) | The log orders a member's right to sign while the last layers run. | 0.8 s less, from a job's second night on. | Replaced |
+| [acting-ahead](acting-ahead.md) | Members sign only what the ledger has chosen, and give no book up early. | Any quorum can reach a verdict. It costs 0.6 s among 16 banks. | Holds |
+| [named-endings](named-endings.md) | A cut-off or an ending names the revision that it means. | No rerun acts on a later decision. | Holds |
+| [series-rule](series-rule.md) | Tables carry their declarations, and reviews end with their terms. | No night runs on tables that were given for other terms. | Holds |
+| [carried-nights](carried-nights.md) | The ledger notes the nights that a switch drops. | They keep their terms, reads and room. | Holds |
 | [stuck-sessions](stuck-sessions.md) | A night without books is parked, and a quorum can abandon a sealed one. | Holidays block no later night. | In part |
 | [late-sessions](late-sessions.md) | A late session waits five minutes for the remaining books. A quorum can move a cut-off. | A feed that is late everywhere no longer shuts out t banks. | Holds |
 | [forgotten-words](forgotten-words.md) | A restored node refuses to abandon. Cancelling and approving a roster can be taken back. | Restores no longer give one session two verdicts, but for one stated case. | In part |
@@ -174,7 +180,9 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [reading-files](reading-files.md) | The reader guesses only what can be read one way, and refuses the rest. | No misread in 189 variants of three files. 200,000 rows take 0.09 s. | In part. See [typed-cells](typed-cells.md) |
 | [typed-cells](typed-cells.md) | A workbook's cells keep their types, and a column of sides is noticed. | Eleven kinds of file no longer give a wrong sum in silence. | In part. See [layouts](layouts.md) |
 | [unusual-books](unusual-books.md) | A node refuses a book that is unlike its last counted one. | A slip of units no longer gives a book away. | Replaced by [layouts](layouts.md), but for what a bank is told |
-| [layouts](layouts.md) | Every other column has a role, and an unattended job declares its currency and size. | No guess decides a night, and no book is compared with an earlier one. | Holds |
+| [layouts](layouts.md) | Every other column has a role, and an unattended job declares its currency and size. | No guess decides a night, and no book is compared with an earlier one. | In part |
+| [faults-that-a-file-shows](faults-that-a-file-shows.md) | A book whose own rows show a subtotal, a doubled sign or a split number is refused. | Such a file needs no control totals to be caught. | Holds |
+| [bounds-on-parquet](bounds-on-parquet.md) | The sizes that a Parquet file claims are bounded before the library reads it. | No small file takes a node down. | Holds |
 | [daily-job](daily-job.md) | `night` keeps no state but a key, and "not yet" has a code of its own. | One command, which may be run again at any point. | Holds |
 | [outsiders-wheel](outsiders-wheel.md) | Python runs a small second binary, and sends frames through a pipe. | A filer needs no Rust and none of the node's code. | Holds |
 | [members-report](members-report.md) | The node keeps a copy of the book until the result comes, and then only the report's rows. | Each bank sees its own part in a breach. A summary takes 0.02 s in place of 1.3. | In part |
