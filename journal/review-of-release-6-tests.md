@@ -1,0 +1,69 @@
+# A review of release 6's tests
+
+A model that wrote none of the changes read each test, checker and excuse that was changed or deleted between `053f4322` and `73ad0309`, and those of the two commits on audit lines and named endings that came next.
+It asked whether each is as strict as before, or hides a bug. It then judged the fault tests that were loosened late in release 5, after [the last review](review-of-release-5-tests.md). A verdict is from reading, unless it names a run.
+
+## Checks that outlived what they allowed for
+
+No change of release 6 widens a margin, changes a seed or adds an excuse. But fixes left these behind, so a bug that came back would pass.
+
+| Check | What is wrong |
+| --- | --- |
+| The simulator's check of kept nights | Any night may vanish once more nights than the cap have been seen. Nothing is evicted now |
+| Its check of acks | A member may ack a book without its record, if the bank is at its cap. No receipt is given so now |
+| Its count of "restored parties that would not abandon" | That refusal is gone. The seeds' test still sees the count, since it takes any other refusal for it |
+| The history checker's `Abandonment` | It wants a restored node to refuse a vote to abandon. That vote is now safe and is taken, so a sound run can fail |
+| The lab's client | It stops at an accepted book without a receipt, which a node now shows if the certificate names that book |
+
+## Weaker, because the product promises less
+
+| Story | In 0.4.0 | Now |
+| --- | --- | --- |
+| The log stands still in a night's last hops | Ready members certified | Nobody does. In return any quorum can abandon |
+| A dead bank's book is pending at a timed cut-off | The seal came early | It waits for the cut-off |
+| A bare `schedule clear` on a restored disk that has not caught up | It ended that disk's only order | It exits 3, and wants the prefix |
+| A bank's records are at their cap | It got a receipt | It gets none until there is room |
+| Small disks, and a night in which no quorum submits | Its books got receipts | They wait for a quorum's |
+| A night would keep more than the cap or the budget allows | An older one was evicted | It keeps nothing. So the simulator's cramped disk now has room for the earlier ones |
+| A bank that did not count asks a query | It got private rows, which was a leak | It gets none |
+| A side whose rows are all negative, under `--negate` | Taken | It needs `--ignore` |
+
+The tests of signing ahead and of forgone books went with those mechanisms. The simulator now fails any signature that comes before the ledger's choice, which is stricter, and their stories of crashes and restores remain.
+Of the recorded exports that kept their bytes and options, none went from refused to taken, and none changed its net.
+
+The other changes give a revision, a release's number, a file's mode or new words to the same story. Several are stricter: six wipes in place of four, catching up before the seal, and faulty files without control totals.
+The tests' `ready` asks for `--until active`, which is all that `status --wait` meant before. Ten of the 21 expected failures on real processes are marked `racy_issue`, which no outcome fails.
+
+## Loosened late in release 5
+
+| Commits | Verdict |
+| --- | --- |
+| `64da94e9`, `e02fc26e`, `f6c5599d`, `5fa8393c` | **They hide known issue 56.** The simulator gives a kept night up if too few honest members bring shares into an epoch, and does not ask why they lack them |
+| `44d1c5de`, `27635e9d`, `b2168e7f` | Sound, since a real node offers what its archive leaves. The evictions near them were a bug, which is fixed |
+| `79e551cb`, `a1360940`, `fb744042` | **They hid a bug:** books were given up early. That is fixed, and the simulator is strict again. The history checker still allows any seal a second early, since no client can see whether the ledger has a book pending |
+| `879468bb`, `a8f38177`, `5cdbeaf3`, `bb12247c` | **The first two hid a bug:** receipts without records. That is fixed, and the excuse is above. The rest spares only liars |
+| `e21c9728` | It hid the loss of an unconfirmed ending. The excuse now covers only an ending that names no revision, for which its test shows that no rule can do better |
+| `053f4322` | It passes no breach, but skips a node whose approval has no answer and that names nobody. Nor does it mend the cause: a client that waits 20 s for a decision reads no status meanwhile |
+| `e4038ecb`, `278cd846` | The wider margins are for set-ups that race a real cut-off. They hide no bug, and end no race. **Less coverage:** no cut-off can now fall during the staged switch |
+| `28beb96d`, `238dbc41` | The old store's syncs are those of any restart. **The second hides a small bug:** three probes that are killed or time out end a staging for good. The status says so |
+| `2e51830b` | The wait of five minutes is promised, and the simulator tests it. But refusing the plan keeps any recorded run from trying it |
+| `44564c7d` | It spares only a liar. An honest bank in that state is known issue 33 |
+| `980c655b` | Sound. The request that is broken off gets `unavailable`, which means to send it again. Readiness is gone |
+| `7c4ae162` | Sound, and it added a check. A night that gets no extension is still held to the later cut-off, which can only raise a false alarm |
+| `282f2c56` | Sound. `test_kept.py` submits to a query, and is told that it takes no book |
+| `768fbb14`, `e1d1df1e` | Sound. They change what a figure means, and no promise |
+| `ebc5de93`, `7cbd8d80` | Stricter |
+| `6402f020`, `894d8b2c`, `b9ce178a`, `65721fe4`, `934df961`, `bf5ed913`, `df6b6c34`, `7c914b43`, `0b91fd72` | Sound. Each follows a documented answer, restores a story's path, or was tightened again |
+| `2f063082` | It changes only the guide |
+
+## Whether the limits on files can be avoided
+
+[That entry](faults-that-a-file-shows.md) says that four faulty files have the very bytes of a sound book. That is right: each twin is a book that some bank could have, and no reader of those bytes alone can tell the two apart.
+We ran `check` on files of the last three kinds, and it took each.
+
+The argument shows no more than that.
+
+- The files that are refused have sound twins too, such as three trades of 123.45, 678.91 and 802.36. So the line between the two lists is a choice of how many false alarms to bear.
+- A further word from the sender does tell them apart. Control totals are such a word for all four. A layout that named the id's column, or fixed the amount's places, would be one for the last two, once and for all nights.
+
+So these are limits of a file that comes with no such word, and the manual's row gives that way out.
