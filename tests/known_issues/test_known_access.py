@@ -8,7 +8,6 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from consortium import (
-    CATALOGUE,
     PATIENCE,
     Consortium,
     order,
@@ -20,7 +19,6 @@ from expected import expect, known_issue, racy_issue
 from steps import (
     DAY,
     HOUR,
-    call,
     paused,
     running,
 )
@@ -65,18 +63,6 @@ def test_a_rotated_key_leaves_the_nodes_memory(consortium: Consortium) -> None:
     expect(soon(lambda: not is_in_memory(), 15, 5), "the seed is still there")
 
 
-@known_issue("a request's detail is logged only if it is answered with success")
-def test_the_audit_log_says_what_a_pending_decision_was(consortium: Consortium) -> None:
-    alder, *others = consortium.found()
-    token = alder.token("approve").read_text().strip()
-    clearing = {"catalogue": {"name": "catalogue.csv", "text": CATALOGUE}, "disclose": "cells"}
-    request = {"name": "reveal-all", "program": {"clearing": clearing}}
-    with paused(*others):
-        assert call(alder, token, "POST", "/v1/sessions?wait_s=0", request)[0] == 503
-    assert soon(lambda: "reveal-all" in str(others[0].json("status")["proposals"]), PATIENCE)
-    expect("reveal-all" in (alder.folder / "audit.log").read_text(), "no line names the session")
-
-
 @known_issue("the day is looked for in the order that has been amended already")
 def test_a_holidays_removal_can_be_repeated_after_a_timeout(consortium: Consortium) -> None:
     alder, *others = consortium.found()
@@ -104,11 +90,3 @@ def test_a_discard_erases_the_salt_of_a_books_proof(consortium: Consortium) -> N
     files = [path for path in (alder.folder / "data").rglob("*") if path.is_file()]
     left = [path.name for path in files if salt in path.read_bytes()]
     expect(not left, f"it is still in {left}")
-
-
-@known_issue("the mode of a client's token is not looked at")
-def test_a_token_file_that_all_can_read_does_not_pass_unremarked(consortium: Consortium) -> None:
-    alder, *_ = consortium.found()
-    (token := alder.token("read")).chmod(0o644)
-    done = alder.answer("--token-file", token, "results")
-    expect(done.returncode or token.name in done.stderr, "it is taken without a word")

@@ -99,7 +99,9 @@ pub(crate) struct Authorization {
     number: OnceLock<u64>,
     /// Whether it was still admitted then. If so it runs to its end, and is not left half done.
     exercised: OnceLock<()>,
-    effect: Mutex<Option<String>>,
+    /// What it is about.
+    subject: Mutex<Option<String>>,
+    effect: Mutex<Option<&'static str>>,
 }
 
 impl Authorization {
@@ -110,8 +112,17 @@ impl Authorization {
         holder: Option<TokenHolder>,
         admit: impl Fn() -> Result<(), Problem> + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let (number, exercised, effect) = Default::default();
-        Arc::new(Self { changes, entry, holder, admit: Box::new(admit), number, exercised, effect })
+        let (number, exercised, subject, effect) = Default::default();
+        Arc::new(Self {
+            changes,
+            entry,
+            holder,
+            admit: Box::new(admit),
+            number,
+            exercised,
+            subject,
+            effect,
+        })
     }
 
     /// Runs a request. Unless it has changed something, it gets its answer only if it is still admitted.
@@ -135,9 +146,19 @@ impl Authorization {
         if self.exercised.get().is_some() { Ok(()) } else { (self.admit)() }
     }
 
+    /// What the request is about, as it was last [described](describe).
+    pub fn subject(&self) -> Option<String> {
+        self.subject.lock().expect("the lock is not poisoned").clone()
+    }
+
     /// What the request is known to have done, if anything.
     pub fn effect(&self) -> Option<String> {
-        self.effect.lock().expect("the lock is not poisoned").clone()
+        let effect = *self.effect.lock().expect("the lock is not poisoned");
+        effect.map(|it| self.with_subject(it))
+    }
+
+    fn with_subject(&self, effect: &str) -> String {
+        self.subject().map_or_else(|| effect.into(), |subject| format!("{subject}: {effect}"))
     }
 
     /// Ends a request, once it has any line that it needs in the audit log.
@@ -158,7 +179,7 @@ impl Authorization {
         changes.running.send_modify(|all| drop(all.insert(number, self.entry.who.clone())));
         self.check()?;
         self.exercised.get_or_init(|| ());
-        let detail = Some(UNCONFIRMED.to_owned());
+        let detail = Some(self.with_subject(UNCONFIRMED));
         let line = AuditEntry { status: 503, detail, ..self.entry.clone() };
         let line = serde_json::to_string(&line).expect("a line has text keys");
         changes.write(move |disk| BEGUN.put(disk, &number, &line)).await
@@ -222,10 +243,20 @@ pub(crate) async fn exercise() -> Result<(), Problem> {
     }
 }
 
-/// Says what the present request has changed, in case it fails before it can answer. No figure goes here.
-pub(crate) fn note(effect: impl ToString) {
+/// Tells the audit log what the present request is about. Call it before the change, so that the line
+/// has it however the request ends. No figure goes here.
+pub(crate) fn describe(subject: impl ToString) {
     let set = |authorization: &Arc<Authorization>| {
-        *authorization.effect.lock().expect("the lock is not poisoned") = Some(effect.to_string());
+        *authorization.subject.lock().expect("the lock is not poisoned") =
+            Some(subject.to_string());
+    };
+    CURRENT.try_with(set).unwrap_or_default();
+}
+
+/// Says how far the present request has got, in case it fails before it can answer.
+pub(crate) fn note(effect: &'static str) {
+    let set = |authorization: &Arc<Authorization>| {
+        *authorization.effect.lock().expect("the lock is not poisoned") = Some(effect);
     };
     CURRENT.try_with(set).unwrap_or_default();
 }

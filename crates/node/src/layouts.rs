@@ -58,7 +58,12 @@ pub(crate) async fn age(hub: &Hub, prefix: String, wait: Duration) -> Result<Age
 }
 
 /// Settles a new order's layout and currency: those of the request, or else those that it had.
-pub(crate) fn declare(mut order: Standing, age: Age, view: &View) -> Result<Standing, Problem> {
+pub(crate) fn declare(
+    mut order: Standing,
+    revision: Revision,
+    age: Age,
+    view: &View,
+) -> Result<Standing, Problem> {
     let prefix = &order.timetable.prefix;
     // An order that the ledger has replaced is a backup's. One that it never knew awaits confirmation.
     let unconfirmed =
@@ -74,7 +79,10 @@ pub(crate) fn declare(mut order: Standing, age: Age, view: &View) -> Result<Stan
     let layout = order.layout.take().or_else(|| earlier.as_ref()?.layouts().next().map(Into::into));
     let layout = layout.map(|text| Layout::parse(NAME, &text)).transpose()?;
     let lacks_currency = split_currency(&order.job.source).0.is_none();
-    let standing = view.decision_on(prefix).filter(|it| !it.ended && earlier.is_none());
+    // Without a higher revision it replaces nothing, and is refused for that.
+    let standing = view
+        .decision_on(prefix)
+        .filter(|it| !it.ended && it.revision < revision && earlier.is_none());
     if let Some(Decision { value: Value::Order(lost), .. }) = standing {
         let takes_books = !declarations(&order.job.source).is_ok_and(|it| it.is_query());
         let needs_terms = is_clearing && lacks_currency || order.timetable.until_agreed;

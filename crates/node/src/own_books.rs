@@ -57,7 +57,6 @@ pub(crate) async fn submit(
         }
         Err(problem) => return Err(problem),
     };
-    authorization::note(format_args!("revision {revision}"));
     tracing::info!(session, %revision, version, "book submitted");
     if let Some(copy) = copy {
         let (hub, session) = (hub.clone(), session.to_owned());

@@ -4,6 +4,7 @@ use crate::{
     Controls, Error, Labels, Layout, Rejects, Source, Totals,
     control::Control,
     currency::check_symbol,
+    days::Moment,
     decimal::is_number,
     entries::{Demands, Entries},
     filter::set_date,
@@ -12,7 +13,7 @@ use crate::{
     keys::Keys,
     roles::{all_of, check_roles},
     rows::{Rows, check_cut, check_split, ends_in_quotes},
-    sheet::outside::{check_above, check_unread},
+    sheet::outside::{check_above, check_unread, is_set_apart},
     sheet::{Sheet, Text, check_filters, decode_for, find, find_all},
     words::is_name,
 };
@@ -187,6 +188,7 @@ fn read(
                 let needed: Vec<_> = beside.flat_map(|own| own.places.concat()).collect();
                 check_split(sheet, &needed, &public_places(sheet.text))?;
                 check_cut(sheet)?;
+                check_above(sheet, |rows| may_be_whole_entry(rows, axes, read.rows))?;
             }
             if read.rows == 0 {
                 check_nil_return(sheet, keys, read.notices)?;
@@ -319,4 +321,11 @@ fn may_be_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
     let amount = &*rows.number_at(rows.sheet.places[column][0]);
     is_entry(rows, keys, column)
         || (rows.fills_the_header() && is_number(amount) && amount.contains(['.', ',']))
+}
+
+/// Tells `new/fx,900` from a detail that adjoins the header: a date, or the count of the table's rows.
+fn may_be_whole_entry(rows: &Rows, column: usize, count: u64) -> bool {
+    let amount = &*rows.number_at(rows.sheet.places[column][0]);
+    let is_detail = amount.parse() == Ok(count) || Moment::of(amount, None).is_some();
+    rows.fills_the_header() && is_number(amount) && !is_detail && !is_set_apart(rows)
 }

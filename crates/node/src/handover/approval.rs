@@ -70,6 +70,7 @@ pub(crate) async fn approve(
     let epoch = next.clone();
     let (roster, mut change) = blocking(move || examine(&shared, &current, &epoch)).await?;
     let (serving, successor) = (service.identity.roster.id(), change.successor);
+    crate::authorization::describe(format_args!("the roster {successor}"));
     if successor == serving {
         return Ok(change);
     }

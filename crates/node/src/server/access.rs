@@ -11,7 +11,7 @@ use crate::{
     tokens::{self, OWNER, RESERVED, TokenNews},
 };
 use axum::{
-    Extension, Json,
+    Json,
     extract::{MatchedPath, Path, Query, Request, State},
     http::{HeaderValue, Method, StatusCode, header},
     middleware::Next,
@@ -24,14 +24,6 @@ use utoipa::IntoParams;
 
 const AS_OWNER: &str =
     "run the command as the node's user with no --url or --token-file, or use admin.sock";
-
-/// What a request did, for the audit log. It never holds a figure.
-#[derive(Clone)]
-pub(super) struct Detail(String);
-
-pub(super) fn detail(text: impl ToString) -> Extension<Detail> {
-    Extension(Detail(text.to_string()))
-}
 
 /// Any one of these rights admits a request; with none listed, only the owner is admitted. `None`
 /// admits every token. A route that is not named here needs `approve` to change anything.
@@ -165,9 +157,8 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
         let is_refused = matches!(status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN);
         let is_void = status == StatusCode::SERVICE_UNAVAILABLE && effect.is_none() && is_known;
         if (is_audited || is_refused) && !is_void {
-            let detail = response.extensions().get().map(|Detail(text)| text.clone());
             entry.status = status.as_u16();
-            entry.detail = detail.or(effect.filter(|_| !status.is_success()));
+            entry.detail = if status.is_success() { authorization.subject() } else { effect };
             hub.audit.note(entry).await;
         }
         authorization.close().await;
@@ -205,7 +196,7 @@ pub(super) async fn new_token(
     Query(numbered): Query<Numbered>,
     Query(wait): Query<LedgerWait>,
     body: Bytes,
-) -> Result<(Extension<Detail>, Json<NewToken>), Problem> {
+) -> Result<Json<NewToken>, Problem> {
     let TokenRequest { name, mut rights, token } = blocking(move || parse(&body)).await?;
     let token = token.unwrap_or_else(crate::api::new_token);
     if token.len() < MIN_TOKEN || !token.bytes().all(|b| b.is_ascii_graphic()) {
@@ -220,10 +211,10 @@ pub(super) async fn new_token(
         rights = Right::ALL.into();
     }
     let (revision, words) = (numbered.revision()?, Vec::from_iter(rights.iter().map(word)));
-    let note = detail(format_args!("{name} may [{}], revision {revision}", words.join(", ")));
+    authorization::describe(format_args!("{name} may [{}], revision {revision}", words.join(", ")));
     let new = NewToken { grant: Grant { name, rights }, token };
     tokens::grant(&hub, new.clone(), revision, wait.duration()?).await?;
-    Ok((note, Json(new)))
+    Ok(Json(new))
 }
 
 fn check_name(name: &str) -> Result<(), Problem> {

@@ -1,7 +1,6 @@
 //! Endpoints that check and submit books, and give their receipts.
 
 use super::{
-    access::{Detail, detail},
     bodies::measure,
     description::FileBytes,
     wire::{Numbered, Wait, json},
@@ -16,7 +15,7 @@ use crate::{
     upgrade::interrupted,
 };
 use axum::{
-    Extension, Json,
+    Json,
     extract::{Path, Query, State},
     http::{HeaderMap, header::CONTENT_TYPE},
     response::Response,
@@ -168,7 +167,7 @@ pub(super) async fn submit(
     Query(mut options): Query<Pairs>,
     headers: HeaderMap,
     body: Bytes,
-) -> Result<(Extension<Detail>, Json<Submitted>), Problem> {
+) -> Result<Json<Submitted>, Problem> {
     options.retain(|(option, _)| !matches!(&**option, "revision" | "proposal" | "roster"));
     let revision = numbered.revision()?;
     let key = headers.get("idempotency-key").and_then(|key| parse_key(key.to_str().ok()?));
@@ -198,6 +197,7 @@ pub(super) async fn submit(
     // A file that names no terms is simply read again, with the new ones.
     let may_repeat = named.iter().all(|(named, _)| named.is_none());
     let outdated = Problem::from(Refusal::OtherTerms(session.clone()));
+    authorization::describe(format_args!("revision {revision}"));
     let filed = own_books::submit(&hub, &session, offer).await.map_err(|problem| {
         let code = if may_repeat && problem == outdated { Code::NotYet } else { problem.code };
         Problem { code, ..problem }
@@ -216,7 +216,7 @@ pub(super) async fn submit(
     // The book is filed whatever comes of this, and the node tries again.
     drop(crate::records::seal_notes(&hub, &session).await);
     let submitted = Submitted { revision, version, id, book: found, publication };
-    Ok((detail(format_args!("revision {revision}")), Json(submitted)))
+    Ok(Json(submitted))
 }
 
 /// List this bank's submissions to a session, oldest first.

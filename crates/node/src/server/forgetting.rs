@@ -1,16 +1,14 @@
 //! The kept nights, and the vote to erase one or to give up a session's outputs for readers.
 
-use super::{
-    access::{Detail, detail},
-    wire::{LedgerWait, Meant, Numbered},
-};
+use super::wire::{LedgerWait, Meant, Numbered};
 use crate::{
     api::{Code, KeptNight, Problem},
+    authorization,
     hub::{Hub, blocking},
     queries, results,
 };
 use axum::{
-    Extension, Json,
+    Json,
     extract::{Path, Query, State},
     http::StatusCode,
 };
@@ -38,16 +36,17 @@ pub(super) async fn forget(
     Path(name): Path<String>,
     Query(numbered): Query<Numbered>,
     Query(wait): Query<LedgerWait>,
-) -> Result<(Extension<Detail>, StatusCode), Problem> {
+) -> Result<StatusCode, Problem> {
     let revision = numbered.revision()?;
     let was_kept = hub.view().kept(&name).is_some();
+    authorization::describe(format_args!("revision {revision}"));
     hub.decide(Command::forget(name.clone(), revision), wait.duration()?).await?;
     let (service, own) = (hub.view().service()?.clone(), name.clone());
     let has_left = service.query(move |engine, _| engine.ledger().session_named(&own).is_none());
     if has_left.await? && !was_kept {
         check_forgotten(&hub, &name).await?;
     }
-    Ok((detail(format_args!("revision {revision}")), StatusCode::NO_CONTENT))
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Of a session that has left the ledger, only its result can tell.

@@ -1,9 +1,6 @@
 //! Endpoints that set, show and end standing orders.
 
-use super::{
-    access::{Detail, detail},
-    wire::{LedgerWait, Meant, Numbered, parse},
-};
+use super::wire::{LedgerWait, Meant, Numbered, parse};
 use crate::{
     api::*,
     authorization,
@@ -14,7 +11,7 @@ use crate::{
     terms,
 };
 use axum::{
-    Extension, Json,
+    Json,
     extract::{Query, State},
     http::StatusCode,
 };
@@ -25,6 +22,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
+use tidewater_base::Revision;
 use tidewater_protocol::{
     Proposal,
     decisions::{Command, Subject},
@@ -93,17 +91,21 @@ pub(super) async fn set_schedule(
     Query(numbered): Query<Numbered>,
     Query(wait): Query<LedgerWait>,
     body: Bytes,
-) -> Result<(Extension<Detail>, Json<Schedule>), Problem> {
+) -> Result<Json<Schedule>, Problem> {
     let (revision, wait) = (numbered.revision()?, wait.duration()?);
     hub.view().service.as_ref().map_or(Ok(()), |service| service.check_membership())?;
     let own = hub.clone();
     let (order, source) = parsing(move || read_order(&own, parse_order(&body)?)).await?;
     let earlier = hub.view().newest_order(&order.timetable.prefix).cloned();
+    authorization::describe(format_args!(
+        "the order for {}, revision {revision}",
+        order.timetable.prefix
+    ));
     let began = Instant::now();
     let age = layouts::age(&hub, order.timetable.prefix.clone(), wait).await?;
     crate::records::admit_order(&hub, &order).await?;
     let make = move |view: &View, now_ms| {
-        source.apply(&layouts::declare(order.clone(), age, view)?, revision, view, now_ms)
+        source.apply(&layouts::declare(order.clone(), revision, age, view)?, revision, view, now_ms)
     };
     let order = schedule::set(&hub, wait.saturating_sub(began.elapsed()), make).await?;
     if let Some(earlier) = earlier {
@@ -120,7 +122,8 @@ pub(super) async fn set_schedule(
         |view: &View| view.orders.attended.contains(&order.digest) || !view.is_in_force(&order);
     hub.view_when(ATTENDANCE, is_attended).await;
     let Preview { name, proposal, .. } = &schedule.next;
-    Ok((detail(format_args!("from {name}, on the terms {proposal}")), Json(schedule)))
+    authorization::describe(format_args!("from {name}, on the terms {proposal}"));
+    Ok(Json(schedule))
 }
 
 /// Say what an order's nights would reveal and cost, and what its publisher could do, without setting it.
@@ -133,7 +136,8 @@ pub(super) async fn preview_schedule(
     let preview = parsing(move || {
         let ((order, _), view) = (read_order(&hub, parse_order(&body)?)?, hub.view());
         // Setting it says what is wrong with its layout.
-        let mut order = layouts::declare(order.clone(), layouts::Age::Old, &view).unwrap_or(order);
+        let mut order = layouts::declare(order.clone(), Revision::FIRST, layouts::Age::Old, &view)
+            .unwrap_or(order);
         let is_old_file = order.gives_tables && !counts_its_tables(&order, &view);
         order.gives_tables &= !is_old_file;
         // What the bank confirms is what it reviews.
@@ -197,7 +201,7 @@ pub(super) async fn clear_schedule(
     Query(which): Query<WhichOrder>,
     Query(meant): Query<Meant>,
     Query(wait): Query<LedgerWait>,
-) -> Result<(Extension<Detail>, StatusCode), Problem> {
+) -> Result<StatusCode, Problem> {
     let view = hub.view();
     let mut known = BTreeSet::from_iter(view.given_orders().into_keys().chain(view.lost_orders()));
     // A repeat waits for the ending that the first request posted.
@@ -214,7 +218,8 @@ pub(super) async fn clear_schedule(
         }
         (None, Some(only)) if view.engine.active => only.clone(),
         (None, None) if view.engine.active => {
-            return Ok((detail("there was no order"), StatusCode::NO_CONTENT));
+            authorization::describe("there was no order");
+            return Ok(StatusCode::NO_CONTENT);
         }
         (None, _) => {
             let cause = "this node is still catching up, so it cannot tell whether its disk has \
@@ -222,6 +227,7 @@ pub(super) async fn clear_schedule(
             return Err(Problem::new(Code::Unavailable, cause));
         }
     };
+    authorization::describe(format_args!("the order for {prefix}"));
     // An order may be on its way to this node, so even a prefix that has none is ended.
     hub.decide(Command::end(Subject::Order(prefix.clone()), meant.revision()?), wait.duration()?)
         .await?;
@@ -231,7 +237,7 @@ pub(super) async fn clear_schedule(
         let cause = format!("there is no order for {prefix:?}; {}", listed(known));
         return Err(Problem::new(Code::NotFound, cause));
     }
-    Ok((detail(format_args!("the order for {prefix}")), StatusCode::NO_CONTENT))
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// A layout shows the size of the bank's books, so it takes the right `read`.

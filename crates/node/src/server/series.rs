@@ -1,16 +1,14 @@
 //! Endpoints that show a series, publish its tables and review them.
 
-use super::{
-    access::{Detail, detail},
-    wire::{LedgerWait, Numbered, parse},
-};
+use super::wire::{LedgerWait, Numbered, parse};
 use crate::{
     api::*,
+    authorization,
     hub::{Hub, parsing},
     proposals, publications,
 };
 use axum::{
-    Extension, Json,
+    Json,
     extract::{Path, Query, State},
     http::StatusCode,
 };
@@ -49,7 +47,7 @@ pub(super) async fn publish(
     Query(numbered): Query<Numbered>,
     Query(wait): Query<LedgerWait>,
     body: Bytes,
-) -> Result<(Extension<Detail>, Json<SeriesState>), Problem> {
+) -> Result<Json<SeriesState>, Problem> {
     let (revision, wait, banks) =
         (numbered.revision()?, wait.duration()?, hub.view().service()?.banks());
     let made = parsing(move || {
@@ -57,9 +55,10 @@ pub(super) async fn publish(
         let job = proposals::job(program, &banks)?;
         Publication::of(revision, &job, &holidays).map_err(Problem::invalid)
     });
+    authorization::describe(format_args!("revision {revision} of {prefix}"));
     publications::publish(&hub, &prefix, made.await?, wait).await?;
     let state = hub.view().series_state(&prefix)?;
-    Ok((detail(format_args!("revision {revision} of {prefix}")), Json(state)))
+    Ok(Json(state))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -99,7 +98,7 @@ pub(super) async fn review(
     Path((prefix, revision)): Path<(String, u64)>,
     Query(read): Query<AsRead>,
     Query(wait): Query<LedgerWait>,
-) -> Result<(Extension<Detail>, StatusCode), Problem> {
+) -> Result<StatusCode, Problem> {
     let (revision, wait) = (Revision::new(revision).map_err(Problem::invalid)?, wait.duration()?);
     let digest = publications::read(&hub, &prefix, revision, false).await?.publication.digest;
     if read.digest.is_some_and(|it| it != digest) {
@@ -108,7 +107,7 @@ pub(super) async fn review(
             "another publication has this revision; read it again",
         ));
     }
+    authorization::describe(format_args!("revision {revision} of {prefix}, with digest {digest}"));
     publications::review(&hub, &prefix, digest, wait).await?;
-    let what = format!("revision {revision} of {prefix}, with digest {digest}");
-    Ok((detail(what), StatusCode::NO_CONTENT))
+    Ok(StatusCode::NO_CONTENT)
 }

@@ -1,11 +1,9 @@
 //! Endpoints that approve, follow and close sessions.
 
-use super::{
-    access::{Detail, detail},
-    wire::{LedgerWait, Meant, Numbered, Wait, parse},
-};
+use super::wire::{LedgerWait, Meant, Numbered, Wait, parse};
 use crate::{
     api::*,
+    authorization,
     hub::{Hub, View, parsing, unix_ms},
     proposals, queries, report,
     schedule::job_of,
@@ -14,7 +12,7 @@ use crate::{
     upgrade::interrupted,
 };
 use axum::{
-    Extension, Json,
+    Json,
     extract::{Path, Query, State},
     http::StatusCode,
 };
@@ -62,7 +60,7 @@ pub(super) async fn approve(
     Query(numbered): Query<Numbered>,
     Query(wait): Query<LedgerWait>,
     body: Bytes,
-) -> Result<(Extension<Detail>, Json<Preview>), Problem> {
+) -> Result<Json<Preview>, Problem> {
     let (revision, wait) = (numbered.revision()?, wait.duration()?);
     let Previewed { proposal, preview, rerun_of } = propose(&hub, body).await?;
     if caution.proposal.is_some_and(|seen| seen != preview.proposal.to_string()) {
@@ -70,10 +68,15 @@ pub(super) async fn approve(
         return Err(Problem::new(Code::Conflict, cause));
     }
     if caution.unless_warned == Some(true) && !preview.warnings.is_empty() {
-        return Ok((detail("nothing, as there were warnings"), Json(preview)));
+        authorization::describe("nothing, as there were warnings");
+        return Ok(Json(preview));
     }
     let name = &preview.name;
     let job = proposal.job.clone();
+    authorization::describe(format_args!(
+        "{name} on the terms {}, revision {revision}",
+        preview.proposal
+    ));
     let approved = match proposals::approve(&hub, proposal, revision, wait).await {
         Err(problem)
             if problem.code == Code::Closed
@@ -88,8 +91,7 @@ pub(super) async fn approve(
         interrupted::note_rerun(&hub, old, name.clone()).await?;
     }
     approved?;
-    let what = format!("{name} on the terms {}, revision {revision}", preview.proposal);
-    Ok((detail(what), Json(preview)))
+    Ok(Json(preview))
 }
 
 /// Whether a closed session is a query on just these terms. It seals as soon as a quorum has approved, so the
@@ -309,7 +311,7 @@ pub(super) async fn extend(
     Path(session): Path<String>,
     Query(wait): Query<LedgerWait>,
     body: Bytes,
-) -> Result<(Extension<Detail>, StatusCode), Problem> {
+) -> Result<StatusCode, Problem> {
     let ExtendRequest { cutoff_unix_s: until } = parsing(move || parse(&body)).await?;
     let view = hub.view();
     // A session that has closed is refused for that, whatever the time.
@@ -320,8 +322,9 @@ pub(super) async fn extend(
     } else if view.session(&session).is_none() {
         return Err(view.missing(&session));
     }
+    authorization::describe(format_args!("to {until}"));
     hub.decide(Command::Extend { session, until }, wait.duration()?).await?;
-    Ok((detail(format_args!("to {until}")), StatusCode::NO_CONTENT))
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// End this bank's approval of a session that is not sealed. If it has opened, that is a vote to cancel it.

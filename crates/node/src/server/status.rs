@@ -1,17 +1,14 @@
 //! Endpoints about the node and its rosters.
 
-use super::{
-    access::{Detail, detail},
-    wire::{LedgerWait, Meant, Numbered, Wait, parse},
-};
+use super::wire::{LedgerWait, Meant, Numbered, Wait, parse};
 use crate::{
     api::*,
-    handover,
+    authorization, handover,
     hub::{Hub, View, blocking},
     report,
 };
 use axum::{
-    Extension, Json,
+    Json,
     extract::{Query, State},
     http::StatusCode,
 };
@@ -73,7 +70,7 @@ pub(super) async fn hand_over(
     Query(wait): Query<LedgerWait>,
     Query(Force { force, forget_kept }): Query<Force>,
     body: Bytes,
-) -> Result<(Extension<Detail>, Json<RosterChange>), Problem> {
+) -> Result<Json<RosterChange>, Problem> {
     let next: Epoch = blocking(move || parse(&body)).await?;
     let how = handover::Approving {
         revision: numbered.revision()?,
@@ -81,9 +78,9 @@ pub(super) async fn hand_over(
         force,
         forget_kept,
     };
-    crate::authorization::exercise().await?;
+    authorization::exercise().await?;
     let change = handover::approve(&hub, next, how).await?;
-    Ok((detail(format_args!("the roster {}", change.successor)), Json(change)))
+    Ok(Json(change))
 }
 
 /// Withdraw this bank's approval of the next roster. A later approval needs a higher revision.

@@ -1,9 +1,6 @@
 //! Endpoints about the next release. The status says how things stand with it.
 
-use super::{
-    access::{Detail, detail},
-    wire::{LedgerWait, Meant, Numbered, parse},
-};
+use super::wire::{LedgerWait, Meant, Numbered, parse};
 use crate::{
     api::*,
     authorization, handover,
@@ -11,7 +8,7 @@ use crate::{
     staging,
 };
 use axum::{
-    Extension, Json,
+    Json,
     extract::{Query, State},
     http::StatusCode,
 };
@@ -27,11 +24,13 @@ pub(super) async fn stage(
     State(hub): State<Arc<Hub>>,
     Query(wait): Query<LedgerWait>,
     body: Bytes,
-) -> Result<(Extension<Detail>, Json<Manifest>), Problem> {
+) -> Result<Json<Manifest>, Problem> {
     let StagingRequest { release } = blocking(move || parse(&body)).await?;
+    authorization::describe(format_args!("release {release}"));
     authorization::exercise().await?;
     let staged = staging::stage(&hub, release, wait.duration()?).await?;
-    Ok((detail(format_args!("release {release}, rulebook {}", staged.rulebook)), Json(staged)))
+    authorization::describe(format_args!("release {release}, rulebook {}", staged.rulebook));
+    Ok(Json(staged))
 }
 
 /// End the staging. The node runs no other binary from now on, even if the answer is `pending`.
@@ -52,13 +51,11 @@ pub(super) async fn approve_upgrade(
     Query(numbered): Query<Numbered>,
     Query(wait): Query<LedgerWait>,
     body: Bytes,
-) -> Result<(Extension<Detail>, Json<Manifest>), Problem> {
+) -> Result<Json<Manifest>, Problem> {
     let request: UpgradeRequest = blocking(move || parse(&body)).await?;
+    authorization::describe(format_args!("release {} at {}", request.release, request.at_unix_s));
     let approved = staging::approve(&hub, request, numbered.revision()?, wait.duration()?).await?;
-    Ok((
-        detail(format_args!("release {} at {}", request.release, request.at_unix_s)),
-        Json(approved),
-    ))
+    Ok(Json(approved))
 }
 
 /// Withdraw that approval. A later one needs a higher revision.

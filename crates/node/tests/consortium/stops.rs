@@ -105,7 +105,8 @@ fn a_book_that_is_filed_during_a_stop_or_a_crash_is_audited() {
         bank.start();
         let lines = bank.client().audit(100).unwrap().into_iter();
         let lines = lines.filter(|line| line.request.ends_with("/submissions"));
-        let details = Vec::from_iter(lines.map(|line| line.detail.unwrap()));
+        let details =
+            Vec::from_iter(lines.map(|line| line.detail.unwrap().replace(": it took effect", "")));
         bank.stop();
         details
     };
@@ -114,7 +115,10 @@ fn a_book_that_is_filed_during_a_stop_or_a_crash_is_audited() {
     std::fs::remove_dir_all(&archive).unwrap();
     copy_folder(&crashed.path().join("archive"), &archive);
     for _ in 0..2 {
-        assert_eq!(details(bank), ["revision 1", "the node stopped; this may have taken effect"]);
+        assert_eq!(
+            details(bank),
+            ["revision 1", "revision 1: the node stopped; this may have taken effect"]
+        );
     }
 }
 

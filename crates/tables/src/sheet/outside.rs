@@ -40,6 +40,11 @@ pub(crate) fn check_above(sheet: &Sheet, is_data: impl Fn(&Rows) -> bool) -> Res
     Ok(titles)
 }
 
+/// Whether a blank line lies between the header and this row above it.
+pub(crate) fn is_set_apart(rows: &Rows) -> bool {
+    rows.sheet.text.content[rows.offset..rows.sheet.header.start].lines().any(is_blank)
+}
+
 fn is_blank(line: &str) -> bool {
     line.chars().all(|c| c.is_whitespace() || ",;|".contains(c))
 }
@@ -131,8 +136,6 @@ pub(crate) fn check_public(declared: &Declarations, texts: &[Text]) -> Result<()
         };
         let has_numbers = own.iter().any(|table| table.has_numbers);
         // Without numbers, a blank line must set a title apart from the header.
-        let is_set_apart =
-            |rows: &Rows| text.content[rows.offset..sheet.header.start].lines().any(is_blank);
         check_above(sheet, |rows| fits(rows, 0) && (has_numbers || !is_set_apart(rows)))?;
         let places = |is_optional| -> Vec<_> {
             let tables = own.iter().filter(|table| table.is_optional == is_optional);

@@ -26,6 +26,11 @@ fn rows_above_the_header_are_not_dropped() {
     refused("cell,amt\nacme/fx,900\ncell,amount\nzenith/fx,20\n", "", &["line 2", above]);
     refused("x;900;acme/fx\n\ncell,amount\n", "", &["line 1", above]);
     refused("new/fx,900.00\ncell,amount\nzenith/fx,20\n", "", &["line 1", above]);
+    refused("new/fx,900\ncell,amount\nzenith/fx,20\n", "", &["line 1", above]);
+    for details in ["Date,20300131\n", "Entity,900\n\n"] {
+        gives(format!("{details}cell,amount\nzenith/fx,20\n"), "", "20.00");
+    }
+    gives("Entity,900\ncell,amount\nzenith/fx,20\nrows=1,net=20\n", "", "20.00");
     gives("Exposures\nRows,1\nDate,2030-01-31\ncell,amount\nzenith/fx,20\n", "", "20.00");
 
     let sorted = catalogue("a,g,5\nb,g,5\ncell,group,limit\nz,g,5\n").err().unwrap();
