@@ -90,3 +90,15 @@ def test_a_discard_erases_the_salt_of_a_books_proof(consortium: Consortium) -> N
     files = [path for path in (alder.folder / "data").rglob("*") if path.is_file()]
     left = [path.name for path in files if salt in path.read_bytes()]
     expect(not left, f"it is still in {left}")
+
+
+@known_issue("each roster numbers its approvals afresh, and a withdrawal names no roster")
+def test_a_withdrawal_that_runs_again_ends_no_later_rosters_approval(
+    consortium: Consortium,
+) -> None:
+    alder, birch, cedar, _ = nodes = consortium.found()
+    consortium.rotate(birch, nodes)
+    cedar.ok("rotate-key")
+    alder.ok("roster", "approve", *consortium.propose(alder, "--replace", cedar.card))
+    # This is the job that was written for the first change.
+    expect(alder.answer("roster", "withdraw", "--revision", 1).returncode, "it is withdrawn")

@@ -1,6 +1,6 @@
 """The audit log."""
 
-from consortium import CATALOGUE, PATIENCE, Consortium, soon
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, soon
 from steps import call, paused
 
 
@@ -13,3 +13,16 @@ def test_the_audit_log_says_what_a_pending_decision_was(consortium: Consortium) 
         assert call(alder, token, "POST", "/v1/sessions?wait_s=0", request)[0] == 503
     assert soon(lambda: "reveal-all" in str(others[0].json("status")["proposals"]), PATIENCE)
     assert "reveal-all" in (alder.folder / "audit.log").read_text()
+
+
+def test_an_ending_is_audited_before_the_node_has_caught_up(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    alder.token("read")
+    each(Node.kill, nodes)
+    alder.start()
+
+    def is_audited() -> bool:
+        alder.run("token", "revoke", "weak", "--timeout", 1)
+        return "DELETE /v1/tokens/weak" in (alder.folder / "audit.log").read_text()
+
+    assert soon(is_audited, PATIENCE)

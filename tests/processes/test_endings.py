@@ -9,7 +9,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Thread
 
 import pytest
-from consortium import CATALOGUE, Consortium, Node, each, order, start
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, switch
+from steps import INVALID, call, paused
 
 from tidewater import Client
 
@@ -169,3 +170,50 @@ def test_a_clients_own_retry_ends_no_later_order(consortium: Consortium, client:
             with pytest.raises(Exception, match="revision 2"):
                 Client(url, token.read_text().strip()).clear_schedule()
     assert alder.json("schedule", "show")["revision"] == 2
+
+
+def test_a_numbered_revocation_acts_at_once_between_rosters(consortium: Consortium) -> None:
+    alder, birch, cedar, dogwood = consortium.found()
+    others = [birch, cedar, dogwood]
+    token = alder.token("read").read_text().strip()
+    old = alder.json("status")["roster"]
+    with paused(alder):
+        dogwood.ok("rotate-key")
+        switch(consortium.propose(birch, "--replace", dogwood.card), others, others)
+        each(Node.kill, [cedar, dogwood])
+    assert soon(lambda: alder.json("status")["roster"] != old, PATIENCE)
+    done = alder.run("token", "revoke", "weak", "--revision", 1, "--timeout", 5)
+    assert done.returncode == TIMED_OUT, done
+    assert soon(lambda: call(alder, token, "GET", "/v1/results")[0] == 401, PATIENCE)
+
+
+def test_a_numbered_clear_that_runs_again_ends_no_other_order(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    alder.ok(*order("trial", time.time() + 7200), *consortium.clearing)
+    for _ in range(2):
+        alder.ok("schedule", "clear", "--revision", 1)
+    alder.ok(*order("nightly", time.time() + 7200), *consortium.clearing)
+    assert alder.answer("schedule", "clear", "--revision", 1).returncode == INVALID
+    assert len(alder.json("schedule", "list")) == 1
+    alder.ok("schedule", "clear")
+
+
+def test_a_backups_waiting_token_undoes_no_repeated_revocation(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    token, backup = consortium.root / "feed.token", consortium.root / "backup"
+    alder.ok("token", "new", "feed")
+    alder.ok("token", "revoke", "feed")
+    each(Node.kill, others)
+    again = ["token", "new", "feed", "--allow", "read", "--revision", 2, "--out", token]
+    assert alder.run(*again, "--timeout", 5).returncode == TIMED_OUT
+    alder.kill()
+    shutil.copytree(alder.folder, backup, ignore=shutil.ignore_patterns("*.sock"))
+    alder.lose_disk()
+    start(nodes)
+    alder.ok("token", "revoke", "feed")
+    alder.kill()
+    shutil.rmtree(alder.folder)
+    backup.rename(alder.folder)
+    start([alder])
+    alder.ok("token", "new", "later")
+    assert "feed" not in alder.ok("token", "list")

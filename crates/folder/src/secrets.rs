@@ -47,7 +47,8 @@ pub fn withdraw(path: &Path, rights: u32) {
 /// how an administrator hands a secret to a service. A pipe or a terminal keeps nothing to be read.
 pub fn read_secret(path: &Path) -> Result<Zeroizing<String>, Error> {
     let metadata = || fs::metadata(path).map_err(|cause| Error::io(path, cause));
-    if metadata()?.is_file() && metadata()?.mode() & OTHERS == 0 {
+    let found = metadata()?;
+    if found.is_file() && found.mode() & OTHERS == 0 && !is_private(found.mode(), found.uid()) {
         withdraw(path, GROUP);
     }
     let file = metadata()?;
@@ -151,6 +152,15 @@ mod tests {
         let modes = [0o600, 0o440, 0o660, 0o604];
         assert_eq!(modes.map(|mode| is_private(mode, 0)), [true, true, false, false]);
         assert_eq!(modes.map(|mode| is_private(mode, 1000)), [true, false, false, false]);
+    }
+
+    #[test]
+    fn roots_own_read_leaves_a_services_access() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::set_permissions(&file, Permissions::from_mode(0o640)).unwrap();
+        read_secret(file.path()).unwrap();
+        let left = if geteuid().is_root() { 0o640 } else { 0o600 };
+        assert_eq!(fs::metadata(&file).unwrap().mode() & 0o777, left);
     }
 
     #[test]

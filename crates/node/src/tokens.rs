@@ -307,8 +307,8 @@ pub(crate) async fn revoke(
     let erased = {
         let _alone = hub.changing_tokens.lock().await;
         let taken = async { hub.view().service()?.command(end.clone().into()).await }.await;
-        // The file may hold a later revision than the one that is meant, and only the engine can tell.
-        if meant.is_some() && !has_left {
+        // The file may hold a later revision than the one that is meant.
+        if meant.is_some_and(|meant| !is_listed_up_to(hub, name, meant)) && !has_left {
             taken?;
         }
         // The ledger's half is the one that a backup cannot bring back, so it ends even if the file fails.
@@ -328,6 +328,12 @@ pub(crate) async fn revoke(
     has_stood
         .then_some(())
         .ok_or_else(|| Problem::new(Code::NotFound, format_args!("no token is named {name:?}")))
+}
+
+/// Whether the disk's token of this name was last seen in force, at this revision or an earlier one.
+fn is_listed_up_to(hub: &Hub, name: &str, most: Revision) -> bool {
+    let listed = list(hub).unwrap_or_default();
+    listed.iter().any(|it| it.name == name && it.revision.is_some_and(|own| own <= most.get()))
 }
 
 /// Removes the disk's half of a token, and says whether there was one.

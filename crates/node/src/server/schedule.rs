@@ -211,6 +211,13 @@ pub(super) async fn clear_schedule(
         }
         _ => None,
     }));
+    // Each prefix has revisions of its own, so a job that runs again may mean an order that has ended.
+    if meant.revision()?.is_some() && which.prefix.is_none() {
+        known.extend(view.engine.decisions.all().filter_map(|(subject, it)| match subject {
+            Subject::Order(prefix) if it.has_stood() => Some(prefix.clone()),
+            _ => None,
+        }));
+    }
     let prefix = match (which.prefix, known.first()) {
         (Some(prefix), _) => prefix,
         (None, Some(_)) if known.len() > 1 => {

@@ -109,10 +109,13 @@ impl Service {
     pub async fn command(&self, command: Command) -> Result<Reply, Problem> {
         self.check_membership()?;
         authorization::exercise().await?;
-        let (answer, answered) = oneshot::channel();
+        let ((answer, answered), is_ending) = (oneshot::channel(), command.ending().is_some());
         self.tell_engine(EngineWork::Command(command, answer));
         let answer =
             answered.await.inspect_err(|_| authorization::note(authorization::UNCONFIRMED));
+        if is_ending && matches!(answer, Ok(Err(Refusal::CatchingUp))) {
+            authorization::note("it is saved until the node has caught up");
+        }
         let reply = answer.map_err(|_| Problem::interrupted())??;
         authorization::note("it took effect");
         Ok(reply)

@@ -20,6 +20,8 @@ pub(crate) struct Outbox {
     pending: Arc<Pending>,
     /// The unnumbered endings that were given since this start, and so are no backup's.
     recent: BTreeSet<Subject>,
+    /// The tokens and orders whose votes an earlier process left, and that nobody has asked for since.
+    inherited: BTreeSet<Subject>,
     /// The import that the driver has offered last.
     import: Option<Import>,
 }
@@ -33,7 +35,16 @@ impl Outbox {
             pending.unnumbered.retain(|subject, _| !subject.ends_with_epoch());
         }
         let bank = identity.roster.cards()[identity.me].name.clone();
-        Self { bank, roster, pending: pending.into(), recent: BTreeSet::new(), import: None }
+        let is_inherited = |it: &&Subject| it.cap().is_some() && saved_under == roster.id();
+        let inherited = pending.votes.keys().filter(is_inherited).cloned().collect();
+        Self {
+            bank,
+            roster,
+            pending: pending.into(),
+            recent: BTreeSet::new(),
+            inherited,
+            import: None,
+        }
     }
 
     pub fn own(&self, ledger: &Ledger) -> OwnDecisions {
@@ -100,6 +111,7 @@ impl Outbox {
         subject: Subject,
         new: Decision,
     ) -> Result<Reply, Refusal> {
+        self.inherited.remove(&subject);
         match ledger.admit_decision(&self.bank, &subject, new) {
             Ok(()) if self.pending.votes.get(&subject) != Some(&new) => {
                 self.change(disk, |it| _ = it.votes.insert(subject.clone(), new))
@@ -152,6 +164,11 @@ impl Outbox {
     pub fn due(&mut self, disk: &mut dyn Disk, ledger: &Ledger) -> Vec<Vote> {
         let mut votes = self.pending.votes.clone();
         votes.retain(|subject, it| ledger.admit_decision(&self.bank, subject, *it).is_ok());
+        // This disk may be a backup. If the bank has ended such a name once more since, the ledger does not show it.
+        let has_ended = |it| ledger.decisions.get(&self.bank, it).is_some_and(|it| it.ended);
+        for subject in self.inherited.iter().filter(|it| has_ended(it)) {
+            votes.retain(|own, it| own != subject || it.ended);
+        }
         if votes.len() < self.pending.votes.len() {
             self.change(disk, |it| it.votes = votes.clone());
         }
@@ -249,7 +266,7 @@ fn amend(
         }
         Some(standing) if standing == read && standing.value == value => Ok(standing),
         _ if own.logged(subject) == Some(read) && own.pending(subject).is_none() => {
-            Ok(Decision { serial: read.serial.saturating_add(1), value, ..read })
+            Ok(read.amended(value))
         }
         _ => Err(Refusal::CatchingUp),
     }

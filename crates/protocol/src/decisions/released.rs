@@ -70,9 +70,15 @@ impl From<Decisions> for today::Decisions {
 
 impl From<Row> for today::Row {
     fn from(old: Row) -> Self {
-        let entries = old.entries.into_iter();
+        let entries = old.entries.into_iter().map(|(on, (mut it, came))| {
+            // Its serial counted no earlier approval, so there may have been one.
+            if matches!(on, Subject::Approval(_)) && it.revision > Revision::FIRST {
+                it.serial = it.serial.max(2 + 2 * u32::from(it.ended));
+            }
+            (on.into(), (it.into(), came))
+        });
         Self {
-            entries: entries.map(|(on, (it, came))| (on.into(), (it.into(), came))).collect(),
+            entries: entries.collect(),
             taken: old.taken,
             has_imported: old.has_imported,
             extent: old.extent.map(|Extent { roster, lists }| today::Extent { roster, lists }),
@@ -117,5 +123,16 @@ impl From<Value> for today::Value {
             Value::Release(manifest) => Self::Release(manifest),
             Value::Order(order) => Self::Order(order.into()),
         }
+    }
+}
+
+#[test]
+fn a_later_revision_of_an_approval_may_follow_another() {
+    for (revision, follows) in [(1, false), (2, true)] {
+        let revision = Revision::new(revision).unwrap();
+        let old = Decision { revision, serial: 0, value: Value::Nothing, ended: false };
+        let entries = [(Subject::Approval("n".into()), (old, 0))].into_iter().collect();
+        let row = today::Row::from(Row { entries, taken: 1, has_imported: true, extent: None });
+        assert_eq!(row.iter().next().unwrap().1.follows_another(), follows);
     }
 }

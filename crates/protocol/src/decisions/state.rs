@@ -82,7 +82,8 @@ pub struct UpgradeTerms {
 pub struct Decision {
     /// The sender's number.
     pub revision: Revision,
-    /// How many decisions on its subject came before it, as far as its node knew. Amendments and endings count.
+    /// It rises with each decision on its subject that its node knew of. Only an amendment's is
+    /// odd, so that no start passes for an amendment of another.
     pub serial: u32,
     /// What was decided.
     pub value: Value,
@@ -183,12 +184,17 @@ impl Decision {
 
     /// The same decision, made in the knowledge of that one.
     pub fn after(self, known: Option<Self>) -> Self {
-        Self { serial: known.map_or(0, |it| it.serial.saturating_add(1)), ..self }
+        Self { serial: known.map_or(0, |it| it.serial.saturating_add(2) & !1), ..self }
+    }
+
+    /// Its next amendment.
+    pub(super) fn amended(self, value: Value) -> Self {
+        Self { serial: self.serial.saturating_add(1) | 1, value, ..self }
     }
 
     /// Whether a word that names no revision could be about an earlier one.
     pub(crate) fn follows_another(self) -> bool {
-        self.revision > Revision::FIRST && self.serial > u32::from(self.ended)
+        self.revision > Revision::FIRST && self.serial > 2 * u32::from(self.ended)
     }
 
     /// Whether its subject was ever started. The ending of a mistyped name is in the ledger too.
@@ -227,7 +233,8 @@ impl Decision {
             (Precedence::New, Some(old)) if old.ended => self.ended || self.serial > old.serial,
             (Precedence::New, _) => true,
             (Precedence::Repeat, Some(old)) => {
-                !old.ended && (self.ended || Some(self.serial) == old.serial.checked_add(1))
+                !old.ended
+                    && (self.ended || self.serial > old.serial && self == old.amended(self.value))
             }
             (Precedence::Repeat | Precedence::Taken(_), _) => false,
         }

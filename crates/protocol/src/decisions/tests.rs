@@ -263,3 +263,15 @@ fn the_largest_import_fits_a_vote() {
     let vote = crate::Vote::from(Vote::Import(all));
     assert!(vote.encode().len() <= tidewater_log::MAX_VOTE);
 }
+
+#[test]
+fn a_start_that_waited_in_a_backup_passes_for_no_amendment() {
+    let mut bench = Bench::open(0);
+    let mut backup = Station::new(&bench, 0);
+    for revision in [1, 2] {
+        give(&bench, &mut backup, Command::Start(token(), number(revision), X)).unwrap();
+    }
+    assert_eq!(cast(&mut bench, token(), start(2, Y)), None);
+    order(&mut bench, &mut backup);
+    assert_eq!(standing(&bench, &token()), Some(start(2, Y)));
+}

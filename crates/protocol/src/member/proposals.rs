@@ -197,7 +197,7 @@ mod tests {
             let live = station.bare_turn(&bench, |cx| proposals.approved(&cx.decisions()));
             proposals.sweep(&mut station.disk, &live, [].into_iter());
             assert_eq!([old, new].map(|it| proposals.has(it)), [is_kept, true]);
-            bench.decide([0], subject.clone(), second);
+            bench.decide([0], subject.clone(), second.after(Some(first)));
         }
     }
 }
