@@ -4,7 +4,6 @@ import shutil
 import time
 
 from consortium import (
-    PATIENCE,
     Consortium,
     Node,
     each,
@@ -19,9 +18,7 @@ from steps import (
     await_leaving,
     change,
     everyone,
-    propose,
 )
-from test_readers import admit, fetch, listen
 from test_recovery import key_of, positions, recover, rotate_and_erase, wipe
 
 
@@ -72,57 +69,6 @@ def test_a_retired_key_and_one_liar_replace_no_record(consortium: Consortium) ->
     wipe(alder)
     done = alder.answer("recover", "--key", key_of(alder))
     expect(soon(lambda: alder.json("status")["orders"], 10), f"the order is lost: {done.stderr}")
-
-
-@known_issue("parts are in no record, and newcomers get none")
-def test_a_readers_part_outlasts_changes_of_members_and_one_lost_disk(
-    consortium: Consortium,
-) -> None:
-    alder, *others = members = consortium.found()
-    (reader,), readers = admit(consortium, alder, supervisor="nets")
-    consortium.night("monday", members, [*consortium.clearing, *readers])
-    for leaver, name in zip(others, ["elm", "fir", "ginkgo"], strict=True):
-        members = consortium.replace(leaver, name, members)
-    via = [listen(consortium, node) for node in members[:2]]
-    reader.ok(*fetch(consortium, "monday", *via), "--wait")
-    each(Node.kill, others)
-    wipe(alder)
-    recover(alder)
-    shutil.rmtree(consortium.root / "out")
-    done = reader.run(*fetch(consortium, "monday", *via), "--wait", "--timeout", 20)
-    expect(done.returncode == 0, done.stderr)
-
-
-@racy_issue("results get records only once their holders are few for the old roster's t")
-def test_t_lost_disks_of_a_grown_consortium_lose_no_old_result(consortium: Consortium) -> None:
-    alder, *_, dogwood = nodes = consortium.found()
-    consortium.night("monday", nodes)
-    lost = change(consortium, nodes, [dogwood], [f"new-{number}" for number in range(7)])[:3]
-    dogwood.kill()
-    assert soon(lambda: alder.json("status")["margin"] == 3, PATIENCE)
-    time.sleep(10)
-    each(Node.lose_disk, lost)
-    start(lost)
-    each(recover, lost)
-    expect(soon(lambda: alder.run("result", "monday").returncode == 0, 15), "monday is lost")
-
-
-@racy_issue("a change asks only whether an absent member has ever caught up")
-def test_a_change_of_members_during_a_lost_disk_loses_no_old_result(consortium: Consortium) -> None:
-    alder, birch, cedar, dogwood = nodes = consortium.found()
-    consortium.night("monday", nodes)
-    _, *voters = members = change(consortium, nodes, [birch], ["elm", "fir"])
-    consortium.night("tuesday", members)
-    alder.lose_disk()
-    roster, _ = propose(consortium, cedar, [cedar, dogwood], ["ginkgo"])
-    everyone(voters, "roster", "approve", *roster)
-    # The change may wait for the absent bank.
-    voters[-1].run("roster", "wait", roster[0], "--timeout", 60)
-    alder.start()
-    alder.ok("roster", "wait", roster[0])
-    alder.ready()
-    recover(alder)
-    expect(soon(lambda: alder.run("result", "monday").returncode == 0, 15), "monday is lost")
 
 
 @racy_issue("members take no record from a bank that has left")

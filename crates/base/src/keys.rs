@@ -72,9 +72,14 @@ impl Secrets {
         SigningKey::from_bytes(&self.derive("tidewater 1 link key", &()))
     }
 
-    /// The Diffie-Hellman secret that dealers encrypt shares to, and nothing else.
+    /// The Diffie-Hellman secret that dealers encrypt shares to, and members their copies of results.
     pub fn exchange_secret(&self) -> Scalar {
         curve::hash_to_scalar("tidewater 1 exchange key", &*self.seed)
+    }
+
+    /// Its public half.
+    pub fn exchange_key(&self) -> PublicKey {
+        curve::compress(RistrettoPoint::mul_base(&self.exchange_secret()))
     }
 
     pub(crate) fn signing_key(&self) -> SigningKey {
@@ -99,7 +104,7 @@ impl Secrets {
             address: address.to_owned(),
             signing_key: self.public_key(),
             link_key: PublicKey(self.link_key().verifying_key().to_bytes()),
-            exchange_key: curve::compress(RistrettoPoint::mul_base(&self.exchange_secret())),
+            exchange_key: self.exchange_key(),
         }
     }
 }

@@ -253,10 +253,10 @@ impl Outsider {
         &self,
         (via, first): (&[Carrier], usize),
         path: &str,
-        is_its: impl Fn(&[u8]) -> bool + Copy + Send + 'static,
+        is_its: impl Fn(&[u8]) -> bool + Clone + Send + 'static,
         wishes: Wishes,
     ) -> Result<Option<Vec<u8>>, ClientError> {
-        let get = |carrier: &Carrier| carrier.download(&self.secrets, path, is_its);
+        let get = |carrier: &Carrier| carrier.download(&self.secrets, path, is_its.clone());
         match Race::new(via, first, MAX_DOCUMENT as u64, &get).run(&|_| !wishes.has_given_up()) {
             Err(ClientError::Malformed(_)) => Ok(None),
             outcome => Ok(Some(outcome?.1)),

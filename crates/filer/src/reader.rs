@@ -1,15 +1,19 @@
 //! A reader: how it fetches a result from any one member, and reads its own outputs.
 
-use super::{Carrier, FilingError, Heard, Outsider, Role, Wishes};
+use super::{Carrier, FilingError, Heard, Outsider, Role, Wishes, setbacks::not_yet};
 use base64::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::{ops::Deref, path::Path};
-use tidewater_api::{Evidence, FORMAT, check_format, filing::Signed, names::check_name};
-use tidewater_base::{Digest, PartySet, PublicKey, Roster, Secrets, codec, fresh_entropy};
-use tidewater_client::parse;
+use tidewater_api::{Code, Evidence, FORMAT, check_format, filing::Signed, names::check_name};
+use tidewater_base::{
+    Digest, MAX_PARTIES, PartySet, PublicKey, Roster, Secrets, codec, fresh_entropy,
+};
+use tidewater_client::{ClientError, parse};
 use tidewater_folder::Error;
 use tidewater_program::{self as program, Outcome, PartLayout, ReaderKey, declarations};
-use tidewater_protocol::{Annexed, Attested, NamedPart, Proposal, Statement, Verdict};
+use tidewater_protocol::{
+    Annexed, Attested, NamedPart, Proposal, Statement, Verdict, records::Copied,
+};
 use tidewater_sharing::pad::Part;
 
 /// An outsider that fetches results.
@@ -87,20 +91,51 @@ impl Reader {
         (waits, wishes): (bool, Wishes),
     ) -> Result<Fetched, FilingError> {
         check_name(name).map_err(|cause| FilingError::Invalid(cause.to_string()))?;
-        let path = format!("/v1/results/{name}");
-        let ask = move |it: &Carrier, own: &Secrets| parse::<Signed>(&it.get(own, &path)?);
-        let signers = |signed: &Signed| Some(signed.certificate.roster);
-        self.seek_signed(via, (waits, wishes), ask, signers, |heard| self.take(name, heard, wishes))
+        let night = name.to_owned();
+        let ask = move |it: &Carrier, own: &Secrets| Held::ask(it, own, &night);
+        self.seek_signed(
+            via,
+            (waits, wishes),
+            ask,
+            Held::signers,
+            |Heard { answer, via, at, .. }| match answer {
+                Held::Result(signed) => self.take(name, *signed, (via, at), wishes),
+                Held::Copies(count, refusal) => {
+                    self.take_copy(name, count, (via, at), wishes)?.ok_or_else(|| not_yet(refusal))
+                }
+            },
+        )
+    }
+
+    /// Tries so many of a listener's copies in turn, as liars may have made some.
+    fn take_copy(
+        &self,
+        name: &str,
+        count: usize,
+        source: (&[Carrier], usize),
+        wishes: Wishes,
+    ) -> Result<Option<Fetched>, FilingError> {
+        let (secrets, rosters, night) = (self.secrets().clone(), self.lineage()?, name.to_owned());
+        let open = move |sealed: &[u8]| Fetched::of_copy(sealed, &secrets, &rosters, &night);
+        for nth in 0..count.min(MAX_PARTIES) {
+            let own = open.clone();
+            let is_its = move |sealed: &[u8]| own(sealed).is_some();
+            let path = format!("/v1/copies/{name}/{nth}");
+            if let Some(sealed) = self.download(source, &path, is_its, wishes)? {
+                return Ok(open(&sealed));
+            }
+        }
+        Ok(None)
     }
 
     /// Fetches what a listener's signatures name.
     fn take(
         &self,
         name: &str,
-        heard: Heard<Signed>,
+        Signed { certificate, annex }: Signed,
+        (via, at): (&[Carrier], usize),
         wishes: Wishes,
     ) -> Result<Fetched, FilingError> {
-        let Heard { answer: Signed { certificate, annex }, via, at, .. } = heard;
         let unsound = |cause: &str| {
             FilingError::Untrusted(format!(
                 "what {} gives as {name} is unsound: {cause}",
@@ -126,22 +161,77 @@ impl Reader {
         let outcome = outcome.and_then(|it| codec::decode(&it));
         let outcome = outcome.ok_or_else(|| unsound("its outcome is garbled"))?;
 
-        let key = self.key();
-        let (mut part, mut stream_keys) = (String::new(), Vec::new());
+        let (key, mut part) = (self.key(), Vec::new());
         let named = annex.as_ref().map(|it| named_part(it, &roster, verdict, key)).transpose();
         if let Some(named) = named.map_err(|cause| unsound(&cause))?.flatten() {
             let is_its = move |bytes: &[u8]| NamedPart::of(named.reader, bytes) == named;
-            let bytes =
-                self.download((via, at), &path("part"), is_its, wishes)?.unwrap_or_default();
-            stream_keys
-                .extend(Part::decode(&bytes).iter().flat_map(|it| it.stream_keys(self.secrets())));
-            part = BASE64_STANDARD.encode(bytes);
+            part = self.download((via, at), &path("part"), is_its, wishes)?.unwrap_or_default();
         }
         let evidence =
             Evidence { format: FORMAT, roster: (&roster).into(), certificate, proposal, outcome };
-        let proof = ReaderProof { format: FORMAT, reader: key.signing, annex, part, stream_keys };
-        let readout = proof.read(&evidence, &roster).map_err(|cause| unsound(&cause))?;
-        Ok(Fetched { evidence, proof, readout })
+        Fetched::new(self.secrets(), &roster, evidence, annex, &part).map_err(|it| unsound(&it))
+    }
+}
+
+/// What a listener has of a night.
+enum Held {
+    Result(Box<Signed>),
+    /// So many banks' copies, and why it has no more.
+    Copies(usize, ClientError),
+}
+
+impl Held {
+    fn ask(listener: &Carrier, own: &Secrets, name: &str) -> Result<Self, ClientError> {
+        let refusal = match listener.get(own, &format!("/v1/results/{name}")) {
+            Err(it) if matches!(it.code(), Some(Code::NotFound | Code::Forbidden)) => it,
+            answer => return parse(&answer?).map(Self::Result),
+        };
+        match listener.get(own, &format!("/v1/copies/{name}")).and_then(|it| parse(&it)) {
+            Ok(count @ 1..) => Ok(Self::Copies(count, refusal)),
+            Err(cause) if cause.code() == Some(Code::Unavailable) => Err(cause),
+            _ => Err(refusal),
+        }
+    }
+
+    /// Copies are of no roster in service.
+    fn signers(&self) -> Option<Digest> {
+        Some(match self {
+            Self::Result(signed) => signed.certificate.roster,
+            Self::Copies(..) => Digest::default(),
+        })
+    }
+}
+
+impl Fetched {
+    fn new(
+        own: &Secrets,
+        roster: &Roster,
+        evidence: Evidence,
+        annex: Option<Attested<Annexed>>,
+        part: &[u8],
+    ) -> Result<Self, String> {
+        let stream_keys = Part::decode(part).iter().flat_map(|it| it.stream_keys(own)).collect();
+        let (reader, part) = (own.public_key(), BASE64_STANDARD.encode(part));
+        let proof = ReaderProof { format: FORMAT, reader, annex, part, stream_keys };
+        let readout = proof.read(&evidence, roster)?;
+        Ok(Self { evidence, proof, readout })
+    }
+
+    /// What a copy gives this reader, if that is all of a night which one of these rosters certified.
+    fn of_copy(sealed: &[u8], own: &Secrets, rosters: &[Roster], name: &str) -> Option<Self> {
+        let copy =
+            Copied::open(sealed, [own]).filter(|it| it.certificate.statement.session == name)?;
+        let roster =
+            rosters.iter().find(|it| it.id() == copy.certificate.roster && copy.is_sound(it))?;
+        let (Copied { certificate, documents, annex }, key) = (copy, own.exchange_key());
+        let part = annex.as_ref().and_then(|(annex, parts)| {
+            Some(parts[annex.statement.parts.iter().position(|it| it.reader == key)?].clone())
+        });
+        let (proposal, outcome) = documents?;
+        let (proposal, outcome) = (codec::decode(&proposal)?, codec::decode(&outcome)?);
+        let evidence =
+            Evidence { format: FORMAT, roster: roster.into(), certificate, proposal, outcome };
+        Self::new(own, roster, evidence, annex.map(|it| it.0), &part.unwrap_or_default()).ok()
     }
 }
 

@@ -310,7 +310,8 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
             });
             status.waiting_for = absent.unwrap_or_default();
             if let Some(next) = view.approved(handover.successor) {
-                status.waiting_for.extend(names(current, absentees(view, current, &next.roster)));
+                let awaited = absentees(view, current, &next.roster).unwrap_or_default();
+                status.waiting_for.extend(names(current, awaited));
                 status.waiting_for.sort();
                 status.waiting_for.dedup();
             }

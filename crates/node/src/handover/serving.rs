@@ -298,8 +298,9 @@ impl ServingRoster {
                 next.absent(self.lineage.current(), &self.service().network).len()
                     <= next.roster.committee().t()
             });
-        let strands_none =
-            |next: &Approved| absentees(view, self.lineage.current(), &next.roster).is_empty();
+        let strands_none = |next: &Approved| {
+            absentees(view, self.lineage.current(), &next.roster).is_some_and(|it| it.is_empty())
+        };
         let lacks_consent = view
             .approved(own.successor)
             .is_some_and(|next| next.lacks_consent(view, self.lineage.current()));
@@ -333,6 +334,7 @@ impl ServingRoster {
             candidate.stop(&node.hub, &node.runtime);
         }
         let Some(roster) = roster else { return Ok(()) };
+        self.service().tell(tidewater_protocol::Input::Successor(roster.clone()));
         let start = |own| CandidateRoster::start(&node.hub, &node.host, own, node.ear(roster.id()));
         let candidate = node.hub.folder.identity_in(roster.clone())?.map(start).transpose()?;
         if candidate.is_none() {

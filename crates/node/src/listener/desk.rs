@@ -5,7 +5,7 @@ use super::{
     ended::Ended,
     nights::{Night, Nights, refresh},
     places::{Place, Places, Transfer},
-    rations::{Costly, Rations},
+    rations::{Costly, Rations, UNKNOWN_TERMS},
     results::{KnownReaders, Readable},
 };
 use crate::{
@@ -38,6 +38,8 @@ pub(super) struct Desk {
         std::sync::Mutex<std::collections::HashMap<PublicKey, Arc<tokio::sync::Mutex<()>>>>,
     pub uploads: Places,
     pub downloads: Places,
+    /// Any one member can name who may fetch copies, so those take no other's place.
+    pub copies: Places,
     /// The requests that wait for a fold.
     pub waiters: Semaphore,
 }
@@ -66,6 +68,7 @@ pub(super) async fn keep(desk: Arc<Desk>) {
         if let Ok(nights) = refresh(desk.hub.clone(), known).await {
             desk.rations.tidy(|proposal| {
                 nights.all.contains_key(proposal)
+                    || *proposal == UNKNOWN_TERMS
                     || desk.ended.has(*proposal)
                     || desk.results.any(|it| it.certificate.statement.proposal == *proposal)
             });
@@ -98,6 +101,7 @@ impl Guest {
         let Self { desk, key, caller } = self;
         let places = match what {
             Costly::Proposal | Costly::Outcome | Costly::Part => &desk.downloads,
+            Costly::Copy(_) => &desk.copies,
             Costly::Upload(_) => &desk.uploads,
         };
         let now = Instant::now();

@@ -87,9 +87,9 @@ pub(super) fn download(
 }
 
 /// An answer whose progress keeps its place.
-struct Download {
-    unsent: Bytes,
-    place: Place,
+pub(super) struct Download {
+    pub unsent: Bytes,
+    pub place: Place,
 }
 
 impl HttpBody for Download {

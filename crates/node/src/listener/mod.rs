@@ -21,6 +21,7 @@
 //! filer that has had most tonight, or else the slowest.
 
 mod at_hand;
+mod copies;
 mod desk;
 mod download;
 mod ended;
@@ -102,6 +103,7 @@ impl Listener {
             publishers: Default::default(),
             uploads: places::Places::new(PLACES),
             downloads: places::Places::new(PLACES),
+            copies: places::Places::new(PLACES / 8),
             waiters: tokio::sync::Semaphore::new(PLACES),
         });
         runtime.spawn(desk::keep(desk.clone()));

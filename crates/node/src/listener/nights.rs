@@ -31,6 +31,8 @@ pub(super) struct Nights {
     known_filers: Arc<BTreeSet<PublicKey>>,
     /// Whether that lacks none. A node that has lost its disk must first fetch their terms and roots.
     is_whole: bool,
+    /// The keys of the readers that some bank says it has left copies for.
+    pub copied_for: Arc<BTreeSet<PublicKey>>,
 }
 
 #[derive(Clone, Default)]
@@ -100,10 +102,11 @@ pub(super) async fn refresh(hub: Arc<Hub>, known: Arc<Nights>) -> Result<Nights,
         return Ok(Nights { epochs: view.epochs, known_filers, is_whole, ..Nights::default() });
     }
     let lacks_results = view.engine.lacks.iter().any(|lack| lack.what == Missing::Results);
-    let (words, known_filers) =
-        service.query(|engine, _| (words(engine), engine.known_filers())).await?;
+    let (words, known_filers, copied_for) =
+        service.query(|it, _| (words(it), it.known_filers(), it.records().readers())).await?;
     blocking(move || {
-        let mut nights = Nights { is_whole: !lacks_results, known_filers, ..Nights::default() };
+        let mut nights =
+            Nights { is_whole: !lacks_results, known_filers, copied_for, ..Nights::default() };
         if known.proven == Some(service.identity.roster.id()) {
             nights.epochs = known.epochs.clone();
             nights.proven = known.proven;

@@ -18,6 +18,9 @@ const FREE: u32 = 8;
 /// out whose transfers had to make way.
 const FIRST_PAUSE: Duration = Duration::from_secs(10);
 
+/// Stands for the proposal of a result that this member cannot open.
+pub(super) const UNKNOWN_TERMS: Digest = Digest([0; 32]);
+
 /// Something that costs this member far more than it costs the filer to ask.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Costly {
@@ -25,6 +28,8 @@ pub(super) enum Costly {
     /// Or the report from it.
     Outcome,
     Part,
+    /// A bank's copy of a result, by its record's id.
+    Copy(Digest),
     /// Of a book that replaces this one, or none. So each of a seat's few books has its own ration.
     Upload(Option<Digest>),
 }

@@ -116,9 +116,11 @@ pub(super) async fn check_not_passed_over(hub: &Hub, name: &str) -> Result<(), P
 
 fn no_result(view: &View, name: &str) -> Problem {
     let engine = &view.engine;
+    let lacks = |what| engine.lacks.iter().any(|lack| lack.what == what);
     let is_behind = !engine.active
         || !engine.awaited.is_empty() && view.ran_earlier(name)
-        || engine.lacks.iter().any(|lack| lack.what == Missing::Results);
+        || lacks(Missing::Records) && view.ran_earlier(name)
+        || lacks(Missing::Results);
     if view.release.needed.is_some() {
         let cause =
             "this member has yet to follow the others to a new release; add another to --via";

@@ -1,6 +1,7 @@
 //! The listener's routes, their gate, and its offer of nights.
 
 use super::{
+    copies,
     desk::{Desk, Guest},
     download,
     nights::Night,
@@ -41,6 +42,8 @@ pub(super) fn router(desk: Arc<Desk>) -> Router {
         .route("/v1/seats/{name}/report", get(download::give_report))
         .route("/v1/results/{name}", get(reading::signed))
         .route("/v1/results/{name}/{document}", get(reading::give))
+        .route("/v1/copies/{name}", get(copies::count))
+        .route("/v1/copies/{name}/{nth}", get(copies::give))
         .route("/v1/series/{prefix}", get(series::state))
         .route("/v1/series/{prefix}/publication", put(series::take))
         .fallback(async || {
@@ -69,9 +72,15 @@ async fn gate(
     next: Next,
 ) -> Result<Response, Problem> {
     let key = caller_of(&desk, &request)?;
-    admit(&desk, key).await?;
+    let admitted = admit(&desk, key).await;
+    if !desk.nights.borrow().copied_for.contains(&key) {
+        admitted.clone()?;
+    }
     desk.rations.request(key, Instant::now())?;
-    caller.trust();
+    // Otherwise only a liar may have named it, so its connection stays a stranger's.
+    if admitted.is_ok() {
+        caller.trust();
+    }
     caller.allow(PATIENCE);
     request.extensions_mut().insert(Guest { desk, key, caller });
     Ok(next.run(request).await)

@@ -52,12 +52,6 @@ async fn tend(hub: &Arc<Hub>, view: &View, settled: &mut BTreeSet<u64>) -> Resul
     }
     orders::tend(hub).await?;
     seal_link_keys(hub, service).await?;
-    if let Some(successor) = hub.with_archive(|hub| hub.archive.approved_epoch()).await?
-        && successor.roster.predecessor == Some(service.identity.roster.id())
-        && let Ok(roster) = successor.roster.roster()
-    {
-        service.tell(Input::Successor(roster.into()));
-    }
     for session in &view.engine.sessions {
         seal_notes(hub, &session.name).await?;
     }

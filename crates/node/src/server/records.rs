@@ -66,7 +66,7 @@ pub(super) async fn records(
             Kind::Note(_) => RecordKind::Notes,
             Kind::LinkKey(_) => RecordKind::LinkKey,
             Kind::Rows => RecordKind::PrivateOutputs,
-            Kind::Result(_) => RecordKind::Result,
+            Kind::Result(_) | Kind::Copy(_) | Kind::Reader(_) => RecordKind::Result,
         };
         let session = names.get(&head.name.bucket).map(|name| (*name).clone());
         SealedRecord { id: head.name.id().to_string(), kind, session, has_other_key }

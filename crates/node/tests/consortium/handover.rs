@@ -569,9 +569,17 @@ fn results_that_no_member_has_hold_up_neither_new_ones_nor_the_erasure_of_a_key(
 
 #[test]
 fn no_change_takes_away_the_holders_of_a_result_that_an_absent_member_lacks() {
-    let mut consortium = Consortium::found(4);
+    let mut consortium = Consortium::create(4);
+    for bank in &mut consortium.banks {
+        // No copy of a result fits.
+        let mut hooks = tidewater_node::Hooks::default();
+        hooks.limits.tuning.record_bytes = 32 << 10;
+        bank.start_with(hooks);
+    }
+    consortium.running().for_each(Bank::ready);
+    let cells = String::from_iter((0..2000).map(|it| format!("another-cell-{it},acme,1\n")));
     consortium.banks[0].stop();
-    consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
+    consortium.night(&clearing("first", &(CATALOGUE.to_owned() + &cells)), "acme-fx,1\n");
     consortium.replace(3, "bank-003b");
     consortium.rotate(1);
 
@@ -605,22 +613,33 @@ fn is_chosen_soon(consortium: &Consortium, new: &Roster) -> bool {
     })
 }
 
-/// A known issue: a newcomer holds no earlier result, so the change waits for the absent member.
 #[test]
-#[should_panic(expected = "a quorum is not enough")]
 fn a_quorum_changes_the_roster_although_an_absent_member_lacks_an_old_result() {
     let mut consortium = Consortium::found(4);
     consortium.banks[0].stop();
-    consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
-    consortium.replace(3, "bank-003b");
-    let mut cards = consortium.roster.cards().to_vec();
-    cards.remove(2);
-    let new = consortium.admit(cards);
-    consortium.banks[4].start();
-    (1..4).for_each(|bank| consortium.approve_at(bank, &new));
-    let joining = consortium.banks[4].client().wait_status(Readiness::Joining, WAIT).unwrap();
-    assert_eq!(joining.readiness, Readiness::Joining);
-    assert!(is_chosen_soon(&consortium, &new), "a quorum is not enough");
+    for name in ["first", "second"] {
+        consortium.night(&clearing(name, CATALOGUE), "acme-fx,1\n");
+    }
+    for bank in [3, 2, 1] {
+        consortium.replace(bank, &format!("bank-00{bank}b"));
+    }
+    consortium.night(&clearing("third", CATALOGUE), "acme-fx,1\n");
+    consortium.banks[0].start();
+    let (absentee, newcomer) = (&consortium.banks[0], &consortium.banks[1]);
+    for epoch in &newcomer.client().rosters().unwrap()[1..] {
+        eventually("it follows", || {
+            // It may have heard of this roster by itself, or be switching to the one before.
+            drop(absentee.client().hand_over(epoch));
+            absentee
+                .client()
+                .rosters()
+                .is_ok_and(|all| all.iter().any(|it| it.roster == epoch.roster))
+        });
+    }
+    eventually("it catches up", || serves(absentee, &consortium.roster));
+    assert_eq!(results(absentee), ["first", "second", "third"]);
+    assert_eq!(absentee.table("first", "cells"), newcomer.table("third", "cells"));
+    assert_eq!(results(newcomer), ["third"]);
 }
 
 /// A known issue: the change names no time, and each night has a book before the one before it ends.

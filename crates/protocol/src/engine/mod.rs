@@ -476,8 +476,9 @@ impl Engine {
     fn fetch_last_results(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
         let Tasks { results, proposals, records, .. } = &mut self.tasks;
         let cx = &mut self.shared.cx(clock, disk, links);
-        results.follow_past(cx, proposals);
         records.fetch(cx);
+        records.open_copies(cx, results, proposals);
+        results.follow_past(cx, proposals);
         let EngineState { io, limits, .. } = &mut self.shared;
         let sends = io.asking.flush(io.reachable, limits.list_len);
         Effects { sends, wake: io.wake.take(), halt: io.halt, ..Effects::default() }

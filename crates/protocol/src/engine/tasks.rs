@@ -89,6 +89,7 @@ impl Tasks {
         }
         self.proposals.follow_sought(cx);
         self.editor.advance(cx, self.desk.resources());
+        self.records.open_copies(cx, &mut self.results, &mut self.proposals);
         self.results.advance(cx, &mut self.proposals);
         self.receipts.advance(cx);
         self.records.make(cx, &mut self.desk, &self.proposals, &self.results);

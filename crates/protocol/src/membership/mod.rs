@@ -13,12 +13,12 @@
 //! Another release cannot be made ready beside this one. So it is chosen only once enough members say that
 //! it has passed a test run, which to this ledger is a restart of theirs.
 //!
-//! Only a roster's own members hold its results. So each member says in the log when it has those
-//! of all earlier rosters and all records, newcomers too, or approves a successor without them.
-//! Nobody votes for a successor that drops a member of an earlier roster and keeps fewer than 2t+1
-//! of them, until each that it keeps has said so. A silent member can still be dropped. It then
-//! fetches the results that it lacks from those that stay, with no log, since the transfer names
-//! the last verdict.
+//! Only a roster's own members see its results. So nobody votes for a successor that leaves few of them,
+//! until a quorum has its [copies](crate::records::Copied). Each member says in the log when it has the results
+//! of all earlier rosters and all records, newcomers too, or approves a successor without them. If its
+//! copies do not fit, a bank waits until each of those few is linked and has said so. A silent member can
+//! still be dropped. It then fetches the results that it lacks from those that stay, with no log, since the
+//! transfer names the last verdict.
 
 mod endings;
 mod library;
@@ -79,8 +79,9 @@ pub struct Handover {
     pub stage: HandoverPhase,
     /// The parties whose votes for it stand.
     pub votes: PartySet,
-    /// The parties that may still need other members for the results of earlier rosters.
-    pub behind: PartySet,
+    /// The parties that may lack a result which this bank has no room to copy. It is None until a quorum has
+    /// stored the other copies that the change calls for.
+    pub unprovided: Option<PartySet>,
     /// The open sessions that it waits for.
     pub sessions: Vec<String>,
 }

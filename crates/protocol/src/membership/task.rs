@@ -17,7 +17,7 @@ use crate::{
     this_manifest,
 };
 use std::time::Duration;
-use tidewater_base::{Committee, Digest, Disk, Manifest, Party, Table};
+use tidewater_base::{Committee, Digest, Disk, Manifest, Party, PartySet, Table};
 
 /// The certified end of this epoch, until the driver has switched.
 const CERTIFIED: Table<(), Attested<EpochChange>> = Table::public("membership", 2);
@@ -188,6 +188,7 @@ impl Membership {
         committee: Committee,
         me: Party,
         own: &OwnDecisions,
+        unprovided: impl FnOnce(Digest) -> Option<PartySet>,
     ) -> Option<Handover> {
         let logged = ledger.handovers.of(me);
         let chosen = |successor| {
@@ -219,7 +220,7 @@ impl Membership {
             is_upgrade: change.upgrade.is_some(),
             stage,
             votes: ledger.handovers.voters(change, Stage::Founded),
-            behind: committee.all() - ledger.caught_up,
+            unprovided: unprovided(change.successor),
             sessions: ledger.sessions_awaited(committee).map(|it| it.terms.name.clone()).collect(),
         })
     }

@@ -3,7 +3,7 @@
 //! **Guarantee.** A record that a quorum has stored reaches every honest member, the bank itself and
 //! later newcomers, as long as at most t members lie or have yet to catch up. An input is acked only
 //! once its record is stored, so a receipt implies that. Only the bank can make or replace its records,
-//! and only its recovery key opens them.
+//! and only its recovery key opens those that hold its secrets.
 //!
 //! **Source.** Anti-entropy over a map of signed last-writer-wins registers.
 //!
@@ -18,6 +18,7 @@
 //! | `wire`, `serve`, `follow` | The exchange |
 //! | `own` | Makes this bank's records, and blanks those that it no longer needs |
 //! | `results` | Seals whole results, and puts them back |
+//! | `copied`, `copies` | Encrypts a result for its other members and its readers, and opens such copies |
 //!
 //! # When a quorum has each record
 //!
@@ -28,9 +29,12 @@
 //!   round trip after the book, or seconds after an order's approval.
 //! - A standing order: Before `schedule set` exits 0.
 //! - An earlier roster's results: Once fewer than 2t+1 of that roster's members remain, or would
-//!   under a roster that the bank has approved.
+//!   under a roster that the bank has approved. Here t is the greater of the two rosters'.
+//! - Its copies of such results: Before its node is ready for that roster.
 
 mod content;
+mod copied;
+mod copies;
 mod follow;
 mod own;
 mod piece;
@@ -44,9 +48,11 @@ mod usage;
 mod wire;
 
 pub use content::{Amounts, Content, Sealer};
+pub use copied::Copied;
 pub use piece::{Bucket, Head, Kind, Name, Piece, Spot, Tagged, Version};
+pub use results::are_few;
 pub(crate) use serve::answer_from;
 pub(crate) use store::Store;
-pub use store::adopt_receipt;
+pub use store::{adopt_receipt, read_whole};
 pub use task::Records;
 pub use wire::{Lane, Listing, News, Request, Summary};

@@ -19,7 +19,9 @@ use super::{
 };
 use crate::{
     BookAcceptance, Receipt, SessionId,
-    archive::{self, CERTIFICATES, EXPIRED, Listed, OPENINGS, OWN_ROWS, POSTED, REGAINED},
+    archive::{
+        self, ANNEXES, CERTIFICATES, EXPIRED, Listed, OPENINGS, OWN_ROWS, POSTED, Place, REGAINED,
+    },
     avss::Posted,
     context::cx::Cx,
     ledger::Session,
@@ -55,6 +57,10 @@ pub(super) struct Own {
     pub lanes: Lanes,
     /// The roster that the bank has approved to follow this one, or the newest if it has left.
     pub successor: Option<Arc<Roster>>,
+    /// Whether some result that needs a copy has found no room for one, since the last review.
+    pub lacks_room_for_copies: bool,
+    /// The results that were copied without an annex that may yet come.
+    pub unannexed: BTreeSet<Place>,
     /// The listed results before this one have been looked over.
     next: usize,
     /// The inputs of open sessions whose records are in the lane of books.
@@ -75,6 +81,8 @@ impl Own {
             refusals: 0,
             lanes,
             successor: None,
+            lacks_room_for_copies: false,
+            unannexed: BTreeSet::new(),
             next: 0,
             offered,
             swept: None,
@@ -85,6 +93,7 @@ impl Own {
     /// Looks over everything again, as the disk or the store has changed behind it.
     pub fn review(&mut self) {
         (self.next, self.swept, self.has_other_keys, self.has_seen_the_rest) = Default::default();
+        (self.lacks_room_for_copies, self.unannexed) = Default::default();
     }
 
     pub fn has_looked_over(&self, results: &Results) -> bool {
@@ -180,7 +189,7 @@ impl Own {
         self.write(cx, store, (bucket, kind, self.stamp(tag)), sealed.into())
     }
 
-    fn write(
+    pub fn write(
         &mut self,
         cx: &mut Cx,
         store: &mut Store,
@@ -317,6 +326,10 @@ impl Own {
 
     /// Makes the records agree with the results, and with the sessions that have ended without one.
     pub fn follow_results(&mut self, cx: &mut Cx, store: &mut Store, results: &Results) {
+        let annexed = self.unannexed.extract_if(.., |place| ANNEXES.contains(cx.disk, place));
+        for place in Vec::from_iter(annexed) {
+            self.follow_copy(cx, store, results, place, true);
+        }
         let listing = results.listing();
         let end = listing.len().min(self.next + PER_TURN);
         while self.next < end {
@@ -378,7 +391,7 @@ impl Own {
         });
     }
 
-    /// Says whether it has sealed the result itself.
+    /// Says whether it has sealed or copied the result itself.
     fn look_over(
         &mut self,
         cx: &mut Cx,
@@ -394,7 +407,7 @@ impl Own {
         let sealed = verdict.inputs.get(epoch.me).copied().flatten();
         let counted = sealed.filter(|_| !is_over);
         self.blank(cx, store, bucket, |kind| match kind {
-            Kind::Result(_) => false,
+            Kind::Result(_) | Kind::Copy(_) => false,
             // Also after an abandonment, a job that runs again is told which revision it had filed.
             Kind::Receipt(input) => Some(input) != sealed,
             _ => is_over || kind.input().is_some_and(|input| Some(input) != counted),
@@ -420,6 +433,8 @@ impl Own {
                 (!rows.is_empty()).then(|| Content::of_rows(*place, &rows))
             });
         }
-        self.follow_result(cx, store, results, *place)
+        let is_scarce = self.is_scarce(cx, &epoch.roster, &verdict);
+        let copied = self.follow_copy(cx, store, results, *place, is_scarce);
+        self.follow_result(cx, store, results, *place, is_scarce).or(copied)
     }
 }

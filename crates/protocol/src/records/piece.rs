@@ -21,7 +21,7 @@ pub struct Bucket {
 }
 
 impl Bucket {
-    /// The standing orders and link keys, which belong to no night.
+    /// The standing orders, link keys and readers, which belong to no night.
     pub const ORDERS: Self = Self { roster: Digest([0; 32]), night: Digest([0; 32]) };
 
     /// The bucket of a session.
@@ -30,7 +30,7 @@ impl Bucket {
     }
 }
 
-/// Which of a bank's records in a bucket. All but a receipt are sealed [`Content`](super::Content).
+/// Which of a bank's records in a bucket. Most are sealed [`Content`](super::Content).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
     /// The opening of the input with this digest.
@@ -52,6 +52,10 @@ pub enum Kind {
     Note(u64),
     /// The bank's link key in the earlier roster with this fingerprint.
     LinkKey(Digest),
+    /// The result with this place in its roster's order, as a [`Copied`](super::Copied).
+    Copy(u64),
+    /// A blank, which says that some of those are for the reader with this signing key.
+    Reader(PublicKey),
 }
 
 impl Kind {
@@ -59,9 +63,7 @@ impl Kind {
     pub fn input(self) -> Option<Digest> {
         match self {
             Self::Opening(it) | Self::Groups(it) | Self::Cells(it) | Self::Receipt(it) => Some(it),
-            Self::Rows | Self::Result(_) | Self::Order(_) | Self::Note(_) | Self::LinkKey(_) => {
-                None
-            }
+            _ => None,
         }
     }
 }
@@ -136,7 +138,7 @@ pub struct Head {
 impl Head {
     /// Whether its record needs a recovery key.
     pub(super) fn is_sealed(&self) -> bool {
-        self.len > 0 && !matches!(self.name.kind, Kind::Receipt(_))
+        self.len > 0 && !matches!(self.name.kind, Kind::Receipt(_) | Kind::Copy(_))
     }
 
     pub(super) fn spot(&self) -> Spot {

@@ -12,15 +12,18 @@ use super::{
     usage::FULL_PERCENT,
 };
 use crate::{
-    PastEpoch, Proposal, Verdict,
+    Proposal, Verdict,
     archive::{self, CERTIFICATES, EXPIRED, OUTCOMES, PROPOSALS, Place},
     context::cx::Cx,
     member::proposals::Proposals,
     require,
     results::Results,
 };
-use std::{collections::BTreeMap, sync::Arc};
-use tidewater_base::{Digest, Disk, Roster, codec};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+use tidewater_base::{Digest, Disk, PartySet, Roster, codec};
 use tidewater_evidence::Job;
 
 /// The tag of a record that has a result's documents or only its certificate, and rests on another or not.
@@ -52,12 +55,23 @@ fn is_rested_on(store: &Store, results: &Results, place: Place) -> bool {
     next.is_some_and(|head| Own::has_tag(head, tag(true, true)))
 }
 
-/// Whether `present` has too few of a roster's members to be sure that one of them can serve its results.
-fn is_thinned(epoch: &PastEpoch, present: &Roster) -> bool {
-    epoch.members_of(present).len() <= 2 * epoch.roster.committee().t()
+/// Whether `later` has too few of these members of `roster` to be sure that one of them can serve its results.
+pub fn are_few(roster: &Roster, holders: PartySet, later: &Roster) -> bool {
+    let names = BTreeSet::from_iter(later.cards().iter().map(|card| &card.name));
+    let left = holders.iter().filter(|holder| names.contains(&roster.cards()[*holder].name));
+    left.count() <= 2 * roster.committee().t().max(later.committee().t())
 }
 
 impl Own {
+    /// Whether a result's holders are few, or would be under the approved roster.
+    pub(super) fn is_scarce(&self, cx: &Cx, roster: &Roster, verdict: &Verdict) -> bool {
+        let (committee, inputs) = (roster.committee(), &verdict.inputs);
+        let filed: PartySet = (0..inputs.len()).filter(|bank| inputs[*bank].is_some()).collect();
+        // A bank without a book was probably away. A query has no books.
+        let holders = if filed.len() >= committee.quorum() { filed } else { committee.all() };
+        self.successor.iter().chain([&cx.identity.roster]).any(|it| are_few(roster, holders, it))
+    }
+
     /// Makes a result's record agree with the disk, if it needs or has one. Says whether it has sealed it.
     pub(super) fn follow_result(
         &mut self,
@@ -65,12 +79,10 @@ impl Own {
         store: &mut Store,
         results: &Results,
         mut place: Place,
+        is_scarce: bool,
     ) -> Option<()> {
-        let epoch = results.epoch(place.roster)?;
-        let is_thinned = is_thinned(epoch, &cx.identity.roster)
-            || self.successor.as_ref().is_some_and(|next| is_thinned(epoch, next));
         // A record that was made for a change which never came must still go with its result.
-        require(is_thinned || record(store, results, place).is_some())?;
+        require(is_scarce || record(store, results, place).is_some())?;
         self.seal_result(cx, store, results, place)?;
         while let Some(earlier) = before(place).filter(|it| EXPIRED.contains(cx.disk, it))
             && self.seal_result(cx, store, results, earlier).is_some()

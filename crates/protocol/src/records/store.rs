@@ -4,18 +4,25 @@ use super::{
     piece::{Bucket, Head, Kind, Name, Piece, Spot, Version},
     usage::Usage,
 };
-use crate::{Receipt, Tuning};
+use crate::{
+    MAX_DOCUMENT, Receipt, Tuning,
+    archive::{EXPIRED, Place},
+};
 use bytes::Bytes;
 use std::{
     cell::{OnceCell, RefCell},
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
-use tidewater_base::{Digest, Disk, Table};
+use tidewater_base::{Digest, Disk, PublicKey, Table};
 
 /// By bank, record and index. A start reads these, and no bodies.
 const HEADS: Table<(Digest, (Digest, u64)), Head> = Table::public("archive/record-head", 1);
 /// By record and index.
 const PIECES: Table<(Digest, u64), Piece> = Table::public("archive/record-piece", 1);
+
+/// How many readers one bank's word lets ask for copies. A night can have as many.
+const MAX_READERS: usize = 256;
 
 /// A piece's version, and the length of its body.
 pub type Held = (Version, u32);
@@ -35,6 +42,14 @@ pub(crate) struct Store {
     used: BTreeMap<Digest, Usage>,
     /// A head of each own record.
     own: BTreeMap<(Bucket, Kind), Head>,
+    /// A head of each copy, of any bank.
+    copies: BTreeMap<Name, Head>,
+    /// The ids of those that have only their heads here.
+    hollow: BTreeSet<Digest>,
+    /// By bank, how many readers it says it has made copies for.
+    readers: BTreeMap<Digest, usize>,
+    /// Their keys.
+    pub reader_keys: Arc<BTreeSet<PublicKey>>,
     /// The pieces that a read has found damaged, until they are dropped.
     damaged: RefCell<BTreeSet<Spot>>,
 }
@@ -42,6 +57,16 @@ pub(crate) struct Store {
 /// Makes a record of another bank's receipt, of which an earlier release kept a copy.
 pub fn adopt_receipt(disk: &mut dyn Disk, bank: &str, receipt: &Receipt) {
     save(disk, &Piece::of_receipt(bank, receipt));
+}
+
+/// A record's bytes straight from the disk, if all of that version are there.
+pub fn read_whole(disk: &mut dyn Disk, head: &Head) -> Option<Bytes> {
+    join(head, |index| PIECES.salvage(disk, &(head.name.id(), index.into())))
+}
+
+fn join(head: &Head, mut piece: impl FnMut(u32) -> Option<Piece>) -> Option<Bytes> {
+    let body = |index| Some(piece(index).filter(|it| it.head.version == head.version)?.body);
+    Some((0..head.count).map(body).collect::<Option<Vec<_>>>()?.concat().into())
 }
 
 fn save(disk: &mut dyn Disk, piece: &Piece) {
@@ -69,8 +94,20 @@ impl Store {
         tuning: &Tuning,
         keys: Vec<(Digest, (Digest, u64))>,
     ) -> Self {
-        let (shelves, used, own, damaged) = Default::default();
-        let mut store = Self { bank, cap: tuning.record_bytes, shelves, used, own, damaged };
+        let (shelves, used, own, copies, hollow, readers, reader_keys, damaged) =
+            Default::default();
+        let mut store = Self {
+            bank,
+            cap: tuning.record_bytes,
+            shelves,
+            used,
+            own,
+            copies,
+            hollow,
+            readers,
+            reader_keys,
+            damaged,
+        };
         for key in keys {
             match HEADS.salvage(disk, &key) {
                 Some(head) if store.lacks(head.spot(), head.version) => store.note(disk, &head),
@@ -78,7 +115,24 @@ impl Store {
                 _ => erase(disk, key.0, key.1),
             }
         }
+        for name in Vec::from_iter(store.copies.keys().copied()) {
+            store.follow_discard(disk, name);
+        }
         store
+    }
+
+    /// Erases another bank's copy of a result that this one has discarded, since the node's key opens it.
+    /// Its heads stay, so that it is not fetched again.
+    pub fn follow_discard(&mut self, disk: &mut dyn Disk, name: Name) {
+        if let Kind::Copy(sequence) = name.kind
+            && name.bank != self.bank
+            && EXPIRED.contains(disk, &Place { roster: name.bucket.roster, sequence })
+        {
+            for (index, _) in self.record(name.spot(0)) {
+                PIECES.remove(disk, &(name.id(), index.into()));
+            }
+            self.hollow.insert(name.id());
+        }
     }
 
     pub fn name(&self, bucket: Bucket, kind: Kind) -> Name {
@@ -137,6 +191,7 @@ impl Store {
         if fits {
             self.note(disk, &piece.head);
             save(disk, piece);
+            self.follow_discard(disk, name);
         }
         fits
     }
@@ -155,6 +210,18 @@ impl Store {
         if bank == self.bank {
             self.own.insert((spot.bucket, head.name.kind), *head);
         }
+        match head.name.kind {
+            Kind::Copy(_) if head.len > 0 => _ = self.copies.insert(head.name, *head),
+            Kind::Copy(_) => _ = self.copies.remove(&head.name),
+            Kind::Reader(key) => {
+                let named = self.readers.entry(bank).or_default();
+                if *named < MAX_READERS && !self.reader_keys.contains(&key) {
+                    *named += 1;
+                    Arc::make_mut(&mut self.reader_keys).insert(key);
+                }
+            }
+            _ => {}
+        }
     }
 
     fn remove(&mut self, disk: &mut dyn Disk, name: &Name, index: u32) {
@@ -168,7 +235,7 @@ impl Store {
 
     /// The piece at a spot, unless the disk has damaged it.
     pub fn read(&self, disk: &mut dyn Disk, spot: Spot) -> Option<Piece> {
-        self.held(spot)?;
+        self.held(spot).filter(|_| !self.hollow.contains(&spot.id))?;
         let piece = PIECES.salvage(disk, &(spot.id, spot.index.into()));
         self.damaged.borrow_mut().extend(piece.is_none().then_some(spot));
         piece
@@ -232,8 +299,19 @@ impl Store {
 
     /// A record's bytes, if all are here.
     pub fn whole(&self, disk: &mut dyn Disk, head: &Head) -> Option<Bytes> {
-        let body = |index| Some(self.read(disk, head.name.spot(index))?.body);
-        Some((0..head.count).map(body).collect::<Option<Vec<_>>>()?.concat().into())
+        join(head, |index| self.read(disk, head.name.spot(index)))
+    }
+
+    /// The names of all banks' copies, from a bucket on.
+    pub fn copies_from(&self, bucket: Bucket) -> impl Iterator<Item = &Name> {
+        let first = Name { bucket, bank: Digest::default(), kind: Kind::Copy(0) };
+        self.copies.range(first..).map(|(name, _)| name)
+    }
+
+    /// A head of a copy, if that is whole and no longer than an honest one.
+    pub fn copy(&self, name: &Name) -> Option<&Head> {
+        let len: usize = self.record(name.spot(0)).map(|(_, (_, len))| len as usize).sum();
+        self.copies.get(name).filter(|head| self.is_whole(head) && len <= MAX_DOCUMENT)
     }
 }
 

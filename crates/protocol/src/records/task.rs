@@ -2,6 +2,7 @@
 
 use super::{
     content::{Content, Sealer, own_rows},
+    copies::Unopened,
     follow::Following,
     own::Own,
     piece::{Bucket, Head, Kind, Name, Signers, Spot, Tagged},
@@ -20,7 +21,9 @@ use crate::{
 };
 use bytes::Bytes;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tidewater_base::{Committee, Digest, Disk, Entropy, Identity, Party, PartySet, Roster, codec};
+use tidewater_base::{
+    Committee, Digest, Disk, Entropy, Identity, Party, PartySet, PublicKey, Roster, codec,
+};
 
 fn no_room() -> Refusal {
     Refusal::Conflict(
@@ -38,6 +41,7 @@ pub struct Records {
     following: Following,
     own: Own,
     restorer: Restorer,
+    unopened: Unopened,
     /// Whether all but t peers have been compared with.
     is_current: bool,
     /// The peers that have given back records of this bank's, and are still being compared with.
@@ -124,6 +128,19 @@ impl Records {
         self.store.held(name.spot(0)).is_some_and(|(_, len)| len > 0)
     }
 
+    /// A head of each whole copy of a night's result, and of only one from each bank.
+    pub fn copies(&self, night: Bucket) -> Vec<Head> {
+        let names = self.store.copies_from(night).take_while(|name| name.bucket == night);
+        let mut heads = Vec::from_iter(names.filter_map(|name| self.store.copy(name).copied()));
+        heads.dedup_by_key(|head| head.name.bank);
+        heads
+    }
+
+    /// The signing keys of the readers that some bank says it has made copies for.
+    pub fn readers(&self) -> Arc<BTreeSet<PublicKey>> {
+        self.store.reader_keys.clone()
+    }
+
     /// The bytes that a bank's records take of the fuller of its caps.
     pub fn used_by(&self, bank: Digest) -> u64 {
         self.store.usage(bank).fullest()
@@ -142,9 +159,12 @@ impl Records {
         signers.add(&identity.roster);
         // 56 random bits, so that counting on from them never overflows.
         let [a, b, c, d, e, f, g, ..] = entropy.seed("tidewater 1 records' lanes", &()).expose();
+        let (store, mut unopened) = (Store::load(disk, bank, &limits.tuning), Unopened::default());
+        store.copies_from(Bucket::default()).for_each(|name| unopened.note(&store, *name));
         Self {
             committee: identity.committee(),
-            store: Store::load(disk, bank, &limits.tuning),
+            store,
+            unopened,
             signers,
             following: Following::new(identity.committee().n),
             own: Own::new(Lanes::new(u64::from_le_bytes([a, b, c, d, e, f, g, 0]))),
@@ -189,6 +209,32 @@ impl Records {
         self.is_current && self.own.has_looked_over(results)
     }
 
+    /// Whether a quorum has stored the copies that this bank must make before a roster takes over.
+    pub(crate) fn has_copied_for(&self, successor: Digest, results: &Results) -> bool {
+        self.own.successor.as_ref().is_some_and(|next| next.id() == successor)
+            && self.is_settled(results)
+            && (!self.store.own_usage().has_copies() || self.are_all_kept())
+    }
+
+    /// Whether some of them have found no room.
+    pub(crate) fn lacks_room_for_copies(&self) -> bool {
+        self.own.lacks_room_for_copies
+    }
+
+    /// Takes what this party lacks of earlier results from other banks' copies.
+    pub(crate) fn open_copies(
+        &mut self,
+        cx: &mut Cx,
+        results: &mut Results,
+        proposals: &mut Proposals,
+    ) {
+        results.awaits_copies = match self.is_current {
+            true => self.unopened.open(cx, &self.store, results, proposals).is_some(),
+            // Nobody may be left to give a leaver its records.
+            false => !cx.io.has_left(),
+        };
+    }
+
     pub(crate) fn may_regain_receipt(&self, results: &Results, session: &str) -> bool {
         !self.is_settled(results) || self.own.is_gathering_receipt(session)
     }
@@ -214,6 +260,7 @@ impl Records {
         let before = comparing(self);
         let stored = self.following.advance(cx, &mut self.store, &self.signers);
         for head in &stored {
+            self.unopened.note(&self.store, head.name);
             if head.name == self.store.name(head.name.bucket, head.name.kind) {
                 self.regain(cx.disk, head);
                 self.givers = before;

@@ -259,3 +259,70 @@ fn a_liar_that_lists_a_piece_again_and_again_does_not_keep_it_from_an_honest_pee
     turn(&mut station);
     assert_eq!(following.compared(), set([honest]));
 }
+
+/// The first result of the test roster, with a reader's part.
+fn copied() -> Copied {
+    let members = Identity::for_tests(4, 0);
+    fn attest<S: Statement>(members: &[Identity], said: S) -> Attested<S> {
+        let signed = members.iter().map(|it| (it.me, it.sign(said.digest()))).collect();
+        Attested::new(&members[0].roster, said, signed)
+    }
+    let [terms, outcome, part] = ["the terms", "the outcome", "the part"].map(Bytes::from);
+    let verdict = crate::Verdict {
+        session: "monday".into(),
+        proposal: Digest::of_bytes(crate::Proposal::DOMAIN, &terms),
+        sequence: 0,
+        previous: members[0].roster.id(),
+        inputs: vec![None; 4],
+        outcome: Digest::of_bytes(crate::Verdict::OUTCOME_DOMAIN, &outcome),
+    };
+    let parts = vec![crate::NamedPart::of(tidewater_base::PublicKey([1; 32]), &part)];
+    let annex = attest(&members, crate::Annexed { verdict: verdict.digest(), parts });
+    let certificate = attest(&members, verdict);
+    Copied { certificate, documents: Some((terms, outcome)), annex: Some((annex, vec![part])) }
+}
+
+#[test]
+fn only_its_openers_read_a_copy_and_no_change_to_it_passes() {
+    let [first, second, stranger] = [0, 1, 2].map(|party| bank(party).secrets);
+    let seed = tidewater_base::Entropy::new([1; 32]).seed("test", &());
+    let sealed = copied().seal([first.exchange_key(), second.exchange_key()], seed);
+    let (plain, roster) = (codec::encode(&copied()), bank(0).roster);
+    let open =
+        |sealed: &[u8], key: &Secrets| Copied::open(sealed, [key]).map(|it| codec::encode(&it));
+    assert!([&first, &second].iter().all(|key| open(&sealed, key) == Some(plain.clone())));
+    assert!(open(&sealed, &stranger).is_none() && !sealed.windows(6).any(|it| it == b"monday"));
+    let edited =
+        |bytes: &[u8], at: usize| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat();
+    for at in 0..sealed.len() {
+        assert!(open(&edited(&sealed, at), &first).is_none_or(|it| it == plain), "byte {at}");
+    }
+    // Its maker can put anything in.
+    assert!(copied().is_sound(&roster));
+    for at in 0..plain.len() {
+        let forged = codec::decode::<Copied>(&edited(&plain, at));
+        assert!(forged.is_none_or(|it| !it.is_sound(&roster)), "byte {at}");
+    }
+}
+
+#[test]
+fn a_bank_keeps_no_other_banks_copy_of_a_result_that_it_has_discarded() {
+    let disk = &mut MemoryDisk::default();
+    let mut store = load(disk, 1 << 20);
+    let [before, restarted, after] = [1, 2, 3].map(|party| {
+        let name = Name { kind: Kind::Copy(0), ..name(party, 0) };
+        record(&bank(party), name, 1, vec![7; PIECE]).remove(0)
+    });
+    assert!(store.put(disk, &before) && store.put(disk, &restarted));
+    assert!(read_whole(disk, &before.head).is_some());
+    let place = crate::archive::Place { roster: bank(0).roster.id(), sequence: 0 };
+    crate::archive::EXPIRED.put(disk, &place, &());
+    store.follow_discard(disk, before.head.name);
+    assert!(read_whole(disk, &before.head).is_none());
+    let mut store = load(disk, 1 << 20);
+    assert!(store.put(disk, &after));
+    for Piece { head, .. } in [before, restarted, after] {
+        assert!(read_whole(disk, &head).is_none() && store.read(disk, head.spot()).is_none());
+        assert!(!store.drop_damaged(disk) && !store.lacks(head.spot(), head.version));
+    }
+}

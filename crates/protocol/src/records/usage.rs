@@ -1,6 +1,6 @@
 //! What a bank's records take of its caps.
 //!
-//! Sealed results have a cap of their own, so that they never bar a book or an order. So have blanks and receipts,
+//! Sealed results and copies each have a cap of their own, so that they never bar a book or an order. So have blanks and receipts,
 //! which *remain* after a discard, so that this gives all its room back. Remains beyond their cap take the room of
 //! books and orders.
 
@@ -8,6 +8,9 @@ use super::piece::Kind;
 
 /// A piece counts as at least this part of a cap, which bounds the memory for its heads.
 const MAX_PIECES: u64 = 1 << 16;
+
+/// The same for a copy, whose whole head every member has in memory.
+const MAX_COPIES: u64 = 1 << 12;
 
 /// No true receipt is longer, even among the most members.
 const MAX_RECEIPT: u32 = 16 << 10;
@@ -20,6 +23,7 @@ pub(super) const FULL_PERCENT: u64 = 93;
 pub(crate) struct Usage {
     cap: u64,
     results: u64,
+    copies: u64,
     /// Each counts as the least that a piece does.
     remains: u64,
     others: u64,
@@ -28,7 +32,7 @@ pub(crate) struct Usage {
 impl Usage {
     /// No records, under caps of this many bytes.
     pub fn under(cap: u64) -> Self {
-        Self { cap, results: 0, remains: 0, others: 0 }
+        Self { cap, results: 0, copies: 0, remains: 0, others: 0 }
     }
 
     /// With one more piece.
@@ -51,6 +55,7 @@ impl Usage {
         match (kind, len) {
             (_, 0) | (Kind::Receipt(_), ..=MAX_RECEIPT) => (&mut self.remains, least),
             (Kind::Result(_), _) => (&mut self.results, least.max(len.into())),
+            (Kind::Copy(_), _) => (&mut self.copies, (self.cap / MAX_COPIES).max(len.into())),
             _ => (&mut self.others, least.max(len.into())),
         }
     }
@@ -63,6 +68,7 @@ impl Usage {
     pub fn may_become(self, next: Self) -> bool {
         next.of_books() <= self.cap.max(self.of_books())
             && next.results <= self.cap.max(self.results)
+            && next.copies <= self.cap.max(self.copies)
     }
 
     /// The bytes that it takes of the cap of books and orders, or of that of results if those are more.
@@ -80,7 +86,16 @@ impl Usage {
         self.of_books() * 100 / self.cap
     }
 
-    /// The same for results.
+    /// The same for copies.
+    pub fn percent_of_copies(self) -> u64 {
+        self.copies * 100 / self.cap
+    }
+
+    pub fn has_copies(self) -> bool {
+        self.copies > 0
+    }
+
+    /// The part that it takes of the cap of results, in percent.
     pub fn percent_of_results(self) -> u64 {
         self.results * 100 / self.cap
     }

@@ -373,7 +373,7 @@ impl Chain {
 }
 
 /// Whether these are the encoded proposal and outcome that a verdict names.
-fn are_covered(verdict: &Verdict, (proposal, outcome): &(Bytes, Bytes)) -> bool {
+pub(crate) fn are_covered(verdict: &Verdict, (proposal, outcome): &(Bytes, Bytes)) -> bool {
     Digest::of_bytes(Proposal::DOMAIN, proposal) == verdict.proposal
         && Digest::of_bytes(Verdict::OUTCOME_DOMAIN, outcome) == verdict.outcome
 }

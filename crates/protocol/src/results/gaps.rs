@@ -83,6 +83,10 @@ impl Gaps {
         self.wanted.contains_key(&sequence)
     }
 
+    pub fn wanted(&self) -> impl Iterator<Item = u64> {
+        self.wanted.keys().copied()
+    }
+
     pub fn damaged(&self) -> impl Iterator<Item = u64> {
         self.wanted.iter().filter(|(_, want)| **want == Want::Damaged).map(|(at, _)| *at)
     }

@@ -25,6 +25,7 @@ mod stripes;
 mod tests;
 
 pub(crate) use bygone::Bygone;
+pub(crate) use chain::are_covered;
 pub use pads::pad_seed;
 pub(crate) use signatures::Signatures;
 
@@ -59,6 +60,8 @@ pub(crate) struct Results {
     earlier: BTreeMap<Digest, Chain>,
     /// Those of them that lack a result which no member has.
     lost: BTreeSet<Digest>,
+    /// Whether a copy among the records may yet give such a result.
+    pub awaits_copies: bool,
     listing: Listing,
     /// The sessions whose outcomes this party may have reported or signed before it started.
     owed: BTreeSet<SessionId>,
@@ -80,6 +83,7 @@ impl Results {
             past: Vec::new(),
             earlier,
             lost: BTreeSet::new(),
+            awaits_copies: true,
             listing: Listing::new(archive::listing(disk)),
             owed: BTreeSet::new(),
         }

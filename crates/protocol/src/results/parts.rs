@@ -17,7 +17,7 @@ use crate::{
 };
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Digest, Party, Roster, codec};
+use tidewater_base::{Digest, Disk, Party, Roster, codec};
 use tidewater_evidence::{Annexed, NamedPart};
 
 /// The annexes that are sought at once.
@@ -53,6 +53,24 @@ impl Parts {
     /// Whether this party and all its peers lack a result's annex.
     pub fn is_lost(&self, place: Place) -> bool {
         self.missing.get(&place).is_some_and(|it| it.search.is_hopeless)
+    }
+
+    pub fn missing(&self) -> impl Iterator<Item = Place> {
+        self.missing.keys().copied()
+    }
+
+    /// Saves an annex and its parts, which have been checked.
+    pub fn take(
+        &mut self,
+        disk: &mut dyn Disk,
+        place: Place,
+        (annex, parts): (Attested<Annexed>, Vec<Bytes>),
+    ) {
+        for (named, part) in annex.statement.parts.iter().zip(parts) {
+            PARTS.put_bytes(disk, &(place, named.digest), part);
+        }
+        ANNEXES.put(disk, &place, &annex);
+        self.missing.remove(&place);
     }
 
     /// Whether it lacks an annex that others count on it for, and that it may yet get.
@@ -121,7 +139,7 @@ impl Parts {
 /// Gives the roster of a place and this party's results of that, if it was a member.
 pub(super) type Shelf<'a, 'r> = &'a dyn Fn(Place) -> Option<(&'r Roster, &'r Chain)>;
 
-fn has_result(chain: &Chain, place: Place) -> bool {
+pub(super) fn has_result(chain: &Chain, place: Place) -> bool {
     place.sequence < chain.count() && !chain.gaps.lacks(place.sequence)
 }
 

@@ -1,14 +1,16 @@
 //! The results of earlier rosters: fetching them, and holding newer ones back for them.
 
-use super::{Results, chain::Chain, pads::is_recovered};
+use super::{Results, chain::Chain, pads::is_recovered, parts::has_result};
 use crate::{
-    Certificate, Ledger, PastEpoch, Verdict,
+    Certificate, Ledger, PastEpoch, Statement, Verdict,
     context::cx::Cx,
     member::proposals::Proposals,
+    records::Copied,
+    require,
     results::archive::{CERTIFICATES, Place},
 };
 use bytes::Bytes;
-use tidewater_base::{Digest, Disk};
+use tidewater_base::{Digest, Disk, Secrets};
 
 impl Results {
     /// Takes note of the earlier rosters that this bank was a member of, oldest first. For a bank
@@ -81,12 +83,51 @@ impl Results {
     ) -> Option<()> {
         // This roster's own chain follows the ledger, so a record only fills a gap in it.
         if certificate.roster == self.epoch.roster.id() {
-            crate::require(certificate.statement.sequence < self.chain.count())?;
+            require(certificate.statement.sequence < self.chain.count())?;
             return self.chain.recover(cx, &self.epoch, proposals, certificate, documents);
         }
         let epoch = self.past.iter().find(|epoch| epoch.roster.id() == certificate.roster)?;
         let chain = self.earlier.get_mut(&certificate.roster)?;
         chain.recover(cx, epoch, proposals, certificate, documents)
+    }
+
+    /// The results of earlier rosters that it lacks any of, as far as it could take them now.
+    pub fn sought(&self) -> impl Iterator<Item = Place> {
+        let results = self.past.iter().flat_map(|epoch| {
+            let chain = &self.earlier[&epoch.roster.id()];
+            let next = epoch.last.filter(|last| !chain.reaches(*last)).map(|_| chain.count());
+            chain.gaps.wanted().chain(next).map(|sequence| chain.place(sequence))
+        });
+        let is_here = |place: &Place| self.shelf(*place).is_some_and(|it| has_result(it.1, *place));
+        results.chain(self.parts.missing().filter(is_here))
+    }
+
+    /// Every key of this bank's that is still here.
+    pub fn keys(&self) -> impl Iterator<Item = &Secrets> {
+        self.past.iter().chain([&self.epoch]).filter_map(|epoch| epoch.secrets.as_ref())
+    }
+
+    /// Takes what it lacks of the result at a place from some bank's copy, if that is sound.
+    pub fn take_copy(
+        &mut self,
+        cx: &mut Cx,
+        proposals: &mut Proposals,
+        place: Place,
+        copy: Copied,
+    ) -> Option<()> {
+        let is_sound = copy.is_sound(&self.epoch(place.roster)?.roster);
+        let Copied { certificate, documents, annex } = copy;
+        require(is_sound && certificate.statement.sequence == place.sequence)?;
+        let verdict = certificate.statement.digest();
+        match documents {
+            Some(_) => _ = self.recover(cx, proposals, certificate, documents),
+            // Another copy or a peer may have them, so this passes nothing over.
+            None => self.offer_certificate(&certificate),
+        }
+        let (_, chain) = self.shelf(place)?;
+        require(has_result(chain, place) && chain.digests[place.sequence as usize] == verdict)?;
+        self.parts.take(cx.disk, place, annex?);
+        Some(())
     }
 
     /// Takes the pads off the private outputs for which the bank's records have given the means back.
@@ -172,7 +213,8 @@ impl Results {
                 chain.catch_up(cx, epoch, proposals, |chain| chain.last_digest() != last);
             }
             let is_whole = epoch.last.is_some_and(|last| chain.reaches(last));
-            let is_coming = epoch.last.is_none() || (!is_whole && chain.expects_more(cx, epoch));
+            let is_coming = epoch.last.is_none()
+                || !is_whole && (chain.expects_more(cx, epoch) || self.awaits_copies);
             let roster = epoch.roster.id();
             if is_whole || is_coming {
                 self.lost.remove(&roster);

@@ -32,6 +32,7 @@ impl Absentee {
             PastEpoch { roster, me: 0, secrets: None, last: Some(Digest([7; 32])), unpad: None };
         let mut results = Results::load(&mut station.disk, &bench.members[0]);
         results.set_past(&mut station.disk, vec![epoch]);
+        results.awaits_copies = false;
         Self { bench, station, results, first }
     }
 
@@ -74,6 +75,13 @@ fn a_roster_is_given_up_at_once_when_every_member_lacks_its_results() {
     assert!(absentee.holds_back_at(0));
     absentee.hear_that_they_lack_it(1..7);
     assert!(!absentee.holds_back_at(0) && absentee.results.awaited().is_empty());
+}
+
+#[test]
+fn no_roster_is_given_up_while_a_copy_may_have_its_results() {
+    let mut absentee = Absentee::new(1);
+    absentee.results.awaits_copies = true;
+    assert!(absentee.holds_back_at(0) && absentee.results.needs_old_keys());
 }
 
 #[test]

@@ -1,0 +1,178 @@
+//! Copies of the results that few members hold: making them, and opening them.
+//!
+//! Newcomers see no earlier result, and a bank that is away seals none for itself. So once a result's holders
+//! are few, or would be under a roster that the bank has approved, each leaves a [`Copied`] with all members.
+//! Its node is ready for that roster only when a quorum has stored them.
+
+use super::{
+    copied::Copied,
+    own::Own,
+    piece::{Bucket, Head, Kind, Name},
+    store::Store,
+    usage::FULL_PERCENT,
+};
+use crate::{
+    Certificate, MAX_DOCUMENT, Proposal,
+    archive::{self, ANNEXES, CERTIFICATES, EXPIRED, OUTCOMES, PROPOSALS, Place},
+    context::cx::Cx,
+    member::proposals::Proposals,
+    require,
+    results::Results,
+};
+use bytes::Bytes;
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::{Digest, Disk, codec};
+use tidewater_program::{Reader, ReaderKey};
+
+/// How much of a result a copy has.
+#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize)]
+enum Extent {
+    Certificate,
+    Documents,
+    Annex,
+}
+
+impl Extent {
+    fn new(has_documents: bool, has_annex: bool) -> Self {
+        match (has_documents, has_annex) {
+            (false, _) => Self::Certificate,
+            (true, false) => Self::Documents,
+            (true, true) => Self::Annex,
+        }
+    }
+
+    fn stamp(self) -> Digest {
+        Digest::of("tidewater 1 copy's extent", &self)
+    }
+
+    fn of(head: &Head) -> Self {
+        let has = |extent: Self| head.stamp == extent.stamp();
+        Self::new(!has(Self::Certificate), has(Self::Annex))
+    }
+}
+
+fn read(disk: &mut dyn Disk, place: Place, certificate: Certificate) -> Copied {
+    let mut documents = || {
+        require(!archive::is_absent(disk, place))?;
+        let proposal = PROPOSALS.salvage_bytes(disk, &certificate.statement.proposal);
+        proposal.zip(OUTCOMES.salvage_bytes(disk, &place))
+    };
+    let documents = documents();
+    let annex = documents.as_ref().and_then(|_| {
+        let annex = archive::annex(disk, place)?;
+        let parts = annex.statement.parts.iter().map(|it| archive::part(disk, place, it.digest));
+        let parts = parts.collect::<Option<_>>()?;
+        Some((annex, parts))
+    });
+    Copied { certificate, documents, annex }
+}
+
+fn readers(copy: &Copied) -> Vec<ReaderKey> {
+    let proposal = copy.documents.as_ref().and_then(|(it, _)| codec::decode::<Proposal>(it));
+    proposal.iter().flat_map(|it| Reader::all_of(&it.job)).map(|reader| reader.key).collect()
+}
+
+impl Own {
+    /// Makes this bank's copy of a result agree with the disk, if it needs or has one. Says whether it has made it.
+    pub(super) fn follow_copy(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut Store,
+        results: &Results,
+        place: Place,
+        is_scarce: bool,
+    ) -> Option<()> {
+        let (epoch, certificate) =
+            (results.epoch(place.roster)?, CERTIFICATES.get(cx.disk, &place)?);
+        let bucket = Bucket::of(place.roster, &certificate.statement.session);
+        let kind = Kind::Copy(place.sequence);
+        let made = store.own(bucket, kind).map(|head| (Extent::of(head), store.is_whole(head)));
+        let is_discarded = EXPIRED.contains(cx.disk, &place);
+        let others = store.copies_from(bucket).take_while(|it| is_discarded && it.bucket == bucket);
+        for name in Vec::from_iter(others.copied()) {
+            store.follow_discard(cx.disk, name);
+        }
+        require(made.is_some() || is_scarce)?;
+        // The copy may be all that is left, so only a discard makes it smaller.
+        let is_due = |extent| {
+            made.is_none_or(|made| made < (extent, true) || is_discarded && made.0 > extent)
+        };
+        let here =
+            Extent::new(!archive::is_absent(cx.disk, place), ANNEXES.contains(cx.disk, &place));
+        if here == Extent::Documents {
+            let session = cx.ledger.session_named(&certificate.statement.session);
+            let may_come = session.is_some() || cx.ledger.annexes.contains(&place);
+            self.unannexed.extend(may_come.then_some(place));
+        }
+        require(is_due(here))?;
+
+        let mut copy = read(cx.disk, place, certificate);
+        let readers = readers(&copy);
+        let rosters = self.successor.iter().chain([&cx.identity.roster]);
+        let cards = rosters.flat_map(|it| epoch.members_of(it).iter().map(|own| &it.cards()[own]));
+        let openers = cards.map(|card| card.exchange_key);
+        let openers = BTreeSet::from_iter(openers.chain(readers.iter().map(|key| key.exchange)));
+        let seed = cx.entropy.seed("tidewater 1 copies", &());
+        let mut sealed = copy.seal(openers.clone(), seed);
+        let lens = sealed.chunks(cx.limits.tuning.piece_bytes).map(|piece| piece.len() as u32);
+        let percent = store.usage_with(&store.name(bucket, kind), lens).percent_of_copies();
+        if percent >= FULL_PERCENT || sealed.len() > MAX_DOCUMENT {
+            if !std::mem::replace(&mut self.lacks_room_for_copies, true) {
+                tracing::error!(?place, "the other members cannot hold a copy of this result");
+            }
+            // Its certificate still leads to the results after it.
+            (copy.documents, copy.annex) = (None, None);
+            sealed = copy.seal(openers, seed);
+        }
+        let extent = Extent::new(copy.documents.is_some(), copy.annex.is_some());
+        if is_due(extent) {
+            for kind in readers.iter().map(|key| Kind::Reader(key.signing)) {
+                if store.own(Bucket::ORDERS, kind).is_none() {
+                    self.write(cx, store, (Bucket::ORDERS, kind, Digest::default()), Bytes::new());
+                }
+            }
+            self.write(cx, store, (bucket, kind, extent.stamp()), sealed);
+        }
+        Some(())
+    }
+}
+
+/// The copies that this party has not opened, by the place that each claims.
+#[derive(Default)]
+pub(super) struct Unopened(BTreeMap<Place, BTreeSet<Name>>);
+
+impl Unopened {
+    /// Takes note of a piece that has come, if it makes a copy whole.
+    pub fn note(&mut self, store: &Store, name: Name) {
+        if let Kind::Copy(sequence) = name.kind
+            && store.copy(&name).is_some()
+        {
+            self.0.entry(Place { roster: name.bucket.roster, sequence }).or_default().insert(name);
+        }
+    }
+
+    /// Opens the copies of one result that this party lacks any of, until it does not. Says whether there was one.
+    pub fn open(
+        &mut self,
+        cx: &mut Cx,
+        store: &Store,
+        results: &mut Results,
+        proposals: &mut Proposals,
+    ) -> Option<()> {
+        require(!self.0.is_empty())?;
+        let place = results.sought().find(|place| self.0.contains_key(place))?;
+        let mut names = self.0.remove(&place)?;
+        while results.sought().any(|sought| sought == place)
+            && let Some(name) = names.pop_first()
+        {
+            let sealed = store.copy(&name).and_then(|head| store.whole(cx.disk, head));
+            if let Some(copy) = sealed.and_then(|it| Copied::open(&it, results.keys())) {
+                results.take_copy(cx, proposals, place, copy);
+            }
+        }
+        self.0.extend((!names.is_empty()).then_some((place, names)));
+        cx.again();
+        Some(())
+    }
+}

@@ -1,0 +1,105 @@
+"""Old results, and readers' parts, while their holders leave or lose their disks."""
+
+import shutil
+import time
+from pathlib import Path
+
+from consortium import PATIENCE, Consortium, Node, each, soon, start
+from expected import expect
+from steps import REFUSED, await_caught_up, change, everyone, propose
+from test_readers import admit, fetch, listen, nets
+from test_recovery import recover, wipe
+
+
+def test_a_readers_part_outlasts_changes_of_members_and_one_lost_disk(
+    consortium: Consortium,
+) -> None:
+    alder, *others = members = consortium.found()
+    (reader,), readers = admit(consortium, alder, supervisor="nets")
+    consortium.night("monday", members, [*consortium.clearing, *readers])
+    for leaver, name in zip(others, ["elm", "fir", "ginkgo"], strict=True):
+        members = consortium.replace(leaver, name, members)
+    via = [listen(consortium, node) for node in members[:2]]
+    reader.ok(*fetch(consortium, "monday", *via), "--wait")
+    each(Node.kill, others)
+    wipe(alder)
+    recover(alder)
+    shutil.rmtree(consortium.root / "out")
+    done = reader.run(*fetch(consortium, "monday", *via), "--wait", "--timeout", 20)
+    expect(done.returncode == 0, done.stderr)
+
+
+def test_t_lost_disks_of_a_grown_consortium_lose_no_old_result(consortium: Consortium) -> None:
+    alder, *_, dogwood = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    lost = change(consortium, nodes, [dogwood], [f"new-{number}" for number in range(7)])[:3]
+    dogwood.kill()
+    assert soon(lambda: alder.json("status")["margin"] == 3, PATIENCE)
+    time.sleep(10)
+    each(Node.lose_disk, lost)
+    start(lost)
+    each(recover, lost)
+    expect(soon(lambda: alder.run("result", "monday").returncode == 0, 15), "monday is lost")
+
+
+def test_a_change_of_members_during_a_lost_disk_loses_no_old_result(consortium: Consortium) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    _, *voters = members = change(consortium, nodes, [birch], ["elm", "fir"])
+    consortium.night("tuesday", members)
+    alder.lose_disk()
+    roster, _ = propose(consortium, cedar, [cedar, dogwood], ["ginkgo"])
+    everyone(voters, "roster", "approve", *roster)
+    # The change may wait for the absent bank.
+    voters[-1].run("roster", "wait", roster[0], "--timeout", 60)
+    alder.start()
+    alder.ok("roster", "wait", roster[0])
+    alder.ready()
+    recover(alder)
+    expect(soon(lambda: alder.run("result", "monday").returncode == 0, 15), "monday is lost")
+
+
+def test_an_old_result_that_only_a_dead_member_has_holds_no_newer_one_back(
+    consortium: Consortium,
+) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    alder.kill()
+    consortium.night("monday", nodes[1:])
+    *_, elm = consortium.replace(dogwood, "elm", nodes[1:])
+    assert await_caught_up(elm)
+    history = consortium.root / "history.json"
+    birch.ok("roster", "history", "--out", history)
+    each(Node.kill, [cedar, dogwood])
+    birch.lose_disk()
+
+    birch.start()
+    alder.start()
+    alder.ok("roster", "follow", history)
+    live = [alder, birch, elm]
+    consortium.open("tuesday", live)
+    consortium.file("tuesday", live)
+    each(lambda node: node.answer("cutoff", "tuesday"), live)
+    elm.ok("result", "tuesday", "--wait")
+    result = alder.run("result", "tuesday", "--wait", "--timeout", 100)
+    expect(result.returncode == 0, result.stderr)
+
+
+def test_a_reader_gets_its_part_when_no_member_of_its_night_remains(consortium: Consortium) -> None:
+    members = founders = consortium.found()
+    (reader, later), readers = admit(consortium, founders[0], supervisor="nets", press="public")
+    *first, _ = both = Path(str(readers[1])).read_text().splitlines(keepends=True)
+    for night, rows in [("monday", first), ("tuesday", both)]:
+        listed = consortium.write("list.csv", "".join(rows))
+        consortium.night(night, members, [*consortium.clearing, "--readers", listed])
+    for leaver, name in zip(founders, ["elm", "fir", "ginkgo", "hazel"], strict=True):
+        members = consortium.replace(leaver, name, members)
+        leaver.kill()
+    members[-1].lose_disk()
+    via = listen(consortium, members[-1])
+    reader.ok(*fetch(consortium, "monday", via), "--wait")
+    assert (consortium.root / "out/nets.csv").read_text() == nets("1200.00")
+    reader.ok("verify", consortium.root / "out")
+    shutil.rmtree(consortium.root / "out")
+    assert later.answer(*fetch(consortium, "monday", via)).returncode == REFUSED
+    later.ok(*fetch(consortium, "tuesday", via), "--wait")
+    assert not (consortium.root / "out/nets.csv").exists()
