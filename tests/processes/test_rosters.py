@@ -4,8 +4,9 @@ import time
 
 import pytest
 from clock import Clock
-from consortium import PATIENCE, Consortium, each, soon, start, utc
+from consortium import PATIENCE, Consortium, Node, each, soon, start, utc
 from expected import expect
+from steps import everyone, propose
 
 
 def test_a_bank_that_was_removed_while_away_gets_its_last_result(consortium: Consortium) -> None:
@@ -46,6 +47,29 @@ def test_a_restored_node_vouches_for_no_roster_that_it_cannot_see(consortium: Co
     elm.kill()
     cedar.kill()
     assert soon(lambda: {"alder", "birch"} <= set(unready()), PATIENCE)
+    consortium.finish("monday", [alder, birch, dogwood])
+    consortium.night("tuesday", [alder, birch, dogwood])
+    assert birch.json("status")["roster"] == serving
+
+
+def test_no_word_from_before_an_outage_hands_over_to_a_roster_without_a_quorum(
+    consortium: Consortium,
+) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    serving = alder.json("status")["roster"]
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes)
+    roster, (elm,) = propose(consortium, alder, [dogwood], ["elm"])
+    everyone(nodes, "roster", "approve", *roster)
+    assert soon(
+        lambda: all(it.json("status")["handover"]["sessions"] == ["monday"] for it in nodes),
+        PATIENCE,
+    )
+    everyone([alder, birch], "cutoff", "monday")
+    each(Node.kill, [alder, birch, cedar, elm])
+    dogwood.run("cutoff", "monday", "--timeout", 2)
+
+    start([alder, birch])
     consortium.finish("monday", [alder, birch, dogwood])
     consortium.night("tuesday", [alder, birch, dogwood])
     assert birch.json("status")["roster"] == serving

@@ -44,7 +44,7 @@ pub(crate) fn end_epoch(
     };
     while !look(world)? || !(0..nights).all(|night| is_safe(world, night)) {
         let logged = |party: &Party| {
-            world.ledger().handovers.of(*party).is_some_and(|own| own.stage == Stage::Ready)
+            world.ledger().handovers.of(*party).is_some_and(|own| own.stage >= Stage::Near)
         };
         let counted: PartySet = honest.iter().filter(logged).collect();
         // A restored disk may hold an approval that was taken back, so parties with plots of their
@@ -94,10 +94,14 @@ impl World {
     /// Has these parties approve the successor, and the others withdraw, and then waits a little.
     pub(crate) fn operate(&mut self, change: Change, willing: PartySet) -> Result<(), Breach> {
         for party in self.scenario.committee.all().iter() {
+            let is_told = self
+                .status(party)
+                .and_then(|it| it.handover)
+                .is_some_and(|it| it.is_confirmed || it.is_upgrade);
             // A node that is down or catching up is asked again.
             match (willing.contains(party), self.stage(party)) {
                 (true, None) => self.approve_change(party, change),
-                (true, Some(HandoverPhase::Founding)) => {
+                (true, Some(HandoverPhase::Founding | HandoverPhase::Proposed)) if !is_told => {
                     drop(self.command(party, Command::Founded(change.successor).into()))
                 }
                 (false, Some(HandoverPhase::Founding | HandoverPhase::Proposed)) => {

@@ -313,6 +313,9 @@ impl ServingRoster {
             HandoverPhase::Proposed if !is_running || lacks_consent => {
                 Command::Unready(own.successor)
             }
+            HandoverPhase::Proposed if is_ready && !own.is_confirmed => {
+                Command::Founded(own.successor)
+            }
             _ => return,
         };
         let is_telling = self.telling.as_ref().is_some_and(|task| !task.is_finished());

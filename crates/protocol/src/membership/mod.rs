@@ -77,6 +77,8 @@ pub struct Handover {
     pub is_upgrade: bool,
     /// How far the change has come.
     pub stage: HandoverPhase,
+    /// Whether the driver has said since the start that the new roster could serve.
+    pub is_confirmed: bool,
     /// The parties whose votes for it stand.
     pub votes: PartySet,
     /// The parties that may lack a result which this bank has no room to copy. It is None until a quorum has

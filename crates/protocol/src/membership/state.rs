@@ -85,9 +85,9 @@ pub enum Stage {
     Approved,
     /// The successor could serve. Sessions with a cut-off after the time should wait for it.
     Founded,
-    /// The time is near, so sessions with a manual cut-off should wait too.
+    /// Any time that it names is near, so sessions with a manual cut-off should wait too.
     Near,
-    /// The time has come, or the change names none.
+    /// That time has come, and nothing else is in the way.
     Ready,
 }
 

@@ -74,6 +74,10 @@ impl Membership {
         }
     }
 
+    fn is_confirmed(&self, change: Change) -> bool {
+        self.told == Some((change.successor, true))
+    }
+
     pub fn advance(&mut self, cx: &mut Cx, results: &Results, has_records: bool) {
         self.endings.save(cx);
         let own = cx.ledger.handovers.of(cx.me);
@@ -137,11 +141,22 @@ impl Membership {
             _ if is_over || !self.is_founded(own.change, Some(own)) => Stage::Approved,
             Some(at) if !has_come(cx, at.saturating_sub(LEAD_S)) => Stage::Founded,
             Some(at) if !has_come(cx, at) => Stage::Near,
+            _ if !self.is_due(cx, own) => Stage::Near,
             Some(_) | None => Stage::Ready,
         };
         if stage != own.stage {
             cx.vote(Vote { revision: own.revision, serial: own.serial, stage });
         }
+    }
+
+    /// Whether only the members' word that the successor runs is missing. It is given no sooner, and never from
+    /// memory, as it could be hours old by the choice. An upgrade has its test run instead.
+    fn is_due(&self, cx: &Cx, own: Approval) -> bool {
+        let is_sure = self.is_confirmed(own.change) || own.stage == Stage::Ready;
+        own.change.upgrade.is_some()
+            || is_sure
+                && cx.ledger.handovers.of_quorum(cx.committee, Stage::Near) == Some(own.change)
+                && cx.ledger.sessions_awaited(cx.committee).next().is_none()
     }
 
     /// Signs the end of a closed epoch, and collects a quorum's signatures.
@@ -219,6 +234,7 @@ impl Membership {
             at: change.at,
             is_upgrade: change.upgrade.is_some(),
             stage,
+            is_confirmed: self.is_confirmed(change),
             votes: ledger.handovers.voters(change, Stage::Founded),
             unprovided: unprovided(change.successor),
             sessions: ledger.sessions_awaited(committee).map(|it| it.terms.name.clone()).collect(),

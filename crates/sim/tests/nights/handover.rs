@@ -57,10 +57,10 @@ fn nights_go_on_while_the_successor_is_not_founded_until_the_approvals_lapse() -
     approve(&mut world, 2..4);
     world.reach(LAPSE as usize - 2, Milestone::Over)?;
     assert_eq!(stage(&world, 0), Some(HandoverPhase::Founding));
-    assert_eq!(world.ledger().handovers.voters(CHANGE, Stage::Ready), set(2..4));
+    assert_eq!(world.ledger().handovers.voters(CHANGE, Stage::Near), set(2..4));
     world.finish()?;
     assert!((0..4).all(|party| stage(&world, party).is_none()));
-    assert!(world.ledger().handovers.voters(CHANGE, Stage::Ready).is_empty());
+    assert!(world.ledger().handovers.voters(CHANGE, Stage::Near).is_empty());
     Ok(())
 }
 
@@ -91,7 +91,7 @@ fn a_withdrawal_shows_until_it_is_ordered_although_the_approval_is_still_on_its_
     world.play([Step::Feed(set([0]))])?;
     world.run_until(|world| stage(world, 0).is_none())?;
     world.finish()?;
-    assert_eq!(world.ledger().handovers.voters(CHANGE, Stage::Ready), set(1..3));
+    assert_eq!(world.ledger().handovers.voters(CHANGE, Stage::Near), set(1..3));
     Ok(())
 }
 
