@@ -54,7 +54,7 @@ impl Mesh {
         self.peers[party].run = Some(greeting.run);
         self.peers[party].greeted.note(greeting.run);
         self.peers[party].up_since = Some(now);
-        self.peers[party].vain_dials = 0;
+        (self.peers[party].vain_dials, self.vain_calls) = (0, 0);
         let mut status =
             PeerStatus { up: true, release: Some(greeting.release), ..PeerStatus::default() };
         link.measure(now, board.wire.budget.rate, &mut status);

@@ -120,13 +120,25 @@ impl Mesh {
         call.orig_dst_cid().starts_with(&self.roster.0[..ROSTER_MARK])
     }
 
+    /// Anyone may call, so it gets no more than this end's own dials have come to. A retired roster makes none, and
+    /// goes by the calls that have failed. Strangers can fail at will, so only a few calls at once gain by that.
+    fn patience_for_callers(&self, board: &Switchboard) -> Patience {
+        if !self.retired {
+            return Patience::most_of(
+                self.peers.iter().map(|peer| peer.vain_dials).max().unwrap_or(0),
+            );
+        }
+        let is_patient = |it: &Link| it.mesh == self.id && !it.is_up() && it.patience.0 > 0;
+        let has_room =
+            board.links.iter().filter(|(_, it)| is_patient(it)).count() < 2 * self.peers.len();
+        Patience::most_of(if has_room { self.vain_calls } else { 0 })
+    }
+
     /// Answers a caller. Any reply is left in the switchboard.
     pub fn accept(&self, now: Instant, call: Call, board: &mut Switchboard) -> Option<Transmit> {
         let proven = call.remote_address_validated();
-        // Anyone may call, so it gets no more than this end's own dials have come to.
         let asked = Patience(call.orig_dst_cid().get(ROSTER_MARK).copied().unwrap_or(0));
-        let dials = self.peers.iter().map(|peer| peer.vain_dials).max().unwrap_or(0);
-        let patience = asked.min(Patience::most_of(dials));
+        let patience = asked.min(self.patience_for_callers(board));
         match board.endpoint.accept(call, now, &mut board.reply, Some(self.server.clone())) {
             Ok((ConnectionHandle(id), connection)) => {
                 let link = Link::new(connection, None, self.link_settings, now);

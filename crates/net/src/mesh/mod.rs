@@ -65,6 +65,8 @@ pub(crate) struct Mesh {
     peers: Vec<Contact>,
     /// It only answers calls.
     retired: bool,
+    /// How many of them have come to nothing since then, or since a link last came up.
+    vain_calls: u32,
     /// How often the clock had jumped at the last tick.
     clock_jumps: u64,
     ipv6: bool,
@@ -110,6 +112,7 @@ impl Mesh {
             server: Arc::new(server),
             peers: membership.addresses.into_iter().map(peer).collect(),
             retired: false,
+            vain_calls: 0,
             clock_jumps: tidewater_clock::jumps(),
             ipv6: config.listen.is_ipv6(),
             link_settings,
@@ -269,6 +272,7 @@ impl Mesh {
             _ => "no answer",
         };
         let Some(link) = board.hang_up(now, id, reason) else { return };
+        self.vain_calls = self.vain_calls.saturating_add((self.retired && !was_up).into());
         let Some(party) = link.party else { return };
         self.peers[party].errand.take_if(|errand| *errand == id);
         self.peers[party].link.take_if(|chosen| *chosen == id);

@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, Node, eventually, pattern, wan};
 use std::{thread::sleep, time::Duration};
 use tidewater_base::{Digest, Identity};
-use tidewater_net::{Lane, LinkError, Membership};
+use tidewater_net::{Event, Lane, LinkError, Membership};
 
 /// The same hosts in a roster with other keys, in which the first two have swapped places.
 fn successor(cluster: &Cluster, host: usize) -> Membership {
@@ -59,4 +59,16 @@ fn a_retired_roster_dials_nobody_but_answers_a_laggard() {
     eventually("two links", || laggard.network.peers().iter().filter(|peer| peer.up).count() == 2);
     laggard.send(0, Lane::Prompt, pattern(9));
     assert_eq!(a.message().2, pattern(9));
+}
+
+#[test]
+fn a_retired_roster_answers_a_laggard_over_a_round_trip_of_fourteen_seconds() {
+    let cluster = Cluster::new();
+    let retired = cluster.start(0, wan(7000, 0.0));
+    retired.network.retire();
+    let laggard = cluster.start(1, wan(7000, 0.0));
+    for node in [&retired, &laggard] {
+        let event = node.events.recv_timeout(Duration::from_secs(240));
+        assert!(matches!(event, Ok(Event::Up(_))), "{event:?}");
+    }
 }
