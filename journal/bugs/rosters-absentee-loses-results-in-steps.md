@@ -1,5 +1,7 @@
 # A bank that was away for several changes got an old result after a newer one, or never
 
+> **Since then.** [Copies](../copies.md) have taken the place of that wait, as long as they fit.
+
 - **Found by** a model acting as a tester of this round's fixes. It is [record/12](record-12-old-result-after-a-newer-one.md) in two steps.
 - **How it showed.** A bank missed a night and two replacements. It returned while the last holder was down, and after a minute listed a newer result first.
 - **Cause.** 2t+1 members had to stay in each change, but not across changes. Below that a timer ended the wait.

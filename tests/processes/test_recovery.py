@@ -176,6 +176,8 @@ def test_results_outlast_their_rosters_members(consortium: Consortium) -> None:
     for leaver, name in [(birch, "elm"), (cedar, "fir"), (dogwood, "gum")]:
         nodes = consortium.replace(leaver, name, nodes)
         leaver.kill()
+    # The key that opens the other banks' copies is then gone.
+    rotate_and_erase(consortium, alder, nodes)
     consortium.night("thursday", nodes)
 
     wipe(alder)

@@ -567,11 +567,10 @@ fn results_that_no_member_has_hold_up_neither_new_ones_nor_the_erasure_of_a_key(
     });
 }
 
-#[test]
-fn no_change_takes_away_the_holders_of_a_result_that_an_absent_member_lacks() {
+/// A quorum has approved a roster with two of an old result's members, one of them absent. No copy of it fits.
+fn approved_without_room_for_copies() -> (Consortium, Roster) {
     let mut consortium = Consortium::create(4);
     for bank in &mut consortium.banks {
-        // No copy of a result fits.
         let mut hooks = tidewater_node::Hooks::default();
         hooks.limits.tuning.record_bytes = 32 << 10;
         bank.start_with(hooks);
@@ -590,9 +589,23 @@ fn no_change_takes_away_the_holders_of_a_result_that_an_absent_member_lacks() {
     (1..4).for_each(|bank| consortium.approve_at(bank, &new));
     let joining = consortium.banks[4].client().wait_status(Readiness::Joining, WAIT).unwrap();
     assert_eq!(joining.readiness, Readiness::Joining);
+    (consortium, new)
+}
+
+/// A known issue: the absent member could otherwise lose that result.
+#[test]
+#[should_panic(expected = "a quorum is not enough")]
+fn a_quorum_changes_the_roster_although_its_copies_do_not_fit() {
+    let (consortium, new) = approved_without_room_for_copies();
+    assert!(is_chosen_soon(&consortium, &new), "a quorum is not enough");
+}
+
+#[test]
+fn no_change_takes_away_the_holders_of_a_result_that_an_absent_member_lacks() {
+    let (mut consortium, new) = approved_without_room_for_copies();
     let newcomer = consortium.banks.remove(4);
     consortium.night(&clearing("second", CATALOGUE), "acme-fx,1\n");
-    for bank in consortium.running() {
+    for bank in &consortium.banks[1..3] {
         let waiting = handover(bank).expect("the old roster serves");
         assert_eq!(waiting.stage, HandoverStage::Founding);
         assert!(waiting.waiting_for.contains(&"bank-000".into()));

@@ -134,6 +134,8 @@ fn a_successor_waits_for_a_receipt_until_a_quorum_cancels_its_session() {
         ["night"]
     );
     bench.cancel("night", 4..5);
+    assert_eq!(bench.ledger.successor, None, "its word would be days old");
+    member.turn(&mut bench, 3 * 86_400);
     assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
     assert_eq!(bench.ledger.names.ending("night"), Some(Ending::Cancelled));
 }
@@ -214,7 +216,7 @@ fn a_clock_that_no_peer_agrees_with_only_lowers_the_stage() {
     member.outwait(&mut bench);
     assert_eq!(bench.ledger.handovers.of(0).unwrap().stage, Stage::Approved);
     member.turn(&mut bench, AT);
-    assert_eq!(bench.ledger.handovers.of(0).unwrap().stage, Stage::Ready);
+    assert_eq!(bench.ledger.handovers.of(0).unwrap().stage, Stage::Near);
 }
 
 /// The first member leaves, and the others' positions move.
