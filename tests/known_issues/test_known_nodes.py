@@ -1,13 +1,10 @@
 """One node, and what its operator sees."""
 
-import subprocess
 import time
 
 import pytest
 from consortium import (
-    PATIENCE,
     Consortium,
-    each,
     order,
     soon,
     utc,
@@ -19,27 +16,9 @@ from steps import (
     await_caught_up,
     call,
     everyone,
-    program,
 )
 from test_outdated import switch_releases
-
-
-@racy_issue("a fetched result is decoded whole, twice at once, whatever memory the node has")
-def test_a_node_that_cannot_afford_a_job_survives_its_result(consortium: Consortium) -> None:
-    *others, small = consortium.found()
-    small.kill()
-    with small.log.open("a") as log:
-        command = ["prlimit", f"--data={512 << 20}", *small.command("node")]
-        small.process = process = subprocess.Popen(command, stdout=log, stderr=log)
-    small.ready()
-    source = "input x: field\naxis lane = 3_500_000\n"
-    source += "output out.value[lane]: field = sum(x) * 123456789 + index(lane)\n"
-    book = consortium.write("x.csv", "x\n5123456789\n")
-    consortium.open("wide", others, program(consortium, source))
-    consortium.file("wide", others, book)
-    each(lambda node: node.answer("cutoff", "wide"), others)
-    assert soon(lambda: process.poll() or "wide" in small.run("results").stdout, PATIENCE, 1)
-    expect(not soon(process.poll, 25), small.log.read_text()[-150:])
+from test_small_nodes import overwhelm
 
 
 @racy_issue("the status is published only once a turn is durable, and nothing looks at its age")
@@ -82,3 +61,10 @@ def test_stale_approvals_by_hand_stop_no_standing_order(consortium: Consortium) 
     everyone(nodes, *order("night", cutoff := time.time() + HOUR, 120), *consortium.clearing)
     done = dogwood.run("watch", utc("night-%F", cutoff), "--until", "open", "--timeout", 15)
     expect(done.returncode == 0, f"it does not open: {alder.json('status')['scheduled']['error']}")
+
+
+@racy_issue("the engine decodes a whole outcome to take the pads off one bank's rows")
+def test_a_small_node_survives_a_result_with_private_outputs(consortium: Consortium) -> None:
+    output = "private output out.value[bank, lane]: field = x + index(lane)\n"
+    small, process = overwhelm(consortium, output)
+    expect(not soon(process.poll, 25), small.log.read_text()[-150:])

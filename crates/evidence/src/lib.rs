@@ -26,7 +26,7 @@ pub use epoch::{AnyTransfer, EpochChange};
 pub use filer::{Filed, Opened, Seat};
 pub use input::{Label, Posting};
 pub use job::Job;
-pub use outcome::{Outcome, Output, OwnRows, Status};
+pub use outcome::{Outcome, Outline, Output, OwnRows, Status};
 pub use proposal::{Cutoff, Proposal};
 pub use report::Reported;
 pub use seats::{End, FilerReceipt, Folded, FoldedBook, Leaf, SeatProof, SeatsRoot, Unproven};

@@ -54,6 +54,43 @@ pub struct Output {
     pub values: Vec<Option<i128>>,
 }
 
+/// An encoded [`Outcome`], read so that its values take no memory.
+#[derive(Deserialize)]
+pub struct Outline {
+    _statuses: Vec<Status>,
+    outputs: Vec<OutputOutline>,
+}
+
+#[derive(Deserialize)]
+struct OutputOutline {
+    _declared: (String, Vec<String>, u32),
+    private: bool,
+    values: Vec<Skipped>,
+}
+
+#[derive(Deserialize)]
+#[serde(from = "Option<i128>")]
+struct Skipped;
+
+impl From<Option<i128>> for Skipped {
+    fn from(_: Option<i128>) -> Self {
+        Self
+    }
+}
+
+impl Outline {
+    /// Whether any output is private.
+    pub fn has_private(&self) -> bool {
+        self.outputs.iter().any(|output| output.private)
+    }
+
+    /// The bytes that the values take once they are decoded.
+    pub fn decoded_bytes(&self) -> u64 {
+        let values: usize = self.outputs.iter().map(|output| output.values.len()).sum();
+        (values * size_of::<Option<i128>>()) as u64
+    }
+}
+
 /// One bank's row of each private output, in order, as plain integers.
 pub type OwnRows = Vec<Vec<Option<i128>>>;
 

@@ -1,6 +1,9 @@
 //! What the host can spare for a session.
 
-use crate::{Config, Folder};
+use crate::{
+    Config, Folder,
+    api::{Code, Problem},
+};
 use rustix::process::{Resource, getrlimit};
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 use tidewater_base::Roster;
@@ -37,6 +40,24 @@ pub(crate) fn taken_by(disk: &Path) -> u64 {
     let files = fs::read_dir(disk).into_iter().flatten().flatten();
     // The files may be sparse. A file's blocks are counted in 512 bytes on every file system.
     files.flat_map(|file| file.metadata()).map(|file| file.blocks() * 512).sum()
+}
+
+/// Refuses to read a result of this [weight](tidewater_protocol::archive::weight) if that could end the process. It
+/// asks for less than its job did.
+pub(crate) fn check_result(weight: Option<u64>) -> Result<(), Problem> {
+    const SPARE: u64 = 256 << 20;
+    let needed = weight.map_or(0, |weight| 4 * weight + weight.min(SPARE));
+    match host_memory() {
+        Some(own) if own < needed => Err(Problem::new(
+            Code::TooLarge,
+            format_args!(
+                "this node keeps that result, but needs {} MiB of memory to read it, and has {}",
+                needed.div_ceil(1 << 20),
+                own >> 20
+            ),
+        )),
+        _ => Ok(()),
+    }
 }
 
 fn host_memory() -> Option<u64> {

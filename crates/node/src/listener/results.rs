@@ -4,6 +4,7 @@ use crate::{
     api::{Code, Problem},
     hub::{Hub, View, blocking},
     own_books::cancellers,
+    resources,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -138,6 +139,7 @@ fn no_result(view: &View, name: &str) -> Problem {
 }
 
 pub(super) fn read(hub: &Hub, name: &str, place: Place) -> Result<Delivery, Problem> {
+    resources::check_result(hub.transact(|disk| archive::weight(disk, place))?)?;
     hub.transact(|disk| archive::delivery(disk, place))?.ok_or_else(|| damaged(hub, name, place))
 }
 

@@ -4,12 +4,13 @@ use crate::{
     api::{Code, Problem, ResultSummary},
     hub::Hub,
     loaded::{LastRead, Loaded},
+    resources,
 };
 use std::{sync::Arc, time::Instant};
 use tidewater_base::{Disk, Roster};
 use tidewater_protocol::{
     Certificate,
-    archive::{CERTIFICATES, EXPIRED, LISTING, Place, is_absent},
+    archive::{CERTIFICATES, EXPIRED, LISTING, Place, is_absent, weight},
 };
 
 pub(crate) fn load(hub: &Hub, summary: &ResultSummary) -> Result<Arc<Loaded>, Problem> {
@@ -43,6 +44,9 @@ pub(super) fn read(hub: &Hub, summary: &ResultSummary) -> Result<Loaded, Problem
     if has_expired(hub, summary)? {
         return Err(Problem::new(Code::NotFound, "that result is no longer kept"));
     }
+    resources::check_result(hub.transact(|disk| {
+        LISTING.get(disk, &summary.index).and_then(|own| weight(disk, own.place))
+    })?)?;
     let record = hub.archive.result(summary.index).map_err(failed)?.ok_or_else(lost)?;
     let record = record.map_err(|place| {
         service.mend(&summary.name, place);

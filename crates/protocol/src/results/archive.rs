@@ -8,8 +8,8 @@ use crate::avss::Posted;
 use crate::{Attested, BookPosting, Certificate, Ending, Proposal, Receipt};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Digest, Disk, Key, Party, Raw, SECRET_PREFIX, Table};
-use tidewater_evidence::{Annexed, NamedPart, Outcome, OwnRows};
+use tidewater_base::{Digest, Disk, Key, Party, Raw, SECRET_PREFIX, Table, codec};
+use tidewater_evidence::{Annexed, NamedPart, Outcome, Outline, OwnRows};
 
 /// The proposals of results and of unfinished sessions.
 pub const PROPOSALS: Table<Digest, Proposal> = Table::public("archive/proposal", 1);
@@ -123,6 +123,12 @@ pub fn delivery(disk: &mut dyn Disk, place: Place) -> Option<Delivery> {
     let is_in_doubt = is_blank && !needs_key;
     let outcome = certified.clone().with_own_rows(me, rows);
     Some(Delivery { proposal, certificate, certified, outcome, needs_key, is_in_doubt })
+}
+
+/// The bytes of memory that a result's outcome takes while it is decoded.
+pub fn weight(disk: &mut dyn Disk, place: Place) -> Option<u64> {
+    let encoded = OUTCOMES.salvage_bytes(disk, &place)?;
+    Some(encoded.len() as u64 + codec::decode::<Outline>(&encoded)?.decoded_bytes())
 }
 
 /// The signed statement on a result's annex, once that and its parts are here.

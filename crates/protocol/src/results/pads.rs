@@ -8,8 +8,8 @@ use crate::{
         CERTIFICATES, NEEDS_KEY, OPENINGS, OUTCOMES, OWN_ROWS, Opening, PROPOSALS, Place,
     },
 };
-use tidewater_base::{Digest, Disk, Secrets};
-use tidewater_evidence::OwnRows;
+use tidewater_base::{Digest, Disk, Secrets, codec};
+use tidewater_evidence::{Outline, OwnRows};
 
 /// The seed of a bank's pads for the private outputs of a proposal. A proposal has one result under
 /// a roster, so each pad is used once, and it needs no stored state.
@@ -67,10 +67,10 @@ fn own_rows(
     if plan.is_some_and(|plan| !plan.declarations().outputs.iter().any(|output| output.private)) {
         return Some(OwnRows::new());
     }
-    let mut outcome = OUTCOMES.get(cx.disk, &place)?;
-    if !outcome.outputs.iter().any(|output| output.private) {
+    if !codec::decode::<Outline>(&OUTCOMES.get_bytes(cx.disk, &place)?)?.has_private() {
         return Some(OwnRows::new());
     }
+    let mut outcome = OUTCOMES.get(cx.disk, &place)?;
     let proposal = PROPOSALS.get(cx.disk, &digest)?;
     let derived = epoch.secrets.as_ref().map(|secrets| pad_seed(secrets, place.roster, digest));
     let Some(seed) = derived.or_else(|| recovered_seed(cx.disk, epoch, place)) else {

@@ -1,0 +1,31 @@
+"""A node with too little memory for what the others have certified."""
+
+import subprocess
+
+from consortium import PATIENCE, Consortium, Node, each, soon
+from steps import INVALID, program
+
+
+def overwhelm(consortium: Consortium, output: str) -> tuple[Node, "subprocess.Popen[bytes]"]:
+    """Gives a node with 512 MiB once it has a result with this wide output, or has died of it."""
+    *others, small = consortium.found()
+    small.kill()
+    with small.log.open("a") as log:
+        command = ["prlimit", f"--data={512 << 20}", *small.command("node")]
+        small.process = process = subprocess.Popen(command, stdout=log, stderr=log)
+    small.ready()
+    source = "input x: field\naxis lane = 3_500_000\n" + output
+    book = consortium.write("x.csv", "x\n5123456789\n")
+    consortium.open("wide", others, program(consortium, source))
+    consortium.file("wide", others, book)
+    each(lambda node: node.answer("cutoff", "wide"), others)
+    assert soon(lambda: process.poll() or "wide" in small.run("results").stdout, PATIENCE, 1)
+    return small, process
+
+
+def test_a_node_that_cannot_afford_a_job_survives_its_result(consortium: Consortium) -> None:
+    output = "output out.value[lane]: field = sum(x) * 123456789 + index(lane)\n"
+    small, process = overwhelm(consortium, output)
+    assert not soon(process.poll, 25), small.log.read_text()[-150:]
+    refused = small.answer("result", "wide")
+    assert refused.returncode == INVALID and "MiB of memory" in refused.stderr
