@@ -13,8 +13,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Thread
 
-from consortium import PATIENCE, Consortium, Node, each, start
+from consortium import PATIENCE, Consortium, Node, each, soon, start
 from releases import LATER, NEXT, Package, approve, release_of, stage, wait
+from test_recovery import rotate_and_erase
 
 INVALID, UNAVAILABLE, REFUSED, TIMEOUT, UNSOUND = 2, 3, 4, 5, 6
 PAGE = Path(__file__).parents[2] / "docs" / "readers.md"
@@ -245,14 +246,25 @@ def test_an_old_part_is_read_after_an_upgrade_and_a_change_of_roster(
             stage([dogwood])
             wait([dogwood])
             ready = nodes
-    *_, newcomer = members = consortium.replace(nodes[0], "elm", nodes)
+    *_, newcomer = consortium.replace(nodes[0], "elm", nodes)
 
     reader.ok(*fetch(consortium, "monday", via), "--wait")
     assert (consortium.root / "out/nets.csv").read_text() == nets("900.00")
     assert release_of(reader) == LATER
     reader.ok("verify", consortium.root / "out")
+    shutil.rmtree(consortium.root / "out")
+    reader.ok(*fetch(consortium, "monday", listen(consortium, newcomer)), "--wait")
+    assert (consortium.root / "out/nets.csv").read_text() == nets("900.00")
+
+
+def test_a_newcomer_without_a_copy_sends_a_reader_to_the_others(consortium: Consortium) -> None:
+    nodes = consortium.found()
+    (reader,), readers = admit(consortium, nodes[0], supervisor="nets")
+    consortium.night("monday", nodes, [*consortium.clearing, *readers])
+    *_, newcomer = members = consortium.replace(nodes[0], "elm", nodes)
     via = listen(consortium, newcomer)
-    assert "before it joined" in reader.run(*fetch(consortium, "monday", via)).stderr
+    asking = fetch(consortium, "monday", via)
+    assert soon(lambda: "before it joined" in reader.run(*asking).stderr, PATIENCE, 4)
     consortium.night("tuesday", members, [*consortium.clearing, *readers])
     reader.ok(*fetch(consortium, "tuesday", via))
     refused = reader.answer(*fetch(consortium, "monday", via))
@@ -336,13 +348,14 @@ def test_a_reader_is_told_that_its_part_is_lost(consortium: Consortium) -> None:
     (reader,), listed = admit(consortium, alder, supervisor="")
     job = ["--program", consortium.write("drill.tw", DRILL), *listed]
     consortium.night("monday", nodes, job, consortium.write("x.csv", "x\n300.00\n"))
-    fetch = ["reader", "fetch", "monday", "--via", listen(consortium, alder), "--wait"]
-    reader.ok(*fetch, "--out", consortium.root / "before")
+    reader.ok(*fetch(consortium, "monday", listen(consortium, alder)), "--wait")
     for leaver, name in zip(leavers, ["elm", "fir", "gum"], strict=True):
         nodes = consortium.replace(leaver, name, nodes)
         leaver.kill()
+    # The node can then open no copy, and the reader is shown none.
+    rotate_and_erase(consortium, alder, nodes)
     alder.lose_disk()
-    alder.start()
-    alder.ok("recover", "--key", alder.folder / "keys" / "recovery.secret")
-    lost = reader.run(*fetch, "--out", consortium.root / "after", "--timeout", 60)
-    assert lost.returncode == REFUSED, lost
+    with relayed(consortium, alder, lambda path, body: b"0" if "copies" in path else body) as via:
+        alder.ok("recover", "--key", alder.folder / "keys" / "recovery.secret")
+        lost = reader.run(*fetch(consortium, "monday", via), "--wait", "--timeout", 60)
+    assert lost.returncode == REFUSED and "any more" in lost.stderr, lost
