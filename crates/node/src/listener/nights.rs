@@ -43,7 +43,7 @@ pub(super) struct Night {
     pub cutoff_unix_s: Option<u64>,
     pub unfinished: Option<Unfinished>,
     /// Whether the ledger still takes books. After a restart the engine's word follows a little later.
-    is_unsealed: bool,
+    takes_books: bool,
 }
 
 /// What a filing needs.
@@ -58,7 +58,7 @@ pub(super) struct Unfinished {
 struct Word {
     proposal: Digest,
     counter: Option<Counter>,
-    is_unsealed: bool,
+    takes_books: bool,
     has_filers: bool,
 }
 
@@ -67,7 +67,7 @@ impl Night {
     pub fn for_filing(self) -> Result<Unfinished, Problem> {
         match self.unfinished {
             Some(unfinished) => Ok(unfinished),
-            None if self.is_unsealed => {
+            None if self.takes_books => {
                 Err(Problem::new(Code::Unavailable, "this member cannot take books yet"))
             }
             None => Err(Problem::new(Code::Closed, Barred::Closed)),
@@ -137,7 +137,7 @@ fn words(engine: &Engine) -> Vec<Word> {
         let proposal = session.terms.proposal;
         let counter = counters.iter().find(|it| it.opened.statement.proposal == proposal).cloned();
         let has_filers = session.terms.filers.is_some();
-        Word { proposal, counter, is_unsealed: !session.is_sealed(), has_filers }
+        Word { proposal, counter, takes_books: session.takes_books(), has_filers }
     };
     engine.ledger().sessions.values().map(word).collect()
 }
@@ -168,11 +168,11 @@ fn night(hub: &Hub, word: &Word, known: Option<&Night>) -> Result<Option<Night>,
                 seats: Arc::new(keys.zip(0..).collect()),
                 cutoff_unix_s: crate::api::cutoff_unix_s(proposal.cutoff),
                 unfinished: counter.map(opened),
-                is_unsealed: false,
+                takes_books: false,
             }
         }
     };
-    night.is_unsealed = word.is_unsealed;
+    night.takes_books = word.takes_books;
     Ok(Some(night))
 }
 
@@ -182,9 +182,9 @@ mod tests {
 
     #[test]
     fn a_night_that_the_ledger_has_is_not_called_closed_before_the_engine_is_ready() {
-        let code = |is_unsealed| {
+        let code = |takes_books| {
             let night =
-                Night { seats: Arc::default(), cutoff_unix_s: None, unfinished: None, is_unsealed };
+                Night { seats: Arc::default(), cutoff_unix_s: None, unfinished: None, takes_books };
             night.for_filing().err().map(|problem| problem.code)
         };
         assert_eq!([true, false].map(code), [Some(Code::Unavailable), Some(Code::Closed)]);

@@ -2,10 +2,11 @@
 
 use super::nights::description;
 use crate::{
-    api::{Code, Nights, Problem, Program, cutoff_unix_s},
+    api::{Code, Nights, Problem, Program, Scheduled, cutoff_unix_s},
     hub::{Hub, View, unix_ms},
     names::check_name,
     series::is_night_of,
+    standing::LOOK_BACK_S,
 };
 use std::{collections::BTreeSet, sync::Arc};
 use tidewater_base::Digest;
@@ -92,8 +93,10 @@ fn newest(view: &View, proposal: &Proposal, last: &Last) -> Vec<String> {
     let latest = listed.last().copied();
     let expected = view.engine.series.decisions.expected(t).filter(is_meant);
     listed.extend(expected.filter(|name| Some(*name) > latest && cutoff_of(name).is_some()));
-    let waiting = awaiting_tables(view, &last.series, own_s);
-    listed.extend(waiting.as_ref().filter(is_meant));
+    let now_s = unix_ms() / 1000;
+    let scheduled = scheduled(view, &last.series, own_s);
+    let due = scheduled.iter().filter(|it| it.approval_unix_s <= now_s).map(|it| &it.name);
+    listed.extend(due.filter(|name| Some(*name) > latest && is_meant(name)));
 
     // Only results tell of the nights whose names the ledger has as digests, and a newcomer may lack them.
     let delivered = view.results.iter().map(|it| &it.name).filter(is_meant);
@@ -106,13 +109,19 @@ fn newest(view: &View, proposal: &Proposal, last: &Last) -> Vec<String> {
     names
 }
 
-/// The last night before this time of a series whose publisher has no tables in force. No bank has approved it.
-fn awaiting_tables(view: &View, prefix: &str, before_s: u64) -> Option<String> {
-    let series = view.engine.series.all.get(prefix)?;
-    let has_none = series.terms.publisher.is_some() && series.version.is_none();
-    let order = view.given_orders().remove(prefix).filter(|_| has_none)?;
-    let mut nights = order.due_between(before_s.saturating_sub(86_400), before_s).into_iter();
-    nights.rfind(|night| night.cutoff_unix_s < before_s).map(|night| night.name)
+/// The nights that this bank's order has had or will have before this time, but for those that too many banks have called off.
+/// The ledger knows none that is not due yet, that awaits its tables, or that an outage kept every bank from approving.
+pub(crate) fn scheduled(view: &View, prefix: &str, before_s: u64) -> Vec<Scheduled> {
+    let order = view.given_orders().remove(prefix).filter(|it| view.is_in_force(it));
+    let Some((order, service)) = order.zip(view.service.as_ref()) else { return Vec::new() };
+    let since_s = (order.since_unix_ms / 1000).max(before_s.saturating_sub(LOOK_BACK_S));
+    let mut nights = order.due_between(since_s, before_s);
+    nights.retain(|night| {
+        night.cutoff_unix_s < before_s
+            && view.engine.series.decisions.refusers(&night.name)
+                <= service.identity.committee().t()
+    });
+    nights
 }
 
 /// A series' night with the nights that it reads. One that it cannot read is missing, so that it runs all

@@ -4,6 +4,8 @@ mod choice;
 mod nights;
 mod summary;
 
-pub(crate) use choice::{check, chosen, name_nights, name_series, resolved, resolved_by_hand};
+pub(crate) use choice::{
+    check, chosen, name_nights, name_series, resolved, resolved_by_hand, scheduled,
+};
 pub(crate) use nights::list;
 pub(crate) use summary::inform;

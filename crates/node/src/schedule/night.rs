@@ -5,7 +5,6 @@ use crate::{
     api::{AuditEntry, Code, Edition, Problem, Scheduled},
     hub::{Hub, View, blocking, unix_ms},
     proposals, queries, results,
-    series::is_night_of,
     standing::{Remark, Standing},
     terms,
     tokens::SCHEDULE,
@@ -193,16 +192,17 @@ impl DueSession {
     ) -> Option<String> {
         let (series, cutoff_s) = (Last::of(&wanted.proposal.job)?.series, self.night.cutoff_unix_s);
         // The bank's own order knows of that night before the ledger does.
-        let order = view.given_orders().remove(&series).filter(|it| view.is_in_force(it));
-        let due = order.map(|it| it.upcoming(view, now_s));
-        let due = due.filter(|it| it.approval_unix_s <= now_s && it.cutoff_unix_s < cutoff_s);
-        let due = due.map(|it| it.name).filter(|name| !view.has_cancelled(name));
+        let last = queries::scheduled(view, &series, cutoff_s).pop();
+        let due_s = last.as_ref().map_or(0, |it| it.approval_unix_s);
+        let to_come = last.filter(|it| now_s < it.cutoff_unix_s).map(|it| it.name);
         let names = wanted.nights.iter().map(|night| night.0.clone());
-        let names = names.filter(|name| is_night_of(name, &series)).chain(due);
         let approvers = |name: &String| view.engine.series.decisions.approvers(name);
+        // Past its cut-off, no bank is the first to approve a night or to call it due.
+        let expected = Vec::from_iter(view.engine.series.decisions.expected(committee.t()));
+        let names = names.filter(|name| expected.contains(&name)).chain(to_come);
         let other = names.filter(|name| !view.engine.names.contains(name)).max_by_key(approvers)?;
 
-        let since_s = *self.since_s.get_or_insert(now_s);
+        let since_s = due_s.max(*self.since_s.get_or_insert(now_s));
         // Banks need time to file, so a night with inputs does not wait long for one that may never open.
         let is_query = declarations(&wanted.proposal.job.source).is_ok_and(|it| it.is_query());
         let until_s = match is_query || approvers(&other) >= committee.quorum() {

@@ -333,7 +333,7 @@ impl Engine {
                 hint: carrier.hint,
                 packing: session.filers.packing,
                 disk: carrier.disk,
-                is_open: !session.is_sealed() && !is_convict,
+                is_open: session.takes_books() && !is_convict,
             })
         };
         tasks.works.keys().filter_map(counter).collect()

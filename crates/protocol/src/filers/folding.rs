@@ -80,8 +80,10 @@ impl Session {
         if self.terms.filers.is_none() {
             return;
         }
-        if self.is_sealed() {
+        if !self.takes_books() {
             self.close_books();
+        }
+        if self.is_sealed() {
             self.keep_base();
         }
         self.lower(env);

@@ -18,7 +18,7 @@ impl Session {
         let of_books =
             dealings.values().filter(|dealing| dealing.purpose == Purpose::Book(dealing.id));
         ensure!(of_books.map(|dealing| dealing.id).eq(filers.dealings()));
-        ensure!(filers.books.is_empty() || !self.is_sealed());
+        ensure!(filers.books.is_empty() || self.takes_books());
         // Every carrier may complete its books after a tranche is full.
         let most = self.full_tranche(limits) + committee.n * limits.filers.places(committee.n);
         let in_tranche = filers.tranche.as_ref().map_or(0, |tranche| tranche.books.len());

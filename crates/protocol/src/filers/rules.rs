@@ -79,7 +79,7 @@ impl Session {
     ) -> Result<(), Barred> {
         let seats = self.terms.filers.as_ref().map_or(0, |terms| terms.seats);
         let seat = self.filers.seats.get(&position);
-        Err(if self.is_sealed() {
+        Err(if !self.takes_books() {
             Barred::Closed
         } else if position >= seats {
             Barred::NoSeat

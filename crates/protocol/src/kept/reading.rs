@@ -17,14 +17,25 @@ impl KeptNight {
 }
 
 impl Ledger {
-    /// A night of which these terms name another count of reads than it has, or that takes no more.
+    /// A night of which these terms name another count of reads or another description than it has, or that takes no more.
     /// Two answers can be subtracted, so no query opens whose approvers have not seen every earlier one.
     pub fn miscounted(&self, terms: &Terms) -> Option<&KeptNight> {
         terms.kept.reads.iter().find_map(|read| {
             let earlier = read.earlier? as usize;
-            let night = self.kept.nights.iter().find(|night| night.answers(read))?;
+            let mut nights = self.kept.nights.iter().filter(|night| !night.is_forgotten);
+            let night = nights.find(|night| read.names(&night.name))?;
             let is_current = earlier == night.reads.len() && earlier < MAX_READS;
-            (!is_current && !night.has_counted(terms)).then_some(night)
+            (!night.answers(read) || !is_current && !night.has_counted(terms)).then_some(night)
+        })
+    }
+
+    /// Whether these terms count the reads of a night that a switch has dropped, and that is yet to be listed again.
+    pub(crate) fn precedes_a_night(&self, committee: Committee, terms: &Terms) -> bool {
+        terms.kept.reads.iter().filter(|read| read.earlier.is_some()).any(|read| {
+            let mut expected = self.decisions.expected(committee.t());
+            expected.any(|name| {
+                !self.names.contains(name) && self.kept.named(name).is_none() && read.names(name)
+            })
         })
     }
 
@@ -40,11 +51,11 @@ impl Ledger {
         self.kept.nights.iter().any(|night| night.has_counted(terms))
     }
 
-    /// Whether a session's seal must wait for a night that is only slow: one that is crossing, or whose arrays
-    /// are sure to be computed. That ends at the latest when the night expires or is forgotten.
+    /// Whether a session's seal must wait for a night that is only slow: one that is crossing, is extended, or whose
+    /// arrays are sure to be computed. That ends at the latest when the night expires or is forgotten.
     pub(crate) fn awaits_a_night(&self, committee: Committee, session: &Session) -> bool {
-        let goes_first = |night: &Session| match (night.closing.cutoff, session.closing.cutoff) {
-            (Cutoff::At(theirs), Cutoff::At(own)) if theirs < own => night.has_books(committee),
+        let goes_first = |night: &Session| match (night.terms.cutoff, session.terms.cutoff) {
+            (Cutoff::At(theirs), Cutoff::At(own)) if theirs < own => !night.is_overdue(committee),
             _ => night.is_sealed(),
         };
         let is_slow = |night: &KeptNight| match night.base {

@@ -34,6 +34,8 @@ pub struct Keeps {
 pub struct ReadTerms {
     /// Its [`ReadTerms::tag`].
     pub night: Digest,
+    /// The same without its description.
+    pub name: Digest,
     /// How many sessions the approvers know to have read it. A series names no count.
     pub earlier: Option<u32>,
 }
@@ -108,6 +110,7 @@ impl KeptTerms {
         });
         let read = |Read { night, description, earlier }| ReadTerms {
             night: ReadTerms::tag(&night, description),
+            name: ReadTerms::tag(&night, None),
             earlier,
         };
         let reads = Read::all_of(job).into_iter().map(read).collect();
@@ -119,6 +122,10 @@ impl ReadTerms {
     /// Names a night with its description, so that one which is described otherwise is missing.
     pub fn tag(night: &str, description: Option<Digest>) -> Digest {
         Digest::of("tidewater 1 night read", &(night, description))
+    }
+
+    pub(super) fn names(&self, night: &str) -> bool {
+        self.name == Self::tag(night, None)
     }
 }
 

@@ -25,7 +25,8 @@ fn keeps(seconds: u64) -> KeptTerms {
 }
 
 fn query(night: &str, earlier: Option<u32>) -> KeptTerms {
-    let reads = vec![ReadTerms { night: ReadTerms::tag(night, Some(Digest::default())), earlier }];
+    let [name, night] = [None, Some(Digest::default())].map(|it| ReadTerms::tag(night, it));
+    let reads = vec![ReadTerms { night, name, earlier }];
     KeptTerms { keeps: None, reads, is_query: true }
 }
 
@@ -361,6 +362,24 @@ fn a_seal_waits_until_a_crossing_night_is_folded_or_forgotten_and_holds_up_no_ot
         }
         assert!(bench.ledger.sessions.values().all(Session::is_sealed));
         assert_eq!(bench.ledger.bases_in_use().count(), usize::from(is_folded) * MAX_SESSIONS);
+    }
+}
+
+#[test]
+fn a_query_opens_neither_before_its_dropped_night_nor_on_another_description() {
+    for description in [Digest::default(), Digest([2; 32])] {
+        let mut bench = Bench::open(0);
+        let mut night = bench.terms_with("a", keeps(60));
+        let asked = bench.terms_with("q", query("a", Some(0)));
+        [&night, &asked].into_iter().for_each(|terms| _ = bench.approve_terms(0..7, terms));
+        bench.switch();
+        // As after release 5, or among other members.
+        bench.ledger.drop_night("a".into());
+        bench.approve_terms(0..7, &asked);
+        assert!(!bench.ledger.names.contains("q"));
+        night.kept.keeps.as_mut().unwrap().description = description;
+        bench.approve_terms(0..7, &night);
+        assert_eq!(bench.ledger.names.contains("q"), description == Digest::default());
     }
 }
 

@@ -62,7 +62,7 @@ impl Session {
         for bank in self.filings.keys() {
             let [accepted, pending] = self.inputs_of(*bank);
             ensure!(accepted.is_none_or(|input| input.complete));
-            ensure!(pending.is_none_or(|input| !input.complete && !self.is_sealed()));
+            ensure!(pending.is_none_or(|input| !input.complete && self.takes_books()));
             ensure!(accepted.zip(pending).is_none_or(|(old, new)| old.version() < new.version()));
             ensure!(accepted.zip(pending).is_none_or(|(old, new)| old.revision() < new.revision()));
         }

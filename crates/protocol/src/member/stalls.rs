@@ -66,10 +66,12 @@ impl Outlook<'_> {
             ("too many banks have approved other terms under this name", dissenters, approved)
         } else if self.ledger.miscounted(terms).is_some() {
             (
-                "another session has read its kept nights since it was proposed; approve it anew",
+                "another session has read its kept nights since it was proposed, or a switch has changed them; approve it anew",
                 nobody,
                 approved,
             )
+        } else if self.ledger.precedes_a_night(self.committee, terms) {
+            ("a night that it reads has yet to open again", nobody, approved)
         } else if approvers.len() < self.committee.quorum() {
             (
                 "fewer than a quorum of banks have approved",

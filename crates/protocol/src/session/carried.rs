@@ -18,6 +18,12 @@ impl Decisions {
         self.rows().filter_map(|(_, row)| row.get(&subject)?.in_force()).count()
     }
 
+    /// How many have withdrawn from it, or have voted to cancel.
+    pub fn refusers(&self, night: &str) -> usize {
+        let subject = Subject::Approval(night.into());
+        self.rows().filter(|(_, row)| row.get(&subject).is_some_and(|it| it.ended)).count()
+    }
+
     /// The nights that are not over, and that more than `t` banks approve or have called due.
     pub fn expected(&self, t: usize) -> impl Iterator<Item = &String> {
         let mut banks = BTreeMap::<_, BTreeSet<_>>::new();

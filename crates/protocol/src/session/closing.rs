@@ -30,6 +30,8 @@ pub struct Closing {
     pub is_late: bool,
     /// Who would wait no longer for the remaining books of a late session.
     pub closes: PartySet,
+    /// Whether its books are closed. Its seal comes in the same commit, unless that waits for a kept night.
+    pub is_shut: bool,
     /// The later cut-off that each member has asked for, in seconds since the Unix epoch.
     pub extensions: BTreeMap<Party, u64>,
 }
@@ -42,6 +44,7 @@ impl Closing {
             early: PartySet::default(),
             is_late: false,
             closes: PartySet::default(),
+            is_shut: false,
             extensions: BTreeMap::new(),
         }
     }
@@ -55,7 +58,7 @@ impl Closing {
     /// A vote for a time is also one for any earlier time. So the cut-off moves to the earliest that
     /// a quorum has asked for, which no liar can put past an honest member's.
     pub(crate) fn extend(&mut self, committee: Committee, author: Party, time: u64) {
-        if !matches!(self.cutoff, Cutoff::At(present) if present < time) {
+        if self.is_shut || !matches!(self.cutoff, Cutoff::At(present) if present < time) {
             return;
         }
         self.extensions.insert(author, time);

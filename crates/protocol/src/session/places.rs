@@ -70,6 +70,7 @@ impl Ledger {
                     && !self.holds_back(committee, terms)
                     && self.has_disk_to_open(committee, terms)
                     && self.miscounted(terms).is_none()
+                    && !self.precedes_a_night(committee, terms)
             })
         {
             let mut session = Session::new(roster, &mut self.record, terms.clone());

@@ -99,20 +99,26 @@ impl Session {
             self.enter_phase(SessionPhase::Open);
         }
         self.closing.note_lateness(env.committee, books);
-        if !may_seal {
-            return;
-        }
         // A convict can file no book.
         let expected = env.committee.n - env.record.convicts.len();
         let is_early = self.closing.is_due_early(env.committee, books) && !self.has_pending_books();
-        if !is_early && !self.closing.is_due(env.committee, books, expected) {
+        // Closed books open again only if a conviction leaves too few.
+        let is_due = is_early
+            || self.closing.is_due(env.committee, books, expected)
+            || self.closing.is_shut && books >= env.committee.quorum();
+        // A query's books are only pads.
+        self.closing.is_shut = is_due && (may_seal || !self.terms.kept.is_query);
+        if !self.closing.is_shut {
+            return;
+        }
+        let late: Vec<_> = self.filings.values().filter_map(|filing| filing.pending).collect();
+        late.into_iter().for_each(|id| self.remove_dealing(id));
+        if !may_seal {
             return;
         }
         self.enter_phase(SessionPhase::Sealed(env.record.sealed));
         env.record.sealed += 1;
         env.record.spoilage.forgive(env.record.sealed);
-        let late: Vec<_> = self.filings.values().filter_map(|filing| filing.pending).collect();
-        late.into_iter().for_each(|id| self.remove_dealing(id));
         if self.terms.kept.is_query {
             return;
         }

@@ -184,6 +184,11 @@ impl Session {
         self.sequence.is_some()
     }
 
+    /// Whether a further book may come to count.
+    pub fn takes_books(&self) -> bool {
+        !self.is_sealed() && !self.closing.is_shut
+    }
+
     /// Whether it is [`SessionPhase::Parked`].
     pub fn is_parked(&self) -> bool {
         self.phase() == SessionPhase::Parked

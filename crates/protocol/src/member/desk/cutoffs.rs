@@ -173,7 +173,9 @@ impl Desk {
         let mut is_due = is_query && closing.cutoff == Cutoff::Manual
             || self.has_come(cx, &session.terms, closing.cutoff);
         if is_due && is_query {
-            self.deal_pads(cx, session);
+            if times.query.wants_pads(cx, session) {
+                self.deal_pads(cx, session);
+            }
             is_due = has_voted || times.query.are_over(cx, session);
         }
         times = times.next(cx.now(), is_due);

@@ -111,7 +111,7 @@ impl Desk {
     fn closure(&self, cx: &Cx, name: &str) -> Option<Refusal> {
         let closed = || Refusal::Closed(name.to_owned());
         if let Some(session) = cx.ledger.session_named(name) {
-            return session.is_sealed().then(closed);
+            return (!session.takes_books()).then(closed);
         }
         match cx.ledger.names.ending(name) {
             Some(ending) => Some(Refusal::Ended(name.to_owned(), ending)),

@@ -44,16 +44,27 @@ impl Desk {
 }
 
 impl QueryWaits {
-    /// Whether to vote for the seal of a query whose cut-off has come. Every later result waits for a sealed
-    /// session, so it should have nothing left to wait for.
-    pub(super) fn are_over(&mut self, cx: &mut Cx, session: &Session) -> bool {
+    /// Whether a query whose cut-off has come has waited its longest, unless there is an outage.
+    fn is_overdue(&mut self, cx: &mut Cx) -> Option<bool> {
         // Nothing that it waits for can happen in an outage, so each wait begins again after one.
-        if cx.io.reachable.len() < cx.committee.quorum() {
-            return false;
-        } else if self.since != cx.io.quorum_back {
+        crate::require(cx.io.reachable.len() >= cx.committee.quorum())?;
+        if self.since != cx.io.quorum_back {
             *self = Self { since: cx.io.quorum_back, behind: self.behind, ..Self::default() };
         }
-        let is_overdue = cx.after(&mut self.longest, cx.wait(Wait::Longest));
+        Some(cx.after(&mut self.longest, cx.wait(Wait::Longest)))
+    }
+
+    /// Whether to deal its pads. Like any book they hold up a change of roster, so they wait for its nights.
+    pub(super) fn wants_pads(&mut self, cx: &mut Cx, session: &Session) -> bool {
+        session.filings.len() > cx.committee.t()
+            || (self.is_overdue(cx) == Some(true) || has_shares(cx, session))
+                && !cx.ledger.awaits_a_night(cx.committee, session)
+    }
+
+    /// Whether to vote for its seal. Every later result waits for a sealed session, so it should have nothing left
+    /// to wait for.
+    pub(super) fn are_over(&mut self, cx: &mut Cx, session: &Session) -> bool {
+        let Some(is_overdue) = self.is_overdue(cx) else { return false };
         // Only its seal wins it the disk of a night that is still open, or a parked session its place.
         let gets_none = if session.is_parked() { is_overdue } else { !session.is_running() };
         let has_stock = session.is_stocked() || session.terms.cold || gets_none;

@@ -92,8 +92,8 @@ impl Filings {
                 return Some(State::Replaced);
             }
         }
-        let is_closed =
-            session.map_or_else(|| results.is_finished(cx.ledger, &self.name), Session::is_sealed);
+        let is_closed = session
+            .map_or_else(|| results.is_finished(cx.ledger, &self.name), |it| !it.takes_books());
         if is_closed {
             return (!awaits_receipt).then_some(State::Late);
         }
