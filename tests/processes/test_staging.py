@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -375,11 +376,20 @@ def test_a_listener_that_shares_only_the_notice_outdates_a_filer_if_a_quorum_sig
     fund, pinned = consortium.adopt("fund"), notice["terms"][1]["succession"]["roster"]
     fund.binary = str(package.place(f"stale/{OWN}", package.bank))
     fund.ok("filer", "init", "fund", "--roster", pinned, "--prefix", "night", f"--layout={LAYOUT}")
+    publisher = Node(consortium.root / "sec", str(package.place(f"wheel/{OWN}", package.bank)))
+    package.place(f"wheel/{LATER}", package.lab)
+    publisher.ok("publisher", "init", "sec", "--roster", pinned)
     with ThreadingHTTPServer((consortium.host, 0), Listener) as server:
         Thread(target=server.serve_forever, daemon=True).start()
         via = ["--via", f"http://{consortium.host}:{server.server_port}", "--timeout", 1]
         file = ["filer", "submit", consortium.book("111.00"), "--session", "night", *via]
         assert fund.run(*file).returncode == OUTDATED
+        # The newer binary would find the pipe empty.
+        tables = ["--catalogue", consortium.catalogue, "--holidays-file", "-"]
+        publish = publisher.command("publish", "n", "--revision", 1, *tables, *via)
+        piped = subprocess.run(publish, input="2030-01-01\n", capture_output=True, text=True)
+        assert piped.returncode in (3, 5) and "read its pipe; run it again" in piped.stderr, piped
+        assert release_of(publisher) == LATER
         del notice["terms"][2]["succession"]["signatures"][2:]
         assert fund.run(*file).returncode not in (0, OUTDATED)
         server.shutdown()
