@@ -17,7 +17,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use tidewater_base::{Digest, Roster};
+use tidewater_base::{Digest, Revision, Roster};
 use tidewater_program::{Job, Plan};
 use tidewater_protocol::{Cutoff, Proposal, decisions::Subject};
 
@@ -151,21 +151,32 @@ impl Run<'_> {
             let has_waited = session.filed.len() >= status.quorum
                 && had_quorum.get_or_insert_with(Instant::now).elapsed() >= STRAGGLERS;
             let have_all = self.order.members.iter().all(|bank| session.filed.contains(bank));
-            Ok(is_query || (has_waited || have_all) && unless_late(self.client.cut_off(name))?)
+            Ok(is_query || !is_open(&status) || (has_waited || have_all) && self.cut_off(name)?)
         })?;
         self.until(|_| Ok(self.client.session(name)?.has_reached(Milestone::Delivered)))?;
         self.until(|_| self.client.overview(name).map(|_| true))
     }
 
+    /// The revision of this member's last word on a night's terms.
+    fn approval(&self, name: &str) -> Option<Revision> {
+        let decisions = &self.node.hub().view().engine.decisions;
+        decisions.latest(&Subject::Approval(name.into())).map(|it| it.revision)
+    }
+
+    /// Whether the vote was taken. It names its approval, since this member may have given several.
+    fn cut_off(&self, name: &str) -> Result<bool, ClientError> {
+        let client = self.client.clone().with_revision(self.approval(name).unwrap_or_default());
+        match client.cut_off(name) {
+            Err(cause) if cause.code() == Some(Code::Conflict) => Ok(false),
+            answer => unless_late(answer),
+        }
+    }
+
     /// Brings a quorum to one job, although their orders may differ and some may have none.
     fn open(&self, name: &str, own: Option<Proposal>) -> Result<(), Error> {
         let approve = |program, cold| {
-            let last =
-                self.node.hub().view().engine.decisions.latest(&Subject::Approval(name.into()));
-            let client = self
-                .client
-                .clone()
-                .with_revision(last.and_then(|it| it.revision.next()).unwrap_or_default());
+            let next = self.approval(name).and_then(Revision::next);
+            let client = self.client.clone().with_revision(next.unwrap_or_default());
             unless_late(client.approve(&SessionRequest {
                 name: name.into(),
                 program,
