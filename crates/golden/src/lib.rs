@@ -82,14 +82,15 @@ fn check(file: &str, now: &str) {
     }
 }
 
+/// Every file in a folder, at any depth.
+pub fn sources(folder: PathBuf) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { sources(path) } else { vec![path] }).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn sources(folder: PathBuf) -> Vec<PathBuf> {
-        let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-        paths.flat_map(|path| if path.is_dir() { sources(path) } else { vec![path] }).collect()
-    }
 
     #[test]
     fn every_table_is_pinned_under_a_name_of_its_own() {

@@ -32,6 +32,7 @@ const SALVAGED: &[&str] = &[
     "result-brief",
     "result-cutoff",
     "result-reading",
+    "sealed-book",
 ];
 /// The bytes that are copied between two commits.
 const BATCH_BYTES: usize = 16 << 20;
@@ -217,4 +218,25 @@ pub(super) fn lineage(folder: &Folder, archive: &mut dyn Disk) -> Result<Vec<Epo
 
 pub(super) fn last_roster(epochs: &[Epoch]) -> Result<Roster, DiskError> {
     epochs.last().expect("there is an epoch").roster.roster().map_err(DiskError)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::SALVAGED;
+    use std::{fs, path::Path};
+
+    #[test]
+    fn an_upgrade_passes_over_damage_in_exactly_the_tables_in_which_a_node_does() {
+        let files = tidewater_golden::sources(Path::new(env!("CARGO_MANIFEST_DIR")).join("src"));
+        let files = files.iter().filter(|file| !file.parent().unwrap().ends_with("upgrade"));
+        let code: String = files.flat_map(fs::read_to_string).collect();
+        let salvaged = code.split("const ").filter_map(|item| {
+            let (constant, value) = item.split_once(';')?.0.split_once(':')?;
+            let table = value.split_once("Table::")?.1.split('"').nth(1)?;
+            code.contains(&format!("{constant}.salvage")).then_some(table)
+        });
+        let mut salvaged = Vec::from_iter(salvaged);
+        salvaged.sort_unstable();
+        assert_eq!(salvaged, SALVAGED);
+    }
 }
