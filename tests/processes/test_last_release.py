@@ -22,6 +22,7 @@ from releases import (
     logs,
     release_of,
     stage,
+    version,
     wait,
 )
 from test_kept import held, table
@@ -29,7 +30,7 @@ from test_staging_faults import back_up, restore
 
 pytestmark = pytest.mark.usefixtures("own_network")
 
-LAST, REFUSED = OWN - 1, 4
+LAST, REFUSED, OUTDATED = OWN - 1, 4, 7
 NETS = ["acme/fx,1170.80", "acme/rates,0.00", "zen/fx,-8.00"]
 """Of the recorded books of the four banks and the filer."""
 
@@ -43,8 +44,9 @@ class Recorded:
         self.nodes = consortium.unpack(case)
         each(lambda node: node.configure(compute_threads="2"), self.nodes)
         self.via = [f"--via=http://127.0.0.1:{port}" for port in range(19414, 19418)]
-        # The outsiders never install this build.
-        wheel = str(package.place(f"wheel/{LAST}", built(LAST_OUTSIDER)))
+        # The outsiders have this build's wheel, which runs the last release until the switch.
+        package.place(f"wheel/{LAST}", built(LAST_OUTSIDER))
+        wheel = str(package.place(f"wheel/{OWN}", built("tidewater-outsider")))
         self.fund, self.supervisor, self.publisher = (
             Node(self.root / name, wheel) for name in ["fund", "supervisor", "sec"]
         )
@@ -117,6 +119,8 @@ def test_a_series_and_its_outsiders_go_on_and_nothing_is_lost(
     ready, (first, second, _) = nodes[:3], old.nights
     start(nodes)
     before = each(old.seen_by, nodes)
+    old.outsiders_have(first, NETS)
+    assert release_of(old.fund) == release_of(old.supervisor) == LAST
     late_token = alder.token("read")
     stage(ready, OWN)
     back_up(alder)
@@ -139,6 +143,10 @@ def test_a_series_and_its_outsiders_go_on_and_nothing_is_lost(
     stage([dogwood], OWN)
     wait([dogwood], OWN)
     assert each(old.seen_by, nodes) == before
+    # A filer that has only the last release's wheel sends nothing, and is told what to install.
+    stale = Node(old.fund.folder, str(package.place(f"stale/{LAST}", built(LAST_OUTSIDER))))
+    refused = stale.answer("filer", "submit", old.root / "fund.csv", "--session", second, *old.via)
+    assert refused.returncode == OUTDATED and version(OWN) in refused.stderr, refused
     old.outsiders_have(first, NETS)
     assert old.ask(first, nodes) == NETS
 
@@ -168,7 +176,8 @@ def test_a_series_and_its_outsiders_go_on_and_nothing_is_lost(
     old.close(second, nodes, ["acme/fx,1277.00", "acme/rates,0.00", "zen/fx,0.00"])
     birch.ok("watch", old.nights[2], "--until", "open")
     birch.ok("submit", old.nights[2], consortium.write("new.csv", "cell,amount\nzen/rates,50.00\n"))
-    assert [release_of(it) for it in [*nodes, old.fund, old.supervisor]] == [OWN] * 4 + [LAST] * 2
+    assert {release_of(it) for it in [*nodes, old.fund, old.supervisor, old.publisher]} == {OWN}
+    assert (old.fund.folder / "filer.salt").exists()
 
 
 def test_a_bank_that_was_killed_in_mid_night_needs_only_this_release(

@@ -33,7 +33,7 @@ pub const RELEASE: u32 = 6;
 /// The first version of this release. Members sign it, so a bug-fix build keeps it.
 const FIRST_VERSION: Version = Version([0, 5, 0]);
 /// The oldest release whose clients this one serves. Raise it when packets, requests or the language change.
-const CLIENTS_FROM: u32 = 5;
+const CLIENTS_FROM: u32 = 6;
 /// The later release that this process passes for, if any.
 static POSE: OnceLock<u32> = OnceLock::new();
 /// Lasting states as release 5 encodes them. The second is that of real nodes, with series and a kept night.
