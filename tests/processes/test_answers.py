@@ -110,14 +110,24 @@ def test_a_counted_books_job_succeeds_after_a_crash_and_a_new_key(consortium: Co
         assert "outcome" in filed.submission.receipt["statement"]
 
 
-def test_a_book_whose_job_exited_4_does_not_count(consortium: Consortium) -> None:
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_book_whose_job_exited_4_does_not_count(
+    consortium: Consortium, is_restored: bool
+) -> None:
     alder, birch, *passers = consortium.found()
     setting = [*order("night", cutoff := time.time() + 25), *consortium.clearing]
     everyone(passers, *setting)
     everyone(passers, "cancel", night := utc("night-%F", cutoff))
     everyone([alder, birch], *setting)
+    if is_restored:
+        alder.run(*daily_job(consortium, "--session", night, "--timeout", 5))
+        alder.back_up()
+        start([alder])
     done = alder.answer(*daily_job(consortium, "--session", night))
     assert done.returncode == REFUSED, done
+    if is_restored:
+        alder.lose_disk()
+        start([alder])
     everyone(passers, "approve", night, "--proposed-by", "alder", "--revision", 2, "--yes")
     consortium.file(night, passers)
     assert not soon(lambda: "alder" in birch.session(night).get("filed", ["alder"]), 5)

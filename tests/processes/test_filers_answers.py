@@ -96,6 +96,26 @@ def test_a_filers_book_that_was_called_taken_does_not_count(consortium: Consorti
     assert fund.answer(*night.submit("111.00")).returncode == (0 if counts else REFUSED)
 
 
+def test_a_job_that_waits_for_its_correction_does_not_bar_it(consortium: Consortium) -> None:
+    night = Night(consortium)
+    fund, (_, *others) = night.fund, night.nodes
+    fund.ok("filer", "terms", "night-1", *night.via)
+
+    def send(amount: str, revision: int) -> str:
+        return fund.run(*night.submit(amount, "--revision", revision, "--timeout", 3)).stderr
+
+    def drafts() -> int:
+        return len({it.name[0] for it in fund.folder.glob("nights/night-1/*.draft")})
+
+    with paused(*others):
+        assert soon(lambda: send("111.00", 1) and drafts() == 1, PATIENCE)
+        assert soon(lambda: send("888.00", 2) and drafts() == 2, PATIENCE)
+        with running(fund, *night.submit("111.00")) as first:
+            assert not soon(lambda: first.poll() is not None, 3)
+            assert soon(lambda: "has the packet" in send("888.00", 2), PATIENCE)
+            assert first.poll() is None
+
+
 def test_a_job_that_waits_for_the_next_night_bars_no_correction(consortium: Consortium) -> None:
     night = Night(consortium)
     night.fund.ok(*night.submit("111.00"))

@@ -74,6 +74,11 @@ impl<'a> Packets<'a> {
         last.or_else(|| Some(self.drafts.range((replaces, 0)..(replaces, usize::MAX)).next()?.1.0))
     }
 
+    /// The higher revision that this folder has sent, if any.
+    pub fn outranked_by(&self) -> Option<Revision> {
+        self.highest.filter(|highest| *highest > self.wishes.revision)
+    }
+
     /// Whether this book may be sent at all.
     pub fn check(&self) -> Result<(), FilingError> {
         let Self { filer, night, .. } = *self;
@@ -84,7 +89,7 @@ impl<'a> Packets<'a> {
         night.check_release()?;
         filer.check_allowed(night)?;
         // That one may have come to nothing, but the filer has said that it is the newer book.
-        if let Some(revision) = self.highest.filter(|highest| *highest > self.wishes.revision) {
+        if let Some(revision) = self.outranked_by() {
             let message = format!(
                 "this folder has sent revision {revision} for {}, which has no receipt yet; run that \
                  job again, or give this book a higher --revision",

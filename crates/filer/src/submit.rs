@@ -15,6 +15,7 @@ use super::{
 };
 use std::{
     collections::BTreeSet,
+    fs::File,
     thread,
     time::{Duration, Instant},
 };
@@ -49,6 +50,8 @@ struct Filing<'a> {
     figures: &'a [i128],
     wishes: Wishes<'a>,
     via: &'a [Carrier],
+    /// A job that can only wait leaves the night's lock to the correction that it waits for.
+    lock: Option<File>,
     packets: Packets<'a>,
     /// The book of the highest count that is proven, since a listener can replay an old receipt.
     accepted: Option<Accepted>,
@@ -86,7 +89,8 @@ impl Filer {
         figures: &[i128],
         wishes: Wishes,
     ) -> Result<Accepted, FilingError> {
-        let _alone = self.lock_night(night.name(), wishes)?;
+        let lock = self.lock_night(night.name(), wishes)?;
+        let packets = Packets::open(self, night, figures, wishes)?;
         let via = self.in_own_order(via);
         let mut filing = Filing {
             filer: self,
@@ -94,7 +98,8 @@ impl Filer {
             figures,
             wishes,
             via: &via,
-            packets: Packets::open(self, night, figures, wishes)?,
+            lock: Some(lock).filter(|_| packets.outranked_by().is_none()),
+            packets,
             accepted: self.kept_receipt(night)?,
             setbacks: Setbacks::new(via.len()),
             holder: None,
@@ -345,8 +350,12 @@ impl Filing<'_> {
             && self.seat().is_none_or(|seat| seat.count < receipt.statement.seat.count)
             && filer.is_own(night, &receipt)?
         {
-            write_json(&filer.receipt_path(night.name()), &receipt)?;
-            let FoldedBook { revision, book, .. } = receipt.statement.seat;
+            let lock = self.lock.is_none().then(|| filer.lock_night(night.name(), wishes));
+            let _alone = lock.transpose()?;
+            let FoldedBook { revision, book, count, .. } = receipt.statement.seat;
+            if filer.kept_receipt(night)?.is_none_or(|kept| kept.seat.count < count) {
+                write_json(&filer.receipt_path(night.name()), &receipt)?;
+            }
             filer.erase_drafts(night.name(), |other| other.0 <= revision && other.1 != book)?;
             self.accepted = Some((*receipt).into());
         }

@@ -7,7 +7,7 @@ use crate::{
     results,
     service::Service,
 };
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tidewater_protocol::{
     self as protocol, Command, CountedBook, Offer, OwnSubmission, Phase, Reply, Sender,
     decisions::Subject,
@@ -112,10 +112,10 @@ pub(crate) async fn check_not_called_off(hub: &Arc<Hub>, name: &str) -> Result<(
     {
         return Ok(());
     }
-    match service.command(Command::WithdrawBook(name.to_owned())).await {
-        Err(opened) if opened.code == Code::Conflict => return Ok(()),
-        withdrawn => withdrawn?,
-    };
+    // Otherwise the night has opened after all, or the ledger has yet to say.
+    if hub.decide(Command::WithdrawBook(name.to_owned()), Duration::from_secs(5)).await.is_err() {
+        return Ok(());
+    }
     let message = format!(
         "{name:?} has not opened by its cut-off, and cannot while these banks have cancelled it: {}. \
          The book is withdrawn",

@@ -1,6 +1,7 @@
 //! What the API refuses, on a node that has no peers.
 
 use crate::{
+    filers::{anywhere, listen},
     harness::*,
     keys::{certify, with_tls},
 };
@@ -10,7 +11,7 @@ use std::{
     net::TcpStream,
     time::{Duration, Instant},
 };
-use tidewater_node::api::*;
+use tidewater_node::{FilersConfig, Tls, api::*};
 
 fn lone_node() -> Consortium {
     let mut consortium = Consortium::create(4);
@@ -138,6 +139,8 @@ fn a_lone_node_says_whom_it_waits_for() {
     // Some of the metrics that the alerts name are those of a certificate.
     let mut consortium = Consortium::create(4);
     certify(&consortium.banks[0].folder, "127.0.0.1", [2000, 2200]);
+    let tls = Some(Tls { certificate: "api.crt".into(), key: "api.key".into() });
+    listen(&mut consortium.banks[0], FilersConfig { tls, ..anywhere() });
     drop(with_tls(&mut consortium.banks[0]));
     let client = consortium.banks[0].client();
     let wait = Duration::from_secs(11);

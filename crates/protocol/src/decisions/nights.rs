@@ -29,6 +29,7 @@ impl Ledger {
         let is_sealed = session.is_some_and(Session::is_sealed);
         match subject {
             Subject::Approval(_) => Rejected::WrongPhase.unless(!(is_sealed && new.ended)),
+            Subject::Book(_) if new.ended => Rejected::WrongPhase.unless(session.is_none()),
             Subject::Abandonment(_) => {
                 Rejected::WrongPhase.unless(session.ok_or(Rejected::NoSession)?.is_undecided())
             }

@@ -296,7 +296,7 @@ impl Decisions {
     /// How many banks have submitted a book for a night, whether or not it has been dealt.
     pub(crate) fn submitters(&self, night: &str) -> usize {
         let subject = Subject::Book(night.into());
-        self.rows().filter(|(_, row)| row.get(&subject).is_some()).count()
+        self.rows().filter(|(_, row)| row.get(&subject).is_some_and(|it| !it.ended)).count()
     }
 
     pub(super) fn row_mut(&mut self, bank: &str) -> &mut Row {

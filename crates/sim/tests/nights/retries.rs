@@ -401,3 +401,15 @@ fn no_clock_has_a_say_in_which_book_is_newer() -> Outcome {
     assert_eq!(DRAFT.taken_by(&mut world), 3);
     Ok(())
 }
+
+#[test]
+fn a_book_is_not_called_replaced_while_it_may_count() -> Outcome {
+    let mut world = filed()?;
+    let draft = DRAFT.run(&mut world).unwrap();
+    world.run_until(|world| inputs(world)[1] == Some(DRAFT.revision))?;
+    FINAL.run(&mut world).unwrap();
+    assert_eq!(state(&mut world, draft), Submission::Dealing);
+    FINAL.file(&mut world)?;
+    assert_ne!(state(&mut world, draft), Submission::Dealing);
+    Ok(())
+}

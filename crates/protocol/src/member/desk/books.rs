@@ -4,6 +4,7 @@ use super::Desk;
 use crate::{
     Offer, Refusal, Reply, avss,
     context::cx::Cx,
+    decisions::{Command, Subject},
     ledger::Session,
     member::{
         filing::{Filings, OwnRecords},
@@ -78,13 +79,16 @@ impl Desk {
         filings.file(cx, offer)
     }
 
-    /// Withdraws the book that waits for a night to open. None of it has left this node.
+    /// Withdraws the book that waits for a night to open. The ledger decides that, as a backup may have it too.
     pub(super) fn withdraw_book(&mut self, cx: &mut Cx, name: &str) -> Result<Reply, Refusal> {
         if cx.ledger.names.contains(name) {
             return Err(Refusal::Conflict(format!("{name:?} has opened")));
         }
-        self.filings.get_mut(name).into_iter().for_each(|it| it.withdraw(cx.disk));
-        Ok(Reply::Done)
+        let subject = Subject::Book(name.into());
+        match cx.decisions().latest(&subject) {
+            Some(_) => cx.decide(Command::End(subject)),
+            None => Ok(Reply::Done),
+        }
     }
 
     pub(super) fn follow_books(&mut self, cx: &mut Cx, results: &Results) {

@@ -5,6 +5,7 @@ use crate::{
     BookPosting,
     avss::Posted,
     context::cx::Cx,
+    decisions::Subject,
     ledger::Session,
     results::{
         Results,
@@ -99,6 +100,10 @@ impl Filings {
         }
         // The night has opened on other terms, and takes a book that is read with those.
         if session.zip(self.draft).is_some_and(|(it, draft)| draft.proposal != it.terms.proposal) {
+            return Some(State::Withdrawn);
+        }
+        let logged = cx.decisions().logged(&Subject::Book(self.name.clone()));
+        if logged.is_some_and(|it| it.ended && it.revision >= revision) {
             return Some(State::Withdrawn);
         }
         if self.decided(cx) > Some(revision) {

@@ -54,10 +54,18 @@ impl Filings {
         };
         let counting = counted.as_ref().and_then(|counted| counted.entry);
         let (mut submissions, mut later) = (Vec::new(), None);
+        // A book that has left this node may yet count, if the one that replaces it comes too late.
+        let is_undecided = |own: &Entry| {
+            let is_beaten = counted.as_ref().is_some_and(|it| it.revision >= Some(own.revision));
+            self.awaits_receipt() && own.input.is_some() && !is_beaten
+        };
         for (at, own) in self.saved.entries.iter().enumerate().rev() {
-            let state = state_of(at, own);
+            let mut state = state_of(at, own);
             let stands = counting == Some(at)
                 || matches!(state, Submission::Dealing | Submission::Accepted { .. });
+            if state == Submission::Replaced && is_undecided(own) {
+                state = Submission::Dealing;
+            }
             let (version, revision, label) = (own.number, own.revision, own.label());
             submissions.push(OwnSubmission { version, revision, label, later, state });
             later = later.or(stands.then_some(version));
