@@ -140,7 +140,7 @@ fn a_lone_node_says_whom_it_waits_for() {
     let mut consortium = Consortium::create(4);
     certify(&consortium.banks[0].folder, "127.0.0.1", [2000, 2200]);
     let tls = Some(Tls { certificate: "api.crt".into(), key: "api.key".into() });
-    listen(&mut consortium.banks[0], FilersConfig { tls, ..anywhere() });
+    listen(&consortium.banks[0], FilersConfig { tls, ..anywhere() });
     drop(with_tls(&mut consortium.banks[0]));
     let client = consortium.banks[0].client();
     let wait = Duration::from_secs(11);

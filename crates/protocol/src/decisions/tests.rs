@@ -275,3 +275,13 @@ fn a_start_that_waited_in_a_backup_passes_for_no_amendment() {
     order(&mut bench, &mut backup);
     assert_eq!(standing(&bench, &token()), Some(start(2, Y)));
 }
+
+#[test]
+fn a_cancel_during_a_switch_is_only_a_vote_on_a_night_that_had_opened() {
+    let mut bench = Bench::open(0);
+    let mut station = Station::new(&bench, 0);
+    let night = Subject::Approval("carried".into());
+    assert_eq!(cast(&mut bench, night.clone(), start(1, X)), None);
+    bench.ledger.carried.insert("carried".into(), Digest([1; 32]));
+    assert_eq!(give(&bench, &mut station, Command::End(night)).unwrap().value, X);
+}
