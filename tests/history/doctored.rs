@@ -519,24 +519,31 @@ fn assert_caught(
 
 #[test]
 fn a_stall_that_names_nobody_breaks_its_promise() {
-    let run = Run::plan("--banks 4 --nights 1 --cells 1 --seed 8 --faults stalls");
+    let run = Run::plan("--banks 4 --nights 2 --cells 1 --seed 8 --faults stalls");
     let plan: Value = serde_json::from_slice(&fs::read(run.path("plan.json")).unwrap()).unwrap();
     fs::create_dir(run.path("records")).unwrap();
-    for bank in 0..4 {
-        let history = match (0..2).find(|fault| plan["faults"][fault]["bank"] == bank) {
-            Some(fault) => vec![
-                json!({"ms": 1, "event": "struck", "fault": fault}),
-                json!({"ms": 40_000, "event": "back"}),
-            ],
-            None => vec![
-                json!({"ms": 0, "event": "approved", "night": 0, "disk": 0, "proposal": "", "source": "", "bundles": 0}),
-                json!({"ms": 11_000, "event": "stalled", "reason": "", "waiting_for": []}),
-            ],
-        };
-        write(&run, bank, &history);
-        fs::write(run.history_path(bank).with_extension("log"), "").unwrap();
+    let verdict = json!({"session": "", "proposal": "", "sequence": 0, "previous": "", "inputs": [], "outcome": ""});
+    let certificate = json!({"roster": "", "statement": verdict, "signatures": []});
+    // The first night's result has come or not. The second's approval has no answer.
+    for session in ["night-000", "other"] {
+        let result = json!({"index": 0, "session": session, "certificate": certificate, "tables": {}, "padded": [], "seats": []});
+        for bank in 0..4 {
+            let history = match (0..2).find(|fault| plan["faults"][fault]["bank"] == bank) {
+                Some(fault) => vec![
+                    json!({"ms": 1, "event": "struck", "fault": fault}),
+                    json!({"ms": 40_000, "event": "back"}),
+                ],
+                None => vec![
+                    json!({"ms": 0, "event": "approved", "night": 0, "disk": 0, "proposal": "", "source": "", "bundles": 0}),
+                    json!({"ms": 0, "event": "delivered", "disk": 0, "result": result}),
+                    json!({"ms": 11_000, "event": "stalled", "reason": "", "waiting_for": []}),
+                ],
+            };
+            write(&run, bank, &history);
+            fs::write(run.history_path(bank).with_extension("log"), "").unwrap();
+        }
+        assert!(broken(&run.check().1).contains(&"Stalls"), "{session}");
     }
-    assert!(broken(&run.check().1).contains(&"Stalls"));
 }
 
 fn write(run: &Run, bank: usize, history: &History) {

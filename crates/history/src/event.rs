@@ -288,6 +288,7 @@ pub(crate) enum Event {
         offence: String,
         evidence: String,
     },
+    /// The node shows this stall, or still does.
     Stalled {
         reason: String,
         waiting_for: Vec<String>,

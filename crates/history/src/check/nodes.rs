@@ -147,30 +147,30 @@ pub(super) fn check_stalls(records: &Records, report: &mut Report) {
         }
         let touches = |span: &Range<u64>| span.start < window.end && window.start < span.end;
         for bank in records.honest().filter(|bank| !down[*bank].iter().any(touches)) {
-            let until = records.histories[bank].iter().filter(|entry| entry.ms < window.end);
-            let Some(named) = names(until, window.start, &away) else { continue };
+            let Some(named) = names(records, bank, &window, &away) else { continue };
             report
                 .expect(Stalls, named, || format!("bank {bank} did not name {away:?} in a stall"));
         }
     }
 }
 
-/// Whether a node has named the absent since some time, or `None` if it has not, and had no night
-/// to finish. A stall can begin before a bank has heard that its approval was taken.
-fn names<'a>(history: impl Iterator<Item = &'a Entry>, since: u64, away: &[usize]) -> Option<bool> {
-    let mut unfinished = Vec::new();
-    let mut named = false;
-    for Entry { ms, event } in history {
+/// Whether a node names the absent in this time, or `None` if it does not, and its bank has not begun or has
+/// finished. Between two nights a bank has a request that the stall leaves unanswered.
+fn names(records: &Records, bank: usize, window: &Range<u64>, away: &[usize]) -> Option<bool> {
+    let plan = &records.plan;
+    let mut unfinished = Vec::from_iter(plan.calendar.owed(&plan.load, bank).map(night_name));
+    let (mut has_begun, mut named) = (false, false);
+    for Entry { ms, event } in records.histories[bank].iter().filter(|it| it.ms < window.end) {
         match event {
-            Event::Note(Note::Approved { night, .. }) => unfinished.push(night_name(*night)),
+            Event::Note(Note::Approved { .. }) => has_begun = true,
             Event::Delivered { result, .. } => unfinished.retain(|name| *name != result.session),
-            Event::Stalled { waiting_for, .. } if *ms >= since => {
+            Event::Stalled { waiting_for, .. } if window.contains(ms) => {
                 named |= away.iter().all(|bank| waiting_for.contains(&bank_name(*bank)));
             }
             _ => {}
         }
     }
-    (named || !unfinished.is_empty()).then_some(named)
+    (named || has_begun && !unfinished.is_empty()).then_some(named)
 }
 
 fn downtimes(records: &Records, bank: usize) -> Vec<Range<u64>> {

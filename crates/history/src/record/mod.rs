@@ -1,4 +1,4 @@
-//! Runs this host's banks. Each has a `client` with its `reader`, a `keeper` of its node, and a `journal` for all.
+//! Runs this host's banks. Each has a `client` with its `reader`, a `monitor`, a `keeper` of its node, and a `journal` for all.
 //! A `filer` runs on the host of one bank, and writes to its journal. So do the `publisher`, and a `supervisor`
 //! for each bank's listener.
 //!
@@ -11,6 +11,7 @@ mod filer;
 mod journal;
 mod keeper;
 mod kept;
+mod monitor;
 mod publisher;
 mod reader;
 mod recovery;
@@ -172,6 +173,8 @@ pub(crate) fn run(args: &RecordArgs) -> Result<()> {
                 workers.push(scope.spawn(move || end(tokens::work(run, bank, &owners))));
                 let owners = rig.switchboard();
                 workers.push(scope.spawn(move || end(recovery::work(run, bank, &owners))));
+                let owners = rig.switchboard();
+                workers.push(scope.spawn(move || end(monitor::work(run, bank, &owners))));
             }
             workers.push(scope.spawn(move || end(keeper::Keeper::work(run, bank, rig))));
             workers.push(scope.spawn(move || end(client::Client::work(run, bank, &switchboard))));

@@ -10,7 +10,7 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     time::{Duration, Instant},
 };
 use tidewater_lab::driver::{Line, code};
@@ -24,13 +24,12 @@ pub(super) struct Reader<'a> {
     bank: &'a Bank<'a>,
     /// The life of the node whose results were last listed, and its era.
     listed: Option<(usize, usize)>,
-    stalls: BTreeSet<(String, Vec<String>)>,
     had_quorum: Instant,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(run: &'a Run<'a>, bank: &'a Bank<'a>) -> Self {
-        Self { run, bank, listed: None, stalls: BTreeSet::new(), had_quorum: Instant::now() }
+        Self { run, bank, listed: None, had_quorum: Instant::now() }
     }
 
     /// Records all that is new, and returns the status.
@@ -60,13 +59,6 @@ impl<'a> Reader<'a> {
                     evidence: liar.evidence.clone(),
                 })?;
             }
-        }
-        let stalls = status.sessions.iter().map(|session| &session.stall).chain([&status.stall]);
-        let stalls =
-            stalls.flatten().map(|stall| (stall.reason.clone(), stall.waiting_for.clone()));
-        let before = std::mem::replace(&mut self.stalls, stalls.collect());
-        for (reason, waiting_for) in self.stalls.difference(&before).cloned() {
-            self.bank.note(Event::Stalled { reason, waiting_for })?;
         }
         let awaits_upgrade = self.bank.journal().awaits_upgrade();
         if status.margin >= 0 || !awaits_upgrade {
