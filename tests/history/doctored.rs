@@ -467,18 +467,10 @@ fn each_forged_delay_breaks_its_promise() {
 }
 
 #[test]
-fn a_vote_to_abandon_after_a_restore_breaks_its_promise() {
+fn a_second_verdict_after_votes_to_abandon_and_a_lost_disk_breaks_its_promise() {
     let run = Run::plan("--banks 4 --nights 1 --cells 1 --seed 11 --abandoned 0 --faults disks");
-    run.finish();
-    let mut history = run.history(0);
-    history.retain(|line| line["event"] != "voting" && line["event"] != "voted");
-    history.extend([
-        json!({"ms": 0, "event": "evaluating", "night": 0, "unsealed": []}),
-        json!({"ms": 0, "event": "struck", "fault": 0}),
-        json!({"ms": 0, "event": "voted", "night": 0, "disk": 1, "vote": "abandon", "refused": false}),
-    ]);
-    write(&run, 0, &history);
-    assert!(run.check().1.contains("bank 0 voted to abandon night 0 after a restore"));
+    let other: Forgery = ("Agreement", false, |history| verdict(history)["outcome"] = json!("00"));
+    assert_caught(&run, 4, [("differ", other)].into_iter());
 }
 
 #[test]

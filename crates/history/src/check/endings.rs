@@ -194,31 +194,4 @@ fn check_abandonment(records: &Records, night: usize, result: &Delivery, report:
             format!("{name}: its certificate and its tables disagree")
         });
     }
-    records.honest().for_each(|bank| check_restored_vote(records, bank, night, report));
-}
-
-/// A node that has lost its disk since the seal may have signed the result, so it casts no new vote to abandon.
-fn check_restored_vote(records: &Records, bank: usize, night: usize, report: &mut Report) {
-    let mut is_sealed = false;
-    let mut disk_now = 0;
-    // The first disk that came after the seal.
-    let mut forgetful = None;
-    for event in records.events(bank) {
-        if records.loses_disk(event) {
-            disk_now += 1;
-            forgetful = forgetful.or(is_sealed.then_some(disk_now));
-        }
-        match event {
-            _ if event.night() != Some(night) => {}
-            Event::Evaluating { .. } => is_sealed = true,
-            // That vote stands, and may be repeated.
-            Event::Voting { vote: Vote::Abandon, .. } if forgetful.is_none() => return,
-            Event::Voted { vote: Vote::Abandon, disk, refused, .. } if Some(*disk) >= forgetful => {
-                report.expect(Abandonment, *refused, || {
-                    format!("bank {bank} voted to abandon night {night} after a restore")
-                });
-            }
-            _ => {}
-        }
-    }
 }

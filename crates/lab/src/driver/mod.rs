@@ -119,8 +119,12 @@ pub trait Driver {
             let Submission { state, receipt } = line.get(&path)?;
             let fate = match state {
                 State::Dealing | State::Interrupted => continue,
+                State::Accepted if let Some(receipt) = receipt => Fate::Accepted(receipt),
+                // The roster has changed before the receipt came, so only the certificate names the book.
                 State::Accepted => {
-                    Fate::Accepted(receipt.context("an accepted book has no receipt")?)
+                    line.send("GET", &format!("results/{name}/certificate"), "")
+                        .context("an accepted book has no receipt")?;
+                    continue;
                 }
                 State::Replaced => Fate::Replaced,
                 State::Late => Fate::Late,
