@@ -229,6 +229,15 @@ const WORDED: &[(&str, Forgery)] = &[
             )
         }),
     ),
+    ("Tokens had 0 tests", ("Coverage", true, |history| drop_all(history, "token"))),
+    ("Reruns had 0 tests", ("Coverage", true, |history| drop_all(history, "retried"))),
+    ("Decisions had 0 tests", ("Coverage", true, |history| drop_all(history, "order-reran"))),
+    (
+        "of 18 planned",
+        ("Coverage", true, |history| {
+            history.retain(|line| line["event"] != "owned" || line["night"] == 0)
+        }),
+    ),
     ("has an input of convict", ("Convictions", true, convict_all)),
     ("never reports convict", ("Convictions", false, convict_all)),
     (

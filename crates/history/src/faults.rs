@@ -107,6 +107,11 @@ fn upgrade(load: &Load, night: usize, bank: usize) -> Fault {
     Fault { bank, kind: Kind::Upgraded { down_s }, cue }
 }
 
+/// Whether a fault is one of the drill `stalls`.
+pub(crate) fn is_stall(fault: &Fault) -> bool {
+    fault.kind == kill(STALL_S)
+}
+
 fn seconds(ms: u64) -> f64 {
     ms as f64 / 1e3
 }

@@ -1,6 +1,7 @@
 //! Checks the histories of a run against each promise.
 
 mod columns;
+mod coverage;
 mod decisions;
 mod disclosure;
 mod endings;
@@ -129,5 +130,6 @@ pub(crate) fn check(dir: &Path) -> Result<Report> {
     series::check(&records, &mut report);
     nodes::check_stalls(&records, &mut report);
     records.honest().try_for_each(|bank| logs::check(&records, dir, bank, &mut report))?;
+    report.expect_coverage(coverage::planned(&records.plan));
     Ok(report)
 }

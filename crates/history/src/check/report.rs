@@ -79,6 +79,8 @@ pub(super) enum Promise {
     Tokens,
     /// A stalled node names whom it waits for.
     Stalls,
+    /// The run tested each of the others at least half as often as planned.
+    Coverage,
 }
 
 pub(crate) struct Report {
@@ -122,6 +124,19 @@ impl Report {
         let (tests, breaches) = self.promises.entry(promise).or_default();
         *tests += 1;
         breaches.extend((!kept).then(breach));
+    }
+
+    /// A run that has broken a promise may have ended early, and fails anyway.
+    pub(super) fn expect_coverage(&mut self, planned: BTreeMap<Promise, usize>) {
+        if !self.is_clean() {
+            return;
+        }
+        for (promise, planned) in planned.into_iter().filter(|(_, planned)| *planned > 0) {
+            let tests = self.promises.get(&promise).map_or(0, |(tests, _)| *tests);
+            self.expect(Promise::Coverage, 2 * tests >= planned, || {
+                format!("{promise:?} had {tests} tests, of {planned} planned")
+            });
+        }
     }
 
     /// Says how far a night tried the default level's rule.

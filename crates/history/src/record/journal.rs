@@ -46,6 +46,9 @@ pub(super) struct Journal<'a> {
     reads: BTreeSet<(usize, usize, usize, Option<usize>)>,
     pub struck: BTreeSet<usize>,
     pub tokens_ended: usize,
+    has_cleared_order: bool,
+    /// The job that sets the order has run again since then.
+    has_rerun_order: bool,
     /// When the last fault ends, in milliseconds since the Unix epoch.
     pub fault_ends_ms: u64,
     pub lie: Option<How>,
@@ -124,6 +127,8 @@ impl<'a> Journal<'a> {
             reads: BTreeSet::new(),
             struck: BTreeSet::new(),
             tokens_ended: 0,
+            has_cleared_order: false,
+            has_rerun_order: false,
             fault_ends_ms: 0,
             lie: None,
             accused: BTreeSet::new(),
@@ -196,6 +201,16 @@ impl<'a> Journal<'a> {
             .collect()
     }
 
+    /// Whether the owner has yet to make and end a token, as it does at first and after each result.
+    pub fn is_token_due(&self) -> bool {
+        self.tokens_ended <= self.fetched
+    }
+
+    /// Whether a token or the order has yet to be ended, or to be tried after that.
+    pub fn has_endings_due(&self) -> bool {
+        self.is_token_due() || !self.has_rerun_order
+    }
+
     pub fn keeps_any(&self) -> bool {
         self.nights.iter().any(|night| night.is_kept)
     }
@@ -235,6 +250,8 @@ impl<'a> Journal<'a> {
             }
             Event::ApprovedRoster { disk } => self.approved_roster = Some(disk),
             Event::Token { step: event::TokenStep::Ended, .. } => self.tokens_ended += 1,
+            Event::OrderCleared => self.has_cleared_order = true,
+            Event::OrderReran { .. } => self.has_rerun_order = self.has_cleared_order,
             Event::Stranded => self.stranded = true,
             Event::Timed { night, unix_s } => self.nights[night].cutoff_unix_s = Some(unix_s),
             Event::Extended { night, unix_s } => self.nights[night].extended_unix_s = Some(unix_s),

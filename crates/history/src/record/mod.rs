@@ -246,6 +246,7 @@ impl<'a> Run<'a> {
                     && journal.has_last_of_series == self.plan.series.is_some()
                     && journal.due_reads().is_empty()
                     && !journal.keeps_any()
+                    && !journal.has_endings_due()
                     && journal.due_repeats().is_empty()
                     && journal.unasked.is_empty()
                     && journal.nights.iter().all(|night| night.over)

@@ -45,8 +45,7 @@ fn token(number: usize, revision: Revision) -> NewToken {
 impl Owner<'_> {
     fn step(&mut self, life: usize) -> Result<()> {
         let journal = self.bank.journal();
-        let (ended, era, is_due) =
-            (journal.tokens_ended, journal.era, journal.tokens_ended <= journal.fetched);
+        let (ended, era, is_due) = (journal.tokens_ended, journal.era, journal.is_token_due());
         drop(journal);
         for number in 0..ended {
             if !self.tried.contains(&(number, life, era)) && self.try_out(number)? {
