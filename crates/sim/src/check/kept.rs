@@ -159,8 +159,7 @@ impl Kept {
             tally.count(if *is_whole { "reads of kept nights" } else { "reads of missing nights" });
         }
         for (name, night) in self.nights.iter().filter(|(name, _)| !ledger.is_kept(name)) {
-            let may_forget =
-                self.is_voted_out(s, name) || self.nights.len() > s.limits().kept.nights;
+            let may_forget = self.is_voted_out(s, name);
             let has_expired =
                 present.iter().any(|it| night.until <= Some(now + nodes[it].skew.as_secs() + 1));
             tally.count(if has_expired { "kept nights expired" } else { "kept nights forgotten" });

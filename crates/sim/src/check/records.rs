@@ -19,8 +19,7 @@ fn engine(node: &Node) -> &Engine {
     node.process.as_ref().expect("it is up").engine.engine()
 }
 
-/// Whether a bank has signed so many records that one of these nodes may take no more. Its own node
-/// then writes blanks, which reach also those that have yet to fetch the rest.
+/// Whether a bank has signed so many records that one of these nodes may take no more.
 fn is_at_cap<'a>(mut nodes: impl Iterator<Item = &'a Node>, bank: Digest) -> bool {
     nodes.any(|node| {
         let tuning = &node.limits.tuning;
@@ -62,10 +61,7 @@ impl Checkers {
         let record = name(&node.identity.roster, &session.terms.name, input.dealer, kind);
         let why =
             || format!("party {me} acks an input of bank {} without its record", input.dealer);
-        let running =
-            nodes.iter().filter(|it| it.process.is_some() && self.honest.contains(it.identity.me));
-        let is_kept = engine(node).records().holds(&record) || is_at_cap(running, record.bank);
-        Promise::Records.require(is_kept, why)
+        Promise::Records.require(engine(node).records().holds(&record), why)
     }
 }
 

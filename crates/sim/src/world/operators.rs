@@ -80,11 +80,9 @@ impl World {
             true => Command::resume(session),
             false => Command::abandon(session, revision.unwrap_or_default()),
         };
-        let reply = self.command(party, command);
-        let is_sealed = self.session_at(party, night).is_some_and(|it| it.is_sealed());
-        let is_restored = self.nodes[party].has_lost_disk;
-        if is_sealed && is_restored && matches!(reply, Err(Refusal::Conflict(_))) {
-            self.checkers.tally.count("restored parties that would not abandon");
+        let is_taken = self.command(party, command).is_ok();
+        if is_taken && !withdraw && self.nodes[party].has_lost_disk {
+            self.checkers.tally.count("restored parties that voted to abandon");
         }
     }
 }

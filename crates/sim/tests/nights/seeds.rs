@@ -45,7 +45,7 @@ fn crashes_and_lost_disks_break_no_promise() {
     assert_seen(&tally, &["acks with a record", "proofs recovered", "results sealed"]);
     assert_seen(&tally, &["results before catching up"]);
     let endings =
-        ["nights abandoned", "restored parties that would not abandon", "cancellations taken back"];
+        ["nights abandoned", "restored parties that voted to abandon", "cancellations taken back"];
     assert_seen(&tally, &endings);
     assert_seen(
         &tally,
