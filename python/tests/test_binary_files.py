@@ -185,3 +185,37 @@ def test_a_day_in_utc_is_not_taken_for_that_of_the_files_own_zone(zone: str) -> 
     assert check(book(0, 30, 31), "--where=x={date} 00:00+09:00", night) == "30.00"
     assert check(book(0, 30), "--date=x", night) == "30.00"
     assert "another date" in check(book(0, 31), "--date=x", night)
+
+
+@pytest.mark.parametrize("writer", ["INT96", "struct", "pandas", "Spark", "unknown"])
+def test_a_files_zone_is_found_wherever_it_is_noted(writer: str) -> None:
+    zone = "Mars/Gale" if writer == "unknown" else "Asia/Tokyo"
+    # Midnight on 1 February in Tokyo.
+    times = pyarrow.array([datetime(2030, 1, 31, 15, tzinfo=UTC)], pyarrow.timestamp("us", zone))
+    name, book = "x", parquet([5], times, use_deprecated_int96_timestamps=writer == "INT96")
+    notes = {
+        "pandas": {"pandas": '{"columns":[{"field_name":"x","metadata":{"timezone":"+09:00"}}]}'},
+        "Spark": {"org.apache.spark.timeZone": zone},
+    }
+    if writer == "struct":
+        name, book = "x.at", parquet([5], pyarrow.StructArray.from_arrays([times], ["at"]))
+    elif writer in notes:
+        table, saved = pyarrow.parquet.read_table(io.BytesIO(book)), io.BytesIO()
+        with pyarrow.parquet.ParquetWriter(saved, table.schema, store_schema=False) as file:
+            file.write_table(table)
+            file.add_key_value_metadata(notes[writer])
+        book = saved.getvalue()
+    filtered = check(book, f"--where={name}=2030-01-31")
+    if writer == "unknown":
+        assert "an unknown zone" in filtered and check(book, "--ignore=x") == "5.00"
+    else:
+        assert "in its own zone" in filtered
+        assert check(book, f"--date={name}", "--expect-date=2030-02-01") == "5.00"
+        assert "another date" in check(book, f"--date={name}", "--expect-date=2030-01-31")
+
+
+@pytest.mark.parametrize("width", ["float16", "float32", "float64"])
+def test_nan_is_no_blank_side_of_a_difference(width: str) -> None:
+    values, option = numpy.array([1, "nan"], width), "--column=amount=amount-x"
+    assert "is NaN" in check(parquet([100, 30], pyarrow.array(values)), option)
+    assert check(parquet([100, 30], pyarrow.array(values, from_pandas=True)), option) == "129.00"

@@ -256,3 +256,36 @@ def test_text_in_a_frame_has_its_layouts_decimal_mark(node: Client, tmp_path: Pa
         assert node.check("forms", make(numbers), layout=layout)[0].net == 600
     with pytest.raises(InvalidError, match="may group thousands"):
         node.check("forms", text | {"price": [0.5, 1.5]}, layout=layout)
+    for amount in ["1.500".rjust(12), "(     1.500     )", "Schilling 1.500"]:
+        book = {"cell": ["a"], "amount": [amount], "price": [0.5]}
+        with pytest.raises(InvalidError, match="may group thousands"):
+            node.check("forms", book, layout=layout, symbol="Schilling")
+
+
+def test_a_label_may_look_like_a_number_of_either_mark(node: Client) -> None:
+    cells = ["UST 4.125", "100.200"]
+    node.approve("coupons", [{"cell": it, "group": it, "limit": Decimal("1.50")} for it in cells])
+    rows = [{"cell": it, "amount": Decimal("900.250"), "desk": "1,000"} for it in cells]
+    for book in (rows, pandas.DataFrame(rows)):
+        assert node.check("coupons", book, where={"desk": "1,000"})[0].net == Decimal("1800.50")
+    assert node.check("coupons", b"cell,amount\nUST 4.125,5\n")[0].net == 5
+
+
+def test_a_midnight_of_numpy_is_one_moment(node: Client) -> None:
+    book = frame([100, 120]).assign(at=[datetime(2030, 1, 31), datetime(2030, 1, 31, 17)])
+    for unit, net in [("ns", 100), ("us", 100), ("h", 100), ("D", 220)]:
+        wanted = book["at"].to_numpy().min().astype(f"datetime64[{unit}]")
+        assert node.check("forms", book, where={"at": wanted}, ignore=["at"])[0].net == net
+
+
+def test_nan_is_a_blank_only_where_pandas_has_no_other(node: Client) -> None:
+    def net(book: Any) -> Decimal:
+        return node.check("forms", book, columns={"amount": "long-short"})[0].net
+
+    table = pyarrow.table({"cell": ["a"], "long": [float("nan")], "short": [5]})
+    assert net(table.to_pandas()) == net(table.to_pandas().to_dict("records")) == -5
+    exact = table.to_pydict() | {"long": [Decimal("NaN")]}
+    on_arrow = table.to_pandas(types_mapper=pandas.ArrowDtype)
+    for book in (table, polars.DataFrame(table), on_arrow, exact, pandas.DataFrame(exact)):
+        with pytest.raises(InvalidError, match="is NaN"):
+            net(book)

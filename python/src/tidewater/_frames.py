@@ -105,7 +105,7 @@ def _from_pandas(frame: Any, decimal: str | None) -> tuple[Any, str | None]:
     arrow, named = _arrow(), list(_columns(frame))
     arrays = [_typed(column) for _, column in named]
     others = {at: column for at, (_, column) in enumerate(named) if arrays[at] is None}
-    values = [own.astype(object).where(own.notna(), "").tolist() for own in others.values()]
+    values = [own.astype(object).tolist() for own in others.values()]
     texts, decimal = spell_columns(values, decimal)
     for at, spelled in zip(others, texts, strict=True):
         arrays[at] = arrow.array(spelled, "string")
@@ -118,6 +118,9 @@ def _typed(column: Any) -> Any:
     # Categories and sparse columns have their values' type within their own.
     held = kind.categories.dtype if kind.name == "category" else getattr(kind, "subtype", kind)
     if held.kind == "f" and not kind.name.startswith("interval"):
+        # A type that has a null of its own does not use NaN for one.
+        if hasattr(column.array, "__arrow_array__"):
+            return arrow.array(column)
         floats = column.to_numpy(dtype=f"float{8 * held.itemsize}", na_value=math.nan)
         return arrow.array(floats, from_pandas=True)
     if hasattr(kind, "pyarrow_dtype"):

@@ -8,6 +8,7 @@ from __future__ import annotations
 import csv
 import io
 import sys
+from array import array as Array
 from collections.abc import Iterable, KeysView, Mapping, Sequence, Set
 from itertools import chain
 from operator import itemgetter
@@ -65,6 +66,8 @@ def _from_mapping(data: Mapping[Any, Any]) -> _Table:
 
 
 def _listed(column: Any) -> list[Any]:
+    if isinstance(column, Array | memoryview) and memoryview(column).format[-1] in "ef":
+        raise InvalidError("an array of narrow floats may have lost its cents; give one of doubles")
     # A series widens narrow floats as it gives them out, which hides that they lost their cents.
     if hasattr(column, "to_numpy") and (numpy := sys.modules.get("numpy")):
         array = numpy.asarray(column)

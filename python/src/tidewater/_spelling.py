@@ -21,8 +21,10 @@ _UNREADABLE = "\uffff"
 _COARSE = {2: 2**4, 4: 2**17, 8: 2**46}
 # The digits that a spreadsheet keeps, and the size from which they would lose the cents.
 _DIGITS, _LONG = 15, 1e13
-# A number whose point or comma may mark decimals or thousands, with any sign or symbol.
-_TWOFOLD = re.compile(r"[^\d.,/_:]{0,5}[1-9]\d{0,2}[.,]\d{3}[^\d.,/_:]{0,5}")
+# A point or comma that may mark decimals or thousands.
+_TWOFOLD = re.compile(r"\d[.,]\d{3}(?!\d)")
+# A space, which tells the node that the stated decimal mark does not hold for the text before it.
+_OWN_MARK = "\u1680"
 
 
 def is_a(value: object, module: str, kind: str) -> bool:
@@ -40,7 +42,7 @@ def spell_columns(
     """Also gives the decimal mark that the node must be told, if any.
 
     Text is read as a file's is, unless numbers had to be spelled beside it. Those have a point,
-    which then overrides any layout's mark, so text that depends on the mark cannot be read.
+    which then overrides any layout's mark, so text that depends on the mark is no amount.
     """
     texts = [_spell_column(column) for column in columns]
     both = list(zip(columns, texts, strict=True))
@@ -50,11 +52,10 @@ def spell_columns(
         raise InvalidError(
             "a frame's numbers take a decimal point; give all as numbers, or as text"
         )
-    twofold = unreadable('text whose point or comma may group thousands (or give decimal="point")')
     for values, spelled in both:
         if any(issubclass(kind, str | bytes) for kind in set(map(type, values))):
-            for at in [at for at, text in enumerate(spelled) if _TWOFOLD.fullmatch(text)]:
-                spelled[at] = twofold if isinstance(values[at], str | bytes) else spelled[at]
+            for at in [at for at, text in enumerate(spelled) if _TWOFOLD.search(text)]:
+                spelled[at] += _OWN_MARK if isinstance(values[at], str | bytes) else ""
     return texts, "point"
 
 
@@ -106,7 +107,7 @@ def spell(value: Any) -> str:
 
 def _spell_decimal(value: Decimal) -> str:
     if value.is_nan():
-        return ""
+        return "NaN"
     # Its zeros stay, since `1.10` and `1.1` are two identifiers.
     return f"{value:f}" if abs(value.adjusted()) < 100 else str(value)
 
@@ -136,10 +137,17 @@ def _spell_numpy(value: Any) -> str | None:
         is_fine = abs(value) < _COARSE[value.itemsize]
         return _spell_float(float(str(value))) if is_fine else _spell_coarse(float(value))
     if kind == "M":
-        # Outside Python's calendar it is a bare count.
-        moment = value.astype("datetime64[us]").item()
-        return None if isinstance(moment, int) else spell(moment)
+        moment = _from_datetime64(value)
+        return None if moment is value else spell(moment)
     return None
+
+
+def _from_datetime64(value: Any) -> Any:
+    """A `date` or a `datetime`, as its unit says. One outside Python's calendar stays as it is."""
+    moment = value.item()
+    if isinstance(moment, int):
+        moment = value.astype("datetime64[us]").item()
+    return value if isinstance(moment, int) else moment
 
 
 def spell_amount(name: str, value: object) -> str:
@@ -150,6 +158,8 @@ def spell_amount(name: str, value: object) -> str:
 
 def spell_option(value: object, held: Iterable[object]) -> str:
     """A value to be looked for is spelled as those that its column holds."""
+    if is_a(value, "numpy", "datetime64"):
+        value = _from_datetime64(value)
     if isinstance(value, datetime):
         moments = [own for own in held if isinstance(own, datetime)]
         zone = next((own.tzinfo for own in moments if own.tzinfo), None)
