@@ -51,6 +51,34 @@ def test_a_breach_whose_row_was_set_aside_is_not_cured(consortium: Consortium) -
     assert "cured" not in changes(alder, "night-2", "cell"), "it is called cured"
 
 
+def test_a_row_that_is_still_set_aside_cures_no_older_breach(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    for night, cell in [("night-1", "acme/fx"), ("night-2", "ACME plc"), ("night-3", "ACME plc")]:
+        consortium.open(night, nodes)
+        book = consortium.write("book.csv", f"cell,amount\n{cell},1500.00\nzen/fx,100.00\n")
+        alder.ok("submit", night, book, "--unknown", "set-aside")
+        consortium.file(night, others[night == "night-2" :], consortium.book("1.00"))
+        consortium.finish(night, nodes)
+    assert changes(alder, "night-2", "cell") == changes(alder, "night-3", "cell") == ["unconfirmed"]
+
+
+def test_a_threshold_that_is_eased_on_the_left_cures_nothing(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    for night, buffer, amount, change in [
+        ("night-1", 100, "300.00", None),
+        ("night-2", 900, "300.00", "unconfirmed"),
+        ("night-3", 900, "900.00", "new"),
+        ("night-4", 900, "1.00", "cured"),
+    ]:
+        source = f"""{ADAPTED}
+output cells.alert[cell]: integer = size - {buffer} > limit
+output groups.alert[group]: integer = abs(sum(amount, group_of, bank)) > sum(limit, group_of)
+"""
+        job = [*program(consortium, source), "--table", consortium.catalogue]
+        consortium.night(night, nodes, job, consortium.book(amount))
+        assert changes(alder, night, "cell") == [change]
+
+
 def test_an_alert_of_2_is_not_cured(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     source = f"""{ADAPTED}
@@ -104,8 +132,8 @@ def test_the_folder_of_a_cancelled_night_breaks_no_chain(consortium: Consortium)
     everyone(nodes, "cancel", night := open_by_order(consortium, nodes))
     job = alder.answer("night", "night", book, "--session", night, "--out", nights / night)
     assert job.returncode == REFUSED, job
-    done = alder.run("verify", "--chain", nights)
-    assert done.returncode == 0, done.stderr
+    for folders in [nights], list(nights.iterdir()):
+        assert alder.json("verify", "--chain", *folders)["without_result"] == [str(nights / night)]
 
 
 def test_the_pages_status_names_a_last_night_that_was_cancelled(consortium: Consortium) -> None:

@@ -40,12 +40,15 @@ impl ChainLink {
     }
 }
 
-/// The results that these paths name. A folder that is no result itself stands for its entries.
+/// The results that these paths name. A folder that is no night's own stands for its entries.
 pub fn results_under(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let mut results = Vec::new();
     for path in paths {
         let unreadable = || format!("cannot read {}", path.display());
-        if !path.is_dir() || path.join(EVIDENCE).try_exists().with_context(unreadable)? {
+        if !path.is_dir()
+            || is_without_result(path)
+            || path.join(EVIDENCE).try_exists().with_context(unreadable)?
+        {
             results.push(path.clone());
             continue;
         }

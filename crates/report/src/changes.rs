@@ -3,12 +3,11 @@
 //! A breach that no longer shows is held against the night on which it last did, however long ago
 //! that was. It has ended only if the books that made it could have made it again: everybody who
 //! counted then counts now, on the same cells, and under no higher limit. Where a program
-//! compares with something else than the limit, its whole job must be the same.
+//! compares anything but the plain net with the limit, its whole job must be the same.
 
 use crate::{Change, Contributors, Hidden, Level, Line, Night, night::is_raised};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
-use std::cell::LazyCell;
 use tidewater_base::Digest;
 
 /// The breaches that last showed on one night.
@@ -16,8 +15,8 @@ use tidewater_base::Digest;
 pub struct Sighting {
     night: String,
     counted: Contributors,
-    /// The digest of its job, if some breach has no limit.
-    terms: Option<Digest>,
+    /// What else its alerts rested on, at each level.
+    terms: [Digest; 2],
     breaches: Vec<Breach>,
 }
 
@@ -59,6 +58,8 @@ pub struct Comparison {
     pub absences: Vec<Absence>,
     /// Those that count now, and did not on the night before.
     pub joined: Contributors,
+    /// For each night on which breaches that are now cured last showed, their places in `lines`.
+    pub cures: Vec<(String, Vec<u32>)>,
     /// The breaches that the next night must still account for.
     pub unconfirmed: Vec<Sighting>,
 }
@@ -75,7 +76,8 @@ impl Night<'_> {
         let left: Vec<_> = missing.iter().map(|who| who.without(&invited)).collect();
         let mut open = vec![Vec::new(); sightings.len()];
         let members = self.members();
-        let terms = LazyCell::new(|| self.terms());
+        let mut cures = vec![Vec::new(); sightings.len()];
+        let terms = self.terms();
         let mut lines = Vec::new();
         for level in [Level::Group, Level::Cell] {
             let seen = || {
@@ -104,8 +106,8 @@ impl Night<'_> {
                         if alert.is_none() || missing[on] != left[on] {
                             open[on].push(breach.clone());
                         }
-                        let is_comparable = line.limit.and(breach.limit).is_some()
-                            || sightings[on].terms == Some(*terms);
+                        let is_comparable =
+                            sightings[on].terms[level as usize] == terms[level as usize];
                         Some(if alert.is_none() || !missing[on].is_empty() || !is_comparable {
                             Change::Unconfirmed
                         } else if line.limit > breach.limit {
@@ -113,6 +115,7 @@ impl Night<'_> {
                         } else if breach.cells.is_some_and(|cells| cells != digest(&members[at])) {
                             Change::Regrouped
                         } else {
+                            cures[on].push(lines.len() as u32);
                             Change::Cured
                         })
                     }
@@ -123,7 +126,9 @@ impl Night<'_> {
             lines.extend(gone.map(|(_, breach)| breach.removed()));
         }
         let joined = last.as_ref().map(|last| counted.without(&last.counted)).unwrap_or_default();
-        let mut comparison = Comparison { lines, joined, ..Comparison::default() };
+        let cures = sightings.iter().map(|it| it.night.clone()).zip(cures);
+        let cures = cures.filter(|(_, places)| !places.is_empty()).collect();
+        let mut comparison = Comparison { lines, joined, cures, ..Comparison::default() };
         for (at, (who, breaches)) in missing.into_iter().zip(open).enumerate() {
             let night = sightings[at].night.clone();
             if !who.is_empty() && (at == 0 || !breaches.is_empty()) {
@@ -152,8 +157,7 @@ impl Night<'_> {
                 breaches.push(Breach { group, cell, limit, cells });
             }
         }
-        let terms = breaches.iter().any(|it| it.limit.is_none()).then(|| self.terms());
-        Sighting { night: name.to_owned(), counted: self.counted(), terms, breaches }
+        Sighting { night: name.to_owned(), counted: self.counted(), terms: self.terms(), breaches }
     }
 
     /// Each group's cells.

@@ -3,8 +3,9 @@
 use crate::{Hidden, Level, Line};
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
+use std::cell::LazyCell;
 use tidewater_base::Digest;
-use tidewater_program::{Job, Outcome, Status, alerts_on_limits, declarations};
+use tidewater_program::{Job, Outcome, Status, alerts_on_limits, declarations, nets_plain_amounts};
 use tidewater_tables::{CENTS, Register, by_group, is_clearing};
 
 /// A result of the clearing job, or of a program that has kept its names.
@@ -16,6 +17,7 @@ pub struct Night<'a> {
     /// Each is here only if it is what the alerts are compared with.
     cell_limits: Option<&'a [i128]>,
     group_limits: Option<Vec<i128>>,
+    currency: Option<String>,
 }
 
 /// Banks and filers, by name.
@@ -59,7 +61,15 @@ impl<'a> Night<'a> {
         let [cells, groups] = alerts_on_limits(&job.source);
         let group_limits = groups.then(|| given.cloned().unwrap_or(summed));
         let cell_limits = cells.then_some(&cell_limits[..]);
-        let night = Self { job, outcome, banks, group_of, cell_limits, group_limits };
+        let night = Self {
+            job,
+            outcome,
+            banks,
+            group_of,
+            cell_limits,
+            group_limits,
+            currency: declared.currency,
+        };
         [Level::Cell, Level::Group]
             .iter()
             .all(|l| night.output(*l, "alert").is_some())
@@ -130,9 +140,14 @@ impl<'a> Night<'a> {
         }
     }
 
-    /// The digest of the program and all its tables, on any of which an alert may depend.
-    pub(crate) fn terms(&self) -> Digest {
-        Digest::of("tidewater 1 a report's job", self.job)
+    /// For the groups and the cells, the digest of what an alert rests on beside the books and the
+    /// catalogue. Unless it holds the plain net against the limit, that may be anything in the job.
+    pub(crate) fn terms(&self) -> [Digest; 2] {
+        let is_plain = nets_plain_amounts(&self.job.source);
+        let job = LazyCell::new(|| Digest::of("tidewater 1 a report's job", self.job));
+        let plain = Digest::of("tidewater 1 a report's currency", &self.currency);
+        [self.group_limits.is_some(), self.cell_limits.is_some()]
+            .map(|has_limit| if is_plain && has_limit { plain } else { *job })
     }
 
     pub(crate) fn alerts(&self, level: Level) -> &'a [Option<i128>] {

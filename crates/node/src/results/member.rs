@@ -60,8 +60,11 @@ pub(crate) fn report(
     let mut kept = if brief.is_clearing { kept(hub, &summary)? } else { Kept::default() };
     let has_positions = brief.is_clearing && !kept.is_converted;
     let own = if has_positions { own::positions(hub, &summary)? } else { Own::default() };
-    if warnings.iter().any(|it| it.kind == WarningKind::SetAside) {
-        doubt_cures(hub, &mut kept)?;
+    if warnings
+        .iter()
+        .any(|it| matches!(it.kind, WarningKind::SetAside | WarningKind::DamagedNotes))
+    {
+        doubt_cures(hub, &summary, &mut kept)?;
     }
     let lines = &mut kept.comparison.lines;
     lines.iter_mut().for_each(|line| own.positions.fill(line));
@@ -70,16 +73,21 @@ pub(crate) fn report(
     Ok(WholeReport { summary, bank, brief, kept, own, shows_book, warnings, publication })
 }
 
-/// A row that was set aside may be a position of the night before, under another name.
-fn doubt_cures(hub: &Hub, kept: &mut Kept) -> Result<(), Problem> {
-    let previous = kept.previous.as_ref().and_then(|name| hub.view().result(name).cloned());
-    let held = match previous {
-        Some(previous) if !has_expired(hub, &previous)? => own::positions(hub, &previous)?,
-        _ => Own::default(),
-    };
-    for line in kept.comparison.lines.iter_mut().filter(|it| it.change == Some(Change::Cured)) {
-        if held.positions.get(line.level(), line.label()) != Some(0) {
-            line.change = Some(Change::Unconfirmed);
+/// A row that was set aside may be a position of the breach's night, under another name.
+fn doubt_cures(hub: &Hub, tonight: &ResultSummary, kept: &mut Kept) -> Result<(), Problem> {
+    let Comparison { lines, cures, .. } = &mut kept.comparison;
+    for (name, places) in cures {
+        // Two rosters may have used one name.
+        let night = hub.view().result(name).filter(|it| it.index != tonight.index).cloned();
+        let held = match night {
+            Some(night) if !has_expired(hub, &night)? => own::positions(hub, &night)?,
+            _ => Own::default(),
+        };
+        for place in places {
+            let line = &mut lines[*place as usize];
+            if held.positions.get(line.level(), line.label()) != Some(0) {
+                line.change = Some(Change::Unconfirmed);
+            }
         }
     }
     Ok(())
