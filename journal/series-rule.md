@@ -25,6 +25,17 @@ Tables, reviews and banks' copies outlived the terms that they were given for, a
 
 ## What 0.4.0 leaves
 
-Its state does not say where reviewed tables came from. A review for every series would stop all nights at the switch, so the conversion drops only those reviews that one of the bugs could have left: see `series/doubts.rs`.
-Tables of a program with maps or parameters carry no declarations, and so count no longer. Every publication in force is measured again.
-Two cases leave no trace: limits that crossed a change of currency when no bank gave a catalogue, and group limits that passed unmeasured under a share above 0%, which the publisher could also have reached night by night.
+Its state does not say where reviewed tables came from. A review crosses the switch only if the state proves that it was given under the terms in force: see `series/doubts.rs`. `upgrade stage` refuses until it does, so banks review before the switch, and no night waits.
+
+| Option | Why not |
+| --- | --- |
+| Drop only the reviews that show a bug's trace | It was built first. A later publication or order wipes the trace out, and sound histories have it too |
+| Drop every review | All nights would stop at the switch |
+| Keep every review, and warn | Wrong tables would go on showing totals |
+
+Every publication in force is measured again. Tables of the banks' own program name no declarations. They go on under programs that declare alike, and no new publication or review may lack them.
+Two cases equal a sound state. One is group limits that passed unmeasured under a share above 0%, which the publisher could also have reached night by night. The other is tables that the publisher's copy of the program read at another scale, which is a [known issue](../docs/known-issues.md).
+
+## The check
+
+`tests/processes/test_series_model.py` plays random histories on real nodes against `series_model.py`. A model that had not written the rule wrote that from the manual, after it had read the code as a tester. Its publishers are members, and it has no new cells or filers.

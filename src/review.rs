@@ -51,7 +51,7 @@ impl Review {
             read.needed
         );
         text += &match (read.compared_with, read.differences.is_empty()) {
-            (None, _) => "No tables have been reviewed before.\n".into(),
+            (None, _) => "No tables have been reviewed for these terms.\n".into(),
             (Some(old), true) => format!("It is the same as revision {old}, which is reviewed.\n"),
             (Some(old), false) => format!("Against revision {old}, which is reviewed:\n"),
         };

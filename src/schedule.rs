@@ -84,8 +84,9 @@ impl Holidays {
         // The node takes months and days of one digit too.
         let listed = order.timetable.holidays.iter().map(|text| Date::strptime("%Y-%m-%d", text));
         let mut dates = listed.collect::<Result<BTreeSet<_>, _>>()?;
-        if let Some(date) = self.remove.iter().find(|date| !dates.contains(date)) {
-            return Err(Kind::Invalid.because(format!("{date} is no holiday of this order")));
+        // It is no error, as this may be a repeat.
+        for date in self.remove.iter().filter(|date| !dates.contains(date)) {
+            eprintln!("warning: {date} is no holiday of this order, or has been removed already");
         }
         dates.retain(|date| !self.remove.contains(date));
         dates.extend(&self.add);
@@ -93,6 +94,7 @@ impl Holidays {
         let holidays = dates.iter().map(Date::to_string).collect();
         // The node applies the difference to its newest order, which may lack a date that this one has.
         let mut before = order.timetable.holidays.clone();
+        before.extend(self.remove.iter().map(Date::to_string));
         before.retain(|text| self.add.iter().all(|date| date.to_string() != *text));
         let request = ScheduleRequest {
             holidays_before: Some(before),

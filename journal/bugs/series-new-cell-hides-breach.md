@@ -6,8 +6,6 @@
 
 **Cause.** A group's limit is the sum of its cells'.
 
-**Fix.** Without `limits`, a guard leaves new cells out of a reviewed group's sum. To refuse them would have left `--allow cells` with no use.
+**Fix.** Without `limits`, the job states each reviewed group's limit, as the sum over its reviewed cells. To refuse them would have left `--allow cells` with no use.
 
 **Test.** `a_new_cell_raises_its_groups_limit_only_if_limits_may_change`.
-
-**Cost.** Filers need 0.5.0 for a night with that guard.

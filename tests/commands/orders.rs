@@ -19,7 +19,9 @@ fn holidays_change_and_the_rest_of_the_order_stays() {
     let (_, _, warning) = desk.run(&format!("-C a schedule holidays --add {today}"));
     assert!(warning.contains(&format!("n-{today} has begun")), "{warning}");
     desk.ok(&format!("-C a schedule holidays n --remove {today}"));
-    desk.fails("-C a schedule holidays --remove 2099-05-02", 2, "no holiday");
+    desk.ok(&format!("-C a schedule holidays n --remove {today}"));
+    let (_, _, warning) = desk.run("-C a schedule holidays --remove 2099-05-02");
+    assert!(warning.contains("2099-05-02 is no holiday"), "{warning}");
 
     // A night that the bank has cancelled does not come back.
     desk.ok(&format!("-C a cancel n-{today}"));

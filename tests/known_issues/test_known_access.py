@@ -13,11 +13,9 @@ from consortium import (
     order,
     soon,
     start,
-    utc,
 )
 from expected import expect, known_issue, racy_issue
 from steps import (
-    DAY,
     HOUR,
     paused,
     running,
@@ -61,18 +59,6 @@ def test_a_rotated_key_leaves_the_nodes_memory(consortium: Consortium) -> None:
     rotate_and_erase(consortium, alder, nodes)
     consortium.night("monday", nodes)
     expect(soon(lambda: not is_in_memory(), 15, 5), "the seed is still there")
-
-
-@known_issue("the day is looked for in the order that has been amended already")
-def test_a_holidays_removal_can_be_repeated_after_a_timeout(consortium: Consortium) -> None:
-    alder, *others = consortium.found()
-    day = utc("%F", time.time() + 90 * DAY)
-    alder.ok(*order("night", time.time() + HOUR), *consortium.clearing, "--holidays", day)
-    removal = ["schedule", "holidays", "--remove", day]
-    with paused(*others), running(alder, *removal):
-        assert soon(lambda: day not in alder.ok("--json", "schedule", "show"), PATIENCE)
-    done = alder.answer(*removal)
-    expect(done.returncode == 0, done.stderr)
 
 
 @racy_issue("openings and submissions are public tables, and no discard removes the latter")

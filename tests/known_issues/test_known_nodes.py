@@ -5,17 +5,13 @@ import time
 import pytest
 from consortium import (
     Consortium,
-    order,
     soon,
-    utc,
 )
 from expected import expect, known_issue, racy_issue
 from releases import Package, is_outdated, shim
 from steps import (
-    HOUR,
     await_caught_up,
     call,
-    everyone,
 )
 from test_outdated import switch_releases
 from test_small_nodes import overwhelm
@@ -51,16 +47,6 @@ def test_an_outdated_node_serves_its_results_to_a_token_after_a_restart(
     assert is_outdated(dogwood)
     done = dogwood.run("--token-file", token, "result", "monday")
     expect(done.returncode == 0, done.stderr)
-
-
-@known_issue("an approval with a manual cut-off never makes room for another")
-def test_stale_approvals_by_hand_stop_no_standing_order(consortium: Consortium) -> None:
-    alder, birch, _, dogwood = nodes = consortium.found()
-    for number in range(16):
-        consortium.open(f"stale-{number}", [alder, birch])
-    everyone(nodes, *order("night", cutoff := time.time() + HOUR, 120), *consortium.clearing)
-    done = dogwood.run("watch", utc("night-%F", cutoff), "--until", "open", "--timeout", 15)
-    expect(done.returncode == 0, f"it does not open: {alder.json('status')['scheduled']['error']}")
 
 
 @racy_issue("the engine decodes a whole outcome to take the pads off one bank's rows")

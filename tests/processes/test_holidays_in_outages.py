@@ -30,3 +30,7 @@ def test_a_holiday_is_put_back_while_its_removal_waits(consortium: Consortium) -
 
 def test_a_holiday_is_taken_back_while_its_addition_waits(consortium: Consortium) -> None:
     expect(not is_holiday_after(consortium, "--add", "--remove"), "the date is a holiday")
+
+
+def test_a_holidays_removal_can_be_repeated_after_a_timeout(consortium: Consortium) -> None:
+    expect(not is_holiday_after(consortium, "--remove", "--remove"), "the date is a holiday")

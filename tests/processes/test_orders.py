@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from consortium import CATALOGUE, Consortium, Node, order, soon, start, utc
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, order, soon, start, utc
 from expected import expect
 
 OVER_BANKS = """param limit[bank]: integer
@@ -164,3 +164,47 @@ def test_a_night_that_is_cancelled_while_the_node_is_down_is_the_last(
     start([alder])
     assert soon(lambda: alder.json("status")["scheduled"].get("ended"), 60)
     expect(alder.json("status")["scheduled"]["ended"]["is_last"], "noon passes for the last night")
+
+
+def test_stale_approvals_by_hand_stop_no_standing_order(consortium: Consortium) -> None:
+    alder, birch, _, dogwood = nodes = consortium.found()
+    for number in range(16):
+        consortium.open(f"stale-{number}", [alder, birch])
+    due = order("night", cutoff := time.time() + 3600, 120)
+    for node in nodes:
+        node.ok(*due, *consortium.clearing)
+    done = dogwood.answer("watch", utc("night-%F", cutoff), "--until", "open")
+    expect(done.returncode == 0, f"it does not open: {alder.json('status')['scheduled']['error']}")
+
+
+def test_the_differences_of_terms_show_a_dropped_condition(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    old = """# The survey of 2029.
+input x: integer in 0 .. 1000
+let many = sum(x != 0, bank) >= t + 3
+output squares: integer = sum(x * x, bank)
+    when many
+output total: integer = sum(x, bank)
+    when many
+"""
+    new = old.replace("2029", "2030").removesuffix("    when many\n")
+    consortium.night(
+        "night-1",
+        nodes,
+        ["--program", consortium.write("old.tw", old)],
+        consortium.write("x.csv", "x\n0\n"),
+    )
+    consortium.open("night-2", [birch], ["--program", consortium.write("new.tw", new)])
+    assert soon(lambda: alder.run("terms", "night-2").returncode == 0, PATIENCE)
+    differences = str(alder.json("terms", "night-2")["differences"])
+    expect("when many" in differences, differences)
+
+
+def test_a_bank_reads_its_own_terms_before_the_ledger_has_them(consortium: Consortium) -> None:
+    alder, *others = consortium.found()
+    for node in others:
+        node.kill()
+    done = alder.run("approve", "monday", *consortium.clearing, "--yes", "--timeout", 5)
+    assert done.returncode == 5, done
+    assert soon(lambda: alder.session("monday"), PATIENCE)
+    assert alder.json("terms", "monday")["approved_by"] == []

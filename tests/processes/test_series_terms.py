@@ -355,3 +355,38 @@ def test_a_series_is_shown_once_its_last_result_is_discarded(series: Series) -> 
         series.clock.set(CUTOFF + 600, series.nodes)
         series.until(lambda node: node.run("result", TONIGHT).returncode == 4, [alder])
     assert state(alder)["in_force"] == 1
+
+
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_a_publishers_waiting_file_undoes_no_later_one(series: Series, is_kept: bool) -> None:
+    (alder, *others), job = series.nodes, series.consortium.clearing
+    series.follow(*job, "--max-change-percent", 100)
+    new = ["--follow", "alder", "--max-change-percent", 90, "--until-agreed"]
+    series.revision = 10
+    series.order(*job, *new, nodes=[alder])
+    today = series.consortium.write("today.csv", CATALOGUE.replace("250", "251"))
+    alder.ok("publish", "n", "--revision", 2, "--catalogue", today)
+    if is_kept:
+        series.order("--until-agreed", nodes=[alder])
+    series.order(*new, nodes=others)
+    assert state(others[-1])["publications"][-1]["revision"] == 2
+    series.become_due()
+    assert "251" in series.opened_on("catalogue.csv")
+
+
+def test_a_review_compares_nothing_with_limits_in_another_currency(series: Series) -> None:
+    series.follow(*series.consortium.clearing)
+    euros = series.consortium.write("euros.txt", LAYOUT.read_text().replace("USD", "EUR"))
+    series.order("--follow", "alder", "--disclose", "groups", "--currency", "EUR", layout=euros)
+    read = series.nodes[-1].json("schedule", "review", "n", "--revision", 1, "--preview")
+    assert read["compared_with"] is None and read["differences"]
+
+
+def test_a_bank_is_told_that_it_cannot_remove_a_publishers_holiday(series: Series) -> None:
+    series.follow(*series.consortium.clearing)
+    days = series.consortium.write("days.txt", "2030-06-01\n")
+    series.publish("--catalogue", series.consortium.catalogue, "--holidays-file", days)
+    series.review()
+    series.until(lambda node: state(node)["holidays"])
+    done = series.alder.answer("schedule", "holidays", "--remove", "2030-06-01")
+    assert done.returncode == 2 and "publisher's" in done.stderr

@@ -4,7 +4,7 @@ use crate::{
     api::*,
     hub::{Hub, View, blocking, parsing},
     proposals, results,
-    schedule::{build, standing_terms},
+    schedule::{build, standing_terms, tables},
     service::names,
 };
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -258,7 +258,10 @@ pub(crate) async fn read(
     let view = hub.view_when(LAG, has_come).await;
     let (service, series) = (view.service()?.clone(), view.published(prefix)?);
     let listed = series.listed(revision).ok_or_else(|| unlisted(prefix, series, revision))?;
-    let (new, old) = (listed.publication.clone(), series.reviewed.clone());
+    let new = listed.publication.clone();
+    let holidays = series.reviewed.as_ref().map(|it| it.holidays.clone()).unwrap_or_default();
+    // Those that have not come across from earlier terms are no measure.
+    let old = series.reviewed.clone().filter(|_| series.version.is_some());
     // A review also takes back the holidays that the publisher alone has given, unless they are past.
     let today = Day::at(tidewater_clock::unix());
     let granted = series.granted.clone().split_off(&today);
@@ -267,21 +270,17 @@ pub(crate) async fn read(
         (hub.clone(), series.terms.digest, view.describe(prefix, series, listed));
     parsing(move || {
         let (mut terms, banks) = (standing_terms(&hub, terms)?, service.banks());
+        terms.check_shape(&tables(&hub, new.tables)?).map_err(Problem::invalid)?;
         // A review takes the tables whole, so they are shown with no guard.
         terms.publishing.iter_mut().for_each(|it| it.allow.clear());
         let job = build(&hub, &terms, [new.tables; 2])?;
         let (name, cold) = (terms.prefix.clone(), terms.cold);
         let night = Proposal { name, job: job.clone(), cutoff: Cutoff::Manual, cold };
         proposals::check_resources(&night, &banks, &hub.resources(&service.identity.roster))?;
-        // Reviewed tables may be those of an earlier program.
-        let before = match old.as_ref().map(|it| build(&hub, &terms, [it.tables; 2])) {
-            Some(Err(problem)) if problem.code != Code::Invalid => return Err(problem),
-            before => before.and_then(Result::ok),
-        };
+        let before = old.as_ref().map(|it| build(&hub, &terms, [it.tables; 2])).transpose()?;
         let before = before
             .unwrap_or_else(|| Job { source: job.source.clone(), ..Job::clone(&terms.job) }.into());
         let mut differences = changes(&before, &job, &banks);
-        let holidays = old.as_ref().map(|it| it.holidays.clone()).unwrap_or_default();
         for (how, days) in [
             ("added", &new.holidays - &holidays),
             ("removed", &(&holidays | &granted) - &new.holidays),

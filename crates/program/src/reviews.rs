@@ -12,12 +12,10 @@ pub const REVIEWED: &str = "reviewed";
 pub const GROUP_REVIEWED: &str = "group_reviewed";
 /// How many of the register's first seats they have reviewed.
 pub const REVIEWED_FILERS: &str = "reviewed_filers";
-/// The parameter that is 0 for each new cell of a reviewed group, if the publisher may not change limits.
-pub const IN_GROUP_LIMIT: &str = "in_group_limit";
 
 /// The parameters of all guards.
 pub fn guards() -> impl Iterator<Item = &'static str> {
-    [REVIEWED, GROUP_REVIEWED, REVIEWED_FILERS, IN_GROUP_LIMIT].into_iter()
+    [REVIEWED, GROUP_REVIEWED, REVIEWED_FILERS].into_iter()
 }
 
 /// Pieces of the plain text, each with what the guard makes of it.
@@ -37,10 +35,6 @@ const FOR_CELLS: &Edits = &[
 const COLUMNS: &str = "output cells.reviewed[cell]: integer = reviewed\n\
                        output groups.reviewed[group]: integer = group_reviewed\n";
 const FOR_FILERS: &Edits = &[("axis filer\n", "axis filer\nparam reviewed_filers: integer\n")];
-const FOR_LIMITS: &Edits = &[
-    ("param limit[cell]", "param in_group_limit[cell]: integer\nparam limit[cell]"),
-    ("sum(limit, group_of)", "sum(limit * in_group_limit, group_of)"),
-];
 
 /// The clearing job's text, with the guards whose parameters this job has.
 pub(crate) fn guarded(mut source: String, job: &Job) -> String {
@@ -50,9 +44,6 @@ pub(crate) fn guarded(mut source: String, job: &Job) -> String {
     }
     if job.params.contains_key(REVIEWED_FILERS) {
         source = FOR_FILERS.iter().fold(source, edit);
-    }
-    if job.params.contains_key(IN_GROUP_LIMIT) {
-        source = FOR_LIMITS.iter().fold(source, edit);
     }
     source
 }
@@ -65,7 +56,7 @@ pub(crate) fn conditions(source: &str) -> [&'static str; 2] {
 /// The text that this one is with guards added, which reveals no less. Any other text is its own.
 pub fn unguarded(source: &str) -> String {
     let undo = |text: String, (plain, guarded): &(&str, &str)| text.replace(guarded, plain);
-    let edits = FOR_CELLS.iter().chain(FOR_FILERS).chain(FOR_LIMITS);
+    let edits = FOR_CELLS.iter().chain(FOR_FILERS);
     let plain = edits.fold(source.replace(COLUMNS, ""), undo);
     let named = guards().filter(|name| {
         source.contains(&format!("param {name}[")) || source.contains(&format!("param {name}:"))

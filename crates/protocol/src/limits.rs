@@ -49,6 +49,8 @@ pub const MAX_APPROVALS: usize = 16;
 pub const MAX_SESSIONS: usize = 8;
 /// The standing orders of one bank. Each may have a session open that wants stock.
 pub const MAX_ORDERS: usize = MAX_SESSIONS;
+/// The approvals that the ledger lists for one bank. Those by hand leave each order room for a night.
+pub const MAX_LISTED_APPROVALS: usize = MAX_APPROVALS + MAX_ORDERS;
 /// The tokens of one bank.
 pub const MAX_TOKENS: usize = 1024;
 /// The orders and tokens in a bank's one import, which must fit a vote.
@@ -387,7 +389,15 @@ impl Limits {
     /// All that parties must agree on, for the [`rulebook`](crate::rulebook).
     pub(crate) fn rules(&self) -> impl Serialize {
         let lengths = (MAX_NAME, MAX_TERMS, MAX_DOCUMENT);
-        let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
+        let caps = (
+            MAX_APPROVALS,
+            MAX_LISTED_APPROVALS,
+            MAX_SESSIONS,
+            MAX_SUBMISSIONS,
+            RATION,
+            CHECKPOINT_IDS,
+            LAPSE,
+        );
         let kept = (
             MAX_IDLE_DECISIONS,
             MAX_LASTING_NAMES,

@@ -9,7 +9,8 @@ use crate::{
 };
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use std::borrow::Cow;
+use similar::{ChangeTag, TextDiff};
+use std::{borrow::Cow, time::Duration};
 use tidewater_program::{Declarations, Job, MEMBER_AXES, READER_AXIS, declarations, members_of};
 use utoipa::ToSchema;
 
@@ -117,13 +118,15 @@ pub fn differences(old: &Job, new: &Job, banks: &[String]) -> Vec<Difference> {
     let old = Data::new(old, banks);
     let new = Data::new(new, banks);
     let mut found = Found::default();
-    for (what, from, to) in [("removed", old.job, new.job), ("added", new.job, old.job)] {
-        let others: foldhash::HashSet<_> = to.source.lines().collect();
-        let lines = from.source.lines().filter(|line| !others.contains(line));
-        found.add(format!("program line {what}"), lines, |line| line.to_owned());
-    }
-    if found.0.is_empty() && old.job.source != new.job.source {
-        found.add("program lines reordered".into(), 0..1, |_| String::new());
+    // Past the timeout it lists more lines than it must, and never fewer.
+    let lines = TextDiff::configure()
+        .timeout(Duration::from_secs(5))
+        .diff_lines(&old.job.source, &new.job.source);
+    for (what, tag) in [("removed", ChangeTag::Delete), ("added", ChangeTag::Insert)] {
+        let changed = lines.iter_all_changes().filter(|it| it.tag() == tag);
+        found.add(format!("program line {what}"), changed, |it| {
+            it.value().trim_end_matches('\n').into()
+        });
     }
     let mut origins = HashMap::default();
     let members = found.axis(MEMBER_AXES[0], old.banks, new.banks);

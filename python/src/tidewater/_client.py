@@ -221,14 +221,16 @@ class Client:
         timetable = order["timetable"]
         holidays = set(timetable["holidays"])
         added, removed = set(_days(add)), set(_days(remove))
-        if not removed <= holidays:
-            raise ValueError(f"{min(removed - holidays)} is no holiday of this order")
+        # It is no error, as this may be a repeat.
+        for day in sorted(removed - holidays):
+            text = f"{day} is no holiday of this order, or has been removed already"
+            warnings.warn(text, stacklevel=2)
         request = {
             "timetable": timetable | {"holidays": sorted((holidays - removed) | added)},
             "program": {"order": timetable["prefix"]},
             "cold": order["next"]["cold"],
             # The node's newest order may lack a date that this one has.
-            "holidays_before": sorted(holidays - added),
+            "holidays_before": sorted((holidays | removed) - added),
         }
         return dict(self._line.decide("PUT", "/v1/schedule", request, timeout=timeout))
 

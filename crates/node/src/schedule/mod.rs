@@ -13,7 +13,7 @@ mod summary;
 
 pub(crate) use orders::{save, set};
 pub(crate) use request::{counts_its_tables, read_order};
-pub(crate) use sources::{build, job_of, standing_terms};
+pub(crate) use sources::{build, job_of, standing_terms, tables};
 pub(crate) use summary::{explain, given_job, likely_job};
 
 use crate::{

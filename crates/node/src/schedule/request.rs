@@ -53,6 +53,15 @@ impl JobSource {
                 };
                 return objection.map_or_else(gone, conflict);
             };
+            let is_own =
+                |day| [order, present].iter().any(|it| it.timetable.holidays.contains(day));
+            let published = view.followed(present).map(|it| it.holidays()).unwrap_or_default();
+            let is_published = |day: &String| day.parse().is_ok_and(|it| published.contains(&it));
+            if let Some(day) = before.iter().find(|day| !is_own(day) && is_published(day)) {
+                return Err(Problem::invalid(format_args!(
+                    "{day} is the publisher's holiday, which only `schedule review` takes back"
+                )));
+            }
             let new = present
                 .with_holidays(before, &order.timetable.holidays)
                 .map_err(Problem::invalid)?;
@@ -140,8 +149,12 @@ fn has_waiting_copy(order: &Standing, view: &View) -> bool {
     let own = view.service.as_ref().zip(view.decision_on(prefix));
     order.gives_tables
         && view.series(prefix).is_none_or(|series| {
+            let stays = series.terms.publisher == order.named.terms.publisher;
             (series.terms != order.named.terms || series.version.is_none())
-                && own.is_none_or(|(it, own)| !series.has_spent(it.bank(), own.revision))
+                && own.is_none_or(|(it, own)| {
+                    !(series.has_spent(it.bank(), own.revision)
+                        || stays && series.has_overtaken(it.bank(), own.revision))
+                })
         })
 }
 

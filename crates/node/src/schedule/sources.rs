@@ -75,6 +75,10 @@ pub(crate) fn standing_terms(hub: &Hub, digest: Digest) -> Result<StandingTerms,
     document(hub, digest)?.read().map_err(Problem::invalid)
 }
 
+pub(crate) fn tables(hub: &Hub, digest: Digest) -> Result<Job, Problem> {
+    document(hub, digest)?.tables().map_err(Problem::invalid)
+}
+
 impl Source {
     /// That of a series' next night, as things stand. A series with a publisher may have no tables yet.
     pub fn in_force(series: &Series) -> Option<Self> {
@@ -117,10 +121,9 @@ fn version(
 pub(crate) fn build(
     hub: &Hub,
     terms: &StandingTerms,
-    tables: [Digest; 2],
+    digests: [Digest; 2],
 ) -> Result<Arc<Job>, Problem> {
-    let [published, reviewed] =
-        tables.map(|digest| document(hub, digest)?.tables().map_err(Problem::invalid));
+    let [published, reviewed] = digests.map(|digest| tables(hub, digest));
     Ok(terms.build(&published?, &reviewed?).map_err(Problem::invalid)?.into())
 }
 

@@ -1,6 +1,11 @@
 //! What this release checks of itself, when a node of an earlier one stages it.
 
-use super::{check::READS, convert, succession::draft, trial::earlier_release};
+use super::{
+    check::READS,
+    convert,
+    succession::{draft, lineage_to},
+    trial::earlier_release,
+};
 use crate::{
     Error, Folder, RosterFile, archive::disk_name, proposals, resources, series::is_night_of,
     standing::store,
@@ -24,6 +29,7 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<Manifest, Error> {
     if let Some(state) = state {
         let unread = || Error::start("this release cannot read the ledger's lasting state");
         Ledger::starting_from(&roster, Lasting::decode(state).ok_or_else(unread)?);
+        check_reviews(folder, state)?;
     }
     let (resources, banks) =
         (resources::measure(folder, &config, &roster), RosterFile::from(&roster).names());
@@ -34,6 +40,26 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<Manifest, Error> {
         proposals::check_resources(&night, &banks, &resources).map_err(refused)?;
     }
     Ok(manifest)
+}
+
+/// Refuses while the switch would end a review. Once a quorum has switched, this node's state may be
+/// an old one, and nothing can change it.
+fn check_reviews(folder: &Folder, state: &[u8]) -> Result<(), Error> {
+    let has_switched = || {
+        let archive = &mut draft(folder, owner(folder)?)?;
+        Ok(lineage_to(this_release()?, folder, archive, &|_| None)?.is_some())
+    };
+    let prefixes = Lasting::series_in_doubt(state).join(", ");
+    if prefixes.is_empty() || reread(has_switched)? {
+        return Ok(());
+    }
+    Err(Error::Start(format!(
+        "these series need a fresh review, as version 0.4.0 could keep tables from earlier terms: \
+         {prefixes}. Once a night has been due under the present terms, have the publisher publish \
+         the right tables under a new revision. Then read them with `tidewater schedule review PREFIX \
+         --revision N --out DIR` at more banks than can be faulty, and stage again. Without the \
+         publisher, move to a fixed catalogue or clear the orders until the switch"
+    )))
 }
 
 /// Nothing of the earlier release is erased before the copy is whole, so only what is free now counts.

@@ -54,7 +54,7 @@ pub(super) fn draft(folder: &Folder, from: u32) -> Result<ScratchDisk, Error> {
 }
 
 /// The archive's epochs, and those that are proven to lead from there to this release.
-fn lineage_to(
+pub(super) fn lineage_to(
     own: Release,
     folder: &Folder,
     old: &mut dyn Disk,

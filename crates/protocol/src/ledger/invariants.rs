@@ -17,7 +17,7 @@ impl Ledger {
     pub fn check(&self, committee: Committee, limits: &Limits) -> Result<(), &'static str> {
         ensure!(self.heritage.names.values().all(|own| own.len() <= limits.inherited_at_once));
         for party in committee.all().iter() {
-            ensure!(self.listed_by(party).count() <= crate::MAX_APPROVALS);
+            ensure!(self.listed_by(party).count() <= crate::MAX_LISTED_APPROVALS);
         }
         // Lots are sized from this, by its distance to either end.
         ensure!((committee.quorum()..=committee.n).contains(&self.record.dealers));

@@ -60,6 +60,15 @@ impl Lasting {
         }
     }
 
+    /// The prefixes of the series in an earlier release's state whose nights would wait after the switch.
+    pub fn series_in_doubt(bytes: &[u8]) -> Vec<String> {
+        let old = codec::decode::<(u32, released::Lasting)>(bytes);
+        let Some((released::FORMAT, old)) = old else { return Vec::new() };
+        let decisions = old.decisions.into();
+        let all = old.series.into_iter().map(|(prefix, it)| (prefix, Series::from(it)));
+        all.filter(|(prefix, it)| it.would_stop(&decisions, prefix)).map(|it| it.0).collect()
+    }
+
     /// The digest of an encoded state.
     pub fn digest_of(encoded: &[u8]) -> Digest {
         Digest::of_bytes(Self::DOMAIN, encoded)

@@ -3,14 +3,16 @@
 use super::{Ledger, LotPhase, Session};
 use crate::{
     Cutoff, DealingId, Limits, LotId, MAX_APPROVALS, Motion, Purpose, RATION, Rejected, SessionId,
-    Terms, Vote, avss, online, preprocessing, session,
+    Terms, Vote, avss,
+    decisions::{Decision, Subject, Value},
+    online, preprocessing, session,
 };
 use std::ops::Range;
 use tidewater_algebra::{
     Pattern,
     ring::{Extent, Item, Modulus},
 };
-use tidewater_base::{Digest, Identity, Party, PartySet};
+use tidewater_base::{Digest, Identity, Party, PartySet, Revision};
 use tidewater_sharing::dealing::deal;
 
 const INPUT: Extent = Extent { modulus: Modulus::F61, len: 2 };
@@ -184,6 +186,15 @@ fn one_party_cannot_fill_the_ledger_with_approvals() {
             .for_each(|vote| bench.vote(6..7, vote))
     });
     assert_eq!(bench.ledger.approvals.len(), MAX_APPROVALS);
+    // Nor with those that pass for its orders'.
+    let order = Decision::start(Revision::FIRST, Value::Order(Default::default()));
+    bench.vote(6..7, &Vote::decide(Subject::Order("n".into()), order));
+    for terms in (100..200).map(|name| terms(&format!("n-{name}"), 0)) {
+        let decision = Decision::start(Revision::IMPORTED, Value::Digest(terms.proposal));
+        bench.vote(6..7, &Vote::decide(Subject::Approval(terms.name.clone()), decision));
+        bench.vote(6..7, &Vote::Terms(terms));
+    }
+    assert_eq!(bench.ledger.approvals.len(), crate::MAX_LISTED_APPROVALS);
 }
 
 #[test]

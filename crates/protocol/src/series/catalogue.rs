@@ -8,7 +8,7 @@ use super::publishing::Publishing;
 use std::collections::{HashMap, HashSet};
 use tidewater_program::{
     FILER_AXIS, Filer, Job,
-    reviews::{GROUP_REVIEWED, IN_GROUP_LIMIT, REVIEWED, REVIEWED_FILERS},
+    reviews::{GROUP_REVIEWED, REVIEWED, REVIEWED_FILERS},
 };
 
 pub(super) const GROUP_LIMIT: &str = "group_limit";
@@ -141,11 +141,6 @@ pub(super) fn merge<'a>(
         group_reviewed[place] &= i128::from(at < reviewed.rows.len());
         group_of.push(place as u32);
     }
-    // Without a limit of its own, a group has the sum of its cells'.
-    let reviewed_groups = group_of[..reviewed.rows.len()].iter().max();
-    let counts =
-        |(at, group)| i128::from(at < reviewed.rows.len() || Some(group) > reviewed_groups);
-    let in_group_limit = Vec::from_iter(group_of.iter().enumerate().map(counts));
     let cells = rows.iter().map(|row| row.cell.to_owned()).collect();
     let mut job = Job {
         axes: [("cell".into(), cells), ("group".into(), groups)].into(),
@@ -156,8 +151,13 @@ pub(super) fn merge<'a>(
     if reviewed.group_limits.is_some() {
         let limits = group_limits(by, [published, reviewed], &rows, &job.axes["group"]);
         job.params.insert(GROUP_LIMIT.into(), limits);
-    } else if !by.allows("limits") && in_group_limit.contains(&0) {
-        job.params.insert(IN_GROUP_LIMIT.into(), in_group_limit);
+    } else if !by.allows("limits") {
+        // A group has the sum of its cells' limits, which a new cell must not raise.
+        let (old, new) = (sums(&reviewed.rows), sums(&rows));
+        if old.iter().any(|(group, sum)| new[group] != *sum) {
+            let limit = |group: &String| *old.get(&**group).unwrap_or(&new[&**group]);
+            job.params.insert(GROUP_LIMIT.into(), job.axes["group"].iter().map(limit).collect());
+        }
     }
     if by.allows("cells") {
         let cells = (0..rows.len()).map(|at| i128::from(at < reviewed.rows.len())).collect();
@@ -200,6 +200,17 @@ pub(super) fn measure<'a>(
         if count > 0 && !by.allows(what) {
             return Err(format!("it has {how} {what} ({count}), which --allow does not name"));
         }
+    }
+    // Tables do not say whether such a limit was stated or left blank.
+    let were_sums = reviewed.summed_groups();
+    let is_unclear = |(group, own): &(&&str, &i128)| {
+        let is_other = |it: &Catalogue| it.group_limit(group).is_some_and(|it| it != **own);
+        !were_sums.contains(*group) && is_other(reviewed) && is_other(published)
+    };
+    if let Some((group, _)) = new.group_limits.iter().flatten().filter(is_unclear).min() {
+        return Err(format!(
+            "it changes the cells of {group:.64?}, and gives it a limit that may be their sum"
+        ));
     }
     let changed = new.rows.iter().filter(|row| old.by_cell.get(row.cell) != Some(row)).count();
     let changes = changed + old.beyond(new).count() + new.other_group_limits(old);

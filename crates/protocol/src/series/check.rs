@@ -35,6 +35,9 @@ impl Candidate {
         };
         let measured = || {
             let published = published.tables()?;
+            if !self.is_review {
+                terms.check_shape(&published)?;
+            }
             let due = (self.baselines[0] != self.baselines[1]).then_some(due);
             for baseline in [opened].into_iter().chain(due) {
                 terms.measure([&published, &reviewed, &baseline.tables()?])?;
@@ -64,7 +67,17 @@ impl Candidate {
         let is_past = |day: &Day| last.is_some_and(|last| *day <= last);
         let mut granted = &self.granted - reviewed;
         granted.retain(|day| last.is_none_or(|last| last.since(*day) < YEAR_DAYS));
+        let most = if by.allows("holidays") { by.max_holidays as usize } else { 0 };
+        // Past ones may be from terms that allowed more.
+        let is_crowded = |granted: &BTreeSet<Day>| {
+            let is_over =
+                |run: &[&Day]| run[most].since(*run[0]) < YEAR_DAYS && !is_past(run[most]);
+            Vec::from_iter(granted).windows(most.saturating_add(1)).any(is_over)
+        };
         if self.is_review {
+            if is_crowded(&granted) {
+                granted.retain(is_past);
+            }
             return Ok(granted);
         }
         let mut new = published.difference(reviewed).filter(|day| !is_past(day)).peekable();
@@ -74,9 +87,7 @@ impl Candidate {
         granted.extend(
             new.filter(|day| last.is_some_and(|it| day.since(it) >= HOLIDAY_NOTICE_DAYS.into())),
         );
-        let (days, most) = (Vec::from_iter(&granted), by.max_holidays as usize);
-        let is_crowded = |run: &[&Day]| run[most].since(*run[0]) < YEAR_DAYS;
-        if days.len() > MAX_HOLIDAYS || days.windows(most.saturating_add(1)).any(is_crowded) {
+        if granted.len() > MAX_HOLIDAYS || is_crowded(&granted) {
             return Err(format!(
                 "it comes to more than {most} unreviewed holidays in {YEAR_DAYS} days"
             ));

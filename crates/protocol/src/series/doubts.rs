@@ -1,18 +1,18 @@
 //! What a series from release 5 cannot be trusted with.
 //!
-//! That release let reviews and copies outlive their terms, and its state does not say where reviewed tables
-//! came from. So a review ends here if one of those faults could have left it, and nights wait for another.
+//! That release let reviews and copies outlive their terms, and later commands wipe out every trace of that.
+//! So a review crosses only if the state proves that it was given under the terms in force. A node does
+//! not stage this release until it does, so no night waits for another.
 
-use super::state::{Order, Publication, Series};
+use super::state::{Order, Publication, Series, Signer};
 use crate::decisions::Decisions;
-use tidewater_base::Revision;
+use tidewater_base::{Committee, Revision};
 
 impl Series {
     /// The series without all that is in doubt. A quorum checks the rest again.
     pub(crate) fn without_doubts(mut self, decisions: &Decisions, prefix: &str) -> Self {
-        let orders = Vec::from_iter(decisions.orders(prefix));
-        // The state names no roster.
-        let t = orders.len().saturating_sub(1) / 3;
+        let (orders, t) = (Vec::from_iter(decisions.orders(prefix)), committee(decisions).t());
+        let is_in_doubt = self.is_in_doubt(decisions, prefix);
         // So few may be those that stayed when a quorum went back to earlier terms.
         for (bank, revision, own) in orders.iter().filter(|it| it.2.terms != self.terms) {
             if orders.iter().filter(|it| it.2.terms == own.terms).count() <= t {
@@ -26,7 +26,6 @@ impl Series {
         self.nights.retain(|night| Some(&night.name) <= last);
         // Every carrier may have lost them.
         self.publications.iter_mut().for_each(|listed| listed.carriers.clear());
-        let is_in_doubt = self.reviewed.as_ref().is_some_and(|it| self.is_in_doubt(it, &orders, t));
         if is_in_doubt || terms.publisher.is_none() {
             (self.reviewed, self.carried, self.former) = (None, None, None);
             self.publications.iter_mut().for_each(|listed| listed.reviewers.clear());
@@ -34,28 +33,35 @@ impl Series {
         self
     }
 
-    fn is_in_doubt(
-        &self,
-        reviewed: &Publication,
-        orders: &[(&str, Revision, Order)],
-        t: usize,
-    ) -> bool {
-        let agreed = orders.iter().filter(|it| it.2.terms == self.terms);
-        if reviewed.revision == Revision::IMPORTED {
-            // They may be an earlier publisher's, or copies from before a later review.
-            let copies = agreed.filter(|it| it.2.tables == Some(reviewed.tables));
-            let imported = copies.clone().filter(|it| it.1 == Revision::IMPORTED).count();
-            let is_published =
-                self.publications.iter().any(|it| it.publication.tables == reviewed.tables);
-            return !is_published && imported <= t && copies.count() < orders.len() - t;
-        }
-        // A review by revision had the copies ignored that came with later terms.
-        let is_listed = |tables| self.publications.iter().any(|it| it.publication.tables == tables);
-        let ignored = agreed.filter(|(bank, _, order)| match order.tables {
-            Some(tables) => tables != reviewed.tables && !is_listed(tables),
-            None => self.spent.contains_key(*bank),
-        });
-        let is_by_copy = self.listed(reviewed.revision).is_some_and(|it| it.reviewers.len() <= t);
-        !is_by_copy && ignored.filter(|it| it.1 != Revision::IMPORTED).count() > t
+    /// Whether its nights open now, and would wait for a review after the switch.
+    pub(crate) fn would_stop(&self, decisions: &Decisions, prefix: &str) -> bool {
+        let orders = decisions.orders(prefix);
+        let followers = orders.filter(|it| it.2.terms.publisher == self.terms.publisher);
+        self.version.is_some()
+            && followers.count() > committee(decisions).t()
+            && self.is_in_doubt(decisions, prefix)
     }
+
+    fn is_in_doubt(&self, decisions: &Decisions, prefix: &str) -> bool {
+        let Some(Publication { revision, tables, .. }) = self.reviewed else { return false };
+        let quorum_has = |holds: &dyn Fn(Revision, Order) -> bool| {
+            let agreed = decisions.orders(prefix).filter(|it| it.2.terms == self.terms);
+            agreed.filter(|it| holds(it.1, it.2)).count() >= committee(decisions).quorum()
+        };
+        // The nights end with their terms, so a review that came after one of them came under these.
+        let follows_a_night =
+            self.nights.iter().any(|it| it.revision < revision || it.tables[1] != tables);
+        // No earlier orders could name this publisher. Those of release 4 could name only a member.
+        let first = match self.terms.publisher {
+            Some(Signer::Key(_)) => Revision::FIRST,
+            _ => Revision::IMPORTED,
+        };
+        let has_first_terms = revision >= first && quorum_has(&|own, _| own == first);
+        !(follows_a_night || has_first_terms || quorum_has(&|_, it| it.tables == Some(tables)))
+    }
+}
+
+/// The state names no roster, but each bank that has staged or ordered anything has a row.
+fn committee(decisions: &Decisions) -> Committee {
+    Committee { n: decisions.rows().count().max(1) }
 }

@@ -86,7 +86,7 @@ struct LastNight {
 
 impl From<Series> for today::Series {
     fn from(old: Series) -> Self {
-        let carried = today::Carried { terms: old.terms.digest, is_contested: false };
+        let carried = today::Carried { terms: old.terms.digest, is_contested: false, before: None };
         let last = old.last.map(|LastNight { name, publication, nights }| {
             let fixed = old.nights.iter().find(|it| it.name == name).map(|it| it.tables[1]);
             let reviewed = fixed.or(old.reviewed.as_ref().map(|it| it.tables)).unwrap_or_default();
@@ -101,6 +101,7 @@ impl From<Series> for today::Series {
             reviewed: old.reviewed.map(Into::into),
             carried: (!old.has_review).then_some(carried),
             floors: BTreeMap::new(),
+            overtaken: None,
             had_quorum: BTreeMap::new(),
             spent: old.spent,
             version: old.version.map(Into::into),

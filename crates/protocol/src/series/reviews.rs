@@ -51,23 +51,48 @@ impl Series {
         prefix: &str,
         t: usize,
     ) -> Option<Carried> {
-        let reviewed = self.reviewed.as_ref()?.tables;
+        self.reviewed.as_ref()?;
+        Some(Carried {
+            terms: self.carried.map_or(self.terms.digest, |it| it.terms),
+            is_contested: self.carried.is_some_and(|it| it.is_contested)
+                || self.contesters(terms, decisions, prefix) > t,
+            before: None,
+        })
+    }
+
+    /// How many banks have given other tables than the reviewed ones with these terms.
+    fn contesters(&self, terms: TermsId, decisions: &Decisions, prefix: &str) -> usize {
+        let reviewed = self.reviewed.as_ref().map(|it| it.tables);
         let copies = decisions.orders(prefix).filter(|it| it.2.terms == terms);
-        let others = copies.filter(|it| it.2.tables.is_some_and(|tables| tables != reviewed));
-        let own = self.carried.unwrap_or(Carried { terms: self.terms.digest, is_contested: false });
-        Some(Carried { is_contested: own.is_contested || others.count() > t, ..own })
+        copies.filter(|it| it.2.tables.is_some() && it.2.tables != reviewed).count()
     }
 
     /// Notes that a quorum has found carried tables fit for the terms in force.
     pub(super) fn confirm_carried(&mut self) {
-        self.carried =
-            self.carried.and(Some(Carried { terms: self.terms.digest, is_contested: false }));
+        let terms = self.terms.digest;
+        if let Some(old) = &mut self.carried {
+            let before = match old.terms == terms {
+                true => old.before,
+                false => (!old.is_contested).then_some(old.terms),
+            };
+            *old = Carried { terms, is_contested: false, before };
+        }
+    }
+
+    /// Has carried tables checked again, if they have become contested since they crossed.
+    fn contest(&mut self, decisions: &Decisions, prefix: &str, t: usize) {
+        if let Some(terms) = self.carried.and_then(|it| it.before)
+            && self.contesters(self.terms, decisions, prefix) > t
+        {
+            self.carried = Some(Carried { terms, is_contested: true, before: None });
+            self.former = self.version.take().map(|it| it.publication);
+        }
     }
 
     pub(super) fn settle_reviews(&mut self, decisions: &Decisions, prefix: &str, t: usize) {
         self.take_back_holidays(prefix, t);
         let Some((new, is_by_copy)) = self.new_review(&self.given(decisions, prefix), t) else {
-            return;
+            return self.contest(decisions, prefix, t);
         };
         // Banks have given these since the terms changed, so they are newer than what came across.
         let is_unpublished = new.revision == Revision::IMPORTED;

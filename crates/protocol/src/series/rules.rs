@@ -85,7 +85,7 @@ impl Series {
             (new.publications, new.equivocation) = (self.publications, self.equivocation);
             new.publications.iter_mut().for_each(|listed| listed.reviewers.clear());
             new.former = self.version.map(|it| it.publication).or(self.former);
-            new.granted = self.granted;
+            (new.granted, new.overtaken) = (self.granted, self.overtaken);
         } else {
             // The next publisher has numbers of its own.
             new.reviewed.iter_mut().for_each(|it| it.revision = Revision::IMPORTED);
@@ -166,7 +166,13 @@ impl Ledger {
         match vote {
             Vote::Publish(signed) => {
                 series.admit(roster, prefix, &signed)?;
+                let highest = series.highest_revision();
                 series.list(bank, signed.publication, Some((signed.roster, signed.signature)))?;
+                if series.highest_revision() > highest {
+                    let is_publisher = |bank| series.terms.publisher == Some(Signer::member(bank));
+                    let own = self.decisions.orders(prefix).find(|it| is_publisher(it.0));
+                    series.overtaken = own.map(|it| it.1);
+                }
                 series.settle_reviews(&self.decisions, prefix, committee.t());
             }
             Vote::Review(digest) => {
@@ -228,7 +234,9 @@ impl Ledger {
         }
         let Some(series) = self.series.get_mut(prefix).map(Arc::make_mut) else { return };
         for (bank, revision, tables) in series.given(decisions, prefix) {
-            if series.terms.publisher == Some(Signer::member(bank)) {
+            if series.terms.publisher == Some(Signer::member(bank))
+                && !series.has_overtaken(bank, revision)
+            {
                 let publication = Publication { revision, tables, holidays: BTreeSet::new() };
                 // The order stands also if its tables are listed already, or come too late.
                 _ = series.list(bank, publication, None);

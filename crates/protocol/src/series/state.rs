@@ -118,6 +118,8 @@ pub(crate) struct Carried {
     pub terms: Digest,
     /// Whether t+1 banks have given other tables with the new terms.
     pub is_contested: bool,
+    /// The terms before those, if they crossed uncontested. Banks that order after the quorum count too.
+    pub before: Option<Digest>,
 }
 
 /// What a bank has found of a candidate.
@@ -143,6 +145,8 @@ pub struct Series {
     pub(super) carried: Option<Carried>,
     /// The last revision that each publisher has published under earlier terms.
     pub(super) floors: BTreeMap<Signer, Revision>,
+    /// The order that a publishing member had at its last signed publication. Its tables are older than that.
+    pub(super) overtaken: Option<Revision>,
     /// For each bank, the revision of the last order whose terms have been in force, and then replaced.
     pub(super) had_quorum: BTreeMap<String, Revision>,
     /// For each bank, the revision of the last order whose tables no longer count as a review.
@@ -266,6 +270,11 @@ impl Series {
     /// Whether the terms of this order of a bank's have been in force since it was set, and then replaced.
     pub fn has_left(&self, bank: &str, revision: Revision) -> bool {
         self.had_quorum.get(bank) >= Some(&revision)
+    }
+
+    /// Whether this bank is the publisher, and has published since it set this order.
+    pub fn has_overtaken(&self, bank: &str, revision: Revision) -> bool {
+        self.terms.publisher == Some(Signer::member(bank)) && self.overtaken >= Some(revision)
     }
 
     /// Why the newest publication needs reviews whatever it changes, if it does.

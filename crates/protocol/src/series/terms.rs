@@ -109,8 +109,11 @@ impl StandingTerms {
     /// Refuses tables that were reviewed under the earlier terms, if that says nothing of them under these.
     /// They are contested if t+1 banks have given others with these terms.
     pub fn inherit(&self, earlier: &Self, is_contested: bool) -> Result<(), String> {
-        let own = self.declared()?.currency;
-        if let Some(other) = earlier.declared()?.currency.filter(|it| own.as_ref() != Some(it)) {
+        let (own, old) = (self.declared()?, earlier.declared()?);
+        if level(&self.job).and(level(&earlier.job)).is_none() && shape(&own) != shape(&old) {
+            return Err("the last review was for a program that declares other tables".into());
+        }
+        if let Some(other) = old.currency.filter(|it| own.currency.as_ref() != Some(it)) {
             return Err(format!("the last review was of tables in {other}"));
         }
         if is_contested && self.job != earlier.job {
@@ -121,8 +124,8 @@ impl StandingTerms {
         Ok(())
     }
 
-    /// Refuses tables that mean something else under this program.
-    fn check_shape(&self, tables: &Job) -> Result<(), String> {
+    /// Refuses tables that mean something else under this program, or do not say what they mean.
+    pub fn check_shape(&self, tables: &Job) -> Result<(), String> {
         match level(&self.job) {
             // The clearing job's tables have one shape, so they name none.
             Some(_) if tables.source.is_empty() => Ok(()),
@@ -147,7 +150,9 @@ impl StandingTerms {
     /// whatever those are. It has yet to be admitted.
     pub fn build(&self, published: &Job, reviewed: &Job) -> Result<Job, String> {
         let Some(publishing) = &self.publishing else { return Ok(Job::clone(&self.job)) };
-        [reviewed, published].into_iter().try_for_each(|tables| self.check_shape(tables))?;
+        // Those of release 5 name no declarations. None comes into force anew, and `inherit` guards the rest.
+        let mut declared = [reviewed, published].into_iter().filter(|it| !it.source.is_empty());
+        declared.try_for_each(|tables| self.check_shape(tables))?;
         let level = level(&self.job);
         let mut job = match level {
             Some(_) => {

@@ -4,8 +4,8 @@
 //! depend on the members, so each approver derives them, and lists them anew under each roster.
 
 use super::state::Terms;
-use crate::{Cutoff, Ledger, MAX_APPROVALS, Rejected, decisions::Subject};
-use tidewater_base::{Digest, Party};
+use crate::{Cutoff, Ledger, MAX_APPROVALS, MAX_LISTED_APPROVALS, Rejected, decisions::Subject};
+use tidewater_base::{Digest, Party, Revision};
 
 impl Terms {
     /// Of too many approvals the earliest give way, as they may be stale ones that never open.
@@ -25,17 +25,28 @@ impl Ledger {
         self.approvals.iter().filter(move |(_, by)| by.contains(party)).map(|(terms, _)| terms)
     }
 
+    /// Whether a bank's approval has no number, and is of a night of one of its orders.
+    fn is_by_order(&self, bank: &str, name: &str) -> bool {
+        let decision = |subject| self.decisions.get(bank, &subject).filter(|it| !it.ended);
+        let mut prefixes = name.match_indices('-').map(|(at, _)| &name[..at]);
+        decision(Subject::Approval(name.into())).is_some_and(|it| it.revision == Revision::IMPORTED)
+            && prefixes.any(|prefix| decision(Subject::Order(prefix.into())).is_some())
+    }
+
     /// Whether the list would take these terms from a party that approves them. If so, it gives the
     /// name of the party's approval that would make way, if one must.
     pub(crate) fn admit_terms(
         &self,
         party: Party,
+        bank: &str,
         terms: &Terms,
     ) -> Result<Option<String>, Rejected> {
         Rejected::NameTaken.unless(!self.names.contains(&terms.name))?;
         Rejected::Repeated.unless(self.listed_by(party).all(|own| own != terms))?;
         let others = self.listed_by(party).filter(|own| own.name != terms.name);
-        let is_full = others.clone().count() >= MAX_APPROVALS;
+        let is_by_order = self.is_by_order(bank, &terms.name);
+        let places = if is_by_order { MAX_LISTED_APPROVALS } else { MAX_APPROVALS };
+        let is_full = others.clone().count() >= places;
         let earliest = others.min_by_key(|own| own.lateness()).filter(|_| is_full);
         Rejected::Full.unless(earliest.is_none_or(|own| own.lateness() < terms.lateness()))?;
         Ok(earliest.map(|own| own.name.clone()))
@@ -48,7 +59,7 @@ impl Ledger {
         terms: Terms,
     ) -> Result<(), Rejected> {
         Rejected::Malformed.unless(terms.fit())?;
-        let in_the_way = self.admit_terms(author, &terms)?;
+        let in_the_way = self.admit_terms(author, bank, &terms)?;
         Rejected::WrongPhase.unless(self.approval_of(bank, &terms.name) == Some(terms.proposal))?;
         self.unlist(author, |own| own.name == terms.name || Some(&own.name) == in_the_way.as_ref());
         match self.approvals.iter_mut().find(|(known, _)| *known == terms) {

@@ -5,8 +5,8 @@
 
 use super::{CONSENT, Desk};
 use crate::{
-    Cutoff, MAX_APPROVALS, MAX_DOCUMENT, MAX_NAME, MAX_READS, Proposal, Refusal, Reply, Resources,
-    Terms, Vote,
+    Cutoff, MAX_APPROVALS, MAX_DOCUMENT, MAX_LISTED_APPROVALS, MAX_NAME, MAX_READS, Proposal,
+    Refusal, Reply, Resources, Terms, Vote,
     context::cx::Cx,
     decisions::{self, Decision, Subject, Value},
     filers::FilerTerms,
@@ -29,9 +29,11 @@ impl Desk {
         let (terms, encoded) = self.check_approval(cx, proposal)?;
         check_counts(cx, &terms)?;
         self.check_disk_to_wait(cx, &terms)?;
-        let in_the_way = self.in_the_way(cx, &terms.name)?;
-        let subject = Subject::Approval(terms.name.clone());
-        let reply = cx.decide(decide(subject, Value::Digest(terms.proposal)))?;
+        let command = decide(Subject::Approval(terms.name.clone()), Value::Digest(terms.proposal));
+        let is_by_hand =
+            matches!(command, decisions::Command::Start(_, it, _) if it > Revision::IMPORTED);
+        let in_the_way = self.in_the_way(cx, &terms.name, is_by_hand)?;
+        let reply = cx.decide(command)?;
         if let Some((oldest, standing)) = in_the_way {
             tracing::warn!(%oldest, "dropped the approval of a session that never opened");
             // If it has changed meanwhile, the ledger's list makes room by itself.
@@ -66,8 +68,14 @@ impl Desk {
     }
 
     /// The approval that must go before one more may await a quorum. It is one that has lapsed, or else the one
-    /// whose cut-off is longest past, or nights that never opened would block all later ones.
-    fn in_the_way(&self, cx: &Cx, name: &str) -> Result<Option<(Subject, Decision)>, Refusal> {
+    /// whose cut-off is longest past, or nights that never opened would block all later ones. If there is none,
+    /// an order's night takes one of the places that are kept for those.
+    fn in_the_way(
+        &self,
+        cx: &Cx,
+        name: &str,
+        is_by_hand: bool,
+    ) -> Result<Option<(Subject, Decision)>, Refusal> {
         let approvals = self.consent.approvals.values();
         let waiting =
             approvals.filter(|own| own.name != name && !cx.ledger.names.contains(&own.name));
@@ -75,16 +83,17 @@ impl Desk {
         if is_known || waiting.clone().count() < MAX_APPROVALS {
             return Ok(None);
         }
+        let has_kept_place = !is_by_hand && waiting.clone().count() < MAX_LISTED_APPROVALS;
         let overdue = waiting.filter_map(|terms| match terms.cutoff {
             _ if cx.ledger.has_outlived(terms) => Some((0, terms.name.clone())),
             Cutoff::At(time) if time <= cx.clock.unix.as_secs() => Some((time, terms.name.clone())),
             _ => None,
         });
-        let (_, oldest) = overdue.min().ok_or_else(|| {
+        let Some((_, oldest)) = overdue.min() else {
             let full =
                 format!("{MAX_APPROVALS} approved sessions await a quorum already; cancel one");
-            Refusal::Invalid(full)
-        })?;
+            return if has_kept_place { Ok(None) } else { Err(Refusal::Invalid(full)) };
+        };
         let subject = Subject::Approval(oldest);
         let own = cx.decisions();
         let settled = own.logged(&subject).filter(|_| own.pending(&subject).is_none());
@@ -202,7 +211,10 @@ impl Desk {
             let latest = own.latest(&Subject::Approval(terms.name.clone()));
             if latest.and_then(|it| it.value.digest()) == Some(terms.proposal)
                 && cx.ledger.takes_decisions()
-                && cx.ledger.admit_terms(cx.me, terms).is_ok()
+                && cx
+                    .ledger
+                    .admit_terms(cx.me, &cx.identity.roster.cards()[cx.me].name, terms)
+                    .is_ok()
             {
                 cx.vote(Vote::Terms(terms.clone()));
             }

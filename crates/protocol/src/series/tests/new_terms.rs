@@ -151,3 +151,36 @@ fn holidays_stay_while_new_terms_are_checked() {
     rig.order(0..7, None);
     assert!(rig.series().version.is_none() && rig.series().holidays().len() == 1);
 }
+
+#[test]
+fn holidays_are_measured_under_new_terms_and_past_ones_hold_nothing_up() {
+    for (allow, most, left) in
+        [("limits,holidays", 2, 2), ("limits,holidays", 1, 1), ("limits", 0, 1)]
+    {
+        let mut rig = Rig::usual("holidays");
+        rig.night("2030-01-01");
+        rig.offer(&tables(USUAL, 0), &["2030-01-20", "2030-02-20"]).unwrap();
+        rig.night("2030-01-21");
+        rig.terms = terms(Disclosure::Groups, allow);
+        rig.terms.publishing.as_mut().unwrap().max_holidays = most;
+        rig.order(0..7, None);
+        rig.check().unwrap();
+        assert_eq!(rig.series().holidays().len(), left);
+        rig.offer(&tables(USUAL, 1), &[]).unwrap();
+    }
+}
+
+#[test]
+fn other_tables_keep_the_reviewed_ones_from_a_new_program_also_after_its_quorum() {
+    for level in [Disclosure::Alerts, Disclosure::Groups] {
+        let mut rig = at_alerts();
+        rig.offer(&tables(USUAL, 1), &[]).unwrap();
+        let before = rig.series().version.clone();
+        rig.terms = StandingTerms { cold: true, ..terms(level, "limits") };
+        for bank in 0..7 {
+            rig.order(bank..bank + 1, Some(&tables(COARSE, bank)).filter(|_| bank >= 4));
+            _ = rig.check();
+        }
+        assert_eq!(rig.series().version, before.filter(|_| level == Disclosure::Alerts));
+    }
+}

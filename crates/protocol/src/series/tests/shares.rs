@@ -69,7 +69,9 @@ fn a_new_cell_raises_its_groups_limit_only_if_limits_may_change() {
         let mut rig = Rig::usual(allow);
         rig.offer(&tables(&format!("{USUAL}, nobody house, bond new"), 0), &[]).unwrap();
         let job = rig.job();
-        assert_eq!(reviews::unguarded(&job.source), rig.terms.job.source);
+        // Filers of release 5 know only this text.
+        let plain = library::clearing_source(Disclosure::Groups, allow == "cells");
+        assert_eq!(reviews::unguarded(&job.source), plain);
         assert_eq!(split(&job).0, *rig.terms.job);
         let figure = |cell: &String| {
             [("swap", 20), ("bond", 10)].iter().find(|it| it.0 == cell).map_or(0, |it| it.1)
@@ -133,4 +135,18 @@ fn a_groups_limit_that_is_a_sum_is_over_its_reviewed_cells() {
         rig.offer(&job(rows, raised, published), &[]).unwrap();
         assert_eq!(rig.job(), job(USUAL, raised, &limits), "{rows}");
     }
+}
+
+#[test]
+fn a_stated_group_limit_is_not_taken_for_a_sum() {
+    let job = |rows, zenith| {
+        let mut job = tables(rows, 0);
+        job.params.insert("group_limit".into(), vec![50, zenith, 50]);
+        Job { source: library::source_at(Disclosure::Groups, &job), ..job }
+    };
+    let mut rig = Rig::running(terms(Disclosure::Groups, "limits"), &job(USUAL, 150));
+    let refusal = rig.offer(&job("swap house, fx zenith", 100), &[]).unwrap_err();
+    assert!(refusal.contains("may be their sum"), "{refusal}");
+    rig.offer(&job(USUAL, 200), &[]).unwrap();
+    assert_eq!(rig.job(), job(USUAL, 200));
 }
