@@ -210,6 +210,14 @@ impl SetOrder {
             holidays_before: None,
             layout,
         };
+        // A `clear` that comes from here on wins, however long this command waits. A node that cannot tell
+        // what stands gets the order all the same.
+        let decisions = context.decide(&self.numbered.patience, |node| match node.decisions() {
+            Err(silence @ ClientError::Unreachable { .. }) => Err(silence),
+            answer => Ok(answer.unwrap_or_default()),
+        })?;
+        let mut orders = decisions.iter().filter(|it| it.kind == DecisionKind::Order && !it.ended);
+        let stood = orders.find(|it| it.name == request.timetable.prefix);
         let look = |request: &ScheduleRequest| {
             context.decide(&self.numbered.patience, |node| node.preview_schedule(request))
         };
@@ -236,7 +244,10 @@ impl SetOrder {
             context,
             &format!("{}\n\n{}", when(&request.timetable), preview.explanation),
         )?;
-        let set = self.numbered.decide(context, |node| node.set_schedule(&request))?;
+        let set = self.numbered.decide(context, |node| match stood {
+            Some(it) => node.replace_schedule(&request, it.revision),
+            None => node.set_schedule(&request),
+        })?;
         context.print(&set, format!("\nThe standing order is set. {}", takes_effect(&set)))
     }
 }

@@ -1,5 +1,7 @@
 """Standing orders."""
 
+import os
+import subprocess
 import time
 
 import pytest
@@ -208,3 +210,26 @@ def test_a_bank_reads_its_own_terms_before_the_ledger_has_them(consortium: Conso
     assert done.returncode == 5, done
     assert soon(lambda: alder.session("monday"), PATIENCE)
     assert alder.json("terms", "monday")["approved_by"] == []
+
+
+def test_an_order_that_waits_to_be_confirmed_does_not_outlive_a_clear(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = consortium.found()
+    command = [*order("night", time.time() + 7200), *consortium.clearing]
+    alder.ok(*command)
+    command.remove("--yes")
+    keyboard, terminal = os.openpty()
+    with (
+        subprocess.Popen(
+            alder.command(*command, "--revision", 2), stdin=terminal, stdout=subprocess.PIPE
+        ) as job,
+        os.fdopen(keyboard, "wb", buffering=0) as keys,
+    ):
+        os.close(terminal)
+        assert job.stdout and job.stdout.readline(), "it shows no summary"
+        alder.ok("schedule", "clear", "night")
+        keys.write(b"y\n")
+        job.communicate(timeout=PATIENCE)
+    assert job.returncode == 4 and not alder.json("status")["orders"]
+    alder.ok(*command, "--revision", 2, "--yes")

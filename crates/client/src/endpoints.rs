@@ -181,6 +181,12 @@ impl Client {
         self.send_json(self.decision(Method::PUT, "/v1/schedule"), request)
     }
 
+    /// The same, unless the order has been cleared since it had this revision.
+    pub fn replace_schedule(&self, request: &ScheduleRequest, stood: u64) -> Result<Schedule> {
+        let path = format!("/v1/schedule?replaces={stood}");
+        self.send_json(self.decision(Method::PUT, &path), request)
+    }
+
     /// What an order's nights would reveal and cost.
     pub fn preview_schedule(&self, request: &ScheduleRequest) -> Result<Preview> {
         self.send_json(self.request(Method::POST, "/v1/schedule/preview"), request)

@@ -187,6 +187,9 @@ class Client:
         program = own if has_job else {"order": prefix}
         request: Json = {"timetable": timetable, "program": program, "cold": cold}
         request["layout"] = None if layout is None else layout_text(layout)
+        # A `clear_schedule` that comes from here on wins, however long this call waits.
+        stood = self._line.in_force("order", prefix, timeout)
+        path = "/v1/schedule" + ("" if stood is None else f"?replaces={stood}")
         # The warnings come first, so that a filter can stop the order.
         look = partial(self._line.decide, "POST", "/v1/schedule/preview", request, timeout=timeout)
         try:
@@ -201,9 +204,7 @@ class Client:
             raise InvalidError("the series has other terms; give a catalogue or `disclose` too")
         for warning in preview["warnings"]:
             warnings.warn(warning, CatalogueWarning, stacklevel=2)
-        order = self._line.decide(
-            "PUT", "/v1/schedule", request, revision=revision, timeout=timeout
-        )
+        order = self._line.decide("PUT", path, request, revision=revision, timeout=timeout)
         return dict(order)
 
     def change_holidays(

@@ -39,6 +39,14 @@ pub(super) struct WhichOrder {
     prefix: Option<String>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Replaced {
+    /// The revision that stood when the sender began. If the order has been cleared since, the request is
+    /// a `conflict`. By default, the one that stands when the request arrives.
+    replaces: Option<u64>,
+}
+
 impl WhichOrder {
     fn find(&self, view: &View) -> Result<Option<Arc<Standing>>, Problem> {
         let all = view.given_orders();
@@ -84,17 +92,20 @@ pub(super) async fn schedule(
 }
 
 /// Set the standing order of a prefix. It applies to sessions that this bank has not yet approved.
-#[utoipa::path(put, path = "/v1/schedule", params(Numbered, LedgerWait), request_body = ScheduleRequest,
+#[utoipa::path(put, path = "/v1/schedule", params(Numbered, Replaced, LedgerWait), request_body = ScheduleRequest,
     responses((status = OK, body = Schedule, description = "The ledger has the order.")))]
 pub(super) async fn set_schedule(
     State(hub): State<Arc<Hub>>,
     Query(numbered): Query<Numbered>,
+    Query(Replaced { replaces }): Query<Replaced>,
     Query(wait): Query<LedgerWait>,
     body: Bytes,
 ) -> Result<Json<Schedule>, Problem> {
     let (revision, wait) = (numbered.revision()?, wait.duration()?);
     hub.view().service.as_ref().map_or(Ok(()), |service| service.check_membership())?;
-    let own = hub.clone();
+    // Until the node is active, its disk may be a backup.
+    let was_active = hub.view().engine.active;
+    let (own, at_first) = (hub.clone(), hub.view().engine.decisions.clone());
     let (order, source) = parsing(move || read_order(&own, parse_order(&body)?)).await?;
     let earlier = hub.view().newest_order(&order.timetable.prefix).cloned();
     authorization::describe(format_args!(
@@ -104,7 +115,17 @@ pub(super) async fn set_schedule(
     let began = Instant::now();
     let age = layouts::age(&hub, order.timetable.prefix.clone(), wait).await?;
     crate::records::admit_order(&hub, &order).await?;
+    let stood = at_first.latest(&order.subject()).filter(|it| !it.ended);
+    let replaces = replaces.or(stood.filter(|_| was_active).map(|it| it.revision.get()));
     let make = move |view: &View, now_ms| {
+        let ending = view.decision_on(&order.timetable.prefix).filter(|it| it.ended);
+        if let Some((ending, replaces)) = ending.zip(replaces)
+            && (replaces..revision.get()).contains(&ending.revision.get())
+        {
+            let cause =
+                "the order was cleared after this command began; run it again if it is still meant";
+            return Err(Problem::new(Code::Conflict, cause));
+        }
         source.apply(&layouts::declare(order.clone(), revision, age, view)?, revision, view, now_ms)
     };
     let order = schedule::set(&hub, wait.saturating_sub(began.elapsed()), make).await?;
