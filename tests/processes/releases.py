@@ -10,6 +10,7 @@ from pathlib import Path
 from consortium import BANKS, PATIENCE, Consortium, Done, Node, each, soon, utc
 
 LAST_RELEASE = "tidewater-0.3.0"
+OWN, NEXT = 5, 6
 SEVEN = [*BANKS, "elm", "fir", "ginkgo"]
 LAST_END = 25 * 60
 """A test run ends this long after its approved time at the latest."""
