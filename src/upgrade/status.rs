@@ -110,7 +110,9 @@ fn describe_approval(status: &Status, approval: &UpgradeApproval) -> Vec<String>
             Some(Finding::Exited) => "The new binary exited, and the node's log says why",
             Some(Finding::Unlinked) => "The new binary never linked with a quorum",
             Some(Finding::NoResult) => "The new binary had no result in time",
-            Some(Finding::Interrupted) => "The node was stopped during the test run",
+            Some(Finding::Interrupted) => {
+                "The node was stopped during the test run, or no longer stages that binary"
+            }
             None => "No word yet",
         };
         format!("{what}: {}", some(&banks))

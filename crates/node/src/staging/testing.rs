@@ -61,12 +61,26 @@ impl Tester {
             .is_some_and(|(own, checked)| own == release && Some(checked) == stamp(own.release))
     }
 
+    /// What to say of the last run, if the ledger has a use for that. `Passed` is a promise to follow.
+    fn word(&self, view: &View) -> Option<(Digest, Finding)> {
+        let (approval, finding) = self.tested?;
+        let progress = view.engine.upgrades.progress.as_ref();
+        let to = progress.filter(|it| it.run.change.digest() == approval)?.terms.to;
+        if finding != Finding::Passed || Self::may_run(view, to) {
+            return self.tested;
+        }
+        let awaits_check =
+            view.release.is_checking || view.release.staged.is_some_and(|(own, _)| own == to);
+        // Silence would hold later nights back until the approvals lapse.
+        (!awaits_check).then_some((approval, Finding::Interrupted))
+    }
+
     /// Tells the engine of the last run, and returns the next once it is due.
     pub async fn advance(&mut self, view: &View, service: &Service) -> Option<(u32, TestOrder)> {
         if !view.engine.active {
             return None;
         }
-        if let Some((approval, finding)) = self.tested.filter(|_| !self.is_told) {
+        if let Some((approval, finding)) = (!self.is_told).then(|| self.word(view)).flatten() {
             self.is_told = service.command(Command::Tested(approval, finding).into()).await.is_ok();
         }
         let upgrades = &view.engine.upgrades;
@@ -102,10 +116,15 @@ impl Tester {
         note(Finding::Interrupted)?;
         tracing::info!(release, series = ?order.series, "the test run begins");
         tidewater_memory::release();
-        let finding = watch(hub, release, order).await.unwrap_or_else(|cause| {
+        let binary = stamp(release);
+        let mut finding = watch(hub, release, order).await.unwrap_or_else(|cause| {
             tracing::error!(%cause, "the test run did not start");
             Finding::Exited
         });
+        if finding == Finding::Passed && stamp(release) != binary {
+            tracing::error!("the binary that passed the test run has been replaced or removed");
+            finding = Finding::Interrupted;
+        }
         // First, as the run may have filled the disk.
         erase_scratch(&hub.folder);
         note(finding)?;

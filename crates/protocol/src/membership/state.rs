@@ -40,7 +40,7 @@ pub enum Finding {
     Unlinked,
     /// It did, and had no result in time.
     NoResult,
-    /// The node was stopped meanwhile.
+    /// The node was stopped meanwhile, or it has unstaged or replaced that binary.
     Interrupted,
 }
 

@@ -1,0 +1,44 @@
+"""A node votes for a switch only if it can and will follow."""
+
+import shutil
+from collections.abc import Sequence
+
+import pytest
+from consortium import PATIENCE, Consortium, Node, each, soon
+from releases import NEXT, OWN, Package, approve, release_of, stage
+
+PASS = """echo '{"event": "passed"}'"""
+
+
+def goes_on(consortium: Consortium, nodes: Sequence[Node], release: int = OWN) -> None:
+    """The attempt fails, and the next night runs under the old release."""
+
+    def has_failed() -> bool:
+        status = nodes[0].json("status")
+        assert status["readiness"] != "outdated" and status["upgrade"]["release"] == release
+        return (status["upgrade"]["approval"] or {}).get("state") == "failed"
+
+    assert soon(has_failed, PATIENCE)
+    consortium.night("next", nodes)
+    assert [release_of(node) for node in nodes] == [release] * len(nodes)
+
+
+@pytest.mark.parametrize("how", ["unstaged", "removed", "replaced"])
+def test_a_binary_that_is_dropped_during_its_test_run_has_not_passed(
+    consortium: Consortium, package: Package, how: str
+) -> None:
+    nodes, go = consortium.found(), consortium.root / "go"
+    binary = package.wrap(NEXT, test_run=f"until [ -e {go} ]; do sleep 0.1; done; {PASS}")
+    stage(nodes)
+    approve(nodes)
+    assert soon(lambda: all(package.calls_for(node, "test-run") for node in nodes), PATIENCE)
+    if how == "unstaged":
+        each(lambda node: node.run("upgrade", "unstage", "--timeout", 2), nodes)
+        assert soon(lambda: not list(consortium.root.glob("*/staged.json")), PATIENCE)
+    elif how == "removed":
+        shutil.rmtree(binary.parent)
+    else:
+        package.install(NEXT)
+    go.touch()
+    goes_on(consortium, nodes)
+    assert "passed" not in nodes[0].json("upgrade", "status")["approval"]["findings"].values()
