@@ -42,3 +42,17 @@ def test_a_binary_that_is_dropped_during_its_test_run_has_not_passed(
     go.touch()
     goes_on(consortium, nodes)
     assert "passed" not in nodes[0].json("upgrade", "status")["approval"]["findings"].values()
+
+
+def test_a_folder_that_no_longer_passes_its_check_has_not_passed(
+    consortium: Consortium, package: Package
+) -> None:
+    nodes, full = consortium.found(), consortium.root / "full"
+    probe = f'[ -e {full} ] && echo no room >&2 && exit 6; exec $real "$@"'
+    all_begin = f"until [ $(grep -c test-run {package.calls}) -ge 4 ]; do sleep 0.1; done"
+    package.wrap(NEXT, probe=probe, test_run=f"{all_begin}; {PASS}")
+    stage(nodes)
+    full.touch()
+    approve(nodes)
+    goes_on(consortium, nodes)
+    assert any("no room" in node.ok("upgrade", "status") for node in nodes)

@@ -128,6 +128,8 @@ impl Tester {
         // First, as the run may have filled the disk.
         erase_scratch(&hub.folder);
         note(finding)?;
+        // The run had an empty archive, and the last check of the real one may be weeks old.
+        hub.update(|view| view.release.is_checking |= view.release.staged.take().is_some());
         tracing::info!(release, ?finding, "the test run is over");
         Ok(())
     }
