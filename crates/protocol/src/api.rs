@@ -44,6 +44,8 @@ pub enum Input {
     /// This bank has left, and these parties give it nothing. No log runs, and [`Input::Past`] has ended
     /// with this roster. The engine only fetches the results that it lacks, from those that stay.
     Left(PartySet),
+    /// A quorum has switched to a release that this party has yet to follow, so its ledger will hear of no expiry.
+    Outdated,
     /// The change into this epoch, whose certificate the driver has checked. Without it, an engine whose
     /// roster follows an epoch reads nothing of the log.
     Begin(Box<crate::EpochChange>),

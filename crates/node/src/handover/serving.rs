@@ -71,6 +71,8 @@ pub(super) struct ServingRoster {
     next: Option<Next>,
     /// Whether the keys of earlier rosters have been erased.
     is_tidy: bool,
+    /// Whether the engine has been told that this node stays behind.
+    is_outdated: bool,
     tester: Tester,
     /// When a member was last asked for its notice.
     asked: Instant,
@@ -116,6 +118,7 @@ impl ServingRoster {
             telling: None,
             next: None,
             is_tidy: false,
+            is_outdated: false,
             tester,
             asked: Instant::now(),
         })
@@ -205,8 +208,14 @@ impl ServingRoster {
                 return Ok(Some(End::Switch(next.into())));
             };
             self.approve(node, None)?;
+            if Tester::may_run(view, needed) {
+                return Ok(Some(End::Release(needed.release)));
+            }
             // Until then the old engine runs on, as it serves the bank's results.
-            return Ok(Tester::may_run(view, needed).then_some(End::Release(needed.release)));
+            if !view.release.is_checking && !std::mem::replace(&mut self.is_outdated, true) {
+                self.service().tell(tidewater_protocol::Input::Outdated);
+            }
+            return Ok(None);
         }
         let due = node.runtime.block_on(self.tester.advance(view, &self.running.service));
         if let Some((release, order)) = due.filter(|_| self.next.is_none()) {

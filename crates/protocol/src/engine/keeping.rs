@@ -46,6 +46,8 @@ pub(crate) struct Keeping {
     deference: Timer,
     /// With the count of used names, what the ledger had at the last sweep of the disk.
     swept: Option<(usize, Bases)>,
+    /// Whether the others have gone on without this party. No work is then left but to erase what expires.
+    pub is_outdated: bool,
 }
 
 struct KeptWork {
@@ -75,11 +77,14 @@ impl Keeping {
     pub fn load(disk: &mut dyn Disk) -> Self {
         let (works, pursuits, deference, swept) = Default::default();
         let described = DESCRIPTIONS.keys(disk).into_iter().collect();
-        Self { works, described, pursuits, deference, swept }
+        Self { works, described, pursuits, deference, swept, is_outdated: false }
     }
 
     /// Call it before the sessions' work, which erases the mask lots that they have handed over.
     pub fn advance(&mut self, cx: &mut Cx, proposals: &Proposals) {
+        if self.is_outdated {
+            return self.sweep(cx);
+        }
         let ledger = cx.ledger;
         if cx.changed {
             self.works.retain(|id, _| ledger.keeper(*id).is_some());
@@ -118,7 +123,8 @@ impl Keeping {
         let all = cx.committee.all();
         let is_partial = |it: &&Keeper| it.session.filers.base.is_some() && it.holders != all;
         let partial = cx.ledger.keepers.values().filter(is_partial);
-        let until = partial.map(|keeper| self.works[&keeper.session.id].awaited.1);
+        let until =
+            partial.filter_map(|keeper| Some(self.works.get(&keeper.session.id)?.awaited.1));
         cx.ledger.is_closed()
             && until.max().filter(|it| *it > cx.now()).inspect(|it| cx.wake_at(*it)).is_none()
     }
@@ -146,6 +152,12 @@ impl Keeping {
         if self.swept != now {
             store::sweep(cx.disk, ledger, cx.me);
             self.swept = now;
+        }
+        if self.is_outdated {
+            self.works.clear();
+            if let Some(left) = store::erase_expired(cx.disk, ledger, cx.clock.unix) {
+                cx.wake_at(cx.now() + left.min(cx.wait(Wait::Longest)));
+            }
         }
     }
 

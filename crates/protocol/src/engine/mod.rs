@@ -509,6 +509,7 @@ impl Conduct for Engine {
                 self.shared.ledger.names = membership::Endings::load(disk);
                 disk.remove_prefix(crate::kept::store::PREFIX);
             }
+            Input::Outdated => self.tasks.keeping.is_outdated = true,
             Input::Inherited { listed, interrupted } => {
                 if let Some(heir) = &mut self.tasks.heir {
                     heir.names.learn(listed, interrupted);

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use std::time::Duration;
 use tidewater_algebra::ring::{self, Column};
 use tidewater_base::{Digest, Disk, DiskError, Party, Raw, SECRET_PREFIX, Table};
-use tidewater_program::kept::Description;
+use tidewater_program::{kept::Description, limits::MAX_KEEP_DAYS};
 
 /// What the keys of that disk start with.
 pub const PREFIX: &str = "secret/kept/";
@@ -136,6 +136,47 @@ pub(crate) fn sweep(disk: &mut dyn Disk, ledger: &Ledger, me: Party) {
             NIGHTS.remove(disk, &entry);
         }
     }
+}
+
+/// Erases the nights that have expired by this clock, and says how long the next has left. It is for a member
+/// whose epoch has ended without it. That counts among the t, so its wrong clock loses no night.
+pub(crate) fn erase_expired(
+    disk: &mut dyn Disk,
+    ledger: &Ledger,
+    unix: Duration,
+) -> Option<Duration> {
+    let mut lives = Vec::new();
+    for entry @ (folder @ (tag, epoch), _) in NIGHTS.keys(disk) {
+        let night = ledger.kept.nights.iter().find(|night| digest(&night.name) == tag);
+        let left = match night.and_then(|night| night.until) {
+            Some(until) => Duration::from_secs(until).saturating_sub(unix),
+            // This ledger is behind. The term began before the member heard that the epoch had ended.
+            None => NIGHTS.salvage(disk, &entry).map_or(Duration::ZERO, |name| {
+                let term = night.map_or(MAX_KEEP_DAYS * 86_400, |night| night.keeps.seconds);
+                let last = BaseId { epoch: u64::MAX, lot: LotId(u64::MAX) };
+                Duration::from_secs(term).saturating_sub(note_base(disk, &name, last, unix))
+            }),
+        };
+        if !left.is_zero() {
+            lives.push(left);
+            continue;
+        }
+        for lot in SHARES.keys_under(disk, &folder) {
+            SHARES.remove(disk, &(folder, lot));
+        }
+        disk.remove_prefix(&shelves_prefix(folder));
+        OPENED.remove(disk, &tag);
+        tracing::info!(
+            session = NIGHTS.salvage(disk, &entry),
+            epoch,
+            "erased a night that has expired"
+        );
+        NIGHTS.remove(disk, &entry);
+        if NIGHTS.keys(disk).iter().all(|((other, _), _)| *other != tag) {
+            SEEN.remove(disk, &tag);
+        }
+    }
+    lives.into_iter().min()
 }
 
 /// A disk as a keeper's tasks see it: their shelves lie with the night's other secrets.

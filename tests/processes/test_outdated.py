@@ -1,0 +1,60 @@
+"""A node that the others have left behind on the old release."""
+
+import time
+from pathlib import Path
+
+import pytest
+from clock import Clock
+from consortium import PATIENCE, Consortium, Node, soon
+from releases import NEXT, Package, approve, is_outdated, stage, wait
+from test_kept import ask, await_kept, keep, random_blocks
+
+BULKY = """axis lane = 50000
+input x: integer in 0 .. 1000
+keep for 30 minutes
+keep all[lane]: integer = sum(x, bank) + index(lane)
+output total: integer = sum(x, bank)
+"""
+
+
+def leave_behind(package: Package, nodes: list[Node]) -> None:
+    *ready, last = nodes
+    package.install(NEXT)
+    stage(ready)
+    approve(ready, "--need", 3)
+    wait(ready)
+    assert is_outdated(last)
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted"])
+def test_it_erases_a_kept_night_at_its_expiry_and_no_other(
+    consortium: Consortium,
+    package: Package,
+    monkeypatch: pytest.MonkeyPatch,
+    tmp_path: Path,
+    restarts: bool,
+) -> None:
+    clock = Clock(monkeypatch, tmp_path)
+    *_, dogwood = nodes = consortium.found()
+    job = ["--program", consortium.write("bulky.tw", BULKY)]
+    consortium.night("short", nodes, job, consortium.write("x.csv", "x\n5\n"))
+    keep(consortium, "long", nodes)
+    consortium.finish("long", nodes)
+    await_kept(nodes, ["short", "long"])
+    expiry = time.time() + 30 * 60
+    leave_behind(package, nodes)
+    shares = dogwood.folder / "data/kept"
+    before = len(random_blocks(shares))
+    assert before > 20
+
+    clock.move(expiry)
+    if restarts:
+        dogwood.kill()
+        dogwood.start()
+    assert soon(lambda: len(random_blocks(shares)) < before / 10, PATIENCE)
+    erased = [line for line in dogwood.log.read_text().splitlines() if "has expired" in line]
+    assert not any('"long"' in line for line in erased)
+    stage([dogwood])
+    wait([dogwood])
+    await_kept(nodes, ["long"])
+    assert ask(consortium, "query", "long", nodes)[0] == "acme/fx,1000.00"
