@@ -4,14 +4,17 @@
 
 use crate::{Error, files::write_text};
 use std::{
-    env, fs, io,
+    env,
+    fs::{self, Metadata},
+    io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::LazyLock,
 };
 
 const FILE: &str = "release";
-const WRITABLE_BY_OTHERS: u32 = 0o022;
+const WRITABLE_BY_GROUP: u32 = 0o020;
+const WRITABLE_BY_ALL: u32 = 0o002;
 /// In such a folder, as in `/tmp`, nobody can replace another's entry.
 const STICKY: u32 = 0o1000;
 
@@ -48,22 +51,22 @@ pub enum Unusable {
     Io(PathBuf, io::Error),
 }
 
-/// This process's binary and its owner, as they were when this was first asked. A package may replace it later.
-pub fn running() -> Result<&'static (PathBuf, u32), Unusable> {
-    static RUNNING: LazyLock<io::Result<(PathBuf, u32)>> = LazyLock::new(|| {
+/// This process's binary and its metadata, as they were when this was first asked. A package may replace it later.
+pub fn running() -> Result<&'static (PathBuf, Metadata), Unusable> {
+    static RUNNING: LazyLock<io::Result<(PathBuf, Metadata)>> = LazyLock::new(|| {
         let path = env::current_exe()?.canonicalize()?;
-        Ok((path.clone(), path.metadata()?.uid()))
+        Ok((path.clone(), path.metadata()?))
     });
     RUNNING.as_ref().map_err(|cause| Unusable::Io("this binary".into(), cause.kind().into()))
 }
 
 /// The binary of a release, if only those who could replace this one can have put it there.
 pub fn binary(release: u32) -> Result<PathBuf, Unusable> {
-    let (own, owner) = running()?;
-    beside(own, *owner, release)
+    let (own, rights) = running()?;
+    beside(own, rights, release)
 }
 
-fn beside(own: &Path, owner: u32, release: u32) -> Result<PathBuf, Unusable> {
+fn beside(own: &Path, rights: &Metadata, release: u32) -> Result<PathBuf, Unusable> {
     let package = own.ancestors().nth(2).unwrap_or(Path::new("/"));
     let named = package.join(release.to_string()).join("tidewater");
     let real = named.canonicalize().map_err(|cause| match cause.kind() {
@@ -72,10 +75,12 @@ fn beside(own: &Path, owner: u32, release: u32) -> Result<PathBuf, Unusable> {
     })?;
     for path in named.ancestors().chain(real.ancestors()) {
         let file = path.symlink_metadata().map_err(|cause| Unusable::Io(path.into(), cause))?;
-        let is_guarded = file.mode() & WRITABLE_BY_OTHERS == 0
+        // A group that can write the running binary gains nothing by writing another.
+        let trusted = if file.gid() == rights.gid() { rights.mode() } else { 0 };
+        let is_guarded = file.mode() & (WRITABLE_BY_ALL | WRITABLE_BY_GROUP & !trusted) == 0
             || file.is_symlink()
             || file.is_dir() && file.mode() & STICKY != 0;
-        if !is_guarded || ![0, owner].contains(&file.uid()) {
+        if !is_guarded || ![0, rights.uid()].contains(&file.uid()) {
             return Err(Unusable::Exposed(path.into()));
         }
     }
@@ -105,16 +110,16 @@ mod tests {
         let at = |path: &str| root.path().join(path);
         let set_mode =
             |path, mode| fs::set_permissions(at(path), fs::Permissions::from_mode(mode)).unwrap();
-        let owner = root.path().metadata().unwrap().uid();
-        let chosen = |release| beside(&at("5/tidewater"), owner, release);
-        for folder in ["6", "7", "open"] {
+        let own = at("5/tidewater");
+        let chosen = |release| beside(&own, &own.metadata().unwrap(), release);
+        for folder in ["5", "6", "7", "open"] {
             fs::create_dir(at(folder)).unwrap();
         }
-        for file in ["6/tidewater", "open/tidewater"] {
+        for file in ["5/tidewater", "6/tidewater", "open/tidewater"] {
             fs::write(at(file), "").unwrap();
         }
         symlink(at("open/tidewater"), at("7/tidewater")).unwrap();
-        ["", "6", "7", "6/tidewater", "open/tidewater"]
+        ["", "6", "7", "5/tidewater", "6/tidewater", "open/tidewater"]
             .into_iter()
             .for_each(|it| set_mode(it, 0o755));
         set_mode("open", 0o777);
@@ -127,5 +132,11 @@ mod tests {
             assert!(matches!(chosen(6), Err(Unusable::Exposed(_))), "{path}");
             set_mode(path, 0o755);
         }
+
+        // As pip installs a wheel under umask 002.
+        ["", "6", "5/tidewater", "6/tidewater"].into_iter().for_each(|it| set_mode(it, 0o775));
+        assert!(chosen(6).is_ok());
+        set_mode("6/tidewater", 0o777);
+        assert!(matches!(chosen(6), Err(Unusable::Exposed(_))));
     }
 }
