@@ -17,13 +17,11 @@ output total: integer = sum(x, bank)
 """
 
 
-def leave_behind(package: Package, nodes: list[Node]) -> None:
-    *ready, last = nodes
+def switch_releases(package: Package, ready: list[Node]) -> None:
     package.install(NEXT)
     stage(ready)
     approve(ready, "--need", 3)
     wait(ready)
-    assert is_outdated(last)
 
 
 @pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted"])
@@ -42,7 +40,8 @@ def test_it_erases_a_kept_night_at_its_expiry_and_no_other(
     consortium.finish("long", nodes)
     await_kept(nodes, ["short", "long"])
     expiry = time.time() + 30 * 60
-    leave_behind(package, nodes)
+    switch_releases(package, nodes[:3])
+    assert is_outdated(dogwood)
     shares = dogwood.folder / "data/kept"
     before = len(random_blocks(shares))
     assert before > 20
@@ -58,3 +57,25 @@ def test_it_erases_a_kept_night_at_its_expiry_and_no_other(
     wait([dogwood])
     await_kept(nodes, ["long"])
     assert ask(consortium, "query", "long", nodes)[0] == "acme/fx,1000.00"
+
+
+@pytest.mark.parametrize("missed", ["upgrade", "rotation"])
+def test_a_bank_that_can_only_be_dialled_hears_of_what_it_missed(
+    consortium: Consortium, package: Package, missed: str
+) -> None:
+    *others, dogwood = consortium.found()
+    dogwood.kill()
+    nowhere = consortium.free_address()
+    addresses = ", ".join(f'{it.folder.name} = "{nowhere}"' for it in others)
+    dogwood.configure(addresses=f"{{{addresses}}}")
+    if missed == "upgrade":
+        switch_releases(package, others)
+    else:
+        consortium.rotate(others[0], others)
+    consortium.night("missed", others)
+    dogwood.start()
+    if missed == "upgrade":
+        assert is_outdated(dogwood)
+        stage([dogwood])
+        wait([dogwood])
+    dogwood.ok("result", "missed", "--wait")

@@ -191,6 +191,7 @@ impl Driver {
         let buffer = &mut self.board.reply;
         let mesh = self.meshes.values().find(|mesh| mesh.is_called(&call));
         if mesh.is_none() && !self.notices.is_called(&call) {
+            self.notices.note_refused(call.remote_address());
             return Some(endpoint.refuse(call, buffer));
         }
         match self.callers.answer(call.remote_address().ip(), call.remote_address_validated()) {

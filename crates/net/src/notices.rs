@@ -15,9 +15,10 @@ use quinn_proto::{
     ClientConfig, Connection, ConnectionHandle, ConnectionId, Dir, EndpointEvent, Incoming,
     ReadError, ServerConfig, StreamId, Transmit, TransportConfig, WriteError,
 };
+use rand::seq::IteratorRandom;
 use std::{
-    collections::BTreeMap,
-    net::IpAddr,
+    collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -31,6 +32,9 @@ const MAX_NOTICE: usize = 2 << 20;
 const PATIENCE: Duration = Duration::from_secs(20);
 /// A key gets at most one answer in this time, since answers are outside the rate budget.
 const SPACING: Duration = Duration::from_millis(500);
+
+/// How many refused callers are remembered.
+const MAX_REFUSED: usize = 256;
 
 struct Posted {
     own: Credentials,
@@ -56,6 +60,8 @@ struct Exchange {
 pub(crate) struct Notices {
     posted: Option<Posted>,
     exchanges: BTreeMap<usize, Exchange>,
+    /// Those that have called for an unknown roster since one of them was last asked.
+    refused: BTreeSet<SocketAddr>,
 }
 
 fn transport() -> Arc<TransportConfig> {
@@ -77,8 +83,20 @@ impl Notices {
             Some(Posted { own, server: server.into(), notice, answered: BTreeMap::new() });
     }
 
-    pub fn ask(&mut self, now: Instant, question: Question, board: &mut Switchboard) {
+    /// Such a caller may be a member that has gone on, and that this node can reach only on the flow of that call.
+    pub fn note_refused(&mut self, caller: SocketAddr) {
+        if self.refused.len() < MAX_REFUSED {
+            self.refused.insert(caller);
+        }
+    }
+
+    /// Up to half of the questions go to refused callers instead. So strangers draw no more packets than were due anyway.
+    pub fn ask(&mut self, now: Instant, mut question: Question, board: &mut Switchboard) {
         let Some(posted) = &self.posted else { return };
+        if rand::random() {
+            let caller = std::mem::take(&mut self.refused).into_iter().choose(&mut rand::rng());
+            question.address = caller.unwrap_or(question.address);
+        }
         let first_id = [*MARK, rand::random()].concat();
         let mut config = ClientConfig::new(posted.own.client(None));
         config.transport_config(transport());
