@@ -5,9 +5,10 @@ from pathlib import Path
 
 import pytest
 from clock import Clock
-from consortium import PATIENCE, Consortium, Node, soon
-from releases import NEXT, Package, approve, is_outdated, stage, wait
+from consortium import PATIENCE, Consortium, Node, soon, start
+from releases import NEXT, Package, approve, is_outdated, release_of, stage, wait
 from test_kept import ask, await_kept, keep, random_blocks
+from test_staging_faults import back_up, restore
 
 BULKY = """axis lane = 50000
 input x: integer in 0 .. 1000
@@ -79,3 +80,24 @@ def test_a_bank_that_can_only_be_dialled_hears_of_what_it_missed(
         stage([dogwood])
         wait([dogwood])
     dogwood.ok("result", "missed", "--wait")
+
+
+@pytest.mark.parametrize("rotates", [False, True], ids=["at-once", "a-roster-later"])
+def test_a_restore_after_the_switch_brings_no_staging_back(
+    consortium: Consortium, package: Package, rotates: bool
+) -> None:
+    *others, dogwood = consortium.found()
+    package.install(NEXT)
+    stage([dogwood])
+    back_up(dogwood)
+    start([dogwood])
+    dogwood.ok("upgrade", "unstage")
+    switch_releases(package, others)
+    restore(dogwood)
+    if rotates:
+        consortium.rotate(others[0], others)
+    dogwood.start()
+    assert soon(lambda: not (dogwood.folder / "staged.json").exists(), PATIENCE)
+    assert release_of(dogwood) < NEXT and "has unstaged" in dogwood.ok("upgrade", "status")
+    stage([dogwood])
+    wait([dogwood])

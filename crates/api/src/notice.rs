@@ -17,6 +17,9 @@ pub struct Notice {
     epochs: Vec<Entry>,
     /// What is to come, on this member's word alone.
     pub planned: Option<Planned>,
+    /// For a member whose roster an upgrade has just ended: the lasting state that the transfer names, in hex.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state: Option<String>,
 }
 
 /// An [`Epoch`] that may gain fields.
@@ -48,7 +51,7 @@ impl Notice {
         let certified = epochs.take_while(|(at, epoch)| *at == 0 || epoch.succession.is_some());
         let epochs =
             certified.map(|(_, Epoch { roster, succession })| Entry { roster, succession });
-        Self { epochs: epochs.collect(), planned }
+        Self { epochs: epochs.collect(), planned, state: None }
     }
 
     /// Its epochs, of which nothing is proven.

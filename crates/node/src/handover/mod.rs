@@ -10,6 +10,7 @@
 
 mod absentees;
 mod approval;
+mod consent;
 mod left;
 mod lineage;
 mod notices;

@@ -4,27 +4,50 @@ use crate::{
     Folder,
     api::{Epoch, Notice, verify_lineage},
     driver::{addresses, port_settings},
+    hub::Hub,
 };
+use bytes::Bytes;
 use std::{
     sync::{Arc, mpsc},
     time::Duration,
 };
-use tidewater_base::{Identity, Roster, fresh_entropy};
+use tidewater_base::{Digest, DiskError, Identity, Roster, fresh_entropy};
 use tidewater_net::{NoticeBoard, Port};
+use tidewater_protocol::membership::STATES;
 
 /// How often a node asks one of the members that it has no link to.
 pub(super) const PERIOD: Duration = Duration::from_secs(1);
 /// How often a node that cannot start without a notice asks, before it leaves that to its next start.
 const QUESTIONS: usize = 15;
 
-/// Gives these epochs to every member of any of their rosters.
-pub(super) fn board(own: &Identity, epochs: Arc<Vec<Epoch>>) -> NoticeBoard {
+/// The longest lasting state that fits a notice beside its rosters.
+pub(super) const MAX_STATE: usize = 768 << 10;
+
+/// Gives a node's epochs to every member of any of their rosters.
+pub(super) fn board(hub: &Hub, own: &Identity) -> Result<NoticeBoard, DiskError> {
+    let epochs = hub.view().epochs;
+    let upgrade = epochs.last().filter(|it| it.new_release().is_some());
+    let signed = upgrade.and_then(|it| it.succession.as_ref());
+    let state = hub.archive.transact(|disk| {
+        let between = signed.map(|it| (it.roster, it.statement.successor()))?;
+        Some((between.0, STATES.salvage_bytes(disk, &between).filter(|it| it.len() <= MAX_STATE)?))
+    })?;
+    Ok(board_of(own, epochs, state))
+}
+
+/// The state is for those that ask under the roster that left it.
+fn board_of(
+    own: &Identity,
+    epochs: Arc<Vec<Epoch>>,
+    state: Option<(Digest, Bytes)>,
+) -> NoticeBoard {
     let cards = epochs.iter().flat_map(|epoch| &epoch.roster.members);
     NoticeBoard {
         link_key: own.secrets.link_key(),
         readers: cards.map(|card| card.link_key).collect(),
         notice: Box::new(move |roster| {
-            let notice = Notice::since(roster, &epochs, None);
+            let mut notice = Notice::since(roster, &epochs, None);
+            notice.state = state.as_ref().filter(|it| it.0 == roster).map(|it| hex::encode(&it.1));
             serde_json::to_vec(&notice).expect("a notice has text keys").into()
         }),
     }
@@ -50,7 +73,7 @@ pub(crate) fn ask_around(folder: &Folder, roster: &Roster) -> Option<Epoch> {
     let own = folder.identity().ok().or_else(|| folder.former_identity().ok()?)?;
     let runtime = tokio::runtime::Builder::new_current_thread().build().ok()?;
     let port = Port::open(port_settings(&config, 1)).ok()?;
-    port.post(board(&own, Arc::default()));
+    port.post(board_of(&own, Arc::default(), None));
     let (addresses, (replies, notices)) = (addresses(&config, roster), mpsc::channel());
     let next = (0..QUESTIONS).find_map(|_| {
         let replies = replies.clone();

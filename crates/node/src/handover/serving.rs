@@ -3,6 +3,7 @@
 use super::{
     absentees::absentees,
     approval::proven,
+    consent::Consent,
     lineage::Lineage,
     notices, retired,
     state::NodeState,
@@ -73,6 +74,7 @@ pub(super) struct ServingRoster {
     is_tidy: bool,
     /// Whether the engine has been told that this node stays behind.
     is_outdated: bool,
+    consent: Consent,
     tester: Tester,
     /// When a member was last asked for its notice.
     asked: Instant,
@@ -119,6 +121,7 @@ impl ServingRoster {
             next: None,
             is_tidy: false,
             is_outdated: false,
+            consent: Consent::default(),
             tester,
             asked: Instant::now(),
         })
@@ -209,7 +212,11 @@ impl ServingRoster {
             };
             self.approve(node, None)?;
             if Tester::may_run(view, needed) {
-                return Ok(Some(End::Release(needed.release)));
+                self.ask_for_notice(node);
+                return Ok(self
+                    .consent
+                    .is_given(&node.hub, view)
+                    .then_some(End::Release(needed.release)));
             }
             // Until then the old engine runs on, as it serves the bank's results.
             if !view.release.is_checking && !std::mem::replace(&mut self.is_outdated, true) {
@@ -221,10 +228,7 @@ impl ServingRoster {
         if let Some((release, order)) = due.filter(|_| self.next.is_none()) {
             return Ok(Some(End::Test(release, order)));
         }
-        if self.asked.elapsed() >= notices::PERIOD {
-            self.asked = Instant::now();
-            node.ask_for_notice(self.service(), self.lineage.last_certain().id());
-        }
+        self.ask_for_notice(node);
         let standing =
             handover.filter(|own| own.stage != HandoverPhase::Withdrawing && !own.is_upgrade);
         self.approve(node, standing.map(|own| own.successor).and_then(|id| view.approved(id)))?;
@@ -232,10 +236,23 @@ impl ServingRoster {
         // The old key unpads the private outputs of results that this bank missed.
         if !self.is_tidy && view.engine.active && !view.engine.needs_old_keys {
             self.is_tidy = true;
+            // It may only now have the state that this epoch starts from.
+            node.host.port.post(notices::board(&node.hub, &self.service().identity)?);
             retired::erase_keys(&node.hub, &self.lineage, &self.service().identity)?;
             node.host.trial.erase_converted()?;
         }
         Ok(None)
+    }
+
+    fn ask_for_notice(&mut self, node: &NodeState) {
+        if self.asked.elapsed() >= notices::PERIOD {
+            self.asked = Instant::now();
+            node.ask_for_notice(self.service(), self.lineage.last_certain().id());
+        }
+    }
+
+    fn bank(&self) -> String {
+        self.lineage.current().cards()[self.service().identity.me].name.clone()
     }
 
     /// Passes a proven successor on, and returns it once no member needs this node under the old roster.
@@ -327,7 +344,8 @@ impl ServingRoster {
                 view.release.needed = Some(needed);
                 Arc::make_mut(&mut view.epochs).push(epoch.clone());
             });
-            node.host.port.post(notices::board(&self.service().identity, node.hub.view().epochs));
+            node.host.port.post(notices::board(&node.hub, &self.service().identity)?);
+            self.consent = Consent::saved(&node.hub, epoch, &self.bank())?;
             tracing::warn!(release = needed.release, version = %needed.version, "a quorum has switched releases");
         }
         tracing::info!(successor = %roster.id(), "handover certified");
@@ -362,6 +380,7 @@ impl ServingRoster {
             RosterNews::Answer(notice) => {
                 if let Some(epoch) = notices::successor_in(&notice, self.lineage.current()) {
                     self.learn(node, &epoch)?;
+                    self.consent.hear(&epoch, &notice, &self.bank());
                 }
             }
             RosterNews::Notice(from, bytes, _permit) if self.lineage.inherits() => {

@@ -31,7 +31,7 @@ enum Role {
 impl Role {
     /// Starts to serve the last roster of a lineage, or an earlier one's results if that is the bank's last.
     fn start(node: &mut NodeState, lineage: Lineage, place: Identity) -> Result<Self, Error> {
-        node.host.port.post(notices::board(&place, node.hub.view().epochs));
+        node.host.port.post(notices::board(&node.hub, &place)?);
         Ok(match place.roster.id() == lineage.current().id() {
             true => Self::Member(ServingRoster::start(node, lineage, place)?.into()),
             false => Self::Left(LeftRoster::start(node, &lineage, place)?),

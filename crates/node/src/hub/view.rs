@@ -72,6 +72,8 @@ pub(crate) struct ReleaseView {
     pub staged: Option<(Manifest, Stamp)>,
     /// Whether the folder has a staging that this process has yet to check.
     pub is_checking: bool,
+    /// Whether the owner gave the staging to this very process, so that it is no backup's.
+    pub is_owners_word: bool,
     /// Why the node has ended that staging.
     pub unstaged_because: Option<String>,
     /// The release that a quorum has switched to.
@@ -84,6 +86,7 @@ impl ReleaseView {
     /// Notes how a check has come out, or that none is needed any more.
     pub fn set_staged(&mut self, staged: Option<(Manifest, Stamp)>, why_not: Option<String>) {
         (self.staged, self.unstaged_because, self.is_checking) = (staged, why_not, false);
+        self.is_owners_word &= staged.is_some();
     }
 }
 

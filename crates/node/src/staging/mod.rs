@@ -16,7 +16,7 @@
 //! - `upgrade probe` and `upgrade test-run`: Their arguments, JSON and exit codes.
 //! - The *notice*: Up to eight rosters with their signed transfers, from the one before the
 //!   caller's. Each transfer has `release`, `rulebook`, `version` and `clients_from`, the oldest
-//!   release whose clients are served.
+//!   release whose clients are served. On the peers' port, the lasting state may come with an upgrade.
 //! - The ways to get it: `GET /v1/notice?since=FINGERPRINT` at a listener, with a filer's pass. And
 //!   plain QUIC on the peers' port, for any past or present member's link key. Each second, a node
 //!   asks one member that it has no link to, or one that has called it for an unknown roster.
@@ -30,6 +30,6 @@ mod testing;
 
 pub use contract::{TestEvent, TestOrder};
 pub(crate) use orders::{approve, stage, unstage};
-pub(crate) use staged::keep;
+pub(crate) use staged::{Staged, forget, keep};
 pub(crate) use status::{planned, status};
 pub(crate) use testing::{Tester, erase_scratch};

@@ -70,7 +70,10 @@ pub(crate) async fn stage(hub: &Hub, release: u32, wait: Duration) -> Result<Man
         staged.revision = next.unwrap_or(last.revision);
     }
     staged.save(&hub.folder)?;
-    hub.update(|view| view.release.set_staged(Some((manifest, stamp)), None));
+    hub.update(|view| {
+        view.release.set_staged(Some((manifest, stamp)), None);
+        view.release.is_owners_word = true;
+    });
     tracing::info!(release, version = %manifest.version, "staged");
     drop(turn);
     // No ledger of this release is left to tell.

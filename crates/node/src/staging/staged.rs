@@ -33,7 +33,7 @@ const MAX_OUTPUT: u64 = 1 << 20;
 
 /// The file `staged.json`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Staged {
+pub(crate) struct Staged {
     pub revision: Revision,
     pub manifest: Manifest,
 }
@@ -57,10 +57,15 @@ impl Staged {
     pub fn is_like(self, decision: Decision) -> bool {
         !decision.ended && decision.value == Value::Release(self.manifest)
     }
+
+    /// Whether this decision has ended or replaced it.
+    pub fn is_ended_by(self, decision: Decision) -> bool {
+        decision.revision >= self.revision && !self.is_like(decision)
+    }
 }
 
 /// Removes the staging from the disk, for this cause unless the owner has asked for it.
-pub(super) fn forget(hub: &Hub, cause: Option<String>) -> Result<(), Problem> {
+pub(crate) fn forget(hub: &Hub, cause: Option<String>) -> Result<(), Problem> {
     hub.update(|view| view.release.set_staged(None, cause));
     let path = hub.folder.staged_path();
     match fs::remove_file(&path).and_then(|()| fs::File::open(hub.folder.path())?.sync_all()) {
@@ -159,7 +164,7 @@ async fn attend(hub: &Hub, failures: &mut usize) -> Result<(), Problem> {
     };
     let since = decided.filter(|it| it.revision >= staged.revision);
     let release = staged.manifest.release;
-    if release <= view.release.own || since.is_some_and(|it| !staged.is_like(it)) {
+    if release <= view.release.own || decided.is_some_and(|it| staged.is_ended_by(it)) {
         return forget(hub, None);
     }
     if view

@@ -1,0 +1,96 @@
+//! Whether a bank's staging still stood when its epoch ended.
+//!
+//! `staged.json` may be a backup's, and a node that starts after the switch finds no old ledger to catch up with.
+//! The lasting state has the bank's last word, and a quorum has signed its digest.
+
+use super::notices::MAX_STATE;
+use crate::{
+    api::{Epoch, Notice, verify_lineage},
+    hub::{Hub, View},
+    staging::{self, Staged},
+};
+use tidewater_base::DiskError;
+use tidewater_protocol::{
+    AnyTransfer, EpochChange,
+    decisions::{Decision, Subject},
+    ledger::Lasting,
+    membership::STATES,
+};
+
+/// What a node has found out about its bank's last decision on its staging.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Consent {
+    #[default]
+    Awaited,
+    Read(Option<Decision>),
+    /// No member can give the state.
+    Unknowable,
+}
+
+fn change_into(upgrade: &Epoch) -> Option<&EpochChange> {
+    match &upgrade.succession.as_ref()?.statement {
+        AnyTransfer::Epoch(change) => Some(change),
+        _ => None,
+    }
+}
+
+impl Consent {
+    /// What the archive shows, which has the state if this node saw the epoch close.
+    pub fn saved(hub: &Hub, upgrade: &Epoch, bank: &str) -> Result<Self, DiskError> {
+        let Some((old, change)) = upgrade.roster.predecessor.zip(change_into(upgrade)) else {
+            return Ok(Self::Unknowable);
+        };
+        let state =
+            hub.archive.transact(|disk| STATES.salvage_bytes(disk, &(old, change.successor)))?;
+        let otherwise =
+            if change.state_bytes > MAX_STATE as u64 { Self::Unknowable } else { Self::Awaited };
+        Ok(state.and_then(|state| Self::read(upgrade, &state, bank)).unwrap_or(otherwise))
+    }
+
+    fn read(upgrade: &Epoch, state: &[u8], bank: &str) -> Option<Self> {
+        let is_signed = Lasting::digest_of(state) == change_into(upgrade)?.state;
+        let lasting = is_signed.then(|| Lasting::decode(state))??;
+        Some(Self::Read(lasting.decisions.get(bank, &Subject::Staging)))
+    }
+
+    /// Takes the state from an untrusted notice, or the proof that members have gone on and erased it.
+    pub fn hear(&mut self, upgrade: &Epoch, notice: &[u8], bank: &str) {
+        let (Self::Awaited, Ok(mut notice)) = (*self, serde_json::from_slice::<Notice>(notice))
+        else {
+            return;
+        };
+        let state = notice.state.take().and_then(|state| hex::decode(state).ok());
+        let follows = |next: Epoch| {
+            next.roster.predecessor == change_into(upgrade).map(|it| it.successor)
+                && verify_lineage(&[upgrade.clone(), next]).is_ok()
+        };
+        if let Some(read) = state.and_then(|state| Self::read(upgrade, &state, bank)) {
+            *self = read;
+        } else if notice.epochs().into_iter().any(follows) {
+            *self = Self::Unknowable;
+        }
+    }
+
+    /// Whether the folder's staging is known to be its owner's last word. One that is not, or never will be, is ended.
+    pub fn is_given(self, hub: &Hub, view: &View) -> bool {
+        if view.release.is_owners_word {
+            return true;
+        }
+        // The owner may be staging just now.
+        let Ok(_turn) = hub.staging.try_lock() else { return false };
+        let Ok(Some(staged)) = Staged::read(&hub.folder) else { return false };
+        let seen = view.confirmed.as_ref().map(|own| Self::Read(own.latest(&Subject::Staging)));
+        let cause = match seen.unwrap_or(self) {
+            _ if hub.view().release.is_owners_word => return true,
+            Self::Awaited => return false,
+            Self::Read(last) if !last.is_some_and(|it| staged.is_ended_by(it)) => return true,
+            Self::Read(_) => "staged.json is from before this bank unstaged the release",
+            Self::Unknowable => {
+                "it missed the switch, and no member can show that the staging still stood"
+            }
+        };
+        // If the file stays, this is tried again.
+        drop(staging::forget(hub, Some(cause.into())));
+        false
+    }
+}
