@@ -101,3 +101,23 @@ def test_a_restore_after_the_switch_brings_no_staging_back(
     assert release_of(dogwood) < NEXT and "has unstaged" in dogwood.ok("upgrade", "status")
     stage([dogwood])
     wait([dogwood])
+
+
+def test_after_a_restart_it_tells_a_token_which_release_it_needs(
+    consortium: Consortium, package: Package
+) -> None:
+    *others, dogwood = nodes = consortium.found()
+    token = ["--token-file", dogwood.token("read", "file")]
+    consortium.night("monday", nodes)
+    switch_releases(package, others)
+    dogwood.kill()
+    dogwood.start()
+    assert is_outdated(dogwood)
+    refused = dogwood.run(*token, "result", "monday")
+    assert refused.returncode == 7 and f"upgrade stage {NEXT}" in refused.stderr
+    job = ["night", "night", consortium.book("300.00"), "--out", consortium.root / "out"]
+    for session in [[], ["--session", "tuesday"]]:
+        assert dogwood.run(*token, *job, *session, "--timeout", 2).returncode in (3, 5)
+    stage([dogwood])
+    wait([dogwood])
+    dogwood.ok(*token, "result", "monday")

@@ -34,6 +34,9 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<super::ReceiptForm>)]
     pub receipt: Option<Box<Receipt>>,
+    /// The release that the owner must stage before an `unavailable` node can answer this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub release: Option<u32>,
 }
 
 /// The kinds of refusal.
@@ -76,6 +79,7 @@ impl Problem {
             line: None,
             revision: None,
             receipt: None,
+            release: None,
         }
     }
 

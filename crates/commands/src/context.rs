@@ -137,6 +137,9 @@ impl Context {
         let mut refused = None;
         loop {
             match request(&self.client()?) {
+                Err(ClientError::Refused(problem)) if problem.release.is_some() => {
+                    return Err(Kind::Outdated.because(problem));
+                }
                 Err(error)
                     if error.code() == Some(Code::Unavailable)
                         && refused.get_or_insert_with(Instant::now).elapsed() < CATCH_UP =>

@@ -68,6 +68,13 @@ fn admit(hub: &Hub, holder: &TokenHolder, method: &Method, route: &str) -> Resul
     };
     let Some(rights) = needs(method, route) else { return Ok(()) };
     if rights.iter().any(|right| grant.rights.contains(right)) {
+        // Its disk may be a backup from before a revocation that only the new release's ledger has.
+        if let TokenHolder::Unconfirmed(_) = holder {
+            let view = hub.view();
+            let may_follow = view.release.is_checking || view.release.staged.is_some();
+            let release = view.release.needed.filter(|_| !may_follow).map(|it| it.release);
+            view.check_release().map_err(|outdated| Problem { release, ..outdated })?;
+        }
         let (code, cause) = match holder {
             TokenHolder::Unconfirmed(_) if hub.view().has_left() => {
                 (Code::Forbidden, "this bank has left the roster, so no ledger lists its tokens;")
