@@ -1,5 +1,7 @@
 # A file means what its sender declares
 
+> **Since then.** The checks for subtotals, signed amounts and split numbers are back: see [faults that a file shows](faults-that-a-file-shows.md).
+
 ## Problem
 
 0.3.0 read 45 public files unedited: fund holdings, risk reports, trade lists and trial balances. It misread 2, could not read 11, and raised a

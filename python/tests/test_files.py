@@ -135,6 +135,19 @@ def test_the_command_reads_parquet_and_standard_input(
         assert (done.returncode, b"net 500.20," in done.stdout) == (0 if is_sound else 2, is_sound)
 
 
+@pytest.mark.parametrize("compression", ["none", "snappy", "zstd", "lz4"])
+def test_a_page_that_fails_its_checksum_is_refused(node: Client, compression: str) -> None:
+    content, table = io.BytesIO(), pyarrow.table({"cell": ["a", "b"], "amount": [90025123, -40077]})
+    pyarrow.parquet.write_table(
+        table, content, compression=compression, write_page_checksum=True, write_statistics=False
+    )
+    book = bytearray(content.getvalue())
+    assert node.check("files", bytes(book))[0].net == 89985046
+    book[book.index((90025123).to_bytes(4, "little")) + 2] ^= 64
+    with pytest.raises(InvalidError, match="no sound Parquet file"):
+        node.check("files", bytes(book))
+
+
 def test_no_damaged_parquet_file_ends_the_node(node: Client) -> None:
     content = io.BytesIO()
     pyarrow.parquet.write_table(
@@ -157,7 +170,7 @@ def test_ignore_settles_a_doubt_in_a_catalogue_or_register(node: Client, tmp_pat
         return subprocess.check_output(command, text=True).split()[-1]
 
     limits, register, book = (tmp_path / name for name in ["limits", "register", "book"])
-    limits.write_text("cell,group,limit,code\na,g,100,250\n")
+    limits.write_text("cell,group,limit,code\na,g,100,25\n")
     register.write_text(f"filer,key,old_key\n{seat('new')},{seat('old').split(',')[1]}\n")
     book.write_text("cell,amount\na,9\n")
     check = ["tidewater", "check", str(book), f"--catalogue={limits}", f"--register={register}"]

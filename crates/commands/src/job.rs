@@ -15,7 +15,7 @@ use tidewater_program::{
     library::{Disclosure, FilerReport, with_keep, with_report},
 };
 use tidewater_tables::{
-    DecimalMark, Footer, Layout, Reading, Rounding, Source, Subtotals, Unknown,
+    DecimalMark, Footer, Layout, Reading, Rounding, Source, Splits, Subtotals, Unknown,
     clearing_with_readers, lookalikes, plan_with_readers, read_clearing,
 };
 
@@ -223,17 +223,21 @@ pub struct Format {
     /// What becomes of the lines after the table's last row: refuse or skip [default: refuse]
     #[arg(long, value_name = "WAY", help_heading = READING)]
     footer: Option<Footer>,
-    /// With none, a row that says Total or All is a row like any other [default: refuse]
+    /// With none, a row that says Total or All, or is the sum of its neighbours, is a row like any
+    /// other [default: refuse]
     #[arg(long, value_name = "WAY", help_heading = READING)]
     subtotals: Option<Subtotals>,
+    /// With none, two fields such as 1,234 are never one number without its quotes [default: refuse]
+    #[arg(long, value_name = "WAY", help_heading = READING)]
+    splits: Option<Splits>,
 }
 
 impl Format {
     /// For another file than the one that these options describe. The ways out of a refusal hold for
     /// all files.
     fn for_another(&self, sheet: Option<String>) -> Self {
-        let Self { footer, subtotals, .. } = *self;
-        Self { sheet, ignore: self.ignore.clone(), footer, subtotals, ..Self::default() }
+        let Self { footer, subtotals, splits, .. } = *self;
+        Self { sheet, ignore: self.ignore.clone(), footer, subtotals, splits, ..Self::default() }
     }
 
     fn reading(&self) -> Result<Reading> {
@@ -246,6 +250,7 @@ impl Format {
             symbol: self.symbol.clone(),
             footer: self.footer,
             subtotals: self.subtotals,
+            splits: self.splits,
             ..Reading::default()
         };
         with_pairs(reading, &[("column", &self.column), ("where", &self.r#where)])

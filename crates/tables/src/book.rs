@@ -10,10 +10,10 @@ use crate::{
     job::{columns, map_columns},
     keys::Keys,
     roles::{all_of, check_roles},
-    rows::{Rows, ends_in_quotes},
+    rows::{Rows, check_cut, check_split, ends_in_quotes},
     sheet::outside::{check_above, check_unread},
     sheet::{Sheet, Text, check_filters, decode, find, find_all},
-    words::is_currency,
+    words::is_name,
 };
 use std::{ptr, slice};
 use tidewater_program::{InputDeclaration, Plan};
@@ -75,7 +75,7 @@ pub fn read_book_for(
         set_date(file, occasion.session)?;
         layouts.push(layout.filter(|_| !occasion.was_filed));
     }
-    read(plan, banks, &files, &layouts)
+    read(plan, banks, &files, &layouts, occasion.was_filed)
 }
 
 /// Decodes a book's files, and takes any control totals off their ends.
@@ -101,6 +101,7 @@ fn read(
     banks: &[String],
     files: &[Source],
     layouts: &[Option<Layout>],
+    was_filed: bool,
 ) -> Result<Book, Error> {
     let labels = Labels { job: plan.job(), declared: plan.declarations(), banks };
     let inputs = &inputs_as_filed(plan);
@@ -167,7 +168,17 @@ fn read(
                 }
             }
             unread_sheets.extend_from_slice(&sheet.text.hidden);
-            let read = entries.add(part, &mut book.rejects)?;
+            // A net from the accounts settles what the rows can only suggest. So does a receipt.
+            let is_vouched = was_filed
+                || sheet.text.control.as_ref().is_some_and(|it| it.net.is_some())
+                || files.iter().any(|file| file.reading.expect_net.is_some());
+            let read = entries.add(part, is_vouched, &mut book.rejects)?;
+            if !is_vouched {
+                let beside = parts.iter().flatten().filter(|own| ptr::eq(own.text, sheet.text));
+                let needed: Vec<_> = beside.flat_map(|own| own.places.concat()).collect();
+                check_split(sheet, &needed, &public_places(sheet.text))?;
+                check_cut(sheet)?;
+            }
             if read.rows == 0 {
                 check_nil_return(sheet, keys, read.notices)?;
             }
@@ -265,18 +276,8 @@ fn check_files(files: &[Source], parts: &[Vec<Sheet>], headers: &[Vec<&str>]) ->
 /// lost its line ends has all its rows there, and `capital,1200.50` its only one.
 fn check_nil_return(sheet: &Sheet, keys: &Keys, notices: u64) -> Result<(), Error> {
     let is_name = |field: &str| {
-        // As in `Label1`. More digits, or some without a name, may be an amount.
-        let digits = field.matches(char::is_numeric).count();
-        let has_currency = |text: &str| text.split(|c: char| !c.is_alphabetic()).any(is_currency);
-        let is_word = |text: &str| text.starts_with(char::is_alphabetic) && !has_currency(text);
-        // `dv01_usd` is a name, but `USD 12` is not.
-        let parts = field.split(|c: char| !c.is_alphanumeric());
-        let is_numbered =
-            is_word(field) || parts.filter(|part| part.contains(char::is_numeric)).all(is_word);
         let is_label = !field.is_empty() && keys.has_label(field);
-        !is_label
-            && !field.contains(char::is_control)
-            && (digits == 0 || (digits <= 2 && is_numbered))
+        !is_label && !field.contains(char::is_control) && is_name(field)
     };
     let is_used = |place| sheet.used_places().any(|used| used == place);
     let mut others = sheet.fields.iter().enumerate().filter(|(place, _)| !is_used(*place));

@@ -16,7 +16,7 @@ pub(crate) struct Sums {
 #[derive(Clone, Default)]
 pub(crate) struct Control {
     pub rows: Option<u64>,
-    net: Option<String>,
+    pub net: Option<String>,
     gross: Option<String>,
     pub date: Option<Date>,
 }

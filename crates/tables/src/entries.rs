@@ -1,17 +1,22 @@
 //! Adds up the rows of one input, from all the files that have it.
 
+mod rollups;
 mod subtotals;
+mod unmarked;
 
 use crate::{
-    Error, MAX_ERRORS, MAX_FILE_BYTES, Rejects, Rounding, SetAside, Totals, Unknown, control::Sums,
-    format_decimal, keys::Keys, numbers::Numbers, rejects::Reject, roles::Constants,
-    rounding::Unrounded, rows::Rows, sheet::Sheet, source::LineCounter, totals::spell,
+    Error, MAX_ERRORS, MAX_FILE_BYTES, Rejects, Rounding, SetAside, Subtotals, Totals, Unknown,
+    control::Sums, format_decimal, keys::Keys, numbers::Numbers, rejects::Reject, roles::Constants,
+    rounding::Unrounded, rows::Rows, sheet::Sheet, sides::Signs, source::LineCounter,
+    totals::spell,
 };
 use ethnum::I256;
 use foldhash::quality::RandomState;
+use rollups::Rollups;
 use std::hash::BuildHasher;
 use subtotals::Marks;
 use tidewater_program::InputDeclaration;
+use unmarked::Unmarked;
 
 /// Where a row is. The default is no row, since a header comes first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +52,8 @@ pub(crate) struct Entries<'a, 'k> {
     left_out: u64,
     aside: Sums,
     constants: Constants,
+    /// None once the sender has said that there are no such totals.
+    unmarked: Option<Unmarked>,
     /// The one side that no option names.
     other_side: Option<String>,
     /// Gives each entry its weight in those digests.
@@ -78,14 +85,20 @@ impl<'a, 'k> Entries<'a, 'k> {
             left_out: 0,
             aside: Sums::default(),
             constants: Constants::default(),
+            unmarked: Some(Unmarked::default()),
             other_side: None,
             weights: RandomState::default(),
             digests: Vec::new(),
         }
     }
 
-    /// Reads one of the input's tables.
-    pub fn add(&mut self, part: usize, rejects: &mut Option<Rejects>) -> Result<Read, Error> {
+    /// Reads one of the input's tables. Its rows raise no doubt if its net `is_vouched` for.
+    pub fn add(
+        &mut self,
+        part: usize,
+        is_vouched: bool,
+        rejects: &mut Option<Rejects>,
+    ) -> Result<Read, Error> {
         let sheet = &self.sheets[part];
         let keys = self.keys;
         let array = &self.input.array;
@@ -96,6 +109,10 @@ impl<'a, 'k> Entries<'a, 'k> {
         let sets_aside = sets_aside(sheet);
         let night = sheet.reading().expect_date.as_ref().and_then(|day| day.parse().ok());
         let mut marks = Marks::new(sheet, self.units.len());
+        let may_have_sums = !is_vouched && sheet.reading().subtotals != Some(Subtotals::None);
+        let mut rollups = Rollups::new(sheet, self.units.len(), may_have_sums);
+        self.unmarked.take_if(|_| !may_have_sums);
+        let mut signs = Signs::default();
         // A file's last line states the totals of that file alone.
         let control = sheet.text.control.as_ref();
         let mut own = vec![Unrounded::from(0); control.map_or(0, |_| self.units.len())];
@@ -111,12 +128,13 @@ impl<'a, 'k> Entries<'a, 'k> {
             };
             let mut amount = numbers.read_unrounded(rows)?;
             if let Some(sides) = &sheet.sides {
-                amount = sides.signed(rows, amount, &mut self.other_side)?;
+                amount = sides.signed(rows, amount, &mut self.other_side, &mut signs)?;
             }
             self.constants.check(rows, night)?;
             count += 1;
             if let Some(position) = position {
                 marks.note(rows, position, amount);
+                rollups.note(rows, position, amount, self.entry(position));
                 if let Some(own) = own.get_mut(position) {
                     *own = own.checked_add(amount).unwrap_or(*own);
                 }
@@ -134,6 +152,10 @@ impl<'a, 'k> Entries<'a, 'k> {
         })?;
         self.left_out += rows.left_out;
         marks.check()?;
+        rollups.check()?;
+        if let Some(sides) = sheet.sides.as_ref().filter(|_| !is_vouched) {
+            sides.check_unsigned(sheet, &signs)?;
+        }
         if let Some(control) = control {
             let own =
                 own.iter().map(|it| self.round.and_then(|way| it.round(way)).unwrap_or(it.units));
@@ -186,6 +208,8 @@ impl<'a, 'k> Entries<'a, 'k> {
             if self.input.rows.unique {
                 return Err(self.repeated(position, origin));
             }
+            let before = (self.last_rows[position], self.entry(position));
+            self.unmarked.iter_mut().for_each(|it| it.note(position, before, (origin, amount)));
         }
         let old = self.entry(position);
         let new = old.checked_add(amount).ok_or_else(|| self.too_large(origin))?;
@@ -238,6 +262,11 @@ impl<'a, 'k> Entries<'a, 'k> {
         if self.rows == 0 && self.aside.rows > 0 {
             let cause = "every row is unknown, so nothing would be filed; check the columns";
             return Err(self.error(Origin::default(), cause.into()));
+        }
+        if let Some(origin) = self.unmarked.as_ref().and_then(Unmarked::first_total) {
+            let sheet = &self.sheets[origin.part as usize];
+            let place = sheet.places[self.input.array.axes.len()][0];
+            return Err(subtotals::refusal(sheet, place, origin.offset as usize));
         }
         if let Some(way) = self.round {
             for position in 0..self.units.len() {

@@ -58,7 +58,7 @@ pub use kept::{read_night, write_night};
 pub use layout::{Controls, Draft, Layout, MAX_LAYOUT_BYTES, draft_layout, plan_of_sample};
 pub use lookalikes::lookalikes;
 pub use readers::{ReaderList, clearing_with_readers, program_with_readers};
-pub use reading::{Footer, Reading, Subtotals, Unknown};
+pub use reading::{Footer, Reading, Splits, Subtotals, Unknown};
 pub use register::Register;
 pub use rejects::Rejects;
 pub use result::{Table, tabulate, to_json, to_json_columns, write_tables};

@@ -55,7 +55,7 @@ impl<'a> Numbers<'a> {
         })
     }
 
-    fn mark(&self) -> DecimalMark {
+    pub fn mark(&self) -> DecimalMark {
         self.evidence().mark.unwrap_or(DecimalMark::Point)
     }
 

@@ -36,9 +36,12 @@ pub struct Reading {
     /// What becomes of the lines after the table's last row.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub footer: Option<Footer>,
-    /// Whether a row that says `Total` or `All` may be a total.
+    /// Whether a row that says `Total`, or is the sum of its neighbours, may be a total.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub subtotals: Option<Subtotals>,
+    /// Whether two fields such as `1,234` may be one number that lacks its quotes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub splits: Option<Splits>,
     /// For a book, reverses the sign of the rows with these values, as in `{"side": ["Short"]}`.
     #[serde(default, deserialize_with = "lists", skip_serializing_if = "BTreeMap::is_empty")]
     pub negate: BTreeMap<String, Vec<String>>,
@@ -113,13 +116,23 @@ pub enum Footer {
     Skip,
 }
 
-/// What a row means that says `Total` or `All` beside other rows of its entry.
+/// What a row means that says `Total` or `All` beside other rows of its entry, or is their sum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Subtotals {
     /// It would count twice, so the file is refused.
     Refuse,
     /// The file has no totals, so it is a row like any other.
+    None,
+}
+
+/// What two fields such as `1,234` mean, if the second is unlike the rest of its column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Splits {
+    /// They may be one number, so the file is refused.
+    Refuse,
+    /// The file has no such numbers, so they are two.
     None,
 }
 
@@ -142,7 +155,7 @@ macro_rules! spelled {
         }
     )*};
 }
-spelled!(Unknown, Footer, Subtotals, DecimalMark, Rounding, crate::Controls);
+spelled!(Unknown, Footer, Subtotals, Splits, DecimalMark, Rounding, crate::Controls);
 
 impl Reading {
     /// Sets an option as a command line or a query spells it, such as `where` to `desk=rates`.
@@ -173,6 +186,7 @@ impl Reading {
             "symbol" => self.symbol = text,
             "footer" => self.footer = Some(value.parse()?),
             "subtotals" => self.subtotals = Some(value.parse()?),
+            "splits" => self.splits = Some(value.parse()?),
             "negate" => list(&mut self.negate, "side=Short")?,
             "keep_sign" => list(&mut self.keep_sign, "side=Long")?,
             "constant" => pair(&mut self.constant, "currency=USD")?,
@@ -214,6 +228,7 @@ impl Reading {
             .chain(spelled("round", &self.round))
             .chain(spelled("footer", &self.footer))
             .chain(spelled("subtotals", &self.subtotals))
+            .chain(spelled("splits", &self.splits))
             .chain(spelled("unknown", &self.unknown))
             .chain(self.columns.iter().map(pair("column")))
             .chain(self.filters.iter().map(pair("where")))
@@ -256,6 +271,7 @@ impl Reading {
         self.round = self.round.or(saved.round);
         self.footer = self.footer.or(saved.footer);
         self.subtotals = self.subtotals.or(saved.subtotals);
+        self.splits = self.splits.or(saved.splits);
         self.unknown = self.unknown.or(saved.unknown);
         self.encoding = self.encoding.take().or(saved.encoding.clone());
         self.sheet = self.sheet.take().or(saved.sheet.clone());

@@ -16,7 +16,7 @@ use jiff::civil::Date;
 /// `read` are the places that any of the program's tables has in this text.
 pub(crate) fn check_roles(sheet: &Sheet, read: &[usize], is_label: IsLabel) -> Result<(), Error> {
     let has_role = |at: usize| read.contains(&at) || sheet.used_places().any(|used| used == at);
-    let open = sheet.unread().filter(|(at, name)| !has_role(*at) && !sheet.ignores(name));
+    let open = sheet.unread().filter(|(at, _)| !has_role(*at) && !sheet.ignores(*at));
     let mut empty: Vec<_> = open.map(|(at, _)| at).collect();
     let mut filled = Vec::new();
     let mut rows = sheet.rows();
@@ -28,14 +28,14 @@ pub(crate) fn check_roles(sheet: &Sheet, read: &[usize], is_label: IsLabel) -> R
         }
     }
     filled.sort_unstable();
-    let mut names: Vec<&str> = Vec::new();
-    for name in filled.iter().map(|at| &*sheet.fields[*at]) {
+    let mut names = Vec::new();
+    for name in filled.iter().map(|at| sheet.name_at(*at).into_owned()) {
         names.extend((!names.contains(&name)).then_some(name));
     }
     if names.is_empty() {
         return Ok(());
     }
-    let advice = |name: &&str| {
+    let advice = |name: &String| {
         let typed = name.replace('\'', r"'\''");
         let options = match is_label {
             Some(_) => format!(

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 pub(crate) const EXTRA_PLACES: u32 = 37;
 const UNIT: i128 = 10i128.pow(EXTRA_PLACES);
 /// The parts of a unit in [`Unrounded::fine`].
-const FINE: i128 = 1_000_000;
+pub(crate) const FINE: i128 = 1_000_000;
 
 /// How to round, as in the language's `divide`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -1,9 +1,11 @@
 //! Walks a table's rows.
 
+mod cut;
 mod omitted;
 mod shape;
 mod split;
 
+pub(crate) use cut::check_cut;
 pub(crate) use shape::ends_in_quotes;
 pub(crate) use split::check_split;
 
@@ -264,7 +266,10 @@ impl<'a> Rows<'a> {
 
     /// A field without the currency's symbol, which may stand on either side of its digits.
     pub fn number_at(&self, place: usize) -> Cow<'_, str> {
-        let field = self.at(place);
+        self.without_symbol(self.at(place))
+    }
+
+    fn without_symbol<'f>(&self, field: &'f str) -> Cow<'f, str> {
         let symbol = self.sheet.reading().symbol.as_ref();
         match symbol.and_then(|symbol| field.split_once(symbol.trim())) {
             Some((before, after))

@@ -14,6 +14,7 @@ use crate::{
     rows::{Rows, ends_in_quotes, reader, unquote},
     sides::Sides,
     source::{line_at, line_ends},
+    words::may_be_amount,
 };
 use std::{borrow::Cow, ops::Range, sync::Arc};
 
@@ -403,8 +404,14 @@ impl Sheet<'_> {
         self.text.error(self.header.start, cause)
     }
 
-    pub fn ignores(&self, column: &str) -> bool {
-        ignores(self.reading(), column)
+    /// What a message calls a column. One whose name may be an amount goes by its position, as `#3`.
+    pub fn name_at(&self, place: usize) -> Cow<'_, str> {
+        let name = &self.fields[place];
+        if may_be_amount(name) { format!("#{}", place + 1).into() } else { name.into() }
+    }
+
+    pub fn ignores(&self, place: usize) -> bool {
+        [&*self.fields[place], &self.name_at(place)].iter().any(|it| ignores(self.reading(), it))
     }
 
     /// The place and name of each column that is no key and no amount.

@@ -1,6 +1,6 @@
 //! The options `negate` and `keep-sign`, for amounts whose sign stands in another column.
 
-use crate::{Error, rounding::Unrounded, rows::Rows, words::is_same_word};
+use crate::{Error, Rounding, rounding::Unrounded, rows::Rows, sheet::Sheet, words::is_same_word};
 
 /// A table's column of sides.
 pub(crate) struct Sides<'a> {
@@ -8,6 +8,35 @@ pub(crate) struct Sides<'a> {
     pub negated: &'a [String],
     /// Without a list, one value that is not negated is taken for the other side.
     pub kept: Option<&'a [String]>,
+}
+
+/// The signs that a table's amounts have as they stand.
+#[derive(Default)]
+pub(crate) struct Signs {
+    negated: Tally,
+    kept: Tally,
+}
+
+/// Some rows that are not zero.
+#[derive(Default)]
+struct Tally {
+    positive: u64,
+    negative: u64,
+    sum: i128,
+    /// Where the first negative one is.
+    offset: usize,
+}
+
+impl Tally {
+    fn note(&mut self, rows: &Rows, amount: Unrounded) {
+        if amount.units < 0 {
+            self.offset = if self.negative == 0 { rows.offset } else { self.offset };
+            self.negative += 1;
+        } else if amount != 0.into() {
+            self.positive += 1;
+        }
+        self.sum = self.sum.saturating_add(amount.round(Rounding::HalfEven).unwrap_or(i128::MAX));
+    }
 }
 
 impl Sides<'_> {
@@ -18,10 +47,12 @@ impl Sides<'_> {
         rows: &Rows,
         amount: Unrounded,
         other: &mut Option<String>,
+        signs: &mut Signs,
     ) -> Result<Unrounded, Error> {
         let side = rows.at(self.place);
         let is_among = |values: &[String]| values.iter().any(|own| is_same_word(side, own.trim()));
         if is_among(self.negated) {
+            signs.negated.note(rows, amount);
             return Ok(amount.negated());
         }
         // A zero has no side.
@@ -31,6 +62,7 @@ impl Sides<'_> {
                 None => is_same_word(other.get_or_insert_with(|| side.into()), side),
             };
         if is_kept {
+            signs.kept.note(rows, amount);
             return Ok(amount);
         }
         let name = &rows.sheet.fields[self.place];
@@ -41,6 +73,26 @@ impl Sides<'_> {
             "this row's side{shown} is not listed, so its sign is unknown; name each value of the \
              column with --negate '{name}=VALUE' or --keep-sign '{name}=VALUE'"
         )))
+    }
+
+    /// Refuses a table whose amounts have their signs already. A few reversals do not make it one.
+    pub fn check_unsigned(&self, sheet: &Sheet, signs: &Signs) -> Result<(), Error> {
+        let Signs { negated, kept } = signs;
+        let (tally, fault) = if self.negated.is_empty() || sheet.ignores(self.place) {
+            return Ok(());
+        } else if negated.negative > negated.positive || negated.sum < 0 {
+            (negated, "the rows that --negate names are negative already")
+        } else if kept.negative > 2 * kept.positive {
+            (kept, "the other side's rows are negative already, so with --negate both would be")
+        } else {
+            return Ok(());
+        };
+        let cause = format!(
+            "{fault}; if the amounts have their signs, give --ignore '{}' in place of --negate, and \
+             if these are reversals, give both",
+            sheet.fields[self.place]
+        );
+        Err(sheet.text.error(tally.offset, cause))
     }
 
     /// A value that both options name.

@@ -53,3 +53,42 @@ pub(crate) fn is_same_word(a: &str, b: &str) -> bool {
     }
     is_same_text(whole(a), whole(b))
 }
+
+/// The words of a name such as `AmountUSD` or `trade_id`, in small letters.
+pub(crate) fn words(name: &str) -> Vec<String> {
+    let mut spaced = String::new();
+    let mut after_lower = false;
+    for c in name.chars() {
+        spaced.extend((after_lower && c.is_uppercase()).then_some(' '));
+        spaced.extend(c.to_lowercase());
+        after_lower = c.is_lowercase();
+    }
+    spaced.split(|c: char| !c.is_alphanumeric()).filter(|w| !w.is_empty()).map(Into::into).collect()
+}
+
+/// Whether a header's field is surely a name, as `Label1` is. More digits, or some without a word
+/// before them, may be an amount.
+pub(crate) fn is_name(field: &str) -> bool {
+    let digits = field.matches(char::is_numeric).count();
+    let is_word = |text: &str| {
+        let mut words = text.split(|c: char| !c.is_alphabetic());
+        text.starts_with(char::is_alphabetic) && !words.any(|it| is_currency(it) || is_total(it))
+    };
+    // `dv01_usd` is a name, but `USD 12` is not.
+    let parts = field.split(|c: char| !c.is_alphanumeric());
+    let is_numbered =
+        || is_word(field) || parts.filter(|part| part.contains(char::is_numeric)).all(is_word);
+    digits == 0 || (digits <= 2 && is_numbered())
+}
+
+/// Whether a header's field may be an amount, such as the book's total. `Limit 2029` is none.
+pub(crate) fn may_be_amount(field: &str) -> bool {
+    match field.rsplit_once([' ', '_']) {
+        Some((name, last)) if is_year(last) => !is_name(&format!("{name} 0")),
+        _ => !is_name(field),
+    }
+}
+
+pub(crate) fn is_year(text: &str) -> bool {
+    text.len() == 4 && text.starts_with("20") && text.bytes().all(|byte| byte.is_ascii_digit())
+}

@@ -44,7 +44,9 @@ class Reading(TypedDict, total=False):
     footer: Literal["refuse", "skip"] | None
     """What becomes of the lines after the table's last row."""
     subtotals: Literal["refuse", "none"] | None
-    """With `none`, a row that says `Total` or `All` is a row like any other."""
+    """With `none`, a row that says `Total`, or is the sum of its neighbours, is like any other."""
+    splits: Literal["refuse", "none"] | None
+    """With `none`, two fields such as `1,234` are never one number that lacks its quotes."""
 
 
 class BookReading(Reading, total=False):

@@ -72,7 +72,9 @@ def _parquet(table: Any) -> bytes:
         elif arrow.types.is_float16(field.type):
             table = table.set_column(place, field.name, table[place].cast(arrow.float32()))
     content = io.BytesIO()
-    arrow.parquet.write_table(table, content, use_dictionary=False, write_statistics=False)
+    arrow.parquet.write_table(
+        table, content, use_dictionary=False, write_statistics=False, write_page_checksum=True
+    )
     return content.getvalue()
 
 

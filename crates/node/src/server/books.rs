@@ -30,8 +30,8 @@ use tidewater_protocol::{
     archive::{OPENINGS, Opening},
 };
 use tidewater_tables::{
-    self as tables, DecimalMark, Footer, Layout, Occasion, Rounding, Source, Subtotals, Unknown,
-    read_book_for,
+    self as tables, DecimalMark, Footer, Layout, Occasion, Rounding, Source, Splits, Subtotals,
+    Unknown, read_book_for,
 };
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
@@ -69,8 +69,10 @@ pub(super) struct FileOptions {
     symbol: Option<String>,
     /// What becomes of the lines after the table's last row.
     footer: Option<Footer>,
-    /// Whether a row that says `Total` or `All` may be a total.
+    /// Whether a row that says `Total`, or is the sum of its neighbours, may be a total.
     subtotals: Option<Subtotals>,
+    /// Whether two fields such as `1,234` may be one number that lacks its quotes.
+    splits: Option<Splits>,
     /// What becomes of a row whose cell the catalogue lacks.
     unknown: Option<Unknown>,
     /// Whether to give back the rows that are set aside.

@@ -1,19 +1,38 @@
 //! Refuses a row that says it is a total, beside the rows of its entry that it would be added to.
-//!
-//! This is the one thing that is heeded in a column that is not read. `subtotals = none` ends that.
 
-use crate::{Error, Subtotals, rounding::Unrounded, rows::Rows, sheet::Sheet, words::is_total};
+use crate::{
+    Error, Subtotals,
+    rounding::{FINE, Unrounded},
+    rows::Rows,
+    sheet::Sheet,
+    words::is_total,
+};
 use foldhash::HashMap;
 
 /// How many pairs of an entry and a column are watched. A file is judged by those.
 const MAX_MARKED: usize = 1 << 20;
+/// A sum that was rounded by itself is known as one if it is off by less than one part in so many.
+const NEARLY: u128 = 10_000;
 
 /// Some rows of one entry.
 #[derive(Clone, Copy, Default)]
-struct Sum {
-    rows: u32,
+pub(super) struct Sum {
+    pub rows: u32,
     /// In [fine](Unrounded::fine) parts.
-    amount: i128,
+    pub amount: i128,
+}
+
+impl Sum {
+    pub fn add(&mut self, amount: i128) {
+        *self = Self { rows: self.rows + 1, amount: self.amount.wrapping_add(amount) };
+    }
+
+    /// Whether a row's amount is this sum, but for a float's dust or the rounding of its rows.
+    pub fn is(self, amount: i128) -> bool {
+        let (off, rows) = (self.amount.abs_diff(amount), u128::from(self.rows));
+        let rounding = (rows * FINE.unsigned_abs() / 2).min(amount.unsigned_abs() / NEARLY);
+        off <= rows.max(rounding)
+    }
 }
 
 /// The rows of one entry that are marked in one column.
@@ -33,7 +52,7 @@ pub(super) struct Marks<'a> {
 }
 
 /// Whether a field says `Total` or `All`, and if so, whether it says no more. `Total SA` is a firm.
-fn mark(field: &str) -> Option<bool> {
+pub(super) fn mark(field: &str) -> Option<bool> {
     let is_mark =
         |text: &str| is_total(text) || text.trim_matches(['(', ')']).eq_ignore_ascii_case("all");
     if is_mark(field) {
@@ -57,17 +76,14 @@ impl<'a> Marks<'a> {
         let Some(entry) = self.entries.get_mut(position).filter(|_| amount != 0.into()) else {
             return;
         };
-        let add = |sum: &mut Sum| {
-            *sum = Sum { rows: sum.rows + 1, amount: sum.amount.wrapping_add(amount.fine()) };
-        };
-        add(entry);
+        entry.add(amount.fine());
         for place in self.places.iter().take_while(|place| **place < rows.width()) {
             let Some(is_bare) = mark(rows.at(*place)) else { continue };
             if self.marked.len() < MAX_MARKED || self.marked.contains_key(&(position, *place)) {
                 let new = Marked { offset: rows.offset, is_bare, sum: Sum::default() };
                 let marked = self.marked.entry((position, *place)).or_insert(new);
                 marked.is_bare |= is_bare;
-                add(&mut marked.sum);
+                marked.sum.add(amount.fine());
             }
         }
     }
@@ -79,12 +95,16 @@ impl<'a> Marks<'a> {
             all.rows > sum.rows && (*is_bare || is_sum)
         });
         let first = totals.map(|((_, place), marked)| (marked.offset, *place)).min();
-        let Some((offset, place)) = first else { return Ok(()) };
-        let cause = format!(
-            "the column {:?} marks this as a row of totals, which would count twice; remove it, \
-             keep one kind of row with --where, or give --subtotals none if it is a position",
-            self.sheet.fields[place]
-        );
-        Err(self.sheet.text.error(offset, cause))
+        first.map_or(Ok(()), |(offset, place)| Err(refusal(self.sheet, place, offset)))
     }
+}
+
+/// The refusal of a row that the column in this place shows to be a total.
+pub(super) fn refusal(sheet: &Sheet, place: usize, offset: usize) -> Error {
+    let cause = format!(
+        "by the column {:?} this is a row of totals, which would count twice; remove it, keep one \
+         kind of row with --where, or give --subtotals none if it is a position",
+        sheet.name_at(place)
+    );
+    sheet.text.error(offset, cause)
 }

@@ -63,14 +63,10 @@ pub fn draft_layout(
     }
     for (name, negated) in &options.negate {
         let is_negated = |value: &&String| negated.iter().any(|it| is_same_word(it, value));
-        let values = columns.get(&fold(name)).into_iter().flat_map(|it| it.sides.keys());
+        let values = columns.get(&fold(name)).into_iter().flat_map(|it| &it.sides);
         let others: Vec<_> = values.filter(|value| !is_negated(value)).cloned().collect();
         if options.keep_sign.is_empty() && others.len() == 1 {
             options.keep_sign.insert(name.clone(), others);
-        }
-        let sides = columns.get(&fold(name)).into_iter().flat_map(|it| &it.sides);
-        if sides.filter(|(value, _)| is_negated(value)).any(|(_, surplus)| *surplus < 0) {
-            doubts.push(format!("Most rows that {name:?} negates are negative already."));
         }
     }
     for (name, _) in options.filters.iter().filter(|(_, value)| Moment::of(value).is_some()) {
@@ -135,8 +131,8 @@ struct Column {
     has_blanks: bool,
     /// Some of its other values.
     values: Vec<String>,
-    /// Some values of the rows with an amount, each with how many more are positive than negative.
-    sides: BTreeMap<String, i64>,
+    /// Some values of the rows with an amount.
+    sides: Vec<String>,
 }
 
 fn survey(sheet: &Sheet, columns: &mut BTreeMap<String, Column>) {
@@ -145,9 +141,9 @@ fn survey(sheet: &Sheet, columns: &mut BTreeMap<String, Column>) {
     let keys: Vec<_> = places.iter().map(|place| fold(&sheet.fields[*place])).collect();
     for (place, key) in places.iter().zip(&keys) {
         let column = columns.entry(key.clone()).or_default();
-        column.name.clone_from(&sheet.fields[*place]);
+        column.name = sheet.name_at(*place).into();
         column.is_used = sheet.used_places().any(|used| used == *place);
-        column.is_ignored = sheet.ignores(&column.name);
+        column.is_ignored = sheet.ignores(*place);
     }
     // Reading the sample reports any fault.
     let _ = sheet.rows().each(|rows| {
@@ -160,9 +156,8 @@ fn survey(sheet: &Sheet, columns: &mut BTreeMap<String, Column>) {
             let (column, value) = (columns.get_mut(key).expect("it was added"), rows.at(*place));
             let is_known = |own: &&String| is_same_word(own, value);
             if amount.contains(|c| matches!(c, '1'..='9')) && column.sides.len() <= MAX_VALUES {
-                let side = column.sides.keys().find(is_known).cloned().unwrap_or(value.into());
-                let sign = if amount.contains(['-', '(']) { -1 } else { 1 };
-                *column.sides.entry(side).or_default() += sign;
+                let is_new = !column.sides.iter().any(|it| is_known(&it));
+                column.sides.extend(is_new.then(|| value.into()));
             }
             column.has_blanks |= is_missing(value);
             let is_new =

@@ -1,7 +1,13 @@
 //! The lines below a header that are not read: rows that a filter leaves out, and notices.
 
 use super::{IsLabel, Rows};
-use crate::{Error, Footer, decimal::is_number, filter::Match, source::line_ends, words::is_total};
+use crate::{
+    Error, Footer,
+    decimal::is_number,
+    filter::Match,
+    source::line_ends,
+    words::{is_total, is_year},
+};
 
 /// The most notices below a table.
 const MAX_FOOTER_LINES: usize = 200;
@@ -178,10 +184,6 @@ fn has_fields(text: &str) -> bool {
     text.match_indices(SEPARATORS).any(divides)
         || columns.map(bare).any(is_number)
         || after_commas.any(|piece| is_number(piece) && !is_year(piece))
-}
-
-fn is_year(number: &str) -> bool {
-    number.len() == 4 && number.starts_with("20")
 }
 
 /// A piece of a line without its spaces and quotes.

@@ -25,7 +25,7 @@ fn opens_hidden_quote(field: &str) -> bool {
 }
 
 /// Whether a field may be the rest of a name such as `Acme, Inc`.
-fn goes_on(sheet: &Sheet, field: &str) -> bool {
+pub(super) fn goes_on(sheet: &Sheet, field: &str) -> bool {
     field.strip_prefix(' ').is_some_and(|rest| rest.starts_with(char::is_alphabetic))
         && !sheet.text.content[sheet.header.clone()].contains(", ")
 }

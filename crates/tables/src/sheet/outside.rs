@@ -134,10 +134,14 @@ pub(crate) fn check_public(declared: &Declarations, texts: &[Text]) -> Result<()
         let is_set_apart =
             |rows: &Rows| text.content[rows.offset..sheet.header.start].lines().any(is_blank);
         check_above(sheet, |rows| fits(rows, 0) && (has_numbers || !is_set_apart(rows)))?;
-        let optional = own.iter().filter(|table| table.is_optional);
-        let optional: Vec<_> = optional.flat_map(|table| table.sheet.places.concat()).collect();
+        let places = |is_optional| -> Vec<_> {
+            let tables = own.iter().filter(|table| table.is_optional == is_optional);
+            tables.flat_map(|table| table.sheet.places.concat()).collect()
+        };
+        let (mut needed, optional) = (places(false), places(true));
+        needed.extend(inputs().flat_map(|input| text.places_of(&columns(&input.array))));
         for table in own.iter().filter(|table| table.has_numbers) {
-            check_split(&table.sheet, &optional)?;
+            check_split(&table.sheet, &needed, &optional)?;
         }
         for other in &unread {
             if let Some(table) = own.iter().find(|table| other.has_table(&table.columns)) {

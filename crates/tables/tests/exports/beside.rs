@@ -129,3 +129,15 @@ fn a_table_that_adjoins_a_catalogue_or_a_register_is_not_left_out() {
     assert!(register("ignore firm").is_err_and(|error| error.cause.contains("--ignore 'id'")));
     assert_eq!(register("ignore firm, ignore id"), Ok(()));
 }
+
+#[test]
+fn an_amount_beside_the_header_is_named_by_its_position() {
+    for total in ["900.32", "Total: 900.32", "USD 900", "\"$1,900\"", "Total 45"] {
+        let text = format!("cell,amount,{total}\nacme/fx,800.00,checked\nzenith/fx,100.32,\n");
+        refused(&*text, "", &["no role", "\"#3\"", "--ignore '#3'"]);
+        gives(&*text, "ignore #3", "900.32");
+        refused(format!("{text}acme/fx,800,Total\n"), "ignore #3", &["\"#3\"", "row of totals"]);
+    }
+    // A column that moves there has no role yet.
+    refused("cell,amount,side\nacme/fx,1,Short\n", "ignore #3", &["no role"]);
+}

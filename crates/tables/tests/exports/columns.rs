@@ -26,6 +26,11 @@ pub fn sided(name: &str, rows: &str, negated: &[&str]) {
     }
     let net = format_decimal(100 * net, 2);
     faulty(book(name, rows), "", &net);
+    // A side that has nothing but reversals looks signed.
+    if rows.starts_with("Long:-") || rows.ends_with("|:-1") {
+        refused(book(name, rows), &options, &["negative already"]);
+        options += &format!("ignore {name}");
+    }
     gives(book(name, rows), &options, &net);
 }
 
@@ -79,7 +84,7 @@ fn a_filter_refuses_a_row_that_may_belong() {
 }
 
 #[test]
-fn negate_refuses_third_values_and_control_totals_refuse_signed_rows() {
+fn negate_refuses_signed_rows_and_third_values() {
     let listed = "negate side=Short, keep-sign side=Long";
     for (rows, net) in [
         ("Long:900|Short:-900|Short:-400|Long:-1", "-401"),
@@ -87,7 +92,11 @@ fn negate_refuses_third_values_and_control_totals_refuse_signed_rows() {
         ("Long:900|Short:-900|Short:5", "5"),
     ] {
         refused(book("side", rows), &format!("{listed}, expect_net {net}"), &["differ"]);
+        refused(book("side", rows), listed, &["line 3", "negative already", "--ignore 'side'"]);
     }
+    refused(book("side", "DR:-9|CR:8"), "negate side=CR", &["line 2", "both would be"]);
+    gives(book("side", "DR:-9|DR:20|CR:8"), "negate side=CR", "3.00");
+    gives(book("side", "Long:9|Short:-8"), "negate side=Short, ignore side", "17.00");
     for rows in ["Long:900|Short:900|SHRT:400", "Long:900|Short:900|Flat:400"] {
         refused(book("side", rows), "negate side=Short", &["line 4", "not listed", "--keep-sign"]);
     }
@@ -235,9 +244,7 @@ fn a_subtotal_that_repeats_its_cell_is_not_added() {
     ] {
         faulty(book("trade", rows), "", "900.00");
         gives(book("trade", rows), "ignore trade, subtotals none", "1800.00");
-        if rows.to_lowercase().contains("total") {
-            refused(book("trade", rows), "ignore trade", &["row of totals", "--subtotals none"]);
-        }
+        refused(book("trade", rows), "ignore trade", &["row of totals", "--subtotals none"]);
     }
     for rows in [
         "Total:400|Total:500",

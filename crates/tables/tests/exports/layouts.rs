@@ -78,6 +78,25 @@ fn a_file_that_was_cut_short_is_refused_wherever_it_ends() {
 }
 
 #[test]
+fn a_cut_within_an_amount_shows_although_the_sample_had_no_last_line_end() {
+    let text = "cell,amount\nacme/fx,900.25\nacme/rates,-400.10\nzenith/fx,1234.56";
+    let layout = draft(text, "").text;
+    assert_eq!(night(&layout, text, ""), Ok("1734.71".into()));
+    assert!((1..=7).all(|cut| night(&layout, &text[..text.len() - cut], "").is_err()));
+    refused(&text[..text.len() - 4], "", &["line 4", "cut short"]);
+    // A spreadsheet drops zeros at the end.
+    gives("cell,amount\nacme/fx,900.25\nacme/rates,-400.15\nzenith/fx,12", "", "512.10");
+}
+
+#[test]
+fn a_book_that_was_filed_is_still_compared_with_its_receipt() {
+    let book = file("book", "cell,amount\nacme/fx,123.45\nacme/fx,678.91\nacme/fx,802.36\n", "");
+    let occasion = Occasion { was_filed: true, ..Occasion::default() };
+    let read = read_book_for(&catalogue(CATALOGUE).unwrap(), &[], vec![book], occasion);
+    assert_eq!(read.unwrap().totals[0].net, "1604.72");
+}
+
+#[test]
 fn a_nil_return_says_so() {
     fails(night(USUAL, "cell,amount\n", ""), "--expect-rows 0");
     assert_eq!(night(USUAL, "cell,amount\n", "expect_rows 0"), Ok("0.00".into()));

@@ -133,10 +133,7 @@ fn subtotals_are_known_wherever_they_stand() {
         let net: u32 =
             trades.map(|row| row.rsplit(',').next().unwrap().parse::<u32>().unwrap()).sum();
         let text = format!("cell,desk,trade,amount\n{rows}");
-        faulty(&*text, "", &net.to_string());
-        if rows.contains("Total") || rows.contains("All") {
-            refused(text, "ignore desk, ignore trade", &["row of totals"]);
-        }
+        plainly_faulty(text, "", &net.to_string(), "row of totals");
     }
 }
 
@@ -226,7 +223,7 @@ fn a_subtotal_is_known_although_parts_of_a_cent_carry() {
     ] {
         let trades = rows.split('|').filter(|row| row.find(',') == Some(1));
         let net: f64 = trades.map(|row| row[2..].parse::<f64>().unwrap()).sum();
-        faulty(book(rows), "round half_even", &format!("{net:.2}"));
+        plainly_faulty(book(rows), "round half_even", &format!("{net:.2}"), "row of totals");
     }
     for mark in ["All desks", "FX_Total"] {
         let rows = format!("a,100.1262|b,200.1273|{mark},300.2535");

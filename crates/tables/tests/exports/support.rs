@@ -70,6 +70,17 @@ pub fn faulty(bytes: impl Into<Vec<u8>>, options: &str, true_net: &str) {
     );
 }
 
+/// As [`faulty`], of a file that shows its fault: it is refused with these words, and no control total.
+#[track_caller]
+pub fn plainly_faulty(bytes: impl Into<Vec<u8>>, options: &str, true_net: &str, words: &str) {
+    let mut book = with_layout(bytes.into(), options, true_net);
+    faulty(&*book.bytes, options, true_net);
+    book.reading.expect_net = None;
+    let read = outcome(&book);
+    let text = String::from_utf8_lossy(&book.bytes);
+    assert!(read.as_ref().is_err_and(|error| error.contains(words)), "{text}{read:?}");
+}
+
 #[track_caller]
 fn with_layout(bytes: Vec<u8>, options: &str, net: &str) -> Source {
     let mut book = file("book", bytes, options);

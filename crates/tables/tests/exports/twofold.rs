@@ -8,6 +8,8 @@ use crate::{
 use tidewater_program::library::Disclosure;
 use tidewater_tables::{format_decimal, read_catalogue, read_job};
 
+const SPLIT: &str = "may have split";
+
 fn lines(header: &str, rows: &str) -> String {
     format!("{header}\n{}\n", rows.replace('|', "\n"))
 }
@@ -29,10 +31,16 @@ fn an_unquoted_comma_does_not_fill_a_column_that_its_row_omits() {
         ("cell,name,qty,amount,note", "acme/fx,Acme, Inc,5,900", "900"),
         ("cell,amount,note", "acme/rates,\"400,50\",x|acme/fx,900,50", "1301"),
     ] {
-        faulty(lines(header, rows), "", net);
+        plainly_faulty(lines(header, rows), "", net, SPLIT);
     }
     let moved = lines("cell,amount,desk,note", "acme/fx,5,a,|acme/fx,1,900,a");
-    faulty(moved, "where desk=a", "1905");
+    plainly_faulty(moved, "where desk=a", "1905", SPLIT);
+    let marked = lines("cell,amount,note", "acme/fx,$5.00,|acme/fx,$1,900.50");
+    plainly_faulty(marked, "symbol $", "1905.50", SPLIT);
+    let balance = lines("cell,dr,cr,note", "acme/fx,5,,x|acme/fx,,1,900.50");
+    plainly_faulty(balance, "column amount=dr-cr", "-1895.50", SPLIT);
+    gives(lines("cell,amount,price", "acme/fx,900,101.25"), "ignore price, splits none", "900.00");
+    gives(lines("cell,amount,book", "acme/fx,900,101"), "constant book=101", "900.00");
     sound(lines("cell,desk,amount,day", "acme/fx,1,900,20300131"), "where day=20300131", "900.00");
     for (header, rows) in [
         ("cell,amount,price", "acme/fx,900,101.25"),
@@ -65,14 +73,14 @@ fn an_odd_id_does_not_vouch_for_a_split_amount() {
     };
     for amount in ["1,900.50", "25,000", "1,900"] {
         for id in ["MANUAL", ""] {
-            faulty(with(format!("{amount},{id},Bob")), "", &amount.replace(',', ""));
+            plainly_faulty(with(format!("{amount},{id},Bob")), "", &amount.replace(',', ""), SPLIT);
         }
     }
     for (row, net) in
         [("1,900.50,MANUAL", "1900.5"), ("25,000,ADJ-1", "25000"), ("1,900.50,", "1900.5")]
     {
         let rows = format!("acme/rates,5.25,880001,|zenith/fx,-5.25,880002,rolled|acme/fx,{row}");
-        faulty(lines("cell,amount,id,comment", &rows), "", net);
+        plainly_faulty(lines("cell,amount,id,comment", &rows), "", net, SPLIT);
     }
     let limits = lines("cell,group,limit,desk,note", "a,g,500.00,101,|b,g,1,000.00,new");
     assert!(catalogue(&limits).is_err_and(|error| error.cause.contains("no role")));
@@ -88,17 +96,18 @@ fn a_piece_of_an_amount_does_not_pass_for_an_id_or_a_quantity() {
         (["880001", "880002"], "25,500,ADJ-1", "25512"),
         (["10001", "10002"], "25,500,", "25512"),
         (["000001", "000002"], "25,050,", "25062"),
-        (["7", "9"], "25,500,ADJ-1", "25512"),
         (["7", "9"], "1,120.50,late", "1132.50"),
         (["7", "9"], "1,020,late", "1032"),
     ] {
-        faulty(with(ids, row), "", net);
+        plainly_faulty(with(ids, row), "", net, SPLIT);
     }
+    faulty(with(["7", "9"], "25,500,ADJ-1"), "", "25512");
+    plainly_faulty(with(["7", "9"], "25,500,ADJ-1").replace("late", ""), "", "25512", SPLIT);
     for ids in [["1000", "1001"], ["20000", "3000000"], ["7", "9"]] {
         sound(with(ids, "888,999,"), "", "900.00");
     }
     let text = lines("cell,amount,note,ccy", "acme/rates,400.00,,USD|acme/fx,1,900.50,USD");
-    faulty(text, "where ccy=USD", "2300.50");
+    plainly_faulty(text, "where ccy=USD", "2300.50", SPLIT);
 }
 
 #[test]
@@ -163,6 +172,8 @@ fn no_offset_is_taken_for_a_part_of_the_date() {
 fn an_unquoted_comma_does_not_split_a_limit() {
     let noted = catalogue(&lines("cell,group,limit,note", "a,g,1,500|b,g,400,"));
     assert!(noted.is_err_and(|error| error.cause.contains("no role")));
+    let noted = file("c", lines("cell,group,limit,note", "a,g,1,500|b,g,400,"), "ignore note");
+    assert!(read_catalogue(&noted, Disclosure::Cells).is_err_and(|it| it.cause.contains(SPLIT)));
     for (last, rows) in
         [("group_limit", "a,g,1,000|b,g,400,"), ("group_limit", "a,g,1,500.00|b,g,400.00,")]
     {
@@ -250,13 +261,13 @@ fn no_spelling_of_a_known_number_is_set_aside() {
 #[test]
 fn a_subtotal_without_a_remark_is_not_outweighed_by_one_trade() {
     let text = book("comment", "roll:200|hedge:200|:400|:100");
-    faulty(&*text, "", "500.00");
+    plainly_faulty(&*text, "", "500.00", "row of totals");
     sound(text, "", "900.00");
 }
 
-/// Trades that happen to add up so make the very same files.
+/// Round trades add up so by chance, and only control totals tell those from a sum.
 #[test]
-fn a_subtotal_without_a_mark_is_known_by_the_control_totals() {
+fn a_subtotal_without_a_mark_is_known_by_its_digits() {
     let book = |rows: &str| {
         lines("cell,amount", &rows.replace('a', "acme/fx,").replace('z', "zenith/fx,"))
     };
@@ -266,12 +277,15 @@ fn a_subtotal_without_a_mark_is_known_by_the_control_totals() {
         ("a802.36|a123.45|a678.91", "802.36"),
         ("a123.45|z7|a-678.91|a-555.46|z7", "-548.46"),
         ("a410|z130|a270|z290|a680|z420", "1100"),
-        ("a100|a200|a300", "300"),
     ] {
+        refused(book(rows), "", &["row of totals", "--subtotals none"]);
         refused(book(rows), &format!("expect_net {net}"), &["differ", "count twice"]);
     }
+    refused(book("a100|a200|a300"), "expect_net 300", &["differ", "count twice"]);
+    for options in ["subtotals none", "expect_net 1604.72"] {
+        gives(book("a123.45|a678.91|a802.36"), options, "1604.72");
+    }
     for (rows, net) in [
-        ("a123.45|a678.91|a802.36", "1604.72"),
         ("a100|a200|a300", "600.00"),
         ("a1000000|a1000000|a2000000", "4000000.00"),
         ("a123.45|a123.45|a246.90", "493.80"),
