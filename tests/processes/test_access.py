@@ -401,3 +401,51 @@ def test_a_new_token_for_a_stopped_node_leaves_no_secret_behind(
     done = alder.run("token", "new", "job", "--out", out / "job", *patience)
     assert done.returncode and "no answer from the node" in done.stderr, done
     assert list(out.iterdir()) == []
+
+
+def bearer(token: Path) -> dict[str, str]:
+    return {"Authorization": f"Bearer {token.read_text().strip()}"}
+
+
+def test_a_tokens_endless_upload_keeps_nobody_from_filing_and_ends_with_it(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("night", nodes)
+    large = consortium.write("large.csv", "cell,amount\nacme/fx,300.00\n" + "\n" * (2 << 20))
+    headers = bearer(alder.token("file")) | {"Content-Length": 200 << 20, "Expect": "100-continue"}
+    head = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    with (
+        socket.create_connection(alder.endpoint(), PATIENCE) as upload,
+        ThreadPoolExecutor() as pool,
+    ):
+        upload.sendall(f"POST /v1/sessions/night/check HTTP/1.1\r\nHost: a\r\n{head}\r\n".encode())
+        assert b" 100 " in upload.recv(100), "the node asks for a body once that has its turn"
+
+        def trickle() -> None:
+            with suppress(OSError):
+                for _ in range(10 * PATIENCE):
+                    upload.sendall(bytes(32 << 10))
+                    time.sleep(0.5)
+
+        sending = pool.submit(trickle)
+        try:
+            alder.ok("--token-file", alder.folder / "token", "submit", "night", large)
+            alder.ok("submit", "night", large, "--revision", 2)
+            assert not sending.done()
+            alder.ok("token", "revoke", "weak")
+            assert soon(sending.done, PATIENCE)
+        finally:
+            with suppress(OSError):
+                upload.shutdown(socket.SHUT_RDWR)
+
+
+def test_one_tokens_connections_keep_no_other_from_the_port(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    tokens = [alder.folder / "token", *[alder.token()] * 200, alder.folder / "token"]
+    lines = [http.client.HTTPConnection(*alder.endpoint(), timeout=25) for _ in tokens]
+    for line, token in zip(lines, tokens, strict=True):
+        line.request("GET", "/v1/sessions/none", headers=bearer(token))
+        assert line.getresponse().status == 404
+    for line in lines:
+        line.close()

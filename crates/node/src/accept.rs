@@ -2,6 +2,7 @@
 //!
 //! Anyone can connect, so connections that have not shown who they are are few, and the host with the most
 //! of them makes way for a new one. On a public port known callers make way too, unless their handler keeps them.
+//! On any other that is full, the token with the most connections does.
 
 use crate::{
     api::Problem,
@@ -60,6 +61,8 @@ pub(crate) struct Caller {
     /// Whether it is of the node's own user, on the owner's socket.
     pub is_owner: bool,
     trusted: Arc<AtomicBool>,
+    /// The name of the token that it showed last.
+    token: Arc<Mutex<Option<String>>>,
     kept: Arc<AtomicBool>,
     deadline: watch::Sender<Instant>,
     ended: watch::Sender<bool>,
@@ -71,6 +74,7 @@ impl Caller {
             address,
             is_owner: false,
             trusted: Arc::default(),
+            token: Arc::default(),
             kept: Arc::default(),
             deadline: watch::Sender::new(Instant::now() + patience),
             ended: watch::Sender::new(false),
@@ -80,6 +84,12 @@ impl Caller {
     /// Notes that it has shown who it is.
     pub fn trust(&self) {
         self.trusted.store(true, Ordering::Relaxed);
+    }
+
+    /// Notes that it has shown this token.
+    pub fn show(&self, token: &str) {
+        *self.token.lock().expect("the lock is not poisoned") = Some(token.into());
+        self.trust();
     }
 
     /// Says whether a public connection is spared when newcomers need its place. Handlers must keep
@@ -175,6 +185,15 @@ fn who_makes_way(open: &[Connection], newcomer: &Caller, bounds: Bounds) -> Opti
         // The last place stays free, or known callers that dawdle could stop the port from accepting.
         let unkept = (0..open.len()).filter(|at| !open[*at].caller.kept.load(Ordering::Relaxed));
         unkept.min_by_key(|at| *open[*at].caller.deadline.borrow())
+    } else if open.len() + 1 >= bounds.connections {
+        let mut tokens = HashMap::new();
+        for (at, connection) in open.iter().enumerate() {
+            if let Some(token) = &*connection.caller.token.lock().expect("the lock is not poisoned")
+            {
+                tokens.entry(token.clone()).or_insert((0, Reverse(at))).0 += 1;
+            }
+        }
+        tokens.into_values().max().map(|(_, Reverse(oldest))| oldest)
     } else {
         None
     }

@@ -9,9 +9,11 @@ use crate::{
     api::{AuditEntry, Code, Grant, Problem, Right},
     archive::Archive,
     audit::AuditLog,
+    tokens::TokenNews,
 };
 use std::{
     collections::BTreeMap,
+    pin::pin,
     sync::{
         Arc, Mutex, OnceLock,
         atomic::{AtomicU64, Ordering},
@@ -109,12 +111,20 @@ impl Authorization {
     }
 
     /// Runs a request. Unless it has changed something, it gets its answer only if it is still admitted.
+    /// That is also checked at each `news` of the tokens, so that a revoked one holds no turn or place.
     pub async fn cover<T>(
         self: &Arc<Self>,
         request: impl Future<Output = T>,
+        mut news: TokenNews,
     ) -> Result<T, Problem> {
-        let answer = CURRENT.scope(self.clone(), request).await;
-        self.check().map(|()| answer)
+        let mut request = pin!(CURRENT.scope(self.clone(), request));
+        loop {
+            tokio::select! {
+                biased;
+                answer = &mut request => return self.check().map(|()| answer),
+                () = news.next() => self.check()?,
+            }
+        }
     }
 
     fn check(&self) -> Result<(), Problem> {
@@ -172,6 +182,15 @@ pub(crate) fn has_any(rights: &[Right]) -> bool {
         Some(TokenHolder::Unconfirmed(_)) | None => false,
     };
     CURRENT.try_with(has_any).unwrap_or_default()
+}
+
+/// The name of the token of the request in hand, unless that is the owner's.
+pub(crate) fn token() -> Option<String> {
+    CURRENT
+        .try_with(|authorization| authorization.entry.who.clone())
+        .ok()
+        .flatten()
+        .filter(|_| !is_owner())
 }
 
 /// Whether the request in hand is the owner's.

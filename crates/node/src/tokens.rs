@@ -17,9 +17,12 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 use subtle::ConstantTimeEq;
 use tidewater_base::{Digest, Revision, Table};
-use tidewater_protocol::decisions::{Command, Import, OwnDecisions, Subject, Value};
+use tidewater_protocol::decisions::{Command, Decision, Import, OwnDecisions, Subject, Value};
 use tidewater_tables::{DraftFile, Readers};
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 
 /// What the audit log calls whoever opens `admin.sock`.
 pub(crate) const OWNER: &str = "owner";
@@ -153,6 +156,32 @@ pub(crate) fn holder(hub: &Hub, secret: Option<&str>) -> Result<TokenHolder, Pro
              `tidewater token new {} --revision N`",
             token.grant.name
         ))),
+    }
+}
+
+/// The moments at which the bank's decision on one token changes.
+pub(crate) struct TokenNews {
+    views: watch::Receiver<View>,
+    subject: Subject,
+    seen: Option<Decision>,
+}
+
+impl TokenNews {
+    pub fn of(hub: &Hub, name: String) -> Self {
+        let (views, subject) = (hub.watch(), Subject::Token(name));
+        let seen = views.borrow().engine.decisions.latest(&subject).filter(|it| !it.ended);
+        Self { views, subject, seen }
+    }
+
+    pub async fn next(&mut self) {
+        let Self { views, subject, seen } = self;
+        let is_new = |view: &View| {
+            let latest = view.engine.decisions.latest(subject);
+            std::mem::replace(seen, latest) != latest
+        };
+        if views.wait_for(is_new).await.is_err() {
+            std::future::pending().await
+        }
     }
 }
 

@@ -1,13 +1,29 @@
 //! Requests take turns at what takes much memory or time. Each kind has turns of its own, so that
 //! one which any reader may send keeps no book or approval waiting.
 
-use tokio::sync::Semaphore;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+
+/// How many tokens may hold a large body of one lane at once. With two, no single token keeps another waiting.
+const TOKENS_AT_ONCE: usize = 2;
 
 /// The turns of one kind of request. They are for the whole process, as its memory is.
 pub(crate) struct Lane {
-    /// For holding a large body.
-    pub large_bodies: Semaphore,
+    /// Each caller's one turn for holding a large body, by its token's name. The owner has no name.
+    callers: Mutex<BTreeMap<Option<String>, Arc<Semaphore>>>,
+    /// What a token needs beside its own turn.
+    tokens: Semaphore,
     pub(super) parsers: Semaphore,
+}
+
+/// The right to hold a large body.
+#[derive(Debug)]
+pub(crate) struct Turn<'a> {
+    _own: Option<OwnedSemaphorePermit>,
+    _shared: Option<SemaphorePermit<'a>>,
 }
 
 /// Checking and submitting books.
@@ -21,7 +37,24 @@ tokio::task_local!(static LANE: &'static Lane);
 
 impl Lane {
     const fn new(parsers: usize) -> Self {
-        Self { large_bodies: Semaphore::const_new(1), parsers: Semaphore::const_new(parsers) }
+        Self {
+            callers: Mutex::new(BTreeMap::new()),
+            tokens: Semaphore::const_new(TOKENS_AT_ONCE),
+            parsers: Semaphore::const_new(parsers),
+        }
+    }
+
+    /// Waits until this token, or else the owner, may hold a large body.
+    pub async fn turn(&self, token: Option<String>) -> Turn<'_> {
+        let is_token = token.is_some();
+        let own = {
+            let mut callers = self.callers.lock().expect("the lock is not poisoned");
+            callers.retain(|_, turn| Arc::strong_count(turn) > 1);
+            callers.entry(token).or_insert_with(|| Arc::new(Semaphore::new(1))).clone()
+        };
+        let _own = own.acquire_owned().await.ok();
+        let _shared = if is_token { self.tokens.acquire().await.ok() } else { None };
+        Turn { _own, _shared }
     }
 
     /// Answers a request with this lane's turns.

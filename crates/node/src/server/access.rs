@@ -8,7 +8,7 @@ use crate::{
     authorization::{self, Authorization, TokenHolder},
     hub::{Hub, blocking, parsing},
     names::is_plain_name,
-    tokens::{self, OWNER, RESERVED},
+    tokens::{self, OWNER, RESERVED, TokenNews},
 };
 use axum::{
     Extension, Json,
@@ -51,7 +51,9 @@ fn needs(method: &Method, route: &str) -> Option<&'static [Right]> {
         ["v1", "sessions", _, "submissions" | "check"] => &[File],
         ["v1", "layout"] => &[File, Approve],
         ["v1", "results" | "audit", ..] => &[Read],
-        ["v1", "preview"] | ["v1", "sessions", _, "terms"] => &[Read, Approve],
+        ["v1", "preview"] | ["v1", "schedule", "preview"] | ["v1", "sessions", _, "terms"] => {
+            &[Read, Approve]
+        }
         _ if reads => &[Read, Approve],
         _ => &[Approve],
     })
@@ -135,10 +137,12 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
         request: format!("{method:.16} {path:.256}"),
         ..AuditEntry::default()
     };
-    if let Some(caller) = caller
-        && holder.is_ok()
-    {
-        caller.trust();
+    match (caller, &holder) {
+        (Some(caller), Ok(TokenHolder::Owner)) => caller.trust(),
+        (Some(caller), Ok(TokenHolder::Named(grant) | TokenHolder::Unconfirmed(grant))) => {
+            caller.show(&grant.name)
+        }
+        _ => {}
     }
     let admitted = holder.clone().and_then(|holder| admit(&hub, &holder, &method, &route));
     // Reads and endings work at a node that the others have left behind.
@@ -152,14 +156,14 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     let is_audited = admitted.is_err() || method != Method::GET || is_secret;
     // A wrong token leaves its line even while none can be checked.
     let is_known = holder.is_ok();
-    let own = hub.clone();
+    let (own, news) = (hub.clone(), TokenNews::of(&hub, entry.who.clone().unwrap_or_default()));
     let authorization =
         Authorization::new(hub.changes.clone(), entry.clone(), holder.ok(), move || {
             admit(&own, &identify(&own, is_owner, offered.as_ref())?, &method, &route)
         });
     let answer = async move {
         let response = match admitted {
-            Ok(()) => authorization.cover(next.run(request)).await.into_response(),
+            Ok(()) => authorization.cover(next.run(request), news).await.into_response(),
             Err(problem) => problem.into_response(),
         };
         let status = response.status();

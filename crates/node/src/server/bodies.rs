@@ -1,13 +1,13 @@
 //! Keeps the memory that request bodies take within bounds.
 //!
 //! A body grows when it is parsed: two bytes of JSON can become sixteen, and a small gzip file a
-//! large one. So each lane takes in one large body at a time, few are parsed at once, and JSON is measured
+//! large one. So each lane takes in few large bodies at a time, few are parsed at once, and JSON is measured
 //! before anything is built from it.
 
 use crate::{
     api::{Code, MAX_BODY, Problem, Right},
     authorization,
-    hub::lanes::{BOOKS, CHANGES, LOOKS, Lane},
+    hub::lanes::{BOOKS, CHANGES, LOOKS, Lane, Turn},
 };
 use axum::{
     body::{Body, HttpBody},
@@ -17,10 +17,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use std::{future::poll_fn, pin::Pin, time::Duration};
-use tokio::{
-    sync::SemaphorePermit,
-    time::{Instant, timeout_at},
-};
+use tokio::time::{Instant, timeout_at};
 
 /// A larger body waits for its turn.
 const SMALL_BODY: usize = 1 << 20;
@@ -63,7 +60,7 @@ async fn collect(
     mut body: Body,
     lane: &Lane,
     most: usize,
-) -> Result<(Vec<u8>, Option<SemaphorePermit<'_>>), Problem> {
+) -> Result<(Vec<u8>, Option<Turn<'_>>), Problem> {
     let broken = || Problem::invalid("the body broke off or came too slowly; send it again");
     let stated = body.size_hint().lower() as usize;
     let mut bytes = Vec::new();
@@ -75,7 +72,7 @@ async fn collect(
             return Err(Problem::too_large(most));
         }
         if size > SMALL_BODY && turn.is_none() {
-            turn = lane.large_bodies.acquire().await.ok();
+            turn = Some(lane.turn(authorization::token()).await);
             began = Instant::now();
         }
         bytes.reserve_exact(size - bytes.len());
