@@ -9,7 +9,6 @@ use crate::{
     api::{AuditEntry, Code, Grant, Problem, Right},
     archive::Archive,
     audit::AuditLog,
-    tokens::TokenNews,
 };
 use std::{
     collections::BTreeMap,
@@ -84,6 +83,11 @@ impl Changes {
     }
 }
 
+/// The moments at which a request's token may have ended.
+pub(crate) trait News {
+    fn next(&mut self) -> impl Future<Output = ()> + Send;
+}
+
 /// What one request may do.
 pub(crate) struct Authorization {
     changes: Arc<Changes>,
@@ -115,7 +119,7 @@ impl Authorization {
     pub async fn cover<T>(
         self: &Arc<Self>,
         request: impl Future<Output = T>,
-        mut news: TokenNews,
+        mut news: impl News,
     ) -> Result<T, Problem> {
         let mut request = pin!(CURRENT.scope(self.clone(), request));
         loop {

@@ -172,8 +172,10 @@ impl TokenNews {
         let seen = views.borrow().engine.decisions.latest(&subject).filter(|it| !it.ended);
         Self { views, subject, seen }
     }
+}
 
-    pub async fn next(&mut self) {
+impl authorization::News for TokenNews {
+    async fn next(&mut self) {
         let Self { views, subject, seen } = self;
         let is_new = |view: &View| {
             let latest = view.engine.decisions.latest(subject);
