@@ -3,6 +3,7 @@
 import json
 import socket
 import subprocess
+import time
 from collections.abc import Callable, Sequence
 from contextlib import closing
 from http.client import HTTPConnection
@@ -10,8 +11,9 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from consortium import PATIENCE, Consortium, Node, each, soon, start, switch
+from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch
 from releases import SEVEN, Package, approve, is_outdated, release_of, stage, verify_chain, wait
+from test_staging_faults import back_up, restore
 
 INVALID, REFUSED, TIMEOUT = 2, 4, 5
 
@@ -314,3 +316,28 @@ def test_a_bank_upgrades_after_the_others_have_gone_on_to_the_next_release(
     late.ok("result", "monday", "--wait")
     others[2].kill()
     consortium.night("tuesday", [*others[:2], late])
+
+
+@pytest.mark.usefixtures("old_release")
+def test_a_member_that_missed_a_revocation_does_not_help_a_backup_to_undo_it(
+    consortium: Consortium,
+) -> None:
+    alder, birch, lagging, late = nodes = consortium.found()
+    token = alder.token("read")
+    alder.ok(*order("night", time.time() + 16 * 3600), *consortium.clearing)
+    consortium.night("monday", nodes)
+    back_up(alder)
+    lagging.kill()
+    start([alder])
+    alder.ok("token", "revoke", "weak")
+    alder.ok("schedule", "clear", "night")
+    consortium.night("tuesday", [alder, birch, late])
+    restore(alder)
+    each(Node.kill, nodes)
+
+    upgrade(nodes[:3])
+    consortium.night("wednesday", nodes[:3])
+    assert [it["revision"] for it in alder.json("token", "list") if it["name"] == "weak"] == [None]
+    upgrade([late])
+    assert alder.answer("--token-file", token, "results").returncode == REFUSED
+    assert "takes effect" not in alder.ok("schedule", "list")

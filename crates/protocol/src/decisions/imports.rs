@@ -1,7 +1,9 @@
 //! What a bank had before it had decisions.
 //!
 //! An upgrade reads that from the bank's own copy of the earlier release's ledger, which may be a
-//! backup's. So each member says how far its copy goes, and a bank whose copy is behind imports nothing.
+//! backup's. So each member says how far its copy goes. A bank imports its list only once a quorum's copies go no
+//! further, since every quorum has an honest member that heard its last word. It drops the list only once no
+//! such quorum can come. Until either, nothing on the list is in force, and the owner may decide it anew.
 
 use super::{Decisions, Extent, Subject, Value, Vote};
 use crate::MAX_IMPORTS;
@@ -29,17 +31,24 @@ impl Import {
             return Some(Vote::Extent(extent.clone()));
         }
         let rows = Vec::from_iter(roster.cards().iter().map(|card| decisions.of(&card.name)));
-        let heard = rows.iter().filter(|row| row.extent.is_some() || row.has_imported()).count();
-        let goes_further = |other: &&Extent| {
-            self.extent.as_ref().is_none_or(|own| {
-                other.roster != own.roster || other.lists.get(bank) > own.lists.get(bank)
-            })
+        let extents = || rows.iter().filter_map(|row| row.extent.as_ref());
+        let (t, quorum) = (roster.committee().t(), roster.committee().quorum());
+        let is_current = match &self.extent {
+            Some(own) if !self.listed.is_empty() => {
+                let vouches = |other: &&Extent| {
+                    other.roster == own.roster && other.lists.get(bank) <= own.lists.get(bank)
+                };
+                let vouchers = extents().filter(vouches).count();
+                let heard = rows.iter().filter(|row| row.extent.is_some() || row.has_imported());
+                if vouchers < quorum && heard.count() - vouchers <= t {
+                    return None;
+                }
+                vouchers >= quorum
+            }
+            // Its folder is from before any ledger listed these. It is behind if an honest member's is not.
+            _ => extents().count() <= t,
         };
-        let further = rows.iter().filter_map(|row| row.extent.as_ref()).filter(goes_further);
-        let is_behind = further.count() > roster.committee().t();
-        let all = self.unlisted.iter().chain(self.listed.iter().filter(|_| !is_behind));
-        // A member without an extent is heard only by its import, so it cannot wait for others like it.
-        (self.listed.is_empty() || self.extent.is_none() || heard >= roster.committee().quorum())
-            .then(|| Vote::Import(all.take(MAX_IMPORTS).cloned().collect()))
+        let all = self.unlisted.iter().chain(self.listed.iter().filter(|_| is_current));
+        Some(Vote::Import(all.take(MAX_IMPORTS).cloned().collect()))
     }
 }

@@ -155,10 +155,12 @@ fn a_bank_whose_old_ledger_is_behind_that_of_an_honest_member_imports_none_of_it
     };
     // Two of the seven may lie, and five are a quorum.
     for (others, is_listed) in [
-        ([(0, 3), (0, 3), (0, 2), (0, 0)], true),
-        ([(0, 9), (1, 3), (0, 3), (0, 3)], true),
-        ([(0, 4), (0, 4), (0, 4), (0, 3)], false),
-        ([(1, 0), (1, 0), (1, 0), (0, 3)], false),
+        (vec![(0, 3), (0, 3), (0, 2), (0, 0)], true),
+        (vec![(0, 9), (1, 3), (0, 3), (0, 3), (0, 3), (0, 3)], true),
+        (vec![(0, 3), (0, 4), (0, 4), (0, 4)], false),
+        (vec![(0, 3), (1, 0), (1, 0), (1, 0)], false),
+        // The first quorum has the two members that were down at the bank's last word.
+        (vec![(0, 3), (0, 3), (0, 4), (0, 4), (0, 4)], false),
     ] {
         let mut bench = Bench::open(0);
         let mut station = Station::new(&bench, 0);
@@ -169,9 +171,9 @@ fn a_bank_whose_old_ledger_is_behind_that_of_an_honest_member_imports_none_of_it
             extent: Some(extent(&bench, 0, 3)),
         };
         station.turn(&bench, |cx, _| cx.decide(Command::Import(import))).unwrap();
-        for (party, (roster, lists)) in (1..).zip(others) {
+        for (party, (roster, lists)) in (1..).zip(others.clone()) {
             order(&mut bench, &mut station);
-            assert_eq!(standing(&bench, &token()), None, "it waits for a quorum");
+            assert_eq!(standing(&bench, &token()), None, "it waits for a quorum that vouches");
             let vote = Vote::Extent(extent(&bench, roster, lists));
             assert_eq!(bench.commit([(party, vote.into())]), []);
         }
