@@ -164,6 +164,10 @@ fn wait(context: &Context, release: u32, patience: &Patience) -> Result<()> {
             // Its ledger may be behind.
             (readiness, _) if readiness < Readiness::Active => false,
             _ if upgrade.release >= release => return Ok(Some(status)),
+            (_, None | Some(UpgradeState::Pending)) if !(upgrade.is_checking || is_next && may_follow) => {
+                let cause = format!("this bank has not staged release {release}; run `tidewater upgrade stage {release}`");
+                return Err(Kind::Refused.because(format!("{cause}\n{}", describe(&status).join("\n"))));
+            }
             (_, Some(UpgradeState::Passed)) => return Ok(Some(status)),
             (_, state) => matches!(state, Some(UpgradeState::Failed | UpgradeState::Lapsed)),
         };

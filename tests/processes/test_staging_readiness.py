@@ -56,3 +56,15 @@ def test_a_folder_that_no_longer_passes_its_check_has_not_passed(
     approve(nodes)
     goes_on(consortium, nodes)
     assert any("no room" in node.ok("upgrade", "status") for node in nodes)
+
+
+def test_a_bank_that_has_not_staged_a_release_does_not_wait_for_it(
+    consortium: Consortium, package: Package
+) -> None:
+    *ready, dogwood = consortium.found()
+    package.install(NEXT)
+    stage(ready)
+    approve(ready, "--need", 3, ago=-3600)
+    for node, release in [(dogwood, NEXT), (ready[0], NEXT + 1)]:
+        refused = node.run("upgrade", "wait", release)
+        assert refused.returncode == 4 and f"has not staged release {release}" in refused.stderr
