@@ -449,3 +449,21 @@ def test_one_tokens_connections_keep_no_other_from_the_port(consortium: Consorti
         assert line.getresponse().status == 404
     for line in lines:
         line.close()
+
+
+def test_a_token_reads_no_whole_book_unless_its_owner_lets_it(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("night-1", nodes, book=consortium.book("12.00"))
+    consortium.night("night-2", nodes)
+    token = ["--token-file", alder.token("read")]
+
+    def cells(*caller: object) -> list[object]:
+        group = alder.json(*caller, "report", "night-1", "--group", "acme")["rows"]
+        trend = alder.json(*caller, "report", "night-2", "--nights", 2)["earlier"][0]["rows"]
+        return [row["own"] for row in group + trend if row["cell"]]
+
+    assert (cells(), cells(*token)) == (["12.00"] * 2, [None])
+    alder.kill()
+    alder.configure(tokens_read_books="true")
+    start([alder])
+    assert cells(*token) == cells()

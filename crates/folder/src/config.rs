@@ -37,6 +37,12 @@ pub struct Config {
     pub compute_threads: usize,
     /// Whether to keep this bank's positions in each group and breach, for its reports.
     pub keep_positions: bool,
+    /// Whether a `read` token also gets the bank's positions in cells that have no row in a report.
+    ///
+    /// It lets analysts drill into any group. It is off because such a token then reads every book that
+    /// the node keeps, so set it only if all `read` tokens may. See `journal/bugs/read-token-read-whole-books.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub tokens_read_books: bool,
     /// How long results are kept, such as `90d`. Without it they are kept for ever.
     ///
     /// Setting it bounds the archive's disk. It is unset because a discard cannot be undone, so set
@@ -111,6 +117,7 @@ impl Default for Config {
             mtu: None,
             compute_threads: 0,
             keep_positions: true,
+            tokens_read_books: false,
             keep_results: None,
             tls: None,
             key_command: None,

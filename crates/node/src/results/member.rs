@@ -43,11 +43,17 @@ pub(crate) struct WholeReport {
     /// Its lines have the positions, and the report's order.
     pub kept: Kept,
     pub own: Own,
+    /// Whether its reader may see the positions that have no line.
+    pub shows_book: bool,
     pub warnings: Vec<Warning>,
     pub publication: Option<crate::api::Edition>,
 }
 
-pub(crate) fn report(hub: &Arc<Hub>, summary: ResultSummary) -> Result<WholeReport, Problem> {
+pub(crate) fn report(
+    hub: &Arc<Hub>,
+    summary: ResultSummary,
+    shows_book: bool,
+) -> Result<WholeReport, Problem> {
     let brief = brief(hub, &summary)?;
     let bank = hub.view().service()?.bank().to_owned();
     let warnings = warnings(hub, &summary, &brief)?;
@@ -58,7 +64,7 @@ pub(crate) fn report(hub: &Arc<Hub>, summary: ResultSummary) -> Result<WholeRepo
     lines.iter_mut().for_each(|line| own.positions.fill(line));
     sort_lines(lines);
     let publication = publication(hub, &summary)?;
-    Ok(WholeReport { summary, bank, brief, kept, own, warnings, publication })
+    Ok(WholeReport { summary, bank, brief, kept, own, shows_book, warnings, publication })
 }
 
 /// A night passes its unconfirmed breaches on to the next. So any earlier reports that this one rests

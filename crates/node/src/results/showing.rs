@@ -26,15 +26,18 @@ pub(crate) struct Chosen {
 /// The order of a trend's rows, by level and label.
 type Places = HashMap<(Level, String), usize>;
 
+/// Unless it `shows_book`, the cells that have no row of their own have no position.
 pub(crate) fn choose(
     hub: &Arc<Hub>,
     summary: ResultSummary,
     wanted: &Selection,
+    shows_book: bool,
 ) -> Result<Chosen, Problem> {
     if wanted.nights.is_some_and(|nights| !(1..=MAX_NIGHTS).contains(&nights)) {
         return Err(Problem::invalid(format_args!("a trend has 1 to {MAX_NIGHTS} nights")));
     }
-    let newest = report(hub, summary)?;
+    let report = |summary| report(hub, summary, shows_book);
+    let newest = report(summary)?;
     let has_group =
         |group: &String| newest.kept.comparison.lines.iter().any(|line| line.group == *group);
     if let Some(group) = wanted.group.as_ref().filter(|group| !has_group(group)) {
@@ -48,7 +51,7 @@ pub(crate) fn choose(
     }
     match wanted.nights {
         None => Ok(Chosen { nights: vec![(head, page(lines, wanted))], is_trend: false }),
-        Some(nights) => trend(hub, head, lines, nights, wanted),
+        Some(nights) => trend(hub, head, lines, nights, wanted, report),
     }
 }
 
@@ -65,6 +68,7 @@ fn trend(
     lines: Vec<Line>,
     nights: usize,
     wanted: &Selection,
+    report: impl Fn(ResultSummary) -> Result<WholeReport, Problem>,
 ) -> Result<Chosen, Problem> {
     let (mut matching, mut seen) = (Vec::new(), HashSet::new());
     let mut add = |lines: Vec<Line>| {
@@ -78,7 +82,7 @@ fn trend(
         && let Some(previous) = hub.view().result(name).cloned()
         && !has_expired(hub, &previous)?
     {
-        let earlier = report(hub, previous)?;
+        let earlier = report(previous)?;
         let lines = earlier.select(hub, wanted)?;
         heads.push(earlier.head(wanted, lines.len()));
         add(lines);
@@ -91,7 +95,7 @@ fn trend(
         )));
     }
     let with_rows = |head: Report| {
-        let lines = report(hub, head.summary.clone())?.lines_at(hub, &places)?;
+        let lines = report(head.summary.clone())?.lines_at(hub, &places)?;
         Ok((head, lines))
     };
     Ok(Chosen {
@@ -160,7 +164,7 @@ impl WholeReport {
             let is_in_group = wanted.group.as_ref().is_none_or(|group| *group == line.group);
             is_in_group && is_shown(line) && search.finds_line(line)
         };
-        let held = match &wanted.group {
+        let held = match wanted.group.as_ref().filter(|_| self.shows_book) {
             Some(wanted) => self.more_cells(hub, |cell, group| {
                 group == wanted
                     && self.own.positions.get(Level::Cell, cell).is_some_and(|it| it != 0)
@@ -195,7 +199,9 @@ impl WholeReport {
             if is_wanted(cell, night.group_at(at)) && !listed.contains(&**cell) {
                 let change = hidden.contains(&**cell).then_some(Change::Unconfirmed);
                 let mut line = Line { change, ..night.line(Level::Cell, at) };
-                self.own.positions.fill(&mut line);
+                if self.shows_book {
+                    self.own.positions.fill(&mut line);
+                }
                 lines.push(line);
             }
         }
@@ -252,6 +258,11 @@ impl WholeReport {
             Show::Own if !positions.has_any() => (
                 WarningKind::UnknownPositions,
                 "This bank's positions are unknown, so no rows can be chosen by them.",
+            ),
+            Show::All if wanted.group.is_some() && !self.shows_book => (
+                WarningKind::UnknownPositions,
+                "The bank's cells within their limits have no rows for a token, unless node.toml has \
+                 `tokens_read_books = true`.",
             ),
             Show::All if wanted.group.is_some() && !positions.is_whole() => (
                 WarningKind::UnknownPositions,

@@ -1,7 +1,7 @@
 //! Endpoints that give the member's report.
 
 use super::{description::FileBytes, wire::json};
-use crate::{api::*, hub::Hub, records, results};
+use crate::{api::*, authorization, hub::Hub, records, results};
 use axum::{
     extract::{Path, Query, State},
     http::header::CONTENT_TYPE,
@@ -12,6 +12,10 @@ use tidewater_tables::{Field, Grid, to_csv, to_xlsx};
 
 const XLSX: &str = "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet";
 
+fn may_read_books(hub: &Hub) -> bool {
+    authorization::is_owner() || hub.config.tokens_read_books
+}
+
 /// Give this bank's report: the breaches, its own position in each, and what has changed.
 #[utoipa::path(get, path = "/v1/results/{name}/report", params(("name" = String, Path), Selection),
     responses((status = OK, body = Report, description = "It is as secret as a book.")))]
@@ -21,8 +25,9 @@ pub(super) async fn report(
     Query(wanted): Query<Selection>,
 ) -> Result<Response, Problem> {
     records::secure_positions(&hub, &name).await;
+    let shows_book = may_read_books(&hub);
     results::with(&hub, &name, move |hub, summary| {
-        Ok(json(&results::choose(hub, summary, &wanted)?.into_report()))
+        Ok(json(&results::choose(hub, summary, &wanted, shows_book)?.into_report()))
     })
     .await
 }
@@ -37,8 +42,9 @@ pub(super) async fn report_csv(
     Query(wanted): Query<Selection>,
 ) -> Result<Response, Problem> {
     records::secure_positions(&hub, &name).await;
+    let shows_book = may_read_books(&hub);
     results::with(&hub, &name, move |hub, summary| {
-        let chosen = results::choose(hub, summary, &wanted)?;
+        let chosen = results::choose(hub, summary, &wanted, shows_book)?;
         // A bare header would pass for a night without breaches.
         if chosen.newest().tally.is_none() {
             let name = &chosen.newest().summary.name;
@@ -79,9 +85,10 @@ pub(super) async fn workbook(
     Query(wanted): Query<Selection>,
 ) -> Result<Response, Problem> {
     records::secure_positions(&hub, &name).await;
+    let shows_book = may_read_books(&hub);
     results::with(&hub, &name, move |hub, summary| {
         let wanted = Selection { show: wanted.show.or(Some(Show::All)), ..wanted };
-        let chosen = results::choose(hub, summary.clone(), &wanted)?;
+        let chosen = results::choose(hub, summary.clone(), &wanted, shows_book)?;
         let loaded = results::load(hub, &summary)?;
         super::results::require_own_rows(&loaded)?;
         let title = format!("The report of {} for {}.", hub.view().service()?.bank(), summary.name);
