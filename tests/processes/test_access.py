@@ -412,7 +412,7 @@ def test_a_tokens_endless_upload_keeps_nobody_from_filing_and_ends_with_it(
 ) -> None:
     alder, *_ = nodes = consortium.found()
     consortium.open("night", nodes)
-    large = consortium.write("large.csv", "cell,amount\nacme/fx,300.00\n" + "\n" * (2 << 20))
+    large = consortium.write("large.csv", "cell,amount\n" + "acme/fx,0.01\n" * 200_000)
     headers = bearer(alder.token("file")) | {"Content-Length": 200 << 20, "Expect": "100-continue"}
     head = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
     with (

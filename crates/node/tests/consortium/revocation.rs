@@ -21,8 +21,9 @@ fn a_request_that_began_before_the_revocation_changes_nothing() {
     client.revoke_token("job").unwrap();
     held.ends_with(401, "unauthorized");
     assert_eq!(client.submissions("night").unwrap(), []);
-    let line = client.audit(1).unwrap().remove(0);
-    assert_eq!((line.who.as_deref(), line.status), (Some("job"), 401));
+    // The revocation ends it, so the two lines come in either order.
+    let lines = client.audit(2).unwrap();
+    assert!(lines.iter().any(|line| (line.who.as_deref(), line.status) == (Some("job"), 401)));
 
     let request = serde_json::to_string(&clearing("other", CATALOGUE)).unwrap();
     let held =
