@@ -91,7 +91,7 @@ pub struct Submit {
     #[arg(long, value_name = "N")]
     revision: Option<Revision>,
     /// A random UUID. With it a job can repeat its book without the right `read`, and after a lost disk
-    #[arg(long, value_name = "UUID")]
+    #[arg(long, value_name = "UUID", env = "TIDEWATER_BOOK_KEY", hide_env_values = true)]
     key: Option<String>,
     /// Save the receipt in this file
     #[arg(long, value_name = "FILE")]

@@ -2,7 +2,10 @@
 
 from zipfile import ZipFile
 
+import pytest
 from consortium import CATALOGUE, Consortium, Done
+
+import tidewater
 
 SCHEMAS = "http://schemas.openxmlformats.org"
 RELATIONS = f"{SCHEMAS}/officeDocument/2006/relationships"
@@ -81,3 +84,19 @@ def test_where_drops_no_row_of_the_wanted_moment(consortium: Consortium) -> None
     book = f"cell,amount,as_of\nacme/fx,900,{wanted}\nacme/fx,40,{same}\n"
     done = check(consortium, book, *consortium.clearing, "--where", f"as_of={wanted}")
     assert done.returncode != 0 or "940.00" in done.stdout, "the row is left out"
+
+
+def test_control_totals_count_where_the_next_release_takes_them(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    book, line = consortium.book("5.00"), tidewater.Client.from_folder(alder.folder)._line
+    for name in ["net", "gross"]:
+        for total, status in [("5.00", 0), ("6.00", 2)]:
+            monkeypatch.setenv(f"TIDEWATER_EXPECT_{name.upper()}", total)
+            assert alder.answer("check", book, "--session", "monday").returncode == status
+        monkeypatch.delenv(f"TIDEWATER_EXPECT_{name.upper()}")
+        header = {"Tidewater-Options": f"expect_{name}=6.00"}
+        with pytest.raises(tidewater.InvalidError, match=name):
+            line.ask("POST", "/v1/sessions/monday/check", book.read_bytes(), header)

@@ -309,9 +309,11 @@ pub struct BookFormat {
     expect_rows: Option<u64>,
     /// Refuse the book unless its amounts add up to this
     #[arg(long, value_name = "X", allow_negative_numbers = true, help_heading = READING)]
+    #[arg(env = "TIDEWATER_EXPECT_NET", hide_env_values = true)]
     expect_net: Option<String>,
     /// Refuse the book unless the sizes of its cells add up to this
     #[arg(long, value_name = "X", help_heading = READING)]
+    #[arg(env = "TIDEWATER_EXPECT_GROSS", hide_env_values = true)]
     expect_gross: Option<String>,
     /// The book's date, if it is not the one in the session's name
     #[arg(long, value_name = "DATE", help_heading = READING)]

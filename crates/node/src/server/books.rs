@@ -93,6 +93,26 @@ pub(super) struct FileOptions {
 
 pub(super) type Pairs = Vec<(String, String)>;
 
+/// Describes the header that [`with_header`] reads.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code, reason = "it only describes the header")]
+pub(super) struct OptionsHeader {
+    /// More options, spelled as in the query. Control totals and a layout belong here, since proxies log a query.
+    #[param(rename = "Tidewater-Options")]
+    options: Option<String>,
+}
+
+/// A query's options, and those that are kept out of it.
+pub(super) fn with_header(mut options: Pairs, headers: &HeaderMap) -> Result<Pairs, Problem> {
+    for value in headers.get_all("tidewater-options") {
+        let more: Pairs = serde_urlencoded::from_bytes(value.as_bytes())
+            .map_err(|_| Problem::invalid("Tidewater-Options is spelled as a query is"))?;
+        options.extend(more);
+    }
+    Ok(options)
+}
+
 pub(super) fn upload(pairs: Pairs, body: Bytes) -> Result<Source, Problem> {
     let mut file = Source::new("the book", body);
     for (option, value) in pairs {
@@ -105,7 +125,7 @@ pub(super) fn upload(pairs: Pairs, body: Bytes) -> Result<Source, Problem> {
 }
 
 /// Check a book against a session that this bank approved. Nothing is saved or shared.
-#[utoipa::path(post, path = "/v1/sessions/{name}/check", params(("name" = String, Path), FileOptions),
+#[utoipa::path(post, path = "/v1/sessions/{name}/check", params(("name" = String, Path), FileOptions, OptionsHeader),
     request_body(content((inline(FileBytes) = "application/octet-stream"), (Book = "application/json"))),
     responses((status = OK, body = BookCheck, description = "The book is good.")))]
 pub(super) async fn check(
@@ -134,7 +154,7 @@ pub(super) struct MeantFor {
 
 /// Submit or correct this bank's book. A bad one is refused before anything is shared.
 #[utoipa::path(post, path = "/v1/sessions/{name}/submissions",
-    params(("name" = String, Path), Numbered, MeantFor, FileOptions, ("Idempotency-Key" = Option<String>, Header,
+    params(("name" = String, Path), Numbered, MeantFor, FileOptions, OptionsHeader, ("Idempotency-Key" = Option<String>, Header,
         description = "A random UUID. With it a token that lacks the right `read` can repeat its book.")),
     request_body(content((inline(FileBytes) = "application/octet-stream"), (Book = "application/json"))),
     responses((status = OK, body = Submitted, description = "It is on disk. Its receipt comes later.")))]
@@ -320,6 +340,7 @@ async fn read(
 ) -> Result<Read, Problem> {
     let kind = headers.get(CONTENT_TYPE).map(|kind| kind.as_bytes().to_ascii_lowercase());
     let is_json = kind.is_some_and(|kind| kind.starts_with(b"application/json"));
+    let options = with_header(options, headers)?;
     let session = name.to_owned();
     // Once there is a result, a book can only be a repeat.
     let view = hub.view();
