@@ -29,6 +29,8 @@ from releases import (
     LAPSE,
     LAST_END,
     LAST_RELEASE,
+    NEXT,
+    OWN,
     SEVEN,
     Package,
     approve,
@@ -351,7 +353,7 @@ def test_filers_and_a_bank_that_missed_two_releases_follow_as_far_as_their_packa
 
 
 def test_a_listener_that_shares_only_the_notice_outdates_a_filer_if_a_quorum_signed_that(
-    consortium: Consortium,
+    consortium: Consortium, package: Package
 ) -> None:
     notice = json.loads((RECORDED.parent / "frozen" / "notice.json").read_text())
 
@@ -366,11 +368,20 @@ def test_a_listener_that_shares_only_the_notice_outdates_a_filer_if_a_quorum_sig
 
     fund, pinned = consortium.adopt("fund"), notice["terms"][1]["succession"]["roster"]
     fund.ok("filer", "init", "fund", "--roster", pinned, "--prefix", "night", "--layout", LAYOUT)
+    publisher = Node(consortium.root / "sec", str(package.place(f"wheel/{OWN}", package.bank)))
+    package.place(f"wheel/{NEXT + 1}", package.lab)
+    publisher.ok("publisher", "init", "sec", "--roster", pinned)
     with ThreadingHTTPServer((consortium.host, 0), Listener) as server:
         Thread(target=server.serve_forever, daemon=True).start()
         via = ["--via", f"http://{consortium.host}:{server.server_port}", "--timeout", 1]
         file = ["filer", "submit", consortium.book("111.00"), "--session", "night", *via]
         assert fund.run(*file).returncode == OUTDATED
+        # The newer binary would find the pipe empty.
+        tables = ["--catalogue", consortium.catalogue, "--holidays-file", "-"]
+        publish = publisher.command("publish", "n", "--revision", 1, *tables, *via)
+        piped = subprocess.run(publish, input="2030-01-01\n", capture_output=True, text=True)
+        assert piped.returncode in (3, 5) and "read its pipe; run it again" in piped.stderr, piped
+        assert release_of(publisher) == NEXT + 1
         notice["terms"][2]["succession"]["signatures"].pop()
         assert fund.run(*file).returncode not in (0, OUTDATED)
         server.shutdown()

@@ -18,6 +18,7 @@ use tidewater_folder::{
     release::{self, Unusable},
 };
 use tidewater_protocol::release_number;
+use tidewater_tables::Source;
 
 /// The release that this process was started as. A binary that is another must not pass the command on again.
 const CHOSEN: &str = "TIDEWATER_CHOSEN_RELEASE";
@@ -90,7 +91,13 @@ fn client_of(served: Manifest) -> Option<u32> {
 /// that. It returns nothing if none is installed.
 pub fn follow(folder: &Path, served: Manifest) -> Option<Error> {
     let next = client_of(served)?;
-    Some(release::set(folder, next).map_or_else(Into::into, |()| run(next, env::args_os().skip(1))))
+    Some(match release::set(folder, next) {
+        Err(cause) => cause.into(),
+        Ok(()) if Source::has_drained_any() => Kind::Unavailable.because(format!(
+            "this folder has moved to release {next} since this command read its pipe; run it again"
+        )),
+        Ok(()) => run(next, env::args_os().skip(1)),
+    })
 }
 
 /// Tells a client's operator of a release that needs another package.

@@ -4,7 +4,14 @@ use crate::{Reading, parquet::is_parquet, workbook::is_workbook};
 use encoding_rs::{Encoding, UTF_8};
 use flate2::bufread::GzDecoder;
 use serde::Serialize;
-use std::{borrow::Cow, fmt, fs::File, io::Read, path::Path};
+use std::{
+    borrow::Cow,
+    fmt,
+    fs::File,
+    io::Read,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 /// The largest file that is read, also once it is unpacked.
 pub const MAX_FILE_BYTES: usize = 256 << 20;
@@ -14,6 +21,8 @@ pub const MAX_ERRORS: usize = 20;
 const GZIP: &[u8] = &[0x1f, 0x8b];
 /// How the container of Microsoft Office's older and encrypted files begins.
 const COMPOUND_FILE: &[u8] = &[0xd0, 0xcf, 0x11, 0xe0];
+
+static HAS_DRAINED: AtomicBool = AtomicBool::new(false);
 
 /// A file's name and content.
 #[derive(Clone)]
@@ -41,9 +50,15 @@ impl Source {
             true => Box::new(std::io::stdin()),
             false => Box::new(File::open(path).map_err(|error| source.unreadable(error))?),
         };
+        HAS_DRAINED.fetch_or(is_piped || !path.is_file(), Relaxed);
         let mut bytes = Vec::new();
         source.load(file, &mut bytes)?;
         Ok(Self { bytes, ..source })
+    }
+
+    /// Whether this process has loaded something that cannot be read again, such as a pipe.
+    pub fn has_drained_any() -> bool {
+        HAS_DRAINED.load(Relaxed)
     }
 
     /// The content as text, without any byte-order mark.
