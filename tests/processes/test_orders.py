@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from consortium import CATALOGUE, Consortium, Node, order, soon, start, utc
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, order, soon, start, utc
 from expected import expect
 
 OVER_BANKS = """param limit[bank]: integer
@@ -164,3 +164,13 @@ def test_a_night_that_is_cancelled_while_the_node_is_down_is_the_last(
     start([alder])
     assert soon(lambda: alder.json("status")["scheduled"].get("ended"), 60)
     expect(alder.json("status")["scheduled"]["ended"]["is_last"], "noon passes for the last night")
+
+
+def test_a_bank_reads_its_own_terms_before_the_ledger_has_them(consortium: Consortium) -> None:
+    alder, *others = consortium.found()
+    for node in others:
+        node.kill()
+    done = alder.run("approve", "monday", *consortium.clearing, "--yes", "--timeout", 5)
+    assert done.returncode == 5, done
+    assert soon(lambda: alder.session("monday"), PATIENCE)
+    assert alder.json("terms", "monday")["approved_by"] == []

@@ -114,12 +114,15 @@ pub(crate) async fn show(
     let is_own = |other: &Proposed| other.approved_by.iter().any(|by| by == service.bank());
     // Among equals, another member's terms are the ones that this bank has yet to read.
     let most = rivals.iter().filter(is_by).max_by_key(|it| (it.approved_by.len(), !is_own(it)));
-    let digest =
-        request.proposal.or(settled).or(most.map(|most| most.proposal)).ok_or_else(|| {
-            let nobody =
-                request.by.as_ref().map_or("no member has".into(), |by| format!("{by} has not"));
-            Problem::new(Code::NotFound, format_args!("{nobody} approved a session named {name:?}"))
-        })?;
+    // The bank's own approval may still be on its way to the ledger.
+    let own =
+        view.session(name).filter(|_| request.by.as_ref().is_none_or(|by| by == service.bank()));
+    let most = most.map(|it| it.proposal).or(own.map(|it| it.proposal));
+    let digest = request.proposal.or(settled).or(most).ok_or_else(|| {
+        let nobody =
+            request.by.as_ref().map_or("no member has".into(), |by| format!("{by} has not"));
+        Problem::new(Code::NotFound, format_args!("{nobody} approved a session named {name:?}"))
+    })?;
     let chosen = rivals.extract_if(.., |other| other.proposal == digest).next();
     let proposal = fetch_patiently(hub, name, digest).await?;
     let earlier = match (&request.against, &request.against_session) {
