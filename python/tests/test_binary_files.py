@@ -20,6 +20,13 @@ import pytest
 
 TESTS = Path(__file__).parents[2] / "crates/tables/tests"
 MEMORY = 3 << 30
+# Of the processor, so that no load on the machine counts. A sound run takes a few at most.
+SECONDS = 300
+
+
+def confine() -> None:
+    resource.setrlimit(resource.RLIMIT_AS, (MEMORY, MEMORY))
+    resource.setrlimit(resource.RLIMIT_CPU, (SECONDS, SECONDS))
 
 
 def check(book: bytes, *options: str) -> str:
@@ -29,7 +36,7 @@ def check(book: bytes, *options: str) -> str:
         input=book,
         capture_output=True,
         check=False,
-        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_AS, (MEMORY, MEMORY)),
+        preexec_fn=confine,
     )
     assert done.returncode in (0, 2), done.stderr
     net = re.search(r"net (\S+),", done.stdout.decode())
@@ -111,11 +118,11 @@ def test_no_size_that_a_file_claims_is_trusted(name: str) -> None:
     assert cause in check(make())
 
 
-def workbook(amount: str, **changed: str) -> bytes:
+def workbook(amount: str, below: str = "", after: str = "", **changed: str) -> bytes:
     """One row, whose amount is this cell's XML."""
     text = '<c t="inlineStr"><is><t>{}</t></is></c>'.format
     rows = f"<row>{text('cell')}{text('amount')}</row><row>{text('acme')}{amount}</row>"
-    changed["sheet1"] = f"<worksheet><sheetData>{rows}</sheetData></worksheet>"
+    changed["sheet1"] = f"<worksheet><sheetData>{rows}{below}</sheetData>{after}</worksheet>"
     content, model = io.BytesIO(), TESTS / "outside/2-dr-cr.xlsx"
     with zipfile.ZipFile(model) as old, zipfile.ZipFile(content, "w", zipfile.ZIP_DEFLATED) as new:
         for name in old.namelist():
@@ -135,6 +142,66 @@ def test_no_workbook_takes_the_program_down() -> None:
         assert "over the limit" in check(workbook(five, styles=styles.format(code, formats)))
     for place in ["ZZZZZZZZ2", "B99999999999", "B0"]:
         assert check(workbook(f'<c r="{place}"><v>5</v></c>')).startswith("error")
+
+
+FIVE = "<c><v>5</v></c>"
+
+
+def sheets(count: int, target: str = "worksheets/sheet1.xml") -> dict[str, str]:
+    """So many sheets, which all name one part."""
+    named = "".join(f'<x:sheet name="s{at}" r:id="a"/>' for at in range(count))
+    link = f'<Relationship Id="a" Type="/worksheet" Target="{target}"/>'
+    return {
+        "workbook": f"<workbook>{named}</workbook>",
+        "workbook.xml": f"<Relationships>{link}</Relationships>",
+    }
+
+
+def many_parts() -> bytes:
+    with zipfile.ZipFile(content := io.BytesIO(workbook(FIVE)), "a") as archive:
+        for at in range(70_000):
+            archive.writestr(str(at), "")
+    return content.getvalue()
+
+
+def arrays(count: int, last: str) -> str:
+    row = '<row><c r="C{0}"><f t="array" ref="C{0}:{1}">1</f></c></row>'
+    return "".join(row.format(at + 3, last) for at in range(count))
+
+
+def long_formula(kind: str) -> bytes:
+    first = f'<c><f t="{kind}" si="0" ref="C2:C999999">{"A1+" * 5_000_000}1</f></c>'
+    cell = '<c><f t="shared" si="0"/></c>' if kind == "shared" else "<c/>"
+    return workbook(FIVE + first, arrays(1, "C3") + f"<row><c/><c/>{cell}</row>" * 500_000)
+
+
+def merges() -> bytes:
+    ranges = "<mergeCells>" + '<mergeCell ref="D1:D9999"/>' * 3000 + "</mergeCells>"
+    return workbook(FIVE, f"<row>{FIVE}</row>" * 3000, ranges, **sheets(2000))
+
+
+CRAFTED: dict[str, tuple[Callable[[], bytes], str]] = {
+    "one sheet": (lambda: workbook(FIVE, **sheets(1)), "5.00"),
+    "sheets": (lambda: workbook(FIVE, **sheets(1_000_000)), "4096 sheets"),
+    "one part": (lambda: workbook(FIVE, " " * (100 << 20), **sheets(4000)), "256 MiB"),
+    "a long path": (lambda: workbook(FIVE, **sheets(4000, "x" * (2 << 20))), "256 MiB"),
+    "parts": (many_parts, "65536 parts"),
+    "strings": (
+        lambda: workbook(FIVE, sharedStrings=f"<sst>{'<si/>' * 12_000_000}</sst>"),
+        "256 MiB",
+    ),
+    "nesting": (lambda: workbook(FIVE, "<a>" * 34_000_000), "256 MiB"),
+    "a long array": (lambda: long_formula("array"), "5.00"),
+    "a long shared formula": (lambda: long_formula("shared"), "5.00"),
+    "wide arrays": (lambda: workbook(FIVE, arrays(100_000, "XFD999999")), "256 MiB"),
+    "merges": (merges, "256 MiB"),
+}
+
+
+@pytest.mark.parametrize("name", CRAFTED)
+def test_a_small_workbook_cannot_ask_for_endless_work(name: str) -> None:
+    make, outcome = CRAFTED[name]
+    assert outcome in check(make(), "--ignore=")
 
 
 def test_joined_files_are_refused() -> None:
