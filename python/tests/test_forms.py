@@ -5,6 +5,7 @@ import gzip
 import io
 import random
 import sqlite3
+from array import array
 from collections import namedtuple
 from collections.abc import Iterator
 from contextlib import closing
@@ -208,6 +209,7 @@ REFUSED: dict[str, tuple[Any, str]] = {
     "narrow rows": (list(zip("a", NARROW, strict=True)), "exponent"),
     "a narrow column": ({"cell": ["a"], "amount": NARROW}, "exponent"),
     "a narrow series": (dict(frame([98765432]).astype({"amount": "float32"}).items()), "exponent"),
+    "a narrow array": ({"cell": ["a"], "amount": array("f", [98765432.1])}, "narrow floats"),
     "half floats": (frame([2049]).astype({"amount": "float16"}), "exponent"),
     "an index of words": (frame([100, 100], ["rates", "Total"]), "no role"),
     "an index of days": (frame([1, 2], pandas.date_range("2030-01-30", periods=2)), "no role"),
