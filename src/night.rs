@@ -26,7 +26,7 @@ use tidewater_node::{
     ClientError,
     api::{
         Code, Contribution, Phase, Problem, Progress, Report, Selection, Submission,
-        SubmissionState, Warning, parse_key,
+        SubmissionState, Warning, WarningKind, parse_key,
     },
 };
 use tidewater_tables::{Readers, Source, Totals};
@@ -234,7 +234,9 @@ impl Job<'_> {
 fn knows_more(saved: &Report, fresh: &Report) -> bool {
     let has_positions = |report: &Report| report.tally.is_some_and(|tally| tally.own.is_some());
     let is_lost = |own: &Warning| fresh.warnings.iter().all(|other| other.kind != own.kind);
-    saved.warnings.iter().any(is_lost) || has_positions(saved) && !has_positions(fresh)
+    // This one tells of what the saved report lacks.
+    let mut known = saved.warnings.iter().filter(|it| it.kind != WarningKind::DamagedNotes);
+    known.any(is_lost) || has_positions(saved) && !has_positions(fresh)
 }
 
 /// The folder's key, with which a node that has lost its disk still knows the book again.

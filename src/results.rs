@@ -51,12 +51,16 @@ impl Fetch {
             }
             (found, _) => found?,
         };
+        let warn = || match context.ask(|node| node.overview(name)) {
+            Ok(overview) => eprint!("{}", warnings(&overview.warnings)),
+            Err(cause) => eprintln!("WARNING: any warnings on this result are unknown: {cause:#}"),
+        };
         if let Some(table) = &self.table {
-            return write_out(&reader.ask(|node| node.table_csv(name, table))?);
+            return write_out(&reader.ask(|node| node.table_csv(name, table))?).map(|()| warn());
         }
         if context.json && self.out.is_none() {
             write_out(&reader.ask(|node| node.tables_json(name))?)?;
-            return write_out(b"\n");
+            return write_out(b"\n").map(|()| warn());
         }
         let overview = match &self.out {
             Some(folder) => save(&reader, name, folder)?,

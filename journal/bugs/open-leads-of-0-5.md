@@ -8,9 +8,7 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - `night` and `submit` exit 4 for a book that counted, once its result is discarded.
 - A leaver's listener tells a filer that a counted book "may still come to count".
 - After a discard and lost disks, `reader fetch` exits 3, not 4.
-- A table with a public and a private column can be deleted with `private.json`, and `verify` exits 0 without naming it.
 - `filer report --book` gives no warning of rows that were set aside.
-- `to_pandas(numbers="float")` makes a float of a whole number of 19 digits.
 - The receipt of a session that an upgrade interrupted is gone after a lost disk.
 - A roster's fingerprint does not cover `--at`. Banks that approve different times wait for each other, and nothing says why.
 - `recover` miscounts records that it cannot name.
@@ -20,7 +18,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 
 - A crash between the commits of `cancel` or `approve --revision 2` may make `drop_outdated` take the disk for a backup, and drop a book with no receipt.
 - `undealt` answers `Never` by the dealer's own ledger, and nobody asks again. After a `Retract`, a slow restored dealer may get no acks.
-- Python's `Reader.fetch` drops `false_dealers` and `missing_night`. `Client.result`, `result --json` and `--table` give no warnings.
 - A public column in a private table is checked only against the bank's own signature if the pads do not fit.
 - With `--allow cells`, a publisher could add a reviewed cell in its other Unicode form, and so draw rows into another group.
 - A prefix that ends like a date, as `fy2030-01`, makes `Series::of` find the wrong date.

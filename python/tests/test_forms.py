@@ -26,6 +26,7 @@ import pyarrow.parquet
 import pytest
 
 from tidewater import Client, InvalidError
+from tidewater._tables import Column, Table
 
 CELLS = ["a", "007", "7", "Zürich, AG", 'say "b"', "1.10"]
 
@@ -291,3 +292,8 @@ def test_nan_is_a_blank_only_where_pandas_has_no_other(node: Client) -> None:
     for book in (table, polars.DataFrame(table), on_arrow, exact, pandas.DataFrame(exact)):
         with pytest.raises(InvalidError, match="is NaN"):
             net(book)
+
+
+def test_a_whole_number_of_nineteen_digits_is_no_float() -> None:
+    table = Table([Column("count", 0, [str(2**62 + 1)])])
+    assert table.to_pandas(numbers="float")["count"].tolist() == [2**62 + 1]

@@ -4,6 +4,8 @@ import json
 import re
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from consortium import (
     PATIENCE,
@@ -23,6 +25,8 @@ from steps import (
     warnings,
 )
 from test_kept import await_kept, keep
+
+from tidewater import Client
 
 ADAPTED = """axis cell
 axis group
@@ -105,6 +109,32 @@ output groups.alert[group]: integer = abs(sum(amount, group_of, bank)) > cap
     assert "cured" not in changes(alder, "night-2", "group"), "the same books are called cured"
 
 
+def test_each_form_of_a_result_has_its_warnings(consortium: Consortium) -> None:
+    alder, *others = consortium.found()
+    consortium.night("monday", others)
+    assert "not-counted" in Client.from_folder(alder.folder).result("monday").warnings
+    for form in ["--json", "--table=cells"]:
+        done = alder.run("result", "monday", form)
+        assert done.returncode == 0 and "NOT counted" in done.stderr and "NOT" not in done.stdout
+
+
+def test_no_public_column_goes_missing_with_a_private_one(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    source = """input x: integer in 0 .. 1000
+output sums.all[bank]: integer = x > 0
+private output sums.own[bank]: integer = sum(x, bank) - x
+"""
+    book = consortium.write("x.csv", "x\n5\n")
+    consortium.night("monday", nodes, program(consortium, source), book)
+    alder.ok("result", "monday", "--out", out := consortium.root / "monday")
+    alder.ok("verify", out)
+    for name in ["sums.csv", "private.json"]:
+        (out / name).unlink()
+    done = alder.run("verify", out)
+    assert done.returncode != 0 and "sums.csv" in done.stderr
+    alder.ok("verify", out, "--certified-only")
+
+
 def test_the_book_that_counted_is_no_late_correction(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     consortium.night("monday", nodes)
@@ -134,6 +164,28 @@ def test_the_folder_of_a_cancelled_night_breaks_no_chain(consortium: Consortium)
     assert job.returncode == REFUSED, job
     for folders in [nights], list(nights.iterdir()):
         assert alder.json("verify", "--chain", *folders)["without_result"] == [str(nights / night)]
+
+
+def test_a_report_of_damaged_notes_gives_way_to_a_sound_one(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    book, out = consortium.book("300.00"), consortium.root / "out"
+    job = ["night", "night", book, "--session", "monday", "--out", out]
+    consortium.open("monday", nodes)
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(alder.ok, *job)
+        assert soon((out / "receipt.json").exists, PATIENCE)
+        consortium.file("monday", others, book)
+        consortium.finish("monday", nodes)
+        first.result()
+    client, saved = Client.from_folder(alder.folder), out / "report.json"
+    for rerun in [
+        partial(alder.ok, *job),
+        partial(client.night, "night", book, out=out, session="monday"),
+    ]:
+        damaged = {"warnings": [{"kind": "damaged-notes", "text": ""}]}
+        saved.write_text(json.dumps(json.loads(saved.read_text()) | damaged))
+        rerun()
+        assert json.loads(saved.read_text())["warnings"] == []
 
 
 def test_the_pages_status_names_a_last_night_that_was_cancelled(consortium: Consortium) -> None:

@@ -116,6 +116,11 @@ impl Table<'_> {
         self.axes.len()
     }
 
+    /// Whether all banks get some column of it alike.
+    pub fn has_public_column(&self) -> bool {
+        self.columns.iter().any(|it| !matches!(it, ResultColumn::Numbers(own) if own.private))
+    }
+
     /// The position of each row, in the order of the axes.
     pub fn positions(&self) -> impl Iterator<Item = usize> {
         let is_anothers = |column: &ResultColumn, at: usize| match column {

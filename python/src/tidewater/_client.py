@@ -557,7 +557,10 @@ class Client:
         name = self._delivered(session, timeout)
         tables = self._patiently(f"{_result(name)}/columns", timeout)
         certificate = self._patiently(f"{_result(name)}/certificate", timeout)
-        return Result(name, {key: read_table(table) for key, table in tables.items()}, certificate)
+        said = {
+            it["kind"]: it["text"] for it in self._patiently(_result(name), timeout)["warnings"]
+        }
+        return Result(name, {key: read_table(it) for key, it in tables.items()}, certificate, said)
 
     def report(
         self,

@@ -168,7 +168,8 @@ def _fuller_report(folder: Path, fresh: dict[str, Any]) -> dict[str, Any] | None
 
     def known(report: dict[str, Any]) -> set[str]:
         has_positions = (report["tally"] or {}).get("own") is not None
-        return {it["kind"] for it in report["warnings"]} | ({"own"} if has_positions else set())
+        kinds = {it["kind"] for it in report["warnings"]} - {"damaged-notes"}
+        return kinds | ({"own"} if has_positions else set())
 
     with suppress(OSError, ValueError, LookupError, TypeError):
         saved = dict(json.loads((folder / "report.json").read_bytes()))

@@ -173,7 +173,12 @@ class Reader(_Outsider):
         asking = self._asking(via, timeout)
         answer = self._run("reader fetch", session, out=out, wait=True, columns=True, **asking)
         certificate = json.loads(Path(out, "certificate.json").read_bytes())
-        return Result(session, _tables(answer), certificate)
+        warnings = {}
+        if answer["missing_night"]:
+            warnings["missing-night"] = "A kept night was missing, so what depends on it is blank."
+        if dealers := ", ".join(answer["false_dealers"]):
+            warnings["false-dealers"] = f"{dealers} dealt a false pad. The tables are exact."
+        return Result(session, _tables(answer), certificate, warnings)
 
 
 def _tables(answer: dict[str, Any]) -> dict[str, Table]:

@@ -39,7 +39,8 @@ class Column:
             flags = text == "1"
             return flags.astype("boolean").mask(text.isna()) if None in self.values else flags
         longest = max(map(len, filter(None, self.values)), default=0)
-        if self.places == 0 and longest <= _NARROW:
+        sizes = (abs(int(value)) for value in filter(None, self.values))
+        if self.places == 0 and (longest <= _NARROW or max(sizes) < 2**63):
             whole = [None if value is None else int(value) for value in self.values]
             return pandas.Series(whole, dtype="Int64" if None in whole else "int64")
         if floats:

@@ -81,6 +81,8 @@ class Result:
     tables: dict[str, Table]
     certificate: dict[str, Any] = field(repr=False)
     """A quorum's signatures. Saved as JSON, it is what `tidewater verify` takes."""
+    warnings: dict[str, str] = field(default_factory=dict, repr=False, compare=False)
+    """Why it may not show what its holder thinks it does, by kind, such as `not-counted`."""
 
     def __getitem__(self, name: str) -> Table:
         return self.tables[name]

@@ -317,6 +317,13 @@ impl FileJudge<'_> {
                     let what = format!("what the node of {} signed", proof.bank);
                     (signed == Some(&PrivateProof::digest_of(&saved())), what)
                 }
+                // One that is there is named among the strays.
+                None if !self.partial
+                    && table.has_public_column()
+                    && !folder.join(&name).try_exists()? =>
+                {
+                    (false, "the certified result".into())
+                }
                 None => continue,
             };
             if !matches {
