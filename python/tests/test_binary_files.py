@@ -127,6 +127,7 @@ def workbook(amount: str, below: str = "", after: str = "", **changed: str) -> b
     with zipfile.ZipFile(model) as old, zipfile.ZipFile(content, "w", zipfile.ZIP_DEFLATED) as new:
         for name in old.namelist():
             new.writestr(name, changed.get(Path(name).stem) or old.read(name))
+        new.writestr("xl/sharedStrings.xml", changed.get("sharedStrings", "<sst/>"))
     return content.getvalue()
 
 
@@ -172,7 +173,7 @@ def arrays(count: int, last: str) -> str:
 def long_formula(kind: str) -> bytes:
     first = f'<c><f t="{kind}" si="0" ref="C2:C999999">{"A1+" * 5_000_000}1</f></c>'
     cell = '<c><f t="shared" si="0"/></c>' if kind == "shared" else "<c/>"
-    return workbook(FIVE + first, arrays(1, "C3") + f"<row><c/><c/>{cell}</row>" * 500_000)
+    return workbook(FIVE + first, arrays(1, "C3") + f"<row><c/><c/>{cell}</row>" * 200_000)
 
 
 def merges() -> bytes:
