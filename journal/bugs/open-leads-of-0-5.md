@@ -8,7 +8,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - `night` and `submit` exit 4 for a book that counted, once its result is discarded.
 - A leaver's listener tells a filer that a counted book "may still come to count".
 - After a discard and lost disks, `reader fetch` exits 3, not 4.
-- `filer report --book` gives no warning of rows that were set aside.
 - The receipt of a session that an upgrade interrupted is gone after a lost disk.
 - A roster's fingerprint does not cover `--at`. Banks that approve different times wait for each other, and nothing says why.
 - `recover` miscounts records that it cannot name.
@@ -21,6 +20,7 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - A public column in a private table is checked only against the bank's own signature if the pads do not fit.
 - With `--allow cells`, a publisher could add a reviewed cell in its other Unicode form, and so draw rows into another group.
 - A prefix that ends like a date, as `fy2030-01`, makes `Series::of` find the wrong date.
+- The upgrade makes each report again, and so may forget an unconfirmed breach whose night has been discarded.
 - `filer report --out` and `terms --out` leave another night's files.
 - No command changes a filer's pinned level or program. A hand edit would fail `filer verify --book` of its old nights.
 - A reseal exits 0 while an earlier roster's results are awaited, and a restart then leaves those under the old key.

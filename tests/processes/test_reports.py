@@ -118,6 +118,20 @@ def test_each_form_of_a_result_has_its_warnings(consortium: Consortium) -> None:
         assert done.returncode == 0 and "NOT counted" in done.stderr and "NOT" not in done.stdout
 
 
+def test_a_filers_report_warns_of_rows_that_were_set_aside(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    [fund], register, (*_, via) = consortium.admit_filers(1, alder)
+    consortium.open("night-1", nodes, [*consortium.clearing, *register, "--filer-report=alerts"])
+    book = consortium.write("fund.csv", "cell,amount\nacme/fx,111.00\nnew/fx,5.00\n")
+    options = ["--unknown", "set-aside", "--via", via]
+    fund.ok("filer", "submit", book, "--session", "night-1", *options)
+    consortium.file("night-1", nodes)
+    consortium.finish("night-1", nodes)
+    assert "set aside 1" in fund.ok(
+        "filer", "report", "night-1", "--wait", "--book", book, *options
+    )
+
+
 def test_no_public_column_goes_missing_with_a_private_one(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     source = """input x: integer in 0 .. 1000

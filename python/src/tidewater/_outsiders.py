@@ -42,6 +42,8 @@ class FilerReport:
     """The clearing job's breaches, and each group and cell in which the book has a position."""
     tables: dict[str, Table] = field(repr=False)
     """Every reported table, whole."""
+    warnings: dict[str, str] = field(default_factory=dict, repr=False)
+    """It has `set-aside` if rows of the given book were."""
 
 
 class _Outsider:
@@ -155,7 +157,8 @@ class Filer(_Outsider):
         given = self._asking(via, timeout) | (_book(book, reading) | {"book": "-"} if book else {})
         answer = self._run("filer report", session, wait=True, columns=True, **given)
         rows = None if answer["rows"] is None else read_rows(answer["rows"], without="change")
-        return FilerReport(session, answer["revision"], rows, _tables(answer))
+        warnings = {it["kind"]: it["text"] for it in answer.get("warnings", ())}
+        return FilerReport(session, answer["revision"], rows, _tables(answer), warnings)
 
 
 class Reader(_Outsider):

@@ -11,12 +11,13 @@ use anyhow::{Context as _, Result};
 use clap::Args;
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
-use tidewater_api::ReportRow;
+use tidewater_api::{ReportRow, Warning, WarningKind};
 use tidewater_filer::Filer;
 use tidewater_program::{Outcome, Plan, nets_plain_amounts};
 use tidewater_report::{Level, Line, Night, Positions, sort_lines};
 use tidewater_tables::{
-    CENTS, Field, Grid, Readers, tabulate, to_csv, to_json, to_json_columns, to_xlsx, write_tables,
+    Book, CENTS, Field, Grid, Readers, tabulate, to_csv, to_json, to_json_columns, to_xlsx,
+    write_tables,
 };
 
 /// How many rows of a table a terminal gets.
@@ -49,11 +50,11 @@ impl Report {
             self.listeners.ask(context, &filer, |via, how| filer.report(via, name, how))?;
 
         // The book is opened only after the last request.
-        let mut book = None;
+        let (mut book, mut aside) = (None, 0);
         if !self.files.is_empty() {
             let layout = saved_layout(&filer, &self.format)?;
-            let figures =
-                read(&night, self.format.open_all(&self.files)?, layout.as_ref(), true)?.figures;
+            let Book { figures, totals, .. } =
+                read(&night, self.format.open_all(&self.files)?, layout.as_ref(), true)?;
             if !filer.is_for(&night, &counted, &figures).map_err(crate::outsider::classify)? {
                 let cause = format!(
                     "revision {} counted, and has other figures than these",
@@ -62,6 +63,7 @@ impl Report {
                 return Err(Kind::Unsound.because(cause));
             }
             book = Some(figures);
+            aside = totals.iter().flat_map(|it| &it.set_aside).map(|it| it.rows).sum();
         }
         let (job, banks) = (night.plan().job(), names(night.form().roster()));
         let outcome = Outcome { statuses: Vec::new(), outputs };
@@ -78,6 +80,13 @@ impl Report {
         let mut facts = json!({ "session": name, "revision": counted.revision });
         let mut text =
             format!("Revision {} of this filer's book counted in {name}.\n", counted.revision);
+        if aside > 0 {
+            let warning = format!(
+                "This filer set aside {aside} of its book's rows. No figure or alert here includes them."
+            );
+            text += &format!("WARNING: {warning}\n");
+            facts["warnings"] = json!([Warning { kind: WarningKind::SetAside, text: warning }]);
+        }
         if let Some(Rows(lines)) = &rows {
             let breaches = || lines.iter().filter(|line| line.breach);
             let groups = breaches().filter(|line| line.cell.is_none()).count();
