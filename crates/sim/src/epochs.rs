@@ -34,8 +34,6 @@ pub(crate) struct Epoch {
     pub liars: BTreeMap<Digest, PartySet>,
     /// What the nights of those have kept, and opened of that.
     pub kept: crate::check::kept::Kept,
-    /// The kept nights for which more than t members come without shares, or fail in this epoch.
-    pub weak: Vec<String>,
 }
 
 impl Epoch {
@@ -47,7 +45,6 @@ impl Epoch {
             disks: vec![MemoryDisk::default(); n],
             ledger,
             past: Vec::new(),
-            weak: Vec::new(),
             liars: BTreeMap::new(),
             kept: Default::default(),
         }
@@ -70,7 +67,6 @@ impl Epoch {
             disks,
             liars,
             kept: world.checkers.kept.crossing(&world.scenario, world.under_lots()),
-            weak: Vec::new(),
             past: [&old.past[..], &[(roster, end)]].concat(),
         }
     }
@@ -139,8 +135,7 @@ pub fn run(
         Operators { dice, names, name_bytes, pace, given, logged, ended, archives, tally };
     let (mut epoch, mut nights) = (Epoch::first(n), Vec::new());
     for (number, scenario) in scenarios.into_iter().enumerate() {
-        let mut scenario = operators.after(scenario, &nights, number > 0);
-        epoch.weak = give_up_weak_nights(&mut scenario, &mut epoch);
+        let scenario = operators.after(scenario, &nights, number > 0);
         nights = scenario.nights.clone();
         let epoch_now = Arc::new(epoch);
         let mut world = World::starting(scenario, epoch_now.clone());
@@ -196,38 +191,6 @@ fn over(night: &Night) -> Night {
         filers: Vec::new(),
         ..night.clone()
     }
-}
-
-/// A member that comes without its shares of a kept night counts among the t, which a scenario's own faults
-/// may use up. Such a night may never cross, so the operators forget it after a while. Returns their names.
-fn give_up_weak_nights(scenario: &mut Scenario, epoch: &mut Epoch) -> Vec<String> {
-    let mut weak = Vec::new();
-    let mut faulty = scenario.committee.all() - scenario.honest();
-    for plot in &scenario.plots {
-        let mut down = PartySet::default();
-        for step in plot {
-            match *step {
-                Step::Crash(parties) => down = down | parties,
-                Step::Restart(parties) => down = down - parties,
-                Step::Silence(parties) => faulty = faulty | parties,
-                Step::Lose(party, _) => _ = faulty.insert(party),
-                _ => {}
-            }
-        }
-        faulty = faulty | down;
-    }
-    for night in 0..scenario.nights.len() {
-        let name = Scenario::name(night);
-        let Some(base) = epoch.ledger.kept.named(&name).and_then(|it| it.base) else { continue };
-        let holds = |it: &usize| kept::store::has_shares(&mut epoch.disks[*it], &name, base);
-        let holders: PartySet = scenario.honest().iter().filter(holds).collect();
-        if holders != scenario.honest() && (holders - faulty).len() < scenario.committee.quorum() {
-            let forget = Step::Forget(night, scenario.committee.all());
-            scenario.plots.push([Step::Wait(ms(150_000)), forget].repeat(4));
-            weak.push(name);
-        }
-    }
-    weak
 }
 
 /// After which of so many epochs this seed replaces a member.
@@ -583,7 +546,6 @@ mod tests {
             ledger,
             liars: [(old.id(), liars)].into(),
             kept: Default::default(),
-            weak: Vec::new(),
             past: vec![(old, end)],
         };
         let again =

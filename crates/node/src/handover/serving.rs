@@ -28,7 +28,10 @@ use tidewater_log::{
     others,
     quota::{Alarm, Throttle},
 };
-use tidewater_protocol::membership::{Command, Handover, HandoverPhase};
+use tidewater_protocol::{
+    KeptPhase,
+    membership::{Command, Handover, HandoverPhase},
+};
 use tokio::{sync::mpsc, task::JoinHandle};
 
 /// Checking the keys and signatures in a notice costs this many times its length.
@@ -70,8 +73,10 @@ pub(super) struct ServingRoster {
     /// Tells the engine whether that roster could serve.
     telling: Option<JoinHandle<()>>,
     next: Option<Next>,
-    /// Whether the keys of earlier rosters have been erased.
+    /// Whether this node has all that earlier rosters left it.
     is_tidy: bool,
+    /// Whether their keys are yet to be erased.
+    has_old_keys: bool,
     /// Whether the engine has been told that this node stays behind.
     is_outdated: bool,
     consent: Consent,
@@ -120,6 +125,7 @@ impl ServingRoster {
             telling: None,
             next: None,
             is_tidy: false,
+            has_old_keys: true,
             is_outdated: false,
             consent: Consent::default(),
             tester,
@@ -242,8 +248,12 @@ impl ServingRoster {
             self.is_tidy = true;
             // It may only now have the state that this epoch starts from.
             node.host.port.post(notices::board(&node.hub, &self.service().identity)?);
-            retired::erase_keys(&node.hub, &self.lineage, &self.service().identity)?;
             node.host.trial.erase_converted()?;
+        }
+        // It also opens the dealings from which a late member gets its kept shares.
+        let is_crossing = view.engine.kept.iter().any(|night| night.phase == KeptPhase::Crossing);
+        if self.is_tidy && !is_crossing && std::mem::take(&mut self.has_old_keys) {
+            retired::erase_keys(&node.hub, &self.lineage, &self.service().identity)?;
         }
         Ok(None)
     }

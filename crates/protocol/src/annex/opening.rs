@@ -165,9 +165,9 @@ impl AnnexOpening {
         let z = ring::encode(&shares);
         let (root, _) = blob::encode_for(cx.committee, &z, cx.me);
         shares.iter_mut().zip(masks(session, stock)?).for_each(|(z, g)| z.sub(g.part(0..z.len())));
-        store::note(cx.disk, night, cx.me);
+        store::note(cx.disk, night, night.epoch, cx.me);
         store::save_opened(cx.disk, &night.name, z.into());
-        store::save_shares(cx.disk, night, lot, &shares);
+        store::save_shares(cx.disk, night, night.base_under(lot), &shares);
         self.has_kept = true;
         Some(root)
     }

@@ -24,7 +24,7 @@ use tidewater_sharing::dealing::{Header, Shape};
 const SHELF: &str = "header";
 
 pub(crate) struct Headers {
-    saved: Shelf<DealingId>,
+    pub(super) saved: Shelf<DealingId>,
     searches: BTreeMap<DealingId, Canvass>,
     /// Dealings whose header is not well formed. No honest party acks them.
     void: BTreeSet<DealingId>,

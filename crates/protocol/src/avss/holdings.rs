@@ -60,6 +60,12 @@ impl Holdings {
         self.seeded.retain(|id| live(*id));
     }
 
+    /// The keys of all that is saved of a dealing.
+    pub fn paths(&self, dealing: DealingId) -> impl Iterator<Item = String> {
+        let shelves = [&self.headers.saved, &self.deltas, &self.evidence, &self.restored];
+        shelves.into_iter().filter_map(move |shelf| shelf.path(dealing))
+    }
+
     /// Whether this party holds the dealer's own shares of a dealing, which passed its check.
     pub fn has_checked(&self, dealing: DealingId) -> bool {
         self.holds(dealing) && !self.restored.has(dealing)

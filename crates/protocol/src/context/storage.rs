@@ -66,6 +66,11 @@ impl<I: Copy + Ord + From<u64> + Into<u64>> Shelf<I> {
         self.ids.contains(&id)
     }
 
+    /// The key of a value that is here.
+    pub fn path(&self, id: I) -> Option<String> {
+        self.has(id).then(|| self.table.path(&self.key(id)))
+    }
+
     pub fn ids(&self) -> impl DoubleEndedIterator<Item = I> {
         self.ids.iter().copied()
     }

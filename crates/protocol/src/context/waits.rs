@@ -153,9 +153,6 @@ waits! {
     Pads = 10.0;
     /// A query lets a night go first whose cut-off is this near. That is about as long as a large one takes.
     Query = 120.0;
-    /// From a kept night's new base, for the last members to get their shares before the epoch ends. That
-    /// is long enough to rebuild each liar's dealing, complain of it and have it exposed.
-    Holders = 120.0;
     /// For a sealed session to end without a member that has no disk for it, before later sessions
     /// give their stock up. That stock must then be made again.
     MakeWay = 20.0;

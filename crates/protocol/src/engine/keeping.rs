@@ -2,14 +2,13 @@
 //!
 //! A night's work rests while it has its shares and nothing is under way, so a turn costs little however many are kept.
 
-use super::night::NightWork;
+use super::{former::FormerWork, night::NightWork};
 use crate::{
-    Cutoff, KeptPhase, KeptStatus, Lack, Ledger, LotId, MAX_DOCUMENT, Missing, SessionId, Topic,
+    Cutoff, KeptPhase, KeptStatus, Lack, Ledger, MAX_DOCUMENT, Missing, SessionId, Topic,
     context::{
         cx::{Cx, Timer},
         pursuit::Pursuit,
         serving::Serve,
-        storage,
         view::View,
         waits::Wait,
     },
@@ -19,11 +18,13 @@ use crate::{
     },
     kept::{
         BaseId, Keeper, KeptNight, Motion,
+        first_lot::{self, FirstLots},
         store::{self, DESCRIPTIONS, Shelves},
     },
     ledger::Session,
     member::proposals::Proposals,
     preprocessing::{stock::Stockroom, tape::Tape},
+    results::Results,
     session::Request,
 };
 use bytes::Bytes;
@@ -39,6 +40,7 @@ type Bases = Vec<(String, Option<BaseId>)>;
 
 pub(crate) struct Keeping {
     works: BTreeMap<SessionId, KeptWork>,
+    pub first_lots: FirstLots,
     /// The descriptions on the disk.
     described: BTreeSet<Digest>,
     pursuits: BTreeMap<Digest, Pursuit>,
@@ -55,8 +57,7 @@ struct KeptWork {
     phase: KeptWorkPhase,
     /// The newest base, if this party has its shares of that.
     held: Option<BaseId>,
-    /// The mask lot of the newest base of this epoch, and until when a switch waits for members that lack it.
-    awaited: (Option<LotId>, Duration),
+    former: Option<FormerWork>,
     /// Whether it lacks a Δ or a fragment that it vouched for. A fold in flight may need it.
     owes: bool,
     /// How many of the base's dealings it has lost, and since when none has come back.
@@ -75,13 +76,12 @@ enum KeptWorkPhase {
 
 impl Keeping {
     pub fn load(disk: &mut dyn Disk) -> Self {
-        let (works, pursuits, deference, swept) = Default::default();
+        let (works, first_lots, pursuits, deference, swept) = Default::default();
         let described = DESCRIPTIONS.keys(disk).into_iter().collect();
-        Self { works, described, pursuits, deference, swept, is_outdated: false }
+        Self { works, first_lots, described, pursuits, deference, swept, is_outdated: false }
     }
 
-    /// Call it before the sessions' work, which erases the mask lots that they have handed over.
-    pub fn advance(&mut self, cx: &mut Cx, proposals: &Proposals) {
+    pub fn advance(&mut self, cx: &mut Cx, proposals: &Proposals, results: &Results) {
         if self.is_outdated {
             return self.sweep(cx);
         }
@@ -89,6 +89,9 @@ impl Keeping {
         if cx.changed {
             self.works.retain(|id, _| ledger.keeper(*id).is_some());
             self.sweep(cx);
+        }
+        if cx.thorough {
+            self.first_lots.sweep(cx);
         }
         self.describe(cx, proposals);
         let may_begin = ledger.keepers.is_empty() || !self.defers(cx);
@@ -101,6 +104,7 @@ impl Keeping {
                 work.look_for_shares(cx.disk, night);
             }
             vote_on_expiry(cx, night, keeper);
+            work.follow_former(cx, night, keeper, results);
             // A check takes a tenth of a second, and only peers that lack something wait for it.
             let is_checked =
                 work.phase == KeptWorkPhase::Unchecked && std::mem::take(&mut may_check);
@@ -113,22 +117,8 @@ impl Keeping {
                 let is_awaited = || night.readable().is_none() && ledger.has_reader(&night.name);
                 work.advance(cx, night, keeper, may_begin || is_awaited());
             }
-            work.follow_base(cx, night, keeper);
+            work.follow_base(cx, keeper);
         }
-    }
-
-    /// Whether the epoch is closed, and all members have their shares or have had the time to get them.
-    ///
-    /// Only plain shares cross, and a new base may have only t+1 honest holders. A liar can time a fold to the
-    /// close. No base changes after that, so it cannot have this wait start again.
-    pub fn may_cross(&self, cx: &mut Cx) -> bool {
-        let all = cx.committee.all();
-        let is_partial = |it: &&Keeper| it.session.filers.base.is_some() && it.holders != all;
-        let partial = cx.ledger.keepers.values().filter(is_partial);
-        let until =
-            partial.filter_map(|keeper| Some(self.works.get(&keeper.session.id)?.awaited.1));
-        cx.ledger.is_closed()
-            && until.max().filter(|it| *it > cx.now()).inspect(|it| cx.wake_at(*it)).is_none()
     }
 
     /// Whether work that can wait does so for a timed cut-off. Nights in quick succession hold it up only once.
@@ -209,6 +199,19 @@ impl Keeping {
         work.tasks.serve(view, session, None, None, topic, asker)
     }
 
+    pub fn serve_former(
+        &mut self,
+        view: &mut View,
+        keeper: &Keeper,
+        topic: Topic,
+        asker: Party,
+    ) -> Serve {
+        let work = self.works.get_mut(&keeper.session.id).and_then(|it| it.former.as_mut());
+        let night = view.ledger.kept.named(&keeper.session.terms.name);
+        let about = night.zip(keeper.former.as_ref().map(|it| &it.session));
+        work.zip(about).map_or(Serve::Later, |(work, about)| work.serve(view, about, topic, asker))
+    }
+
     /// Whether this party has all that it should of a night's newest base.
     fn holds(&self, ledger: &Ledger, night: &KeptNight) -> bool {
         let work = ledger.keepers.get(&night.name).and_then(|it| self.works.get(&it.session.id));
@@ -265,27 +268,38 @@ fn vote_on_expiry(cx: &mut Cx, night: &KeptNight, keeper: &Keeper) {
     }
 }
 
+/// The tasks for the base that a session has, on a keeper's shelves in one of the night's epochs. They take over what the
+/// night's own session has saved of the first base.
+pub(super) fn open_base(
+    cx: &mut Cx,
+    night: &KeptNight,
+    session: &Session,
+    (epoch, keeper): (u64, SessionId),
+    origin: Option<SessionId>,
+) -> NightWork {
+    store::note(cx.disk, night, epoch, cx.me);
+    let (base, roster) = (session.filers.base, cx.identity.roster.id());
+    let is_handed_over = |id: u64| {
+        session.avss.dealings.contains_key(&id.into()) || session.blobs.contains_key(&id.into())
+    };
+    let saved = origin.zip(base).map(|(from, base)| {
+        first_lot::take(cx, (&night.name, roster, base.lot), (from, keeper), is_handed_over)
+    });
+    let z = base.and_then(|base| Some((base.blob, store::take_opened(cx.disk, &night.name)?)));
+    let cx = &mut Cx { disk: &mut Shelves::at(cx.disk, night, epoch), io: cx.io, ..*cx };
+    saved.into_iter().flatten().for_each(|(key, value)| cx.disk.put(&key, value));
+    let mut tasks = NightWork::on_shelves(cx, session, keeper);
+    tasks.blobs.adopt(cx, session, z.into_iter().collect());
+    tasks
+}
+
 impl KeptWork {
-    /// Takes over what the night's own session has saved of the first base.
-    fn new(cx: &mut Cx, night: &KeptNight, keeper: &Keeper) -> Self {
-        let session = &keeper.session;
-        store::note(cx.disk, night, cx.me);
-        let is_handed_over = |id: u64| {
-            session.avss.dealings.contains_key(&id.into()) || session.blobs.contains_key(&id.into())
-        };
-        let saved =
-            keeper.origin.map(|from| storage::copies(cx.disk, from, session.id, is_handed_over));
-        let opened = store::take_opened(cx.disk, &night.name);
-        let cx = &mut Cx { disk: &mut Shelves::of(cx.disk, night), io: cx.io, ..*cx };
-        saved.into_iter().flatten().for_each(|(key, value)| cx.disk.put(&key, value));
-        let mut tasks = NightWork::new(cx, session);
-        let z = session.filers.base.map(|base| base.blob).zip(opened);
-        tasks.blobs.adopt(cx, session, z.into_iter().collect());
+    fn new(cx: &mut Cx, night: &KeptNight, Keeper { session, origin, .. }: &Keeper) -> Self {
         Self {
-            tasks,
+            tasks: open_base(cx, night, session, (night.epoch, session.id), *origin),
             phase: KeptWorkPhase::Unchecked,
             held: None,
-            awaited: Default::default(),
+            former: None,
             owes: false,
             lost: Default::default(),
         }
@@ -295,13 +309,24 @@ impl KeptWork {
         self.held = night.base.filter(|base| store::has_shares(disk, &night.name, *base));
     }
 
-    /// Notes a new base, and keeps the ledger told whether this party holds it.
-    fn follow_base(&mut self, cx: &mut Cx, night: &KeptNight, keeper: &Keeper) {
-        let Some(lot) = keeper.session.filers.base_lot() else { return };
-        if self.awaited.0 != Some(lot) {
-            let age = store::note_base(cx.disk, &night.name, night.base_under(lot), cx.clock.unix);
-            self.awaited = (Some(lot), cx.now() + cx.wait(Wait::Holders).saturating_sub(age));
+    fn follow_former(
+        &mut self,
+        cx: &mut Cx,
+        night: &KeptNight,
+        keeper: &Keeper,
+        results: &Results,
+    ) {
+        let work = self.former.take();
+        let Some(session) = keeper.former.as_ref().map(|it| &it.session) else { return };
+        self.former = work.or_else(|| FormerWork::new(cx, night, session, results));
+        if let Some(work) = &mut self.former {
+            work.advance(cx, night, session, self.held.is_some());
         }
+    }
+
+    /// Keeps the ledger told whether this party holds the base.
+    fn follow_base(&self, cx: &mut Cx, keeper: &Keeper) {
+        let Some(lot) = keeper.session.filers.base_lot() else { return };
         let holds = self.held.is_some();
         if holds != keeper.holders.contains(cx.me) {
             cx.motion(&keeper.session, Motion::Holds(lot, holds));
@@ -363,7 +388,7 @@ impl KeptWork {
             from.blobs.obtain(cx, session, base.blob);
             if let Some(shares) = base_shares(cx, session, Some(base), &night.keeps.columns, from) {
                 tracing::info!(session = night.name, lot = %base.lot, "saved its kept shares");
-                store::save_shares(cx.disk, night, base.lot, &shares);
+                store::save_shares(cx.disk, night, night.base_under(base.lot), &shares);
             }
         }
         self.look_for_shares(cx.disk, night);

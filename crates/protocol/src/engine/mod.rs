@@ -7,6 +7,7 @@
 //! (`engine/review.rs`). The node also leaves up to 5 ms between the engine's turns, so that a
 //! trickle of inputs is taken in batches (its `driver/pace.rs`).
 
+mod former;
 mod keeping;
 mod lacks;
 pub(crate) mod night;

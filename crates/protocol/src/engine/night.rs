@@ -2,7 +2,7 @@
 
 use super::watch::{Headway, Losses, StallWatch};
 use crate::{
-    Batch, Request, Topic,
+    Batch, LotId, Request, SessionId, Topic,
     annex::opening::AnnexOpening,
     avss::{
         self,
@@ -68,17 +68,22 @@ pub(crate) struct NightWork {
 
 impl NightWork {
     pub fn new(cx: &mut Cx, session: &Session) -> Self {
+        Self::on_shelves(cx, session, session.id)
+    }
+
+    /// The same, with what is saved under this session's id.
+    pub(super) fn on_shelves(cx: &mut Cx, session: &Session, shelves: SessionId) -> Self {
         Self {
-            blobs: Blobs::open(cx.disk, session.id),
-            holdings: Holdings::open(cx.disk, session.id),
+            blobs: Blobs::open(cx.disk, shelves),
+            holdings: Holdings::open(cx.disk, shelves),
             receiver: Receiver::default(),
-            tape: Tape::new(Stockroom::open(cx.disk, session.id)),
+            tape: Tape::new(Stockroom::open(cx.disk, shelves)),
             dealer: Dealer::default(),
             holder: Holder::default(),
             holdouts: Holdouts::default(),
             judge: Judge::default(),
             recovery: Recovery::default(),
-            lots: Lots::open(cx.disk, session.id),
+            lots: Lots::open(cx.disk, shelves),
             folder: Folder::default(),
             debts: Debts::default(),
 
@@ -87,6 +92,15 @@ impl NightWork {
             annex: AnnexOpening::new(cx, session),
             watch: StallWatch::new(cx),
         }
+    }
+
+    /// The keys of all that is saved of a lot's dealings.
+    pub(super) fn paths_of(&self, session: &Session, lot: LotId) -> Vec<String> {
+        let of_dealing = |id| {
+            let blobs = session.avss.dealings[id].dispersed.values();
+            self.holdings.paths(*id).chain(blobs.filter_map(|id| self.blobs.fragments.path(*id)))
+        };
+        session.preprocessing.lots[&lot].dealings.values().flat_map(of_dealing).collect()
     }
 
     /// Call it once a turn, after every task that seeks dealings.

@@ -41,7 +41,7 @@ pub(crate) struct Tasks {
 impl Tasks {
     pub(super) fn advance(&mut self, cx: &mut Cx) {
         self.records.fetch(cx);
-        self.keeping.advance(cx, &self.proposals);
+        self.keeping.advance(cx, &self.proposals, &self.results);
         self.desk.advance(cx, &mut self.proposals, &self.results);
         for session in cx.awake() {
             if self.may_work_on(session) {
@@ -79,6 +79,15 @@ impl Tasks {
             if let Some(plan) = plan.filter(|_| self.results.is_published(session)) {
                 work.open_annex(cx, session, plan);
             }
+            if let Some(lot) = session.online.attempt.annex.mask.filter(|_| !cx.io.votes.is_empty())
+            {
+                self.keeping.first_lots.copy(
+                    cx,
+                    &session.terms.name,
+                    lot,
+                    work.paths_of(session, lot),
+                );
+            }
             let outcome = outcome.filter(|_| !self.results.has_delivered(session));
             if let Some((outcome, sequence)) = outcome.zip(session.sequence()) {
                 self.results.save_outcome(cx.disk, sequence, codec::encode(&outcome).into());
@@ -94,9 +103,7 @@ impl Tasks {
         self.receipts.advance(cx);
         self.records.make(cx, &mut self.desk, &self.proposals, &self.results);
         self.membership.advance(cx, &self.results, self.records.is_settled(&self.results));
-        if self.membership.change.is_some() || self.keeping.may_cross(cx) {
-            self.membership.certify(cx, &self.results);
-        }
+        self.membership.certify(cx, &self.results);
         self.desk.tidy(cx, &self.results);
         self.sweep(cx);
         self.let_rest(cx);
@@ -132,13 +139,10 @@ impl Tasks {
         let has_new = self.results.fetch_certified(cx, &mut self.proposals);
         if has_new {
             self.desk.erase_delivered(cx, &self.results);
-            let Ledger { sessions, keepers, record, .. } = cx.ledger;
+            let Ledger { sessions, record, .. } = cx.ledger;
             let is_live =
                 |id| sessions.get(&id).is_some_and(|it| !self.results.is_through_with(it));
-            let has_base = |id| keepers.values().any(|keeper| keeper.origin == Some(id));
-            storage::sweep_sessions(cx.disk, |id| {
-                id >= record.next_id || is_live(id) || has_base(id)
-            });
+            storage::sweep_sessions(cx.disk, |id| id >= record.next_id || is_live(id));
         }
     }
 
@@ -232,6 +236,9 @@ impl Tasks {
     fn serve_in(&mut self, view: &mut View, id: SessionId, topic: Topic, asker: Party) -> Serve {
         if let Some(keeper) = view.ledger.keeper(id) {
             return self.keeping.serve(view, keeper, topic, asker);
+        }
+        if let Some(keeper) = view.ledger.keeper_of_former(id) {
+            return self.keeping.serve_former(view, keeper, topic, asker);
         }
         let Some(session) = view.ledger.sessions.get(&id) else { return view.absent(id) };
         let Some(work) = self.works.get_mut(&id) else {

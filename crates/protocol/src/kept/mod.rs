@@ -7,16 +7,17 @@
 //! **Source.** The [filers'](crate::filers) base and empty fold: a public z = x + g, where a mask lot
 //! shares g. Plain shares would not do, as only t+1 honest members may have them at the certificate.
 //!
-//! **Departures.** z is opened in the [annex](crate::annex). Only plain shares cross to the next epoch,
-//! where a fold makes a base of them again. A change of members forgets every night.
+//! **Departures.** z is opened in the [annex](crate::annex). In the next epoch a fold makes a base
+//! of the plain shares again. A change of members forgets every night.
 //!
 //! | File | Does |
 //! | --- | --- |
 //! | `state`, `keeper` | The ledger's part |
 //! | `rules`, `votes` | A night's life: its first base, folds, crossing and end |
+//! | `former` | A base that outlasts its epoch, for late members |
 //! | `room` | Whether a night may keep |
 //! | `reading` | Counts reads, and fixes the bases that an attempt reads |
-//! | `store` | What a member saves, and erases |
+//! | `store`, `first_lot` | What a member saves, and erases |
 //!
 //! A member votes to seal a query once all of these hold.
 //!
@@ -27,6 +28,8 @@
 //! - One night whose cut-off was within two minutes has sealed, since results come in the order of
 //!   their seals.
 
+pub(crate) mod first_lot;
+mod former;
 mod keeper;
 mod reading;
 pub(crate) mod released;
@@ -38,6 +41,7 @@ pub mod store;
 mod tests;
 mod votes;
 
+pub use former::{DealtBase, Former};
 pub use keeper::Keeper;
 pub use room::KeptRoom;
 pub use rules::Motion;

@@ -61,6 +61,7 @@ impl From<KeptNight> for today::KeptNight {
             reads: old.reads.into(),
             epoch: old.epoch,
             base: old.base.map(base),
+            former: None,
             counted: old.counted,
             until: old.until,
             is_forgotten: old.is_forgotten,

@@ -26,7 +26,7 @@ fn members_of(roster: &Roster) -> Digest {
 }
 
 impl Keeper {
-    fn new(roster: &Roster, record: &mut Record, night: &KeptNight) -> Self {
+    pub(super) fn new(roster: &Roster, record: &mut Record, night: &KeptNight) -> Self {
         let terms = Terms {
             name: night.name.clone(),
             proposal: night.proposal,
@@ -43,8 +43,12 @@ impl Keeper {
             kept: KeptTerms { keeps: Some(night.keeps.clone()), ..KeptTerms::default() }.into(),
         };
         let session = Session::placeless(roster, record, terms);
-        let (origin, forgets, expired, holders) = Default::default();
-        Self { session, origin, forgets, expired, holders }
+        let (origin, former, forgets, expired, holders) = Default::default();
+        Self { session, origin, former, forgets, expired, holders }
+    }
+
+    fn sessions(&self) -> impl Iterator<Item = &Session> + Clone {
+        [&self.session].into_iter().chain(self.former.as_ref().map(|it| &it.session))
     }
 
     /// Whether no fold or complaint asks anything of a member that has its shares.
@@ -87,12 +91,13 @@ impl Ledger {
 
     /// The open sessions, and those of the keepers.
     pub fn all_sessions(&self) -> impl Iterator<Item = &Session> + Clone {
-        self.sessions.values().chain(self.keepers.values().map(|keeper| &keeper.session))
+        self.sessions.values().chain(self.keepers.values().flat_map(Keeper::sessions))
     }
 
     /// The one of those that has this id.
     pub fn any_session(&self, id: SessionId) -> Option<&Session> {
-        self.sessions.get(&id).or_else(|| Some(&self.keeper(id)?.session))
+        let mut kept = self.keepers.values().flat_map(Keeper::sessions);
+        self.sessions.get(&id).or_else(|| kept.find(|session| session.id == id))
     }
 
     /// Whether a night of this name has had a base, and is not forgotten.
@@ -115,6 +120,7 @@ impl Ledger {
             reads: before.map(|night| night.reads).unwrap_or_default(),
             epoch: 0,
             base: None,
+            former: None,
             counted: Vec::new(),
             is_forgotten: false,
         });
@@ -259,6 +265,7 @@ impl Ledger {
             night.epoch += 1;
             let mut keeper = Keeper::new(roster, &mut self.record, night);
             keeper.session.filers.refold = Some(self.record.next_id);
+            keeper.former = super::Former::of(roster, &mut self.record, night);
             let subject = crate::decisions::Subject::Forget(name.clone());
             let decision =
                 |party: &Party| self.decisions.get(&roster.cards()[*party].name, &subject);

@@ -81,6 +81,8 @@ pub struct KeptNight {
     pub epoch: u64,
     /// Its newest base. The fields below are set with the first.
     pub base: Option<BaseId>,
+    /// How that was dealt, if its epoch has closed before all members had their shares.
+    pub former: Option<Arc<super::DealtBase>>,
     /// Whether each member's book counted.
     pub counted: Vec<bool>,
     /// When it expires, in seconds since the Unix epoch.

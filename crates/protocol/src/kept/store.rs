@@ -21,14 +21,15 @@ pub const PREFIX: &str = "secret/kept/";
 pub const DESCRIPTIONS: Table<Digest, Description> = Table::public("archive/description", 1);
 /// The name of each night of which anything is saved, under each epoch of its that this is from, and its [`owner`].
 const NIGHTS: Table<((Digest, u64), Digest), String> = Table::secret("kept/night", 1);
-/// This member's shares, by night and base. A later release reads only this table and the two above.
+/// This member's shares, by night and base. A later release reads this table, the two above, and a former base's shelves.
 const SHARES: Table<((Digest, u64), u64), Raw> = Table::secret("kept/shares", 1);
 /// The z of a night's annex, until its keeper has it.
 const OPENED: Table<Digest, Raw> = Table::secret("kept/opened", 1);
-/// Each night's newest base, and when this member first saw it, in milliseconds since the Unix epoch.
+/// When an outdated member began to count a night's term, in milliseconds since the Unix epoch. Release 5 also
+/// noted when it saw each base.
 const SEEN: Table<Digest, (BaseId, u64)> = Table::secret("kept/seen", 1);
 
-fn digest(name: &str) -> Digest {
+pub(super) fn digest(name: &str) -> Digest {
     Digest::of("tidewater 1 kept night's name", name)
 }
 
@@ -58,20 +59,20 @@ pub fn shares(disk: &mut dyn Disk, night: &KeptNight, base: BaseId) -> Option<Ve
 }
 
 /// Call it before anything else of a night is saved in an epoch, so that [`sweep`] finds that.
-pub(crate) fn note(disk: &mut dyn Disk, night: &KeptNight, me: Party) {
-    let key = ((digest(&night.name), night.epoch), owner(night, me));
+pub(crate) fn note(disk: &mut dyn Disk, night: &KeptNight, epoch: u64, me: Party) {
+    let key = ((digest(&night.name), epoch), owner(night, me));
     if !NIGHTS.contains(disk, &key) {
         NIGHTS.put(disk, &key, &night.name);
     }
 }
 
-pub(crate) fn save_shares(disk: &mut dyn Disk, night: &KeptNight, lot: LotId, shares: &[Column]) {
-    SHARES.put_bytes(disk, &key(&night.name, night.base_under(lot)), ring::encode(shares).into());
+pub(crate) fn save_shares(disk: &mut dyn Disk, night: &KeptNight, base: BaseId, shares: &[Column]) {
+    SHARES.put_bytes(disk, &key(&night.name, base), ring::encode(shares).into());
 }
 
-/// For how long this member has known a night's newest base, across restarts. A clock that is set back starts anew.
-pub(crate) fn note_base(disk: &mut dyn Disk, name: &str, base: BaseId, unix: Duration) -> Duration {
-    let now = unix.as_millis() as u64;
+/// For how long this member has counted a night's term, across restarts. A clock that is set back starts anew.
+fn counted_for(disk: &mut dyn Disk, name: &str, unix: Duration) -> Duration {
+    let (base, now) = (BaseId { epoch: u64::MAX, lot: LotId(u64::MAX) }, unix.as_millis() as u64);
     match SEEN.salvage(disk, &digest(name)) {
         Some((seen, since)) if seen == base && since <= now => Duration::from_millis(now - since),
         _ => {
@@ -124,7 +125,9 @@ pub(crate) fn sweep(disk: &mut dyn Disk, ledger: &Ledger, me: Party) {
         for lot in SHARES.keys_under(disk, &folder).into_iter().filter(|lot| !is_live(*lot)) {
             SHARES.remove(disk, &(folder, lot));
         }
-        if night.is_none_or(|night| night.epoch > epoch) {
+        let is_former =
+            |it: &KeptNight| it.former.is_some() && it.base.is_some_and(|base| base.epoch == epoch);
+        if night.is_none_or(|night| night.epoch > epoch && !is_former(night)) {
             disk.remove_prefix(&shelves_prefix(folder));
             OPENED.remove(disk, &tag);
             SEEN.remove(disk, &tag);
@@ -145,6 +148,7 @@ pub(crate) fn erase_expired(
     ledger: &Ledger,
     unix: Duration,
 ) -> Option<Duration> {
+    super::first_lot::erase_all(disk);
     let mut lives = Vec::new();
     for entry @ (folder @ (tag, epoch), _) in NIGHTS.keys(disk) {
         let night = ledger.kept.nights.iter().find(|night| digest(&night.name) == tag);
@@ -153,8 +157,7 @@ pub(crate) fn erase_expired(
             // This ledger is behind. The term began before the member heard that the epoch had ended.
             None => NIGHTS.salvage(disk, &entry).map_or(Duration::ZERO, |name| {
                 let term = night.map_or(MAX_KEEP_DAYS * 86_400, |night| night.keeps.seconds);
-                let last = BaseId { epoch: u64::MAX, lot: LotId(u64::MAX) };
-                Duration::from_secs(term).saturating_sub(note_base(disk, &name, last, unix))
+                Duration::from_secs(term).saturating_sub(counted_for(disk, &name, unix))
             }),
         };
         if !left.is_zero() {
@@ -187,7 +190,16 @@ pub(crate) struct Shelves<'a> {
 
 impl<'a> Shelves<'a> {
     pub fn of(disk: &'a mut dyn Disk, night: &KeptNight) -> Self {
-        Self { disk, prefix: shelves_prefix((digest(&night.name), night.epoch)) }
+        Self::at(disk, night, night.epoch)
+    }
+
+    /// Those of an epoch of the night's.
+    pub fn at(disk: &'a mut dyn Disk, night: &KeptNight, epoch: u64) -> Self {
+        Self::under(disk, shelves_prefix((digest(&night.name), epoch)))
+    }
+
+    pub(super) fn under(disk: &'a mut dyn Disk, prefix: String) -> Self {
+        Self { disk, prefix }
     }
 
     fn path(&self, key: &str) -> String {

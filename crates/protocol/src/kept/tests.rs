@@ -389,8 +389,8 @@ fn an_old_ledger_spares_the_shares_of_a_night_that_a_switch_dropped_and_that_ope
     later.kept.named_mut("a").roster = Digest([7; 32]);
     let night = later.kept.named("a").unwrap();
     let (disk, base) = (&mut MemoryDisk::default(), night.base.unwrap());
-    store::note(disk, night, 0);
-    store::save_shares(disk, night, base.lot, &[]);
+    store::note(disk, night, 0, 0);
+    store::save_shares(disk, night, base, &[]);
     let mut is_spared_by = |ledger: &Ledger| {
         store::sweep(disk, ledger, 0);
         store::has_shares(disk, "a", base)

@@ -14,6 +14,10 @@ impl Ledger {
         motion: crate::Motion,
     ) -> Result<(), Rejected> {
         use crate::Motion::{Avss, Dispersal, Filers, Kept, Preprocessing};
+        let mut formers = self.keepers.values_mut().flat_map(|keeper| &mut keeper.former);
+        if let Some(former) = formers.find(|former| former.session.id == id) {
+            return former.apply((committee, limits), author, motion);
+        }
         let name = self.keeper(id).ok_or(Rejected::NoSession)?.session.terms.name.clone();
         let may_last = matches!(motion, Kept(Motion::Lost(_) | Motion::Expired(_)) | Filers(_));
         Rejected::WrongPhase.unless(!(may_last && self.is_closed()))?;
@@ -40,9 +44,9 @@ impl Ledger {
             Filers(filers::Motion::Folded { lot, root }) => {
                 keeper.session.folded(env, author, lot, root)?;
                 if keeper.session.filers.base_lot() == Some(lot) {
-                    keeper.holders = PartySet::default();
+                    (keeper.holders, keeper.former) = (PartySet::default(), None);
                     let night = self.kept.named_mut(&name);
-                    night.base = Some(night.base_under(lot));
+                    (night.base, night.former) = (Some(night.base_under(lot)), None);
                 }
             }
             _ => return Err(Rejected::WrongPhase),

@@ -15,7 +15,7 @@ impl Ledger {
     ) -> Vec<(Party, Rejected)> {
         let committee = roster.committee();
         let mut allowances = vec![limits.votes_per_party * committee.n; committee.n];
-        let mut rejected = Vec::new();
+        let (mut rejected, was_closed) = (Vec::new(), self.is_closed());
         for &(author, ref vote) in votes {
             if let Err(reason) = self.count(roster, limits, author, &mut allowances[author], vote) {
                 rejected.push((author, reason));
@@ -31,6 +31,9 @@ impl Ledger {
         self.settle_membership(roster);
         self.settle_carried(committee);
         self.settle_kept(committee, limits);
+        if self.is_closed() && !was_closed {
+            self.leave_bases(roster);
+        }
         rejected
     }
 

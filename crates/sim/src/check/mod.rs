@@ -189,7 +189,7 @@ impl Checkers {
         Self {
             honest: scenario.honest(),
             agreement: Agreement::new(roster, scenario.limits(), epoch.ledger.clone()),
-            privacy: Privacy::new(scenario, filers.cheats.clone()),
+            privacy: Privacy::new(scenario, epoch, filers.cheats.clone()),
             filers,
             revisions: Default::default(),
             readers: Default::default(),

@@ -4,7 +4,7 @@ use super::{
     Breach, Promise, Tally,
     masks::{self, Masks, Opening},
 };
-use crate::{Machine, Packet, Scenario, plot::refill_phase};
+use crate::{Machine, Packet, Scenario, epochs::Epoch, plot::refill_phase};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use tidewater_algebra::ring::Column;
@@ -28,11 +28,13 @@ pub(crate) struct Privacy {
     /// The keys of filers that deal badly.
     cheats: BTreeSet<PublicKey>,
     /// The dealings whose member or filer may deal badly.
-    corrupt: BTreeSet<DealingId>,
+    corrupt: BTreeSet<(SessionId, DealingId)>,
+    /// Who lied under each earlier roster.
+    old_liars: BTreeMap<Digest, PartySet>,
     /// For each lot that was ever on a tape: the attempt, and its items' places.
     assigned: BTreeMap<LotId, (AttemptId, BTreeMap<Item, Range<u64>>)>,
     burnt: BTreeSet<LotId>,
-    burnt_dealings: BTreeSet<DealingId>,
+    burnt_dealings: BTreeSet<(SessionId, DealingId)>,
     /// The lots that were seen with a slice that is never used.
     spoilt: BTreeSet<LotId>,
     /// For each repair lot, whom it serves and for which inputs.
@@ -44,7 +46,7 @@ pub(crate) struct Privacy {
 }
 
 impl Privacy {
-    pub fn new(scenario: &Scenario, cheats: BTreeSet<PublicKey>) -> Self {
+    pub fn new(scenario: &Scenario, epoch: &Epoch, cheats: BTreeSet<PublicKey>) -> Self {
         let honest = scenario.honest();
         let masks = Masks::new(scenario.committee);
         let proposals = (0..scenario.nights.len()).map(|night| scenario.proposal(night)).collect();
@@ -56,6 +58,7 @@ impl Privacy {
             answers: BTreeMap::new(),
             cheats,
             corrupt: BTreeSet::new(),
+            old_liars: epoch.liars.clone(),
             assigned: BTreeMap::new(),
             burnt: BTreeSet::new(),
             burnt_dealings: BTreeSet::new(),
@@ -74,11 +77,18 @@ impl Privacy {
             self.masks
                 .packings
                 .extend(tranche.map(|it| (it.next.lot, session.filers.packing_of(it))));
+            let night =
+                ledger.keeper_of_former(session.id).and(ledger.kept.named(&session.terms.name));
+            let old_liars =
+                night.and_then(|it| it.former.as_ref()).map(|it| self.old_liars[&it.roster]);
             let is_corrupt = |dealing: &&Dealing| match dealing.is_book() {
                 true => self.cheats.contains(&session.filers.entry_of(dealing.id).key),
+                false if let Some(liars) = old_liars => liars.contains(dealing.dealer),
                 false => !self.honest.contains(dealing.dealer),
             };
-            self.corrupt.extend(session.avss.dealings.values().filter(is_corrupt).map(|d| d.id));
+            self.corrupt.extend(
+                session.avss.dealings.values().filter(is_corrupt).map(|d| (session.id, d.id)),
+            );
             if session.online.attempt.number > 0 {
                 let is_new = self.retries.insert(session.online.attempt.id);
                 tally.add("new attempts", is_new.into());
@@ -127,7 +137,7 @@ impl Privacy {
         for lot in session.preprocessing.lots.values() {
             if lot.is_burnt() && !self.burnt.contains(&lot.id) {
                 self.burnt.insert(lot.id);
-                self.burnt_dealings.extend(lot.dealings.values());
+                self.burnt_dealings.extend(lot.dealings.values().map(|id| (session.id, *id)));
                 tally.count(if matches!(lot.usage, LotUse::Trial(_)) {
                     "trials"
                 } else {
@@ -182,12 +192,12 @@ impl Privacy {
         }
         let is_harmless = match vote {
             Vote::In(
-                _,
+                session,
                 Motion::Avss(avss::Motion::Complain(
                     dealing,
                     avss::Grounds::Key(_) | avss::Grounds::Slip(_),
                 )),
-            ) => self.is_corrupt(*dealing),
+            ) => self.corrupt.contains(&(*session, *dealing)),
             Vote::In(_, Motion::Preprocessing(preprocessing::Motion::Confess(lot, _))) => {
                 self.burnt.contains(lot) && !self.assigned.contains_key(lot)
             }
@@ -195,10 +205,6 @@ impl Privacy {
         };
         Promise::Privacy
             .require(is_harmless, || format!("party {party} reveals secrets in {vote:?}"))
-    }
-
-    fn is_corrupt(&self, dealing: DealingId) -> bool {
-        self.corrupt.contains(&dealing)
     }
 
     pub fn arrived(&mut self, packet: &Packet) {
@@ -226,7 +232,7 @@ impl Privacy {
             return Ok(request);
         };
         let why = |what| format!("party {from} gives party {to} {what} {topic:?}");
-        Promise::Privacy.require(self.may_answer(*topic, to), || why("the secret"))?;
+        Promise::Privacy.require(self.may_answer(*session, *topic, to), || why("the secret"))?;
         match *topic {
             // A dealer that has lost its figures says so. A repaired Δ lacks the blinding.
             Topic::Avss(avss::Topic::PostedDelta(_)) if bytes.is_empty() => return Ok(request),
@@ -265,12 +271,15 @@ impl Privacy {
         Ok(request)
     }
 
-    fn may_answer(&self, topic: Topic, asker: Party) -> bool {
+    fn may_answer(&self, session: SessionId, topic: Topic, asker: Party) -> bool {
         match topic {
             Topic::Avss(avss::Topic::Exposure(dealing)) => {
-                self.is_corrupt(dealing) || self.burnt_dealings.contains(&dealing)
+                self.corrupt.contains(&(session, dealing))
+                    || self.burnt_dealings.contains(&(session, dealing))
             }
-            Topic::Avss(avss::Topic::Evidence(dealing)) => self.is_corrupt(dealing),
+            Topic::Avss(avss::Topic::Evidence(dealing)) => {
+                self.corrupt.contains(&(session, dealing))
+            }
             Topic::Avss(avss::Topic::Repair(lot)) => {
                 self.repairs.get(&lot).is_some_and(|(owner, _)| *owner == asker)
             }

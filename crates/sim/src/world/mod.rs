@@ -223,22 +223,10 @@ impl World {
         (up.collect::<PartySet>() & self.scenario.honest()) - self.silent
     }
 
-    /// Whether this is about a night that more than t members kept from crossing until the epoch closed.
-    /// It can cross or be forgotten only in a later one.
-    fn awaits_next_epoch(&self, lack: &tidewater_protocol::Lack) -> bool {
-        let weak = lack.session.as_ref().filter(|name| self.epoch.weak.contains(name));
-        let night = weak.and_then(|name| self.ledger().kept.named(name));
-        lack.what == tidewater_protocol::Missing::KeptShares
-            && self.ledger().is_closed()
-            && night.is_some_and(|night| night.readable().is_none())
-    }
-
     fn is_finished(&self) -> bool {
         let has_all = |party: Party| {
             let status = self.status(party).expect("it is up");
-            let is_excused = !status.lacks.is_empty()
-                && status.lacks.iter().all(|lack| self.awaits_next_epoch(lack));
-            let is_whole = (status.caught_up || is_excused) && status.sessions.is_empty();
+            let is_whole = status.caught_up && status.sessions.is_empty();
             is_whole
                 && status.delivered == self.checkers.agreement.sealed
                 && self.clients[party].is_settled()

@@ -504,35 +504,91 @@ fn a_night_that_too_few_could_cross_holds_up_no_second_switch_and_crosses_after_
 }
 
 #[test]
-fn only_a_member_that_lacks_a_young_base_delays_a_switch_and_none_stops_it() -> Outcome {
-    for (silent, age, delay) in [(set([]), 0, 0), (set([3]), 0, 120), (set([3]), 120, 0)] {
-        let mut world = World::new(keeping(DAY, long_night(4, SUMS, 10)));
+fn a_member_that_lacks_a_base_delays_no_switch() -> Outcome {
+    let mut world = World::new(keeping(DAY, long_night(4, SUMS, 10)));
+    world.reach(0, Milestone::Over)?;
+    world.take_over(3);
+    fold(&mut world, 3)?;
+    let began = world.now();
+    world.renew(everyone(4), |_| false)?;
+    assert!(world.now() < began + seconds(10), "{began:?}, {:?}", world.now());
+    Ok(())
+}
+
+/// The liar is a dealer of the base, so what the sleeper has acked of that is on no other honest disk.
+#[test]
+fn a_night_crosses_with_a_member_that_slept_until_after_the_switch() -> Outcome {
+    let liar = set([3]);
+    for (has_acked, is_folded) in [(false, false), (true, false), (true, true)] {
+        let scenario = keeping(DAY, Scenario { corrupt: liar, ..long_night(4, SUMS, 60) });
+        let (mut world, mut slow) = (World::new(scenario), 2);
+        if has_acked {
+            world.run_for(seconds(40))?;
+            let night = world.session(0).unwrap();
+            let lot = &night.preprocessing.lots[&night.online.attempt.annex.mask.unwrap()];
+            let liars = &night.avss.dealings[&lot.dealings[&3]];
+            slow = (liars.acks - liars.seeded - liar).iter().next().unwrap();
+        }
+        world.play([Step::Crash(set([slow]))])?;
         world.reach(0, Milestone::Over)?;
-        silent.iter().for_each(|party| world.take_over(party));
-        fold(&mut world, 3)?;
-        world.play([Step::Wait(seconds(age))])?;
-        let due = world.now() + seconds(delay);
-        world.renew(everyone(4), |_| false)?;
-        assert!((due..due + seconds(10)).contains(&world.now()), "{due:?}, {:?}", world.now());
+        if is_folded {
+            fold(&mut world, 3)?;
+        }
+        let base = base(&world).unwrap();
+        assert!(!store::has_shares(world.disk(slow), &Scenario::name(0), base));
+        switch_and_read(world, liar)?;
     }
     Ok(())
 }
 
 #[test]
-fn restarts_do_not_lengthen_the_wait_for_a_member_that_lacks_a_base() -> Outcome {
-    let mut world = World::new(keeping(DAY, long_night(4, SUMS, 10)));
+fn a_cheats_victim_gets_its_shares_two_switches_later_and_nobody_is_convicted() -> Outcome {
+    let mut scenario = with_liars(long_night(4, SUMS, 30), set([3]), How::InconsistentDealing);
+    scenario.victim = Some(2);
+    let mut world = World::new(keeping(DAY, scenario));
+    world.play([Step::Starve(set([2]), Traffic::All)])?;
     world.reach(0, Milestone::Over)?;
-    world.take_over(3);
-    fold(&mut world, 3)?;
-    let due = world.now() + seconds(120);
-    for _ in 0..2 {
-        let restart = world.now() + seconds(50);
-        world.renew(everyone(4), |world| world.now() >= restart)?;
-        world.play([Step::Crash(set([2])), Step::Restart(set([2]))])?;
-    }
     world.renew(everyone(4), |_| false)?;
-    assert!((due..due + seconds(10)).contains(&world.now()), "{due:?}, {:?}", world.now());
-    Ok(())
+    let first = base(&world);
+
+    let mut world = world.renewed(Scenario { corrupt: set([3]), ..long_night(4, SUMS, 30) });
+    let is_of_fold = |packet: &Packet| {
+        matches!(
+            packet.answers,
+            Some(Request::In(_, Topic::Opening { batch: Batch::FoldTotal(_), .. }))
+        )
+    };
+    world.set_snare(move |packet| packet.from == 3 && is_of_fold(packet));
+    world.play([Step::Crash(set([2]))])?;
+    world.reach(1, Milestone::Over)?;
+    world.renew(everyone(4), |_| false)?;
+    assert_eq!(base(&world), first);
+
+    let mut last = long_night(4, SUMS, 200);
+    last.nights[0].kept.reads = vec![2];
+    let mut world = world.renewed(last);
+    world.play([Step::Crash(set([3]))])?;
+    world.run_until(|world| base(world) > first)?;
+    assert!(world.tally().of("exposure answers") > 0 && world.ledger().record.convicts.is_empty());
+    finish_with(world, 1)
+}
+
+#[test]
+fn a_budget_that_falls_erases_no_night_and_the_next_runs_once_that_is_forgotten() -> Outcome {
+    let mut scenario = Scenario::calm(4, 1, &[SUMS; 2]);
+    scenario.nights[0].kept.seconds = Some(DAY);
+    scenario.nights[1].banks.iter_mut().for_each(|bank| bank.approves = Some(seconds(100)));
+    let mut world = World::new(scenario.clone());
+    world.reach(0, Milestone::Over)?;
+    let plan = scenario.limits().compile(&scenario.proposal(1), 4).unwrap();
+    let disk = plan.disk_needs(false).whole() + world.ledger().kept.nights[0].keeps.charge() - 1;
+    (0..4).for_each(|bank| world.set_disk(bank, disk));
+    world.run_until(|world| world.ledger().budget.bytes(scenario.committee) == Some(disk))?;
+    world.run_for(seconds(300))?;
+    assert_eq!(world.ledger().approvals[0].1, everyone(4));
+    assert!(world.session(1).is_none() && base(&world).is_some());
+    world.play([Step::Forget(0, everyone(4))])?;
+    world.reach(1, Milestone::Over)
 }
 
 #[test]

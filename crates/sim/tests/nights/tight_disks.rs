@@ -181,3 +181,25 @@ fn a_correction_that_broke_off_after_a_small_disk_saved_it_holds_up_no_other() {
 fn a_small_stock_of_many_kinds_stays_within_its_estimate() -> Outcome {
     tidewater_sim::epochs::drawn(910_024, tidewater_sim::Mix::Disks, 4..=7).map(drop)
 }
+
+/// The manual asks for two nights and all kept ones. The results lie on that disk too.
+#[test]
+fn kept_nights_and_their_queries_stay_within_the_disk_that_the_manual_asks_for() -> Outcome {
+    let mut kept = 0;
+    for seed in 0..6 {
+        let scenario = Scenario::draw(seed, tidewater_sim::Mix::Kept, 4..=4);
+        let members = Vec::from_iter((0..4).map(|bank| format!("bank-{bank:03}")));
+        let (mut largest, mut charges) = (0, 0);
+        for proposal in (0..scenario.nights.len()).map(|night| scenario.proposal(night)) {
+            let plan = scenario.limits().compile(&proposal, 4).unwrap();
+            let terms = tidewater_protocol::kept::KeptTerms::of(&proposal.job, &plan, &members);
+            largest = largest.max(plan.disk_needs(proposal.cold).whole());
+            charges += terms.keeps.map_or(0, |it| it.charge());
+        }
+        let mut world = World::new(scenario);
+        (0..4).for_each(|bank| world.set_disk(bank, 2 * largest + charges));
+        kept += world.finish()?.tally.of("nights kept");
+    }
+    assert!(kept >= 6);
+    Ok(())
+}

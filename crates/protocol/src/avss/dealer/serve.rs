@@ -143,12 +143,12 @@ impl Dealer {
             return dear(view, &shape);
         }
         let Some(header) = headers.get(view.disk, id) else { return Serve::Never };
-        let Some((plan, filings)) = own else {
-            return Serve::Now(redeal_lot(identity, session, dealing.purpose, &header, asker));
+        let delta = match own {
+            None => Some(redeal_lot(identity, session, dealing.purpose, &header, asker)),
+            Some((plan, filings)) => filings.figures(view.disk).map(|figures| {
+                Input::new(identity, session, plan, dealing.purpose, figures).delta(&header, asker)
+            }),
         };
-        let delta = filings.figures(view.disk).map(|figures| {
-            Input::new(identity, session, plan, dealing.purpose, figures).delta(&header, asker)
-        });
         // Another Δ under the same pad would show the asker how the two differ.
         let is_committed = |delta: &Bytes| header.matches(&shape, view.committee, asker, delta);
         Serve::Now(delta.filter(is_committed).unwrap_or_default())
