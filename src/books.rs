@@ -319,9 +319,10 @@ pub fn conclude(session: &str, submission: &Submission) -> Result<String> {
             "has no receipt, as its roster or its session ended first; submit it again, or if the \
              session has a result, `tidewater receipt` says whether it counted",
         ),
-        (Late, _) => {
-            (Code::Closed, "missed the cut-off; `tidewater receipt` shows if an earlier one counts")
-        }
+        (Late, _) => (
+            Code::Closed,
+            "missed the cut-off, or its night lapsed or was cancelled first; `tidewater receipt` shows if an earlier one counts",
+        ),
     };
     Err(ClientError::Refused(Problem::new(code, format_args!("{subject} {refusal}"))).into())
 }

@@ -137,6 +137,22 @@ def test_a_query_reads_a_night_that_opens_again_after_it(consortium: Consortium)
     assert table(alder, "stress", "total") == ["900.00"]
 
 
+def test_too_few_votes_to_cancel_cost_a_dropped_night_no_read(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("tuesday", nodes[:3], [*consortium.clearing, "--keep", "1h"])
+    assert soon(lambda: all(reads(node) for node in nodes), PATIENCE)
+    for name in (queries := ["first", "second"]):
+        consortium.open(name, nodes, [*total(consortium), "--read", "tuesday"])
+        opened(nodes, name)
+    each(lambda node: node.ok("cancel", "tuesday"), nodes[:2])
+    rotate_without_an_approver(consortium, nodes)
+    assert reads(alder) == {"tuesday": queries}
+    start([nodes[2]])
+    consortium.file("tuesday", nodes[:3])
+    consortium.finish("tuesday", nodes[:3])
+    assert [table(alder, name, "total") for name in queries] == [["900.00"]] * 2
+
+
 def test_a_night_near_its_cutoff_reads_one_that_has_yet_to_cross(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     kept_night(consortium, "monday", nodes)

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
@@ -163,6 +164,19 @@ def test_nights_that_nobody_files_in_stop_no_later_one(consortium: Consortium) -
     book = consortium.write("book.csv", "cell,amount\ncounterparty-0/fx,5.00\n")
     consortium.night("monday", nodes, job, book)
     assert "lapsed" in nodes[0].answer("result", "saturday").stderr
+
+
+def test_a_punctual_bank_is_told_that_its_night_may_have_lapsed(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    offer(28, nodes)
+    job = [*catalogue_of(consortium, 70_000), "--disclose", "cells"]
+    holiday(consortium, "tonight", nodes, job)
+    book = consortium.write("book.csv", "cell,amount\nc0,5.00\n")
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(alder.run, "submit", "tonight", book, "--timeout", PATIENCE)
+        assert soon(lambda: "book submitted" in alder.log.read_text(), PATIENCE)
+        consortium.night("other", nodes, job, book)
+    assert waiting.result().returncode == 4 and "lapsed" in waiting.result().stderr
 
 
 def test_one_banks_books_in_parked_nights_stop_no_later_one(consortium: Consortium) -> None:

@@ -722,7 +722,7 @@ def _query(**given: object) -> str:
 
 def _fate(submission: Json) -> str:
     if submission["state"] == "late":
-        return "missed the cut-off"
+        return "missed the cut-off, or its night lapsed or was cancelled first"
     return f"was {submission['state']}"
 
 
