@@ -1,6 +1,6 @@
 # Kept values as bases
 
-No kept night makes way any more, and parked books leave room for a night: see [room to keep](room-to-keep.md). No switch waits for a base's holders, and the simulator excuses no lack of shares: see [former bases](former-bases.md).
+No kept night makes way any more, and parked books leave room for a night: see [room to keep](room-to-keep.md). No switch waits for a base's holders, and the simulator gives a night up only for a lost disk: see [former bases](former-bases.md).
 
 ## The problem
 

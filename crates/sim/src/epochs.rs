@@ -133,9 +133,11 @@ pub fn run(
     let (given, logged, ended, archives, tally) = Default::default();
     let mut operators =
         Operators { dice, names, name_bytes, pace, given, logged, ended, archives, tally };
-    let (mut epoch, mut nights) = (Epoch::first(n), Vec::new());
+    let (mut epoch, mut nights, mut lost) = (Epoch::first(n), Vec::new(), PartySet::default());
     for (number, scenario) in scenarios.into_iter().enumerate() {
-        let scenario = operators.after(scenario, &nights, number > 0);
+        let mut scenario = operators.after(scenario, &nights, number > 0);
+        let given_up = give_up_lost_nights(&mut scenario, &mut epoch, &mut lost);
+        operators.tally.add("kept nights with a lost disk beside t faults", given_up.len() as u64);
         nights = scenario.nights.clone();
         let epoch_now = Arc::new(epoch);
         let mut world = World::starting(scenario, epoch_now.clone());
@@ -149,7 +151,8 @@ pub fn run(
         }
         let is_upgrade = upgrades && number == (replaces_at + 1) % (count - 1);
         let members = successors(&epoch_now.members, number == replaces_at, is_upgrade);
-        epoch = operators.hand_over(&mut world, &epoch_now, members)?;
+        epoch = operators.hand_over(&mut world, &epoch_now, members, &given_up)?;
+        lost = lost | (0..n).filter(|party| !world.keeps_disk(*party)).collect();
     }
     unreachable!("there is a last epoch")
 }
@@ -191,6 +194,44 @@ fn over(night: &Night) -> Night {
         filers: Vec::new(),
         ..night.clone()
     }
+}
+
+/// A member whose disk was `lost` counts among the t until it has its kept shares again. Each epoch's faults are drawn
+/// apart, so with this one's they may be more than t. The operators forget such a night after a while. Returns their names.
+fn give_up_lost_nights(
+    scenario: &mut Scenario,
+    epoch: &mut Epoch,
+    lost: &mut PartySet,
+) -> Vec<String> {
+    let (mut names, before) = (Vec::new(), std::mem::take(lost));
+    let mut faulty = scenario.committee.all() - scenario.honest();
+    for plot in &scenario.plots {
+        let mut down = PartySet::default();
+        for step in plot {
+            match *step {
+                Step::Crash(parties) => down = down | parties,
+                Step::Restart(parties) => down = down - parties,
+                Step::Silence(parties) => faulty = faulty | parties,
+                Step::Lose(party, _) => _ = faulty.insert(party),
+                _ => {}
+            }
+        }
+        faulty = faulty | down;
+    }
+    for night in 0..scenario.nights.len() {
+        let name = Scenario::name(night);
+        let Some(base) = epoch.ledger.kept.named(&name).and_then(|it| it.base) else { continue };
+        let lacks = |it: &usize| !kept::store::has_shares(&mut epoch.disks[*it], &name, base);
+        let restored: PartySet = before.iter().filter(lacks).collect();
+        *lost = *lost | restored;
+        let sound = scenario.committee.all() - faulty - restored;
+        if !restored.is_empty() && sound.len() < scenario.committee.quorum() {
+            let forget = Step::Forget(night, scenario.committee.all());
+            scenario.plots.push([Step::Wait(ms(150_000)), forget].repeat(4));
+            names.push(name);
+        }
+    }
+    names
 }
 
 /// After which of so many epochs this seed replaces a member.
@@ -265,6 +306,7 @@ impl Operators {
         world: &mut World,
         old: &Epoch,
         members: Vec<Identity>,
+        given_up: &[String],
     ) -> Result<Epoch, Breach> {
         let (roster, next) = (old.members[0].roster.clone(), members[0].roster.clone());
         let mut signed: Option<EpochChange> = None;
@@ -282,7 +324,10 @@ impl Operators {
             self.check(world)?;
             self.decide(world);
             self.follow(world, &mut signed)?;
-            Ok(self.given.values().all(|given| *given >= self.names || self.pace == 1))
+            // A closed epoch takes no vote to forget.
+            let mut nights = given_up.iter().filter_map(|name| world.ledger().kept.named(name));
+            Ok(nights.all(|night| night.readable().is_some())
+                && self.given.values().all(|given| *given >= self.names || self.pace == 1))
         })?;
         self.add(&report.tally);
         self.follow(world, &mut signed)?;
