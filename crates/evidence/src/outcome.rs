@@ -54,10 +54,10 @@ pub struct Output {
     pub values: Vec<Option<i128>>,
 }
 
-/// An encoded [`Outcome`], read so that its values take no memory.
+/// An encoded [`Outcome`], read so that its values take a byte each.
 #[derive(Deserialize)]
 pub struct Outline {
-    _statuses: Vec<Status>,
+    statuses: Vec<Status>,
     outputs: Vec<OutputOutline>,
 }
 
@@ -65,23 +65,27 @@ pub struct Outline {
 struct OutputOutline {
     _declared: (String, Vec<String>, u32),
     private: bool,
-    values: Vec<Skipped>,
+    values: Vec<IsShown>,
 }
 
 #[derive(Deserialize)]
 #[serde(from = "Option<i128>")]
-struct Skipped;
+struct IsShown(bool);
 
-impl From<Option<i128>> for Skipped {
-    fn from(_: Option<i128>) -> Self {
-        Self
+impl From<Option<i128>> for IsShown {
+    fn from(value: Option<i128>) -> Self {
+        Self(value.is_some())
     }
 }
 
 impl Outline {
-    /// Whether any output is private.
-    pub fn has_private(&self) -> bool {
-        self.outputs.iter().any(|output| output.private)
+    /// An empty row for each private output, if none has a value for this bank.
+    pub fn blank_rows(&self, bank: usize) -> Option<OwnRows> {
+        let row = |output: &OutputOutline| {
+            let len = output.values.len().checked_div(self.statuses.len())?;
+            output.values[bank * len..][..len].iter().all(|it| !it.0).then(Vec::new)
+        };
+        self.outputs.iter().filter(|output| output.private).map(row).collect()
     }
 
     /// The bytes that the values take once they are decoded.

@@ -67,8 +67,10 @@ fn own_rows(
     if plan.is_some_and(|plan| !plan.declarations().outputs.iter().any(|output| output.private)) {
         return Some(OwnRows::new());
     }
-    if !codec::decode::<Outline>(&OUTCOMES.get_bytes(cx.disk, &place)?)?.has_private() {
-        return Some(OwnRows::new());
+    // A bank that could not afford the job has no rows, and may have no room for the others'.
+    let outline: Outline = codec::decode(&OUTCOMES.get_bytes(cx.disk, &place)?)?;
+    if let Some(rows) = outline.blank_rows(epoch.me) {
+        return Some(rows);
     }
     let mut outcome = OUTCOMES.get(cx.disk, &place)?;
     let proposal = PROPOSALS.get(cx.disk, &digest)?;
