@@ -4,6 +4,7 @@ import shutil
 import time
 
 from consortium import (
+    PATIENCE,
     Consortium,
     Node,
     each,
@@ -18,7 +19,9 @@ from steps import (
     await_leaving,
     change,
     everyone,
+    restore,
 )
+from test_carried_nights import kept_night
 from test_recovery import key_of, positions, recover, rotate_and_erase, wipe
 
 
@@ -89,3 +92,18 @@ def test_the_positions_in_a_leavers_last_report_outlast_a_lost_disk(consortium: 
     recover(alder)
     alder.ok("result", "monday", "--wait")
     expect((after := positions(alder, "monday")) == before, f"they are {after}")
+
+
+@known_issue("the ledger has the approval of a roster, and only the disk has that consent")
+def test_the_consent_to_forget_outlasts_a_lost_disk(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    kept_night(consortium, "monday", nodes)
+    roster = consortium.propose(alder, "--add", consortium.add("elm").card)
+    everyone([alder, birch], "roster", "approve", *roster, "--forget-kept")
+    restore(alder)
+
+    def stage() -> object:
+        return alder.json("status")["handover"]["stage"]
+
+    assert soon(lambda: stage() != "needs-roster", PATIENCE)
+    expect(stage() != "needs-consent", "the bank must approve again")

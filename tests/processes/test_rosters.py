@@ -6,7 +6,7 @@ import pytest
 from clock import Clock
 from consortium import PATIENCE, Consortium, Node, each, soon, start, utc
 from expected import expect
-from steps import everyone, propose
+from steps import everyone, propose, restore
 
 
 def test_a_bank_that_was_removed_while_away_gets_its_last_result(consortium: Consortium) -> None:
@@ -73,6 +73,16 @@ def test_no_word_from_before_an_outage_hands_over_to_a_roster_without_a_quorum(
     consortium.finish("monday", [alder, birch, dogwood])
     consortium.night("tuesday", [alder, birch, dogwood])
     assert birch.json("status")["roster"] == serving
+
+
+def test_an_approval_of_a_roster_outlasts_a_lost_disk(consortium: Consortium) -> None:
+    alder, birch, cedar, _ = nodes = consortium.found()
+    alder.ok("rotate-key")
+    roster = consortium.propose(alder, "--replace", alder.card)
+    everyone([alder, birch], "roster", "approve", *roster)
+    restore(birch)
+    cedar.ok("roster", "approve", *roster)
+    everyone(nodes, "roster", "wait", roster[0])
 
 
 def test_one_wrong_clock_ends_no_approval_of_a_timed_change(consortium: Consortium) -> None:

@@ -1,6 +1,6 @@
 //! What nodes tell each other of rosters. It all carries its own proof, so no peer is trusted.
 
-use crate::api::Epoch;
+use crate::api::{Epoch, RosterFile};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Party, codec};
@@ -27,6 +27,10 @@ pub(crate) enum Notice {
     Lineage(Vec<Epoch>),
     /// The sender has begun the upgrade of the link's roster, and will send its proof.
     Upgrading,
+    /// A request for the file of this successor, from a member that has approved it and lost its disk.
+    WantRoster(Digest),
+    /// That file.
+    Roster(RosterFile),
 }
 
 pub(crate) fn is_notice(bytes: &[u8]) -> bool {

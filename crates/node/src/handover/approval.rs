@@ -1,13 +1,15 @@
 //! What an operator says about the next roster, and is told of it.
 
-use super::absentees::absentees;
+use super::{absentees::absentees, state::NodeState};
 use crate::{
+    Error,
     api::{
-        Code, Epoch, HandoverStage, HandoverStatus, Problem, RosterChange, check_stayers,
-        upgrading, verify_lineage,
+        Code, Epoch, HandoverStage, HandoverStatus, Problem, RosterChange, RosterFile,
+        check_stayers, upgrading, verify_lineage,
     },
     error::folder_problem,
     hub::{Approved, Hub, View, blocking, unix_ms},
+    service::Service,
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Card, Digest, PartySet, Revision, Roster};
@@ -118,6 +120,24 @@ async fn keep(hub: &Arc<Hub>, approved: Arc<Approved>) -> Result<(), Problem> {
         Ok(())
     })
     .await
+}
+
+/// Saves a peer's file of the next roster, if the bank's approval stands for that and this disk lacks it.
+pub(super) fn regain(node: &NodeState, service: &Service, file: &RosterFile) -> Result<(), Error> {
+    let (hub, Ok(roster)) = (&node.hub, file.roster()) else { return Ok(()) };
+    // The view may lag behind an approval of another roster, whose file must stay.
+    let _writing = hub.writing();
+    let latest = service.query(|engine, _| engine.decisions().latest(&Subject::Roster));
+    let standing = node.runtime.block_on(latest).ok().flatten().and_then(Change::of);
+    let id = roster.id();
+    if standing.is_some_and(|it| it.successor == id) && hub.view().approved(id).is_none() {
+        let epoch = Epoch { roster: (&roster).into(), succession: None };
+        let may_forget = hub.archive.forgets_for()? == Some(id);
+        hub.archive.set_approved_epoch(&epoch)?;
+        let approved = Arc::new(Approved { roster: roster.into(), epoch, may_forget });
+        hub.update(|view| view.successor = Some(approved));
+    }
+    Ok(())
 }
 
 /// Waits for the ledger of the roster `serving` to take a decision on its successor. No later one may get it.

@@ -2,7 +2,7 @@
 
 use super::{
     absentees::absentees,
-    approval::proven,
+    approval::{proven, regain},
     consent::Consent,
     lineage::Lineage,
     notices, retired,
@@ -83,6 +83,8 @@ pub(super) struct ServingRoster {
     tester: Tester,
     /// When a member was last asked for its notice.
     asked: Instant,
+    /// When all were last asked for the file of the approved roster.
+    asked_for_file: Option<Instant>,
 }
 
 /// A successor that the old quorum has signed for.
@@ -130,6 +132,7 @@ impl ServingRoster {
             consent: Consent::default(),
             tester,
             asked: Instant::now(),
+            asked_for_file: None,
         })
     }
 
@@ -242,6 +245,13 @@ impl ServingRoster {
         let standing =
             handover.filter(|own| own.stage != HandoverPhase::Withdrawing && !own.is_upgrade);
         self.approve(node, standing.map(|own| own.successor).and_then(|id| view.approved(id)))?;
+        if let Some(own) = standing.filter(|own| view.approved(own.successor).is_none())
+            && matches!(own.stage, HandoverPhase::Founding | HandoverPhase::Proposed)
+            && self.asked_for_file.is_none_or(|at| at.elapsed() >= notices::PERIOD)
+        {
+            self.asked_for_file = Some(Instant::now());
+            self.tell_all(&Notice::WantRoster(own.successor));
+        }
         self.tell_of_readiness(node, view);
         // The old key unpads the private outputs of results that this bank missed.
         if !self.is_tidy && view.engine.active && !view.engine.needs_old_keys {
@@ -427,7 +437,7 @@ impl ServingRoster {
                 let now = self.began.elapsed();
                 let notice = self.admit(now, from, &bytes);
                 if let Some(notice) = notice {
-                    let answer = self.answer(&notice);
+                    let answer = self.answer(&node.hub.view(), &notice);
                     let sent = answer.map_or(0, |own| own.send(&self.service().network, [from]));
                     self.throttle.charge(now, from, bytes.len() * CHECK_FACTOR + sent);
                     return self.read(node, from, notice);
@@ -457,10 +467,13 @@ impl ServingRoster {
         notice.send(&self.service().network, [peer]);
     }
 
-    fn answer(&self, notice: &Notice) -> Option<Notice> {
+    fn answer(&self, view: &View, notice: &Notice) -> Option<Notice> {
         match (notice, &self.charter) {
             (Notice::WantCharter(wanted), Some((held, charter))) if wanted == held => {
                 Some(Notice::Charter(*held, charter.clone()))
+            }
+            (Notice::WantRoster(id), _) => {
+                Some(Notice::Roster(view.approved(*id)?.epoch.roster.clone()))
             }
             (Notice::WantLineage(first), _) => self.lineage.leading_to(*first).map(Notice::lineage),
             _ => None,
@@ -488,6 +501,9 @@ impl ServingRoster {
                 if let Some(next) = &mut self.next {
                     next.informed.insert(from);
                 }
+            }
+            Notice::Roster(file) if self.asked_for_file.is_some() => {
+                regain(node, self.service(), &file)?
             }
             Notice::Lineage(earlier) => return Ok(self.lineage.extended(earlier)),
             _ => {}
