@@ -14,8 +14,8 @@ Each holder now also leaves a *copy* among the records, encrypted to the cards o
 
 **When.** Holders are the banks with a book in that night, and they are few at twice the greater t of the two rosters. That follows from the certificate and the rosters, so no passing outage starts it.
 
-**Keys.** A copy is not wrapped again after a rotation. A bank keeps its old key until it has tried the copies, and seals its own record of each such result.
+**Keys.** A copy is wrapped again only when its maker leaves, as until then that serves the result itself. A bank keeps its old key until it has tried the copies, and seals its own record of each such result.
 
-**Discards.** A bank's copy shrinks to the certificate, and it erases the bodies of the others' copies. A leaver's copies stay with the members that cannot open them.
+**Discards.** A bank's copy shrinks to the certificate, and it erases the bodies of the others' copies. Its stamp says so, or a lost disk would bring the result back. A leaver's copies stay with the members that cannot open them.
 
 **Cost.** Such a result takes two records for each holder, where it took one. A change waits for a quorum to store them. Copies leave no job out, since a reader needs one night alone, so about a hundred nights of 200,000 cells fill their cap. That figure is an estimate.

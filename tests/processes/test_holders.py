@@ -6,9 +6,10 @@ from pathlib import Path
 
 from consortium import PATIENCE, Consortium, Node, each, soon, start
 from expected import expect
-from steps import REFUSED, await_caught_up, change, everyone, propose
+from steps import REFUSED, TIMEOUT, await_caught_up, change, everyone, propose
 from test_readers import admit, fetch, listen, nets
-from test_recovery import recover, wipe
+from test_recovery import recover, rotate_and_erase, wipe
+from test_restores import discard_all
 
 
 def test_a_readers_part_outlasts_changes_of_members_and_one_lost_disk(
@@ -103,3 +104,31 @@ def test_a_reader_gets_its_part_when_no_member_of_its_night_remains(consortium: 
     assert later.answer(*fetch(consortium, "monday", via)).returncode == REFUSED
     later.ok(*fetch(consortium, "tuesday", via), "--wait")
     assert not (consortium.root / "out/nets.csv").exists()
+    shutil.rmtree(consortium.root / "out")
+    early = reader.run(*fetch(consortium, "wednesday", via), "--wait", "--timeout", 12)
+    assert early.returncode == TIMEOUT, early
+
+
+def test_a_reader_is_refused_by_a_member_that_has_discarded_the_copies(
+    consortium: Consortium,
+) -> None:
+    alder, *others = members = consortium.found()
+    (reader,), readers = admit(consortium, alder, supervisor="nets")
+    consortium.night("monday", members, [*consortium.clearing, *readers])
+    for leaver, name in zip(others[:2], ["elm", "fir"], strict=True):
+        members = consortium.replace(leaver, name, members)
+    via = listen(consortium, alder)
+    discard_all(alder, "monday")
+    assert reader.answer(*fetch(consortium, "monday", via), "--wait").returncode == REFUSED
+
+
+def test_the_last_holder_leaves_a_copy_for_a_key_that_is_new(consortium: Consortium) -> None:
+    alder, *others = members = consortium.found()
+    consortium.night("monday", members)
+    for leaver, name in zip(others, ["elm", "fir", "ginkgo"], strict=True):
+        if leaver is others[-1]:
+            rotate_and_erase(consortium, alder, members)
+        members = consortium.replace(leaver, name, members)
+        leaver.kill()
+    wipe(alder)
+    assert soon(lambda: alder.run("result", "monday").returncode == 0, PATIENCE)

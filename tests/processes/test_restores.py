@@ -377,6 +377,8 @@ def test_a_report_that_is_read_before_recover_is_made_again(consortium: Consorti
     for leaver, name in zip(leavers, ["elm", "fir", "gum"], strict=True):
         nodes = consortium.replace(leaver, name, nodes)
         leaver.kill()
+    # The key that opens the other banks' copies is then gone.
+    rotate_and_erase(consortium, alder, nodes)
     consortium.night("night-2", nodes)
     wipe(alder)
     assert alder.json("report", "night-2")["previous"] is None

@@ -16,7 +16,7 @@ use serde::Deserialize;
 use std::sync::Arc;
 use tidewater_base::PublicKey;
 use tidewater_protocol::{
-    Annexed, Attested, Verdict,
+    Annexed, Attested, Refusal, Verdict,
     archive::{self, Place},
 };
 
@@ -79,12 +79,19 @@ async fn grant(guest: &Guest, name: &str) -> Result<Granted, Problem> {
             format_args!("this key is no reader's in the terms of {name}"),
         )
     };
-    if !desk.readers.borrow().keys.contains(&guest.key) {
+    let is_known = desk.readers.borrow().keys.contains(&guest.key);
+    if !is_known && !desk.nights.borrow().copied_for.contains(&guest.key) {
         return Err(unnamed());
     }
     check_not_passed_over(&desk.hub, name).await?;
     let (hub, own) = (desk.hub.clone(), name.to_owned());
     let place = blocking(move || place(&hub, &own)).await?;
+    if !is_known {
+        // The result may have come since the gate looked.
+        let is_new = desk.readers.borrow().results < desk.hub.view().results.len() as u64;
+        let may_be_named = is_new || desk.readers.borrow().keys.contains(&guest.key);
+        return Err(if may_be_named { Refusal::CatchingUp.into() } else { unnamed() });
+    }
     let (hub, own) = (desk.hub.clone(), name.to_owned());
     let result = desk.results.get(name, move || Readable::read(&hub, &own, place)).await?;
     let listed = result.readers.iter().find(|(key, _)| key.signing == guest.key);

@@ -73,7 +73,8 @@ async fn gate(
 ) -> Result<Response, Problem> {
     let key = caller_of(&desk, &request)?;
     let admitted = admit(&desk, key).await;
-    if !desk.nights.borrow().copied_for.contains(&key) {
+    let is_in_doubt = admitted.as_ref().is_err_and(|it| it.code != Code::Unauthorized);
+    if is_in_doubt || !desk.nights.borrow().copied_for.contains(&key) {
         admitted.clone()?;
     }
     desk.rations.request(key, Instant::now())?;

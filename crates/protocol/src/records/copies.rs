@@ -20,13 +20,12 @@ use crate::{
     results::Results,
 };
 use bytes::Bytes;
-use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Disk, codec};
 use tidewater_program::{Reader, ReaderKey};
 
 /// How much of a result a copy has.
-#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize)]
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Extent {
     Certificate,
     Documents,
@@ -41,14 +40,43 @@ impl Extent {
             (true, true) => Self::Annex,
         }
     }
+}
 
-    fn stamp(self) -> Digest {
-        Digest::of("tidewater 1 copy's extent", &self)
+/// What a bank notes of its own copy, in that record's stamp.
+#[derive(Clone, Copy)]
+struct Stamp {
+    extent: Extent,
+    /// Whether the bank has discarded the result.
+    is_discarded: bool,
+    /// The start of the fingerprint of a roster without this bank, if the copy was made for one.
+    farewell: [u8; 30],
+}
+
+impl Stamp {
+    fn of(head: &Head) -> Self {
+        let [extent, is_discarded, farewell @ ..] = head.stamp.0;
+        Self {
+            extent: Extent::new(extent > 0, extent > 1),
+            is_discarded: is_discarded > 0,
+            farewell,
+        }
     }
 
-    fn of(head: &Head) -> Self {
-        let has = |extent: Self| head.stamp == extent.stamp();
-        Self::new(!has(Self::Certificate), has(Self::Annex))
+    fn digest(self) -> Digest {
+        let mut stamp = [self.extent as u8; 32];
+        stamp[1] = self.is_discarded.into();
+        stamp[2..].copy_from_slice(&self.farewell);
+        Digest(stamp)
+    }
+
+    /// Whether such a copy should replace one. That may be all that is left, so only a discard makes it smaller.
+    /// A leaver makes its own again, as those who stay may have other keys by now.
+    fn replaces(self, (old, is_whole): (Self, bool)) -> bool {
+        let is_farewell = self.farewell != [0; 30] && self.farewell != old.farewell;
+        let is_due = !is_whole || is_farewell;
+        self.extent > old.extent
+            || self.extent == old.extent && is_due
+            || self.is_discarded && !old.is_discarded
     }
 }
 
@@ -87,17 +115,19 @@ impl Own {
             (results.epoch(place.roster)?, CERTIFICATES.get(cx.disk, &place)?);
         let bucket = Bucket::of(place.roster, &certificate.statement.session);
         let kind = Kind::Copy(place.sequence);
-        let made = store.own(bucket, kind).map(|head| (Extent::of(head), store.is_whole(head)));
+        let made = store.own(bucket, kind).map(|head| (Stamp::of(head), store.is_whole(head)));
         let is_discarded = EXPIRED.contains(cx.disk, &place);
         let others = store.copies_from(bucket).take_while(|it| is_discarded && it.bucket == bucket);
         for name in Vec::from_iter(others.copied()) {
             store.follow_discard(cx.disk, name);
         }
         require(made.is_some() || is_scarce)?;
-        // The copy may be all that is left, so only a discard makes it smaller.
-        let is_due = |extent| {
-            made.is_none_or(|made| made < (extent, true) || is_discarded && made.0 > extent)
-        };
+        let bank = &cx.identity.roster.cards()[cx.me].name;
+        let without =
+            self.successor.iter().find(|next| next.cards().iter().all(|it| it.name != *bank));
+        let [farewell @ .., _, _] = without.map(|next| next.id()).unwrap_or_default().0;
+        let stamp = |extent| Stamp { extent, is_discarded, farewell };
+        let is_due = |extent| made.is_none_or(|made| stamp(extent).replaces(made));
         let here =
             Extent::new(!archive::is_absent(cx.disk, place), ANNEXES.contains(cx.disk, &place));
         if here == Extent::Documents {
@@ -132,7 +162,7 @@ impl Own {
                     self.write(cx, store, (Bucket::ORDERS, kind, Digest::default()), Bytes::new());
                 }
             }
-            self.write(cx, store, (bucket, kind, extent.stamp()), sealed);
+            self.write(cx, store, (bucket, kind, stamp(extent).digest()), sealed);
         }
         Some(())
     }
@@ -163,6 +193,9 @@ impl Unopened {
         require(!self.0.is_empty())?;
         let place = results.sought().find(|place| self.0.contains_key(place))?;
         let mut names = self.0.remove(&place)?;
+        let mut own = names.iter().filter(|it| **it == store.name(it.bucket, it.kind));
+        let is_discarded =
+            own.any(|it| store.copy(it).is_some_and(|it| Stamp::of(it).is_discarded));
         while results.sought().any(|sought| sought == place)
             && let Some(name) = names.pop_first()
         {
@@ -170,6 +203,9 @@ impl Unopened {
             if let Some(copy) = sealed.and_then(|it| Copied::open(&it, results.keys())) {
                 results.take_copy(cx, proposals, place, copy);
             }
+        }
+        if is_discarded {
+            results.expire(cx.disk, cx.ledger, proposals, place);
         }
         self.0.extend((!names.is_empty()).then_some((place, names)));
         cx.again();

@@ -308,10 +308,12 @@ impl Store {
         self.copies.range(first..).map(|(name, _)| name)
     }
 
-    /// A head of a copy, if that is whole and no longer than an honest one.
+    /// A head of a copy, if that is here, whole and no longer than an honest one.
     pub fn copy(&self, name: &Name) -> Option<&Head> {
         let len: usize = self.record(name.spot(0)).map(|(_, (_, len))| len as usize).sum();
-        self.copies.get(name).filter(|head| self.is_whole(head) && len <= MAX_DOCUMENT)
+        self.copies.get(name).filter(|head| {
+            self.is_whole(head) && len <= MAX_DOCUMENT && !self.hollow.contains(&name.id())
+        })
     }
 }
 
