@@ -119,13 +119,29 @@ fn a_schedule_survives_a_restart_and_runs_its_night_alone() {
     for bank in consortium.running() {
         eventually("the schedule approves", || bank.client().check_csv(name, &book("")).is_ok());
         bank.ready();
-        bank.file(name, "bolt-fx,-2.51\n");
     }
+    let (last, quorum) = consortium.banks.split_last().unwrap();
+    quorum.iter().for_each(|bank| drop(bank.file(name, "bolt-fx,-3.34\n")));
+    // The night may be sealed without this book, but only at its cut-off.
+    let sent = last.client().submit_csv(name, &book("acme-rates,50.01\n"), None);
+    let counts = match sent {
+        Ok(sent) => match last.client().wait_submission(name, sent.version, WAIT).unwrap().state {
+            SubmissionState::Accepted => true,
+            SubmissionState::Late => false,
+            state => panic!("{state:?}"),
+        },
+        refused => {
+            assert_eq!(code(refused), Code::Closed);
+            false
+        }
+    };
+    assert!(counts || unix_ms() >= (cutoff - 1) * 1000);
     let Progress::Delivered(result) = bank.reach(name, Milestone::Delivered) else {
         unreachable!()
     };
     assert!(result.delivered_unix_ms >= cutoff * 1000);
-    assert_eq!(bank.table(name, "cells"), "cell,alert\nacme-fx,0\nacme-rates,0\nbolt-fx,1\n");
+    let cells = format!("cell,alert\nacme-fx,0\nacme-rates,{}\nbolt-fx,1\n", u8::from(counts));
+    assert_eq!(bank.table(name, "cells"), cells);
     let scheduled = || bank.client().status().unwrap().scheduled.map(|night| night.cutoff_unix_s);
     assert_eq!(scheduled(), Some(cutoff + 86_400));
     bank.client().clear_schedule().unwrap();
