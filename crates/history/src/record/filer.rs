@@ -48,7 +48,7 @@ pub(super) fn work<'a>(run: &'a Run<'a>, patron: &'a Bank<'a>, index: usize) -> 
         let nights = patron.journal().open_nights();
         for night in nights {
             if let Some(book) = filer.next_book(night) {
-                filer.file(night, book)?;
+                run.while_filing(night, || filer.file(night, book))?;
             }
         }
         let repeats = patron.journal().due_repeats();
@@ -104,7 +104,14 @@ impl Filer<'_> {
         }
         // The patron is honest, and a liar could say anything to a folder that has no receipt.
         for folder in [self.folder(), self.old_folder()?] {
-            let is_taken = match self.submit(&folder, night, 0, &[self.patron.index])? {
+            let mut outcome = self.submit(&folder, night, 0, &[self.patron.index])?;
+            while matches!(outcome, Outcome::Open)
+                && !self.run.has_ended()
+                && !self.patron.journal().nights[night].over
+            {
+                outcome = self.submit(&folder, night, 0, &[self.patron.index])?;
+            }
+            let is_taken = match outcome {
                 Outcome::Receipt(_) => false,
                 Outcome::Refusal { message, .. } if message.contains(TAKEN) => true,
                 Outcome::Refusal { .. } | Outcome::Open => continue,

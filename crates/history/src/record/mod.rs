@@ -36,7 +36,7 @@ use std::{
     path::PathBuf,
     sync::{
         Mutex, MutexGuard,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
     thread,
     time::{Duration, Instant},
@@ -116,6 +116,8 @@ struct Run<'a> {
     fingerprints: Vec<String>,
     old_release: Option<PathBuf>,
     hold: Option<usize>,
+    /// For each night, how many filers here are in the middle of a job and its reruns.
+    filing: Vec<AtomicUsize>,
     ended: AtomicBool,
 }
 
@@ -151,6 +153,7 @@ pub(crate) fn run(args: &RecordArgs) -> Result<()> {
         fingerprints,
         old_release,
         hold: args.hold,
+        filing: (0..plan.load.nights).map(|_| AtomicUsize::default()).collect(),
         ended: AtomicBool::default(),
     };
     let rig = |bank: &Bank| {
@@ -299,6 +302,17 @@ impl<'a> Run<'a> {
     fn is_due(&self, bank: &Bank, night: usize, when: When) -> bool {
         let mut faults = self.pending(bank).into_iter().map(|index| &self.plan.faults[index]);
         faults.any(|fault| fault.cue == Cue::at(night, when))
+    }
+
+    fn while_filing<T>(&self, night: usize, job: impl FnOnce() -> T) -> T {
+        self.filing[night].fetch_add(1, SeqCst);
+        let outcome = job();
+        self.filing[night].fetch_sub(1, SeqCst);
+        outcome
+    }
+
+    fn is_filing(&self, night: usize) -> bool {
+        self.filing[night].load(SeqCst) > 0
     }
 
     /// Whether a night's cut-off must wait.

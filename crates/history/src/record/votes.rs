@@ -207,7 +207,7 @@ impl Client<'_> {
     /// Whether the filers are done, or have had their time since this wait began.
     fn has_waited_for_filers(&mut self, night: usize, session: &Session, since: Wait) -> bool {
         let Some(filers) = &session.filers else { return true };
-        if filers.filed < filers.registered || filers.pending > 0 {
+        if filers.filed < filers.registered || filers.pending > 0 || self.run.is_filing(night) {
             self.waits.remove(&(night, Wait::FilersSettled));
         }
         self.begin(night, Wait::FilersSettled);
