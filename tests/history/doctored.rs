@@ -547,6 +547,28 @@ fn a_stall_that_names_nobody_breaks_its_promise() {
     }
 }
 
+#[test]
+fn a_removal_that_comes_early_or_strikes_another_bank_breaks_its_promise() {
+    let run = Run::plan(
+        "--banks 5 --nights 2 --cells 1 --seed 13 --handover 1 --removes --handover-in 60",
+    );
+    fs::create_dir(run.path("records")).unwrap();
+    let serving = |era| json!({"ms": 0, "event": "serving", "era": era, "successions": []});
+    let left = json!({"ms": 0, "event": "left"});
+    for (words, history) in [
+        ("bank 0 serves roster 1 before its time", vec![serving(1)]),
+        ("bank 0 goes back to roster 0", vec![serving(1), serving(0)]),
+        ("bank 0's node is wrong about whether it has left", vec![left]),
+    ] {
+        for bank in 0..5 {
+            write(&run, bank, &history);
+            fs::write(run.history_path(bank).with_extension("log"), "").unwrap();
+        }
+        let report = run.check().1;
+        assert!(report.contains(words), "{report}");
+    }
+}
+
 fn write(run: &Run, bank: usize, history: &History) {
     let text: String = history.iter().map(|line| format!("{line}\n")).collect();
     fs::write(run.history_path(bank), text).unwrap();

@@ -32,6 +32,10 @@ pub(crate) struct Calendar {
     /// Nights that the banks vote to abandon once sealed, in a race with the result
     #[arg(long, value_name = "NIGHTS", value_delimiter = ',')]
     pub abandoned: Vec<usize>,
+    /// Those of them for which t+1 nodes restart with `hold` between the receipts and the cut-off
+    #[arg(long, value_name = "NIGHTS", value_delimiter = ',')]
+    #[serde(default)]
+    pub held: Vec<usize>,
     /// The nights before this one run under an old release
     #[arg(long, value_name = "NIGHT")]
     pub upgrade: Option<usize>,
@@ -45,6 +49,10 @@ pub(crate) struct Calendar {
     /// The first night of a roster that admits the last bank, and has new keys for some others
     #[arg(long, value_name = "NIGHT")]
     pub handover: Option<usize>,
+    /// That roster removes the last bank instead
+    #[arg(long, requires = "handover", conflicts_with_all = ["staged", "queries", "series"])]
+    #[serde(default)]
+    pub removes: bool,
     /// The first night after a staged upgrade. This binary must be installed as both releases
     #[arg(long, value_name = "NIGHT")]
     pub staged: Option<usize>,
@@ -75,12 +83,20 @@ impl Calendar {
                 "a parked night needs an ordinary one after it, under the same roster"
             );
         }
+        ensure!(
+            self.held.iter().all(|night| self.abandoned.contains(night)),
+            "a held night may never end, so name it with --abandoned too"
+        );
+        ensure!(
+            !self.held.iter().any(|night| self.has_filers(load, *night)),
+            "a held night folds no filer's book"
+        );
         let starts: Vec<_> = [0].into_iter().chain(self.changes()).chain([load.nights]).collect();
         ensure!(
             starts.is_sorted_by(|a, b| a < b),
             "each roster needs a night, and the order is upgrade, handover, staged upgrade"
         );
-        ensure!(self.members(load, 0) >= 4, "a handover needs 5 banks or more");
+        ensure!(self.stayers(load) >= 4, "a handover needs 5 banks or more");
         ensure!(
             load.filers == 0 || (0..load.nights).any(|night| self.has_filers(load, night)),
             "filers need a night at the default level under this release: 0, 1 or 6 of each seven"
@@ -155,16 +171,22 @@ impl Calendar {
 
     /// The size of a night's roster. Its members are the first banks.
     pub fn members(&self, load: &Load, night: usize) -> usize {
-        load.banks - usize::from(self.handover.is_some_and(|first| night < first))
+        load.banks - usize::from(self.handover.is_some_and(|first| (night < first) != self.removes))
+    }
+
+    /// How many banks are in every roster.
+    pub fn stayers(&self, load: &Load) -> usize {
+        load.banks - usize::from(self.handover.is_some())
     }
 
     /// The first night in which a bank is a member.
     pub fn joins(&self, load: &Load, bank: usize) -> usize {
-        self.handover.filter(|_| bank + 1 == load.banks).unwrap_or(0)
+        self.handover.filter(|_| bank + 1 == load.banks && !self.removes).unwrap_or(0)
     }
 
     /// The nights whose verdicts a bank must end with.
     pub fn owed(&self, load: &Load, bank: usize) -> impl Iterator<Item = usize> {
-        (self.joins(load, bank)..load.nights).filter(|night| !self.cancelled.contains(night))
+        (0..load.nights)
+            .filter(move |it| bank < self.members(load, *it) && !self.cancelled.contains(it))
     }
 }

@@ -80,6 +80,8 @@ pub(crate) enum Event {
     ApprovedRoster {
         disk: usize,
     },
+    /// The node says that its bank has left the roster.
+    Left,
     /// The next release is about to be approved.
     ApprovingUpgrade,
     /// The node has given its folder to the next release, and ended.

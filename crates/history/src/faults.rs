@@ -52,6 +52,7 @@ pub(crate) fn draw(
 ) -> Result<Vec<Fault>> {
     let has = |drill| drills.contains(&drill);
     let founders = calendar.members(load, 0);
+    let t = tolerated(calendar.stayers(load));
     let in_turn = Vec::from_iter([Drill::Wipes, Drill::Restores].into_iter().filter(|it| has(*it)));
     ensure!(
         hosts == 1 || !has(Drill::Away) && in_turn.is_empty(),
@@ -62,8 +63,12 @@ pub(crate) fn draw(
         "wipes and restores go with no other fault"
     );
     ensure!(
-        tolerated(founders) > 1 || !(has(Drill::Lies) && has(Drill::Disks)),
+        t > 1 || !(has(Drill::Lies) && has(Drill::Disks)),
         "a lost disk counts among the t faults, so lies with disks need 7 banks or more"
+    );
+    ensure!(
+        calendar.held.is_empty() || hosts == 1 && !has(Drill::Away) && in_turn.is_empty(),
+        "a held night needs one host, and goes with none of away, wipes and restores"
     );
     ensure!(calendar.handover.is_some() || !has(Drill::Sleeper), "sleeper needs a handover");
     ensure!(
@@ -71,10 +76,10 @@ pub(crate) fn draw(
         "a late or parked night waits for every bank"
     );
     ensure!(
-        tolerated(founders) > 1 || calendar.reprieved.is_empty() || !has(Drill::Lies),
+        t > 1 || calendar.reprieved.is_empty() || !has(Drill::Lies),
         "a liar may vote to cancel too, so a reprieve with lies needs 7 banks or more"
     );
-    let liars = if has(Drill::Lies) { (tolerated(founders) / 2).max(1) } else { 0 };
+    let liars = if has(Drill::Lies) { (t / 2).max(1) } else { 0 };
     let liars: Vec<_> = (0..liars).map(|liar| 2 + 4 * liar).collect();
     let absentee = (has(Drill::Away) || has(Drill::Sleeper)).then_some(founders - 1);
     let mut faults = Vec::new();
@@ -84,6 +89,11 @@ pub(crate) fn draw(
         let victims: Vec<_> = (1..members).filter(is_victim).collect();
         if calendar.upgrade == Some(night) {
             faults.extend((0..founders).map(|bank| upgrade(load, night, bank)));
+        }
+        if calendar.held.contains(&night) {
+            let (rng, cue) = (&mut load.stream("holds", &[night]), Cue::at(night, When::Cutoff));
+            let holders = victims.choose_multiple(rng, tolerated(members) + 1);
+            faults.extend(holders.map(|&bank| Fault { bank, kind: kill(0.0), cue }));
         }
         // An old release is not on trial, and knows fewer lies.
         let spared =
@@ -110,6 +120,13 @@ fn upgrade(load: &Load, night: usize, bank: usize) -> Fault {
 /// Whether a fault is one of the drill `stalls`.
 pub(crate) fn is_stall(fault: &Fault) -> bool {
     fault.kind == kill(STALL_S)
+}
+
+/// Whether a fault's node comes back with a `hold` on its night.
+pub(crate) fn is_hold(fault: &Fault, calendar: &Calendar) -> bool {
+    let night = fault.cue.night;
+    calendar.held.contains(&night)
+        && (fault.kind, fault.cue) == (kill(0.0), Cue::at(night, When::Cutoff))
 }
 
 fn seconds(ms: u64) -> f64 {

@@ -13,8 +13,8 @@
 //! ```
 //!
 //! `new` makes all banks' keys in one folder, so its consortium is only for tests. Its `--help`
-//! lists the faults, and the options that make nights timed, late, extended, cancelled, parked or
-//! abandoned, change the roster, or add filers and the WAN.
+//! lists the faults, and the options that make nights timed, late, extended, cancelled, parked, held or
+//! abandoned, admit or remove a member, restore whole folders, or add filers and the WAN.
 //!
 //! `record` runs each bank's node under those faults, and a client that uses only that node's HTTP
 //! API. Each night the client approves the job, sends drafts and a final book, calls the cut-off
@@ -44,23 +44,23 @@
 //!
 //! # What no recorded run has
 //!
-//! - A recorded run removes no member, names no time for a change of roster, and has no session
-//!   open at the upgrade. No bank both loses a disk and changes its key.
+//! - No session is open at the upgrade, or waits for a timed change of roster. No bank both loses a disk
+//!   and changes its key. A removal goes with no series, query or staged upgrade. No clock is wrong.
 //! - No book breaks its layout, and no client uses TLS.
 //! - The publisher gives no register or holidays, and asks no liar. Its series has no filers, readers
 //!   or kept arrays.
 //! - No kept night expires, no query meets a missing one, and no series queries. The checker works out
 //!   the tables of a query or a series' night, but not the digests of its terms and outcome.
 //! - The staged release has the same code as this one, and its test run meets no delay, loss or lie.
-//! - A lost disk is `data/` alone. Of the rest of a folder, only `tokens.json` goes back to a
-//!   backup.
+//! - No whole folder is restored across an upgrade, and no bank's records are at their cap.
 //! - Only the first approval and order run again, and no vote on a cut-off or a roster. A proof is
 //!   read with the product's own code.
 //! - No recorded filer cheats, corrects twice, or repeats its book through a liar.
 //! - A lost receipt of an earlier roster must come back only if its night ran under this release,
 //!   and the bank's disk lasted from the receipt to the result.
 //! - No late night waits its full five minutes.
-//! - The checks of cut-offs trust the hosts' clocks to within 250 ms.
+//! - The checks of cut-offs trust the hosts' clocks to within 250 ms. They allow any timed seal
+//!   a second early, since no client sees whether the ledger has a book pending. The simulator does.
 
 mod books;
 mod calendar;

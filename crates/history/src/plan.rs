@@ -5,6 +5,7 @@ use crate::{
     calendar::Calendar,
     check::Signers,
     command::{copy_files, succeed, tidewater},
+    event::now_ms,
     faults::{self, Drill},
     filer_name,
     series::Series,
@@ -40,9 +41,15 @@ pub struct NewArgs {
     /// Also run a series with a publisher. Its cut-offs are so many minutes from now, rounded up
     #[arg(long, value_name = "MINUTES", value_delimiter = ',')]
     series: Vec<u64>,
+    /// The handover's roster names a time, so long from now
+    #[arg(long, value_name = "SECONDS", requires = "handover")]
+    handover_in: Option<u32>,
     /// What goes wrong
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Drill>,
+    /// A lost disk takes the whole folder, and the bank restores that as the manual says
+    #[arg(long, conflicts_with_all = ["upgrade", "staged"])]
+    whole_folders: bool,
     /// The hosts' names. Bank B runs on host B mod their number [default: loopback]
     #[arg(long, value_name = "H0,H1,...", value_delimiter = ',')]
     hosts: Vec<String>,
@@ -135,6 +142,8 @@ pub(crate) struct Plan {
     pub hosts: usize,
     pub port: u16,
     pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub whole_folders: bool,
     /// Each filer's key, in hex.
     pub filer_keys: Vec<String>,
     /// Each reader's.
@@ -198,6 +207,10 @@ impl Plan {
         format!("127.0.0.1:{}", usize::from(self.port) + bank + 1)
     }
 
+    pub fn is_leaver(&self, bank: usize) -> bool {
+        bank >= self.members(self.load.nights - 1)
+    }
+
     pub fn is_liar(&self, bank: usize) -> bool {
         self.faults.iter().any(|fault| fault.bank == bank && fault.kind.lie().is_some())
     }
@@ -205,7 +218,8 @@ impl Plan {
 
 /// Makes every bank's keys in one place, which only a test may do, and writes the plan.
 pub(crate) fn found(args: NewArgs) -> Result<()> {
-    let NewArgs { dir, load, calendar, series, faults, hosts, port } = args;
+    let NewArgs { dir, load, calendar, series, handover_in, faults, whole_folders, hosts, port } =
+        args;
     ensure!(!dir.exists(), "{} exists; name a new folder", dir.display());
     let listen = if hosts.is_empty() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
     let hosts = if hosts.is_empty() { vec![listen.to_string()] } else { hosts };
@@ -226,7 +240,10 @@ pub(crate) fn found(args: NewArgs) -> Result<()> {
         Ok(folder)
     };
     let folders = (0..load.banks).map(create).collect::<Result<Vec<_>>>()?;
-    let rosters = make_rosters(&load, &calendar, &faults, &folders)?;
+    let mut rosters = make_rosters(&load, &calendar, &faults, &folders)?;
+    if let Some((first, seconds)) = calendar.handover.zip(handover_in) {
+        rosters[calendar.era(first)].at_unix_s = Some(now_ms() / 1000 + u64::from(seconds));
+    }
     let pinned = Signers::of_each(&rosters).remove(0).fingerprint;
     let readers = READERS.iter().filter(|_| load.readers);
     let reader_keys = readers.map(|name| make_reader(&dir, name, load.banks, &pinned));
@@ -242,6 +259,7 @@ pub(crate) fn found(args: NewArgs) -> Result<()> {
         hosts,
         port,
         faults,
+        whole_folders,
         filer_keys,
         reader_keys,
         series,
@@ -321,11 +339,12 @@ fn make_rosters(
         rosters.push(rosters[0].upgraded(Upgrade { from: calendar.upgrade_from, to: RELEASE }));
     }
     if calendar.handover.is_some() {
-        for bank in (0..founders).step_by(3) {
+        for bank in (0..calendar.stayers(load)).step_by(3) {
             if !faults.iter().any(|fault| fault.bank == bank && fault.kind.loses_disk()) {
                 cards[bank] = folders[bank].new_key(&cards[bank].name, &cards[bank].address)?;
             }
         }
+        cards.truncate(calendar.members(load, load.nights - 1));
         rosters.push(Roster::new("history", rosters.last().map(Roster::id), cards)?);
     }
     if calendar.staged.is_some() {

@@ -49,13 +49,14 @@ pub(super) fn planned(plan: &Plan) -> BTreeMap<Promise, usize> {
             add(&[Reports], if load.readers { plan.filers(night).len() } else { 0 });
         }
     }
-    let stayers = plan.honest_in(0).count().min(plan.honest_in(load.nights - 1).count());
+    let stayers = calendar.stayers(load) - plan.liars().count();
     add(&[Durability], 2 * stayers);
     add(&[Decisions], stayers);
     add(&[Handover], (plan.rosters.len() - 1) * stayers);
     add(&[Lateness], calendar.late.len());
     add(&[Extension], calendar.extended.len());
     add(&[Cancellation], calendar.reprieved.len());
+    add(&[Abandonment], 2 * calendar.held.len());
     add(&[Parking], calendar.parked.len());
     add(&[Publications], plan.series.iter().count() * stayers);
     add(&[Stalls], plan.faults.iter().any(crate::faults::is_stall).into());

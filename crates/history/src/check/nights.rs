@@ -223,7 +223,7 @@ impl<'a> Night<'a> {
             report.expect(Convictions, out, || format!("{name} has an input of convict {convict}"));
             // A conviction ends with its roster, and a bank that was away may never see it.
             let is_last = records.plan.calendar.era(self.index) + 1 == records.plan.rosters.len();
-            for bank in records.honest().filter(|_| is_last) {
+            for bank in records.plan.honest_in(self.index).filter(|_| is_last) {
                 let reported = records.events(bank).any(|event| {
                     matches!(event, Event::Accused { bank, offence, .. } if bank == convict && offence == CONVICTION)
                 });

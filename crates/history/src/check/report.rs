@@ -3,6 +3,7 @@
 use super::{Records, disclosure::Shown};
 use crate::{
     event::{Entry, Event, Fate, Note, Vote},
+    faults::is_hold,
     night_name,
 };
 use std::{
@@ -161,6 +162,15 @@ fn tallies(records: &Records) -> Vec<String> {
         for (position, Entry { event, .. }) in history.iter().enumerate() {
             let (heading, kind) = match event {
                 Event::Booted if position > 0 => ("faults", "client and node lost"),
+                Event::Struck { fault }
+                    if records
+                        .plan
+                        .faults
+                        .get(*fault)
+                        .is_some_and(|it| is_hold(it, &records.plan.calendar)) =>
+                {
+                    ("faults", "restarted with a hold")
+                }
                 Event::Struck { fault } => match records.plan.faults.get(*fault).map(|f| &f.kind) {
                     Some(Kind::Restarted(restart)) => match restart.disk {
                         DiskState::Kept => ("faults", "killed"),
@@ -187,6 +197,7 @@ fn tallies(records: &Records) -> Vec<String> {
                 Event::FilerReported { .. } => ("outsiders", "filers' reports refused"),
                 Event::Published { refusal: None, .. } => ("outsiders", "publications in force"),
                 Event::Published { .. } => ("outsiders", "publications refused"),
+                Event::Left => ("changes", "left"),
                 Event::Switched => ("changes", "switches to the staged release"),
                 Event::Stranded => ("changes", "stranded under the old release"),
                 Event::Serving { era: 1.., .. } => ("changes", "rosters taken up"),
@@ -250,7 +261,8 @@ fn most_faulty(records: &Records) -> usize {
             if records.loses_disk(event) {
                 lost += 1;
                 changes.push((*ms, true, bank));
-            } else if matches!(event, Event::CaughtUp { disk } if *disk == lost) {
+            } else if matches!(event, Event::CaughtUp { disk } | Event::Recovered { disk, refusal: None } if *disk == lost)
+            {
                 changes.push((*ms, false, bank));
             }
         }

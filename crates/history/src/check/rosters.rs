@@ -2,10 +2,11 @@
 
 use super::{
     Records,
+    endings::SKEW_MS,
     report::{Promise::Handover, Report},
     signatures::{transfer_digest, verdict_digest},
 };
-use crate::event::{Event, Signed, Transfer};
+use crate::event::{Entry, Event, Signed, Transfer};
 use std::mem::discriminant;
 
 pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
@@ -14,9 +15,16 @@ pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
     if plan.rosters.len() == 1 {
         return;
     }
-    for event in records.events(bank) {
+    for Entry { ms, event } in &records.histories[bank] {
         let Event::Serving { era, successions } = event else { continue };
+        report
+            .expect(Handover, *era >= served, || format!("bank {bank} goes back to roster {era}"));
         served = *era;
+        if let Some(at_s) = plan.rosters.get(*era).and_then(|roster| roster.at_unix_s) {
+            report.expect(Handover, ms + SKEW_MS >= at_s * 1000, || {
+                format!("bank {bank} serves roster {era} before its time")
+            });
+        }
         let Some(old) = era.checked_sub(1) else { continue };
         let proved = successions.iter().any(|succession| hands_over(records, old, succession));
         report.expect(Handover, proved, || {
@@ -25,7 +33,12 @@ pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
             )
         });
     }
-    report.expect(Handover, served + 1 == plan.rosters.len(), || {
+    let (is_leaver, has_left) =
+        (plan.is_leaver(bank), records.events(bank).any(|it| matches!(it, Event::Left)));
+    report.expect(Handover, has_left == is_leaver, || {
+        format!("bank {bank}'s node is wrong about whether it has left")
+    });
+    report.expect(Handover, served + 1 + usize::from(is_leaver) == plan.rosters.len(), || {
         format!("bank {bank} ends under roster {served}")
     });
     let calendar = &plan.calendar;

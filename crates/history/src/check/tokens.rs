@@ -10,6 +10,11 @@ use std::collections::BTreeMap;
 pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
     let mut furthest = BTreeMap::new();
     for event in records.events(bank) {
+        // The bank must make a token again that its backup lacks.
+        if records.plan.whole_folders && records.loses_disk(event) {
+            let next = furthest.values().filter(|step| **step == TokenStep::Ended).count();
+            furthest.insert(next, TokenStep::Ending);
+        }
         let Event::Token { number, step } = *event else { continue };
         let reached = furthest.entry(number).or_insert(TokenStep::Made);
         match (step, *reached) {

@@ -20,6 +20,14 @@ pub(super) struct Status {
     pub liars: Vec<Liar>,
     #[serde(default)]
     pub upgrade: UpgradeStatus,
+    #[serde(default)]
+    handover: Value,
+}
+
+impl Status {
+    pub fn has_left(&self) -> bool {
+        self.handover["stage"] == "left"
+    }
 }
 
 #[derive(Deserialize)]

@@ -70,15 +70,27 @@ impl<'a> Client<'a> {
     fn step(&mut self, line: &Line) -> Result<()> {
         let status = self.reader.read(line)?;
         self.stage(&status)?;
-        if status.readiness < Readiness::Active {
+        if status.readiness < Readiness::Active || status.has_left() {
             return Ok(());
         }
-        self.rerun_decisions(line, &status)?;
+        match self.act(line, &status) {
+            Err(error) if self.is_for_leaving(&error) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Whether a request was refused because the bank has just left.
+    fn is_for_leaving(&self, error: &anyhow::Error) -> bool {
+        self.run.plan.is_leaver(self.bank.index) && error.to_string().contains("has left")
+    }
+
+    fn act(&mut self, line: &Line, status: &Status) -> Result<()> {
+        self.rerun_decisions(line, status)?;
         self.retry_drafts(line)?;
         let nights = self.bank.journal().open_nights();
         for night in nights {
-            let Err(error) = self.advance(line, night, &status) else { continue };
-            if ["", "unavailable"].contains(&code(&error)) {
+            let Err(error) = self.advance(line, night, status) else { continue };
+            if ["", "unavailable"].contains(&code(&error)) || self.is_for_leaving(&error) {
                 return Err(error);
             }
             let closed = code(&error) == "closed";
@@ -86,9 +98,9 @@ impl<'a> Client<'a> {
             self.bank.note(Event::Note(Note::Refused { night, closed, message }))?;
         }
         self.approve_roster(line)?;
-        self.approve_upgrade(line, &status)?;
-        self.serve_series(line, &status)?;
-        self.tend_kept(line, &status)?;
+        self.approve_upgrade(line, status)?;
+        self.serve_series(line, status)?;
+        self.tend_kept(line, status)?;
         self.reuse_names(line)
     }
 

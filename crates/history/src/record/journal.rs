@@ -3,6 +3,7 @@
 use crate::{
     books::habits,
     event::{self, Delivery, Entry, Event, Fate, Note, Vote},
+    faults::is_hold,
     night_name,
     plan::Plan,
     series::Edition,
@@ -29,6 +30,9 @@ pub(super) struct Journal<'a> {
     pub era: Option<usize>,
     pub runs_old_release: bool,
     pub stranded: bool,
+    pub has_left: bool,
+    /// The nights that its node is to do no work for.
+    pub holds: BTreeSet<String>,
     /// The disk that holds its approval of the next roster.
     pub approved_roster: Option<usize>,
     /// The node has caught up since it last lost its disk.
@@ -117,6 +121,8 @@ impl<'a> Journal<'a> {
             era: None,
             runs_old_release: plan.calendar.is_old(joins),
             stranded: false,
+            has_left: false,
+            holds: BTreeSet::new(),
             approved_roster: None,
             caught_up: false,
             fetched: 0,
@@ -137,7 +143,7 @@ impl<'a> Journal<'a> {
             unasked: BTreeSet::new(),
             nights: (0..plan.load.nights)
                 .map(|night| Known {
-                    over: night < joins,
+                    over: bank >= plan.members(night),
                     is_kept: night >= joins && plan.calendar.last_query(night).is_some(),
                     diary: Diary::new(habits(&plan.load, night, bank)),
                     ..Known::default()
@@ -203,7 +209,7 @@ impl<'a> Journal<'a> {
 
     /// Whether the owner has yet to make and end a token, as it does at first and after each result.
     pub fn is_token_due(&self) -> bool {
-        self.tokens_ended <= self.fetched
+        self.tokens_ended <= self.fetched && !self.has_left
     }
 
     /// Whether a token or the order has yet to be ended, or to be tried after that.
@@ -252,6 +258,14 @@ impl<'a> Journal<'a> {
             Event::Token { step: event::TokenStep::Ended, .. } => self.tokens_ended += 1,
             Event::OrderCleared => self.has_cleared_order = true,
             Event::OrderReran { .. } => self.has_rerun_order = self.has_cleared_order,
+            Event::Left => {
+                self.has_left = true;
+                self.plan
+                    .calendar
+                    .cancelled
+                    .iter()
+                    .for_each(|night| self.nights[*night].over = true);
+            }
             Event::Stranded => self.stranded = true,
             Event::Timed { night, unix_s } => self.nights[night].cutoff_unix_s = Some(unix_s),
             Event::Extended { night, unix_s } => self.nights[night].extended_unix_s = Some(unix_s),
@@ -291,7 +305,10 @@ impl<'a> Journal<'a> {
             Event::Parked { night } => self.nights[night].parked = true,
             Event::Cancelled { night } => self.nights[night].over = true,
             Event::CaughtUp { disk } => self.caught_up |= disk == self.disk,
-            Event::Recovered { disk, .. } => self.recovered = disk,
+            Event::Recovered { disk, refusal } => {
+                self.recovered = disk;
+                self.caught_up |= disk == self.disk && refusal.is_none();
+            }
             Event::Owned { night, disk, .. } if disk == self.disk => {
                 _ = self.unasked.remove(&night)
             }
@@ -320,7 +337,10 @@ impl<'a> Journal<'a> {
     }
 
     fn suffer(&mut self, fault: usize, ms: u64) {
-        let kind = self.plan.faults[fault].kind;
+        let planned = &self.plan.faults[fault];
+        let kind = planned.kind;
+        self.holds
+            .extend(is_hold(planned, &self.plan.calendar).then(|| night_name(planned.cue.night)));
         self.fault_ends_ms = ms + (kind.down_s() * 1e3) as u64;
         self.struck.insert(fault);
         self.runs_old_release &= !matches!(kind, Kind::Upgraded { .. });

@@ -1,7 +1,10 @@
 //! Strikes one bank's node as the plan says, through the lab's rig.
 
-use super::{Bank, Run, TICK};
-use crate::event::{Event, now_ms};
+use super::{Bank, Run, TICK, folders};
+use crate::{
+    event::{Event, now_ms},
+    faults::is_hold,
+};
 use anyhow::Result;
 use std::{
     collections::BTreeMap,
@@ -13,7 +16,7 @@ use std::{
 use tidewater_folder::release;
 use tidewater_lab::{
     Rig, Usage,
-    fault::{Kind, Restart},
+    fault::{DiskState, Kind, Restart},
 };
 use tidewater_node::{Config, RELEASE};
 
@@ -97,6 +100,10 @@ impl<'a> Keeper<'a> {
         }
         self.follow_release()?;
         self.rig.start()?;
+        // Its first start has made the recovery key.
+        if !folders::has_backup(self.bank.folder.path()) {
+            self.strike_folder(Kind::BackedUp)?;
+        }
         self.bank.note(Event::Back)
     }
 
@@ -104,8 +111,9 @@ impl<'a> Keeper<'a> {
     fn configure(&self) -> Result<()> {
         let folder = &self.bank.folder;
         let config = folder.config()?;
-        if !config.plain {
-            folder.set_config(&Config { plain: true, ..config })?;
+        let hold = self.bank.journal().holds.clone();
+        if !config.plain || config.hold != hold {
+            folder.set_config(&Config { plain: true, hold, ..config })?;
         }
         self.follow_if_stranded()?;
         self.listen_for_outsiders()
@@ -173,12 +181,28 @@ impl<'a> Keeper<'a> {
             self.bank.set_busy(true);
             self.bank.note(Event::Struck { fault: index })?;
             self.rig.strike(fault.kind)?;
-            if let Kind::Upgraded { .. } = fault.kind {
+            self.strike_folder(fault.kind)?;
+            if matches!(fault.kind, Kind::Upgraded { .. })
+                || is_hold(fault, &self.run.plan.calendar)
+            {
                 self.configure()?;
             }
             break;
         }
         Ok(())
+    }
+
+    /// Does to the rest of the folder what the rig has done to `data/`, if the plan says so.
+    fn strike_folder(&self, kind: Kind) -> Result<()> {
+        let folder = self.bank.folder.path();
+        match kind {
+            _ if !self.run.plan.whole_folders => Ok(()),
+            Kind::BackedUp => folders::back_up(folder),
+            Kind::Restarted(Restart { disk, .. }) if kind.loses_disk() => {
+                folders::restore(folder, disk == DiskState::Old)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// A node that has crashed is away until all other banks have finished.

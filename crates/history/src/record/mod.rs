@@ -8,6 +8,7 @@ mod api;
 mod client;
 mod decisions;
 mod filer;
+mod folders;
 mod journal;
 mod keeper;
 mod kept;
@@ -26,6 +27,7 @@ use crate::{
     bank_name,
     check::Signers,
     event::{Event, log_path},
+    faults::is_hold,
     plan::Plan,
 };
 use anyhow::{Context, Result, ensure};
@@ -249,7 +251,11 @@ impl<'a> Run<'a> {
                     && journal.has_last_of_series == self.plan.series.is_some()
                     && journal.due_reads().is_empty()
                     && !journal.keeps_any()
-                    && !journal.has_endings_due()
+                    && if self.plan.is_leaver(bank.index) {
+                        journal.has_left
+                    } else {
+                        !journal.has_endings_due()
+                    }
                     && journal.due_repeats().is_empty()
                     && journal.unasked.is_empty()
                     && journal.nights.iter().all(|night| night.over)
@@ -275,6 +281,11 @@ impl<'a> Run<'a> {
         let fault = &self.plan.faults[index];
         if matches!(fault.kind, Kind::Upgraded { .. }) {
             return bank.journal().may_upgrade(fault.cue.night);
+        }
+        if is_hold(fault, &self.plan.calendar) {
+            let mut honest =
+                self.members(fault.cue.night).filter(|it| !self.plan.is_liar(it.index));
+            return honest.all(|it| it.journal().has_reached(fault.cue.night, When::Accepted));
         }
         if fault.cue.when != When::Cutoff {
             let reached = bank.journal().has_reached(fault.cue.night, fault.cue.when);
@@ -317,8 +328,9 @@ impl<'a> Run<'a> {
 
     /// Whether a night's cut-off must wait.
     fn holds(&self, night: usize) -> bool {
-        let in_turn = self.plan.faults.iter().any(|fault| fault.cue.when == When::Cutoff);
-        let awaited = |bank| self.is_due(bank, night, When::Cutoff) || !bank.is_sound();
-        self.hold == Some(night) || in_turn && self.members(night).any(awaited)
+        let in_turn =
+            self.plan.faults.iter().any(|it| it.cue.when == When::Cutoff && it.kind.loses_disk());
+        let awaited = |bank| self.is_due(bank, night, When::Cutoff) || in_turn && !bank.is_sound();
+        self.hold == Some(night) || self.members(night).any(awaited)
     }
 }

@@ -36,7 +36,10 @@ impl<'a> Reader<'a> {
     pub fn read(&mut self, line: &Line) -> Result<Status> {
         let status: Status = line.get("status")?;
         self.observe(&status)?;
-        if status.readiness < Readiness::Active {
+        if status.has_left() && !self.bank.journal().has_left {
+            self.bank.note(Event::Left)?;
+        }
+        if status.readiness < Readiness::Active && !status.has_left() {
             return Ok(status);
         }
         let era = self.run.fingerprints.iter().position(|known| *known == status.roster);

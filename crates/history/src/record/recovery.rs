@@ -1,5 +1,5 @@
-//! A bank's owner, who runs `recover` once on each disk but the first, as soon as that has caught up.
-//! For each result it then asks for the proof of the bank's book and for its positions.
+//! A bank's owner, who runs `recover` once on each disk but the first, as soon as that has caught up, or at once
+//! on a whole folder. For each result it then asks for the proof of the bank's book and for its positions.
 
 use super::{Bank, Run, TICK};
 use crate::{
@@ -42,7 +42,8 @@ pub(super) fn work(run: &Run, bank: &Bank, switchboard: &Switchboard) -> Result<
 
 fn step(run: &Run, bank: &Bank, line: &Line) -> Result<()> {
     let journal = bank.journal();
-    if journal.runs_old_release || !journal.caught_up || journal.disk != line.disk {
+    let is_time = journal.caught_up || run.plan.whole_folders && journal.recovered != line.disk;
+    if journal.runs_old_release || !is_time || journal.disk != line.disk {
         return Ok(());
     }
     let (has_recovered, unasked) = (journal.recovered == line.disk, journal.unasked.clone());

@@ -3,7 +3,10 @@
 //! its first moment.
 
 use super::{Bank, Run, TICK};
-use crate::event::{Event, TokenStep};
+use crate::{
+    command::ignore_absence,
+    event::{Event, TokenStep},
+};
 use anyhow::Result;
 use std::{collections::BTreeSet, fs, thread, time::Duration};
 use tidewater_base::Revision;
@@ -79,12 +82,11 @@ impl Owner<'_> {
         }
         let path = self.bank.folder.path().join("tokens.json");
         let backup = path.with_extension("backup");
-        fs::copy(&path, &backup)?;
-        // A power loss would otherwise leave an empty file, and no token could be tried again.
-        fs::File::open(&backup)?.sync_all()?;
+        // A power loss would otherwise leave an empty file. A restore of the folder may take either away.
+        ignore_absence(fs::copy(&path, &backup).and_then(|_| fs::File::open(&backup)?.sync_all()))?;
         self.note(number, TokenStep::Ending)?;
         if self.end(number).is_ok() {
-            fs::rename(backup, path)?;
+            ignore_absence(fs::rename(backup, path))?;
             self.note(number, TokenStep::Ended)?;
         }
         Ok(())

@@ -190,7 +190,8 @@ impl Client<'_> {
             let honest = Vec::from_iter(plan.honest_in(night));
             session.late && have_filed(session, &honest)
         } else {
-            let is_stocked = Load::terms(night).1 || session.is_stocked();
+            let is_stocked =
+                Load::terms(night).1 || calendar.held.contains(&night) || session.is_stocked();
             let all_filed = session.filed.len() == plan.members(night);
             is_stocked && (all_filed || has_lingered) && has_filers_books
         };
@@ -222,7 +223,8 @@ impl Client<'_> {
             return Ok(());
         }
         self.begin(night, Wait::Sealed);
-        let relents = self.has_waited(night, Wait::Sealed, RELENT);
+        let relents = self.has_waited(night, Wait::Sealed, RELENT)
+            && !self.run.plan.calendar.held.contains(&night);
         self.vote(line, night, if relents { Vote::Withdraw } else { Vote::Abandon })
     }
 
