@@ -5,7 +5,8 @@ It asked whether each is as strict as before, or hides a bug. It then judged the
 
 ## Checks that outlived what they allowed for
 
-No change of release 6 widens a margin, changes a seed or adds an excuse. But fixes left these behind, so a bug that came back would pass.
+None of those changes widens a margin, changes a seed or adds an excuse. But fixes left these behind, so a bug that came back would pass, or a sound run fail. The reviewer mended each, and no other has checked that.
+The simulator's 56 tests of kept nights, records, handovers and crashes pass without the two excuses.
 
 | Check | What is wrong |
 | --- | --- |
@@ -38,15 +39,15 @@ The tests' `ready` asks for `--until active`, which is all that `status --wait` 
 
 | Commits | Verdict |
 | --- | --- |
-| `64da94e9`, `e02fc26e`, `f6c5599d`, `5fa8393c` | **They hide known issue 56.** The simulator gives a kept night up if too few honest members bring shares into an epoch, and does not ask why they lack them |
+| `64da94e9`, `e02fc26e`, `f6c5599d`, `5fa8393c` | **They hid known issue 56.** The simulator gave a kept night up if too few honest members brought shares into an epoch, and did not ask why. See [below](#later-changes) |
 | `44d1c5de`, `27635e9d`, `b2168e7f` | Sound, since a real node offers what its archive leaves. The evictions near them were a bug, which is fixed |
 | `79e551cb`, `a1360940`, `fb744042` | **They hid a bug:** books were given up early. That is fixed, and the simulator is strict again. The history checker still allows any seal a second early, since no client can see whether the ledger has a book pending |
 | `879468bb`, `a8f38177`, `5cdbeaf3`, `bb12247c` | **The first two hid a bug:** receipts without records. That is fixed, and the excuse is above. The rest spares only liars |
 | `e21c9728` | It hid the loss of an unconfirmed ending. The excuse now covers only an ending that names no revision, for which its test shows that no rule can do better |
-| `053f4322` | It passes no breach, but skips a node whose approval has no answer and that names nobody. Nor does it mend the cause: a client that waits 20 s for a decision reads no status meanwhile |
+| `053f4322` | It passes no breach, but skips a node whose approval has no answer and that names nobody. Nor does it mend the cause: a client that waits 20 s for a decision reads no status meanwhile. [Both are mended](bugs/history-stall-went-unseen.md) |
 | `e4038ecb`, `278cd846` | The wider margins are for set-ups that race a real cut-off. They hide no bug, and end no race. **Less coverage:** no cut-off can now fall during the staged switch |
 | `28beb96d`, `238dbc41` | The old store's syncs are those of any restart. **The second hides a small bug:** three probes that are killed or time out end a staging for good. The status says so |
-| `2e51830b` | The wait of five minutes is promised, and the simulator tests it. But refusing the plan keeps any recorded run from trying it |
+| `2e51830b` | The wait of five minutes is promised, and the simulator tests it. It hid no bug: such a run ended clean after 335 s, and the plan is allowed again |
 | `44564c7d` | It spares only a liar. An honest bank in that state is known issue 33 |
 | `980c655b` | Sound. The request that is broken off gets `unavailable`, which means to send it again. Readiness is gone |
 | `7c4ae162` | Sound, and it added a check. A night that gets no extension is still held to the later cut-off, which can only raise a false alarm |
@@ -55,6 +56,36 @@ The tests' `ready` asks for `--until active`, which is all that `status --wait` 
 | `ebc5de93`, `7cbd8d80` | Stricter |
 | `6402f020`, `894d8b2c`, `b9ce178a`, `65721fe4`, `934df961`, `bf5ed913`, `df6b6c34`, `7c914b43`, `0b91fd72` | Sound. Each follows a documented answer, restores a story's path, or was tightened again |
 | `2f063082` | It changes only the guide |
+
+## Later changes
+
+The same model then read the changes up to `1f7a908a`, but not those on the branch of 0.4.1.
+
+| Tests | Verdict |
+| --- | --- |
+| The simulator's kept nights across epochs | Stricter. A night is given up only for a lost disk beside t faults, and no member is excused from catching up. Its operators again forget such a night before they close the epoch, so no seed has it meet a second switch. One fixed story does |
+| The two of the wait for holders at a switch | Gone with that wait. Their successors have a member sleep through the switch |
+| `test_last_release.py` | **The product promises less:** an outsider that has only 0.4.0 worked after the switch, and now exits 7. The test checks that, and the manual says it |
+| `no_change_takes_away_the_holders_…` | As strict, under a cap that no copy fits. It no longer asks the newcomer for the stage |
+| `test_a_reader_is_told_that_its_part_is_lost`, and two of `recover` | They rotate the key, so that no copy opens and their old path is still tried. The first also hides the copies with a relay, so no test has that answer from an unaltered listener |
+| `test_an_old_part_is_read_after_…` | Its refusals moved to a test of their own, which waits for the first. That lets a passing wrong answer through |
+| `test_an_old_result_that_only_a_dead_member_has_…` | By its author's account, it now waits for the newcomer before its faults. Not read |
+| `test_a_discard_before_recover_…` | **Weaker, by its author's account,** though unchanged: copies can now give the results that it wants from records |
+| `Stage::Near` in the tests of handovers | The same stories with one more step, and a new check that no stale word chooses a roster |
+| `schedule holidays --remove` of a day that is none | It warns and exits 0, where it exited 2. A repeat needs that |
+
+## Runs of the history checker
+
+Its new options ran in a development build, at a load of about 300 on 32 cores, with `--cells 30`. Each was clean. None had the copies of results or the carried bases, which came later, and none had 17 members.
+
+| Banks | Nights | Options |
+| --- | --- | --- |
+| 4 | 3 | `--seed 2 --abandoned 0,1 --held 0,1` |
+| 4 | 2 | `--seed 3 --faults wipes,restores --whole-folders` |
+| 5 | 4 | `--seed 3 --handover 2 --faults disks --whole-folders` |
+| 5 | 3 | `--seed 1 --handover 2 --removes --handover-in 70 --filers 1 --readers` |
+| 5 | 5 | `--seed 22 --handover 4 --removes --cancelled 1 --faults kills,disks --whole-folders` |
+| 8 | 5 | `--seed 21 --overlap 2 --handover 3 --removes --handover-in 60 --abandoned 1 --held 1 --faults kills,pauses,outages,disks,lies,sleeper --whole-folders` |
 
 ## Whether the limits on files can be avoided
 

@@ -71,10 +71,7 @@ pub(crate) fn draw(
         "a held night needs one host, and goes with none of away, wipes and restores"
     );
     ensure!(calendar.handover.is_some() || !has(Drill::Sleeper), "sleeper needs a handover");
-    ensure!(
-        calendar.late.is_empty() && calendar.parked.is_empty() || !has(Drill::Away),
-        "a late or parked night waits for every bank"
-    );
+    ensure!(calendar.late.is_empty() || !has(Drill::Away), "a late night waits for every bank");
     ensure!(
         t > 1 || calendar.reprieved.is_empty() || !has(Drill::Lies),
         "a liar may vote to cancel too, so a reprieve with lies needs 7 banks or more"

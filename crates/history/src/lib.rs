@@ -58,7 +58,7 @@
 //! - No recorded filer cheats, corrects twice, or repeats its book through a liar.
 //! - A lost receipt of an earlier roster must come back only if its night ran under this release,
 //!   and the bank's disk lasted from the receipt to the result.
-//! - No late night waits its full five minutes.
+//! - Only a parked night beside `away` waits its full five minutes.
 //! - The checks of cut-offs trust the hosts' clocks to within 250 ms. They allow any timed seal
 //!   a second early, since no client sees whether the ledger has a book pending. The simulator does.
 
