@@ -445,7 +445,8 @@ fn a_new_tab_tells_of_a_cancelled_night_that_was_approved_by_hand() {
 
     let browser = Browser::open();
     browser.visit(bank);
-    browser.shows("#tiles .bad", "tuesday: a quorum cancelled it");
+    browser.shows("#tiles .bad", "No result");
+    browser.shows("#tiles", "tuesday: a quorum cancelled it");
     browser.shows("#notices", "tuesday has ended without a result");
     consortium.night(&clearing("wednesday", CATALOGUE), "bolt-fx,3\n");
     browser.shows("#tiles", "in wednesday");
