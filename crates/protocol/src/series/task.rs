@@ -62,7 +62,10 @@ impl Ledger {
             let nights = series.nights.iter().filter(|night| !self.is_over(&night.name));
             let last = series.last.iter().map(|night| night.publication.1);
             let former = series.former.iter().map(|it| it.tables);
-            version.chain(nights.flat_map(|night| night.tables)).chain(last).chain(former)
+            // Carried tables are checked against these again, if they become contested.
+            let before = series.carried.and_then(|it| it.before);
+            let nights = nights.flat_map(|night| night.tables);
+            version.chain(nights).chain(last).chain(former).chain(before)
         })
     }
 

@@ -184,3 +184,27 @@ fn other_tables_keep_the_reviewed_ones_from_a_new_program_also_after_its_quorum(
         assert_eq!(rig.series().version, before.filter(|_| level == Disclosure::Alerts));
     }
 }
+
+#[test]
+fn a_member_keeps_the_earlier_terms_while_carried_tables_may_become_contested() {
+    let mut rig = at_alerts();
+    let earlier = rig.terms.id().digest;
+    rig.terms.cold = true;
+    rig.order(0..7, None);
+    rig.check().unwrap();
+    let mut station = Station::new(&rig.bench, 0);
+    for (digest, document) in &rig.documents {
+        DOCUMENTS.put_bytes(&mut station.disk, digest, document.0.clone());
+    }
+    let mut editor = Editor::load(&mut station.disk);
+    for is_kept in [true, false] {
+        station.bare_turn(&rig.bench, |cx| {
+            cx.thorough = true;
+            editor.advance(cx, &Default::default());
+        });
+        assert_eq!(Document::load(&mut station.disk, earlier).is_some(), is_kept);
+        if is_kept {
+            rig.night("2030-01-10");
+        }
+    }
+}
