@@ -183,3 +183,19 @@ fn a_king_that_loses_its_named_product_does_not_strand_its_lot() -> Outcome {
     assert_eq!(Vec::from_iter(world.session(0).unwrap().online.losses.keys()), [&0]);
     world.finish().map(drop)
 }
+
+/// Whoever had its key may have approved anything.
+#[test]
+fn a_bank_with_many_approvals_whose_terms_nobody_has_falls_quiet() -> Outcome {
+    use tidewater_protocol::decisions::{Decision, Subject, Value, Vote};
+    let mut world = World::new(Scenario::calm(4, 1, &[SUMS]));
+    world.run_until(|world| world.delivery(1, 0).is_some())?;
+    for number in 0..300 {
+        let value = Value::Digest(tidewater_base::Digest::of("tidewater 1 no terms", &number));
+        let approval = Decision { value, ended: false, ..Decision::end(Revision::FIRST) };
+        world.cast(1, &Vote::Decide(Subject::Approval(format!("x-{number}")), approval).into());
+        world.run_for(seconds(1) / 4)?;
+    }
+    world.run_until(|world| world.status(1).unwrap().decisions.approvals().count() == 300)?;
+    world.finish().map(drop)
+}

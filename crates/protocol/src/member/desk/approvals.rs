@@ -14,7 +14,7 @@ use crate::{
     member::{filing::Filings, proposals::Proposals},
     results::{Results, archive::PROPOSALS},
 };
-use tidewater_base::{Digest, Disk, Revision, codec};
+use tidewater_base::{Digest, Disk, PartySet, Revision, codec};
 use tidewater_program::kept::{Last, Read};
 
 impl Desk {
@@ -175,12 +175,19 @@ impl Desk {
         if self.taken_up.replace(own.clone()).is_some_and(|before| before.is_copy_of(&own)) {
             return;
         }
+        // A peer hands back the requests that it has no room for, and they would come again at once.
+        let mut room = 2 * MAX_LISTED_APPROVALS;
         for (name, digest) in own.approvals() {
             let is_due = !self.consent.approvals.contains_key(name)
                 && !self.unfit.contains(&digest)
                 && !results.is_finished(cx.ledger, name);
             self.taken_up.take_if(|_| is_due);
-            if !is_due || !proposals.obtain(cx, digest) {
+            if !is_due {
+                continue;
+            }
+            let holders = if room > 0 { cx.others() } else { PartySet::default() };
+            if !proposals.obtain_from(cx, digest, holders) {
+                room = room.saturating_sub(1);
                 continue;
             }
             let Some(proposal) = PROPOSALS.salvage(cx.disk, &digest) else {
