@@ -280,6 +280,13 @@ impl Masks {
     }
 }
 
+/// These columns as an unpacked opening lays them out: one for each precision, the lowest first.
+pub(super) fn by_precision(columns: &[Extent]) -> Vec<Extent> {
+    let mut lens = BTreeMap::new();
+    columns.iter().for_each(|it| *lens.entry(it.modulus).or_default() += it.len);
+    lens.into_iter().map(|(modulus, len)| Extent { modulus, len }).collect()
+}
+
 fn without_outputs(column: &Column) -> Column {
     let modulus = column.modulus();
     let size = modulus.prime().saturating_pow(modulus.digits() as u32);

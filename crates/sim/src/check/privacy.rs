@@ -122,7 +122,8 @@ impl Privacy {
         let earlier = self.masks.dealt.insert(session.id, session.dealt());
         if earlier.is_none() {
             let totals = session.terms.filers.as_ref().map(|terms| terms.totals.clone());
-            let totals = totals.or_else(|| Some(session.terms.kept.keeps.clone()?.columns));
+            let totals = totals
+                .or_else(|| Some(masks::by_precision(&session.terms.kept.keeps.as_ref()?.columns)));
             self.masks.totals.extend(totals.map(|totals| (session.id, totals)));
             let limits = Limits::tiny();
             let banks = self.masks.committee.n;
