@@ -28,3 +28,5 @@ Each came from an exception: acks waived at the cap, a key inferred from other r
 
 A liar can make each member hold 2 GiB and three times 65,536 heads, where it was 1 GiB and 65,536.
 A bank whose cap a thief of its key has filled, with a lying member's help, cannot file until a floor exists. Before, it filed with no records.
+
+Commit e3790b6d has such a floor, with its design and tests. It is in the history but not in the product, as it has had no second reader, tester or full run of CI.

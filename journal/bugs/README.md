@@ -438,22 +438,36 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [answers-keyed-repeat-is-taken](answers-keyed-repeat-is-taken.md) | A token's true repeat was `taken` after a new key and a lost disk |
 | [answers-night-denies-a-book-that-counted](answers-night-denies-a-book-that-counted.md) | `night` exited 4 for a book that had counted |
 | [answers-refused-book-counts-later](answers-refused-book-counts-later.md) | A book counted after its job had exited 4 |
+| [answers-replaced-book-counted](answers-replaced-book-counted.md) | `night` exited 4 for the book that counted, if its correction was late |
+| [answers-restore-revived-a-withdrawn-book](answers-restore-revived-a-withdrawn-book.md) | A restore brought back a book that `night` had called withdrawn |
 | [answers-same-figures-are-a-late-correction](answers-same-figures-are-a-late-correction.md) | The book that counted was said to lack a late correction |
+| [audit-early-ending-had-no-line](audit-early-ending-had-no-line.md) | An ending that came before the node had caught up had no audit line |
+| [audit-pending-decision-had-no-subject](audit-pending-decision-had-no-subject.md) | The audit log did not say what a pending decision was |
 | [bad-sector-stopped-every-start](bad-sector-stopped-every-start.md) | One bad sector stopped the node at every start |
 | [books-key-is-in-the-process-list](books-key-is-in-the-process-list.md) | A book's key could be given only where every user reads it |
 | [cancelled-nights-records-stayed](cancelled-nights-records-stayed.md) | A night that was cancelled in a bank's absence kept its records |
 | [caught-up-without-the-terms](caught-up-without-the-terms.md) | A restored node had caught up before it had a night's terms |
 | [change-of-members-ends-kept-nights-unasked](change-of-members-ends-kept-nights-unasked.md) | A change of members ended kept nights without consent |
+| [copies-for-a-lost-key](copies-for-a-lost-key.md) | A bank with a new key could open no copy |
+| [copies-outlast-a-discard](copies-outlast-a-discard.md) | Copies outlasted a discard |
+| [copies-refuse-a-waiting-reader](copies-refuse-a-waiting-reader.md) | A newcomer refused a reader that waited for its first result there |
 | [damaged-notes-dropped-warnings](damaged-notes-dropped-warnings.md) | A damaged file silently took warnings or positions out of a report |
 | [damaged-record-held-recover-up](damaged-record-held-recover-up.md) | One damaged record held `recover` up |
 | [discard-broke-later-records](discard-broke-later-records.md) | A discard destroyed the records of later results |
 | [discard-erased-the-receipts-record](discard-erased-the-receipts-record.md) | A discard erased the receipt's record |
 | [dry-run-of-a-query-has-no-private-rows](dry-run-of-a-query-has-no-private-rows.md) | The dry run of a query gave no private outputs |
+| [endings-backups-start-passed-for-an-amendment](endings-backups-start-passed-for-an-amendment.md) | A backup's waiting token replaced a confirmed one of its revision |
+| [endings-backups-start-undid-a-repeat](endings-backups-start-undid-a-repeat.md) | A backup's waiting token outlived a repeated revocation |
 | [endings-backups-start-undid-an-ending](endings-backups-start-undid-an-ending.md) | A backup's waiting start came into force after a later ending |
+| [endings-bare-cancel-after-the-upgrade](endings-bare-cancel-after-the-upgrade.md) | After the upgrade from 0.4.0, a bare `cancel` that ran again voided receipts |
+| [endings-cancel-in-a-switch-stopped-a-night](endings-cancel-in-a-switch-stopped-a-night.md) | One bank's `cancel` during a switch stopped a night that had opened |
 | [endings-clear-guessed-a-backups-order](endings-clear-guessed-a-backups-order.md) | A refused `schedule clear` ended an order all the same |
 | [endings-dropped-at-a-stop](endings-dropped-at-a-stop.md) | An ending was dropped if the node stopped before it had caught up |
 | [endings-mistyped-name-succeeded](endings-mistyped-name-succeeded.md) | A mistyped `token revoke` or `cancel` exited 0 |
+| [endings-numbered-clear-hit-another-order](endings-numbered-clear-hit-another-order.md) | `schedule clear --revision 1` ended a later order of another prefix |
+| [endings-numbered-revocation-waited](endings-numbered-revocation-waited.md) | A numbered revocation left the token working between two rosters |
 | [endings-rerun-acted-on-a-later-decision](endings-rerun-acted-on-a-later-decision.md) | A cut-off or an ending that ran again acted on a later decision |
+| [extension-blanks-the-reader](extension-blanks-the-reader.md) | Extending a night blanked its reader |
 | [fetched-result-kills-a-small-node](fetched-result-kills-a-small-node.md) | A node that had declined a job died of its result, and again at each start |
 | [filers-key-tested-guesses](filers-key-tested-guesses.md) | A filer's key alone tested guesses at its past books |
 | [filers-leaver-offers-the-old-night](filers-leaver-offers-the-old-night.md) | A member that had left shut filers out |
@@ -464,6 +478,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [filers-taken-book-counts](filers-taken-book-counts.md) | `filer submit` said `taken` of the book that then counted |
 | [filers-terms-hide-an-extension](filers-terms-hide-an-extension.md) | `filer terms` gave the old cut-off after `extend` |
 | [filers-wait-ends-before-its-timeout](filers-wait-ends-before-its-timeout.md) | A waiting filer gave up long before its timeout |
+| [filers-waiting-job-barred-its-correction](filers-waiting-job-barred-its-correction.md) | A filer's waiting job locked its own correction out |
 | [filers-waiting-job-locks-the-folder](filers-waiting-job-locks-the-folder.md) | A job that waited for the next night made a correction exit 2 |
 | [files-control-line-passed-over](files-control-line-passed-over.md) | Control totals above the header, or before closing prose, were not checked |
 | [files-date-in-either-order](files-date-in-either-order.md) | `--date` took whichever order of day and month gave the night |
@@ -471,21 +486,29 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [files-draft-drops-the-time](files-draft-drops-the-time.md) | `layout new` dropped its filter's time |
 | [files-inputs-that-differ-in-case-add-up](files-inputs-that-differ-in-case-add-up.md) | Inputs named `d` and `D` each got the rows of both |
 | [files-joined-files-lose-a-part](files-joined-files-lose-a-part.md) | Of two joined Parquet files or workbooks, one was read |
+| [files-nan-was-zero](files-nan-was-zero.md) | A Parquet NaN in a difference was certified as zero |
 | [files-nightly-filter-fails-early-in-the-month](files-nightly-filter-fails-early-in-the-month.md) | A layout refused its own export from the 1st to the 12th |
+| [files-other-currency-in-other-spellings](files-other-currency-in-other-spellings.md) | A book that named another currency still passed |
 | [files-other-currency-is-filed](files-other-currency-is-filed.md) | A book that said it was in euros was filed as dollars |
 | [files-parquet-aborts-the-node](files-parquet-aborts-the-node.md) | A small Parquet file aborted the node |
 | [files-parquet-checksum-ignored](files-parquet-checksum-ignored.md) | A Parquet page that failed its checksum was filed |
 | [files-parquet-midnight-loses-its-zone](files-parquet-midnight-loses-its-zone.md) | Midnight in UTC passed for midnight in any zone |
+| [files-parquet-zone-in-other-notes](files-parquet-zone-in-other-notes.md) | Parquet times still lost their zone |
 | [files-refusal-quotes-a-header-total](files-refusal-quotes-a-header-total.md) | A refusal quoted the total that stood beside the header |
+| [files-respelled-times-flags-and-pieces](files-respelled-times-flags-and-pieces.md) | Times, flags and pieces of amounts passed for other values |
 | [files-shown-faults-were-certified](files-shown-faults-were-certified.md) | Subtotals, signed shorts, split numbers and cut amounts were certified |
 | [files-stand-ins-were-compared](files-stand-ins-were-compared.md) | Stand-ins for values were compared as values |
+| [files-whole-amount-above-the-header](files-whole-amount-above-the-header.md) | A row above the header passed as a title |
+| [files-workbook-asks-for-endless-work](files-workbook-asks-for-endless-work.md) | A small workbook could take hours, or gigabytes |
 | [held-night-is-read-as-yesterday](held-night-is-read-as-yesterday.md) | A series read yesterday's night while a change held today's back |
+| [history-stall-went-unseen](history-stall-went-unseen.md) | The recorder saw a stall too late to check it |
 | [holidays-stop-later-nights](holidays-stop-later-nights.md) | Two nights without books stopped all later ones |
 | [init-cannot-be-repeated](init-cannot-be-repeated.md) | A pod's `init` failed after a new address or recovery key |
 | [keep-positions-erased-nothing](keep-positions-erased-nothing.md) | `keep_positions = false` erased no book |
 | [kept-array-singles-a-bank-out-unwarned](kept-array-singles-a-bank-out-unwarned.md) | A query of a kept array gave one bank's figure with no warning |
 | [kept-night-is-evicted](kept-night-is-evicted.md) | A kept night was erased for a night that nobody filed for |
 | [kept-outdated-node-keeps-shares](kept-outdated-node-keeps-shares.md) | An outdated node kept an expired night's shares |
+| [lapsed-night-blames-punctual-banks](lapsed-night-blames-punctual-banks.md) | Banks whose night had lapsed were told that they were late |
 | [lapsed-queries-fill-the-approvals](lapsed-queries-fill-the-approvals.md) | Lapsed approvals of queries stopped a standing order |
 | [late-result-had-no-positions](late-result-had-no-positions.md) | A result that came late had lost the bank's positions |
 | [leaver-kept-discarded-results](leaver-kept-discarded-results.md) | A leaver audited a discard, and kept the result |
@@ -493,22 +516,32 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [leaver-waited-for-later-leavers](leaver-waited-for-later-leavers.md) | A leaver's `recover` waited for members that had left too |
 | [link-keys-went-with-the-disk](link-keys-went-with-the-disk.md) | After a rotation and a lost disk, a member never served a leaver again |
 | [linked-key-is-not-erased](linked-key-is-not-erased.md) | A retired key behind a link was not erased |
+| [lost-disk-silences-a-rosters-approval](lost-disk-silences-a-rosters-approval.md) | A lost disk silenced a confirmed `roster approve` |
 | [lost-part-was-still-to-come](lost-part-was-still-to-come.md) | A reader's lost part was "still to come" |
 | [lost-results-went-unsaid](lost-results-went-unsaid.md) | `recover` and `doctor` passed although results were lost |
 | [metrics-filers-certificate-expires-unseen](metrics-filers-certificate-expires-unseen.md) | The filers' certificate expired unseen |
 | [metrics-query-passes-for-a-night](metrics-query-passes-for-a-night.md) | A query raised a false alert, and ended a true one |
+| [minority-cancel-drops-a-nights-reads](minority-cancel-drops-a-nights-reads.md) | Too few votes to cancel, and a new key, blanked open queries |
 | [missed-query-gives-an-empty-private-table](missed-query-gives-an-empty-private-table.md) | A bank that was down during a query got an empty private table |
 | [new-volume-stopped-a-restore](new-volume-stopped-a-restore.md) | A node did not start on a new ext4 volume |
 | [night-opens-on-erased-terms](night-opens-on-erased-terms.md) | A night opened on terms that every member had erased |
 | [old-job-undoes-a-forgotten-ending](old-job-undoes-a-forgotten-ending.md) | After 1,024 later endings, an old job revived a cleared order |
 | [old-report-got-another-night-before](old-report-got-another-night-before.md) | After a lost disk, an old report was compared with another night |
-| [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk is dead loses its old results |
-| [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium has grown, t lost disks lose old results |
+| [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk was dead lost its old results |
+| [open-cleared-orders-rerun](open-cleared-orders-rerun.md) | After `schedule clear`, the job of the book that counted exits 2 |
+| [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
 | [open-hung-disk-stays-ready](open-hung-disk-stays-ready.md) | A node whose disk hangs shows a frozen, green status |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
 | [open-leavers-last-positions](open-leavers-last-positions.md) | A leaver makes no record of the positions in its last report |
+| [open-new-filer-before-the-switch](open-new-filer-before-the-switch.md) | A filer that 0.5.0 made cannot repeat its book before the switch |
+| [open-old-layout-refuses-early-days](open-old-layout-refuses-early-days.md) | A layout of 0.4.0 refuses its export on days 1 to 12 after the switch |
+| [open-package-runs-0-4-0](open-package-runs-0-4-0.md) | The package runs version 0.4.0 unchanged until the switch |
+| [open-reseal-fails-needlessly](open-reseal-fails-needlessly.md) | `recover --reseal` exits 4 although nothing is lost |
+| [open-stale-refusal-after-recover](open-stale-refusal-after-recover.md) | After `recover`, a report names an older refused revision |
 | [open-terms-hide-a-dropped-line](open-terms-hide-a-dropped-line.md) | `terms` leaves a dropped condition out of the differences |
+| [open-withdrawal-under-the-next-roster](open-withdrawal-under-the-next-roster.md) | A withdrawal that runs again under the next roster ends a later approval |
 | [outage-empties-a-querys-private-tables](outage-empties-a-querys-private-tables.md) | After a long outage, a query was certified with no private row for any bank |
+| [outage-hands-over-to-a-dead-roster](outage-hands-over-to-a-dead-roster.md) | After an outage, the banks handed over to a roster without a quorum |
 | [page-hides-a-night-cancelled-by-hand](page-hides-a-night-cancelled-by-hand.md) | A new tab hid a cancelled night |
 | [parked-books-stop-later-nights](parked-books-stop-later-nights.md) | One bank's books in parked nights stopped all later ones |
 | [proxy-cannot-open-the-socket](proxy-cannot-open-the-socket.md) | The documented proxy worked only as the bank's owner |
@@ -521,14 +554,17 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [python-submit-gives-up-at-a-restart](python-submit-gives-up-at-a-restart.md) | Python's `submit` stopped waiting for its night when the node restarted |
 | [python-to-dict-reads-keys](python-to-dict-reads-keys.md) | `frame.to_dict()` was read as its index |
 | [python-totals-reach-a-proxys-log](python-totals-reach-a-proxys-log.md) | A book's net and gross were in the request's address |
+| [python-twofold-text-and-numpy-midnights](python-twofold-text-and-numpy-midnights.md) | Python misread padded text and NumPy's midnight, and refused `UST 4.125` |
 | [python-unnamed-index-is-dropped](python-unnamed-index-is-dropped.md) | An index without a name was dropped, whatever it held |
 | [query-opens-rows-to-an-absent-bank](query-opens-rows-to-an-absent-bank.md) | A query opened private rows to a bank that had not counted |
+| [query-outlives-its-nights-description](query-outlives-its-nights-description.md) | A query of an open night was blank after a switch |
 | [query-reopens-before-its-night](query-reopens-before-its-night.md) | A query that reopened before its night was blank for good |
 | [query-waits-behind-an-empty-night](query-waits-behind-an-empty-night.md) | A query waited behind tomorrow's empty night |
 | [rations-kept-a-restored-node-waiting](rations-kept-a-restored-node-waiting.md) | Rations kept a restored node from catching up |
 | [read-token-read-whole-books](read-token-read-whole-books.md) | A `read` token read the bank's whole books |
 | [readable-token-file-passes](readable-token-file-passes.md) | `--token-file` took a token that all users could read |
 | [readers-backup-was-of-no-use](readers-backup-was-of-no-use.md) | No command used a reader's backed-up key |
+| [readers-part-goes-with-its-members](readers-part-goes-with-its-members.md) | A reader's part went with its night's members |
 | [readers-wait-for-a-night-passed-over](readers-wait-for-a-night-passed-over.md) | A reader waited for ever for a night that all had passed over |
 | [receipt-succeeded-without-a-receipt](receipt-succeeded-without-a-receipt.md) | After a lost disk, `receipt` exited 0 with no receipt |
 | [receipts-without-records](receipts-without-records.md) | A bank at its cap got receipts and orders with no record |
@@ -536,14 +572,18 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [recovery-key-open-to-all](recovery-key-open-to-all.md) | `recover` took a recovery key that all users could read |
 | [refused-books-filled-the-records](refused-books-filled-the-records.md) | A `file` token's refused books filled the bank's records |
 | [report-before-recover-stayed-wrong](report-before-recover-stayed-wrong.md) | A report that was read before `recover` stayed wrong |
+| [report-eased-left-side-is-cured](report-eased-left-side-is-cured.md) | A threshold that was eased on the left of `> limit` gave `cured` |
 | [report-graded-alert-is-cured](report-graded-alert-is-cured.md) | An alert of 2 was no breach |
 | [report-limit-that-nothing-tests](report-limit-that-nothing-tests.md) | A report showed a limit that its program did not use |
 | [report-set-aside-row-cures-a-breach](report-set-aside-row-cures-a-breach.md) | A breach whose row was set aside was `cured` |
+| [report-set-aside-row-cures-a-night-later](report-set-aside-row-cures-a-night-later.md) | A breach whose row was still set aside was `cured` a night later |
 | [reseal-skipped-an-open-night](reseal-skipped-an-open-night.md) | A reseal left an open night's records under the old key |
 | [reseal-succeeded-with-one-copy](reseal-succeeded-with-one-copy.md) | A reseal succeeded while one disk had the only copy |
 | [reseal-without-a-restart](reseal-without-a-restart.md) | A reseal without a restart kept the old key |
 | [restore-ends-before-the-shares-are-back](restore-ends-before-the-shares-are-back.md) | The restore steps ended before the shares were back |
+| [results-left-things-unsaid](results-left-things-unsaid.md) | Some forms of a result left things unsaid |
 | [retired-recovery-key-was-used-again](retired-recovery-key-was-used-again.md) | A retired recovery key was used again |
+| [roots-command-locked-the-node-out](roots-command-locked-the-node-out.md) | Root's `doctor` took the node's access to its key away |
 | [roots-key-stops-the-node](roots-key-stops-the-node.md) | After `rotate-key` as root, the node could not start |
 | [roster-approval-filled-the-records](roster-approval-filled-the-records.md) | Approving a change of members barred every book |
 | [rosters-passing-outage-is-invalid](rosters-passing-outage-is-invalid.md) | An outage of the secret store made `roster approve` exit 2 |
@@ -558,17 +598,27 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [series-discarded-last-night](series-discarded-last-night.md) | A discarded result hid its series |
 | [series-dropped-catalogue-returns](series-dropped-catalogue-returns.md) | A new publisher revived a dropped catalogue |
 | [series-first-order-repeat](series-first-order-repeat.md) | A follower's first order could not be repeated |
+| [series-guard-shuts-filers-out](series-guard-shuts-filers-out.md) | A new guard shut the filers of 0.4.0 out |
+| [series-holiday-removal-repeat](series-holiday-removal-repeat.md) | A holiday's removal could not be repeated |
+| [series-holidays-outlast-terms](series-holidays-outlast-terms.md) | Holidays outlasted the terms that allowed them |
+| [series-late-copies](series-late-copies.md) | Other tables counted only before the quorum |
 | [series-layout-until-agreed](series-layout-until-agreed.md) | A new currency had books refused under the old terms |
 | [series-level-reset](series-level-reset.md) | An order that named no level widened it |
 | [series-listed-tables-lost](series-listed-tables-lost.md) | Restores in turn lost the tables that awaited reviews |
 | [series-new-cell-hides-breach](series-new-cell-hides-breach.md) | A new cell raised its group's limit |
 | [series-new-terms-old-catalogue](series-new-terms-old-catalogue.md) | A catalogue that came with new terms was ignored |
 | [series-night-announced-twice](series-night-announced-twice.md) | A later cut-off announced a night that had run |
+| [series-own-program-stops](series-own-program-stops.md) | A series of the banks' own program stopped at the switch |
 | [series-past-holiday](series-past-holiday.md) | Next year's holidays opened a night on a past one |
 | [series-publish-with-reader](series-publish-with-reader.md) | `publish` refused a program with a reader |
 | [series-publisher-named-again](series-publisher-named-again.md) | A publisher that was named again could go back to an old revision |
 | [series-python-currency](series-python-currency.md) | Python dropped a currency that came with no job |
+| [series-reads-ahead-of-the-timetable](series-reads-ahead-of-the-timetable.md) | A series read an older night than its timetable meant |
+| [series-review-other-currency](series-review-other-currency.md) | A review called limits in another currency reviewed |
 | [series-set-before-recover](series-set-before-recover.md) | An order that was set before `recover` lost its layout and currency |
+| [series-set-outlives-clear](series-set-outlives-clear.md) | A waiting `schedule set` outlived a later `clear` |
+| [series-stale-approvals](series-stale-approvals.md) | Stale approvals by hand stopped an order's nights |
+| [series-stated-limit-as-sum](series-stated-limit-as-sum.md) | A stated group limit was taken for a sum |
 | [series-summary-of-other-tables](series-summary-of-other-tables.md) | `schedule set` summed up other tables than it gave |
 | [series-summed-group-limits](series-summed-group-limits.md) | A moved cell stayed in its group, but its limit moved |
 | [series-table-along-bank](series-table-along-bank.md) | A table along `bank` blocked the night after a change of members |
@@ -576,26 +626,39 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [series-unaffordable-publication](series-unaffordable-publication.md) | One publication stopped the nights |
 | [series-unmeasured-limits](series-unmeasured-limits.md) | A review let a later publication pass unmeasured |
 | [series-until-agreed](series-until-agreed.md) | `--until-agreed` never ended |
+| [series-upgrade-doubts](series-upgrade-doubts.md) | The upgrade kept wrong tables, and stopped sound series |
 | [series-waiting-copies](series-waiting-copies.md) | Copies in early orders undid a later review |
+| [series-waiting-file-published](series-waiting-file-published.md) | A publisher's waiting file undid a later one |
 | [series-wrong-clock](series-wrong-clock.md) | A wrong clock left its mark on an order |
 | [shorter-axis-drops-entries-unsaid](shorter-axis-drops-entries-unsaid.md) | A query with a shorter axis left entries out, and did not say so |
 | [sighup-ended-a-waiting-node](sighup-ended-a-waiting-node.md) | SIGHUP ended a node that did not serve yet |
+| [simulator-misreads-a-kept-nights-fold](simulator-misreads-a-kept-nights-fold.md) | The simulator misread a kept night's fold |
+| [slow-absentee-never-follows](slow-absentee-never-follows.md) | A member behind a slow path never followed a change of roster |
+| [slow-member-loses-a-kept-night](slow-member-loses-a-kept-night.md) | One slow bank and one dead one made a kept night unreadable |
 | [slow-path-never-links](slow-path-never-links.md) | No link came up over a round trip of more than 6 s |
 | [small-stock-outgrows-its-estimate](small-stock-outgrows-its-estimate.md) | A small stock of many kinds outgrew its estimate |
 | [staging-bank-that-cannot-dial-never-follows](staging-bank-that-cannot-dial-never-follows.md) | A bank that could only be dialled never heard of an upgrade or a change of roster that it missed |
 | [staging-borne-damage-kills-at-the-switch](staging-borne-damage-kills-at-the-switch.md) | One damaged bit that the old release bore killed the node at the switch |
 | [staging-compiles-a-replaced-job](staging-compiles-a-replaced-job.md) | After a change of members no bank could stage, because of a table that all had replaced |
+| [staging-damaged-sealed-book-stops-the-copy](staging-damaged-sealed-book-stops-the-copy.md) | A damaged sealed book would have stopped a leaver's next upgrade |
+| [staging-follower-finds-its-pipe-empty](staging-follower-finds-its-pipe-empty.md) | A command that followed a release found its pipe empty |
 | [staging-join-keeps-an-earlier-release](staging-join-keeps-an-earlier-release.md) | A newcomer whose card was older than a staged upgrade joined on the old release |
 | [staging-next-wheel-locks-a-filer-out](staging-next-wheel-locks-a-filer-out.md) | Under umask 002, installing the next wheel stopped every command of a filer |
 | [staging-outdated-node-refuses-tokens](staging-outdated-node-refuses-tokens.md) | A restarted `outdated` node told tokens to try again shortly, for ever |
+| [staging-outsiders-stay-on-the-last-release](staging-outsiders-stay-on-the-last-release.md) | Filers, readers and publishers of 0.4.0 never got this version's fixes |
 | [staging-restore-revives-staging](staging-restore-revives-staging.md) | A restore brought back a staging that the owner had ended, and the node ran that binary |
 | [staging-switch-without-room-for-the-copy](staging-switch-without-room-for-the-copy.md) | A node with no room for a copy of its archive passed, and died after the point of no return |
+| [staging-test-run-never-cuts-off](staging-test-run-never-cuts-off.md) | A test run never reached its cut-off if the banks' orders differed |
 | [staging-unstaged-nodes-vote-for-the-switch](staging-unstaged-nodes-vote-for-the-switch.md) | Nodes that unstaged during the test run still voted for the switch |
 | [staging-wait-hangs-if-not-staged](staging-wait-hangs-if-not-staged.md) | `upgrade wait` did not exit 4 at a bank that had not staged the release |
 | [switch-moves-an-open-nights-approvals](switch-moves-an-open-nights-approvals.md) | A switch made orders move an open night's approvals |
 | [switch-revives-a-lapsed-query](switch-revives-a-lapsed-query.md) | A new key revived a lapsed query, and lost an open one |
+| [terms-deny-own-approval](terms-deny-own-approval.md) | `terms` denied the bank's own approval |
+| [terms-miss-a-repeated-line](terms-miss-a-repeated-line.md) | The differences of terms left a line out |
+| [test-of-a-schedule-raced-its-cut-off](test-of-a-schedule-raced-its-cut-off.md) | A test of a standing order raced its own cut-off |
 | [tokens-digest-has-no-salt](tokens-digest-has-no-salt.md) | Members could test guesses at another bank's token |
 | [trial-run-opens-private-tables](trial-run-opens-private-tables.md) | `program run` saved private tables for all users to read |
+| [unanswerable-requests-never-cease](unanswerable-requests-never-cease.md) | Requests for terms that nobody has never ceased |
 | [upgrade-cancelled-night-called-interrupted](upgrade-cancelled-night-called-interrupted.md) | After the upgrade, a bank that had been down called a cancelled night interrupted |
 | [upgrade-fingerprint-voids-unlisted-receipts](upgrade-fingerprint-voids-unlisted-receipts.md) | A roster's fingerprint in `may_interrupt` voided the receipts of nights that it did not list |
 | [upgrade-full-disk-exits-2](upgrade-full-disk-exits-2.md) | A full disk at the upgrade exited 2, for which the unit never restarts the node |
@@ -606,4 +669,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [verdicts-signed-night-could-not-be-abandoned](verdicts-signed-night-could-not-be-abandoned.md) | A night that one node had signed ahead could neither finish nor be abandoned |
 | [verify-cancelled-night-breaks-the-chain](verify-cancelled-night-breaks-the-chain.md) | A cancelled night's folder failed `verify --chain` |
 | [verify-chain-hides-what-is-unchecked](verify-chain-hides-what-is-unchecked.md) | `verify --chain` hid what it had not checked |
+| [verify-named-cancelled-folder](verify-named-cancelled-folder.md) | `verify --chain nights/*` failed on a cancelled night's folder |
+| [waiting-querys-pads-hold-up-a-switch](waiting-querys-pads-hold-up-a-switch.md) | A waiting query's pads held up a new key |
+| [waiting-reader-takes-late-books](waiting-reader-takes-late-books.md) | A night that waited for a kept one took late books |
 | [was-counted-picks-a-bank-unwarned](was-counted-picks-a-bank-unwarned.md) | `was_counted` picked out one bank with no warning |

@@ -10,3 +10,5 @@ But its own `.ci/run` has not passed: both runs were on an overloaded machine, a
 **Next.** Run that commit's `.ci/run` on an idle machine, and find the cause of each failure. Then set `earlier_commit`, have `.ci/last-release` build it, and switch from a roster of both builds in CI.
 
 **Tests.** `test_control_totals_in_the_environment_count_before_the_switch` and `test_a_node_that_stays_on_the_last_release_erases_an_expired_night`, which are expected to fail.
+
+Commit e897600a packages 0.4.1 and tests a mixed roster. It waits for that branch's CI to pass.
