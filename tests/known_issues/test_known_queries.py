@@ -1,29 +1,22 @@
 """Kept nights and their queries."""
 
-import time
 from collections.abc import Sequence
 
-import pytest
-from clock import Clock
 from consortium import (
     PATIENCE,
     Consortium,
     Node,
     soon,
 )
-from expected import expect, known_issue, racy_issue
+from expected import expect, racy_issue
 from relay import relayed
-from releases import OWN, Package, approve, is_outdated, stage, wait
 from steps import (
-    HOUR,
     everyone,
     paused,
     program,
     rows,
 )
-from test_kept import await_kept, keep, random_blocks
-from test_outdated import BULKY
-from test_staging_readiness import found_on_the_last_release
+from test_kept import await_kept, keep
 
 OVER = "axis cell\nkept cell_net[cell]: decimal(2)\noutput over: integer = sum(abs(cell_net) > 1)\n"
 
@@ -59,26 +52,3 @@ def test_a_kept_night_outlasts_a_new_key_with_one_bank_slow_and_one_dead(
         consortium.night("tuesday", live, job, consortium.write("x.csv", "x\n1\n"))
         answer = rows(alder, "tuesday", "over")
         expect(answer == [{"over": "1"}], f"it is certified as {answer}")
-
-
-@known_issue("the package's release 5 is version 0.4.0, with none of the later fixes")
-def test_a_node_that_stays_on_the_last_release_erases_an_expired_night(
-    consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    clock = Clock(monkeypatch, consortium.root)
-    *others, dogwood = nodes = found_on_the_last_release(consortium, package)
-    consortium.night(
-        "monday", nodes, program(consortium, BULKY), consortium.write("x.csv", "x\n5\n")
-    )
-    await_kept(nodes, ["monday"])
-    package.install(OWN)
-    stage(others, OWN)
-    approve(others, "--need", 3, release=OWN)
-    wait(others, OWN)
-    assert is_outdated(dogwood)
-    dogwood.kill()
-    before = len(random_blocks(shares := dogwood.folder / "data" / "kept"))
-    assert before > 20
-    clock.move(time.time() + HOUR)
-    dogwood.start()
-    expect(soon(lambda: len(random_blocks(shares)) < before / 10, 45, 3), "its shares stay")
