@@ -85,6 +85,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [cold-windows](cold-windows.md) | A job can name its window, and the first is planned for a quorum of dealers. | Twice the window saved an eighth, in one pair of runs. | Holds |
 | [annex](annex.md) | A reader's outputs are opened after the result, under streams that it can check and replace by itself. | An offline reader bears t false dealers, with a part of 3.4 MB in place of 108. | Holds |
 | [kept-bases](kept-bases.md) | A kept array is a base that the annex opens, and an empty fold takes it to the next epoch. | A second question needs no new books. | In part |
+| [former-bases](former-bases.md) | A kept night's base is carried across a switch until it has crossed. | A slow member costs no kept night, and delays no switch. | Holds |
 | [review-of-kept-values](review-of-kept-values.md) | A reviewer read kept values, the window gate and the check of lots. | Four finds, none a wrong answer or a leak. | Holds |
 | [footprint](footprint.md) | A job's memory, disk and bytes are estimated from its plan. | A node refuses what it cannot afford. Memory is mostly right to within a third, for a night without faults. | Holds |
 | [disk-budget](disk-budget.md) | The ledger keeps all nights within one disk budget. | A sealed night always has disk. Standing aside and the reserve are gone. | In part |
@@ -136,6 +137,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | --- | --- | --- | --- |
 | [sealed-records](sealed-records.md) | Every member holds every bank's signed records, sealed to a key that is off its host. | A lost disk loses no order, proof, position or private output. | In part |
 | [what-a-record-promises](what-a-record-promises.md) | Nothing that needs a record succeeds without it, and one record names the recovery key. | No receipt, order or reseal rests on one disk. | Holds |
+| [copies](copies.md) | Every member holds encrypted copies of the results that few hold. | Old results and readers' parts outlast changes of members. | Holds |
 | [early-seal](early-seal.md) | Members vote to seal one trip before a timed cut-off, which counts while no book is pending. | 1.1 s less after the cut-off. | In part. See [faulty-nights](faulty-nights.md) |
 | [faulty-nights](faulty-nights.md) | The early seal passes a dead or lying bank's book, and steps take more spare senders after faults. | The seal of a night with such a book comes about a second sooner. | In part |
 | [signing-ahead](signing-ahead.md) | The log orders a member's right to sign while the last layers run. | 0.8 s less, from a job's second night on. | Replaced |
@@ -218,6 +220,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [review-of-changed-tests](review-of-changed-tests.md) | Tests that were changed after they failed, or with a fix | One check had been loosened to hide a bug, and is strict again. | Three could be stricter |
 | [second-review-of-changed-tests](second-review-of-changed-tests.md) | Tests that were changed with later fixes | A larger estimate of disk had taken the pressure off seven tests, and the history check excused too much. | Strict again, but for the costs of two fixes |
 | [review-of-release-5-tests](review-of-release-5-tests.md) | Tests that were changed for 0.4.0, and the history check with 17 members | Seven tests were weakened or lost, and none hid a bug. Two stories no longer hold. The check fails on 0.3.0, and found a token that was refused for good as its disk failed. | The seven are strict again, and the refusal is fixed |
+| [review-of-release-6-tests](review-of-release-6-tests.md) | Tests that were changed late for 0.4.0, and for 0.5.0 | Several checks and excuses had outlived their causes. | Most are mended, and the entry names the rest |
 | [planted-leaks](planted-leaks.md) | The whole protocol again, and its privacy tests | No flaw for t parties. Half of 32 planted leaks passed the privacy tests, and a backup could pass for a restart. | Fixed |
 
 ## Measurements

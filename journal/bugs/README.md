@@ -529,6 +529,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [old-report-got-another-night-before](old-report-got-another-night-before.md) | After a lost disk, an old report was compared with another night |
 | [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk was dead lost its old results |
 | [open-cleared-orders-rerun](open-cleared-orders-rerun.md) | After `schedule clear`, the job of the book that counted exits 2 |
+| [open-floor-and-other-records](open-floor-and-other-records.md) | What is still wrong with a bank's records |
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
 | [open-hung-disk-stays-ready](open-hung-disk-stays-ready.md) | A node whose disk hangs shows a frozen, green status |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
@@ -536,8 +537,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-new-filer-before-the-switch](open-new-filer-before-the-switch.md) | A filer that 0.5.0 made cannot repeat its book before the switch |
 | [open-old-layout-refuses-early-days](open-old-layout-refuses-early-days.md) | A layout of 0.4.0 refuses its export on days 1 to 12 after the switch |
 | [open-package-runs-0-4-0](open-package-runs-0-4-0.md) | The package runs version 0.4.0 unchanged until the switch |
-| [open-reseal-fails-needlessly](open-reseal-fails-needlessly.md) | `recover --reseal` exits 4 although nothing is lost |
-| [open-stale-refusal-after-recover](open-stale-refusal-after-recover.md) | After `recover`, a report names an older refused revision |
 | [open-terms-hide-a-dropped-line](open-terms-hide-a-dropped-line.md) | `terms` leaves a dropped condition out of the differences |
 | [open-withdrawal-under-the-next-roster](open-withdrawal-under-the-next-roster.md) | A withdrawal that runs again under the next roster ends a later approval |
 | [outage-empties-a-querys-private-tables](outage-empties-a-querys-private-tables.md) | After a long outage, a query was certified with no private row for any bank |

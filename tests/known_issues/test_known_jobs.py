@@ -1,6 +1,5 @@
 """Jobs that run again."""
 
-import shutil
 import time
 
 import pytest
@@ -8,7 +7,6 @@ from clock import Clock
 from consortium import Consortium, order, utc
 from expected import expect, known_issue
 from steps import DAY, HOUR, everyone
-from test_restores import public_of
 
 
 @known_issue("a cleared order's layout is kept only while its night takes books")
@@ -26,15 +24,4 @@ def test_a_counted_books_job_runs_again_after_its_order_is_cleared(
     alder.ok("result", night, "--wait")
     alder.ok("schedule", "clear", "night")
     done = alder.answer("submit", night, book)
-    expect(done.returncode == 0, done.stderr)
-
-
-@known_issue("the first book's figures are gone, so its record cannot be sealed again")
-def test_a_reseal_succeeds_beside_a_corrected_book(consortium: Consortium) -> None:
-    alder, *_ = nodes = consortium.found()
-    consortium.open("monday", nodes)
-    consortium.file("monday", [alder])
-    alder.ok("submit", "monday", consortium.book("312.00"), "--revision", 2)
-    shutil.copy(public_of(consortium.add("spare")), public_of(alder))
-    done = alder.answer("recover", "--reseal")
     expect(done.returncode == 0, done.stderr)

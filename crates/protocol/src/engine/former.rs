@@ -1,12 +1,12 @@
 //! One party's work on a kept night's [former base](crate::kept::Former), as the member that it was in that epoch.
 
-use super::{keeping::open_base, night::NightWork};
+use super::night::NightWork;
 use crate::{
-    Topic,
+    SessionId, Topic,
     context::{cx::Cx, serving::Serve, view::View},
     filers::fold::{Sources, base_shares},
     kept::{
-        KeptNight,
+        KeptNight, first_lot,
         store::{self, Shelves},
     },
     ledger::Session,
@@ -76,4 +76,29 @@ impl FormerWork {
         let view = &mut View { identity: &self.identity, disk, ..*view };
         self.tasks.serve(view, session, None, None, topic, asker)
     }
+}
+
+/// The tasks for the base that a session has, on a keeper's shelves in one of the night's epochs. They take over what the
+/// night's own session has saved of the first base.
+pub(super) fn open_base(
+    cx: &mut Cx,
+    night: &KeptNight,
+    session: &Session,
+    (epoch, keeper): (u64, SessionId),
+    origin: Option<SessionId>,
+) -> NightWork {
+    store::note(cx.disk, night, epoch, cx.me);
+    let (base, roster) = (session.filers.base, cx.identity.roster.id());
+    let is_handed_over = |id: u64| {
+        session.avss.dealings.contains_key(&id.into()) || session.blobs.contains_key(&id.into())
+    };
+    let saved = origin.zip(base).map(|(from, base)| {
+        first_lot::take(cx, (&night.name, roster, base.lot), (from, keeper), is_handed_over)
+    });
+    let z = base.and_then(|base| Some((base.blob, store::take_opened(cx.disk, &night.name)?)));
+    let cx = &mut Cx { disk: &mut Shelves::at(cx.disk, night, epoch), io: cx.io, ..*cx };
+    saved.into_iter().flatten().for_each(|(key, value)| cx.disk.put(&key, value));
+    let mut tasks = NightWork::on_shelves(cx, session, keeper);
+    tasks.blobs.adopt(cx, session, z.into_iter().collect());
+    tasks
 }

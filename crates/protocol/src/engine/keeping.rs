@@ -2,7 +2,10 @@
 //!
 //! A night's work rests while it has its shares and nothing is under way, so a turn costs little however many are kept.
 
-use super::{former::FormerWork, night::NightWork};
+use super::{
+    former::{FormerWork, open_base},
+    night::NightWork,
+};
 use crate::{
     Cutoff, KeptPhase, KeptStatus, Lack, Ledger, MAX_DOCUMENT, Missing, SessionId, Topic,
     context::{
@@ -147,6 +150,7 @@ impl Keeping {
         }
         if self.is_outdated {
             self.works.clear();
+            first_lot::erase_all(cx.disk);
             if let Some(left) = store::erase_expired(cx.disk, ledger, cx.clock.unix) {
                 cx.wake_at(cx.now() + left.min(cx.wait(Wait::Longest)));
             }
@@ -266,31 +270,6 @@ fn vote_on_expiry(cx: &mut Cx, night: &KeptNight, keeper: &Keeper) {
     if left.is_zero() != keeper.expired.contains(cx.me) && !cx.ledger.is_closed() {
         cx.motion(&keeper.session, Motion::Expired(left.is_zero()));
     }
-}
-
-/// The tasks for the base that a session has, on a keeper's shelves in one of the night's epochs. They take over what the
-/// night's own session has saved of the first base.
-pub(super) fn open_base(
-    cx: &mut Cx,
-    night: &KeptNight,
-    session: &Session,
-    (epoch, keeper): (u64, SessionId),
-    origin: Option<SessionId>,
-) -> NightWork {
-    store::note(cx.disk, night, epoch, cx.me);
-    let (base, roster) = (session.filers.base, cx.identity.roster.id());
-    let is_handed_over = |id: u64| {
-        session.avss.dealings.contains_key(&id.into()) || session.blobs.contains_key(&id.into())
-    };
-    let saved = origin.zip(base).map(|(from, base)| {
-        first_lot::take(cx, (&night.name, roster, base.lot), (from, keeper), is_handed_over)
-    });
-    let z = base.and_then(|base| Some((base.blob, store::take_opened(cx.disk, &night.name)?)));
-    let cx = &mut Cx { disk: &mut Shelves::at(cx.disk, night, epoch), io: cx.io, ..*cx };
-    saved.into_iter().flatten().for_each(|(key, value)| cx.disk.put(&key, value));
-    let mut tasks = NightWork::on_shelves(cx, session, keeper);
-    tasks.blobs.adopt(cx, session, z.into_iter().collect());
-    tasks
 }
 
 impl KeptWork {

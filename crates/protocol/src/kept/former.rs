@@ -3,40 +3,16 @@
 //! A base may have only t+1 honest holders when its epoch ends, and the fold that crosses it needs 2t+1. Its dealings
 //! are complete, though. So they outlast the epoch until that fold, and members go on with them under their old keys.
 
-use super::{keeper::Keeper, state::KeptNight};
-use crate::{
-    BlobId, DealingId, Ledger, Limits, Motion, Rejected, SessionId, avss,
-    ledger::{Base, Blob, Dealing, Env, Lot, LotState, LotUse, Record, Session},
+use super::{
+    keeper::{Former, Keeper},
+    state::{DealtBase, KeptNight},
 };
-use serde::{Deserialize, Serialize};
+use crate::{
+    Ledger, Limits, Motion, Rejected, SessionId, avss,
+    ledger::{Env, Lot, LotState, LotUse, Record},
+};
 use std::collections::BTreeMap;
-use tidewater_base::{Committee, Digest, Party, Roster};
-use tidewater_sharing::reduction::Dealt;
-
-/// What the lasting state keeps of a base that some member lacks. Its ids and positions are that epoch's.
-#[derive(Serialize, Deserialize)]
-pub struct DealtBase {
-    /// The roster whose keys open it.
-    pub roster: Digest,
-    /// The keeper's session, on whose shelves it lies.
-    pub keeper: SessionId,
-    /// That keeper's [`origin`](Keeper::origin).
-    pub origin: Option<SessionId>,
-    context: Digest,
-    base: Base,
-    dealt: Dealt,
-    dealings: BTreeMap<DealingId, Dealing>,
-    blobs: BTreeMap<BlobId, Blob>,
-}
-
-/// That base in this epoch's ledger.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Former {
-    /// A session with nothing else.
-    pub session: Session,
-    /// The findings on its complaints. What was done with an old key convicts nobody now.
-    findings: Record,
-}
+use tidewater_base::{Committee, Party, Roster};
 
 impl DealtBase {
     fn of(roster: &Roster, Keeper { session, origin, .. }: &Keeper) -> Option<Self> {

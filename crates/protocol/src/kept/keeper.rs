@@ -1,6 +1,9 @@
 //! The session that stays in the ledger for a kept night.
 
-use crate::{SessionId, ledger::Session};
+use crate::{
+    SessionId,
+    ledger::{Record, Session},
+};
 use serde::{Deserialize, Serialize};
 use tidewater_base::PartySet;
 
@@ -12,11 +15,20 @@ pub struct Keeper {
     /// The night's own session, in which the first mask lot was dealt.
     pub origin: Option<SessionId>,
     /// Its base of an earlier epoch, while it is crossing and some member may lack its shares.
-    pub former: Option<super::Former>,
+    pub former: Option<Former>,
     /// The banks that have decided to forget it.
     pub forgets: PartySet,
     /// The members by whose clocks it has expired.
     pub expired: PartySet,
     /// The members that say that they have saved their shares of its base.
     pub holders: PartySet,
+}
+
+/// A base of an earlier epoch, in this epoch's ledger.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Former {
+    /// A session with nothing else.
+    pub session: Session,
+    /// The findings on its complaints. What was done with an old key convicts nobody now.
+    pub(super) findings: Record,
 }

@@ -41,8 +41,7 @@ pub mod store;
 mod tests;
 mod votes;
 
-pub use former::{DealtBase, Former};
-pub use keeper::Keeper;
+pub use keeper::{Former, Keeper};
 pub use room::KeptRoom;
 pub use rules::Motion;
-pub use state::{BaseId, Keeps, Kept, KeptNight, KeptTerms, ReadTerms, Reading};
+pub use state::{BaseId, DealtBase, Keeps, Kept, KeptNight, KeptTerms, ReadTerms, Reading};

@@ -1,11 +1,34 @@
 //! Kept nights as the ledger has them.
 
-use crate::{AttemptId, Cutoff, LotId};
+use crate::{
+    AttemptId, BlobId, Cutoff, DealingId, LotId, SessionId,
+    ledger::{Base, Blob, Dealing},
+};
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 use tidewater_algebra::ring::{self, Extent};
 use tidewater_base::Digest;
 use tidewater_program::{Job, Plan, kept::Read};
+use tidewater_sharing::reduction::Dealt;
+
+/// What the lasting state keeps of a base that some member lacks. Its ids and positions are that epoch's.
+#[derive(Serialize, Deserialize)]
+pub struct DealtBase {
+    /// The roster whose keys open it.
+    pub roster: Digest,
+    /// The keeper's session, on whose shelves it lies.
+    pub keeper: SessionId,
+    /// That keeper's [`origin`](Keeper::origin).
+    pub origin: Option<SessionId>,
+    pub(super) context: Digest,
+    pub(super) base: Base,
+    pub(super) dealt: Dealt,
+    pub(super) dealings: BTreeMap<DealingId, Dealing>,
+    pub(super) blobs: BTreeMap<BlobId, Blob>,
+}
 
 /// What the ledger needs to know of what a session keeps and reads.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,7 +105,7 @@ pub struct KeptNight {
     /// Its newest base. The fields below are set with the first.
     pub base: Option<BaseId>,
     /// How that was dealt, if its epoch has closed before all members had their shares.
-    pub former: Option<Arc<super::DealtBase>>,
+    pub former: Option<Arc<DealtBase>>,
     /// Whether each member's book counted.
     pub counted: Vec<bool>,
     /// When it expires, in seconds since the Unix epoch.

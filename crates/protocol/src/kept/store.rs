@@ -148,7 +148,6 @@ pub(crate) fn erase_expired(
     ledger: &Ledger,
     unix: Duration,
 ) -> Option<Duration> {
-    super::first_lot::erase_all(disk);
     let mut lives = Vec::new();
     for entry @ (folder @ (tag, epoch), _) in NIGHTS.keys(disk) {
         let night = ledger.kept.nights.iter().find(|night| digest(&night.name) == tag);

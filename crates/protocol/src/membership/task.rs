@@ -155,7 +155,7 @@ impl Membership {
         let is_sure = self.is_confirmed(own.change) || own.stage == Stage::Ready;
         own.change.upgrade.is_some()
             || is_sure
-                && cx.ledger.handovers.of_quorum(cx.committee, Stage::Near) == Some(own.change)
+                && cx.ledger.handovers.of_quorum(cx.committee, Stage::Approved) == Some(own.change)
                 && cx.ledger.sessions_awaited(cx.committee).next().is_none()
     }
 

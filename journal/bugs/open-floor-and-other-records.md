@@ -1,0 +1,17 @@
+# What is still wrong with a bank's records
+
+**Found by** testers (models), on real processes. **All are open.**
+
+**A retired key replaces records (row 33).** Commit `e3790b6d` has a fix, with its tests, manual and design. It is in the history, but not in the tree, so cherry-pick it.
+A serial begins with its key's era. After a rotation, or with 8,192 blanks, the bank signs its records again and raises a floor, below which holders drop all.
+The records' unit tests, the simulator's stories of records and epochs, and one run of the bug's own test passed.
+Clippy, the upgrades' tests, `consortium` and `commands` have not run, and no tester has tried it. Nothing tests `is_genuine` or `drop_above` on a thief's pieces.
+
+| Row | Cause | Suggested fix, not tried |
+| --- | --- | --- |
+| 34, 65 | A leaver's engine makes no record, and `Library` only answers | Have the leaver send its pieces. A thief of its key would then need no liar, so take only those that replace nothing, or ask more for a blank |
+| 36 | `OPENINGS`, `OWN_ROWS` and `SUBMISSIONS` are public tables, and no discard removes the last | Make them secret, renaming them as the upgrade copies them. A repeat must still be told from a new book |
+| 66 | `serial_for` reuses a serial, and all notes have one tag | Give the note a new serial, and blank the one that it replaces |
+| 67 | A draft's figures are gone, so its positions are not sealed again | Take them from the node's copy of that book |
+| 67 | `Outcome::judge` cannot tell whether a record under the present key is on the disk | Have the node say so |
+| 67 | A leaver's sealed books are listed only once its records are current. This has no test | List them first |

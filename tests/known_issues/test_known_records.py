@@ -1,0 +1,50 @@
+"""A bank's records."""
+
+import shutil
+
+import pytest
+from consortium import PATIENCE, Consortium, soon
+from expected import expect, racy_issue
+from steps import await_leaving
+from test_recovery import key_of, wipe
+from test_restores import public_of
+
+
+@racy_issue("a leaver writes no record, not even a blank")
+def test_a_leavers_discard_ends_the_nights_records(consortium: Consortium) -> None:
+    *_, dogwood = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    consortium.replace(dogwood, "elm", nodes)
+    await_leaving(dogwood)
+    dogwood.kill()
+    dogwood.configure(keep_results='"1s"')
+    dogwood.start()
+    assert soon(lambda: "no longer kept" in dogwood.run("result", "monday").stderr, PATIENCE)
+    back = dogwood.json("recover", "--key", key_of(dogwood))["recovered"]
+    expect("proof" not in back, f"it brought back {back}")
+
+
+@racy_issue("a later refusal takes the third note's serial, whose record is not made again")
+def test_the_last_refused_revision_outlasts_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    for revision in range(2, 7):
+        alder.answer("submit", "monday", consortium.book("1.00"), "--revision", revision)
+    wipe(alder)
+    alder.ok("recover", "--key", key_of(alder))
+    text = alder.json("report", "monday")["warnings"][0]["text"]
+    expect("Revision 6 of" in text, text)
+
+
+@racy_issue("a draft's figures are gone, and `--key` must open every record")
+@pytest.mark.parametrize("case", ["corrected", "repeated"])
+def test_a_reseal_succeeds_when_all_is_on_the_disk(consortium: Consortium, case: str) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", [alder])
+    shutil.copy(public_of(consortium.add("spare")), public_of(alder))
+    reseal = ["recover", "--reseal", "--key", key_of(alder)]
+    correct = ["submit", "monday", consortium.book("12.00"), "--revision", 2]
+    alder.ok(*(correct if case == "corrected" else reseal))
+    done = alder.answer(*(reseal[:2] if case == "corrected" else reseal))
+    expect(done.returncode == 0, done.stderr)
