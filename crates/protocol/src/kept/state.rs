@@ -21,7 +21,7 @@ pub struct DealtBase {
     pub roster: Digest,
     /// The keeper's session, on whose shelves it lies.
     pub keeper: SessionId,
-    /// That keeper's [`origin`](Keeper::origin).
+    /// That keeper's `origin`.
     pub origin: Option<SessionId>,
     pub(super) context: Digest,
     pub(super) base: Base,

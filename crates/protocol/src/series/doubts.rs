@@ -51,7 +51,7 @@ impl Series {
         // The nights end with their terms, so a review that came after one of them came under these.
         let follows_a_night =
             self.nights.iter().any(|it| it.revision < revision || it.tables[1] != tables);
-        // No earlier orders could name this publisher. Those of release 4 could name only a member.
+        // No earlier orders could name this publisher. Imported ones could name only a member.
         let first = match self.terms.publisher {
             Some(Signer::Key(_)) => Revision::FIRST,
             _ => Revision::IMPORTED,
