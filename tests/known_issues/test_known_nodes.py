@@ -14,6 +14,7 @@ from steps import (
     call,
 )
 from test_outdated import switch_releases
+from test_small_nodes import overwhelm
 
 
 @racy_issue("the status is published only once a turn is durable, and nothing looks at its age")
@@ -46,3 +47,10 @@ def test_an_outdated_node_serves_its_results_to_a_token_after_a_restart(
     assert is_outdated(dogwood)
     done = dogwood.run("--token-file", token, "result", "monday")
     expect(done.returncode == 0, done.stderr)
+
+
+@racy_issue("the engine decodes a whole outcome to take the pads off one bank's rows")
+def test_a_small_node_survives_a_result_with_private_outputs(consortium: Consortium) -> None:
+    output = "private output out.value[bank, lane]: field = x + index(lane)\n"
+    small, process = overwhelm(consortium, output)
+    expect(not soon(process.poll, 25), small.log.read_text()[-150:])

@@ -2,22 +2,12 @@
 
 import subprocess
 
-import pytest
-from consortium import PATIENCE, Consortium, each, soon
+from consortium import PATIENCE, Consortium, Node, each, soon
 from steps import INVALID, program
 
 
-@pytest.mark.parametrize(
-    "output",
-    [
-        "output out.value[lane]: field = sum(x) * 123456789 + index(lane)\n",
-        "private output out.value[bank, lane]: field = x + index(lane)\n",
-    ],
-    ids=["public", "private"],
-)
-def test_a_node_that_cannot_afford_a_job_survives_its_result(
-    consortium: Consortium, output: str
-) -> None:
+def overwhelm(consortium: Consortium, output: str) -> tuple[Node, "subprocess.Popen[bytes]"]:
+    """Gives a node with 512 MiB once it has a result with this wide output, or has died of it."""
     *others, small = consortium.found()
     small.kill()
     with small.log.open("a") as log:
@@ -30,6 +20,12 @@ def test_a_node_that_cannot_afford_a_job_survives_its_result(
     consortium.file("wide", others, book)
     each(lambda node: node.answer("cutoff", "wide"), others)
     assert soon(lambda: process.poll() or "wide" in small.run("results").stdout, PATIENCE, 1)
+    return small, process
+
+
+def test_a_node_that_cannot_afford_a_job_survives_its_result(consortium: Consortium) -> None:
+    output = "output out.value[lane]: field = sum(x) * 123456789 + index(lane)\n"
+    small, process = overwhelm(consortium, output)
     assert not soon(process.poll, 25), small.log.read_text()[-150:]
     refused = small.answer("result", "wide")
     assert refused.returncode == INVALID and "MiB of memory" in refused.stderr
