@@ -25,16 +25,30 @@ Tables, reviews and banks' copies outlived the terms that they were given for, a
 
 ## What 0.4.0 leaves
 
-Its state does not say where reviewed tables came from. A review crosses the switch only if the state proves that it was given under the terms in force: see `series/doubts.rs`. `upgrade stage` refuses until it does, so banks review before the switch, and no night waits.
+Its state does not say where reviewed tables came from, and it took publications that today's rules would not. Two designs judged that at the switch, and both stopped sound series or changed their tables. Now all is judged before the vote.
+
+1. `upgrade stage` refuses until the state proves that the review was given under the terms in force, and the version passes today's measure: see `series/doubts.rs`.
+2. A sound review stays so until the terms change, which takes a quorum's new orders. The probe notes the bank's orders, and any other fails its test run: see `upgrade/series.rs`.
+3. So a running series crosses with its version, and nothing is measured again.
+4. One with no version or no quorum of orders has no nights to miss, and keeps its review only with proof. Terms that change after the test run are such, as 0.4.0 takes no version then.
 
 | Option | Why not |
 | --- | --- |
 | Drop only the reviews that show a bug's trace | It was built first. A later publication or order wipes the trace out, and sound histories have it too |
+| Ask for the proof again at the switch, and measure again | It was built second. Proofs fade with plain use, and a failed measure brought older limits back |
+| Have the test run ask for the proof | 0.4.0 gives it no state, and only that release's rules can replay its log |
+| Note the terms, and not the order | Terms can go to a fixed catalogue and back, which revives the dropped tables |
 | Drop every review | All nights would stop at the switch |
 | Keep every review, and warn | Wrong tables would go on showing totals |
 
-Every publication in force is measured again. Tables of the banks' own program name no declarations. They go on under programs that declare alike, and no new publication or review may lack them.
-Two cases equal a sound state. One is group limits that passed unmeasured under a share above 0%, which the publisher could also have reached night by night. The other is tables that the publisher's copy of the program read at another scale, which is a [known issue](../docs/known-issues.md).
+Tables of the banks' own program name no declarations. They go on under programs that declare alike, and no new publication or review may lack them.
+
+Two cases equal a sound state.
+
+- Group limits that passed unmeasured under a share above 0% equal those that the publisher could have reached night by night.
+- A publisher whose copy of the program read 1000 as an integer signed the same bytes as one that read 10.00 as a decimal. No member has its file or its program, so any rule treats both alike: `release_5_signed_the_same_for_tables_at_a_wrong_scale_as_for_sound_ones`. To stop both would cost every sound series of that kind its nights. A review before staging would show the figures, but says nothing of the next day's publication.
+
+What 0.4.0 puts in force between the last staging and the switch has had only its own measure. This release sees the state next when the switch is final. That is a [known issue](../docs/known-issues.md).
 
 ## The check
 

@@ -3,7 +3,7 @@
 import pytest
 from consortium import CATALOGUE, Consortium, each, utc
 from releases import LAST_RELEASE, OWN, Package, built, is_outdated, stage, wait
-from test_series_terms import Series, state
+from test_series_terms import CUTOFF, TONIGHT, Series, is_open, state
 
 CHECK_FAILED = 6
 
@@ -17,12 +17,17 @@ def series(consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyP
         return Series(consortium, monkeypatch)
 
 
-def switch(series: Series) -> None:
-    ready = series.nodes[:3]
-    stage(ready, OWN)
+def vote(series: Series, revision: int = 1) -> list[int]:
+    """Three banks approve the switch. It gives how their waits for it end."""
     at = utc("%FT%TZ", series.alder.json("status")["now_unix_ms"] / 1000)
-    each(lambda node: node.ok("upgrade", "approve", OWN, "--at", at, "--need", 3, "--force"), ready)
-    wait(ready, OWN)
+    options = ["--at", at, "--need", 3, "--force", "--revision", revision]
+    each(lambda node: node.ok("upgrade", "approve", OWN, *options), series.nodes[:3])
+    return each(lambda node: node.answer("upgrade", "wait", OWN).returncode, series.nodes[:3])
+
+
+def switch(series: Series) -> None:
+    stage(series.nodes[:3], OWN)
+    assert vote(series) == [0] * 3
 
 
 def test_no_bank_stages_while_a_series_may_have_tables_from_earlier_terms(series: Series) -> None:
@@ -68,4 +73,57 @@ def test_a_program_of_the_banks_own_keeps_its_tables(series: Series) -> None:
     assert series.opened_on("parameters.csv") == "a\n2\n"
     review = series.alder.answer("schedule", "review", "n", "--revision", 2, "--yes")
     assert review.returncode == 2 and "which program" in review.stderr
+    for value, code in [(2, 0), (3, 4)]:
+        assert series.alder.answer("publish", "n", "--revision", 2, *job(value)).returncode == code
     assert series.publish(*job(3)).returncode == 0
+    assert not state(series.alder)["equivocation"]
+
+
+def test_a_publication_that_now_needs_reviews_stops_a_staging_and_no_night(series: Series) -> None:
+    def job(kind: str, limit: int) -> list[object]:
+        lines = "axis kind\nparam limit[kind]: integer\nparam weight[kind]: integer"
+        table = f"kind,limit,weight\n{kind},{limit},1\n"
+        return series.program(lines, table, to=" + sum(limit * weight, kind)")
+
+    series.follow(*job("jan", 1000), "--allow", "kind,limit", "--max-change-percent", 100)
+    stage(series.nodes[:3], OWN)
+    assert series.publish(*job("feb", 50)).returncode == 0
+    series.until(lambda node: state(node)["in_force"] == 2)
+    late = series.nodes.pop()
+    done = late.answer("upgrade", "stage", OWN)
+    assert done.returncode == CHECK_FAILED and "fresh review" in done.stderr, done
+    late.kill()
+    assert vote(series) == [0] * 3
+    series.become_due()
+    series.until(is_open)
+    series.alder.ok("terms", TONIGHT, "--out", series.consortium.root / "terms")
+    tables = [it.read_text() for it in (series.consortium.root / "terms").glob("*.csv")]
+    assert "kind,limit,weight\nfeb,50,1\n" in tables
+
+
+def test_terms_that_change_after_the_staging_stop_the_vote(series: Series) -> None:
+    terms, ready = ["--currency", "USD", "--disclose"], series.nodes[:3]
+    series.follow("--catalogue", series.consortium.catalogue, *terms, "alerts")
+    stage(ready, OWN)
+    series.order("--follow", "alder", *terms, "groups")
+    assert vote(series) == [4] * 3
+    series.follow("--catalogue", series.consortium.catalogue, *terms, "groups")
+    stage(ready, OWN)
+    assert vote(series, 2) == [0] * 3
+    series.until(lambda node: state(node)["in_force"] == series.revision, ready)
+
+
+def test_a_staging_outlasts_its_proof_and_a_restart(series: Series) -> None:
+    terms, (*ready, last) = ["--follow", "alder", "--currency", "USD"], series.nodes
+    series.order(*terms, nodes=ready[2:])
+    series.order(*terms, "--catalogue", series.consortium.catalogue, nodes=[*ready[:2], last])
+    series.until(lambda node: state(node)["in_force"] == 2)
+    stage(ready, OWN)
+    # A quorum's orders no longer have the tables.
+    series.order(*terms, nodes=[last])
+    assert last.answer("upgrade", "stage", OWN).returncode == CHECK_FAILED
+    last.kill()
+    series.clock.set(CUTOFF - 6000, ready)
+    series.until(lambda node: node.json("upgrade", "status")["staged_here"], ready)
+    assert vote(series) == [0] * 3
+    series.until(lambda node: state(node)["in_force"] == 2, ready)

@@ -120,14 +120,15 @@ impl SeriesState {
     }
 
     /// Whether a publication is in force, or why it will not be. There is none while it is on its way.
-    pub fn outcome(&self, revision: Revision, digest: Digest) -> Option<Result<(), Problem>> {
+    /// It may be listed under any of these digests.
+    pub fn outcome(&self, revision: Revision, digests: &[Digest]) -> Option<Result<(), Problem>> {
         let newest = self.publications.last().filter(|it| it.revision >= revision.get())?;
         let (prefix, stands) = (&self.prefix, newest.revision);
-        let is_listed = self.publication(revision).is_some_and(|it| it.digest == digest);
+        let is_listed = self.publication(revision).is_some_and(|it| digests.contains(&it.digest));
         if is_listed && self.in_force == Some(revision.get()) {
             return Some(Ok(()));
         }
-        if newest.digest != digest {
+        if !digests.contains(&newest.digest) {
             let cause = format!(
                 "{prefix} has another publication, with revision {stands}; if this is a new one and no \
                  retry, give a higher revision"

@@ -66,6 +66,7 @@ impl Publisher {
         (publication, tables): &(Publication, Document),
         wishes: Wishes,
     ) -> Result<SeriesState, FilingError> {
+        let (revision, digests) = (publication.revision, publication.digests(tables));
         let attempt = |roster: Roster| {
             let signature = self.0.secrets().sign(publication.statement(roster.id(), prefix));
             let signed =
@@ -75,7 +76,7 @@ impl Publisher {
             let is_taken = Arc::new(AtomicBool::new(false));
             let note = is_taken.clone();
             let hand = move |it: &Carrier, own: &Secrets| {
-                hand_over(it, own, &prefix, (&signed, &body), &note)
+                hand_over(it, own, &prefix, &body, |it| it.outcome(revision, &digests), &note)
             };
             let enough = roster.committee().t() + 1;
             let all = self.ask_all(via, wishes, hand, |all| in_force(all).count() >= enough);
@@ -144,7 +145,8 @@ fn hand_over(
     carrier: &Carrier,
     secrets: &Secrets,
     prefix: &str,
-    (Signed { publication, .. }, body): (&Signed, &[u8]),
+    body: &[u8],
+    outcome: impl Fn(&SeriesState) -> Option<Result<(), Problem>>,
     is_taken: &AtomicBool,
 ) -> Result<Option<Outcome>, ClientError> {
     let path = format!("/v1/series/{}", escape(prefix));
@@ -161,9 +163,7 @@ fn hand_over(
                 is_sent = true;
                 is_taken.store(true, Relaxed);
             }
-            Ok(Some(state))
-                if let Some(it) = state.outcome(publication.revision, publication.digest()) =>
-            {
+            Ok(Some(state)) if let Some(it) = outcome(&state) => {
                 return Ok(Some(it.map(|()| state)));
             }
             Err(cause) if cause.code() != Some(Code::Unavailable) => return Err(cause),

@@ -215,8 +215,9 @@ pub(crate) async fn publish(
         let signature = identity.secrets.sign(publication.statement(roster, prefix));
         carry(hub, prefix, Signed { publication, roster, signature }, tables.clone()).await
     };
-    insist(hub, prefix, wait, act, |it| it.outcome(publication.revision, publication.digest()))
-        .await
+    let copy = (publication.clone(), tables.clone());
+    let digests = blocking(move || Ok(copy.0.digests(&copy.1))).await?;
+    insist(hub, prefix, wait, act, |it| it.outcome(publication.revision, &digests)).await
 }
 
 /// Casts the bank's review of a publication that [`read`] has shown, and waits until the ledger has it.

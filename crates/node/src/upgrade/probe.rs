@@ -1,11 +1,6 @@
 //! What this release checks of itself, when a node of an earlier one stages it.
 
-use super::{
-    check::READS,
-    convert,
-    succession::{draft, lineage_to},
-    trial::earlier_release,
-};
+use super::{check::READS, convert, series, succession::draft, trial::earlier_release};
 use crate::{
     Error, Folder, RosterFile, archive::disk_name, proposals, resources, series::is_night_of,
     standing::store,
@@ -23,13 +18,16 @@ use tidewater_protocol::{
 const SPARE: u64 = 16 << 20;
 
 /// Rehearses this release's rules, converts the archive and the encoded lasting state in memory, and compiles
-/// each series' job. The folder's node may be running, and nothing is changed.
+/// each series' job. The folder's node may be running, and nothing that it reads is changed.
 pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<Manifest, Error> {
     let (manifest, config, roster) = (this_manifest()?, folder.config()?, folder.roster()?);
     if let Some(state) = state {
         let unread = || Error::start("this release cannot read the ledger's lasting state");
-        Ledger::starting_from(&roster, Lasting::decode(state).ok_or_else(unread)?);
-        check_reviews(folder, state)?;
+        let state = Lasting::decode(state).ok_or_else(unread)?;
+        if state.is_released {
+            reread(|| series::vouch(folder, &roster, &state, &mut draft(folder, owner(folder)?)?))?;
+        }
+        Ledger::starting_from(&roster, state);
     }
     let (resources, banks) =
         (resources::measure(folder, &config, &roster), RosterFile::from(&roster).names());
@@ -40,26 +38,6 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<Manifest, Error> {
         proposals::check_resources(&night, &banks, &resources).map_err(refused)?;
     }
     Ok(manifest)
-}
-
-/// Refuses while the switch would end a review. Once a quorum has switched, this node's state may be
-/// an old one, and nothing can change it.
-fn check_reviews(folder: &Folder, state: &[u8]) -> Result<(), Error> {
-    let has_switched = || {
-        let archive = &mut draft(folder, owner(folder)?)?;
-        Ok(lineage_to(this_release()?, folder, archive, &|_| None)?.is_some())
-    };
-    let prefixes = Lasting::series_in_doubt(state).join(", ");
-    if prefixes.is_empty() || reread(has_switched)? {
-        return Ok(());
-    }
-    Err(Error::Start(format!(
-        "these series need a fresh review, as version 0.4.0 could keep tables from earlier terms: \
-         {prefixes}. Once a night has been due under the present terms, have the publisher publish \
-         the right tables under a new revision. Then read them with `tidewater schedule review PREFIX \
-         --revision N --out DIR` at more banks than can be faulty, and stage again. Without the \
-         publisher, move to a fixed catalogue or clear the orders until the switch"
-    )))
 }
 
 /// Nothing of the earlier release is erased before the copy is whole, so only what is free now counts.
@@ -79,6 +57,14 @@ pub(super) fn check_room(folder: &Folder) -> Result<(), Error> {
 /// Reads the whole archive, as the switch will.
 pub(super) fn check_archive(folder: &Folder) -> Result<(), Error> {
     reread(|| Ok(convert::read_all(&mut draft(folder, owner(folder)?)?, "", |_, _| Ok(()))?))
+}
+
+/// Refuses if the orders of release 5 are no longer those that a probe has vouched for.
+pub(super) fn check_orders(folder: &Folder) -> Result<(), Error> {
+    match owner(folder)? {
+        from @ Release::FIRST_TO_STAGE => series::check_vouched(folder, &mut draft(folder, from)?),
+        _ => Ok(()),
+    }
 }
 
 /// A running node may erase a file between two reads, which looks like damage.

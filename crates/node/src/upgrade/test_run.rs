@@ -3,7 +3,7 @@
 //! It is an ordinary node in a scratch folder, driven through its API. It has the bank's key and port, under a
 //! fingerprint of its own, so nothing that it signs or deals means anything to a real roster.
 
-use super::probe::{check_archive, check_room, nights};
+use super::probe::{check_archive, check_orders, check_room, nights};
 use crate::{
     Client, ClientError, Config, Error, Folder, Node,
     api::{Code, Milestone, Phase, Program, Readiness, SessionRequest, Status},
@@ -48,7 +48,11 @@ pub fn test_run(
     // The node of 0.4.0 says that it has passed, whatever has become of its disk and its staging.
     let (room, is_a_nodes) = (check_room(folder), scratch.starts_with(folder.data_path()));
     let own_folder = folder.clone();
-    let check = thread::spawn(move || room.and_then(|()| check_archive(&own_folder)));
+    let check = thread::spawn(move || {
+        room?;
+        check_archive(&own_folder)?;
+        check_orders(&own_folder)
+    });
     let Config {
         listen, mbit_s, mtu, compute_threads, keep_positions, memory_mib, addresses, ..
     } = real;

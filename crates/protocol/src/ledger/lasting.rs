@@ -9,7 +9,7 @@ use crate::{
     archive::Place,
     decisions::Decisions,
     kept::Kept,
-    series::{self, state::Series},
+    series::state::Series,
     session::{EarlierNames, Names},
 };
 use bytes::Bytes;
@@ -39,6 +39,9 @@ pub struct Lasting {
     pub kept: Kept,
     /// The series, by their prefixes.
     pub series: BTreeMap<String, Arc<Series>>,
+    /// Whether it was read from an earlier release's encoding, so that its series may be in doubt.
+    #[serde(skip)]
+    pub is_released: bool,
 }
 
 impl Lasting {
@@ -60,15 +63,6 @@ impl Lasting {
         }
     }
 
-    /// The prefixes of the series in an earlier release's state whose nights would wait after the switch.
-    pub fn series_in_doubt(bytes: &[u8]) -> Vec<String> {
-        let old = codec::decode::<(u32, released::Lasting)>(bytes);
-        let Some((released::FORMAT, old)) = old else { return Vec::new() };
-        let decisions = old.decisions.into();
-        let all = old.series.into_iter().map(|(prefix, it)| (prefix, Series::from(it)));
-        all.filter(|(prefix, it)| it.would_stop(&decisions, prefix)).map(|it| it.0).collect()
-    }
-
     /// The digest of an encoded state.
     pub fn digest_of(encoded: &[u8]) -> Digest {
         Digest::of_bytes(Self::DOMAIN, encoded)
@@ -78,18 +72,18 @@ impl Lasting {
 impl From<released::Lasting> for Lasting {
     fn from(old: released::Lasting) -> Self {
         let place = |released::Place { roster, sequence }| Place { roster, sequence };
-        let decisions = old.decisions.into();
-        let series = |(prefix, it): (String, series::released::Series)| {
-            let series = Series::from(it).without_doubts(&decisions, &prefix);
-            (prefix, Arc::new(series))
-        };
         Self {
             names: EarlierNames { plain: old.names.plain, hashed: old.names.hashed },
             seats_roots: old.seats_roots,
             annexes: old.annexes.into_iter().map(place).collect(),
             kept: old.kept.into(),
-            series: old.series.into_iter().map(series).collect(),
-            decisions,
+            series: old
+                .series
+                .into_iter()
+                .map(|(prefix, it)| (prefix, Arc::new(it.into())))
+                .collect(),
+            decisions: old.decisions.into(),
+            is_released: true,
         }
     }
 }
@@ -119,13 +113,18 @@ impl Ledger {
             annexes: self.annexes.clone(),
             kept: self.kept.clone(),
             series: self.series.clone(),
+            is_released: false,
         }
     }
 
     /// The ledger of an empty log, in the epoch of `roster`.
     pub fn starting_from(roster: &Roster, lasting: Lasting) -> Self {
-        let Lasting { names, mut decisions, seats_roots, annexes, kept, series } = lasting;
+        let Lasting { names, mut decisions, seats_roots, annexes, kept, mut series, is_released } =
+            lasting;
         decisions.keep_members(roster);
+        for (prefix, series) in series.iter_mut().filter(|_| is_released) {
+            Arc::make_mut(series).drop_doubts(&decisions, prefix, roster.committee());
+        }
         let mut ledger = Self {
             names: Names::after(names),
             decisions,

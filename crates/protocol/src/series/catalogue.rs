@@ -109,7 +109,7 @@ fn group_limits<'a>(
         (sums(rows), [published, reviewed].map(Catalogue::summed_groups));
     let limit = |group: &str| match (reviewed.group_limit(group), published.group_limit(group)) {
         (Some(old), _) if !by.allows("limits") => old,
-        (Some(old), new) if new.is_none_or(|it| it == old) && !were_sums.contains(group) => old,
+        (Some(old), new) if !were_sums.contains(group) => new.unwrap_or(old),
         (_, Some(new)) if !are_sums.contains(group) => new,
         _ => sums[group],
     };
@@ -202,12 +202,12 @@ pub(super) fn measure<'a>(
         }
     }
     // Tables do not say whether such a limit was stated or left blank.
-    let were_sums = reviewed.summed_groups();
-    let is_unclear = |(group, own): &(&&str, &i128)| {
-        let is_other = |it: &Catalogue| it.group_limit(group).is_some_and(|it| it != **own);
-        !were_sums.contains(*group) && is_other(reviewed) && is_other(published)
+    let [were_sums, are_sums, stay_sums] = [reviewed, published, new].map(Catalogue::summed_groups);
+    let is_unclear = |group: &&&str| {
+        let limits = reviewed.group_limit(group).zip(published.group_limit(group));
+        !were_sums.contains(*group) && limits.is_some_and(|(old, new)| old != new)
     };
-    if let Some((group, _)) = new.group_limits.iter().flatten().filter(is_unclear).min() {
+    if let Some(group) = are_sums.difference(&stay_sums).filter(is_unclear).min() {
         return Err(format!(
             "it changes the cells of {group:.64?}, and gives it a limit that may be their sum"
         ));

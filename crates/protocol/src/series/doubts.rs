@@ -1,67 +1,116 @@
 //! What a series from release 5 cannot be trusted with.
 //!
-//! That release let reviews and copies outlive their terms, and later commands wipe out every trace of that.
-//! So a review crosses only if the state proves that it was given under the terms in force. A node does
-//! not stage this release until it does, so no night waits for another.
+//! That release let reviews and copies outlive their terms, and took publications that this one would not. A node
+//! stages this release only once it has no [doubt](Series::check_for_switch) of its series. So one that runs crosses
+//! the switch with its version. Nothing is judged again then, when a verdict could only stop it or change its tables.
 
-use super::state::{Order, Publication, Series, Signer};
-use crate::decisions::Decisions;
-use tidewater_base::{Committee, Revision};
+use super::{
+    day::Day,
+    documents::Document,
+    state::{Order, Publication, Series, Signer},
+};
+use crate::{Limits, decisions::Decisions};
+use tidewater_base::{Committee, Disk, Revision, Roster};
+
+type Orders<'a> = [(&'a str, Revision, Order)];
 
 impl Series {
-    /// The series without all that is in doubt. A quorum checks the rest again.
-    pub(crate) fn without_doubts(mut self, decisions: &Decisions, prefix: &str) -> Self {
-        let (orders, t) = (Vec::from_iter(decisions.orders(prefix)), committee(decisions).t());
-        let is_in_doubt = self.is_in_doubt(decisions, prefix);
-        // So few may be those that stayed when a quorum went back to earlier terms.
-        for (bank, revision, own) in orders.iter().filter(|it| it.2.terms != self.terms) {
-            if orders.iter().filter(|it| it.2.terms == own.terms).count() <= t {
-                self.had_quorum.insert(bank.to_string(), *revision);
+    /// Why the series must not cross the switch as it is, if it must not. The disk has its documents.
+    pub fn check_for_switch(
+        &self,
+        (decisions, prefix): (&Decisions, &str),
+        roster: &Roster,
+        disk: &mut dyn Disk,
+    ) -> Result<(), String> {
+        let afresh = Self { version: None, former: self.last_in_force(), ..self.clone() };
+        let Some(candidate) = self.terms.publisher.and(afresh.candidate()) else { return Ok(()) };
+        if self.is_in_doubt(&Vec::from_iter(decisions.orders(prefix)), roster.committee()) {
+            return Err("its tables may have been reviewed under earlier terms".into());
+        }
+        let Some(version) = &self.version else { return Ok(()) };
+        let loaded = candidate.documents().into_iter().filter_map(|it| Document::load(disk, it));
+        let documents = <[Document; 6]>::try_from(Vec::from_iter(loaded))
+            .map_err(|_| "this node has yet to fetch its tables, so first just try again")?;
+        let members = Vec::from_iter(roster.cards().iter().map(|card| card.name.clone()));
+        let found = candidate.check(documents, &Limits::default(), &members)?;
+        let last = self.last.as_ref().and_then(|night| Day::of_night(prefix, &night.name));
+        let stands = |day: &Day| {
+            Some(*day) <= last
+                || found.granted.contains(day)
+                || version.reviewed.holidays.contains(day)
+        };
+        let [published, reviewed] = version.tables();
+        match (published == reviewed || found.needs.is_some()) && self.granted.iter().all(stands) {
+            true => Ok(()),
+            false => Err(format!(
+                "revision {} has changes or holidays that this release takes only with reviews",
+                version.publication.revision
+            )),
+        }
+    }
+
+    /// Drops what no staging has vouched for.
+    pub(crate) fn drop_doubts(
+        &mut self,
+        decisions: &Decisions,
+        prefix: &str,
+        committee: Committee,
+    ) {
+        let (orders, terms) = (Vec::from_iter(decisions.orders(prefix)), self.terms);
+        // So few may be those that stayed when a quorum went back to earlier terms. The rest are a quorum.
+        let others = orders.iter().filter(|it| it.2.terms != terms);
+        if others.clone().count() <= committee.t() {
+            self.had_quorum.extend(others.map(|(bank, revision, _)| (bank.to_string(), *revision)));
+        }
+        self.spend(decisions, prefix, |order| order.terms != terms);
+        // Terms that came after the test run have no version, as none comes so close to a switch.
+        if self.version.is_none() || orders.len() < committee.quorum() {
+            (self.former, self.version) = (self.last_in_force(), None);
+            if terms.publisher.is_none() || self.is_in_doubt(&orders, committee) {
+                (self.reviewed, self.carried, self.former) = (None, None, None);
             }
         }
-        let terms = self.terms;
-        self.spend(decisions, prefix, |order| order.terms != terms);
-        self.former = self.version.take().map(|it| it.publication).or(self.former.take());
+        for at in 0..self.publications.len() {
+            let publication = &self.publications[at].publication;
+            let is_sound = self.reviewed.as_ref() == Some(publication)
+                || self.has_own_reviews(publication, &orders, committee);
+            let listed = &mut self.publications[at];
+            listed.reviewers.retain(|_| is_sound);
+            // Every carrier may have lost the tables.
+            listed.carriers.clear();
+            // The same files may give other bytes today, so a second signature proves nothing.
+            listed.signature = None;
+        }
         let last = self.last.as_ref().map(|night| &night.name);
         self.nights.retain(|night| Some(&night.name) <= last);
-        // Every carrier may have lost them.
-        self.publications.iter_mut().for_each(|listed| listed.carriers.clear());
-        if is_in_doubt || terms.publisher.is_none() {
-            (self.reviewed, self.carried, self.former) = (None, None, None);
-            self.publications.iter_mut().for_each(|listed| listed.reviewers.clear());
-        }
-        self
     }
 
-    /// Whether its nights open now, and would wait for a review after the switch.
-    pub(crate) fn would_stop(&self, decisions: &Decisions, prefix: &str) -> bool {
-        let orders = decisions.orders(prefix);
-        let followers = orders.filter(|it| it.2.terms.publisher == self.terms.publisher);
-        self.version.is_some()
-            && followers.count() > committee(decisions).t()
-            && self.is_in_doubt(decisions, prefix)
+    fn last_in_force(&self) -> Option<Publication> {
+        self.version.as_ref().map(|it| &it.publication).or(self.former.as_ref()).cloned()
     }
 
-    fn is_in_doubt(&self, decisions: &Decisions, prefix: &str) -> bool {
-        let Some(Publication { revision, tables, .. }) = self.reviewed else { return false };
-        let quorum_has = |holds: &dyn Fn(Revision, Order) -> bool| {
-            let agreed = decisions.orders(prefix).filter(|it| it.2.terms == self.terms);
-            agreed.filter(|it| holds(it.1, it.2)).count() >= committee(decisions).quorum()
-        };
-        // The nights end with their terms, so a review that came after one of them came under these.
-        let follows_a_night =
-            self.nights.iter().any(|it| it.revision < revision || it.tables[1] != tables);
+    fn is_in_doubt(&self, orders: &Orders, committee: Committee) -> bool {
+        let Some(reviewed) = &self.reviewed else { return false };
+        let is_copy = |it: Order| it.terms == self.terms && it.tables == Some(reviewed.tables);
+        orders.iter().filter(|it| is_copy(it.2)).count() < committee.quorum()
+            && !self.has_own_reviews(reviewed, orders, committee)
+    }
+
+    /// Whether the reviews that a publication counts by were given under the terms in force.
+    fn has_own_reviews(&self, it: &Publication, orders: &Orders, committee: Committee) -> bool {
+        // The nights end with their terms. While it was unreviewed at one, it had t reviews at most.
+        let reviews = self.listed(it.revision).map_or(0, |listed| listed.reviewers.len());
+        let follows_a_night = self.nights.iter().any(|night| {
+            let is_later = night.revision < it.revision;
+            is_later && !night.outdated
+                || (is_later || night.tables[1] != it.tables) && reviews > 2 * committee.t()
+        });
         // No earlier orders could name this publisher. Imported ones could name only a member.
         let first = match self.terms.publisher {
             Some(Signer::Key(_)) => Revision::FIRST,
             _ => Revision::IMPORTED,
         };
-        let has_first_terms = revision >= first && quorum_has(&|own, _| own == first);
-        !(follows_a_night || has_first_terms || quorum_has(&|_, it| it.tables == Some(tables)))
+        let firsts = orders.iter().filter(|order| (order.1, order.2.terms) == (first, self.terms));
+        follows_a_night || it.revision >= first && firsts.count() >= committee.quorum()
     }
-}
-
-/// The state names no roster, but each bank that has staged or ordered anything has a row.
-fn committee(decisions: &Decisions) -> Committee {
-    Committee { n: decisions.rows().count().max(1) }
 }

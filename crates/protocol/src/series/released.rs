@@ -1,9 +1,10 @@
-//! A series in the lasting state of release 5. These types never change, and their conversions may.
+//! A series in the lasting state of release 5, and its tables. These types never change, and their conversions may.
 
-use super::{Day, state as today};
+use super::{Day, Document, Publishing, state as today};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Digest, PublicKey, Revision, Signature};
+use tidewater_base::{Digest, PublicKey, Revision, Signature, codec};
+use tidewater_program::Job;
 
 #[derive(Deserialize)]
 pub(crate) struct Series {
@@ -157,5 +158,25 @@ impl From<Version> for today::Version {
 impl From<Fixed> for today::Fixed {
     fn from(Fixed { name, revision, tables, age, outdated }: Fixed) -> Self {
         Self { name, revision, tables, age, outdated, refusers: [].into(), proposal: None }
+    }
+}
+
+/// Whether these are published tables of release 5, and its nights ran on them. It compared entries by position.
+pub(super) fn takes(by: &Publishing, [reviewed, published]: [&Job; 2]) -> bool {
+    fn allows<T: PartialEq>(by: &Publishing, [old, new]: [&BTreeMap<String, T>; 2]) -> bool {
+        old.keys().chain(new.keys()).all(|name| old.get(name) == new.get(name) || by.allows(name))
+    }
+    published.source.is_empty()
+        && allows(by, [&reviewed.axes, &published.axes])
+        && allows(by, [&reviewed.maps, &published.maps])
+        && allows(by, [&reviewed.params, &published.params])
+}
+
+impl today::Publication {
+    /// Its digest, and the one that release 5 gave the same files, whose tables named no declarations.
+    pub fn digests(&self, tables: &Document) -> [Digest; 2] {
+        let rest = codec::decode_prefix::<String>(&tables.0).map_or(&[][..], |(_, rest)| rest);
+        let bare = Document([&codec::encode(&"")[..], rest].concat().into());
+        [self.digest(), Self { tables: bare.digest(), ..self.clone() }.digest()]
     }
 }

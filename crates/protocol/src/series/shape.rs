@@ -27,7 +27,7 @@ pub(super) fn check(tables: &Job, declared: &Declarations) -> Result<(), String>
     }
     if own.is_empty() {
         let cause = "its tables do not say which program has read them; give them again with \
-                     --program, and version 0.5.0 or later";
+                     --program, a higher revision, and version 0.5.0 or later";
         return Err(cause.into());
     }
     let mut lacking = BTreeSet::from_iter(wanted.lines());

@@ -62,7 +62,7 @@ pub struct Signed {
 pub struct Listed {
     /// What was published.
     pub publication: Publication,
-    /// The roster and the signature, unless it came with a member's order.
+    /// The roster and the signature, unless it came with a member's order or across an upgrade.
     pub signature: Option<(Digest, Signature)>,
     /// The members that say that they have its tables.
     pub carriers: BTreeSet<String>,

@@ -4,6 +4,7 @@ use super::{
     catalogue::{self, Catalogue, GROUP_LIMIT},
     documents::Document,
     publishing::{ALLOWANCES, Publishing},
+    released,
     shape::{self, Change, changes, shape},
     state::{Publication, Signer, TermsId},
 };
@@ -159,7 +160,9 @@ impl StandingTerms {
                 self.check_allowances()?;
                 catalogue::merge(publishing, &Catalogue::of(published)?, &Catalogue::of(reviewed)?)
             }
-            None if self.forbidden(publishing, [reviewed, published])?.is_none() => {
+            None if released::takes(publishing, [reviewed, published])
+                || self.forbidden(publishing, [reviewed, published])?.is_none() =>
+            {
                 published.clone()
             }
             None => reviewed.clone(),

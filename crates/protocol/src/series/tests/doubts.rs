@@ -2,17 +2,42 @@
 
 use super::*;
 use std::sync::Arc;
+use tidewater_base::MemoryDisk;
 
-/// Whether the series has tables in force after the upgrade.
-fn goes_on(rig: &mut Rig) -> bool {
-    let ledger = &mut rig.bench.ledger;
-    let would_stop = ledger.series[PREFIX].would_stop(&ledger.decisions, PREFIX);
-    let series = Series::clone(&ledger.series[PREFIX]).without_doubts(&ledger.decisions, PREFIX);
-    ledger.series.insert(PREFIX.into(), series.into());
-    ledger.begin_series(&rig.bench.members[0].roster);
+/// What a node finds when it stages this release.
+fn stage(rig: &Rig) -> Result<(), String> {
+    let disk = &mut MemoryDisk::default();
+    rig.documents.iter().for_each(|(digest, it)| DOCUMENTS.put_bytes(disk, digest, it.0.clone()));
+    let series = (&rig.bench.ledger.decisions, PREFIX);
+    rig.series().check_for_switch(series, &rig.bench.members[0].roster, disk)
+}
+
+fn switch(rig: &mut Rig) {
+    let lasting = Lasting { is_released: true, ..rig.bench.ledger.lasting_so_far() };
+    rig.bench.ledger.series = Ledger::starting_from(&rig.bench.members[0].roster, lasting).series;
     _ = rig.check();
-    assert_eq!(rig.series().version.is_none(), would_stop);
-    !would_stop
+}
+
+/// Whether banks can stage. If so they switch, which must leave the version as it is.
+fn goes_on(rig: &mut Rig) -> bool {
+    let (is_staged, version) = (stage(rig).is_ok(), rig.series().version.clone());
+    if is_staged {
+        switch(rig);
+        assert!(version.is_some() && rig.series().version == version);
+    }
+    is_staged
+}
+
+/// Puts tables in force with no measure, as release 5 may have.
+fn force(rig: &mut Rig, job: &Job) {
+    let publication = rig.publish(job, &[]);
+    let series = Arc::make_mut(rig.bench.ledger.series.get_mut(PREFIX).unwrap());
+    series.version.as_mut().unwrap().publication = publication;
+}
+
+fn as_own(mut job: Job) -> Job {
+    job.source += "# A program of the banks' own.\n";
+    job
 }
 
 #[test]
@@ -67,8 +92,7 @@ fn a_review_crosses_if_it_follows_a_night_or_a_quorum_has_given_its_tables() {
 
 #[test]
 fn tables_that_name_no_scale_count_only_under_the_declarations_that_they_had() {
-    let mut own = tables(USUAL, 0);
-    own.source += "# A program of the banks' own.\n";
+    let mut own = as_own(tables(USUAL, 0));
     let mut rig = Rig::new(terms_of(&own, "limit"));
     rig.order(0..7, None);
     // The clearing job's tables name no declarations either.
@@ -88,30 +112,106 @@ fn tables_that_name_no_scale_count_only_under_the_declarations_that_they_had() {
 }
 
 #[test]
-fn unmeasured_limits_count_no_longer() {
+fn unmeasured_limits_and_holidays_of_earlier_terms_stop_the_staging() {
     let mut terms = terms(Disclosure::Groups, "limits");
     terms.publishing.as_mut().unwrap().max_change_percent = 0;
     let mut rig = Rig::running(terms, &tables(USUAL, 0));
-    let unmeasured = rig.publish(&tables(USUAL, 20), &[]);
-    let series = Arc::make_mut(rig.bench.ledger.series.get_mut(PREFIX).unwrap());
-    series.version.as_mut().unwrap().publication = unmeasured;
+    force(&mut rig, &tables(USUAL, 20));
     rig.night("2030-01-10");
-    assert!(goes_on(&mut rig));
+    assert!(stage(&rig).unwrap_err().contains("only with reviews"));
+
+    let mut rig = Rig::usual("limits");
+    let series = Arc::make_mut(rig.bench.ledger.series.get_mut(PREFIX).unwrap());
+    series.granted.insert("2030-02-01".parse().unwrap());
+    assert!(stage(&rig).unwrap_err().contains("only with reviews"));
+}
+
+#[test]
+fn what_comes_into_force_after_the_staging_keeps_its_tables() {
+    let stated = |rows, zenith| {
+        let mut job = tables(rows, 0);
+        job.params.insert("group_limit".into(), vec![50, zenith, 50]);
+        Job { source: library::source_at(Disclosure::Groups, &job), ..job }
+    };
+    let mut rig = Rig::running(terms(Disclosure::Groups, "limits"), &stated(USUAL, 150));
+    stage(&rig).unwrap();
+    force(&mut rig, &stated("swap house, fx zenith", 100));
+    switch(&mut rig);
+    assert_eq!(rig.job(), stated(USUAL, 100));
+
+    let (first, renamed) = (tables(USUAL, 0), tables("swap house, bond zenith, fx zenith", 1));
+    let mut rig = Rig::running(terms_of(&as_own(first.clone()), "limit,cell"), &first);
+    stage(&rig).unwrap();
+    force(&mut rig, &renamed);
+    switch(&mut rig);
+    assert_eq!(rig.job(), as_own(renamed));
+}
+
+#[test]
+fn a_proof_that_fades_after_the_staging_stops_no_series() {
+    let mut rig = Rig::usual("limits");
+    stage(&rig).unwrap();
+    rig.order(0..3, None);
+    stage(&rig).unwrap_err();
+    switch(&mut rig);
     assert_eq!(rig.job(), tables(USUAL, 0));
 }
 
-/// Known issue 29.
 #[test]
-#[should_panic(expected = "the wrong scale is in force")]
-fn tables_of_release_5_at_a_wrong_scale_do_not_cross_the_switch() {
-    let mut own = tables(USUAL, 0);
-    own.source += "# A program of the banks' own.\n";
-    let mut terms = terms_of(&own, "limit");
-    terms.publishing.as_mut().unwrap().max_change_percent = 100;
-    let (mut rig, mut misread) = (Rig::running(terms, &tables(USUAL, 0)), tables(USUAL, 0));
-    misread.params.get_mut("limit").unwrap().fill(1);
-    let misread = rig.publish(&misread, &[]);
-    let series = Arc::make_mut(rig.bench.ledger.series.get_mut(PREFIX).unwrap());
-    series.version.as_mut().unwrap().publication = misread;
-    assert!(!goes_on(&mut rig) || rig.job() == own, "the wrong scale is in force");
+fn no_review_crosses_into_terms_that_came_after_the_test_run() {
+    let mut rig = Rig::usual("limits");
+    rig.terms.cold = true;
+    rig.order(0..7, None);
+    switch(&mut rig);
+    assert!(rig.series().reviewed.is_none() && rig.series().version.is_none());
+}
+
+#[test]
+fn reviews_from_before_a_night_may_be_from_earlier_terms() {
+    let mut rig = Rig::usual("limits");
+    let waiting = rig.publish(&tables(USUAL, 20), &[]);
+    rig.order(0..7, None);
+    rig.review(0..2, &waiting);
+    rig.night("2030-01-10");
+    rig.review(2..3, &waiting);
+    rig.check().unwrap();
+    assert!(!goes_on(&mut rig));
+    rig.review(3..5, &waiting);
+    assert!(goes_on(&mut rig));
+}
+
+#[test]
+fn orders_that_wait_for_two_new_terms_keep_the_series_its_quorum() {
+    let mut rig = Rig::usual("limits");
+    for (banks, allow) in [(0..2, "cells"), (2..4, "holidays")] {
+        rig.terms = terms(Disclosure::Groups, allow);
+        rig.order(banks, None);
+    }
+    switch(&mut rig);
+    assert!(rig.series().had_quorum.is_empty());
+}
+
+/// So no rule can stop the first at the switch, and let the second go on.
+#[test]
+fn release_5_signed_the_same_for_tables_at_a_wrong_scale_as_for_sound_ones() {
+    let sound = as_own(tables(USUAL, 0));
+    let source = sound.source.replacen("limit[cell]: decimal(2)", "limit[cell]: integer", 1);
+    let digests = |job: &Job| {
+        let (publication, tables) = Publication::of(Revision::FIRST, job, &[]).unwrap();
+        publication.digests(&tables)
+    };
+    let [misread, sound] = [&Job { source, ..sound.clone() }, &sound].map(digests);
+    assert_ne!(misread[0], sound[0]);
+    assert_eq!([misread[1], sound[1]], digests(&tables(USUAL, 0)));
+}
+
+/// Known issue 76.
+#[test]
+#[should_panic(expected = "they are in force")]
+fn limits_that_pass_unmeasured_after_the_staging_do_not_cross() {
+    let mut rig = Rig::usual("limits");
+    stage(&rig).unwrap();
+    force(&mut rig, &tables(USUAL, 20));
+    switch(&mut rig);
+    assert!(rig.series().version.is_none() || rig.job() != tables(USUAL, 20), "they are in force");
 }
