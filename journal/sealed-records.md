@@ -1,6 +1,6 @@
 # Sealed records
 
-**Partly outdated:** see [what a record promises](what-a-record-promises.md) for the cap, the choice of key and old results.
+**Partly outdated:** see [what a record promises](what-a-record-promises.md) for the cap, the choice of key and old results, and [the floor](records-floor.md) for retired keys.
 
 **Decision.** Every member holds every bank's records: a map of signed pieces outside the ledger, which parties repair from each other. A bank seals its secrets in them to an `age` key that is not on its host.
 The same map carries receipts, in place of their copies and of the table of versions.

@@ -1,5 +1,7 @@
 # What a record promises
 
+**Partly outdated:** there is now [a floor](records-floor.md).
+
 **Decision.** Nothing that needs a record succeeds without it. One record names the bank's recovery key, and sealed results and blanks have caps of their own.
 
 ## The problem

@@ -166,6 +166,8 @@ waits! {
     Unkept = 86400.0;
     /// Between reading two pieces of records for damage.
     Scrub = 1.0;
+    /// For the last t peers' records, before a bank raises its floor. It is slack for more than t faults.
+    Floor = 60.0;
 
     // Stalls.
     /// The most of a step's time that lengthens a wait. Members may hang while their links stay up.

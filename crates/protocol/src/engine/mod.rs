@@ -587,7 +587,7 @@ impl Conduct for Engine {
             Input::SeekReceipt { proposal, seat } => self.tasks.receipts.seek(proposal, seat),
             Input::DamagedSeats(session) => self.tasks.results.roots.recheck(disk, &session),
             Input::Lineage(rosters) => {
-                self.tasks.records.set_lineage(&rosters);
+                self.tasks.records.set_lineage(disk, &rosters);
                 self.tasks.results.roots.set_lineage(rosters);
             }
             Input::Seek(proposal) => self.tasks.proposals.seek(proposal),

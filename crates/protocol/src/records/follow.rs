@@ -3,7 +3,8 @@
 //! Peers are followed apart from each other, so a liar holds up only what is asked of itself.
 
 use super::{
-    piece::{Bucket, FRAMING, Head, Piece, Signers, Spot},
+    piece::{Bucket, FRAMING, Head, Piece, Spot},
+    signers::Signers,
     store::{Held, Store},
     wire::{Lane, Listing, NEWS_BYTES, News, Request, Summary},
 };
@@ -104,6 +105,12 @@ impl Following {
 
     pub fn compared(&self) -> PartySet {
         self.compared
+    }
+
+    /// The peers of which it now lacks nothing but their news.
+    pub fn followed(&self) -> PartySet {
+        let is_followed = |peer: &Party| matches!(self.peers[*peer].phase, Phase::Following(_));
+        (0..self.peers.len()).filter(is_followed).collect()
     }
 
     /// Whether a peer is being compared with.

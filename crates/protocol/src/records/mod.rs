@@ -13,10 +13,11 @@
 //! | File | Does |
 //! | --- | --- |
 //! | `content` | What a record holds once it is opened, and the driver's seal |
-//! | `piece` | Names, cuts, signs and checks records |
+//! | `piece`, `signers` | Names, cuts, signs and checks records |
 //! | `store`, `usage` | Keeps every bank's pieces, up to its caps |
 //! | `wire`, `serve`, `follow` | The exchange |
 //! | `own` | Makes this bank's records, and blanks those that it no longer needs |
+//! | `floor` | Signs them again, and has all that is older dropped |
 //! | `results` | Seals whole results, and puts them back |
 //! | `copied`, `copies` | Encrypts a result for its other members and its readers, and opens such copies |
 //!
@@ -35,11 +36,13 @@
 mod content;
 mod copied;
 mod copies;
+mod floor;
 mod follow;
 mod own;
 mod piece;
 mod results;
 mod serve;
+mod signers;
 mod store;
 mod task;
 #[cfg(test)]

@@ -12,7 +12,7 @@
 
 use super::{
     content::{Content, Sealer},
-    piece::{Bucket, Head, Kind, Piece, Tagged},
+    piece::{Bucket, CHOICE, Head, Kind, Piece, Tagged},
     serve::Lanes,
     store::Store,
     wire::Lane,
@@ -43,8 +43,6 @@ const PER_TURN: usize = 16;
 
 /// The length of half a stamp.
 const HALF: usize = 16;
-/// A blank record, whose stamp says which recovery key the bank has chosen.
-const CHOICE: Kind = Kind::Order(Digest([0; 32]));
 
 pub(super) struct Own {
     pub sealer: Option<Arc<dyn Sealer>>,
@@ -55,6 +53,10 @@ pub(super) struct Own {
     /// How many records have found no room since one was last discarded.
     refusals: usize,
     pub lanes: Lanes,
+    /// The first and last serials that the node's key may sign.
+    pub serials: (u64, u64),
+    /// The floor that the bank is about to write.
+    pub coming_floor: u64,
     /// The roster that the bank has approved to follow this one, or the newest if it has left.
     pub successor: Option<Arc<Roster>>,
     /// Whether some result that needs a copy has found no room for one, since the last review.
@@ -80,6 +82,8 @@ impl Own {
             has_seen_the_rest: false,
             refusals: 0,
             lanes,
+            serials: Default::default(),
+            coming_floor: 0,
             successor: None,
             lacks_room_for_copies: false,
             unannexed: BTreeSet::new(),
@@ -189,16 +193,34 @@ impl Own {
         self.write(cx, store, (bucket, kind, self.stamp(tag)), sealed.into())
     }
 
+    /// The time keeps it above a version that a lost disk made, and that has not come back yet.
+    pub fn serial_after(&self, cx: &Cx, store: &Store, known: u64) -> u64 {
+        let (first, last) = self.serials;
+        let above = known.max(store.own_floor()).max(self.coming_floor).saturating_add(1);
+        above.max(first.saturating_add(cx.clock.unix.as_millis() as u64)).min(last)
+    }
+
     pub fn write(
         &mut self,
         cx: &mut Cx,
         store: &mut Store,
-        (bucket, kind, stamp): (Bucket, Kind, Digest),
+        record @ (bucket, kind, _): (Bucket, Kind, Digest),
         whole: Bytes,
     ) -> Option<()> {
-        // The time keeps it above a version that a lost disk made, and that has not come back yet.
         let known = store.own(bucket, kind).map_or(0, |head| head.version.serial);
-        let serial = known.saturating_add(1).max(cx.clock.unix.as_millis() as u64);
+        let serial = self.serial_after(cx, store, known);
+        self.write_as(cx, store, record, serial, whole)
+    }
+
+    pub fn write_as(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut Store,
+        (bucket, kind, stamp): (Bucket, Kind, Digest),
+        serial: u64,
+        whole: Bytes,
+    ) -> Option<()> {
+        let known = store.own(bucket, kind).map_or(0, |head| head.version.serial);
         let name = store.name(bucket, kind);
         let pieces =
             Piece::cut(cx.identity, (name, serial, stamp), whole, cx.limits.tuning.piece_bytes);

@@ -3,14 +3,15 @@
 use crate::Receipt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
-use tidewater_base::{Digest, Identity, PublicKey, Roster, Signature, codec};
+use tidewater_base::{Digest, Identity, PublicKey, Signature, codec};
 
 /// Room for all of an encoded [`Piece`] but its body.
 pub(super) const FRAMING: usize = 512;
+
+/// A blank record, whose stamp says which recovery key the bank has chosen.
+pub(super) const CHOICE: Kind = Kind::Order(Digest([0; 32]));
+/// A blank record among the orders, whose serial is its bank's [floor](super::floor).
+pub(super) const FLOOR: Kind = Kind::Order(Digest([1; 32]));
 
 /// The records of one night, of all banks. Parties compare what they hold bucket by bucket.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,6 +60,11 @@ pub enum Kind {
 }
 
 impl Kind {
+    /// Whether a record of this kind and length says only that its bank has discarded it.
+    pub(super) fn is_discarded(self, len: u32) -> bool {
+        len == 0 && !matches!(self, CHOICE | FLOOR | Self::Reader(_))
+    }
+
     /// The input that it is about.
     pub fn input(self) -> Option<Digest> {
         match self {
@@ -112,7 +118,7 @@ pub struct Spot {
 /// Of two versions of a record, every party keeps the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version {
-    /// Above that of the version which the bank meant to replace.
+    /// Above that of the version which the bank meant to replace. It begins with its key's era.
     pub serial: u64,
     /// The digest of the whole record. It settles a tie, as after a lost disk.
     pub digest: Digest,
@@ -196,44 +202,6 @@ fn digest_of(body: &[u8]) -> Digest {
 }
 
 /// It binds the consortium and not the roster, so that a record outlasts a change of that.
-fn statement(consortium: &str, head: &Head, body: &[u8]) -> Digest {
+pub(super) fn statement(consortium: &str, head: &Head, body: &[u8]) -> Digest {
     Digest::of("tidewater 1 record's piece", &(consortium, head, digest_of(body)))
-}
-
-/// Every key that each bank has had, in any roster of the consortium.
-#[derive(Default)]
-pub(super) struct Signers {
-    consortium: BTreeSet<String>,
-    keys: BTreeSet<(Digest, PublicKey)>,
-    rosters: BTreeMap<Digest, Arc<Roster>>,
-}
-
-impl Signers {
-    pub fn add(&mut self, roster: &Arc<Roster>) {
-        let cards = roster.cards().iter();
-        self.keys.extend(cards.map(|card| (Name::of_bank(&card.name), card.signing_key)));
-        self.consortium.insert(roster.name().to_owned());
-        self.rosters.insert(roster.id(), roster.clone());
-    }
-
-    /// Whether an untrusted piece is its bank's.
-    pub fn vouch_for(&self, Piece { head, body, signed }: &Piece) -> bool {
-        let Some((key, signature)) = signed else {
-            return self.of_receipt(body).is_some_and(|own| own.head == *head);
-        };
-        let has_signed = |name: &String| key.has_signed(statement(name, head, body), signature);
-        head.len as usize == body.len()
-            && head.index < head.count
-            && self.keys.contains(&(head.name.bank, *key))
-            && self.consortium.iter().any(has_signed)
-    }
-
-    /// The unsigned piece of an encoded receipt, if that is valid.
-    fn of_receipt(&self, body: &[u8]) -> Option<Piece> {
-        let receipt = codec::decode::<Receipt>(body)?;
-        let roster = self.rosters.get(&receipt.roster)?;
-        let bank = roster.cards().get(receipt.statement.bank)?;
-        let piece = Piece::of_receipt(&bank.name, &receipt);
-        (piece.body == body && receipt.verify(roster).is_ok()).then_some(piece)
-    }
 }

@@ -85,9 +85,9 @@ impl Lanes {
         self.stored.values().filter(|count| last.is_none_or(|last| **count > last)).count()
     }
 
-    /// How many peers have stored all such records.
-    pub fn holders_of_all(&self) -> usize {
-        self.stored.values().filter(|count| **count == self.rest.len()).count()
+    /// How many peers have stored all such records before this position.
+    pub fn holders_up_to(&self, position: u64) -> usize {
+        self.stored.values().filter(|count| self.start + **count as u64 >= position).count()
     }
 
     pub fn serve(

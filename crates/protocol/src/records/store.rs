@@ -1,7 +1,7 @@
 //! Every bank's records on this party's disk.
 
 use super::{
-    piece::{Bucket, Head, Kind, Name, Piece, Spot, Version},
+    piece::{Bucket, FLOOR, Head, Kind, Name, Piece, Spot, Version},
     usage::Usage,
 };
 use crate::{
@@ -40,7 +40,9 @@ pub(crate) struct Store {
     shelves: BTreeMap<Bucket, Shelf>,
     /// What counts towards each bank's cap.
     used: BTreeMap<Digest, Usage>,
-    /// A head of each own record.
+    /// By bank, each piece's serial, record and index.
+    serials: BTreeMap<Digest, BTreeSet<(u64, Digest, u32)>>,
+    /// Each own record's head with the greatest version.
     own: BTreeMap<(Bucket, Kind), Head>,
     /// A head of each copy, of any bank.
     copies: BTreeMap<Name, Head>,
@@ -65,7 +67,8 @@ pub fn read_whole(disk: &mut dyn Disk, head: &Head) -> Option<Bytes> {
 }
 
 fn join(head: &Head, mut piece: impl FnMut(u32) -> Option<Piece>) -> Option<Bytes> {
-    let body = |index| Some(piece(index).filter(|it| it.head.version == head.version)?.body);
+    let body =
+        |index| Some(piece(index).filter(|it| it.head.version.digest == head.version.digest)?.body);
     Some((0..head.count).map(body).collect::<Option<Vec<_>>>()?.concat().into())
 }
 
@@ -94,13 +97,14 @@ impl Store {
         tuning: &Tuning,
         keys: Vec<(Digest, (Digest, u64))>,
     ) -> Self {
-        let (shelves, used, own, copies, hollow, readers, reader_keys, damaged) =
+        let (shelves, used, serials, own, copies, hollow, readers, reader_keys, damaged) =
             Default::default();
         let mut store = Self {
             bank,
             cap: tuning.record_bytes,
             shelves,
             used,
+            serials,
             own,
             copies,
             hollow,
@@ -110,7 +114,7 @@ impl Store {
         };
         for key in keys {
             match HEADS.salvage(disk, &key) {
-                Some(head) if store.lacks(head.spot(), head.version) => store.note(disk, &head),
+                Some(head) if store.is_news(&head) => store.note(disk, &head),
                 // Removals are committed last, so a crash can leave pieces of a replaced version.
                 _ => erase(disk, key.0, key.1),
             }
@@ -150,11 +154,57 @@ impl Store {
         self.shelves.get(&spot.bucket)?.pieces.get(&(spot.id, spot.index)).copied()
     }
 
-    /// Whether a piece of this version would be news.
+    /// Whether a piece of this version would be news, but for its bank's floor.
+    ///
+    /// Versions with one digest have the same bytes, so their pieces replace each other one by one. A record
+    /// thus stays whole if its bank loses its disk while it signs that again.
     pub fn lacks(&self, spot: Spot, version: Version) -> bool {
-        self.record(spot).next().is_none_or(|(_, (known, _))| {
-            known < version || known == version && self.held(spot).is_none()
+        self.record(spot).map(|(_, (known, _))| known).max().is_none_or(|known| {
+            known < version
+                || known.digest == version.digest
+                    && self.held(spot).is_none_or(|(held, _)| held < version)
         })
+    }
+
+    fn is_news(&self, head: &Head) -> bool {
+        self.lacks(head.spot(), head.version) && head.version.serial >= self.floor(head.name.bank)
+    }
+
+    fn floor(&self, bank: Digest) -> u64 {
+        let held = self.held(Name { bucket: Bucket::ORDERS, bank, kind: FLOOR }.spot(0));
+        held.map_or(0, |(version, _)| version.serial)
+    }
+
+    pub fn own_floor(&self) -> u64 {
+        self.own(Bucket::ORDERS, FLOOR).map_or(0, |head| head.version.serial)
+    }
+
+    pub fn highest_own_serial(&self) -> u64 {
+        self.serials.get(&self.bank).and_then(BTreeSet::last).map_or(0, |(serial, ..)| *serial)
+    }
+
+    /// Drops each bank's pieces whose serials are above the last that its keys may sign.
+    pub fn drop_above(&mut self, disk: &mut dyn Disk, last: impl Fn(Digest) -> u64) {
+        for bank in Vec::from_iter(self.serials.keys().copied()) {
+            let above = self.serials[&bank].iter().rev().take_while(|it| it.0 > last(bank));
+            self.drop_all(disk, bank, above.copied().collect());
+        }
+    }
+
+    fn drop_all(&mut self, disk: &mut dyn Disk, bank: Digest, pieces: Vec<(u64, Digest, u32)>) {
+        for (_, id, index) in pieces {
+            let Some(Head { name, .. }) = HEADS.salvage(disk, &(bank, (id, index.into()))) else {
+                continue;
+            };
+            self.remove(disk, &name, index);
+            if self.record(name.spot(0)).next().is_none() {
+                self.copies.remove(&name);
+                self.hollow.remove(&id);
+                if bank == self.bank {
+                    self.own.remove(&(name.bucket, name.kind));
+                }
+            }
+        }
     }
 
     /// What a bank's records take of its caps.
@@ -183,10 +233,12 @@ impl Store {
     pub fn put(&mut self, disk: &mut dyn Disk, piece: &Piece) -> bool {
         let Head { name, version, len, .. } = piece.head;
         let spot = piece.head.spot();
-        if !self.lacks(spot, version) {
+        if !self.is_news(&piece.head) {
             return false;
         }
-        let siblings = self.record(spot).filter(|(_, (known, _))| *known == version);
+        let siblings = self
+            .record(spot)
+            .filter(|(index, (known, _))| *index != spot.index && known.digest == version.digest);
         let fits = self.has_room(&name, siblings.map(|(_, (_, len))| len).chain([len]));
         if fits {
             self.note(disk, &piece.head);
@@ -196,18 +248,21 @@ impl Store {
         fits
     }
 
-    /// Enters a piece that is news, and erases the version that it replaces.
+    /// Enters a piece that is news, and erases what it replaces.
     fn note(&mut self, disk: &mut dyn Disk, head: &Head) {
         let (spot, bank) = (head.spot(), head.name.bank);
-        let replaced = self.record(spot).filter(|(_, (known, _))| *known != head.version);
+        let replaced = self.record(spot).filter(|(index, (known, _))| {
+            *index == spot.index || known.digest != head.version.digest
+        });
         for (index, _) in Vec::from_iter(replaced) {
             self.remove(disk, &head.name, index);
         }
+        let is_greatest = self.record(spot).all(|(_, (known, _))| known <= head.version);
         self.used.insert(bank, self.usage(bank).with(head.name.kind, head.len));
         let shelf = self.shelves.entry(spot.bucket).or_default();
         shelf.pieces.insert((spot.id, spot.index), (head.version, head.len));
         shelf.digest.take();
-        if bank == self.bank {
+        if bank == self.bank && is_greatest {
             self.own.insert((spot.bucket, head.name.kind), *head);
         }
         match head.name.kind {
@@ -222,13 +277,25 @@ impl Store {
             }
             _ => {}
         }
+        let serials = self.serials.entry(bank).or_default();
+        serials.insert((head.version.serial, spot.id, spot.index));
+        if (spot.bucket, head.name.kind, spot.index) == (Bucket::ORDERS, FLOOR, 0) {
+            let below =
+                serials.iter().take_while(|it| it.0 < head.version.serial).copied().collect();
+            self.drop_all(disk, bank, below);
+        }
     }
 
     fn remove(&mut self, disk: &mut dyn Disk, name: &Name, index: u32) {
         let (spot, bank) = (name.spot(index), name.bank);
         let shelf = self.shelves.get_mut(&spot.bucket).expect("it holds the piece");
-        let (_, len) = shelf.pieces.remove(&(spot.id, spot.index)).expect("it holds the piece");
+        let (version, len) =
+            shelf.pieces.remove(&(spot.id, spot.index)).expect("it holds the piece");
         shelf.digest.take();
+        if shelf.pieces.is_empty() {
+            self.shelves.remove(&spot.bucket);
+        }
+        self.serials.entry(bank).or_default().remove(&(version.serial, spot.id, index));
         self.used.insert(bank, self.usage(bank).without(name.kind, len));
         erase(disk, bank, (spot.id, spot.index.into()));
     }
@@ -294,7 +361,8 @@ impl Store {
 
     /// Whether every piece of a record is here.
     pub fn is_whole(&self, head: &Head) -> bool {
-        self.record(head.spot()).count() == head.count as usize
+        self.record(head.spot()).filter(|(index, _)| *index < head.count).count()
+            == head.count as usize
     }
 
     /// A record's bytes, if all are here.

@@ -3,11 +3,13 @@
 use super::{
     content::{Content, Sealer, own_rows},
     copies::Unopened,
+    floor::Raising,
     follow::Following,
     own::Own,
-    piece::{Bucket, Head, Kind, Name, Signers, Spot, Tagged},
+    piece::{Bucket, Head, Kind, Name, Spot, Tagged},
     results::Restorer,
     serve::{Lanes, answer_from},
+    signers::Signers,
     store::Store,
     usage::FULL_PERCENT,
     wire::Request,
@@ -38,10 +40,13 @@ pub struct Records {
     committee: Committee,
     store: Store,
     signers: Signers,
+    /// This bank, and the key that it signs with here.
+    signer: (Digest, PublicKey),
     following: Following,
     own: Own,
     restorer: Restorer,
     unopened: Unopened,
+    raising: Raising,
     /// Whether all but t peers have been compared with.
     is_current: bool,
     /// The peers that have given back records of this bank's, and are still being compared with.
@@ -114,7 +119,7 @@ impl Records {
 
     /// Whether a quorum has stored all of this bank's records, but those that acks wait for.
     pub fn are_all_kept(&self) -> bool {
-        self.own.lanes.holders_of_all() + 1 >= self.committee.quorum()
+        self.own.lanes.holders_up_to(self.own.lanes.position()) + 1 >= self.committee.quorum()
     }
 
     /// Whether a quorum has stored this bank's record of this tag, which is not a book's.
@@ -155,24 +160,26 @@ impl Records {
         entropy: &Entropy,
     ) -> Self {
         let bank = Name::of_bank(&identity.roster.cards()[identity.me].name);
-        let mut signers = Signers::default();
-        signers.add(&identity.roster);
         // 56 random bits, so that counting on from them never overflows.
         let [a, b, c, d, e, f, g, ..] = entropy.seed("tidewater 1 records' lanes", &()).expose();
         let (store, mut unopened) = (Store::load(disk, bank, &limits.tuning), Unopened::default());
         store.copies_from(Bucket::default()).for_each(|name| unopened.note(&store, *name));
-        Self {
+        let mut records = Self {
             committee: identity.committee(),
             store,
             unopened,
-            signers,
+            signers: Signers::default(),
+            signer: (bank, identity.roster.cards()[identity.me].signing_key),
+            raising: Raising::default(),
             following: Following::new(identity.committee().n),
             own: Own::new(Lanes::new(u64::from_le_bytes([a, b, c, d, e, f, g, 0]))),
             restorer: Restorer::default(),
             is_current: false,
             givers: PartySet::default(),
             scrub: Default::default(),
-        }
+        };
+        records.set_lineage(disk, std::slice::from_ref(&identity.roster));
+        records
     }
 
     pub(crate) fn set_sealer(&mut self, sealer: Arc<dyn Sealer>) {
@@ -184,8 +191,12 @@ impl Records {
         self.own.reseal(cx, &mut self.store);
     }
 
-    pub(crate) fn set_lineage(&mut self, rosters: &[Arc<Roster>]) {
-        rosters.iter().for_each(|roster| self.signers.add(roster));
+    pub(crate) fn set_lineage(&mut self, disk: &mut dyn Disk, rosters: &[Arc<Roster>]) {
+        self.signers = Signers::of(rosters);
+        self.own.serials = self.signers.serials_of_key(self.signer);
+        if self.signers.knows_eras {
+            self.store.drop_above(disk, |bank| self.signers.last_serial(bank));
+        }
     }
 
     pub(crate) fn set_successor(&mut self, roster: Arc<Roster>) {
@@ -249,16 +260,22 @@ impl Records {
 
     /// Takes in what peers have sent, and tells the receiver which inputs it must not ack yet.
     pub(crate) fn fetch(&mut self, cx: &mut Cx) {
+        // It would refuse true pieces, and yet be counted as their holder.
+        if !self.signers.knows_eras {
+            return self.hold_acks(cx);
+        }
         self.scrub(cx);
         if self.store.drop_damaged(cx.disk) {
             tracing::warn!("a record is damaged on this disk, and is being fetched again");
             cx.others().iter().for_each(|peer| self.following.compare_again(peer));
+            self.raising = Raising::default();
         }
         let comparing = |it: &Self| -> PartySet {
             cx.committee.all().iter().filter(|peer| it.following.is_comparing(*peer)).collect()
         };
         let before = comparing(self);
         let stored = self.following.advance(cx, &mut self.store, &self.signers);
+        self.raising.hear(self.following.followed());
         for head in &stored {
             self.unopened.note(&self.store, head.name);
             if head.name == self.store.name(head.name.bucket, head.name.kind) {
@@ -369,6 +386,9 @@ impl Records {
         // Until then it would make again what is on its way back.
         if self.is_current {
             self.own.follow_results(cx, &mut self.store, results);
+        }
+        if self.is_settled(results) && !cx.io.has_left() {
+            self.raising.advance(cx, (&mut self.own, &mut self.store), &self.signers, results);
         }
     }
 

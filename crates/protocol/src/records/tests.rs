@@ -1,4 +1,4 @@
-use super::{piece::Signers, *};
+use super::{signers::Signers, *};
 use crate::{Attested, Statement, Tuning, avss::Posted};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
@@ -27,9 +27,7 @@ fn record(by: &Identity, name: Name, serial: u64, body: Vec<u8>) -> Vec<Piece> {
 }
 
 fn signers() -> Signers {
-    let mut signers = Signers::default();
-    signers.add(&bank(0).roster);
-    signers
+    Signers::of(&[bank(0).roster])
 }
 
 fn load(disk: &mut MemoryDisk, cap: u64) -> Store {
@@ -55,16 +53,21 @@ fn no_change_to_a_piece_passes_and_no_other_banks_key_signs_one() {
 }
 
 #[test]
-fn a_key_signs_for_its_bank_in_its_own_consortium_also_once_it_is_retired() {
+fn a_retired_key_signs_only_below_the_next_and_in_its_own_consortium() {
     let old = bank(0);
     let mut cards = old.roster.cards().to_vec();
     cards[0] = Secrets::from_seed([9; 32]).card(&cards[0].name, &cards[0].address);
-    let mut signers = Signers::default();
-    signers.add(&Roster::new(old.roster.name(), Some(old.roster.id()), cards).unwrap().into());
-    let piece = record(&old, name(0, 0), 1, vec![1]).remove(0);
-    assert!(!signers.vouch_for(&piece));
-    signers.add(&old.roster);
-    assert!(signers.vouch_for(&piece));
+    let signer = (name(0, 0).bank, cards[0].signing_key);
+    let next = Arc::new(Roster::new(old.roster.name(), Some(old.roster.id()), cards).unwrap());
+    let new = Identity::new(next.clone(), Secrets::from_seed([9; 32]).into()).unwrap();
+    assert!(!Signers::of(std::slice::from_ref(&next)).knows_eras);
+    let signers = Signers::of(&[old.roster.clone(), next]);
+    let (first, _) = signers.serials_of_key(signer);
+    let may_sign = |by| {
+        [first - 1, first, u64::MAX]
+            .map(|serial| signers.vouch_for(&record(by, name(0, 0), serial, vec![1])[0]))
+    };
+    assert_eq!([&old, &new].map(may_sign), [[true, false, false], [true, true, false]]);
 
     let elsewhere = Arc::new(Roster::new("elsewhere", None, old.roster.cards().to_vec()).unwrap());
     let stranger = Identity::new(elsewhere, old.secrets).unwrap();
@@ -143,6 +146,46 @@ fn a_bank_fills_only_its_own_cap_and_a_blank_frees_it() {
     };
     assert_eq!([put(1, 0, 1, 5 * PIECE), put(1, 1, 1, 1), put(2, 0, 1, 3 * PIECE)], [3, 0, 3]);
     assert_eq!([put(1, 0, 2, 0), put(1, 1, 1, 3 * PIECE)], [1, 3]);
+}
+
+#[test]
+fn a_floor_drops_and_bars_its_banks_older_pieces_in_any_order() {
+    let floor = Name { bucket: Bucket::ORDERS, kind: piece::FLOOR, ..name(0, 0) };
+    let mut pieces = [
+        record(&bank(0), name(0, 0), 4, vec![1; 2 * PIECE]),
+        record(&bank(0), Name { bucket: Bucket::default(), ..name(0, 1) }, 4, Vec::new()),
+        record(&bank(0), name(0, 2), 6, vec![1; PIECE]),
+        record(&bank(1), name(1, 0), 4, vec![1]),
+        record(&bank(0), floor, 5, Vec::new()),
+    ]
+    .concat();
+    let mut dice = ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..20 {
+        pieces.shuffle(&mut dice);
+        let disk = &mut MemoryDisk::default();
+        let mut store = load(disk, 1 << 20);
+        pieces.iter().for_each(|piece| _ = store.put(disk, piece));
+        for store in [store, load(disk, 1 << 20)] {
+            let own = store.own_from(Bucket::default()).map(|head| head.name);
+            assert_eq!(Vec::from_iter(own), [floor, name(0, 2)]);
+            assert_eq!(store.spots(Spot::default()).count(), 3);
+            assert_eq!(store.own_usage().fullest(), PIECE as u64);
+        }
+        assert_eq!(disk.keys("").len(), 2 * 3);
+    }
+}
+
+#[test]
+fn a_record_stays_whole_while_it_is_signed_again() {
+    let disk = &mut MemoryDisk::default();
+    let (body, cap) = (vec![7; 3 * PIECE], 3 * PIECE as u64);
+    let [old, new] = [1, 2].map(|serial| record(&bank(0), name(0, 0), serial, body.clone()));
+    assert!(old.iter().all(|piece| load(disk, cap).put(disk, piece)));
+    for piece in &new {
+        assert!(load(disk, cap).put(disk, piece));
+        assert_eq!(read(&load(disk, cap), disk, name(0, 0)).unwrap(), body);
+    }
+    assert!(!old.iter().any(|piece| load(disk, cap).put(disk, piece)));
 }
 
 #[test]

@@ -12,6 +12,9 @@ const MAX_PIECES: u64 = 1 << 16;
 /// The same for a copy, whose whole head every member has in memory.
 const MAX_COPIES: u64 = 1 << 12;
 
+/// Some years' worth.
+pub(super) const MANY_BLANKS: u64 = MAX_PIECES / 8;
+
 /// No true receipt is longer, even among the most members.
 const MAX_RECEIPT: u32 = 16 << 10;
 
@@ -26,19 +29,22 @@ pub(crate) struct Usage {
     copies: u64,
     /// Each counts as the least that a piece does.
     remains: u64,
+    /// How many of those are the blanks of discarded records.
+    blanks: u64,
     others: u64,
 }
 
 impl Usage {
     /// No records, under caps of this many bytes.
     pub fn under(cap: u64) -> Self {
-        Self { cap, results: 0, copies: 0, remains: 0, others: 0 }
+        Self { cap, results: 0, copies: 0, remains: 0, blanks: 0, others: 0 }
     }
 
     /// With one more piece.
     pub fn with(mut self, kind: Kind, len: u32) -> Self {
         let (account, charge) = self.charge(kind, len);
         *account += charge;
+        self.blanks += u64::from(kind.is_discarded(len));
         self
     }
 
@@ -46,6 +52,7 @@ impl Usage {
     pub fn without(mut self, kind: Kind, len: u32) -> Self {
         let (account, charge) = self.charge(kind, len);
         *account -= charge;
+        self.blanks -= u64::from(kind.is_discarded(len));
         self
     }
 
@@ -58,6 +65,11 @@ impl Usage {
             (Kind::Copy(_), _) => (&mut self.copies, (self.cap / MAX_COPIES).max(len.into())),
             _ => (&mut self.others, least.max(len.into())),
         }
+    }
+
+    /// Whether it is time for a [floor](super::floor) to clear them away.
+    pub fn has_many_blanks(self) -> bool {
+        self.blanks >= MANY_BLANKS
     }
 
     fn of_books(self) -> u64 {

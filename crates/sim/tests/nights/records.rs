@@ -333,3 +333,29 @@ fn a_node_has_not_caught_up_until_it_has_the_terms_of_an_open_night() -> Outcome
     world.play([Step::CaughtUp(0)])?;
     world.finish().map(drop)
 }
+
+#[test]
+fn years_of_blanks_are_cleared_away() -> Outcome {
+    const BLANKS: u64 = 1 << 13;
+    let mut world = World::new(long_night(4, SUMS, 600));
+    let order = |it: u64| (Bucket::ORDERS, Kind::Order(Digest::of("order", &it)), Digest([1; 32]));
+    world.run_until(|world| world.receipted(0, 0).is_some())?;
+    world.run_for(seconds(10))?;
+    let bank = name(&world, 0, Kind::Rows).bank;
+    let heads = |world: &mut World, party| {
+        let keys = tidewater_base::Disk::keys(world.disk(party), "archive/record-head");
+        keys.iter().filter(|key| key.contains(&bank.to_string())).count()
+    };
+    let before = heads(&mut world, 1);
+    for number in 0..=BLANKS {
+        let content = records::Content::Order("order".into());
+        world.tell(0, Input::Keep(order(number), Some(content.into())));
+        if number > 0 {
+            world.tell(0, Input::Keep(order(number), None));
+        }
+    }
+    world.run_for(seconds(200))?;
+    // The order that stands, and the floor.
+    assert_eq!([0, 1, 2, 3].map(|party| heads(&mut world, party)), [before + 2; 4]);
+    world.finish().map(drop)
+}

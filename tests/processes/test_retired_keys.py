@@ -1,0 +1,66 @@
+"""What a key can still do once its bank has replaced it."""
+
+import shutil
+import time
+
+from consortium import PATIENCE, Consortium, Node, each, named, order, soon, start
+from steps import HOUR, await_leaving, change, everyone
+from test_recovery import BREACH, key_of, positions, proves, rotate_and_erase, wipe
+
+
+def test_a_retired_key_and_one_liar_replace_no_record(consortium: Consortium) -> None:
+    alder, *_, liar = nodes = consortium.found()
+    setting = [*order("nightly", time.time() + 20 * HOUR), *consortium.clearing]
+    alder.ok(*setting)
+
+    def with_key_of(node: Node) -> Node:
+        key = shutil.copy(next((node.folder / "keys").glob("*.key")), consortium.root)
+        twin, at = consortium.adopt(f"second-{node.folder.name}"), consortium.free_address()
+        places = ["--address", at, "--listen", at, "--api", at, "--plain"]
+        twin.ok("init", "--name", node.folder.name, *places, "--key-command", f"cat {key}")
+        return twin
+
+    thief, carrier = with_key_of(alder), with_key_of(liar)
+    rotate_and_erase(consortium, alder, nodes)
+
+    # A second consortium of the same name makes the archive on which the liar then starts.
+    second = [thief, *map(consortium.add, ["elm", "fir", "ginkgo"]), carrier]
+    roster = consortium.root / "second.json"
+    thief.ok("roster", "new", "--name", "test", "--out", roster, *(it.card for it in second))
+    everyone(second, "join", *named(thief, roster))
+    start(second)
+    thief.ok(*setting)
+    change(consortium, second[:4], [liar], [])
+    await_leaving(carrier)
+    each(Node.kill, second)
+    liar.lose_disk()
+    shutil.copytree(carrier.folder / "data" / "archive", liar.folder / "data" / "archive")
+    liar.start()
+    time.sleep(15)
+
+    wipe(liar)
+    wipe(alder)
+    done = alder.answer("recover", "--key", key_of(alder))
+    assert done.returncode == 0, done
+    assert soon(lambda: alder.json("status")["orders"], PATIENCE)
+
+
+def test_a_bank_that_cannot_open_its_records_signs_them_all_again(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    alder.ok(*order("nightly", time.time() + 20 * HOUR), *consortium.clearing)
+    consortium.night("monday", nodes, book=(book := consortium.write("book.csv", BREACH)))
+
+    def known() -> object:
+        return positions(alder, "monday"), alder.json("receipt", "monday")["receipt"]["statement"]
+
+    before = known()
+    alder.ok("recover", "--reseal")
+    wipe(alder)
+    rotate_and_erase(consortium, alder, nodes)
+    assert soon(lambda: "all under its present key" in alder.log.read_text(), PATIENCE)
+    for node in reversed(nodes):
+        wipe(node)
+        node.ok("recover", "--key", key_of(node))
+    assert known() == before
+    assert proves(alder, "monday", book)
+    assert alder.json("status")["orders"]
