@@ -19,7 +19,24 @@ A thief of a retired key could, with one liar, replace a bank's records or fill 
 | | **Pieces of the same bytes replace each other singly** | |
 
 A floor erases what the bank does not know of. So the bank first hears every peer, or after a minute all but t of each earlier roster's remaining members.
+If over t newcomers joined at once, the members before them count as unheard once they have left.
 It leaves out records that no honest node makes and no discard would reach, such as those of an unknown roster.
+
+## The second reading
+
+Another model read it for ways in which a floor drops an honest bank's records. It found these, and each has a unit test but the last two.
+
+| Way | Mend |
+| --- | --- |
+| Two of four members are replaced while the bank has an empty disk, and the fourth is then down for a minute. The newcomers had caught up from each other, so the floor erased all | The rule above. A silent member can then hold a floor up until it is replaced, and the log names it |
+| Replaced records, from a liar or a holder that was away, fill the cap of a restored bank. True pieces were refused, and their peer counted as heard | A peer is compared with again once a refused piece would fit |
+| A floor made under a clock that ran ahead comes back late, after a lost disk, and drops newer records | Each serial is above all that the bank has |
+| A node that lacks the first rosters took their records for a thief's | It signs them again |
+| A retired key's extra piece hid a whole copy | Only the greatest version's head counts |
+| A start dropped pieces by the eras of one roster, before it had the lineage | It waits for the lineage |
+| A leaver that was restored without `history.json` fetched no record | It needs no eras |
+
+It found no fault with a restored backup, a disk that is lost during the pass, two rotations in a row, or the serials of 0.4.0.
 
 ## What it costs
 

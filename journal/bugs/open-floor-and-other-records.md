@@ -2,11 +2,6 @@
 
 **Found by** testers (models), on real processes. **All are open.**
 
-**A retired key replaces records (row 33).** Commit `e3790b6d` has a fix, with its tests, manual and design. It is in the history, but not in the tree, so cherry-pick it.
-A serial begins with its key's era. After a rotation, or with 8,192 blanks, the bank signs its records again and raises a floor, below which holders drop all.
-The records' unit tests, the simulator's stories of records and epochs, and one run of the bug's own test passed.
-Clippy, the upgrades' tests, `consortium` and `commands` have not run, and no tester has tried it. Nothing tests `is_genuine` or `drop_above` on a thief's pieces.
-
 | Row | Cause | Suggested fix, not tried |
 | --- | --- | --- |
 | 34, 65 | A leaver's engine makes no record, and `Library` only answers | Have the leaver send its pieces. A thief of its key would then need no liar, so take only those that replace nothing, or ask more for a blank |

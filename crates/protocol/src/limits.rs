@@ -294,7 +294,8 @@ pub struct Tuning {
     pub stripe_entries: usize,
     /// The filers' receipts that are gathered at once.
     pub receipts_at_once: usize,
-    /// The most bytes of one bank's records that a party holds.
+    /// The bytes in each cap on one bank's records: of books and orders, of sealed results, of copies, and of
+    /// blanks and receipts.
     pub record_bytes: u64,
     /// A record travels in pieces of this many bytes. No party takes a longer one.
     pub piece_bytes: usize,

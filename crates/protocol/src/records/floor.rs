@@ -13,13 +13,14 @@ use super::{
     store::Store,
 };
 use crate::{
+    Verdict,
     avss::Posted,
     context::{cx::Cx, waits::Wait},
     results::Results,
 };
 use bytes::Bytes;
-use std::time::Duration;
-use tidewater_base::{Digest, PartySet, codec};
+use std::{collections::BTreeSet, time::Duration};
+use tidewater_base::{Digest, PartySet, Roster, codec};
 
 /// The pieces that one turn signs, unless a record has more.
 const PER_TURN: u32 = 16;
@@ -28,10 +29,9 @@ const MAX_LINK_KEY: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Raising {
-    /// The peers that have given this party all that they held.
-    heard: PartySet,
-    /// When it stops waiting for the others.
+    /// When it stops waiting for the peers that it can do without.
     patience: Option<Duration>,
+    has_warned: bool,
     pass: Option<Pass>,
 }
 
@@ -44,21 +44,18 @@ struct Pass {
 }
 
 impl Raising {
-    pub fn hear(&mut self, peers: PartySet) {
-        self.heard = self.heard | peers;
-    }
-
-    /// The party must be current, and have blanked what its results leave no use for.
+    /// The party must be current, and have blanked what its results leave no use for. It has all that the
+    /// `heard` peers hold.
     pub fn advance(
         &mut self,
         cx: &mut Cx,
         (own, store): (&mut Own, &mut Store),
-        signers: &Signers,
+        (signers, heard): (&Signers, PartySet),
         results: &Results,
     ) {
         let is_due = store.own_floor() < own.serials.0 || store.own_usage().has_many_blanks();
-        if self.pass.is_none() && is_due && self.has_heard_enough(cx, signers) {
-            let floor = own.serial_after(cx, store, store.highest_own_serial());
+        if self.pass.is_none() && is_due && self.has_heard_enough(cx, signers, heard) {
+            let floor = own.next_serial(cx, store);
             own.coming_floor = floor;
             let heads = store.own_from(Bucket::default());
             let left = heads.map(|head| (head.name.bucket, head.name.kind)).collect();
@@ -80,7 +77,7 @@ impl Raising {
                 *self = Self::default();
                 return cx.again();
             };
-            if is_genuine(&head, &whole, signers, results) {
+            if is_genuine(&head, &whole, signers, results.whole_rosters()) {
                 own.write(cx, store, (bucket, kind, head.stamp), whole);
                 pass.end = own.lanes.position();
             }
@@ -94,33 +91,61 @@ impl Raising {
             own.write_as(cx, store, record, pass.floor, Bytes::new());
             // A peer may have had no room for some until now.
             own.lanes.invite_all();
-            own.review();
-            self.pass = None;
+            own.offer_again();
+            *self = Self::default();
             cx.again();
             tracing::info!("this bank's records are all under its present key");
         }
     }
 
-    fn has_heard_enough(&mut self, cx: &mut Cx, signers: &Signers) -> bool {
-        let unheard = cx.others() - self.heard;
+    fn has_heard_enough(&mut self, cx: &mut Cx, signers: &Signers, heard: PartySet) -> bool {
+        let unheard = cx.others() - heard;
         let until = *self.patience.get_or_insert(cx.now() + cx.wait(Wait::Floor));
         if !unheard.is_empty() && cx.now() < until {
             cx.wake_at(until);
             return false;
         }
-        // A consortium that has grown can do without all who held its earlier records.
         let cards = cx.identity.roster.cards();
-        signers.rosters().all(|roster| {
-            let was_in =
-                |peer: &usize| roster.cards().iter().any(|it| it.name == cards[*peer].name);
-            unheard.iter().filter(was_in).count() <= roster.committee().t()
-        })
+        let unheard = BTreeSet::from_iter(unheard.iter().map(|peer| cards[peer].name.as_str()));
+        let is_enough = can_do_without(&unheard, signers);
+        if !is_enough && !std::mem::replace(&mut self.has_warned, true) {
+            tracing::warn!(
+                ?unheard,
+                "this bank signs its records again only once more members answer"
+            );
+        }
+        is_enough
     }
 }
 
+/// Whether the other peers are sure to have all that a quorum of any roster has stored.
+///
+/// Up to t newcomers get all that as they catch up. More can catch up from each other, so after such a change
+/// the earlier roster's members may be the only holders, and those that have left count as unheard.
+pub(super) fn can_do_without(unheard: &BTreeSet<&str>, signers: &Signers) -> bool {
+    fn names(roster: &Roster) -> BTreeSet<&str> {
+        roster.cards().iter().map(|card| card.name.as_str()).collect()
+    }
+    let rosters = signers.lineage();
+    let present = rosters.last().map(|it| names(it)).unwrap_or_default();
+    rosters.iter().enumerate().all(|(at, roster)| {
+        let (members, t) = (names(roster), roster.committee().t());
+        let silent = members.intersection(unheard).count();
+        let newcomers = rosters.get(at + 1).map_or(0, |it| names(it).difference(&members).count());
+        let gone = if newcomers > t { members.difference(&present).count() } else { 0 };
+        silent == 0 || silent + gone <= t
+    })
+}
+
 /// False for a record that only a thief of the bank's key can have made, and that no discard would ever reach.
-fn is_genuine(head: &Head, whole: &[u8], signers: &Signers, results: &Results) -> bool {
-    let (bucket, is_known) = (head.name.bucket, |id| signers.rosters().any(|it| it.id() == id));
+/// The `ended` rosters come with all their verdicts.
+pub(super) fn is_genuine<'a>(
+    head: &Head,
+    whole: &[u8],
+    signers: &Signers,
+    mut ended: impl Iterator<Item = (Digest, &'a [Verdict])>,
+) -> bool {
+    let (bucket, is_known) = (head.name.bucket, |id| signers.may_have_served(id));
     match head.name.kind {
         FLOOR => false,
         Kind::Order(_) | Kind::Reader(_) => bucket == Bucket::ORDERS,
@@ -130,7 +155,7 @@ fn is_genuine(head: &Head, whole: &[u8], signers: &Signers, results: &Results) -
         Kind::Receipt(input) if head.stamp == input => codec::decode::<Posted>(whole).is_some(),
         Kind::Receipt(_) => signers.of_receipt(whole).is_some_and(|it| it.head.name == head.name),
         Kind::Result(sequence) | Kind::Copy(sequence) => {
-            match results.whole_rosters().find(|it| it.0 == bucket.roster) {
+            match ended.find(|it| it.0 == bucket.roster) {
                 Some((roster, verdicts)) => (verdicts.get(sequence as usize))
                     .is_some_and(|verdict| Bucket::of(roster, &verdict.session) == bucket),
                 None => is_known(bucket.roster),

@@ -54,6 +54,8 @@ struct Peer {
     paid_at: [Duration; 3],
     /// When a piece was last left to it.
     claimed_at: Option<Duration>,
+    /// By bank, the shortest of the pieces from it that found no room.
+    refused: BTreeMap<Digest, Head>,
 }
 
 enum Phase {
@@ -121,14 +123,26 @@ impl Following {
     /// Compares with a peer afresh. While its link was down, it may have got records whose banks are gone.
     pub fn compare_again(&mut self, peer: Party) {
         self.peers[peer].phase = Phase::default();
+        self.peers[peer].refused.clear();
         self.settled = None;
         let stale = self.asked.iter_mut().filter(|(request, _)| queue(**request) > 0);
         stale.for_each(|(_, peers)| peers.remove(peer));
     }
 
+    /// Compares again with the peers whose pieces would now fit. Replaced records, which a liar or a peer that was away
+    /// still has, can fill a cap until their blanks or a floor come.
+    fn retry_refused(&mut self, store: &Store) {
+        for peer in self.followed().iter() {
+            if self.peers[peer].has_more_for(store) {
+                self.compare_again(peer);
+            }
+        }
+    }
+
     /// Takes the answers in, and asks for more. Returns the heads of the pieces that it has stored.
     pub fn advance(&mut self, cx: &mut Cx, store: &mut Store, signers: &Signers) -> Vec<Head> {
         let mut stored = Vec::new();
+        self.retry_refused(store);
         if self.settled.replace(cx.others()) == Some(cx.others())
             && cx.io.asking.keep_standing(cx.io.reachable)
         {
@@ -153,12 +167,17 @@ impl Following {
                     continue;
                 };
                 for piece in pieces {
-                    if store.lacks(piece.head.spot(), piece.head.version)
+                    if store.is_news(&piece.head)
                         && piece.body.len() <= cx.limits.tuning.piece_bytes
                         && signers.vouch_for(&piece)
-                        && store.put(cx.disk, &piece)
                     {
-                        stored.push(piece.head);
+                        if store.put(cx.disk, &piece) {
+                            stored.push(piece.head);
+                        } else {
+                            let known =
+                                peer.refused.entry(piece.head.name.bank).or_insert(piece.head);
+                            *known = std::cmp::min_by_key(*known, piece.head, |head| head.len);
+                        }
                     }
                 }
             }
@@ -188,11 +207,13 @@ impl Following {
                 }
             }
             match peer.phase {
+                Phase::Following(_) if peer.has_more_for(store) => cx.again(),
                 Phase::Following(_) => _ = self.compared.insert(party),
                 Phase::Comparing(_) if has_link => self.settled = None,
                 Phase::Comparing(_) | Phase::Shunned => {}
             }
         }
+        self.retry_refused(store);
         for (request, peers) in &self.asked {
             cx.io.asking.want((*request).into(), *peers, max_len(cx.limits, *request));
         }
@@ -201,6 +222,10 @@ impl Following {
 }
 
 impl Peer {
+    fn has_more_for(&self, store: &Store) -> bool {
+        self.refused.values().any(|head| !store.is_news(head) || store.fits(head))
+    }
+
     /// Follows an answer, and gives its unchecked pieces. Gives nothing if it makes no sense.
     fn hear(
         &mut self,

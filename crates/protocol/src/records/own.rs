@@ -160,6 +160,11 @@ impl Own {
     /// Takes the bank's word that the present recovery key is the right one.
     pub fn reseal(&mut self, cx: &mut Cx, store: &mut Store) {
         self.choose_key(cx, store);
+        self.offer_again();
+    }
+
+    /// Looks over everything again, the books of open nights too.
+    pub fn offer_again(&mut self) {
         self.offered.clear();
         self.review();
     }
@@ -193,10 +198,11 @@ impl Own {
         self.write(cx, store, (bucket, kind, self.stamp(tag)), sealed.into())
     }
 
-    /// The time keeps it above a version that a lost disk made, and that has not come back yet.
-    pub fn serial_after(&self, cx: &Cx, store: &Store, known: u64) -> u64 {
+    /// Above all of the bank's, and so above any floor, even one that has yet to come back after a lost disk.
+    /// The time keeps it above that disk's other versions.
+    pub fn next_serial(&self, cx: &Cx, store: &Store) -> u64 {
         let (first, last) = self.serials;
-        let above = known.max(store.own_floor()).max(self.coming_floor).saturating_add(1);
+        let above = store.highest_own_serial().max(self.coming_floor).saturating_add(1);
         above.max(first.saturating_add(cx.clock.unix.as_millis() as u64)).min(last)
     }
 
@@ -204,11 +210,10 @@ impl Own {
         &mut self,
         cx: &mut Cx,
         store: &mut Store,
-        record @ (bucket, kind, _): (Bucket, Kind, Digest),
+        record: (Bucket, Kind, Digest),
         whole: Bytes,
     ) -> Option<()> {
-        let known = store.own(bucket, kind).map_or(0, |head| head.version.serial);
-        let serial = self.serial_after(cx, store, known);
+        let serial = self.next_serial(cx, store);
         self.write_as(cx, store, record, serial, whole)
     }
 

@@ -30,7 +30,7 @@ pub(super) struct Signers {
     eras: BTreeMap<(Digest, PublicKey), u16>,
     /// Each bank's last key, and its era.
     last: BTreeMap<Digest, (PublicKey, u16)>,
-    rosters: BTreeMap<Digest, Arc<Roster>>,
+    lineage: Vec<Arc<Roster>>,
     /// Whether the rosters go back far enough to count eras as every other party does.
     pub knows_eras: bool,
 }
@@ -38,7 +38,7 @@ pub(super) struct Signers {
 impl Signers {
     /// From the rosters so far, oldest first.
     pub fn of(lineage: &[Arc<Roster>]) -> Self {
-        let mut signers = Self::default();
+        let mut signers = Self { lineage: lineage.into(), ..Self::default() };
         for roster in lineage {
             // Parties may differ in the rosters that they know from before there were records.
             if roster.predecessor().is_none()
@@ -55,13 +55,18 @@ impl Signers {
                 signers.eras.insert((bank, key), last.1);
             }
             signers.consortium.insert(roster.name().to_owned());
-            signers.rosters.insert(roster.id(), roster.clone());
         }
         signers
     }
 
-    pub fn rosters(&self) -> impl Iterator<Item = &Arc<Roster>> {
-        self.rosters.values()
+    pub fn lineage(&self) -> &[Arc<Roster>] {
+        &self.lineage
+    }
+
+    /// False only if all rosters are known, and none has this fingerprint.
+    pub fn may_have_served(&self, roster: Digest) -> bool {
+        self.lineage.first().is_none_or(|first| first.predecessor().is_some())
+            || self.lineage.iter().any(|it| it.id() == roster)
     }
 
     /// The first and last serials of a bank's key.
@@ -83,14 +88,14 @@ impl Signers {
         let era = self.eras.get(&(head.name.bank, *key));
         head.len as usize == body.len()
             && head.index < head.count
-            && era.is_some_and(|era| head.version.serial <= serials(*era).1)
+            && era.is_some_and(|era| !self.knows_eras || head.version.serial <= serials(*era).1)
             && self.consortium.iter().any(has_signed)
     }
 
     /// The unsigned piece of an encoded receipt, if that is valid.
     pub fn of_receipt(&self, body: &[u8]) -> Option<Piece> {
         let receipt = codec::decode::<Receipt>(body)?;
-        let roster = self.rosters.get(&receipt.roster)?;
+        let roster = self.lineage.iter().find(|it| it.id() == receipt.roster)?;
         let bank = roster.cards().get(receipt.statement.bank)?;
         let piece = Piece::of_receipt(&bank.name, &receipt);
         (piece.body == body && receipt.verify(roster).is_ok()).then_some(piece)

@@ -52,6 +52,8 @@ pub(crate) struct Store {
     readers: BTreeMap<Digest, usize>,
     /// Their keys.
     pub reader_keys: Arc<BTreeSet<PublicKey>>,
+    /// This bank's highest serial when a piece was last dropped as damaged.
+    highest_damaged: u64,
     /// The pieces that a read has found damaged, until they are dropped.
     damaged: RefCell<BTreeSet<Spot>>,
 }
@@ -110,6 +112,7 @@ impl Store {
             hollow,
             readers,
             reader_keys,
+            highest_damaged: 0,
             damaged,
         };
         for key in keys {
@@ -166,7 +169,7 @@ impl Store {
         })
     }
 
-    fn is_news(&self, head: &Head) -> bool {
+    pub fn is_news(&self, head: &Head) -> bool {
         self.lacks(head.spot(), head.version) && head.version.serial >= self.floor(head.name.bank)
     }
 
@@ -180,7 +183,8 @@ impl Store {
     }
 
     pub fn highest_own_serial(&self) -> u64 {
-        self.serials.get(&self.bank).and_then(BTreeSet::last).map_or(0, |(serial, ..)| *serial)
+        let held = self.serials.get(&self.bank).and_then(BTreeSet::last);
+        held.map_or(0, |(serial, ..)| *serial).max(self.highest_damaged)
     }
 
     /// Drops each bank's pieces whose serials are above the last that its keys may sign.
@@ -229,23 +233,23 @@ impl Store {
         self.usage(name.bank).may_become(self.usage_with(name, lens))
     }
 
+    /// Whether they have room for one more piece of a record.
+    pub fn fits(&self, head: &Head) -> bool {
+        let siblings = self.record(head.spot()).filter(|(index, (known, _))| {
+            *index != head.index && known.digest == head.version.digest
+        });
+        self.has_room(&head.name, siblings.map(|(_, (_, len))| len).chain([head.len]))
+    }
+
     /// Saves a piece that is known to be its bank's, if it is news and fits. Says whether it did.
     pub fn put(&mut self, disk: &mut dyn Disk, piece: &Piece) -> bool {
-        let Head { name, version, len, .. } = piece.head;
-        let spot = piece.head.spot();
-        if !self.is_news(&piece.head) {
-            return false;
-        }
-        let siblings = self
-            .record(spot)
-            .filter(|(index, (known, _))| *index != spot.index && known.digest == version.digest);
-        let fits = self.has_room(&name, siblings.map(|(_, (_, len))| len).chain([len]));
-        if fits {
+        let is_taken = self.is_news(&piece.head) && self.fits(&piece.head);
+        if is_taken {
             self.note(disk, &piece.head);
             save(disk, piece);
-            self.follow_discard(disk, name);
+            self.follow_discard(disk, piece.head.name);
         }
-        fits
+        is_taken
     }
 
     /// Enters a piece that is news, and erases what it replaces.
@@ -266,6 +270,7 @@ impl Store {
             self.own.insert((spot.bucket, head.name.kind), *head);
         }
         match head.name.kind {
+            Kind::Copy(_) if !is_greatest => {}
             Kind::Copy(_) if head.len > 0 => _ = self.copies.insert(head.name, *head),
             Kind::Copy(_) => _ = self.copies.remove(&head.name),
             Kind::Reader(key) => {
@@ -317,6 +322,7 @@ impl Store {
             let head = self.used.keys().find_map(|bank| HEADS.salvage(disk, &(*bank, key)));
             // A new version may have taken its place since.
             if let Some(head) = head.filter(|_| !PIECES.contains(disk, &key)) {
+                self.highest_damaged = self.highest_own_serial();
                 self.remove(disk, &head.name, spot.index);
             }
         }

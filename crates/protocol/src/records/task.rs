@@ -178,7 +178,7 @@ impl Records {
             givers: PartySet::default(),
             scrub: Default::default(),
         };
-        records.set_lineage(disk, std::slice::from_ref(&identity.roster));
+        records.set_signers(std::slice::from_ref(&identity.roster));
         records
     }
 
@@ -191,9 +191,13 @@ impl Records {
         self.own.reseal(cx, &mut self.store);
     }
 
-    pub(crate) fn set_lineage(&mut self, disk: &mut dyn Disk, rosters: &[Arc<Roster>]) {
+    fn set_signers(&mut self, rosters: &[Arc<Roster>]) {
         self.signers = Signers::of(rosters);
         self.own.serials = self.signers.serials_of_key(self.signer);
+    }
+
+    pub(crate) fn set_lineage(&mut self, disk: &mut dyn Disk, rosters: &[Arc<Roster>]) {
+        self.set_signers(rosters);
         if self.signers.knows_eras {
             self.store.drop_above(disk, |bank| self.signers.last_serial(bank));
         }
@@ -260,8 +264,9 @@ impl Records {
 
     /// Takes in what peers have sent, and tells the receiver which inputs it must not ack yet.
     pub(crate) fn fetch(&mut self, cx: &mut Cx) {
-        // It would refuse true pieces, and yet be counted as their holder.
-        if !self.signers.knows_eras {
+        // It would refuse true pieces, and yet be counted as their holder. A leaver holds nothing for
+        // others, and is given no earlier rosters.
+        if !self.signers.knows_eras && !cx.io.has_left() {
             return self.hold_acks(cx);
         }
         self.scrub(cx);
@@ -275,7 +280,6 @@ impl Records {
         };
         let before = comparing(self);
         let stored = self.following.advance(cx, &mut self.store, &self.signers);
-        self.raising.hear(self.following.followed());
         for head in &stored {
             self.unopened.note(&self.store, head.name);
             if head.name == self.store.name(head.name.bucket, head.name.kind) {
@@ -388,7 +392,8 @@ impl Records {
             self.own.follow_results(cx, &mut self.store, results);
         }
         if self.is_settled(results) && !cx.io.has_left() {
-            self.raising.advance(cx, (&mut self.own, &mut self.store), &self.signers, results);
+            let peers = (&self.signers, self.following.followed());
+            self.raising.advance(cx, (&mut self.own, &mut self.store), peers, results);
         }
     }
 

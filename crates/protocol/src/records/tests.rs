@@ -59,7 +59,7 @@ fn a_retired_key_signs_only_below_the_next_and_in_its_own_consortium() {
     cards[0] = Secrets::from_seed([9; 32]).card(&cards[0].name, &cards[0].address);
     let signer = (name(0, 0).bank, cards[0].signing_key);
     let next = Arc::new(Roster::new(old.roster.name(), Some(old.roster.id()), cards).unwrap());
-    let new = Identity::new(next.clone(), Secrets::from_seed([9; 32]).into()).unwrap();
+    let new = Identity::new(next.clone(), Secrets::from_seed([9; 32])).unwrap();
     assert!(!Signers::of(std::slice::from_ref(&next)).knows_eras);
     let signers = Signers::of(&[old.roster.clone(), next]);
     let (first, _) = signers.serials_of_key(signer);
@@ -173,6 +173,143 @@ fn a_floor_drops_and_bars_its_banks_older_pieces_in_any_order() {
         }
         assert_eq!(disk.keys("").len(), 2 * 3);
     }
+}
+
+#[test]
+fn what_a_thief_signed_beyond_its_era_under_release_5_is_dropped() {
+    let disk = &mut MemoryDisk::default();
+    let (mut store, last) = (load(disk, 1 << 20), signers().last_serial(name(0, 0).bank));
+    for (party, number, serial) in [(0, 0, u64::MAX), (0, 1, last), (1, 0, last + 1), (1, 1, 7)] {
+        let pieces = record(&bank(party), name(party, number), serial, vec![1; 2 * PIECE]);
+        assert!(pieces.iter().all(|piece| store.put(disk, piece)));
+    }
+    store.drop_above(disk, |bank| signers().last_serial(bank));
+    for store in [store, load(disk, 1 << 20)] {
+        let has = |(party, number)| store.held(name(party, number).spot(1)).is_some();
+        assert_eq!([(0, 0), (0, 1), (1, 0), (1, 1)].map(has), [false, true, false, true]);
+        assert_eq!(store.own_from(Bucket::default()).count(), 1);
+        assert!(store.is_news(&record(&bank(0), name(0, 0), 1, vec![2])[0].head));
+    }
+}
+
+#[test]
+fn a_bank_signs_no_record_again_that_only_a_thief_can_have_made() {
+    let (roster, unknown) = (bank(0).roster, Digest([9; 32]));
+    let verdicts = [copied().certificate.statement];
+    let is_genuine = |signers: &Signers, (bucket, kind, len): (Bucket, Kind, usize)| {
+        let head = record(&bank(0), Name { bucket, kind, ..name(0, 0) }, 1, vec![1])[0].head;
+        floor::is_genuine(&head, &vec![1; len], signers, [(roster.id(), &verdicts[..])].into_iter())
+    };
+    let [monday, tuesday] = ["monday", "tuesday"].map(|it| Bucket::of(roster.id(), it));
+    let (orders, elsewhere) = (Bucket::ORDERS, Bucket::of(unknown, "monday"));
+    let honest = [
+        (monday, Kind::Result(0), 1),
+        (monday, Kind::Copy(0), 1),
+        (tuesday, Kind::Opening(unknown), 1),
+        (orders, piece::CHOICE, 0),
+        (orders, Kind::Order(unknown), 1),
+        (orders, Kind::LinkKey(roster.id()), 1),
+    ];
+    honest.iter().for_each(|it| assert!(is_genuine(&signers(), *it), "{it:?}"));
+    let stolen = [
+        (monday, Kind::Result(1), 1),
+        (tuesday, Kind::Copy(0), 1),
+        (elsewhere, Kind::Rows, 1),
+        (monday, Kind::Order(unknown), 1),
+        (monday, Kind::Receipt(unknown), 1),
+        (orders, Kind::LinkKey(unknown), 1),
+        (orders, Kind::LinkKey(roster.id()), 1 << 20),
+    ];
+    stolen.iter().for_each(|it| assert!(!is_genuine(&signers(), *it), "{it:?}"));
+
+    // A node that lacks the first rosters cannot tell.
+    let later = Roster::new(roster.name(), Some(unknown), roster.cards().to_vec()).unwrap();
+    assert!(is_genuine(&Signers::of(&[later.into()]), (elsewhere, Kind::Rows, 1)));
+}
+
+#[test]
+fn a_retired_keys_extra_piece_hides_no_copy() {
+    let disk = &mut MemoryDisk::default();
+    let (mut store, name) = (load(disk, 1 << 20), Name { kind: Kind::Copy(0), ..name(1, 0) });
+    let copy = record(&bank(1), name, 9, vec![7]).remove(0);
+    let version = Version { serial: 1, ..copy.head.version };
+    let extra = Piece { head: Head { version, index: 5, count: 9, ..copy.head }, ..copy.clone() };
+    assert!(store.put(disk, &copy) && store.put(disk, &extra));
+    assert_eq!(store.copy(&name), Some(&copy.head));
+}
+
+#[test]
+fn a_floor_waits_for_a_member_that_may_be_the_last_holder() {
+    // Each letter is a bank.
+    let can_do_without = |unheard: &[&str], rosters: &[&str]| {
+        let card = |it: u8| {
+            Secrets::from_seed([it; 32]).card(&char::from(it).to_string(), &format!("host:{it}"))
+        };
+        let roster = |it: &&str| Roster::new("test", None, it.bytes().map(card).collect()).unwrap();
+        let signers = Signers::of(&Vec::from_iter(rosters.iter().map(roster).map(Arc::new)));
+        floor::can_do_without(&unheard.iter().copied().collect(), &signers)
+    };
+    assert!(can_do_without(&["d"], &["abcd", "acde", "adef"]));
+    assert!(!can_do_without(&["d"], &["abcd", "adef"]));
+    assert!(can_do_without(&["e"], &["abcd", "adef"]));
+    assert!(can_do_without(&["d", "e"], &["abcd", "abcdefg"]));
+    assert!(!can_do_without(&["c", "d"], &["abcd", "abcdefg"]));
+}
+
+#[test]
+fn a_piece_that_found_no_room_is_fetched_once_a_blank_makes_some() {
+    use super::wire::{Listing, Summary};
+    use crate::bench::{Bench, Station, set};
+
+    let bench = Bench::among(4, crate::Limits::tiny(), Default::default());
+    let mut station = Station::new(&bench, 0);
+    let (mut store, mut following) =
+        (load(&mut station.disk, PIECE as u64), follow::Following::new(4));
+    let [stale, blank, live] =
+        [(0, 1, PIECE), (0, 2, 0), (1, 3, PIECE)].map(|(number, serial, len)| {
+            record(&bank(0), name(0, number), serial, vec![7; len]).remove(0)
+        });
+    let spot = live.head.spot();
+    let summary =
+        Summary { buckets: vec![(spot.bucket, Digest([1; 32]))], next: None, position: 0 };
+    let listing = Listing { pieces: vec![((spot.id, 0), (live.head.version, 1))], next: None };
+    let answers = [
+        (Request::Summary(Bucket::default()), codec::encode(&summary)),
+        (
+            Request::Listing(Spot { bucket: spot.bucket, ..Default::default() }),
+            codec::encode(&listing),
+        ),
+        (Request::Piece(spot), codec::encode(&live)),
+    ];
+    for (first, is_held) in [(stale, false), (blank, true)] {
+        assert!(store.put(&mut station.disk, &first));
+        station.now += std::time::Duration::from_secs(60);
+        station.bare_turn(&bench, |cx| following.advance(cx, &mut store, &signers()));
+        for (request, answer) in answers.clone() {
+            assert!(following.followed().is_empty());
+            station.hear_on(1, request, answer);
+            station.bare_turn(&bench, |cx| following.advance(cx, &mut store, &signers()));
+        }
+        assert_eq!((following.followed(), store.held(spot).is_some()), (set([1]), is_held));
+    }
+}
+
+#[test]
+fn a_new_record_is_above_a_floor_that_has_yet_to_come_back() {
+    let bench = crate::bench::Bench::among(4, crate::Limits::tiny(), Default::default());
+    let mut station = crate::bench::Station::new(&bench, 0);
+    let (mut store, mut own) =
+        (load(&mut station.disk, 1 << 20), own::Own::new(serve::Lanes::new(0)));
+    own.serials = (0, u64::MAX);
+    // The lost disk's clock was ahead.
+    let (floor, at) = (Name { bucket: Bucket::ORDERS, kind: piece::FLOOR, ..name(0, 0) }, 1 << 47);
+    assert!(store.put(&mut station.disk, &record(&bank(0), name(0, 0), at + 1, vec![1])[0]));
+    let Name { bucket, kind, .. } = name(0, 1);
+    station.bare_turn(&bench, |cx| {
+        own.write(cx, &mut store, (bucket, kind, Digest::default()), "new".into())
+    });
+    assert!(store.put(&mut station.disk, &record(&bank(0), floor, at, Vec::new())[0]));
+    assert_eq!(read(&store, &mut station.disk, name(0, 1)).unwrap(), "new");
 }
 
 #[test]
