@@ -7,10 +7,9 @@ use crate::{api::stayers, hub::View};
 use tidewater_base::{PartySet, Roster};
 use tidewater_protocol::records::are_few;
 
-/// The members of `current` that must first catch up, or approve `next` themselves. It gives nothing until a
-/// quorum has this bank's copies.
+/// The members of `current` that must first catch up, or approve `next` themselves.
 pub(super) fn absentees(view: &View, current: &Roster, next: &Roster) -> Option<PartySet> {
-    let unprovided = view.engine.handover.as_ref()?.unprovided?;
+    let unprovided = view.engine.handover.as_ref()?.unprovided;
     let staying = stayers(current, next);
     let at_risk = view.with_results.iter().filter_map(|earlier| {
         let holders = stayers(current, earlier);

@@ -327,6 +327,7 @@ impl ServingRoster {
         let is_ready = is_founded
             && is_running
             && !lacks_consent
+            && own.has_copied
             && view.approved(own.successor).is_some_and(strands_none);
         let command = match own.stage {
             HandoverPhase::Founding if is_ready => Command::Founded(own.successor),

@@ -92,9 +92,7 @@ impl Engine {
                 self.shared.identity.committee(),
                 self.shared.identity.me,
                 &self.shared.io.outbox.own(ledger),
-                |next| {
-                    tasks.records.has_copied_for(next, &tasks.results).then(|| self.unprovided())
-                },
+                (self.unprovided(), |next| tasks.records.has_copied_for(next, &tasks.results)),
             ),
         }
     }

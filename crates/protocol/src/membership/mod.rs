@@ -81,9 +81,10 @@ pub struct Handover {
     pub is_confirmed: bool,
     /// The parties whose votes for it stand.
     pub votes: PartySet,
-    /// The parties that may lack a result which this bank has no room to copy. It is None until a quorum has
-    /// stored the other copies that the change calls for.
-    pub unprovided: Option<PartySet>,
+    /// The parties that may lack a result which this bank has no room to copy.
+    pub unprovided: PartySet,
+    /// Whether a quorum has stored the other copies that the change calls for.
+    pub has_copied: bool,
     /// The open sessions that it waits for.
     pub sessions: Vec<String>,
 }

@@ -203,7 +203,7 @@ impl Membership {
         committee: Committee,
         me: Party,
         own: &OwnDecisions,
-        unprovided: impl FnOnce(Digest) -> Option<PartySet>,
+        (unprovided, has_copied_for): (PartySet, impl FnOnce(Digest) -> bool),
     ) -> Option<Handover> {
         let logged = ledger.handovers.of(me);
         let chosen = |successor| {
@@ -236,7 +236,8 @@ impl Membership {
             stage,
             is_confirmed: self.is_confirmed(change),
             votes: ledger.handovers.voters(change, Stage::Founded),
-            unprovided: unprovided(change.successor),
+            unprovided,
+            has_copied: has_copied_for(change.successor),
             sessions: ledger.sessions_awaited(committee).map(|it| it.terms.name.clone()).collect(),
         })
     }

@@ -130,7 +130,11 @@ fn a_successor_waits_for_a_receipt_until_a_quorum_cancels_its_session() {
     assert_eq!(bench.ledger.successor, None);
     let own = member.0.io.outbox.own(&bench.ledger);
     assert_eq!(
-        member.1.status(&bench.ledger, bench.committee, 0, &own, |_| None).unwrap().sessions,
+        member
+            .1
+            .status(&bench.ledger, bench.committee, 0, &own, (Default::default(), |_| false))
+            .unwrap()
+            .sessions,
         ["night"]
     );
     bench.cancel("night", 4..5);
