@@ -13,8 +13,6 @@ use tidewater_base::{Digest, PublicKey, Roster, codec};
 
 /// The bits of a serial below its era. They hold a time in milliseconds.
 const TIME_BITS: u32 = 48;
-/// The first release with records.
-const FIRST_RELEASE: u32 = 5;
 
 /// The first and last serials of an era.
 fn serials(era: u16) -> (u64, u64) {
@@ -40,9 +38,9 @@ impl Signers {
     pub fn of(lineage: &[Arc<Roster>]) -> Self {
         let mut signers = Self { lineage: lineage.into(), ..Self::default() };
         for roster in lineage {
-            // Parties may differ in the rosters that they know from before there were records.
+            // Parties may differ in the rosters that they know from before a flag day. No record is that old.
             if roster.predecessor().is_none()
-                || roster.upgrade().is_some_and(|step| step.from < FIRST_RELEASE)
+                || roster.upgrade().is_some_and(|step| !step.is_staged())
             {
                 signers.knows_eras = true;
                 signers.last.clear();
