@@ -17,14 +17,18 @@ for level in alerts groups cells; do
 done
 printf '\0' | cat seeds/keeps.tw - seeds/reads.tw >corpus/language/one-night
 printf '\0' | cat seeds/keeps.tw - corpus/language/one-night >corpus/language/two-nights
+cp -r seeds/parquet seeds/workbook corpus/
 
 flags="-O --debug-assertions --codegen-units 16"
-cargo +nightly fuzz build $flags
+for target in $targets; do
+    cargo +nightly fuzz build $flags "$target"
+done
 jobs=
 for target in $targets; do
     dictionary=$([ ! -f "$target.dict" ] || echo "-dict=$target.dict")
+    cap=$([ "$target" != parquet ] || echo "-malloc_limit_mb=64 -timeout=10")
     cargo +nightly fuzz run $flags "$target" -- -max_total_time="$seconds" \
-        -timeout=30 -len_control=5 $dictionary >"artifacts/$target.log" 2>&1 &
+        -timeout=30 -len_control=5 $dictionary $cap >"artifacts/$target.log" 2>&1 &
     jobs="$jobs $!"
 done
 status=0

@@ -3,23 +3,13 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use std::sync::LazyLock;
-use tidewater_program::{Plan, compile, library::Disclosure};
-use tidewater_tables::{Layout, Occasion, Source, draft_layout, read_book_for, read_catalogue};
+use tidewater_fuzz::books::{PLAN, let_readers_catch};
+use tidewater_tables::{Layout, Occasion, Source, draft_layout, read_book_for};
 
-static PLAN: LazyLock<Plan> = LazyLock::new(|| {
-    let catalogue = Source::new("catalogue", "cell,group,limit\na,g,1\nb,g,1\n7,h,1\n");
-    compile(read_catalogue(&catalogue, Disclosure::Alerts).unwrap().into(), 4).unwrap()
-});
-
-fuzz_target!(|input: &str| {
+fuzz_target!(init: let_readers_catch(), |input: &str| {
     let (text, book) = input.split_once('\0').unwrap_or((input, "cell,amount\na,5\n"));
     let Ok(layout) = Layout::parse("layout", text) else { return };
     assert_eq!(Layout::parse("layout", &layout.to_string()).as_ref(), Ok(&layout));
-    // The Parquet library refuses by panicking, which the fuzzer would not let the reader catch.
-    if book.starts_with("PAR1") {
-        return;
-    }
     let files = vec![Source::new("book", book)];
     let session = Some("night-2030-01-31");
     let occasion = Occasion { session, layout: Some(&layout), was_filed: false };

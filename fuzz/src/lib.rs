@@ -1,5 +1,6 @@
 //! What the fuzz targets share: a reader of the fuzzer's bytes, a recorded honest night, and tables.
 
+pub mod books;
 pub mod night;
 mod script;
 pub mod tables;

@@ -40,6 +40,10 @@ class Ways:
         layout.write_text("".join(value for name, value in options if name == "layout"))
         filed = [(name, str(layout) if name == "layout" else value) for name, value in options]
         said = [self.command(book, filed), self.api(book, options), self.python(book, filed)]
+        names = {name for name, _ in options}
+        if "date" in names and "expect_date" not in names:
+            # The command has no session here. In one whose name has no date, the book must give it.
+            assert all("give --expect-date" in said.pop() for _ in range(2))
         assert len({text.replace(str(book), "book") for text in said}) == 1, said
         return said[0].replace(str(book), "book")
 

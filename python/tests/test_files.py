@@ -257,6 +257,13 @@ def test_a_json_book_takes_no_option_from_the_query(node: Client) -> None:
         node._line.ask("POST", "/v1/sessions/files/check?decimal=comma", book)
 
 
+def test_control_totals_are_taken_from_a_header(node: Client) -> None:
+    check = partial(node._line.ask, "POST", "/v1/sessions/files/check", b"cell,amount\na,5\n")
+    assert check({"Tidewater-Options": "expect_rows=1&expect_net=5"})["totals"][0]["net"] == "5.00"
+    with pytest.raises(InvalidError, match="differ from --expect-net"):
+        check({"Tidewater-Options": "expect_rows=1&expect_net=6"})
+
+
 def test_a_whole_number_finds_its_float(node: Client) -> None:
     frame = pandas.DataFrame({"cell": "a", "desk": [2.0, 3.0], "amount": [900, 800]})
     assert node.check("files", frame, round="half_even", where={"desk": 2})[0].net == 900

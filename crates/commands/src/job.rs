@@ -15,7 +15,7 @@ use tidewater_program::{
     library::{Disclosure, FilerReport, with_keep, with_report},
 };
 use tidewater_tables::{
-    DecimalMark, Footer, Layout, Reading, Rounding, Source, Splits, Subtotals, Unknown,
+    DateOrder, DecimalMark, Footer, Layout, Reading, Rounding, Source, Splits, Subtotals, Unknown,
     clearing_with_readers, lookalikes, plan_with_readers, read_clearing,
 };
 
@@ -211,6 +211,9 @@ pub struct Format {
     /// The decimal mark, point or comma. Needed only where the numbers do not show it
     #[arg(long, value_name = "MARK", help_heading = READING)]
     decimal: Option<DecimalMark>,
+    /// The order of day, month and year in a date such as 01/02/2030: dmy, mdy or ymd
+    #[arg(long, value_name = "ORDER", help_heading = READING)]
+    date_order: Option<DateOrder>,
     /// The encoding, such as windows-1252 [default: UTF-8, or what a byte-order mark says]
     #[arg(long, value_name = "NAME", help_heading = READING)]
     encoding: Option<String>,
@@ -243,6 +246,7 @@ impl Format {
     fn reading(&self) -> Result<Reading> {
         let reading = Reading {
             decimal: self.decimal,
+            date_order: self.date_order,
             ignore: self.ignore.clone(),
             round: self.round,
             encoding: self.encoding.clone(),

@@ -67,11 +67,11 @@ pub fn start<Arguments: Parser>() -> Result<Arguments, ExitCode> {
     Ok(Arguments::parse())
 }
 
-/// A process that has broken an invariant must not go on. Only a damaged Parquet file's panic is caught.
+/// A process that has broken an invariant must not go on. Only a damaged file's panic is caught.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        if !tidewater_tables::is_decoding_parquet() {
+        if !tidewater_tables::is_decoding() {
             report(panic);
             std::process::abort();
         }

@@ -3,8 +3,9 @@
 use crate::{
     Controls, Error, Labels, Layout, Rejects, Source, Totals,
     control::Control,
+    currency::check_symbol,
     decimal::is_number,
-    entries::Entries,
+    entries::{Demands, Entries},
     filter::set_date,
     is_clearing,
     job::{columns, map_columns},
@@ -59,6 +60,7 @@ pub fn read_book_for(
         return Err(file.error("this session only reads kept nights, and takes no book"));
     }
     let mut layouts = Vec::new();
+    let mut currency = plan.declarations().currency.clone();
     for file in &mut files {
         let own = file.reading.layout.take().map(|text| Layout::parse("the layout", &text));
         let layout = own.transpose()?.or_else(|| occasion.layout.cloned());
@@ -66,16 +68,27 @@ pub fn read_book_for(
             layout.check_terms(plan.declarations()).map_err(|cause| file.error(cause))?;
             layout.apply(&mut file.reading);
         }
-        let currency = layout.as_ref().and_then(|layout| layout.currency.as_ref());
-        crate::layout::check_symbol(
-            &file.reading,
-            currency.or(plan.declarations().currency.as_ref()),
-        )
-        .map_err(|cause| file.error(cause))?;
+        let own = layout.as_ref().and_then(|layout| layout.currency.as_ref());
+        if own.is_some_and(|own| currency.get_or_insert_with(|| own.clone()) != own) {
+            return Err(file.error("is in another currency than an earlier file, by its layout"));
+        }
         set_date(file, occasion.session)?;
+        let is_undated = file.reading.date.is_some() && file.reading.expect_date.is_none();
+        if is_undated && occasion.session.is_some() && !occasion.was_filed {
+            return Err(file.error(
+                "must have the night's date, and the session's name does not give one; give \
+                 --expect-date",
+            ));
+        }
         layouts.push(layout.filter(|_| !occasion.was_filed));
     }
-    read(plan, banks, &files, &layouts, occasion.was_filed)
+    let currency = currency.as_deref().filter(|_| !occasion.was_filed);
+    for file in &files {
+        check_symbol(&file.reading, currency).map_err(|cause| file.error(cause))?;
+    }
+    let has_net = files.iter().any(|file| file.reading.expect_net.is_some());
+    let demands = Demands { currency, has_net, was_filed: occasion.was_filed };
+    read(plan, banks, &files, &layouts, demands)
 }
 
 /// Decodes a book's files, and takes any control totals off their ends.
@@ -101,7 +114,7 @@ fn read(
     banks: &[String],
     files: &[Source],
     layouts: &[Option<Layout>],
-    was_filed: bool,
+    demands: Demands,
 ) -> Result<Book, Error> {
     let labels = Labels { job: plan.job(), declared: plan.declarations(), banks };
     let inputs = &inputs_as_filed(plan);
@@ -141,7 +154,7 @@ fn read(
     for ((input, sheets), keys) in inputs.iter().zip(&parts).zip(&keys) {
         let start = book.figures.len();
         book.figures.resize(start + keys.len(), 0);
-        let mut entries = Entries::new(input, keys, sheets, &mut book.figures[start..]);
+        let mut entries = Entries::new(input, keys, sheets, demands, &mut book.figures[start..]);
         let mut unread_sheets = Vec::new();
         let mut passed_over = 0;
         let axes = input.array.axes.len();
@@ -168,12 +181,8 @@ fn read(
                 }
             }
             unread_sheets.extend_from_slice(&sheet.text.hidden);
-            // A net from the accounts settles what the rows can only suggest. So does a receipt.
-            let is_vouched = was_filed
-                || sheet.text.control.as_ref().is_some_and(|it| it.net.is_some())
-                || files.iter().any(|file| file.reading.expect_net.is_some());
-            let read = entries.add(part, is_vouched, &mut book.rejects)?;
-            if !is_vouched {
+            let read = entries.add(part, &mut book.rejects)?;
+            if !demands.vouches_for(sheet) {
                 let beside = parts.iter().flatten().filter(|own| ptr::eq(own.text, sheet.text));
                 let needed: Vec<_> = beside.flat_map(|own| own.places.concat()).collect();
                 check_split(sheet, &needed, &public_places(sheet.text))?;

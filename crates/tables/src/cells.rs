@@ -3,14 +3,18 @@
 use crate::{
     Error,
     formats::{Marks, NumberFormat},
+    unreadable,
 };
 use calamine::{DataRef, Dimensions};
+use jiff::tz::TimeZone;
 use std::{fmt::Write, ops::Range};
 
 /// From here on neighbouring floats are more than a cent apart.
-const COARSE: f64 = (1u64 << 46) as f64;
+pub(crate) const COARSE: f64 = (1u64 << 46) as f64;
 /// From here on not even every whole number is a float.
 const SPARSE: f64 = (1u64 << 53) as f64;
+/// The end of the year 9999, as a spreadsheet counts days.
+const LAST_DAY: f64 = 2_958_466.0;
 /// The digits that a spreadsheet keeps.
 pub(crate) const SHEET_DIGITS: usize = 15;
 /// Stands for a line break, so that a row stays one line. A label may hold neither.
@@ -33,6 +37,8 @@ pub(crate) enum FieldKind {
     Percent,
     /// A formula without a result.
     Uncalculated,
+    /// A formula's error, such as `#N/A`.
+    Failed,
     /// A copy of the cell above, with which it is merged.
     Merged,
 }
@@ -66,6 +72,8 @@ pub(crate) struct FieldKinds {
     pub columns: Vec<bool>,
     /// What the workbook's formats print beside numbers.
     pub marks: Vec<Marks>,
+    /// The zone that each column's times were in, before Parquet put them in UTC.
+    pub zones: Vec<Option<TimeZone>>,
 }
 
 impl FieldKinds {
@@ -236,6 +244,14 @@ fn spell(value: &DataRef, format: NumberFormat, out: &mut String) -> Option<Fiel
         DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => {
             quote(text, out)
         }
+        DataRef::DateTime(span) if span.is_duration() => unreadable::mark("a duration", out),
+        DataRef::DateTime(moment) if !(0.0..=LAST_DAY).contains(&moment.as_f64()) => {
+            unreadable::mark("a date outside the calendar", out)
+        }
+        DataRef::DateTime(time) if time.as_f64() < 1.0 => {
+            let (.., hour, minute, second, _) = time.to_ymd_hms_milli();
+            append(out, format_args!("{hour:02}:{minute:02}:{second:02}"));
+        }
         DataRef::DateTime(moment) => {
             let (year, month, day, hour, minute, second, _) = moment.to_ymd_hms_milli();
             append(out, format_args!("{year:04}-{month:02}-{day:02}"));
@@ -243,7 +259,10 @@ fn spell(value: &DataRef, format: NumberFormat, out: &mut String) -> Option<Fiel
                 append(out, format_args!(" {hour:02}:{minute:02}:{second:02}"));
             }
         }
-        DataRef::Error(error) => quote(&error.to_string(), out),
+        DataRef::Error(error) => {
+            quote(&error.to_string(), out);
+            return Some(FieldKind::Failed);
+        }
     }
     Some(FieldKind::Text)
 }
@@ -277,8 +296,11 @@ fn spell_number(number: f64, format: NumberFormat, out: &mut String) -> FieldKin
 }
 
 /// A number to the 15 digits that a spreadsheet keeps, but never without its cents. One whose cents
-/// a float cannot hold gets an exponent, which the reader refuses unless it may round.
+/// a float cannot hold gets an exponent, which the reader refuses unless it may round. NaN is blank.
 pub(crate) fn spell_float(number: f64, out: &mut String) {
+    if number.is_nan() {
+        return;
+    }
     let size = number.abs();
     let holds_cents = size < COARSE || (size < SPARSE && size.fract() == 0.0);
     if !holds_cents {

@@ -1,5 +1,8 @@
 //! The day that a field names, however it is spelled and whatever time follows it.
 
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
 const MONTHS: [&str; 12] = [
     "january",
     "february",
@@ -18,6 +21,30 @@ const WEEKDAYS: [&str; 7] =
     ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
 /// No date with its time and zone is longer.
 const MAX_BYTES: usize = 64;
+
+/// The order of the numbers in a date such as `01/02/30`. One that starts with a whole year needs none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum DateOrder {
+    /// Day, month, year.
+    Dmy,
+    /// Month, day, year.
+    Mdy,
+    /// Year, month, day.
+    Ymd,
+}
+
+impl DateOrder {
+    pub(crate) const ALL: [Self; 3] = [Self::Dmy, Self::Mdy, Self::Ymd];
+
+    fn read(self, [a, b, c]: [u32; 3]) -> Option<Date> {
+        checked(match self {
+            Self::Dmy => [c, b, a],
+            Self::Mdy => [c, a, b],
+            Self::Ymd => [a, b, c],
+        })
+    }
+}
 
 /// A year, a month and a day.
 type Date = [u32; 3];
@@ -50,7 +77,7 @@ enum Part {
 }
 
 impl<'a> Moment<'a> {
-    pub fn of(text: &'a str) -> Option<Self> {
+    pub fn of(text: &'a str, order: Option<DateOrder>) -> Option<Self> {
         if !(6..=MAX_BYTES).contains(&text.len()) {
             return None;
         }
@@ -108,7 +135,7 @@ impl<'a> Moment<'a> {
         }
         let is_short = time.is_empty() && parts.iter().all(|part| matches!(part, Part::Short(_)));
         let may_be_code = is_short || text.bytes().all(|byte| byte.is_ascii_digit());
-        Some(Self { day: Day::of(parts)?, time, date_in_time, may_be_code })
+        Some(Self { day: Day::of(parts, order)?, time, date_in_time, may_be_code })
     }
 
     /// Whether a moment of the same day is at this one's time, if this one gives any. Programs write
@@ -117,7 +144,19 @@ impl<'a> Moment<'a> {
         let is_midnight_in = |zone| other.time.is_empty() || other.zone_at_midnight() == Some(zone);
         !self.time.contains(|c: char| c.is_ascii_digit())
             || self.time == other.time
+            || self.clock().is_some_and(|own| other.clock() == Some(own))
             || self.zone_at_midnight().is_some_and(is_midnight_in)
+    }
+
+    /// Its time of day, whether or not that is spelled to the second, and what follows it.
+    fn clock(&self) -> Option<(jiff::civil::Time, &'a str)> {
+        let rest = self.time.trim_start_matches(|c: char| c.is_ascii_digit() || ":.".contains(c));
+        Some((self.time[..self.time.len() - rest.len()].parse().ok()?, rest))
+    }
+
+    /// Whether no part of the date comes after the time.
+    pub fn ends_with_its_time(&self) -> bool {
+        self.date_in_time.is_none()
     }
 
     /// What follows the clock, if that shows only zeros.
@@ -154,12 +193,15 @@ fn time_in(rest: &str) -> Option<&str> {
 }
 
 impl Day {
-    fn of(parts: [Part; 3]) -> Option<Self> {
+    fn of(parts: [Part; 3], order: Option<DateOrder>) -> Option<Self> {
         use Part::*;
         let date = match parts {
             [Year(year), Short(month) | Month(month), Short(day)]
             | [Short(day), Month(month), Year(year) | Short(year)]
             | [Month(month), Short(day), Year(year) | Short(year)] => checked([year, month, day])?,
+            [Short(a), Short(b), Year(c) | Short(c)] if let Some(order) = order => {
+                order.read([a, b, c])?
+            }
             [Short(a), Short(b), Year(c) | Short(c)] => {
                 let mut readings = readings([a, b, c]);
                 let first = readings.next()?;
@@ -171,6 +213,11 @@ impl Day {
             _ => return None,
         };
         Some(Self::Known(date))
+    }
+
+    /// Its date, if it can be only one.
+    pub fn known(self) -> Option<jiff::civil::Date> {
+        self.dates().next().filter(|_| matches!(self, Self::Known(_)))
     }
 
     /// Each date that it may be.
@@ -199,32 +246,42 @@ impl Day {
     }
 }
 
-fn readings([a, b, c]: [u32; 3]) -> impl Iterator<Item = Date> {
-    [[c, b, a], [c, a, b], [a, b, c]].into_iter().filter_map(checked)
+fn readings(numbers: [u32; 3]) -> impl Iterator<Item = Date> {
+    DateOrder::ALL.into_iter().filter_map(move |order| order.read(numbers))
 }
 
 fn checked([year, month, day]: Date) -> Option<Date> {
     let year = if year < 100 { 2000 + year } else { year };
     let is_valid =
         (1900..2200).contains(&year) && (1..=12).contains(&month) && (1..=31).contains(&day);
-    is_valid.then_some([year, month, day])
+    // Ledgers write the last day of all for "never".
+    (is_valid || [year, month, day] == [9999, 12, 31]).then_some([year, month, day])
 }
 
 /// Whether two fields of a column of dates surely name one day. Either may be no date.
-pub(crate) fn is_same_day(a: &str, b: &str) -> bool {
+pub(crate) fn is_same_day(a: &str, b: &str, order: Option<DateOrder>) -> bool {
     let (day, other) = (without_time(a), without_time(b));
     day.eq_ignore_ascii_case(other)
-        || Moment::of(a).zip(Moment::of(b)).is_some_and(|(a, b)| a.day.is(b.day) == Some(true))
-        || is_same_moment(a, b)
+        || Moment::of(a, order)
+            .zip(Moment::of(b, order))
+            .is_some_and(|(a, b)| a.day.is(b.day) == Some(true))
+        || is_same_moment(a, b, order)
 }
 
 /// Whether two times with their offsets are one, although their clocks or days may differ.
-pub(crate) fn is_same_moment(a: &str, b: &str) -> bool {
-    instant(a).is_some_and(|own| instant(b) == Some(own))
+pub(crate) fn is_same_moment(a: &str, b: &str, order: Option<DateOrder>) -> bool {
+    instant(a, order).is_some_and(|own| instant(b, order) == Some(own))
+}
+
+/// Whether two times in different zones are a whole day apart, even the short one of a spring.
+pub(crate) fn are_a_day_apart(a: &str, b: &str, order: Option<DateOrder>) -> bool {
+    let zone = |text| Clock::of(text).map(|clock| clock.bare_zone);
+    let is_far = |(a, b): (jiff::Timestamp, _)| a.duration_since(b).abs().as_hours() >= 23;
+    zone(a) != zone(b) && instant(a, order).zip(instant(b, order)).is_some_and(is_far)
 }
 
 /// Whether a time in another zone may be on the wanted one's day, although it shows another.
-pub(crate) fn may_be_that_day(wanted: &str, found: &str) -> bool {
+pub(crate) fn may_be_that_day(wanted: &str, found: &str, order: Option<DateOrder>) -> bool {
     let Some((own, other)) = Clock::of(wanted).zip(Clock::of(found)) else { return false };
     if own.bare_zone == other.bare_zone {
         return false;
@@ -232,27 +289,28 @@ pub(crate) fn may_be_that_day(wanted: &str, found: &str) -> bool {
     // The same clock on another day is that day's export, also once the clocks have changed, unless
     // the offsets are a day apart.
     if own.time == other.time {
-        let by_offset = |text, clock: &Clock| at(text, clock.time, clock.zone.split(' ').next()?);
+        let by_offset =
+            |text, clock: &Clock| at(text, clock.time, clock.zone.split(' ').next()?, order);
         return by_offset(wanted, &own).is_some_and(|it| by_offset(found, &other) == Some(it));
     }
-    if let Some((midnight, found)) = at(wanted, "00:00", own.zone).zip(instant(found)) {
+    if let Some((midnight, found)) = at(wanted, "00:00", own.zone, order).zip(instant(found, order))
+    {
         return (0..24 * 3600).contains(&(found.as_second() - midnight.as_second()));
     }
     let are_near = |(a, b): (Moment, Moment)| {
         a.day.dates().any(|a| b.day.dates().any(|b| (a - b).get_days().abs() <= 1))
     };
-    Moment::of(wanted).zip(Moment::of(found)).is_none_or(are_near)
+    Moment::of(wanted, order).zip(Moment::of(found, order)).is_none_or(are_near)
 }
 
-fn instant(text: &str) -> Option<jiff::Timestamp> {
-    Clock::of(text).and_then(|Clock { time, zone, .. }| at(text, time, zone))
+fn instant(text: &str, order: Option<DateOrder>) -> Option<jiff::Timestamp> {
+    Clock::of(text).and_then(|Clock { time, zone, .. }| at(text, time, zone, order))
 }
 
 /// A time on a text's day, if its whole zone is `UTC` or an offset. Other names are ambiguous.
-fn at(text: &str, time: &str, zone: &str) -> Option<jiff::Timestamp> {
+fn at(text: &str, time: &str, zone: &str, order: Option<DateOrder>) -> Option<jiff::Timestamp> {
     let offset = if zone == "UTC" { "Z" } else { Some(zone).filter(|own| !own.is_empty())? };
-    let day @ Day::Known(_) = Moment::of(text)?.day else { return None };
-    format!("{}T{time}{offset}", day.dates().next()?).parse().ok()
+    format!("{}T{time}{offset}", Moment::of(text, order)?.day.known()?).parse().ok()
 }
 
 pub(crate) fn has_clock(text: &str) -> bool {
@@ -272,7 +330,7 @@ struct Clock<'a> {
 impl<'a> Clock<'a> {
     fn of(text: &'a str) -> Option<Self> {
         let is_digit = |c: char| c.is_ascii_digit();
-        let moment = Moment::of(text);
+        let moment = Moment::of(text, None);
         let tail = match &moment {
             Some(moment) => moment.time,
             None => {
@@ -353,16 +411,19 @@ mod tests {
             "17:00 Jan-31 2030",
             "17:00 - 2030-01-31 +0100",
         ] {
-            assert!(Moment::of(text).is_some_and(|m| m.day == Day::Known([2030, 1, 31])), "{text}");
+            assert!(
+                Moment::of(text, None).is_some_and(|m| m.day == Day::Known([2030, 1, 31])),
+                "{text}"
+            );
         }
         for text in ["47514", "2030-01", "2030-13-01", "2030-01-31 EOD", "12345678", "1,234.50"] {
-            assert!(Moment::of(text).is_none(), "{text}");
+            assert!(Moment::of(text, None).is_none(), "{text}");
         }
     }
 
     #[test]
     fn the_order_of_day_and_month_is_not_guessed() {
-        let is = |a, b| Moment::of(a).unwrap().day.is(Moment::of(b).unwrap().day);
+        let is = |a, b| Moment::of(a, None).unwrap().day.is(Moment::of(b, None).unwrap().day);
         assert_eq!(is("01/02/2030", "1/2/2030 17:00"), Some(true));
         assert_eq!(is("01/02/2030", "02/01/2030"), Some(false));
         assert_eq!(is("01/02/2030", "2030-02-01"), None);

@@ -6,12 +6,13 @@ mod unmarked;
 
 use crate::{
     Error, MAX_ERRORS, MAX_FILE_BYTES, Rejects, Rounding, SetAside, Subtotals, Totals, Unknown,
-    control::Sums, format_decimal, keys::Keys, numbers::Numbers, rejects::Reject, roles::Constants,
-    rounding::Unrounded, rows::Rows, sheet::Sheet, sides::Signs, source::LineCounter,
-    totals::spell,
+    control::Sums, currency::check_columns, format_decimal, keys::Keys, numbers::Numbers,
+    rejects::Reject, roles::Constants, rounding::Unrounded, rows::Rows, sheet::Sheet, sides::Signs,
+    source::LineCounter, totals::spell,
 };
 use ethnum::I256;
 use foldhash::quality::RandomState;
+use jiff::civil::Date;
 use rollups::Rollups;
 use std::hash::BuildHasher;
 use subtotals::Marks;
@@ -33,6 +34,25 @@ pub(crate) struct Read {
     pub notices: u64,
 }
 
+/// What holds for all of a book's tables.
+#[derive(Clone, Copy)]
+pub(crate) struct Demands<'a> {
+    /// The currency that the amounts must be in.
+    pub currency: Option<&'a str>,
+    /// Whether the options state the book's net.
+    pub has_net: bool,
+    /// Whether it is only to be compared with its receipt.
+    pub was_filed: bool,
+}
+
+impl Demands<'_> {
+    /// A net from the accounts settles what a table's rows can only suggest. So does a receipt.
+    pub fn vouches_for(&self, sheet: &Sheet) -> bool {
+        let has_own = sheet.text.control.as_ref().is_some_and(|it| it.net.is_some());
+        self.has_net || has_own || self.was_filed
+    }
+}
+
 /// An input while its rows are read.
 ///
 /// A later row may offset an earlier one, so bounds apply only at the end. The blame goes to an
@@ -41,6 +61,7 @@ pub(crate) struct Entries<'a, 'k> {
     input: &'a InputDeclaration,
     keys: &'a Keys<'k>,
     sheets: &'a [Sheet<'a>],
+    demands: Demands<'a>,
     units: &'a mut [i128],
     /// Each entry's extra places, if it is to be rounded.
     rests: Vec<i128>,
@@ -52,6 +73,8 @@ pub(crate) struct Entries<'a, 'k> {
     left_out: u64,
     aside: Sums,
     constants: Constants,
+    /// The first date that a line of control totals has given.
+    stated_date: Option<Date>,
     /// None once the sender has said that there are no such totals.
     unmarked: Option<Unmarked>,
     /// The one side that no option names.
@@ -68,6 +91,7 @@ impl<'a, 'k> Entries<'a, 'k> {
         input: &'a InputDeclaration,
         keys: &'a Keys<'k>,
         sheets: &'a [Sheet<'a>],
+        demands: Demands<'a>,
         units: &'a mut [i128],
     ) -> Self {
         let round = sheets.iter().find_map(|sheet| sheet.reading().round);
@@ -84,7 +108,9 @@ impl<'a, 'k> Entries<'a, 'k> {
             rows: 0,
             left_out: 0,
             aside: Sums::default(),
-            constants: Constants::default(),
+            demands,
+            constants: Constants::new(demands.was_filed),
+            stated_date: None,
             unmarked: Some(Unmarked::default()),
             other_side: None,
             weights: RandomState::default(),
@@ -92,20 +118,18 @@ impl<'a, 'k> Entries<'a, 'k> {
         }
     }
 
-    /// Reads one of the input's tables. Its rows raise no doubt if its net `is_vouched` for.
-    pub fn add(
-        &mut self,
-        part: usize,
-        is_vouched: bool,
-        rejects: &mut Option<Rejects>,
-    ) -> Result<Read, Error> {
+    /// Reads one of the input's tables.
+    pub fn add(&mut self, part: usize, rejects: &mut Option<Rejects>) -> Result<Read, Error> {
         let sheet = &self.sheets[part];
         let keys = self.keys;
         let array = &self.input.array;
         if sheet.reading().round.is_some_and(|way| Some(way) != self.round) {
             return Err(sheet.text.refusal("is rounded in another way than an earlier file"));
         }
-        let numbers = Numbers::new(sheet, array.axes.len(), &array.name, array.scale);
+        let (currency, is_vouched) = (self.demands.currency, self.demands.vouches_for(sheet));
+        currency.iter().try_for_each(|code| check_columns(sheet, &array.name, code))?;
+        let numbers =
+            Numbers::new(sheet, array.axes.len(), &array.name, array.scale).in_currency(currency);
         let sets_aside = sets_aside(sheet);
         let night = sheet.reading().expect_date.as_ref().and_then(|day| day.parse().ok());
         let mut marks = Marks::new(sheet, self.units.len());
@@ -114,8 +138,10 @@ impl<'a, 'k> Entries<'a, 'k> {
         self.unmarked.take_if(|_| !may_have_sums);
         let mut signs = Signs::default();
         // A file's last line states the totals of that file alone.
-        let control = sheet.text.control.as_ref();
-        let mut own = vec![Unrounded::from(0); control.map_or(0, |_| self.units.len())];
+        let last = sheet.text.control.iter().map(|it| (it, "its last line"));
+        let others = sheet.text.other_controls.iter().map(|it| (it, "its control line"));
+        let controls: Vec<_> = last.chain(others).collect();
+        let mut own = vec![Unrounded::from(0); controls.first().map_or(0, |_| self.units.len())];
         let (earlier, earlier_aside) = (self.rows, self.aside);
         let mut lines = LineCounter::new(&sheet.text.content);
         let mut rows = sheet.rows();
@@ -127,6 +153,7 @@ impl<'a, 'k> Entries<'a, 'k> {
                 found => found,
             };
             let mut amount = numbers.read_unrounded(rows)?;
+            numbers.check_places(rows)?;
             if let Some(sides) = &sheet.sides {
                 amount = sides.signed(rows, amount, &mut self.other_side, &mut signs)?;
             }
@@ -156,7 +183,7 @@ impl<'a, 'k> Entries<'a, 'k> {
         if let Some(sides) = sheet.sides.as_ref().filter(|_| !is_vouched) {
             sides.check_unsigned(sheet, &signs)?;
         }
-        if let Some(control) = control {
+        if !controls.is_empty() {
             let own =
                 own.iter().map(|it| self.round.and_then(|way| it.round(way)).unwrap_or(it.units));
             let (net, gross) = (own.clone().map(I256::from).sum(), own.map(size).sum());
@@ -166,14 +193,17 @@ impl<'a, 'k> Entries<'a, 'k> {
                 gross: self.aside.gross - earlier_aside.gross,
             };
             let read = Sums { rows: self.rows - earlier, net, gross };
-            let checked = control.check(read, aside, array.scale, "its last line's ");
-            checked.map_err(|cause| sheet.text.refusal(cause))?;
-            if let Some((own, night)) = control.date.zip(night).filter(|(own, night)| own != night)
-            {
-                return Err(sheet.text.refusal(format!(
-                    "is of {own} by its last line, and not of {night}, so it may be an old export; if \
-                     that is right, give --expect-date"
-                )));
+            for (control, whose) in controls {
+                let checked = control.check(read, aside, array.scale, &format!("{whose}'s "));
+                checked.map_err(|cause| sheet.text.refusal(cause))?;
+                let Some(own) = control.date else { continue };
+                let night = night.unwrap_or(*self.stated_date.get_or_insert(own));
+                if own != night {
+                    return Err(sheet.text.refusal(format!(
+                        "is of {own} by {whose}, and not of {night}, so it may be an old export; if \
+                         that is right, give --expect-date"
+                    )));
+                }
             }
         }
         self.check_copy(sheet, digest)?;

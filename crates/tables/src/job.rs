@@ -3,6 +3,7 @@
 use crate::{
     Error, Labels, Source, cells,
     clearing::by_group,
+    currency::check_symbol,
     decimal::is_number,
     footing::Footing,
     keys::{Keys, new_label},
@@ -35,13 +36,21 @@ const NO_LIMIT: i128 = -1;
 /// Reads a catalogue into the clearing job. It has the columns `cell,group,limit`, and may have
 /// `group_limit`.
 pub fn read_catalogue(catalogue: &Source, disclosure: Disclosure) -> Result<Job, Error> {
+    catalogue_in(None, catalogue, disclosure)
+}
+
+fn catalogue_in(
+    currency: Option<&str>,
+    catalogue: &Source,
+    disclosure: Disclosure,
+) -> Result<Job, Error> {
     const COLUMNS: [&str; 4] = ["cell", "group", "limit", GROUP_LIMIT];
     let texts = decode(slice::from_ref(catalogue), &COLUMNS)?;
     let sheet = find(&texts, &COLUMNS[..3])?;
     let renamed = catalogue.reading.columns.keys().any(|name| fold(name) == GROUP_LIMIT);
     let program = library::clearing_source(disclosure, renamed || sheet.has(GROUP_LIMIT));
     check_filters(&[&sheet])?;
-    read(program, &[], &texts, Purpose::Catalogue)
+    read(library::with_currency(&program, currency), &[], &texts, Purpose::Catalogue)
 }
 
 /// The same with any register, which has the columns `filer,key`, and any currency.
@@ -54,8 +63,7 @@ pub fn read_clearing(
     if currency.is_some_and(|code| !is_currency_code(code)) {
         return Err(catalogue.error("its currency must be three capitals, such as USD"));
     }
-    let mut job = read_catalogue(catalogue, disclosure)?;
-    job.source = library::with_currency(&job.source, currency);
+    let job = catalogue_in(currency, catalogue, disclosure)?;
     let Some(register) = register else { return Ok(job) };
     let register = register::read(&decode(slice::from_ref(register), &register::COLUMNS)?, true)?;
     Ok(library::with_filers(job, disclosure, &register))
@@ -258,7 +266,10 @@ fn read_param(
     let keys = Keys::new(&param.axes, labels, &sheet, 0)?;
     let name = &param.name;
     let column = param.axes.len();
-    let numbers = Numbers::new(&sheet, column, name, param.scale);
+    // Another program's parameters may be rates or prices in any currency.
+    let currency = labels.declared.currency.as_deref().filter(|_| purpose == Purpose::Catalogue);
+    check_symbol(sheet.reading(), currency).map_err(|cause| sheet.text.refusal(cause))?;
+    let numbers = Numbers::new(&sheet, column, name, param.scale).in_currency(currency);
     // A table of cells has a row for each cell of a group, and so repeats what the group has.
     let is_finer = |map: &MapDeclaration| {
         param.axes.contains(&map.to)

@@ -3,12 +3,15 @@
 //! Whether a book is taken then follows from the book, the layout and the terms alone. No restore
 //! changes the answer, and no refusal tells of an earlier book.
 
+mod dates;
 mod draft;
 
 pub use draft::{Draft, draft_layout, plan_of_sample};
 
-use crate::words::is_currency;
-use crate::{DecimalMark, Error, Reading, Source, decimal, format_decimal, plain_lines};
+use crate::{
+    DecimalMark, Error, Reading, Source, currency::check_symbol, decimal, format_decimal,
+    plain_lines,
+};
 use ethnum::I256;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt};
@@ -55,16 +58,6 @@ impl Default for Layout {
     }
 }
 
-/// Refuses amounts whose symbol names another currency than theirs. Most signs, such as `$`, name several.
-pub(crate) fn check_symbol(reading: &Reading, currency: Option<&String>) -> Result<(), String> {
-    let symbol = reading.symbol.as_deref().unwrap_or_default().trim();
-    let named = if symbol == "\u{20ac}" { "EUR" } else { symbol };
-    match currency.filter(|own| is_currency(named) && !own.eq_ignore_ascii_case(named)) {
-        Some(own) => Err(format!("the amounts must be in {own}, and their symbol is {symbol}")),
-        None => Ok(()),
-    }
-}
-
 impl Layout {
     /// Reads a layout's file.
     pub fn read(file: &Source) -> Result<Self, Error> {
@@ -107,7 +100,7 @@ impl Layout {
                 "states no range for the book's gross; add a line like `gross = 1000000..50000000`";
             return Err(refuse(None, cause.into()));
         }
-        check_symbol(&layout.reading, layout.currency.as_ref())
+        check_symbol(&layout.reading, layout.currency.as_deref())
             .map_err(|cause| refuse(None, cause))?;
         Ok(layout)
     }

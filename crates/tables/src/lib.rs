@@ -11,6 +11,7 @@ mod book;
 mod cells;
 mod clearing;
 mod control;
+mod currency;
 mod days;
 mod decimal;
 mod entries;
@@ -19,6 +20,7 @@ mod folder;
 mod footing;
 mod formats;
 mod grid;
+mod guard;
 mod job;
 mod kept;
 mod keys;
@@ -41,15 +43,18 @@ mod sides;
 mod source;
 mod terms;
 mod totals;
+mod unreadable;
 mod words;
 mod workbook;
 
-pub use self::parquet::is_decoding_parquet;
+pub use self::parquet::parquet_as_csv;
 pub use book::{Book, Occasion, read_book, read_book_for};
 pub use clearing::{CENTS, by_group, is_clearing};
+pub use days::DateOrder;
 pub use decimal::{DecimalMark, format_decimal};
 pub use folder::{InputFolder, bank_name, bank_names};
 pub use grid::{Field, Grid, to_csv, to_xlsx};
+pub use guard::is_decoding;
 pub use job::{
     MAX_ENTRIES, THE_PROGRAM, plain_lines, plan_with_nights, plan_with_readers, read_catalogue,
     read_clearing, read_job,

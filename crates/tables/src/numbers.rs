@@ -2,7 +2,8 @@
 
 use crate::{
     DecimalMark, Error,
-    cells::FieldKind,
+    cells::{COARSE, FieldKind},
+    currency::rules_out,
     decimal::{self, Flaw},
     formats::Marks,
     rounding::Unrounded,
@@ -17,9 +18,13 @@ pub(crate) struct Numbers<'a> {
     sheet: &'a Sheet<'a>,
     /// Where the number is, and any other that is subtracted from it.
     places: &'a [usize],
-    /// For each of those, the first sign and the first currency that a format has shown, each with
-    /// its row.
-    shown: [[OnceCell<(&'a str, usize)>; 2]; 2],
+    /// The first sign that a format has shown in each of those, and then the first currency in
+    /// either. Each has its row.
+    shown: [OnceCell<(&'a str, usize)>; 3],
+    /// The currency that the numbers must be in.
+    currency: Option<&'a str>,
+    /// Which of the workbook's [`Marks`] rule that out.
+    foreign: Vec<bool>,
     name: &'a str,
     scale: u32,
     /// Looked for only once a number is text.
@@ -39,8 +44,19 @@ struct MarkEvidence {
 
 impl<'a> Numbers<'a> {
     pub fn new(sheet: &'a Sheet, column: usize, name: &'a str, scale: u32) -> Self {
-        let (shown, evidence, long_places) = Default::default();
-        Self { sheet, places: &sheet.places[column], shown, name, scale, evidence, long_places }
+        let (shown, currency, foreign, evidence, long_places) = Default::default();
+        let places = &sheet.places[column];
+        Self { sheet, places, shown, currency, foreign, name, scale, evidence, long_places }
+    }
+
+    /// The same, but a format must not show another currency than this.
+    pub fn in_currency(self, currency: Option<&'a str>) -> Self {
+        let is_foreign = |Marks { currency: own, sign }: &Marks| {
+            let printed = [own, sign, &format!("{sign}{own}")];
+            currency.is_some_and(|code| printed.iter().any(|mark| rules_out(mark, code)))
+        };
+        let foreign = self.sheet.text.kinds.marks.iter().map(is_foreign).collect();
+        Self { currency, foreign, ..self }
     }
 
     fn evidence(&self) -> MarkEvidence {
@@ -80,6 +96,25 @@ impl<'a> Numbers<'a> {
         rounded.ok_or_else(|| rows.error(format!("the {} is too large", self.name)))
     }
 
+    /// Refuses a whole float that is too large to have kept its places. A public limit may be one.
+    pub fn check_places(&self, rows: &Rows) -> Result<(), Error> {
+        let is_coarse = |place: &usize| {
+            matches!(rows.kind_at(*place), FieldKind::Number(_))
+                && rows.at(*place).parse().is_ok_and(|number: f64| number.abs() >= COARSE)
+        };
+        if self.scale > 0
+            && self.sheet.reading().round.is_none()
+            && self.places.iter().any(is_coarse)
+        {
+            return Err(rows.error(format!(
+                "the {} is a float that is too large to hold cents; store it as text or a decimal, \
+                 or give --round half_even",
+                self.name
+            )));
+        }
+        Ok(())
+    }
+
     pub fn read_unrounded(&self, rows: &Rows) -> Result<Unrounded, Error> {
         let value = match self.places {
             [_] => self.read_part(rows, 0),
@@ -108,11 +143,16 @@ impl<'a> Numbers<'a> {
         let Some(Marks { currency, sign }) = self.sheet.text.kinds.marks.get(place) else {
             return Ok(());
         };
+        if let Some(code) = self.currency.filter(|_| self.foreign.get(place) == Some(&true)) {
+            return Err(format!(
+                "must be in {code}, and its format shows another currency; convert it, or change \
+                 the format if that is wrong"
+            ));
+        }
         let currency = Some(currency).filter(|own| !own.is_empty());
-        let marks = [("sign", Some(sign)), ("currency", currency)];
-        for ((what, own), shown) in marks.into_iter().zip(&self.shown[part]) {
+        for (what, own, at) in [("sign", Some(sign), part), ("currency", currency, 2)] {
             let Some(own) = own else { continue };
-            let (first, offset) = shown.get_or_init(|| (own, rows.offset));
+            let (first, offset) = self.shown[at].get_or_init(|| (own, rows.offset));
             if first != own {
                 return Err(format!(
                     "has a format that shows another {what} than that of line {}, and only its bare \
@@ -127,7 +167,7 @@ impl<'a> Numbers<'a> {
     fn read_part(&self, rows: &Rows, part: usize) -> Result<Unrounded, String> {
         let text = &*rows.number_at(self.places[part]);
         let value = match rows.kind_at(self.places[part]) {
-            FieldKind::Text => self.read_text(text),
+            FieldKind::Text | FieldKind::Failed => self.read_text(text),
             FieldKind::Number(_) => self.read_stored(text).map_err(|flaw| self.explain(flaw, text)),
             FieldKind::Exact => self.parse(text, DecimalMark::Point).map_err(|flaw| self.explain(flaw, text)),
             FieldKind::Percent => Err("is formatted as a percentage, so it is stored as a hundredth of \

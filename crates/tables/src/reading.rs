@@ -1,6 +1,6 @@
 //! How a file is to be read. The command line, the API and Python all take these options.
 
-use crate::{DecimalMark, Rounding, sheet::fold};
+use crate::{DateOrder, DecimalMark, Rounding, sheet::fold};
 use serde::{Deserialize, Deserializer, Serialize, de::IntoDeserializer};
 use std::{collections::BTreeMap, fmt, str::FromStr};
 use utoipa::ToSchema;
@@ -11,6 +11,9 @@ pub struct Reading {
     /// The decimal mark. Only a file whose numbers do not show it needs this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decimal: Option<DecimalMark>,
+    /// The order of day, month and year in a date such as `01/02/2030`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub date_order: Option<DateOrder>,
     /// Takes a column from another, as in `{"amount": "AmountUSD"}`. `A+B` joins two with `/`, and
     /// `A-B` is the difference of two amounts.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -155,7 +158,7 @@ macro_rules! spelled {
         }
     )*};
 }
-spelled!(Unknown, Footer, Subtotals, Splits, DecimalMark, Rounding, crate::Controls);
+spelled!(Unknown, Footer, Subtotals, Splits, DateOrder, DecimalMark, Rounding, crate::Controls);
 
 impl Reading {
     /// Sets an option as a command line or a query spells it, such as `where` to `desk=rates`.
@@ -177,6 +180,7 @@ impl Reading {
         let text = Some(value.to_owned());
         match &*option.replace('-', "_") {
             "decimal" => self.decimal = Some(value.parse()?),
+            "date_order" => self.date_order = Some(value.parse()?),
             "column" => pair(&mut self.columns, "amount=AmountUSD")?,
             "where" => pair(&mut self.filters, "as_of=2030-01-31")?,
             "ignore" => self.ignore.extend(text),
@@ -224,6 +228,7 @@ impl Reading {
         (spelled("encoding", &self.encoding).into_iter())
             .chain(spelled("sheet", &self.sheet))
             .chain(spelled("decimal", &self.decimal))
+            .chain(spelled("date-order", &self.date_order))
             .chain(spelled("symbol", &self.symbol))
             .chain(spelled("round", &self.round))
             .chain(spelled("footer", &self.footer))
@@ -268,6 +273,7 @@ impl Reading {
         fill(&mut self.negate, &saved.negate);
         fill(&mut self.keep_sign, &saved.keep_sign);
         self.decimal = self.decimal.or(saved.decimal);
+        self.date_order = self.date_order.or(saved.date_order);
         self.round = self.round.or(saved.round);
         self.footer = self.footer.or(saved.footer);
         self.subtotals = self.subtotals.or(saved.subtotals);

@@ -5,7 +5,8 @@
 
 use crate::{
     Error, MAX_ERRORS,
-    days::{Moment, is_same_day},
+    days::{Day, Moment, is_same_day},
+    filter::GIVE_ORDER,
     rows::{IsLabel, Rows},
     sheet::{Sheet, fold},
     words::is_same_word,
@@ -75,13 +76,20 @@ pub(crate) fn all_of(checks: impl Iterator<Item = Result<(), Error>>) -> Result<
 }
 
 /// Holds an input's rows to the options `constant` and `date`.
-#[derive(Default)]
 pub(crate) struct Constants {
+    /// Whether a date such as `01/02/2030` may be the night's in either order.
+    takes_any_order: bool,
     /// The latest field that had the right date. Most rows repeat it.
+    field: Option<String>,
+    /// That date, in the zone that it came from.
     day: Option<String>,
 }
 
 impl Constants {
+    pub fn new(takes_any_order: bool) -> Self {
+        Self { takes_any_order, field: None, day: None }
+    }
+
     /// No value is quoted: with columns out of place, it could be an amount.
     pub fn check(&mut self, rows: &Rows, night: Option<Date>) -> Result<(), Error> {
         let sheet = rows.sheet;
@@ -95,22 +103,29 @@ impl Constants {
         }
         let Some(place) = sheet.dated else { return Ok(()) };
         let (name, field) = (&sheet.fields[place], rows.at(place));
-        if self.day.as_deref() == Some(field) {
+        if self.field.as_deref() == Some(field) {
             return Ok(());
         }
-        let fault = match (Moment::of(field), night, &self.day) {
-            (None, ..) => "has no date here; write one like 2030-01-31".into(),
-            (Some(moment), Some(night), _) if !moment.day.dates().any(|own| own == night) => {
-                format!(
-                    "has another date than {night}, so this may be an old export; if the book is rightly \
-                 of another day, give that with --expect-date"
-                )
+        let local = rows.day_in_own_zone(place);
+        let day = local.as_deref().unwrap_or(field);
+        let order = sheet.reading().date_order;
+        let fault = match (Moment::of(day, order).map(|moment| moment.day), night) {
+            (None, _) if Moment::of(day, None).is_some() => {
+                "has a date in another order than --date-order gives".into()
             }
-            (_, None, Some(day)) if !is_same_day(day, field) => {
+            (None, _) => "has no date here; write one like 2030-01-31".into(),
+            (Some(own), Some(night)) if !own.dates().any(|own| own == night) => format!(
+                "has another date than {night}, so this may be an old export; if the book is rightly \
+                 of another day, give that with --expect-date"
+            ),
+            (Some(Day::Unordered(_)), Some(_)) if !self.takes_any_order => {
+                format!("has a date that can be read in several orders; {GIVE_ORDER}")
+            }
+            (_, None) if self.day.as_ref().is_some_and(|it| !is_same_day(it, day, order)) => {
                 format!("has several dates; keep one with --where '{}=DATE'", fold(name))
             }
             _ => {
-                self.day = Some(field.into());
+                (self.field, self.day) = (Some(field.into()), Some(day.into()));
                 return Ok(());
             }
         };

@@ -4,8 +4,10 @@ mod cut;
 mod omitted;
 mod shape;
 mod split;
+mod values;
 
 pub(crate) use cut::check_cut;
+pub(crate) use omitted::MAX_FOOTER_LINES;
 pub(crate) use shape::ends_in_quotes;
 pub(crate) use split::check_split;
 

@@ -11,7 +11,7 @@ use crate::{
     control::Control,
     decimal::is_number,
     filter::Filter,
-    rows::{Rows, ends_in_quotes, reader, unquote},
+    rows::{MAX_FOOTER_LINES, Rows, ends_in_quotes, reader, unquote},
     sides::Sides,
     source::{line_at, line_ends},
     words::may_be_amount,
@@ -40,6 +40,8 @@ pub(crate) struct Text<'a> {
     pub is_whole: bool,
     /// The totals that a book's last line states. That line is no part of the content.
     pub control: Option<Control>,
+    /// Any that a title or a notice states.
+    pub other_controls: Vec<Control>,
     /// Its workbook's hidden sheets, which are not read.
     pub hidden: Arc<[String]>,
 }
@@ -58,6 +60,9 @@ impl Text<'_> {
     pub fn take_control(&mut self) -> Result<(), Error> {
         let rows = self.content.trim_end_matches(|c: char| c.is_whitespace() || ",;|".contains(c));
         let start = rows.rfind(['\n', '\r']).map_or(0, |end| end + 1);
+        let lines = || rows[..start].split(['\n', '\r']).filter(|line| !line.trim().is_empty());
+        let outer = lines().take(MAX_HEADER_LINE).chain(lines().rev().take(MAX_FOOTER_LINES));
+        self.other_controls = outer.filter_map(|line| Control::parse(line)?.ok()).collect();
         let Some(control) = Control::parse(&rows[start..]) else { return Ok(()) };
         self.control = Some(control.map_err(|cause| self.error(start, cause))?);
         self.content.to_mut().truncate(start);
@@ -184,7 +189,13 @@ impl Text<'_> {
         for (name, value) in &reading.filters {
             filters.extend(place(&header, name)?.map(|place| {
                 let is_read = places.iter().flatten().any(|read| *read == place);
-                Filter::new(place, value.trim(), is_read, ignores(reading, name))
+                Filter::new(
+                    place,
+                    value.trim(),
+                    reading.date_order,
+                    is_read,
+                    ignores(reading, name),
+                )
             }));
         }
         for (name, value) in &reading.constant {

@@ -1,6 +1,12 @@
 //! The options `negate` and `keep-sign`, for amounts whose sign stands in another column.
 
-use crate::{Error, Rounding, rounding::Unrounded, rows::Rows, sheet::Sheet, words::is_same_word};
+use crate::{
+    Error, Rounding,
+    rounding::Unrounded,
+    rows::Rows,
+    sheet::Sheet,
+    words::{is_error, is_same_word},
+};
 
 /// A table's column of sides.
 pub(crate) struct Sides<'a> {
@@ -59,6 +65,7 @@ impl Sides<'_> {
         let is_kept = amount == 0.into()
             || match self.kept {
                 Some(kept) => is_among(kept),
+                None if is_error(side) => false,
                 None => is_same_word(other.get_or_insert_with(|| side.into()), side),
             };
         if is_kept {

@@ -24,13 +24,18 @@ pub(crate) fn is_currency(text: &str) -> bool {
 }
 
 pub(crate) fn is_currency_sign(sign: char) -> bool {
-    matches!(sign, '$' | '\u{a2}'..='\u{a5}' | '\u{20a0}'..='\u{20cf}')
+    matches!(sign, '$' | '\u{a2}'..='\u{a5}' | '\u{e3f}' | '\u{20a0}'..='\u{20cf}' | '\u{ffe5}')
 }
 
 /// Whether a field is blank, or says that its value is missing, as `NULL` and `#N/A` do.
 pub(crate) fn is_missing(field: &str) -> bool {
-    let is_error = field.starts_with('#') && (field.ends_with(['!', '?', '#']) || field == "#N/A");
-    is_error || (field.len() <= 6 && MISSING.iter().any(|word| word.eq_ignore_ascii_case(field)))
+    is_error(field)
+        || (field.len() <= 6 && MISSING.iter().any(|word| word.eq_ignore_ascii_case(field)))
+}
+
+/// Whether a field is what a spreadsheet shows for a formula that failed.
+pub(crate) fn is_error(field: &str) -> bool {
+    field.starts_with('#') && (field.ends_with(['!', '?', '#']) || field == "#N/A")
 }
 
 pub(crate) fn is_total(text: &str) -> bool {

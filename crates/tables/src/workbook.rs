@@ -4,7 +4,9 @@ use crate::{
     Error, Source,
     cells::{Coordinates, FieldKinds, SheetCells},
     formats::{Marks, NumberFormat},
+    guard::guarded,
     package::Survey,
+    source::JOINED,
 };
 use calamine::{DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx, XlsxError};
 use foldhash::HashSet;
@@ -52,8 +54,15 @@ pub(crate) struct Sheets {
 }
 
 pub(crate) fn sheets(source: &Source) -> Result<Sheets, Error> {
+    guarded(|| decode(source)).unwrap_or_else(|| Err(damaged(source)))
+}
+
+fn decode(source: &Source) -> Result<Sheets, Error> {
     let survey = Survey::of(&source.bytes).map_err(|_| damaged(source))?;
-    source.check_size(survey.unpacked_len)?;
+    source.check_size(survey.unpacked_len.max(survey.styles_len))?;
+    if survey.is_joined {
+        return Err(source.error(JOINED));
+    }
     let mut workbook = open(source).map_err(|_| damaged(source))?;
     let names = chosen(source, &workbook)?;
     // The library gives a cell's format or its formula, but not both in one pass. Where both
@@ -76,10 +85,11 @@ pub(crate) fn sheets(source: &Source) -> Result<Sheets, Error> {
     for name in names {
         let (cells, structure) = thread::scope(|scope| {
             let structure = second.as_mut().map(|second| {
-                scope.spawn(|| structure(source, second, &name, &survey, needs_formulas))
+                scope
+                    .spawn(|| guarded(|| structure(source, second, &name, &survey, needs_formulas)))
             });
             let cells = values(source, &mut workbook, &name, first_pass, &mut used);
-            (cells, structure.map(|own| own.join().expect("reading a workbook does not panic")))
+            (cells, structure.map(|own| own.join().ok().flatten().unwrap_or(Err(damaged(source)))))
         });
         let mut cells = cells?;
         let Structure { uncalculated, merges } = structure.transpose()?.unwrap_or_default();

@@ -30,8 +30,8 @@ use tidewater_protocol::{
     archive::{OPENINGS, Opening},
 };
 use tidewater_tables::{
-    self as tables, DecimalMark, Footer, Layout, Occasion, Rounding, Source, Splits, Subtotals,
-    Unknown, read_book_for,
+    self as tables, DateOrder, DecimalMark, Footer, Layout, Occasion, Rounding, Source, Splits,
+    Subtotals, Unknown, read_book_for,
 };
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
@@ -45,6 +45,8 @@ pub(super) struct FileOptions {
     file: Option<String>,
     /// The decimal mark, if the file's is ambiguous.
     decimal: Option<DecimalMark>,
+    /// The order of day, month and year in a date such as `01/02/2030`.
+    date_order: Option<DateOrder>,
     /// Takes a column from another, as in `amount=AmountUSD`. `A+B` joins two with `/`, and `A-B` subtracts.
     column: Option<Vec<String>>,
     /// Keeps only some rows, as in `as_of=2030-01-31`.

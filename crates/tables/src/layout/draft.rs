@@ -1,14 +1,18 @@
 //! Drafts a layout from a sample. This is the only place that guesses what a column holds, and its
 //! guesses are comments for a person to read.
 
-use super::{Controls, Layout};
+use super::{
+    Controls, Layout,
+    dates::{fitting_orders, follow_the_night},
+};
 use crate::{
-    Book, Error, MAX_ENTRIES, Occasion, Source,
+    Book, DecimalMark, Error, MAX_ENTRIES, Occasion, Source,
     book::{decode_book, find_inputs},
     days::Moment,
     decimal::is_number,
-    filter::{NIGHT, set_date},
+    filter::{GIVE_ORDER, NIGHT, set_date},
     keys::new_label,
+    numbers::Numbers,
     read_book_for,
     sheet::{Sheet, fold},
     words::{is_currency, is_currency_sign, is_missing, is_same_word, is_total},
@@ -48,19 +52,31 @@ pub fn draft_layout(
     if let Some(file) = files.iter().find(|file| file.reading.layout.is_some()) {
         return Err(file.error("is a sample, which takes options and no layout"));
     }
-    // A filter for the sample's own day would keep that day for ever.
-    let is_dated = |name: &String| options.date.as_ref().is_some_and(|it| fold(it) == fold(name));
-    for (_, value) in options.filters.iter_mut().filter(|(name, _)| is_dated(name)) {
-        let day = std::mem::replace(value, NIGHT.into());
-        options.expect_date = options.expect_date.take().or(Some(day).filter(|day| day != NIGHT));
-    }
+    follow_the_night(&mut options).map_err(|cause| Error::new("the sample", None, cause))?;
     files.iter_mut().try_for_each(|file| set_date(file, None))?;
-    let texts = decode_book(plan, &files)?;
+    let mut texts = decode_book(plan, &files)?;
+    let orders =
+        fitting_orders(&Vec::from_iter(find_inputs(plan, &texts)?.iter().flatten()), &options);
+    if let (None, &[order]) = (options.date_order, &orders[..]) {
+        options.date_order = Some(order);
+        drop(texts);
+        files.iter_mut().for_each(|file| file.reading.date_order = Some(order));
+        texts = decode_book(plan, &files)?;
+    }
+    let is_unordered = options.date_order.is_none() && !orders.is_empty();
+    let unordered = is_unordered.then(|| {
+        Error::in_all(&texts, format!("does not show the order of day and month; {GIVE_ORDER}"))
+    });
+    let mut has_commas = true;
     let mut columns = BTreeMap::<String, Column>::new();
     let mut doubts = Vec::new();
     for sheet in find_inputs(plan, &texts)?.iter().flatten() {
         survey(sheet, &mut columns);
+        let numbers = Numbers::new(sheet, sheet.places.len() - 1, "", 0);
+        has_commas &= numbers.mark() == DecimalMark::Comma;
     }
+    // Another night's amounts may all be like `1.500`, and not show it.
+    options.decimal = options.decimal.or(has_commas.then_some(DecimalMark::Comma));
     for (name, negated) in &options.negate {
         let is_negated = |value: &&String| negated.iter().any(|it| is_same_word(it, value));
         let values = columns.get(&fold(name)).into_iter().flat_map(|it| &it.sides);
@@ -69,7 +85,7 @@ pub fn draft_layout(
             options.keep_sign.insert(name.clone(), others);
         }
     }
-    for (name, _) in options.filters.iter().filter(|(_, value)| Moment::of(value).is_some()) {
+    for (name, _) in options.filters.iter().filter(|(_, value)| Moment::of(value, None).is_some()) {
         doubts.push(format!(
             "{name:?} is held to one day for ever. For each night's own: where = {name}={NIGHT}"
         ));
@@ -95,7 +111,8 @@ pub fn draft_layout(
     // A sample need not come with the totals that each night will.
     let totals = Some(saved.totals).filter(|it| *it != Controls::Options).unwrap_or_default();
     let occasion = Occasion { layout: Some(&Layout { totals, ..saved }), ..Occasion::default() };
-    Ok(Draft { sample: read_book_for(plan, banks, files, occasion), text, doubts })
+    let sample = unordered.map_or_else(|| read_book_for(plan, banks, files, occasion), Err);
+    Ok(Draft { sample, text, doubts })
 }
 
 /// The clearing job over a sample's own cells, for a sender who has no catalogue at hand.
@@ -173,7 +190,7 @@ impl Column {
     fn doubt(&self) -> Option<String> {
         let Self { name, values, .. } = self;
         let all = |is: fn(&str) -> bool| values.iter().all(|value| is(value));
-        let are_days = all(|value| Moment::of(value).is_some());
+        let are_days = all(|value| Moment::of(value, None).is_some());
         let are_currencies = all(|it| is_currency(it) || it.chars().all(is_currency_sign));
         let is_negative = |value: &&String| {
             value

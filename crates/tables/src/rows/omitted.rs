@@ -4,13 +4,13 @@ use super::{IsLabel, Rows};
 use crate::{
     Error, Footer,
     decimal::is_number,
-    filter::Match,
+    filter::{Match, UNORDERED},
     source::line_ends,
     words::{is_total, is_year},
 };
 
 /// The most notices below a table.
-const MAX_FOOTER_LINES: usize = 200;
+pub(crate) const MAX_FOOTER_LINES: usize = 200;
 /// Text of this many words is taken for a sentence, and not for an identifier.
 const NOTICE_WORDS: usize = 5;
 /// A field in quotes with this many is prose, whatever it mentions.
@@ -26,7 +26,7 @@ impl Rows<'_> {
         for filter in &self.sheet.filters {
             match filter.judge(self.at(filter.place)) {
                 Match::Keeps => {}
-                Match::Doubts(what, cure) if !filter.drops_doubts => {
+                own @ Match::Doubts(what, cure) if !filter.drops_doubts || own == UNORDERED => {
                     doubt.get_or_insert((filter.place, what, cure));
                 }
                 _ => return Ok(()),
@@ -36,10 +36,13 @@ impl Rows<'_> {
             return Ok(());
         };
         let name = &self.sheet.fields[place];
-        Err(self.error(format!(
-            "the column {name:?} {what}, so --where cannot tell whether this row belongs; {cure}, \
-             or give --ignore '{name}' to leave such rows out"
-        )))
+        let mut cause = format!(
+            "the column {name:?} {what}, so --where cannot tell whether this row belongs; {cure}"
+        );
+        if Match::Doubts(what, cure) != UNORDERED {
+            cause += &format!(", or give --ignore '{name}' to leave such rows out");
+        }
+        Err(self.error(cause))
     }
 
     /// Tells a row from a heading or a total, also if its fields are out of place.

@@ -3,9 +3,7 @@
 use super::{Rows, reader};
 use crate::{
     Error,
-    cells::FieldKind,
     decimal::is_number,
-    filter::Filter,
     sheet::{Sheet, fold},
 };
 use csv::StringRecord;
@@ -32,32 +30,12 @@ pub(super) fn goes_on(sheet: &Sheet, field: &str) -> bool {
 
 impl Rows<'_> {
     pub fn check_row(&mut self) -> Result<(), Error> {
+        // A workbook's fields cannot shift.
         if !self.sheet.text.is_typed {
             self.check_quotes().inspect_err(|_| self.lost = true)?;
-            return self.check_width();
+            self.check_width()?;
         }
-        // A workbook's fields cannot shift, and a formula does not matter in a row that is left out.
-        let is_known = |filter: &&Filter| self.kind_at(filter.place) != FieldKind::Uncalculated;
-        let mut known = self.sheet.filters.iter().filter(is_known);
-        match self.uncalculated() {
-            Some(place) if known.all(|filter| filter.keeps(self.at(filter.place))) => {
-                self.check_calculated(place)
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// The first column that is used, and has a formula without a result.
-    pub(super) fn uncalculated(&self) -> Option<usize> {
-        self.sheet.used_places().find(|place| self.kind_at(*place) == FieldKind::Uncalculated)
-    }
-
-    fn check_calculated(&self, place: usize) -> Result<(), Error> {
-        Err(self.error(format!(
-            "the column {:?} has a formula that was never calculated, or whose zero may not be its \
-             result; open and save the workbook in a spreadsheet, or write values",
-            self.sheet.fields[place]
-        )))
+        self.check_values()
     }
 
     /// Joins the pieces of a field such as the last of `a, "b, c"`.

@@ -34,6 +34,7 @@ pub(crate) fn decode<'a>(files: &'a [Source], columns: &[&str]) -> Result<Vec<Te
             kinds,
             is_whole: true,
             control: None,
+            other_controls: Vec::new(),
             hidden: Arc::default(),
         };
         if workbook::is_workbook(&source.bytes) {
@@ -47,7 +48,7 @@ pub(crate) fn decode<'a>(files: &'a [Source], columns: &[&str]) -> Result<Vec<Te
             unpacked += sheets.unpacked_len;
             texts.extend(sheets.texts.into_iter().map(text));
         } else if parquet::is_parquet(&source.bytes) {
-            let (content, kinds) = parquet::table(source)?;
+            let (content, kinds) = parquet::table(source, MAX_FILE_BYTES)?;
             unpacked += content.len();
             texts.push(typed(content, kinds));
         } else {

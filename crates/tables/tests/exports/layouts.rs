@@ -4,11 +4,11 @@ use crate::{columns::book, support::*, workbooks::written};
 use tidewater_program::{compile, library::Disclosure};
 use tidewater_tables::*;
 
-const USUAL: &str = "currency = USD\ngross = 100..9999\n";
+pub const USUAL: &str = "currency = USD\ngross = 100..9999\n";
 const PLAIN: &str = "cell,amount\nacme/fx,900.25\nzenith/fx,-400.10\n";
 
 /// The net of a book for a night in dollars, or its refusal.
-fn night(layout: &str, bytes: impl Into<Vec<u8>>, options: &str) -> Result<String, String> {
+pub fn night(layout: &str, bytes: impl Into<Vec<u8>>, options: &str) -> Result<String, String> {
     let job = read_clearing(&Source::new("c", CATALOGUE), None, Disclosure::Cells, Some("USD"));
     let plan = compile(job.unwrap().into(), 4).unwrap();
     let layout = Layout::parse("layout", layout).map_err(|error| error.to_string())?;
@@ -19,7 +19,7 @@ fn night(layout: &str, bytes: impl Into<Vec<u8>>, options: &str) -> Result<Strin
 }
 
 #[track_caller]
-fn fails(outcome: Result<String, String>, words: &str) {
+pub fn fails(outcome: Result<String, String>, words: &str) {
     let error = outcome.unwrap_err();
     assert!(error.contains(words) && !error.contains("900") && !error.contains("9999"), "{error}");
 }
@@ -182,7 +182,7 @@ fn a_faulty_layout_is_refused_with_its_line() {
     assert_eq!(Layout::parse("l", &layout.to_string()), Ok(layout));
 }
 
-fn draft(text: &str, options: &str) -> Draft {
+pub fn draft(text: &str, options: &str) -> Draft {
     let files = vec![file("sample", text, options)];
     let layout = Layout::parse("l", USUAL).unwrap();
     draft_layout(&plan_of_sample(&files).unwrap(), &[], files, layout, None).unwrap()

@@ -3,6 +3,8 @@
 mod beside;
 mod books;
 mod columns;
+mod currencies;
+mod dates;
 mod layouts;
 mod lines;
 mod lookalikes;

@@ -1,0 +1,20 @@
+//! Values that have no exact spelling, such as lists.
+//!
+//! Which columns are used is known only once the table is text. So such a value is marked, here and
+//! by the Python client, and is refused wherever it would be read or compared.
+
+/// Unicode keeps this out of all text, for a program's own use.
+const MARK: char = '\u{ffff}';
+
+/// Writes the field of such a value. `what` has no comma or quote.
+pub(crate) fn mark(what: &str, out: &mut String) {
+    out.push(MARK);
+    *out += what;
+}
+
+/// What a field stands for, if it is marked. Any file may hold the mark, so no number is passed on.
+pub(crate) fn marked(field: &str) -> Option<&str> {
+    let what = field.strip_prefix(MARK)?;
+    let is_plain = what.len() <= 120 && !what.trim_end_matches("UTF-8").contains(char::is_numeric);
+    Some(if is_plain { what } else { "a value of an unknown type" })
+}

@@ -1,0 +1,63 @@
+//! Whatever a book says of its currency is held against its layout and the terms.
+
+use crate::{
+    columns::book,
+    layouts::{USUAL, fails, night},
+};
+use rust_xlsxwriter::{Format, Workbook};
+use tidewater_program::library::Disclosure;
+use tidewater_tables::*;
+
+/// A workbook of one row, whose last field is 500 in this format.
+fn formatted(header: &[&str], format: &str) -> Vec<u8> {
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet();
+    sheet.write_row(0, 0, header.iter().copied()).unwrap();
+    sheet.write_row(1, 0, ["acme/fx", "acme"]).unwrap();
+    let last = header.len() as u16 - 1;
+    sheet.write_with_format(1, last, 500, &Format::new().set_num_format(format)).unwrap();
+    workbook.save_to_buffer().unwrap()
+}
+
+#[test]
+fn a_format_shows_no_other_currency() {
+    let limits = |format| {
+        let catalogue = Source::new("c", formatted(&["cell", "group", "limit"], format));
+        read_clearing(&catalogue, None, Disclosure::Cells, Some("USD"))
+    };
+    let amounts = |format| night(USUAL, formatted(&["cell", "amount"], format), "");
+    for format in
+        ["0.00 \"EUR\"", "0.00 [$\u{20ac}-407]", "\u{a3}0", "\"C$\"0", "0 \"kr\"", "[$CHF] 0"]
+    {
+        fails(amounts(format), "must be in USD");
+        assert!(limits(format).is_err_and(|error| error.cause.contains("must be in USD")));
+    }
+    for format in ["0.00 \"USD\"", "[$$-409]0.00", "\"US$\"0", "0.00 \"Dr\"", "#,##0.00"] {
+        assert!(amounts(format) == Ok("500.00".into()) && limits(format).is_ok(), "{format}");
+    }
+}
+
+#[test]
+fn no_sign_of_another_currency_is_a_symbol() {
+    for symbol in ["\u{a3}", "\u{a5}", "\u{20b9}", "C$", "R$", "kr", "KZT"] {
+        let text = format!("cell,amount\nacme/fx,{symbol}500\n");
+        fails(night(USUAL, text, &format!("symbol {symbol}")), "must be in USD");
+    }
+}
+
+#[test]
+fn no_option_holds_a_book_to_another_currency() {
+    for (name, value) in [("ccy", "EUR"), ("Currency", "kzt"), ("x", "GBP"), ("x", "\u{20ac}")] {
+        for role in ["constant", "where"] {
+            let (text, option) =
+                (book(name, &format!("{value}:500")), format!("{role} {name}={value}"));
+            fails(night(USUAL, &*text, &option), "must be in USD");
+            assert!(night(USUAL, text, &format!("{option}, ignore {name}")).is_ok());
+        }
+    }
+    assert!(night(USUAL, book("ccy", "usd:500"), "constant ccy=usd").is_ok());
+    assert!(night(USUAL, book("trader", "Ron:500"), "where trader=Ron").is_ok());
+    let valued = |name| format!("cell,ccy,{name}\nacme/fx,EUR,500\n");
+    assert!(night(USUAL, valued("AmountUSD"), "where ccy=EUR, column amount=AmountUSD").is_ok());
+    fails(night(USUAL, valued("mv_eur"), "ignore ccy, column amount=mv_eur"), "must be in USD");
+}
