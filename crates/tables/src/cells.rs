@@ -296,11 +296,8 @@ fn spell_number(number: f64, format: NumberFormat, out: &mut String) -> FieldKin
 }
 
 /// A number to the 15 digits that a spreadsheet keeps, but never without its cents. One whose cents
-/// a float cannot hold gets an exponent, which the reader refuses unless it may round. NaN is blank.
+/// a float cannot hold gets an exponent, which the reader refuses unless it may round.
 pub(crate) fn spell_float(number: f64, out: &mut String) {
-    if number.is_nan() {
-        return;
-    }
     let size = number.abs();
     let holds_cents = size < COARSE || (size < SPARSE && size.fract() == 0.0);
     if !holds_cents {

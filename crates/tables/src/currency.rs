@@ -47,10 +47,39 @@ const SIGNS: [(&str, &str); 33] = [
     ("RMB", "CNY CNH"),
 ];
 
+/// Currencies' names, each with its sign or code. A `dollar` duration may be in any.
+const NAMES: [(&str, &str); 14] = [
+    ("dollars", "$"),
+    ("euro", "EUR"),
+    ("euros", "EUR"),
+    ("franc", "Fr"),
+    ("francs", "Fr"),
+    ("pound", "\u{a3}"),
+    ("pounds", "\u{a3}"),
+    ("sterling", "GBP"),
+    ("yen", "JPY"),
+    ("yuan", "RMB"),
+    ("renminbi", "RMB"),
+    ("kroner", "kr"),
+    ("kronor", "kr"),
+    ("zloty", "PLN"),
+];
+
+/// The codes of less traded currencies, but for those that are also words, such as `ALL` and `TOP`.
+const RARE_CODES: &str = "AFN AOA AWG AZN BBD BDT BHD BIF BMD BND BSD BTN BWP BYN BZD CRC CVE DJF DOP \
+    DZD ETB FJD FKP GHS GIP GMD GNF GTQ GYD HNL HTG IQD JMD JOD KES KGS KHR KMF KPW KYD KZT LAK LBP \
+    LKR LRD LYD MGA MKD MMK MRU MUR MVR MWK MZN NAD NIO NPR OMR PGK PKR PYG RSD RWF SBD SDG SRD \
+    SYP SZL TJS TND TTD TZS UGX UYU UZS VES VUV XAF XCD XOF XPF YER ZMW ZWG";
+
+/// What a code may be run together with. Any word would not do: `entry` and `valeur` end in codes.
+const AMOUNTS: &str = "amount amounts amt asset assets bal balance base credit debit delta equiv \
+    equivalent exposure gross liabilities liability market mtm mv net nominal notional npv pnl \
+    position principal pv total value";
+
 /// Whether a sign or a code may stand for this currency, if it is known to stand for any.
 fn stands_for(mark: &str, code: &str) -> Option<bool> {
     let mark = mark.trim().trim_end_matches('.');
-    if is_currency(mark) || mark == code {
+    if is_currency(mark) || is_rare_code(mark) || mark == code {
         return Some(is_same_text(mark, code));
     }
     let (_, codes) = SIGNS.iter().find(|(sign, _)| is_same_text(sign, mark))?;
@@ -76,40 +105,90 @@ pub(crate) fn check_symbol(reading: &Reading, code: Option<&str>) -> Result<(), 
     }
 }
 
+/// The signs and codes of the currencies that some words mention, as `Amount (HK$)` or `netEUR` do.
+fn mentions(text: &str, code: &str) -> Vec<String> {
+    let is_known = |mark: &&str| stands_for(mark, code).is_some();
+    let pieces = text.split(|c: char| !c.is_alphabetic() && !is_currency_sign(c));
+    let signs = pieces.flat_map(|it| it.split_inclusive(is_currency_sign)).filter_map(|piece| {
+        let sign = piece.matches(is_currency_sign).next()?;
+        // One letter before a sign may be the end of a word.
+        let ending = piece.get(piece.len().saturating_sub(3)..).unwrap_or(sign);
+        [piece, ending, sign].into_iter().find(is_known).map(String::from)
+    });
+    let named = |word: &str| match NAMES.iter().find(|(name, _)| *name == word) {
+        Some((_, mark)) => Some(mark.to_string()),
+        // `KR` may be a key rate.
+        None => (word.len() > 2 && is_known(&&*word.to_uppercase())).then(|| word.to_uppercase()),
+    };
+    let amounts = || AMOUNTS.split(' ');
+    // In `EURSensitivity` the fourth capital starts the next word.
+    let capitals = text.split_inclusive(|c: char| !c.is_ascii_uppercase());
+    let leading =
+        capitals.filter(|it| it.len() == 5 && it.ends_with(|c: char| c.is_ascii_lowercase()));
+    let mut words = words(text);
+    words.extend(leading.map(|it| it[..3].to_lowercase()));
+    let codes = words.iter().flat_map(|word| word.split(char::is_numeric)).filter_map(|word| {
+        let first =
+            word.split_at_checked(3).filter(|(_, rest)| amounts().any(|it| rest.starts_with(it)));
+        let last = word.split_at_checked(word.len().saturating_sub(3));
+        let last =
+            last.filter(|(rest, _)| amounts().any(|it| rest.trim_end_matches("in").ends_with(it)));
+        named(word).or_else(|| named(first?.0)).or_else(|| named(last?.1))
+    });
+    signs.chain(codes).collect()
+}
+
+/// Whether some words name this very currency, or else another. A bare `$` confirms none.
+fn names_it(text: &str, code: &str) -> Option<bool> {
+    let marks = mentions(text, code);
+    let is_it = |mark: &String| mark == code || SIGNS.contains(&(mark, code));
+    let is_other = |mark: &String| stands_for(mark, code) == Some(false);
+    marks.iter().any(is_it).then_some(true).or(marks.iter().any(is_other).then_some(false))
+}
+
+/// Whether a value that all rows have in a column is this currency, if it is any.
+fn holds_it(column: &str, value: &str, code: &str) -> Option<bool> {
+    const COLUMNS: [&str; 7] =
+        ["ccy", "currency", "curr", "crncy", "devise", "moneda", "w\u{e4}hrung"];
+    let column = words(column).concat();
+    let bare = column.trim_end_matches(char::is_numeric);
+    let bare = ["code", "cd", "id", "iso"].iter().fold(bare, |it, end| it.trim_end_matches(end));
+    let is_code = value.len() == 3 && value.bytes().all(|byte| byte.is_ascii_alphabetic());
+    let is_its_code = is_code && COLUMNS.iter().any(|it| bare.ends_with(it));
+    if bare == "cur" || COLUMNS.iter().any(|it| column.replace("current", "").contains(it)) {
+        let known = stands_for(value, code).or_else(|| names_it(value, code));
+        return known.or(is_its_code.then(|| is_same_text(value, code)));
+    }
+    // `Ron` may be a trader, and `FR` a country.
+    let may_be_other = value.contains(char::is_lowercase)
+        || (value.len() == 2 && value.bytes().all(|byte| byte.is_ascii_alphabetic()))
+        || (value != code && is_rare_code(value));
+    stands_for(value, code).filter(|_| !may_be_other)
+}
+
+fn is_rare_code(text: &str) -> bool {
+    RARE_CODES.split(' ').any(|code| code.eq_ignore_ascii_case(text))
+}
+
 /// Refuses a table whose amounts are named for another currency, or whose rows are all held to one.
-/// Trades in euros may be valued in dollars, so one mention of the right currency outweighs those.
+/// Trades in euros may be valued in dollars, so a mention of the right currency outweighs the rows'.
 pub(crate) fn check_columns(sheet: &Sheet, input: &str, code: &str) -> Result<(), Error> {
     let amounts = sheet.places.last().into_iter().flatten().copied();
-    let renamed = amounts.filter(|place| words(&sheet.fields[*place]) != words(input));
-    let names = renamed.flat_map(|place| {
-        let codes = words(&sheet.fields[place]).into_iter().map(|word| word.to_uppercase());
-        codes.filter(|it| is_currency(it) || it == code).map(move |it| (place, it == code))
-    });
+    // An input such as `amount_eur` is in the currency of its own name.
+    let is_asked = |place: usize| mentions(&sheet.fields[place], code) == mentions(input, code);
+    let names = amounts.filter_map(|place| Some((place, names_it(&sheet.fields[place], code)?)));
+    let names = names.filter(|(place, is_right)| *is_right || !is_asked(*place));
     let held = sheet.filters.iter().map(|filter| (filter.place, filter.value));
     let held = held.chain(sheet.constants.iter().copied());
     // A program may have an axis of currencies.
     let held = held.filter(|(place, _)| sheet.unread().any(|(other, _)| other == *place));
-    let values = held.filter_map(|(place, value)| {
-        let is_named = words(&sheet.fields[place])
-            .last()
-            .is_some_and(|word| ["ccy", "currency"].contains(&&**word));
-        let is_code = value.len() == 3 && value.bytes().all(|byte| byte.is_ascii_alphabetic());
-        // `Ron` may be a trader.
-        let verdict = match is_named {
-            true => stands_for(value, code).or(is_code.then(|| is_same_text(value, code))),
-            false if value.contains(char::is_lowercase) || value.len() == 2 && value.is_ascii() => {
-                None
-            }
-            false => stands_for(value, code),
-        };
-        Some((place, verdict?))
-    });
+    let values = held
+        .filter_map(|(place, value)| Some((place, holds_it(&sheet.fields[place], value, code)?)));
     let mut said: Vec<_> = names.collect();
-    if said.is_empty() {
+    if said.is_empty() && !values.clone().any(|(_, is_right)| is_right) {
         said.extend(values);
     }
-    let is_confirmed = said.iter().any(|(_, is_right)| *is_right);
-    match said.iter().find(|(place, _)| !is_confirmed && !sheet.ignores(*place)) {
+    match said.iter().find(|(place, is_right)| !is_right && !sheet.ignores(*place)) {
         None => Ok(()),
         Some((place, _)) => {
             let name = sheet.name_at(*place);

@@ -106,6 +106,11 @@ pub(crate) fn is_number(text: &str) -> bool {
     has_mark(text, DecimalMark::Point) || has_mark(text, DecimalMark::Comma)
 }
 
+/// Whether text is one number under a point, and another under a comma.
+pub(crate) fn is_twofold(text: &str) -> bool {
+    text.contains(['.', ',']) && is_number(text) && DecimalMark::shown_by(text).is_none()
+}
+
 /// Whether text is a number under this mark.
 pub(crate) fn has_mark(text: &str, mark: DecimalMark) -> bool {
     !text.starts_with(|c: char| c.is_ascii_alphabetic())

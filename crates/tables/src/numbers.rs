@@ -167,6 +167,10 @@ impl<'a> Numbers<'a> {
     fn read_part(&self, rows: &Rows, part: usize) -> Result<Unrounded, String> {
         let text = &*rows.number_at(self.places[part]);
         let value = match rows.kind_at(self.places[part]) {
+            FieldKind::Text if rows.has_own_mark(self.places[part]) && decimal::is_twofold(text) => {
+                Err("is text whose point or comma may group thousands; give it as a number, or give \
+                     decimal=\"point\"".into())
+            }
             FieldKind::Text | FieldKind::Failed => self.read_text(text),
             FieldKind::Number(_) => self.read_stored(text).map_err(|flaw| self.explain(flaw, text)),
             FieldKind::Exact => self.parse(text, DecimalMark::Point).map_err(|flaw| self.explain(flaw, text)),
@@ -271,6 +275,9 @@ impl<'a> Numbers<'a> {
                 if text.contains(is_currency_sign) || text.split(|c: char| !c.is_alphabetic()).any(is_currency) =>
             {
                 "is not a number; if all amounts have one currency's sign, name it, as in --symbol '$'".into()
+            }
+            (Flaw::Malformed, None) if text == "NaN" => {
+                "is NaN, as a failed calculation leaves it; write 0 if it is zero".into()
             }
             (Flaw::Malformed, None) => {
                 "is not a number; write only digits, a sign and a decimal mark".into()

@@ -16,6 +16,7 @@ use crate::{
     unreadable,
 };
 use bytes::Bytes;
+use jiff::tz::TimeZone;
 use parquet::{errors::ParquetError, file::metadata::RowGroupMetaData};
 use std::sync::Arc;
 use values::Batch;
@@ -93,18 +94,20 @@ fn decode(file: &[u8], room: Room) -> Result<(String, FieldKinds), Fault> {
     text.pop().ok_or(Fault::Damaged)?;
     text.push('\n');
     let file = Arc::new(Bytes::copy_from_slice(file));
-    let mut table = Table { file, text, pages: room, fields: room };
+    let zones = zones::read(metadata.file_metadata());
+    let mut table = Table { file, zones, text, pages: room, fields: room };
     for group in metadata.row_groups().iter().filter(|group| group.num_rows() != 0) {
         table.add(group, room)?;
     }
     let mut kinds = FieldKinds::of_columns(columns.iter().map(|it| values::kind(it)).collect());
-    kinds.zones = zones::read(metadata.file_metadata());
+    kinds.zones = table.zones;
     Ok((table.text, kinds))
 }
 
 /// A table while its row groups are read.
 struct Table {
     file: Arc<Bytes>,
+    zones: Vec<Option<TimeZone>>,
     text: String,
     /// The room for all unpacked pages.
     pages: Room,
@@ -127,9 +130,13 @@ impl Table {
         while left > 0 {
             let rows = left.min(BATCH);
             let mut batches = Vec::new();
-            for (chunk, column) in chunks.iter_mut().zip(group.schema_descr().columns()) {
+            let columns = group.schema_descr().columns().iter().zip(&self.zones);
+            for (chunk, (column, zone)) in chunks.iter_mut().zip(columns) {
                 batches.push(match chunk {
-                    Some(chunk) => Batch { column, rows, room: &mut self.fields }.read(chunk)?,
+                    Some(chunk) => {
+                        Batch { column, zone: zone.as_ref(), rows, room: &mut self.fields }
+                            .read(chunk)?
+                    }
                     None => self.fields.take(list.len() * rows).map(|()| list.repeat(rows))?,
                 });
             }

@@ -6,6 +6,10 @@
 /// Unicode keeps this out of all text, for a program's own use.
 const MARK: char = '\u{ffff}';
 
+/// The Python client states a decimal point for the numbers that it spells. It puts this after the
+/// caller's own text, of which that says nothing. It is a space, so a label is trimmed of it.
+pub(crate) const OWN_MARK: char = '\u{1680}';
+
 /// Writes the field of such a value. `what` has no comma or quote.
 pub(crate) fn mark(what: &str, out: &mut String) {
     out.push(MARK);

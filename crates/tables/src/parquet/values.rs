@@ -11,6 +11,7 @@ use ethnum::I256;
 use jiff::{
     SignedDuration,
     civil::{DateTime, Time, date},
+    tz::TimeZone,
 };
 use parquet::{
     basic::{ConvertedType, LogicalType, TimeUnit, Type},
@@ -41,6 +42,8 @@ pub(super) fn kind(column: &ColumnDescriptor) -> FieldKind {
 /// The next rows of a column.
 pub(super) struct Batch<'a> {
     pub column: &'a ColumnDescriptor,
+    /// The zone that the file names for its times.
+    pub zone: Option<&'a TimeZone>,
     pub rows: usize,
     /// What is left for all the table's fields.
     pub room: &'a mut Room,
@@ -49,12 +52,12 @@ pub(super) struct Batch<'a> {
 impl Batch<'_> {
     /// Gives a CSV field on each line.
     pub fn read(self, chunk: &mut Chunk) -> Result<String, Fault> {
-        let column = self.column;
+        let (column, zone) = (self.column, self.zone);
         let step = if chunk.copies { 1 } else { self.rows };
         let is_unsigned =
             matches!(column.converted_type(), ConvertedType::UINT_32 | ConvertedType::UINT_64);
         let whole = |signed: i128, unsigned: i128, out: &mut String| {
-            integer(if is_unsigned { unsigned } else { signed }, column, out)
+            integer(if is_unsigned { unsigned } else { signed }, column, zone, out)
         };
         match &mut chunk.reader {
             ColumnReader::BoolColumnReader(own) => {
@@ -68,7 +71,8 @@ impl Batch<'_> {
             }
             ColumnReader::Int96ColumnReader(own) => self.spell(own, step, |it, out| {
                 let [low, high, day] = [0, 1, 2].map(|at| i128::from(it.data()[at]));
-                moment((day - EPOCH_DAY) * DAY_NANOS + (high << 32 | low), false, out)
+                // This type does not say whether it is in UTC.
+                moment((day - EPOCH_DAY) * DAY_NANOS + (high << 32 | low), zone, out)
             }),
             ColumnReader::FloatColumnReader(own) => {
                 self.spell(own, step, |it, out| narrow_float(*it, COARSE_F32, out))
@@ -124,13 +128,15 @@ impl Batch<'_> {
 fn narrow_float(value: f32, coarse: f32, out: &mut String) {
     if value.abs() < coarse {
         append(out, format_args!("{value}"))
-    } else if !value.is_nan() {
+    } else {
         append(out, format_args!("{:e}", f64::from(value)))
     }
 }
 
-fn integer(value: i128, column: &ColumnDescriptor, out: &mut String) {
+fn integer(value: i128, column: &ColumnDescriptor, zone: Option<&TimeZone>, out: &mut String) {
     use ConvertedType::*;
+    static UTC: TimeZone = TimeZone::UTC;
+    let zone = zone.or(Some(&UTC));
     let nanos = |unit: &TimeUnit| match unit {
         TimeUnit::MILLIS => value * 1_000_000,
         TimeUnit::MICROS => value * 1000,
@@ -138,17 +144,17 @@ fn integer(value: i128, column: &ColumnDescriptor, out: &mut String) {
     };
     match (column.logical_type_ref(), column.converted_type()) {
         (Some(LogicalType::Timestamp(it)), _) => {
-            moment(nanos(&it.unit), it.is_adjusted_to_u_t_c, out)
+            moment(nanos(&it.unit), zone.filter(|_| it.is_adjusted_to_u_t_c), out)
         }
         (Some(LogicalType::Time(it)), _) => time_of_day(nanos(&it.unit), out),
         (Some(LogicalType::_Unknown { .. }), _) => {
             unreadable::mark("a value of an unknown type", out)
         }
-        (_, TIMESTAMP_MILLIS) => moment(nanos(&TimeUnit::MILLIS), true, out),
-        (_, TIMESTAMP_MICROS) => moment(nanos(&TimeUnit::MICROS), true, out),
+        (_, TIMESTAMP_MILLIS) => moment(nanos(&TimeUnit::MILLIS), zone, out),
+        (_, TIMESTAMP_MICROS) => moment(nanos(&TimeUnit::MICROS), zone, out),
         (_, TIME_MILLIS) => time_of_day(nanos(&TimeUnit::MILLIS), out),
         (_, TIME_MICROS) => time_of_day(nanos(&TimeUnit::MICROS), out),
-        (_, DATE) => moment(value * DAY_NANOS, false, out),
+        (_, DATE) => moment(value * DAY_NANOS, None, out),
         (_, DECIMAL) => decimal(itoa::Buffer::new().format(value), column, out),
         _ => out.push_str(itoa::Buffer::new().format(value)),
     }
@@ -158,12 +164,15 @@ fn since_1970(nanos: i128) -> Option<DateTime> {
     date(1970, 1, 1).at(0, 0, 0, 0).checked_add(SignedDuration::try_from_nanos_i128(nanos)?).ok()
 }
 
-/// Midnight in no zone is how programs write a day.
-fn moment(nanos: i128, is_utc: bool, out: &mut String) {
-    let zone = if is_utc { " UTC" } else { "" };
+/// A time that came from a zone is in UTC. Midnight in no zone is how programs write a day.
+fn moment(nanos: i128, zone: Option<&TimeZone>, out: &mut String) {
     match since_1970(nanos) {
-        Some(it) if it.time() == Time::MIN && !is_utc => append(out, format_args!("{}", it.date())),
-        Some(it) => append(out, format_args!("{} {}{zone}", it.date(), it.time())),
+        _ if zone.is_some_and(TimeZone::is_unknown) => {
+            unreadable::mark("a time in an unknown zone", out)
+        }
+        Some(it) if zone.is_some() => append(out, format_args!("{} {} UTC", it.date(), it.time())),
+        Some(it) if it.time() == Time::MIN => append(out, format_args!("{}", it.date())),
+        Some(it) => append(out, format_args!("{} {}", it.date(), it.time())),
         None => unreadable::mark("a date outside the calendar", out),
     }
 }

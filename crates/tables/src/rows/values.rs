@@ -39,12 +39,17 @@ impl Rows<'_> {
             FieldKind::Number(_) if !is_last() && field.contains('e') => {
                 Some(("a float that is too large to be exact", "store text or an integer"))
             }
-            FieldKind::Exact if filter().is_some_and(has_two_days) => Some((
+            _ if filter().is_some_and(has_two_days) => Some((
                 "a time that is on one day in its own zone and on another in UTC",
                 "store a date, or give --where a time with its offset, as in '{date} 00:00+09:00'",
             )),
             _ => None,
         }
+    }
+
+    /// Whether the decimal mark that the options state does not hold for this field.
+    pub fn has_own_mark(&self, place: usize) -> bool {
+        self.record.get(place).is_some_and(|field| field.ends_with(unreadable::OWN_MARK))
     }
 
     /// The day of a time that is stored in UTC, if the file says which zone it came from.

@@ -61,3 +61,32 @@ fn no_option_holds_a_book_to_another_currency() {
     assert!(night(USUAL, valued("AmountUSD"), "where ccy=EUR, column amount=AmountUSD").is_ok());
     fails(night(USUAL, valued("mv_eur"), "ignore ccy, column amount=mv_eur"), "must be in USD");
 }
+
+#[test]
+fn another_currency_is_known_in_each_usual_spelling() {
+    let named = |name: &str| {
+        night(USUAL, format!("cell,{name}\nacme/fx,500\n"), &format!("column amount={name}"))
+    };
+    let foreign = "Amount (\u{20ac})|Amount\u{a3}|Exposure HK$|netHK$|MV C$|EURAmount|EURSensitivity|\
+        AMOUNTEUR|amounteur|amountineur|Amount RMB|Amount in euros|mv_bhd|EUR1|Amount $ CAD";
+    foreign.split('|').for_each(|name| fails(named(name), "must be in USD"));
+    for name in
+        "Amount ($)|US$|AMOUNTUSD|entry|valeur|open_amount|KR dv|dollars|EUR in USD".split('|')
+    {
+        assert_eq!(named(name), Ok("500.00".into()), "{name}");
+    }
+    let held = |pair: &str| {
+        let (name, value) = pair.split_once('=').unwrap();
+        night(USUAL, book(name, &format!("{value}:500")), &format!("constant {pair}"))
+    };
+    for pair in ["currency_code=eur", "CurrencyCode=MAD", "ccy=Euro", "TRADECCY=chf", "x=C$"] {
+        fails(held(pair), "must be in USD");
+    }
+    for pair in ["ccy=US Dollar", "currency_hedged=yes", "current_trader=Ron", "desk=STERLING"] {
+        assert_eq!(held(pair), Ok("500.00".into()), "{pair}");
+    }
+    let mixed = "cell,long_usd,short_eur\nacme/fx,700,200\n";
+    fails(night(USUAL, mixed, "column amount=long_usd-short_eur"), "must be in USD");
+    let dollars = "cell,ccy,net $\nacme/fx,CAD,500\n";
+    fails(night(USUAL, dollars, "constant ccy=CAD, column amount=net $"), "must be in USD");
+}

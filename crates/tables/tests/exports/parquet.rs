@@ -65,7 +65,7 @@ fn every_type_of_amount_is_exact() {
     );
     refused(amounts::<DoubleType>("double amount", [8e13, -8e13]), "", &["to hold cents"]);
     refused(amounts::<FloatType>("float amount", [1_234_567.3, 0.0]), "", &["exponent"]);
-    refused(amounts::<DoubleType>("double amount", [f64::NAN, 0.0]), "", &["blank"]);
+    refused(amounts::<DoubleType>("double amount", [f64::NAN, 0.0]), "", &["is NaN"]);
     let null = |group: &mut Group| add::<Int64Type>(group, &[5], Some(&[1, 0]));
     refused(
         written("optional int64 amount;", Compression::UNCOMPRESSED, null),
