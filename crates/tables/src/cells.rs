@@ -7,7 +7,7 @@ use crate::{
 };
 use calamine::{DataRef, Dimensions};
 use jiff::tz::TimeZone;
-use std::{fmt::Write, ops::Range};
+use std::{fmt::Write, ops::Range, sync::Arc};
 
 /// From here on neighbouring floats are more than a cent apart.
 pub(crate) const COARSE: f64 = (1u64 << 46) as f64;
@@ -71,7 +71,7 @@ pub(crate) struct FieldKinds {
     /// Whether each column has a cell.
     pub columns: Vec<bool>,
     /// What the workbook's formats print beside numbers.
-    pub marks: Vec<Marks>,
+    pub marks: Arc<[Marks]>,
     /// The zone that each column's times were in, before Parquet put them in UTC.
     pub zones: Vec<Option<TimeZone>>,
 }
@@ -142,12 +142,12 @@ impl SheetCells {
     pub fn fill_merges(
         &mut self,
         merges: &[Dimensions],
-        check_size: impl Fn(usize) -> Result<(), Error>,
+        spend: impl FnMut(usize) -> Result<(), Error>,
     ) -> Result<(), Error> {
         if merges.is_empty() {
             return Ok(());
         }
-        self.drop_covered(merges, check_size)?;
+        self.drop_covered(merges, spend)?;
         let sorted = self.cells.len();
         let rows: Vec<_> = self.rows().map(|row| row[0].position.0).collect();
         for merge in merges {
@@ -171,13 +171,13 @@ impl SheetCells {
     fn drop_covered(
         &mut self,
         merges: &[Dimensions],
-        check_size: impl Fn(usize) -> Result<(), Error>,
+        mut spend: impl FnMut(usize) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let rows: Vec<_> = self.rows().map(|row| row[0].position.0).collect();
         let mut is_covered = vec![false; self.cells.len()];
         // Ranges could overlap without end, so the cells and copies that they stand for are bounded.
-        let mut spanned = 0;
         for merge in merges {
+            let mut spanned = 0;
             for &row in rows_within(&rows, merge) {
                 let start = self.cells.partition_point(|c| c.position < (row, merge.start.1));
                 let end = self.cells.partition_point(|c| c.position <= (row, merge.end.1));
@@ -189,7 +189,7 @@ impl SheetCells {
                 }
                 spanned += (end - start).max(1);
             }
-            check_size(spanned * size_of::<SheetCell>())?;
+            spend(spanned * size_of::<SheetCell>())?;
         }
         let mut is_covered = is_covered.into_iter();
         self.cells.retain(|_| is_covered.next() == Some(false));

@@ -3,6 +3,9 @@
 use crate::words::{is_currency, is_currency_sign};
 use calamine::Style;
 
+/// Marks are compared in every row. No spreadsheet takes a format of nearly so many characters.
+const MAX_CODE: usize = 1024;
+
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) enum NumberFormat {
     #[default]
@@ -46,7 +49,7 @@ impl NumberFormat {
 impl Marks {
     fn of(code: &str) -> Self {
         let (mut currency, mut printed) = (String::new(), String::new());
-        let mut rest = code.chars();
+        let mut rest = code.chars().take(MAX_CODE);
         while let Some(next) = rest.next() {
             match next {
                 ';' => break,

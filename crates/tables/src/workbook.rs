@@ -1,22 +1,27 @@
 //! Reads the sheets of an xlsx workbook.
 
+pub(crate) mod arrays;
+mod meter;
+
 use crate::{
-    Error, Source,
+    Error, MAX_FILE_BYTES, Source,
     cells::{Coordinates, FieldKinds, SheetCells},
     formats::{Marks, NumberFormat},
     guard::guarded,
     package::Survey,
     source::JOINED,
 };
-use calamine::{DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx, XlsxError};
+use arrays::Reach;
+use calamine::{DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx};
 use foldhash::HashSet;
-use std::{io::Cursor, thread};
+use meter::{Meter, Metered};
+use std::{sync::Arc, thread};
 
 /// The shortest XML of a cell with a value. Several sheets can name one part of the archive, which
 /// then counts for each.
 const CELL_BYTES: usize = 15;
 
-type XlsxReader<'a> = Xlsx<Cursor<&'a [u8]>>;
+type XlsxReader<'a> = Xlsx<Metered<'a>>;
 
 /// A sheet as CSV, so that one reader has all the rules, beside the type of each field.
 pub(crate) struct SheetText {
@@ -37,7 +42,7 @@ struct Structure {
 #[derive(Clone, Copy)]
 enum Pass<'a> {
     Formats(&'a [NumberFormat]),
-    Formulas(&'a Survey),
+    Formulas(&'a Meter<'a>),
 }
 
 pub(crate) fn is_workbook(bytes: &[u8]) -> bool {
@@ -59,11 +64,23 @@ pub(crate) fn sheets(source: &Source) -> Result<Sheets, Error> {
 
 fn decode(source: &Source) -> Result<Sheets, Error> {
     let survey = Survey::of(&source.bytes).map_err(|_| damaged(source))?;
-    source.check_size(survey.unpacked_len.max(survey.styles_len))?;
+    if let Some(limit) = survey.passed_limit() {
+        return Err(source.error(format!("is over the limit of {limit}")));
+    }
     if survey.is_joined {
         return Err(source.error(JOINED));
     }
-    let mut workbook = open(source).map_err(|_| damaged(source))?;
+    let meters = [Meter::new(&survey), Meter::new(&survey)];
+    let sheets = read(source, &survey, &meters);
+    if meters.iter().any(Meter::is_spent) {
+        source.check_size(MAX_FILE_BYTES + 1)?;
+    }
+    sheets
+}
+
+fn read(source: &Source, survey: &Survey, meters: &[Meter; 2]) -> Result<Sheets, Error> {
+    let open = |at: usize| Xlsx::new(meters[at].watch(&source.bytes)).map_err(|_| damaged(source));
+    let mut workbook = open(0)?;
     let names = chosen(source, &workbook)?;
     // The library gives a cell's format or its formula, but not both in one pass. Where both
     // matter the formulas get a second one, on the thread that looks for merged cells.
@@ -72,21 +89,21 @@ fn decode(source: &Source) -> Result<Sheets, Error> {
     let formats: Vec<_> =
         styled.styles().iter().map(|it| NumberFormat::of(it, &mut marks)).collect();
     drop(styled);
+    let marks: Arc<[_]> = marks.into();
     let is_formatted = formats.iter().any(|format| *format != NumberFormat::Plain);
     let first_pass = match is_formatted || !survey.has_formulas {
         true => Pass::Formats(&formats),
-        false => Pass::Formulas(&survey),
+        false => Pass::Formulas(&meters[0]),
     };
     let needs_formulas = is_formatted && survey.has_formulas;
-    let second = (needs_formulas || survey.has_merges).then(|| open(source));
-    let mut second = second.transpose().map_err(|_| damaged(source))?;
+    let mut second = (needs_formulas || survey.has_merges).then(|| open(1)).transpose()?;
     let mut sheets = Vec::new();
-    let mut used = Used::default();
+    let (mut used, mut by_second) = (Used::default(), 0);
     for name in names {
         let (cells, structure) = thread::scope(|scope| {
             let structure = second.as_mut().map(|second| {
-                scope
-                    .spawn(|| guarded(|| structure(source, second, &name, &survey, needs_formulas)))
+                let used = needs_formulas.then_some(&mut by_second);
+                scope.spawn(|| guarded(|| structure(source, second, &name, &meters[1], used)))
             });
             let cells = values(source, &mut workbook, &name, first_pass, &mut used);
             (cells, structure.map(|own| own.join().ok().flatten().unwrap_or(Err(damaged(source)))))
@@ -94,7 +111,10 @@ fn decode(source: &Source) -> Result<Sheets, Error> {
         let mut cells = cells?;
         let Structure { uncalculated, merges } = structure.transpose()?.unwrap_or_default();
         cells.mark_uncalculated(&uncalculated);
-        cells.fill_merges(&merges, |len| source.check_size(len))?;
+        cells.fill_merges(&merges, |len| {
+            used.merges_len += len;
+            source.check_size(used.merges_len)
+        })?;
         used.csv_len += cells.csv_len();
         source.check_size(used.csv_len)?;
         let (text, mut kinds) = cells.into_csv();
@@ -112,10 +132,9 @@ fn decode(source: &Source) -> Result<Sheets, Error> {
 struct Used {
     csv_len: usize,
     cells: usize,
-}
-
-fn open(source: &Source) -> Result<XlsxReader<'_>, XlsxError> {
-    Xlsx::new(Cursor::new(&source.bytes))
+    /// The formulas, where an array counts once for each of its columns.
+    formulas: usize,
+    merges_len: usize,
 }
 
 /// The library's own messages may quote a cell.
@@ -164,27 +183,29 @@ fn values(
                 add(cell.get_position(), cell.get_value(), format)?;
             }
         }
-        Pass::Formulas(survey) => {
+        Pass::Formulas(meter) => {
             let visit = |position, value: &DataRef| add(position, value, NumberFormat::Plain);
-            let uncalculated = uncalculated(source, workbook, name, survey, visit)?;
+            let uncalculated =
+                uncalculated(source, workbook, name, meter, &mut used.formulas, visit)?;
             cells.mark_uncalculated(&uncalculated);
         }
     }
     Ok(cells)
 }
 
+/// It looks at the formulas if it is given their count so far.
 fn structure(
     source: &Source,
     workbook: &mut XlsxReader,
     name: &str,
-    survey: &Survey,
-    needs_formulas: bool,
+    meter: &Meter,
+    formulas: Option<&mut usize>,
 ) -> Result<Structure, Error> {
     let mut structure = Structure::default();
-    if needs_formulas {
-        structure.uncalculated = uncalculated(source, workbook, name, survey, |_, _| Ok(()))?;
+    if let Some(count) = formulas {
+        structure.uncalculated = uncalculated(source, workbook, name, meter, count, |_, _| Ok(()))?;
     }
-    if survey.has_merges {
+    if meter.survey.has_merges {
         structure.merges = workbook.merge_cells_by_sheet_name(name).map_err(|_| damaged(source))?;
     }
     Ok(structure)
@@ -198,22 +219,22 @@ fn uncalculated(
     source: &Source,
     workbook: &mut XlsxReader,
     name: &str,
-    survey: &Survey,
+    meter: &Meter,
+    count: &mut usize,
     mut visit: impl FnMut(Coordinates, &DataRef) -> Result<(), Error>,
 ) -> Result<Vec<Coordinates>, Error> {
     let mut reader = workbook.worksheet_cells_reader(name).map_err(|_| damaged(source))?;
-    // Only the slower of the library's two ways knows the later cells of an array formula.
-    let mut next = || match survey.has_arrays {
-        true => reader
-            .next_cell_with_formula()
-            .map(|cell| cell.map(|cell| (cell.pos, cell.value, cell.formula.is_some()))),
-        false => reader
-            .next_cell_with_formula_metadata()
-            .map(|cell| cell.map(|cell| (cell.pos, cell.value, cell.formula.is_some()))),
-    };
+    let (survey, part) = (meter.survey, meter.part().ok_or_else(|| damaged(source))?);
+    let mut reach = Reach::default();
     let (mut found, mut zeros) = (Vec::new(), Vec::new());
     let mut with_numbers = HashSet::default();
-    while let Some((position, value, is_formula)) = next().map_err(|_| damaged(source))? {
+    while let Some(cell) = reader.next_cell_with_formula_metadata().map_err(|_| damaged(source))? {
+        let (position, value) = (cell.pos, cell.value);
+        let is_formula = cell.formula.is_some() || reach.covers(position);
+        if is_formula {
+            *count += part.arrays.get(&position).map_or(1, |last| reach.add(position, *last));
+            source.check_size(*count * CELL_BYTES)?;
+        }
         visit(position, &value)?;
         let number = match &value {
             DataRef::Float(number) => Some(*number),
