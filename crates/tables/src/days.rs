@@ -268,6 +268,14 @@ pub(crate) fn is_same_day(a: &str, b: &str, order: Option<DateOrder>) -> bool {
         || is_same_moment(a, b, order)
 }
 
+/// Whether a field is the wanted day or time in another spelling. A day is also its midnight.
+pub(crate) fn is_same_date(wanted: &str, field: &str, order: Option<DateOrder>) -> bool {
+    let [own, found] = [wanted, field].map(|it| Moment::of(it, order).filter(|it| !it.may_be_code));
+    let is_same =
+        |(a, b): (Moment, Moment)| a.day.is(b.day) == Some(true) && a.covers(&b) && b.covers(&a);
+    own.zip(found).is_some_and(is_same) || is_same_moment(wanted, field, order)
+}
+
 /// Whether two times with their offsets are one, although their clocks or days may differ.
 pub(crate) fn is_same_moment(a: &str, b: &str, order: Option<DateOrder>) -> bool {
     instant(a, order).is_some_and(|own| instant(b, order) == Some(own))

@@ -147,8 +147,9 @@ impl<'a, 'k> Entries<'a, 'k> {
         let mut rows = sheet.rows();
         let (mut count, mut digest) = (0, 0i128);
         rows.each_among(&|label| keys.has_label(label), |rows| {
+            let is_shifted = || rows.may_have_shifted(&numbers, |it| keys.has_label(it));
             let position = match keys.find(rows) {
-                None if sets_aside && keys.is_new(rows) => None,
+                None if sets_aside && keys.is_new(rows) && (is_vouched || !is_shifted()) => None,
                 None => Some(keys.read(rows)?),
                 found => found,
             };

@@ -1,14 +1,13 @@
 //! The option `where`.
 
 use crate::{
-    DateOrder, DecimalMark, Error, Source,
+    DateOrder, Error, Source,
     days::{
         Moment, are_a_day_apart, has_clock, is_same_day, is_same_moment, may_be_that_day,
         without_time,
     },
-    decimal,
     lookalikes::look,
-    words::{is_currency, is_missing, is_same_text},
+    words::{is_currency, is_missing, is_respelled, is_same_text},
 };
 use jiff::civil::Date;
 use std::collections::BTreeSet;
@@ -170,7 +169,6 @@ impl<'a> Filter<'a> {
             true => field.eq_ignore_ascii_case(wanted),
             false => look(field) == wanted,
         };
-        let number = |text| decimal::parse(text, DecimalMark::Point, 9).ok();
         let is_code = field.len() == 3 && field.bytes().all(|byte| byte.is_ascii_alphabetic());
         let is_day = || {
             Moment::of(field, self.order).is_some() || field.split('.').next() == Some(self.value)
@@ -179,7 +177,7 @@ impl<'a> Filter<'a> {
         looks_alike
             || day(self.value)
                 .is_some_and(|own| day(field).is_some_and(|day| own.is(day) != Some(false)))
-            || number(self.value).is_some_and(|value| number(field) == Some(value))
+            || is_respelled(self.value, field)
             || (is_currency(self.value) && !is_code)
             || (is_serial(self.value) && is_day())
     }

@@ -5,7 +5,7 @@
 
 use crate::{
     Error, MAX_ERRORS,
-    days::{Day, Moment, is_same_day},
+    days::{Day, Moment, has_clock, is_same_date, is_same_day},
     filter::GIVE_ORDER,
     rows::{IsLabel, Rows},
     sheet::{Sheet, fold},
@@ -93,8 +93,14 @@ impl Constants {
     /// No value is quoted: with columns out of place, it could be an amount.
     pub fn check(&mut self, rows: &Rows, night: Option<Date>) -> Result<(), Error> {
         let sheet = rows.sheet;
+        let order = sheet.reading().date_order;
         for (place, wanted) in &sheet.constants {
-            if !is_same_word(rows.at(*place), wanted) {
+            let field = rows.at(*place);
+            // A time in UTC is on the day of the zone that it came from.
+            let local = || rows.day_in_own_zone(*place).filter(|_| !has_clock(wanted));
+            if !is_same_word(field, wanted)
+                && !is_same_date(wanted, local().as_deref().unwrap_or(field), order)
+            {
                 let name = &sheet.fields[*place];
                 return Err(rows.error(format!(
                     "the column {name:?} has another value than --constant gives"
@@ -108,7 +114,6 @@ impl Constants {
         }
         let local = rows.day_in_own_zone(place);
         let day = local.as_deref().unwrap_or(field);
-        let order = sheet.reading().date_order;
         let fault = match (Moment::of(day, order).map(|moment| moment.day), night) {
             (None, _) if Moment::of(day, None).is_some() => {
                 "has a date in another order than --date-order gives".into()

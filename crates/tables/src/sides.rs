@@ -2,10 +2,11 @@
 
 use crate::{
     Error, Rounding,
+    lookalikes::look,
     rounding::Unrounded,
     rows::Rows,
     sheet::Sheet,
-    words::{is_error, is_same_word},
+    words::{is_error, is_respelled, is_same_word},
 };
 
 /// A table's column of sides.
@@ -61,11 +62,13 @@ impl Sides<'_> {
             signs.negated.note(rows, amount);
             return Ok(amount.negated());
         }
+        let may_be_meant = |own: &String| is_respelled(own.trim(), side) || look(own) == look(side);
         // A zero has no side.
         let is_kept = amount == 0.into()
             || match self.kept {
                 Some(kept) => is_among(kept),
                 None if is_error(side) => false,
+                None if other.is_none() && self.negated.iter().any(may_be_meant) => false,
                 None => is_same_word(other.get_or_insert_with(|| side.into()), side),
             };
         if is_kept {

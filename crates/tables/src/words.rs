@@ -1,5 +1,8 @@
 //! Words that exports write in place of a value, or beside an amount.
 
+use crate::{DecimalMark, decimal};
+use jiff::civil::Time;
+
 /// The codes of the currencies that are much traded.
 const CURRENCIES: &str = "AED ARS AUD BGN BRL CAD CHF CLP CNH CNY COP CZK DKK EGP EUR GBP HKD HUF \
     IDR ILS INR ISK JPY KRW KWD MXN MYR NGN NOK NZD PEN PHP PLN QAR RON RUB SAR SEK SGD THB TRY \
@@ -57,6 +60,21 @@ pub(crate) fn is_same_word(a: &str, b: &str) -> bool {
         number.filter(|number| number.parse::<i64>().is_ok()).unwrap_or(text)
     }
     is_same_text(whole(a), whole(b))
+}
+
+/// Whether they may be one number, flag or time of day in two spellings, as `1` and `true` are.
+pub(crate) fn is_respelled(a: &str, b: &str) -> bool {
+    let number = |text: &str| {
+        let is_among = |all: [&str; 3]| all.iter().any(|it| it.eq_ignore_ascii_case(text));
+        let flag = [["false", "no", "n"], ["true", "yes", "y"]].into_iter().position(is_among);
+        decimal::parse(flag.map_or(text, |flag| ["0", "1"][flag]), DecimalMark::Point, 9).ok()
+    };
+    let time = |text: &str| {
+        let forms = ["%H:%M", "%H:%M:%S%.f", "%I:%M %p", "%I:%M:%S%.f %p"];
+        forms.iter().filter(|_| text.contains(':')).find_map(|it| Time::strptime(it, text).ok())
+    };
+    number(a).is_some_and(|own| number(b) == Some(own))
+        || time(a).is_some_and(|own| time(b) == Some(own))
 }
 
 /// The words of a name such as `AmountUSD` or `trade_id`, in small letters.

@@ -162,6 +162,18 @@ fn first_row(sheet: &Sheet, is_it: impl Fn(&Rows) -> bool) -> Result<Option<usiz
 }
 
 impl Rows<'_> {
+    /// Whether the end of the amount may have pushed the row's label to the right.
+    pub fn may_have_shifted(&self, numbers: &Numbers, is_label: impl Fn(&str) -> bool) -> bool {
+        let sheet = self.sheet;
+        let next = sheet.places.last().and_then(|it| it.iter().max()).map_or(0, |last| last + 1);
+        sheet.separator == b','
+            && !sheet.text.is_typed
+            && sheet.reading().splits != Some(Splits::None)
+            && sheet.places.iter().flatten().any(|place| *place >= next)
+            && sheet.unread().any(|(place, _)| place > next && is_label(self.at(place)))
+            && self.may_spill_into(next, numbers.mark())
+    }
+
     /// Whether loose commas may have moved the wanted number, or its end, to this place. Only numbers
     /// can move unnoticed, and an option that finds its value there shows that none has.
     fn may_spill_into(&self, next: usize, mark: DecimalMark) -> bool {

@@ -257,3 +257,33 @@ fn a_subtotal_that_repeats_its_cell_is_not_added() {
     }
     gives(book("kind", "trade:400|trade:500|total:900"), "where kind=trade", "900.00");
 }
+
+#[test]
+fn no_value_passes_for_another_by_its_spelling() {
+    for other in ["17:00:00", "5:00 PM", "17:00:00.000"] {
+        refused(book("s", &format!("17:00:5|{other}:7")), "where s=17:00", &["another way"]);
+    }
+    gives(book("s", "17:00:5|17:00:01:7"), "where s=17:00", "5.00");
+    for (side, negated) in [("true", "1"), ("0", "False"), ("01", "1"), ("Short.", "Short")] {
+        let (text, option) = (book("s", &format!("{side}:5")), format!("negate s={negated}"));
+        refused(&*text, &option, &["is not listed"]);
+        gives(text, &format!("{option}, keep-sign s={side}"), "5.00");
+    }
+}
+
+#[test]
+fn a_constant_day_is_also_its_midnight() {
+    gives(book("at", "2030-01-31:5"), "constant at=2030-01-31 00:00:00", "5.00");
+    gives(book("at", "2030-01-31 00:00:00 UTC:5"), "constant at=2030-01-31", "5.00");
+    for other in ["2030-01-31 17:00", "2030-01-30"] {
+        refused(book("at", &format!("{other}:5")), "constant at=2030-01-31", &["another value"]);
+    }
+}
+
+#[test]
+fn no_piece_of_an_amount_is_set_aside_as_a_cell() {
+    let text = "amount,cell,note\n5,acme/fx,x\n1,234.50,acme/fx\n";
+    refused(text, "ignore note, unknown set-aside", &["line 3"]);
+    gives(text, "ignore note, unknown set-aside, splits none", "5.00");
+    gives("amount,cell,note\n5,acme/fx,x\n1,234,y\n", "ignore note, unknown set-aside", "5.00");
+}
