@@ -4,8 +4,8 @@ import shutil
 from collections.abc import Sequence
 
 import pytest
-from consortium import PATIENCE, Consortium, Node, each, soon
-from releases import NEXT, OWN, Package, approve, release_of, stage
+from consortium import PATIENCE, Consortium, Node, each, soon, switch
+from releases import NEXT, OWN, SEVEN, Package, approve, is_outdated, release_of, stage, wait
 
 PASS = """echo '{"event": "passed"}'"""
 
@@ -84,6 +84,25 @@ def test_the_owner_hears_what_a_check_that_passes_has_said(
     staged = alder.answer("upgrade", "stage", NEXT)
     assert staged.returncode == 0 and "mend your layout" in staged.stderr
     assert "mend your layout" in alder.ok("upgrade", "status")
+
+
+def test_a_bank_that_has_left_waits_for_the_release_that_it_follows(
+    consortium: Consortium, package: Package
+) -> None:
+    *stayers, elm = nodes = consortium.found(SEVEN[:5])
+    consortium.night("monday", nodes)
+    switch(consortium.propose(stayers[0], "--remove", "elm"), nodes, stayers)
+    package.install(NEXT)
+    stage(stayers)
+    approve(stayers)
+    wait(stayers)
+    assert is_outdated(elm)
+    refused = elm.run("upgrade", "wait", NEXT)
+    assert refused.returncode == 4 and f"upgrade stage {NEXT}" in refused.stderr
+    stage([elm])
+    wait([elm])
+    assert release_of(elm) == NEXT
+    elm.ok("result", "monday")
 
 
 def test_a_bank_that_has_not_staged_a_release_does_not_wait_for_it(
