@@ -9,12 +9,15 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 from consortium import PATIENCE, UNAVAILABLE, Consortium, Node, each, soon, start, utc
 from expected import expect
+
+import tidewater
 
 THIRTEEN_HOURS_AHEAD = """
 #define _GNU_SOURCE
@@ -342,6 +345,21 @@ def test_what_waited_through_a_long_pause_is_filed(consortium: Consortium) -> No
     time.sleep(35)
     alder.process.send_signal(signal.SIGCONT)
     assert [job.wait(PATIENCE) for job in jobs] == [0, 0]
+
+
+def test_a_receipt_that_is_still_to_come_is_not_denied(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.open("night", nodes)
+    each(Node.kill, others)
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(alder.ok, "submit", "night", consortium.book("300.00"))
+        assert soon(lambda: "no receipt yet" in alder.run("receipt", "night").stderr, PATIENCE)
+        assert alder.run("receipt", "night").returncode == UNAVAILABLE
+        with pytest.raises(tidewater.NotYetError):
+            tidewater.Client.from_folder(alder.folder).receipt("night")
+        start(others)
+        job.result()
+    alder.ok("receipt", "night")
 
 
 def test_a_node_that_runs_for_half_a_second_at_a_time_takes_a_book(consortium: Consortium) -> None:
