@@ -2,7 +2,7 @@
 
 A newcomer sees no result from before its time, so a result's holders only grow fewer. Each bank sealed such results for itself. That did nothing for a bank that was away at the change, or for a reader.
 
-Each holder now also leaves a *copy* among the records, encrypted to the cards of the remaining members and to the night's readers. Nobody vouches for it: whoever opens one checks its certificate and its annex, and otherwise tries the next.
+Each holder now also leaves a *copy* among the records, encrypted to the last cards of the night's members and to the night's readers. Nobody vouches for it: whoever opens one checks its certificate and its annex, and otherwise tries the next.
 
 | Option | Why it lost |
 | --- | --- |
@@ -16,6 +16,15 @@ Each holder now also leaves a *copy* among the records, encrypted to the cards o
 
 **Keys.** A copy is wrapped again only when its maker leaves, as until then that serves the result itself. A bank keeps its old key until it has tried the copies, and seals its own record of each such result.
 
-**Discards.** A bank's copy shrinks to the certificate, and it erases the bodies of the others' copies. Its stamp says so, or a lost disk would bring the result back. A leaver's copies stay with the members that cannot open them.
+**Discards.** A bank's copy shrinks to the certificate, and it erases the bodies of the others' copies. Its stamp says so, or a lost disk would bring the result back. A leaver's copies stay with the members that cannot open them. A bank that has discarded a result counts as holding its copies, or one discard would let a single absent member stop every change.
 
-**Cost.** Such a result takes two records for each holder, where it took one. A change waits for a quorum to store them. Copies leave no job out, since a reader needs one night alone, so about a hundred nights of 200,000 cells fill their cap. That figure is an estimate.
+**Cost.** Such a result takes two records for each holder, where it took one. A change waits for a quorum to store them. Copies leave no job out, since a reader needs one night alone, so about a hundred nights of 200,000 cells take 1 GiB. That figure is an estimate.
+
+**Room.** Each node caps each bank's copies by its own disk. One that has refused a copy says so in its next request to that bank, and so is not counted as a holder. A change that takes holders away waits for a quorum that has room. Liars can now fill up to a twelfth of a node's disk with copies.
+
+| Option | Why it lost |
+| --- | --- |
+| A fixed cap of 1 GiB, and beyond it a wait for absent members | It was built first. Readers' parts were lost past the cap, and a change needed more than a quorum |
+| No cap on what t+1 members vouch for | Honest holders could then fill a small disk, and stop its node |
+| A cap in the ledger, from the disk budget | The budget is a quorum's, so one liar could fill a smaller member's disk |
+| Leave the job out of most copies | It moves the cap, and does not say what happens there |

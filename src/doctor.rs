@@ -229,6 +229,15 @@ impl Findings {
             let advice = "the next one would now end kept nights; to agree, repeat `tidewater roster approve` with --forget-kept";
             self.add(Severity::Problem, "roster", advice);
         }
+        if let Some(next) =
+            status.handover.as_ref().filter(|it| it.stage == HandoverStage::NeedsRoom)
+        {
+            let advice = format!(
+                "the next one waits for room for the copies of old results at {}; add disk or memory there, or discard old results",
+                next.waiting_for.join(", ")
+            );
+            self.add(Severity::Problem, "roster", advice);
+        }
         self.results(status);
         for liar in &status.liars {
             let proof = format!("has lied: {} ({})", word(liar.offence), liar.evidence);

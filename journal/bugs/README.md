@@ -213,7 +213,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-K16-lost-disk-loses-receipts](open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, the proofs of its books and its positions in past reports |
 | [rosters-absent-node-lengthens-a-held-night](rosters-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
 | [rosters-change-drops-very-many-nights](rosters-change-drops-very-many-nights.md) | A change of roster that dropped over 32 nights lost the oldest approvals and votes |
-| [open-change-waits-for-an-absent-member](open-change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |
+| [change-waits-for-an-absent-member](change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |
 | [open-clients-K21-file-token-finds-gross](open-clients-K21-file-token-finds-gross.md) | A token that may only `file` finds the size of last night's gross |
 | [open-fifth-loss-of-stock](open-fifth-loss-of-stock.md) | A fifth loss of stock or of filers' data in one night is not made good |
 | [open-file-token-cannot-repeat-its-book](open-file-token-cannot-repeat-its-book.md) | A `file` token's repeat of the book that counted was refused |

@@ -32,9 +32,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 
 ## Of 0.5.0
 
-- After a rotation, a lost disk and `recover`, a listener told a reader that its part was "still to come", although a copy had served it before. Seen once.
-- A reader's fetch by copies takes a request for each, and may never fit its ration among many members.
-- A copy over 256 MiB has no documents. A peer that has erased a copy's body counts as storing it.
 - A leaver's discard blanks no record, so `recover` brings the positions back. Its `upgrade wait` exits 4, and `token revoke --revision 1` ends revision 2. Each was seen once.
 - A review's vote names no terms, so one that is confirmed across a change of terms counts under the new ones.
 - A query with a missing night gives empty private tables.

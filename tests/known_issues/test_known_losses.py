@@ -14,6 +14,7 @@ from steps import (
     restore,
 )
 from test_carried_nights import kept_night
+from test_holders import return_after_leaving
 from test_recovery import key_of, positions, recover, wipe
 
 
@@ -62,3 +63,16 @@ def test_the_consent_to_forget_outlasts_a_lost_disk(consortium: Consortium) -> N
 
     assert soon(lambda: stage() != "needs-roster", PATIENCE)
     expect(stage() != "needs-consent", "the bank must approve again")
+
+
+@racy_issue("a bank that has left has links only to the members of its last roster")
+def test_a_bank_that_is_removed_while_away_outlasts_its_last_roster(consortium: Consortium) -> None:
+    alder, *members = nodes = consortium.found()
+    alder.kill()
+    consortium.night("monday", members)
+    for leaver, name in zip(nodes, ["elm", "fir", "ginkgo", "hazel"], strict=True):
+        members = consortium.replace(leaver, name, members)
+        leaver.kill()
+    return_after_leaving(consortium, alder, members[0])
+    done = alder.run("result", "monday", "--wait", "--timeout", 40)
+    expect(done.returncode == 0, done.stderr)

@@ -4,11 +4,12 @@ import shutil
 import time
 from pathlib import Path
 
+import pytest
 from consortium import PATIENCE, Consortium, Node, each, soon, start
 from expected import expect
-from steps import REFUSED, TIMEOUT, await_caught_up, change, everyone, propose
+from steps import REFUSED, TIMEOUT, await_caught_up, await_leaving, change, everyone, propose, rows
 from test_readers import admit, fetch, listen, nets
-from test_recovery import recover, rotate_and_erase, wipe
+from test_recovery import key_of, recover, rotate_and_erase, wipe
 from test_restores import discard_all
 
 
@@ -91,8 +92,8 @@ def test_a_reader_gets_its_part_when_no_member_of_its_night_remains(consortium: 
     members = founders = consortium.found()
     (reader, later), readers = admit(consortium, founders[0], supervisor="nets", press="public")
     *first, _ = both = Path(str(readers[1])).read_text().splitlines(keepends=True)
-    for night, rows in [("monday", first), ("tuesday", both)]:
-        listed = consortium.write("list.csv", "".join(rows))
+    for night, lines in [("monday", first), ("tuesday", both)]:
+        listed = consortium.write("list.csv", "".join(lines))
         consortium.night(night, members, [*consortium.clearing, "--readers", listed])
     for leaver, name in zip(founders, ["elm", "fir", "ginkgo", "hazel"], strict=True):
         members = consortium.replace(leaver, name, members)
@@ -134,3 +135,48 @@ def test_the_last_holder_leaves_a_copy_for_a_key_that_is_new(consortium: Consort
         leaver.kill()
     wipe(alder)
     assert soon(lambda: alder.run("result", "monday").returncode == 0, PATIENCE)
+
+
+def return_after_leaving(consortium: Consortium, absentee: Node, member: Node) -> None:
+    history = consortium.root / "history.json"
+    member.ok("roster", "history", "--out", history)
+    absentee.start()
+    absentee.answer("roster", "follow", history)
+    await_leaving(absentee)
+
+
+@pytest.mark.parametrize("turn", [1, 3])
+def test_a_bank_that_is_removed_while_away_gets_its_results_from_copies(
+    consortium: Consortium, turn: int
+) -> None:
+    alder, *members = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes)
+    alder.kill()
+    consortium.finish("monday", members)
+    expected = rows(members[0], "monday", "cells")
+    leavers = [*members[:turn], alder, *members[turn:]]
+    for leaver, name in zip(leavers, ["elm", "fir", "ginkgo", "hazel"], strict=True):
+        members = consortium.replace(leaver, name, members)
+        leaver.kill()
+    return_after_leaving(consortium, alder, members[0])
+    assert rows(alder, "monday", "cells") == expected
+
+
+def test_a_listener_that_lacks_a_readers_part_gives_it_a_copy(consortium: Consortium) -> None:
+    alder, birch, *others = members = consortium.found()
+    (reader,), readers = admit(consortium, alder, supervisor="nets")
+    consortium.night("monday", members, [*consortium.clearing, *readers])
+    for leaver, name in zip(others, ["elm", "fir"], strict=True):
+        members = consortium.replace(leaver, name, members)
+        leaver.kill()
+    members = change(consortium, members, [], ["ginkgo", "hazel", "ivy"])
+    rotate_and_erase(consortium, alder, members)
+    via = listen(consortium, alder)
+    birch.kill()
+    alder.lose_disk()
+    start([alder])
+    alder.run("recover", "--key", key_of(alder), "--timeout", 20)
+    alder.ok("result", "monday", "--wait")
+    reader.ok(*fetch(consortium, "monday", via), "--wait", "--timeout", 90)
+    assert (consortium.root / "out/nets.csv").read_text() == nets("1200.00")

@@ -39,7 +39,7 @@ pub struct HandoverStatus {
 #[serde(rename_all = "kebab-case")]
 pub enum HandoverStage {
     /// This bank has approved it, and a quorum of its members has yet to run and make its key.
-    /// Or a member has yet to fetch old results, of whose holders too few would stay.
+    /// Or a quorum has yet to store its copies of old results, of whose holders too few would stay.
     Founding,
     /// This bank has voted for it, and awaits a quorum, the time or the open sessions.
     Proposed,
@@ -51,6 +51,8 @@ pub enum HandoverStage {
     NeedsRoster,
     /// It would end nights that were not kept when this bank approved it. Approve it again, with `forget_kept`.
     NeedsConsent,
+    /// Too few members have room for the copies of old results that it calls for. Give them disk, or discard those.
+    NeedsRoom,
     /// A quorum has signed it. Those that leave get its last results, and those that stay learn of it.
     Certified,
     /// This node has the new roster, and awaits the proof that the old one has handed over.

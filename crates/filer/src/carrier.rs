@@ -16,7 +16,6 @@ use tidewater_api::{
 };
 use tidewater_base::{Digest, PublicKey, Secrets};
 use tidewater_client::{ClientError, Expected, exchange, parse, remote_agent};
-use tidewater_protocol::MAX_DOCUMENT;
 use ureq::{
     SendBody,
     http::{Method, Request, Uri, request::Builder},
@@ -33,7 +32,6 @@ struct Bounds {
 const SMALL: Bounds = Bounds { bytes: 16 << 20, patience: Duration::from_secs(15) };
 /// A race watches its pace, and no link is too thin.
 const UPLOAD: Bounds = Bounds { patience: Duration::from_secs(24 * 60 * 60), ..SMALL };
-const TERMS: Bounds = Bounds { bytes: MAX_DOCUMENT, ..UPLOAD };
 
 /// How long an invitation is taken for the filer's present standing.
 const INVITED_FOR: Duration = Duration::from_secs(10);
@@ -123,13 +121,13 @@ impl Carrier {
     pub(super) fn download(
         &self,
         secrets: &Secrets,
-        path: &str,
+        (path, bytes): (&str, usize),
         is_its: impl Fn(&[u8]) -> bool + Send + 'static,
     ) -> Transfer<Vec<u8>> {
         let [first, again] = [(); 2].map(|()| self.request(secrets, Method::GET, path));
-        let carrier = self.clone();
+        let (carrier, bounds) = (self.clone(), Bounds { bytes, ..UPLOAD });
         Box::new(move |meter| {
-            let get = |request| carrier.send(request, SendBody::none(), TERMS, Some(&meter));
+            let get = |request| carrier.send(request, SendBody::none(), bounds, Some(&meter));
             let encoded = match get(first) {
                 // The offer may have had the last of this second's requests.
                 Err(cause) if cause.code() == Some(Code::Unavailable) => {

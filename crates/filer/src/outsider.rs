@@ -251,13 +251,25 @@ impl Outsider {
     /// A document from the listener at `first`, or from a faster one. It gives nothing for other bytes.
     pub(super) fn download(
         &self,
+        source: (&[Carrier], usize),
+        path: &str,
+        is_its: impl Fn(&[u8]) -> bool + Clone + Send + 'static,
+        wishes: Wishes,
+    ) -> Result<Option<Vec<u8>>, ClientError> {
+        self.download_up_to(MAX_DOCUMENT, source, path, is_its, wishes)
+    }
+
+    /// The same for one that may have so many bytes.
+    pub(super) fn download_up_to(
+        &self,
+        len: usize,
         (via, first): (&[Carrier], usize),
         path: &str,
         is_its: impl Fn(&[u8]) -> bool + Clone + Send + 'static,
         wishes: Wishes,
     ) -> Result<Option<Vec<u8>>, ClientError> {
-        let get = |carrier: &Carrier| carrier.download(&self.secrets, path, is_its.clone());
-        match Race::new(via, first, MAX_DOCUMENT as u64, &get).run(&|_| !wishes.has_given_up()) {
+        let get = |carrier: &Carrier| carrier.download(&self.secrets, (path, len), is_its.clone());
+        match Race::new(via, first, len as u64, &get).run(&|_| !wishes.has_given_up()) {
             Err(ClientError::Malformed(_)) => Ok(None),
             outcome => Ok(Some(outcome?.1)),
         }

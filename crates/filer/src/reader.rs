@@ -12,7 +12,8 @@ use tidewater_client::{ClientError, parse};
 use tidewater_folder::Error;
 use tidewater_program::{self as program, Outcome, PartLayout, ReaderKey, declarations};
 use tidewater_protocol::{
-    Annexed, Attested, NamedPart, Proposal, Statement, Verdict, records::Copied,
+    Annexed, Attested, NamedPart, Proposal, Statement, Verdict,
+    records::{Copied, MAX_COPY},
 };
 use tidewater_sharing::pad::Part;
 
@@ -121,7 +122,7 @@ impl Reader {
             let own = open.clone();
             let is_its = move |sealed: &[u8]| own(sealed).is_some();
             let path = format!("/v1/copies/{name}/{nth}");
-            if let Some(sealed) = self.download(source, &path, is_its, wishes)? {
+            if let Some(sealed) = self.download_up_to(MAX_COPY, source, &path, is_its, wishes)? {
                 return Ok(open(&sealed));
             }
         }
@@ -183,12 +184,23 @@ enum Held {
 impl Held {
     fn ask(listener: &Carrier, own: &Secrets, name: &str) -> Result<Self, ClientError> {
         let refusal = match listener.get(own, &format!("/v1/results/{name}")) {
-            Err(it) if matches!(it.code(), Some(Code::NotFound | Code::Forbidden)) => it,
+            Err(it)
+                if matches!(
+                    it.code(),
+                    Some(Code::NotFound | Code::Forbidden | Code::Unavailable)
+                ) =>
+            {
+                it
+            }
             answer => return parse(&answer?).map(Self::Result),
         };
         match listener.get(own, &format!("/v1/copies/{name}")).and_then(|it| parse(&it)) {
             Ok(count @ 1..) => Ok(Self::Copies(count, refusal)),
-            Err(cause) if cause.code() == Some(Code::Unavailable) => Err(cause),
+            Err(cause)
+                if cause.code() == Some(Code::Unavailable) && refusal.code() != cause.code() =>
+            {
+                Err(cause)
+            }
             _ => Err(refusal),
         }
     }

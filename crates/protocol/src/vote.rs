@@ -20,8 +20,6 @@ pub enum Vote {
     In(SessionId, Motion),
     /// On what an upgraded roster inherits.
     Inherit(inheritance::Vote),
-    /// The author has the results of earlier rosters, or has approved a successor without them.
-    CaughtUp,
     /// On the author's decisions.
     Decision(decisions::Vote),
     /// The author has saved a quorum's signatures on the ending of this session with filers.

@@ -1,6 +1,6 @@
 //! What an operator says about the next roster, and is told of it.
 
-use super::{absentees::absentees, state::NodeState};
+use super::state::NodeState;
 use crate::{
     Error,
     api::{
@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 use tidewater_base::{Card, Digest, PartySet, Revision, Roster};
 use tidewater_protocol::{
     decisions::{self, Subject},
-    membership::{Change, Handover, HandoverPhase, PATIENCE_S},
+    membership::{Change, Copies, Handover, HandoverPhase, PATIENCE_S},
 };
 
 /// Far longer than a node takes to save an epoch.
@@ -329,13 +329,13 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
                 names(&next.roster, next.waiting_for() | next.absent(current, &service.network))
             });
             status.waiting_for = absent.unwrap_or_default();
-            if let Some(next) = view.approved(handover.successor) {
-                let awaited = absentees(view, current, &next.roster).unwrap_or_default();
-                status.waiting_for.extend(names(current, awaited));
-                status.waiting_for.sort();
-                status.waiting_for.dedup();
+            match handover.copies {
+                Copies::NeedRoom(cramped) => {
+                    status.waiting_for = names(current, cramped);
+                    HandoverStage::NeedsRoom
+                }
+                Copies::Pending | Copies::Kept => HandoverStage::Founding,
             }
-            HandoverStage::Founding
         }
         HandoverPhase::Proposed if handover.votes.len() < current.committee().quorum() => {
             status.waiting_for = names(current, current.committee().all() - handover.votes);

@@ -8,7 +8,6 @@
 //! The new roster's engine stays inactive without the succession. Two rosters that served one night
 //! would publish it for two sets of contributors, whose difference is a bank's book.
 
-mod absentees;
 mod approval;
 mod consent;
 mod left;

@@ -1,7 +1,6 @@
 //! One roster's epoch: it follows the engine and the peers until there is a successor to switch to.
 
 use super::{
-    absentees::absentees,
     approval::{proven, regain},
     consent::Consent,
     lineage::Lineage,
@@ -30,7 +29,7 @@ use tidewater_log::{
 };
 use tidewater_protocol::{
     KeptPhase,
-    membership::{Command, Handover, HandoverPhase},
+    membership::{Command, Copies, Handover, HandoverPhase},
 };
 use tokio::{sync::mpsc, task::JoinHandle};
 
@@ -318,17 +317,10 @@ impl ServingRoster {
                 next.absent(self.lineage.current(), &self.service().network).len()
                     <= next.roster.committee().t()
             });
-        let strands_none = |next: &Approved| {
-            absentees(view, self.lineage.current(), &next.roster).is_some_and(|it| it.is_empty())
-        };
         let lacks_consent = view
             .approved(own.successor)
             .is_some_and(|next| next.lacks_consent(view, self.lineage.current()));
-        let is_ready = is_founded
-            && is_running
-            && !lacks_consent
-            && own.has_copied
-            && view.approved(own.successor).is_some_and(strands_none);
+        let is_ready = is_founded && is_running && !lacks_consent && own.copies == Copies::Kept;
         let command = match own.stage {
             HandoverPhase::Founding if is_ready => Command::Founded(own.successor),
             HandoverPhase::Proposed if !is_running || lacks_consent => {

@@ -16,7 +16,7 @@ use crate::{
     upgrade::Trial,
 };
 use std::{collections::BTreeSet, fs, sync::Arc};
-use tidewater_base::{Digest, Identity, Roster};
+use tidewater_base::{Digest, Identity};
 use tidewater_protocol::AnyTransfer;
 
 /// Returns the lineage, and this bank's place in the roster in service.
@@ -105,20 +105,13 @@ fn publish(hub: &Hub, lineage: &Lineage, next: Option<Epoch>) -> Result<(), Erro
         let roster = Arc::new(epoch.roster.roster().ok()?);
         Some(Arc::new(Approved { may_forget: forgets_for == Some(roster.id()), roster, epoch }))
     });
-    let ended = |is_wanted: fn(&Roster, Option<&AnyTransfer>) -> bool| {
-        let transfers = lineage.past().map(|(old, next)| (old, next.succession.as_ref()));
-        let wanted =
-            transfers.filter(move |(old, end)| is_wanted(old, end.map(|it| &it.statement)));
-        wanted.map(|(old, _)| old.clone())
-    };
-    let with_results = ended(|old, end| end.is_none_or(|end| end.last() != old.id()));
-    let unlisted = ended(|_, end| match end {
-        Some(AnyTransfer::Earlier(own)) => own.names.is_none(),
-        end => end.is_none(),
-    });
+    let unlisted =
+        lineage.past().filter(|(_, next)| match next.succession.as_ref().map(|it| &it.statement) {
+            Some(AnyTransfer::Earlier(own)) => own.names.is_none(),
+            end => end.is_none(),
+        });
     hub.update(|view| {
-        view.with_results = Arc::new(with_results.collect());
-        view.unlisted = Arc::new(unlisted.map(|roster| roster.id()).collect());
+        view.unlisted = Arc::new(unlisted.map(|(roster, _)| roster.id()).collect());
         view.successor = successor;
         view.epochs = lineage.epochs.clone().into();
         view.awaits_transfer = lineage.awaits_transfer();

@@ -35,8 +35,6 @@ pub(crate) struct View {
     pub rosters: Arc<Vec<Digest>>,
     /// The earlier ones whose transfers list no names.
     pub unlisted: Arc<Vec<Digest>>,
-    /// The earlier ones that have results.
-    pub with_results: Arc<Vec<Arc<Roster>>>,
     /// A result in brief, with its index.
     pub last_brief: Option<(u64, Arc<Brief>)>,
     /// The same for the last result up to that one which is no query's.

@@ -9,10 +9,10 @@ use crate::api::{Code, Problem};
 use axum::{Extension, Json, body::Body, extract::Path};
 use tidewater_protocol::{
     MAX_DOCUMENT,
-    records::{Bucket, Head, read_whole},
+    records::{Bucket, Head, MAX_COPY, read_whole},
 };
 
-/// Each download has its own buffer.
+/// Each download has its own buffer. A longer one goes alone.
 const ROOM: u64 = 2 * MAX_DOCUMENT as u64;
 
 pub(super) async fn count(
@@ -30,8 +30,8 @@ pub(super) async fn give(
     let head = *heads(&guest, name).await?.get(nth).ok_or_else(gone)?;
     let hub = &guest.desk.hub;
     let piece = hub.view().service()?.query(|it, _| it.limits().tuning.piece_bytes).await?;
-    let len = MAX_DOCUMENT.min(head.count as usize * piece) as u64;
-    let place = guest.place(UNKNOWN_TERMS, Costly::Copy(head.name.id()), len, ROOM)?;
+    let len = MAX_COPY.min(head.count as usize * piece) as u64;
+    let place = guest.place(UNKNOWN_TERMS, Costly::Copy(head.name.id()), len, ROOM.max(len))?;
     let read = hub.with_archive(move |hub| hub.archive.transact(|disk| read_whole(disk, &head)));
     Ok(Body::new(Download { unsent: read.await?.ok_or_else(gone)?, place }))
 }

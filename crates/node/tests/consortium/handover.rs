@@ -567,54 +567,81 @@ fn results_that_no_member_has_hold_up_neither_new_ones_nor_the_erasure_of_a_key(
     });
 }
 
-/// A quorum has approved a roster with two of an old result's members, one of them absent. No copy of it fits.
-fn approved_without_room_for_copies() -> (Consortium, Roster) {
-    let mut consortium = Consortium::create(4);
-    for bank in &mut consortium.banks {
-        let mut hooks = tidewater_node::Hooks::default();
-        hooks.limits.tuning.record_bytes = 32 << 10;
-        bank.start_with(hooks);
+/// Starts a bank again with a least cap of 32 KiB, and so much disk.
+fn start_with_small_caps(bank: &mut Bank, disk_mib: Option<u64>) {
+    if bank.node.is_some() {
+        bank.stop();
     }
+    let config = tidewater_node::Config { disk_mib, ..bank.folder.config().unwrap() };
+    bank.folder.set_config(&config).unwrap();
+    let mut hooks = tidewater_node::Hooks::default();
+    hooks.limits.tuning.record_bytes = 32 << 10;
+    bank.start_with(hooks);
+}
+
+/// The first bank has missed a result whose copy passes the least cap.
+fn with_a_large_result_and_an_absentee() -> Consortium {
+    let mut consortium = Consortium::create(4);
+    consortium.banks.iter_mut().for_each(|bank| start_with_small_caps(bank, None));
     consortium.running().for_each(Bank::ready);
     let cells = String::from_iter((0..2000).map(|it| format!("another-cell-{it},acme,1\n")));
     consortium.banks[0].stop();
     consortium.night(&clearing("first", &(CATALOGUE.to_owned() + &cells)), "acme-fx,1\n");
+    consortium
+}
+
+#[test]
+fn a_quorum_changes_the_roster_although_its_copies_pass_the_least_cap() {
+    let mut consortium = with_a_large_result_and_an_absentee();
     consortium.replace(3, "bank-003b");
     consortium.rotate(1);
+    consortium.replace(2, "bank-002b");
+    consortium.replace(1, "bank-001b");
+    bring_the_absentee_back(&mut consortium);
+    assert_eq!(results(&consortium.banks[0]), ["first"]);
+    assert!(consortium.banks[0].table("first", "cells").contains("another-cell-1999"));
+}
 
-    let mut cards = consortium.roster.cards().to_vec();
-    cards.remove(2);
-    let new = consortium.admit(cards);
+#[test]
+fn no_change_takes_away_the_holders_of_a_result_that_a_quorum_has_no_room_to_copy() {
+    let mut consortium = with_a_large_result_and_an_absentee();
+    for bank in &mut consortium.banks[1..] {
+        start_with_small_caps(bank, Some(0));
+        bank.ready();
+    }
+    let new = consortium.admit(consortium.roster.cards()[..3].to_vec());
     consortium.banks[4].start();
     (1..4).for_each(|bank| consortium.approve_at(bank, &new));
-    let joining = consortium.banks[4].client().wait_status(Readiness::Joining, WAIT).unwrap();
-    assert_eq!(joining.readiness, Readiness::Joining);
-    (consortium, new)
-}
-
-/// A known issue: the absent member could otherwise lose that result.
-#[test]
-#[should_panic(expected = "a quorum is not enough")]
-fn a_quorum_changes_the_roster_although_its_copies_do_not_fit() {
-    let (consortium, new) = approved_without_room_for_copies();
-    assert!(is_chosen_soon(&consortium, &new), "a quorum is not enough");
-}
-
-#[test]
-fn no_change_takes_away_the_holders_of_a_result_that_an_absent_member_lacks() {
-    let (mut consortium, new) = approved_without_room_for_copies();
-    let newcomer = consortium.banks.remove(4);
-    consortium.night(&clearing("second", CATALOGUE), "acme-fx,1\n");
-    for bank in &consortium.banks[1..3] {
-        let waiting = handover(bank).expect("the old roster serves");
-        assert_eq!(waiting.stage, HandoverStage::Founding);
-        assert!(waiting.waiting_for.contains(&"bank-000".into()));
+    // It first lacks room itself, and then hears that its peers do.
+    for (bank, cramped) in [(1, 1..2), (2, 2..4), (3, 3..4)] {
+        let cramped = Vec::from_iter(cramped.map(|bank| format!("bank-00{bank}")));
+        eventually("it waits for room", || {
+            assert!(!serves(&consortium.banks[1], &new), "the change did not wait");
+            handover(&consortium.banks[1])
+                .is_some_and(|it| it.stage == HandoverStage::NeedsRoom && it.waiting_for == cramped)
+        });
+        start_with_small_caps(&mut consortium.banks[bank], None);
     }
-
-    consortium.banks[0].start();
-    let _leaver = std::mem::replace(&mut consortium.banks[2], newcomer);
+    let _leaver = consortium.banks.remove(3);
     consortium.await_switch(&new);
-    assert_eq!(results(&consortium.banks[0]), ["first", "second"]);
+    bring_the_absentee_back(&mut consortium);
+    assert_eq!(results(&consortium.banks[0]), ["first"]);
+}
+
+fn bring_the_absentee_back(consortium: &mut Consortium) {
+    consortium.banks[0].start();
+    let absentee = &consortium.banks[0];
+    for epoch in &consortium.banks[1].client().rosters().unwrap()[1..] {
+        eventually("it follows", || {
+            // It may have heard of this roster by itself, or be switching to the one before.
+            drop(absentee.client().hand_over(epoch));
+            absentee
+                .client()
+                .rosters()
+                .is_ok_and(|all| all.iter().any(|it| it.roster == epoch.roster))
+        });
+    }
+    eventually("it catches up", || serves(absentee, &consortium.roster));
 }
 
 /// Whether the running banks choose a successor in the time that this should take many times over.
@@ -637,19 +664,8 @@ fn a_quorum_changes_the_roster_although_an_absent_member_lacks_an_old_result() {
         consortium.replace(bank, &format!("bank-00{bank}b"));
     }
     consortium.night(&clearing("third", CATALOGUE), "acme-fx,1\n");
-    consortium.banks[0].start();
+    bring_the_absentee_back(&mut consortium);
     let (absentee, newcomer) = (&consortium.banks[0], &consortium.banks[1]);
-    for epoch in &newcomer.client().rosters().unwrap()[1..] {
-        eventually("it follows", || {
-            // It may have heard of this roster by itself, or be switching to the one before.
-            drop(absentee.client().hand_over(epoch));
-            absentee
-                .client()
-                .rosters()
-                .is_ok_and(|all| all.iter().any(|it| it.roster == epoch.roster))
-        });
-    }
-    eventually("it catches up", || serves(absentee, &consortium.roster));
     assert_eq!(results(absentee), ["first", "second", "third"]);
     assert_eq!(absentee.table("first", "cells"), newcomer.table("third", "cells"));
     assert_eq!(results(newcomer), ["third"]);

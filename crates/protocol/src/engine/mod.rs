@@ -532,6 +532,7 @@ impl Conduct for Engine {
                 if self.tasks.desk.holds_others_than(&resources) {
                     self.shared.io.rest.wake_all();
                 }
+                self.tasks.records.set_resources(&resources);
                 self.tasks.desk.set_resources(resources)
             }
             Input::Past(terms) => self.tasks.results.set_past(disk, terms),

@@ -3,7 +3,6 @@
 use crate::{
     Accusation, AnnexStatus, Clock, Cutoff, Engine, FilerCounts, Offence, Phase, SessionStatus,
     Stall, Status, Terms, Unopened,
-    context::cx::one,
     context::waits::Wait,
     ledger::Session,
     member::stalls::{Holdup, Outlook},
@@ -12,20 +11,6 @@ use std::time::Duration;
 use tidewater_base::PartySet;
 
 impl Engine {
-    /// The members that may lack a result which this bank has no room to copy.
-    fn unprovided(&self) -> PartySet {
-        let (identity, linked) = (&self.shared.identity, self.shared.io.reachable);
-        let away = identity.committee().all() - linked - one(identity.me);
-        let behind = identity
-            .roster
-            .predecessor()
-            .map(|_| identity.committee().all() - self.ledger().caught_up);
-        match self.tasks.records.lacks_room_for_copies() {
-            true => away | behind.unwrap_or_default(),
-            false => PartySet::default(),
-        }
-    }
-
     /// This party's view of the consortium.
     pub fn status(&self, clock: Clock) -> Status {
         let ledger = self.ledger();
@@ -92,7 +77,7 @@ impl Engine {
                 self.shared.identity.committee(),
                 self.shared.identity.me,
                 &self.shared.io.outbox.own(ledger),
-                (self.unprovided(), |next| tasks.records.has_copied_for(next, &tasks.results)),
+                |next| tasks.records.copies_for(&self.shared.identity, next, &tasks.results),
             ),
         }
     }

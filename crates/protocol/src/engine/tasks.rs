@@ -102,7 +102,7 @@ impl Tasks {
         self.results.advance(cx, &mut self.proposals);
         self.receipts.advance(cx);
         self.records.make(cx, &mut self.desk, &self.proposals, &self.results);
-        self.membership.advance(cx, &self.results, self.records.is_settled(&self.results));
+        self.membership.advance(cx);
         self.membership.certify(cx, &self.results);
         self.desk.tidy(cx, &self.results);
         self.sweep(cx);

@@ -55,8 +55,6 @@ pub struct Ledger {
     pub handovers: membership::Approvals,
     /// The last upgrade that a quorum has approved, and how its test run has gone.
     pub test_run: Option<membership::TestRun>,
-    /// Who needs no other member to stay for the results of earlier rosters.
-    pub caught_up: PartySet,
     /// The successor that a quorum chose. No session opens after that.
     pub successor: Option<Digest>,
     /// What the members brought with them, if the roster is an upgrade.
@@ -81,7 +79,6 @@ impl Ledger {
             record: Record { dealers: committee.n, ..Record::default() },
             handovers: Default::default(),
             test_run: None,
-            caught_up: PartySet::default(),
             successor: None,
             heritage: Heritage::default(),
         }

@@ -1,9 +1,10 @@
-//! What a member still does for the banks that have left: it gives them the results of their own time, and their own records.
+//! What a member still does for the banks that have left: it gives them the results of their own time,
+//! the copies of those, and their own records.
 
 use crate::{
     Effects, Limits, Links, Message, Request,
     context::serving::{Serve, Serving},
-    records::{Name, Store, answer_from},
+    records::{CopyIndex, Name, Store, answer_from},
     results::Bygone,
 };
 use bytes::Bytes;
@@ -23,8 +24,9 @@ pub struct Library {
     readers: Readers,
     serving: Serving,
     results: Bygone,
-    /// Each reader's own records.
+    /// The records that each reader may have.
     records: BTreeMap<Party, Store>,
+    copies: CopyIndex,
     read_at: Duration,
 }
 
@@ -32,8 +34,8 @@ impl Library {
     /// Serves each of these parties the results of these rosters, and the others nothing.
     pub fn new(roster: Arc<Roster>, limits: Limits, readers: Readers) -> Self {
         let serving = Serving::new(roster.committee().n);
-        let (results, records, read_at) = Default::default();
-        Self { roster, limits, readers, serving, results, records, read_at }
+        let (results, records, copies, read_at) = Default::default();
+        Self { roster, limits, readers, serving, results, records, copies, read_at }
     }
 
     /// Takes an untrusted message.
@@ -62,7 +64,9 @@ impl Library {
             // A key that its bank has replaced is given no roster, and so nothing.
             Request::Records(request) if !self.readers[&asker].is_empty() => {
                 let bank = Name::of_bank(&self.roster.cards()[asker].name);
-                let load = || Store::load_own(disk, bank, &self.limits.tuning);
+                let was_in = |roster| self.readers[&asker].contains_key(&roster);
+                let (tuning, copies) = (&self.limits.tuning, &mut self.copies);
+                let load = || Store::load_for_leaver(disk, bank, tuning, copies, was_in);
                 let own = self.records.entry(asker).or_insert_with(load);
                 answer_from(own, disk, &self.limits, *request, 0)
             }

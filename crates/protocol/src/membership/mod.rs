@@ -14,10 +14,8 @@
 //! it has passed a test run, which to this ledger is a restart of theirs.
 //!
 //! Only a roster's own members see its results. So nobody votes for a successor that leaves few of them,
-//! until a quorum has its [copies](crate::records::Copied). Each member says in the log when it has the results
-//! of all earlier rosters and all records, newcomers too, or approves a successor without them. If its
-//! copies do not fit, a bank waits until each of those few is linked and has said so. A silent member can
-//! still be dropped. It then fetches the results that it lacks from those that stay, with no log, since the
+//! until a quorum has its [copies](crate::records::Copied). A silent member can still be dropped.
+//! It then fetches the results that it lacks from those that stay, with no log, since the
 //! transfer names the last verdict.
 
 mod endings;
@@ -81,12 +79,21 @@ pub struct Handover {
     pub is_confirmed: bool,
     /// The parties whose votes for it stand.
     pub votes: PartySet,
-    /// The parties that may lack a result which this bank has no room to copy.
-    pub unprovided: PartySet,
-    /// Whether a quorum has stored the other copies that the change calls for.
-    pub has_copied: bool,
+    /// How far this bank has come with the copies that it calls for.
+    pub copies: Copies,
     /// The open sessions that it waits for.
     pub sessions: Vec<String>,
+}
+
+/// How far a bank has come with the copies that a change of roster calls for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Copies {
+    /// They are being made, or sent.
+    Pending,
+    /// A quorum would have them, if these members had the room.
+    NeedRoom(PartySet),
+    /// A quorum has them.
+    Kept,
 }
 
 /// How far a change of roster has come.

@@ -2,8 +2,8 @@
 //! signatures on that.
 
 use super::{
-    Approval, Change, Command, Endings, Finding, Handover, HandoverPhase, Request, STATES, Stage,
-    Vote,
+    Approval, Change, Command, Copies, Endings, Finding, Handover, HandoverPhase, Request, STATES,
+    Stage, Vote,
 };
 use crate::{
     Attested, EpochChange, Ledger,
@@ -17,7 +17,7 @@ use crate::{
     this_manifest,
 };
 use std::time::Duration;
-use tidewater_base::{Committee, Digest, Disk, Manifest, Party, PartySet, Table};
+use tidewater_base::{Committee, Digest, Disk, Manifest, Party, Table};
 
 /// The certified end of this epoch, until the driver has switched.
 const CERTIFIED: Table<(), Attested<EpochChange>> = Table::public("membership", 2);
@@ -78,18 +78,9 @@ impl Membership {
         self.told == Some((change.successor, true))
     }
 
-    pub fn advance(&mut self, cx: &mut Cx, results: &Results, has_records: bool) {
+    pub fn advance(&mut self, cx: &mut Cx) {
         self.endings.save(cx);
         let own = cx.ledger.handovers.of(cx.me);
-        // One that waits for a dead holder must be able to have that replaced.
-        if cx.identity.roster.predecessor().is_some()
-            && !cx.ledger.caught_up.contains(cx.me)
-            && !results.roots.is_fetching(cx.ledger, cx.me)
-            && has_records
-            && (results.awaited().is_empty() || own.is_some())
-        {
-            cx.vote(crate::Vote::CaughtUp);
-        }
         if cx.ledger.successor.is_some() {
             return;
         }
@@ -203,7 +194,7 @@ impl Membership {
         committee: Committee,
         me: Party,
         own: &OwnDecisions,
-        (unprovided, has_copied_for): (PartySet, impl FnOnce(Digest) -> bool),
+        copies: impl FnOnce(Digest) -> Copies,
     ) -> Option<Handover> {
         let logged = ledger.handovers.of(me);
         let chosen = |successor| {
@@ -236,8 +227,7 @@ impl Membership {
             stage,
             is_confirmed: self.is_confirmed(change),
             votes: ledger.handovers.voters(change, Stage::Founded),
-            unprovided,
-            has_copied: has_copied_for(change.successor),
+            copies: copies(change.successor),
             sessions: ledger.sessions_awaited(committee).map(|it| it.terms.name.clone()).collect(),
         })
     }

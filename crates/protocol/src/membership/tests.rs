@@ -53,7 +53,7 @@ impl Member {
         let Self(station, task, results) = self;
         station.bare_turn(bench, |cx| {
             cx.clock.unix = Duration::from_secs(unix_s);
-            task.advance(cx, results, true);
+            task.advance(cx);
             task.certify(cx, results);
             cx.io.outbox.due(cx.disk, cx.ledger).into_iter().for_each(|vote| cx.vote(vote));
         });
@@ -132,7 +132,7 @@ fn a_successor_waits_for_a_receipt_until_a_quorum_cancels_its_session() {
     assert_eq!(
         member
             .1
-            .status(&bench.ledger, bench.committee, 0, &own, (Default::default(), |_| false))
+            .status(&bench.ledger, bench.committee, 0, &own, |_| super::Copies::Kept)
             .unwrap()
             .sessions,
         ["night"]

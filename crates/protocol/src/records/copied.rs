@@ -45,6 +45,12 @@ fn shared_key(own: &Secrets, other: PublicKey) -> Option<[u8; 32]> {
 }
 
 impl Copied {
+    /// The bytes of its documents and parts.
+    pub(super) fn least_len(&self) -> usize {
+        let documents = self.documents.iter().map(|(job, outcome)| job.len() + outcome.len());
+        documents.chain(self.annex.iter().flat_map(|(_, parts)| parts).map(Bytes::len)).sum()
+    }
+
     /// Encrypts it to these exchange keys.
     pub(super) fn seal(&self, openers: impl IntoIterator<Item = PublicKey>, seed: Seed) -> Bytes {
         let plain = codec::encode(self);

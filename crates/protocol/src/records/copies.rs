@@ -12,7 +12,7 @@ use super::{
     usage::FULL_PERCENT,
 };
 use crate::{
-    Certificate, MAX_DOCUMENT, Proposal,
+    Certificate, Proposal,
     archive::{self, ANNEXES, CERTIFICATES, EXPIRED, OUTCOMES, PROPOSALS, Place},
     context::cx::Cx,
     member::proposals::Proposals,
@@ -139,22 +139,28 @@ impl Own {
 
         let mut copy = read(cx.disk, place, certificate);
         let readers = readers(&copy);
-        let rosters = self.successor.iter().chain([&cx.identity.roster]);
-        let cards = rosters.flat_map(|it| epoch.members_of(it).iter().map(|own| &it.cards()[own]));
-        let openers = cards.map(|card| card.exchange_key);
+        let next = self.successor.iter();
+        let cards = next.flat_map(|it| epoch.members_of(it).iter().map(|own| &it.cards()[own]));
+        // A bank that has left may have been away since before that night.
+        let last = epoch.roster.cards().iter().filter_map(|card| self.last_keys.get(&card.name));
+        let openers = cards.map(|card| card.exchange_key).chain(last.copied());
         let openers = BTreeSet::from_iter(openers.chain(readers.iter().map(|key| key.exchange)));
         let seed = cx.entropy.seed("tidewater 1 copies", &());
-        let mut sealed = copy.seal(openers.clone(), seed);
-        let lens = sealed.chunks(cx.limits.tuning.piece_bytes).map(|piece| piece.len() as u32);
-        let percent = store.usage_with(&store.name(bucket, kind), lens).percent_of_copies();
-        if percent >= FULL_PERCENT || sealed.len() > MAX_DOCUMENT {
+        let fits = |len: usize| {
+            let piece = cx.limits.tuning.piece_bytes;
+            let lens = (0..len).step_by(piece).map(|from| piece.min(len - from) as u32);
+            let usage = store.usage_with(&store.name(bucket, kind), lens);
+            len <= store.room.longest && usage.percent_of_copies() < FULL_PERCENT
+        };
+        let whole = fits(copy.least_len()).then(|| copy.seal(openers.clone(), seed));
+        let sealed = whole.filter(|sealed| fits(sealed.len())).unwrap_or_else(|| {
             if !std::mem::replace(&mut self.lacks_room_for_copies, true) {
-                tracing::error!(?place, "the other members cannot hold a copy of this result");
+                tracing::error!(?place, "this node has no room for a copy of this result");
             }
             // Its certificate still leads to the results after it.
             (copy.documents, copy.annex) = (None, None);
-            sealed = copy.seal(openers, seed);
-        }
+            copy.seal(openers, seed)
+        });
         let extent = Extent::new(copy.documents.is_some(), copy.annex.is_some());
         if is_due(extent) {
             for kind in readers.iter().map(|key| Kind::Reader(key.signing)) {

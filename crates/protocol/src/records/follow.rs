@@ -3,7 +3,7 @@
 //! Peers are followed apart from each other, so a liar holds up only what is asked of itself.
 
 use super::{
-    piece::{Bucket, FRAMING, Head, Piece, Spot},
+    piece::{Bucket, FRAMING, Head, Name, Piece, Spot},
     signers::Signers,
     store::{Held, Store},
     wire::{Lane, Listing, NEWS_BYTES, News, Request, Summary},
@@ -87,7 +87,7 @@ struct Comparison {
 }
 
 fn queue(request: Request) -> usize {
-    if let Request::News(lane, _) = request { lane as usize } else { 2 }
+    if let Request::News(lane, _) = request { (lane != Lane::Books).into() } else { 2 }
 }
 
 fn max_len(limits: &Limits, request: Request) -> usize {
@@ -192,7 +192,7 @@ impl Following {
             let has_link = cx.io.reachable.contains(party);
             let claimed = self.claims.len();
             let requests =
-                if has_link { peer.requests(cx, store, &mut self.claims) } else { vec![] };
+                if has_link { peer.requests(cx, party, store, &mut self.claims) } else { vec![] };
             if self.claims.len() > claimed {
                 peer.claimed_at = Some(cx.now());
             }
@@ -240,7 +240,7 @@ impl Peer {
                 self.books = next;
                 return Some(pieces);
             }
-            (Request::News(Lane::Rest, _), Phase::Following(_)) => {
+            (Request::News(..), Phase::Following(_)) => {
                 let News { pieces, next, has_others } = codec::decode(bytes)?;
                 self.phase = if has_others { Phase::default() } else { Phase::Following(next) };
                 return Some(pieces);
@@ -278,6 +278,7 @@ impl Peer {
     fn requests(
         &mut self,
         cx: &mut Cx,
+        party: Party,
         store: &Store,
         claims: &mut BTreeMap<Spot, Duration>,
     ) -> Vec<Request> {
@@ -290,7 +291,12 @@ impl Peer {
         }
         match self.phase {
             Phase::Comparing(_) => {}
-            Phase::Following(position) => requests.push(Request::News(Lane::Rest, position)),
+            Phase::Following(position) => {
+                let bank = Name::of_bank(&cx.identity.roster.cards()[party].name);
+                let is_cramped = self.refused.contains_key(&bank);
+                let lane = if is_cramped { Lane::Cramped } else { Lane::Rest };
+                requests.push(Request::News(lane, position));
+            }
             Phase::Shunned => return Vec::new(),
         }
         requests.push(Request::News(Lane::Books, self.books));

@@ -14,7 +14,7 @@
 //! | --- | --- |
 //! | `content` | What a record holds once it is opened, and the driver's seal |
 //! | `piece`, `signers` | Names, cuts, signs and checks records |
-//! | `store`, `usage` | Keeps every bank's pieces, up to its caps |
+//! | `store`, `usage`, `room` | Keeps every bank's pieces, up to its caps |
 //! | `wire`, `serve`, `follow` | The exchange |
 //! | `own` | Makes this bank's records, and blanks those that it no longer needs |
 //! | `floor` | Signs them again, and has all that is older dropped |
@@ -41,6 +41,7 @@ mod follow;
 mod own;
 mod piece;
 mod results;
+mod room;
 mod serve;
 mod signers;
 mod store;
@@ -53,9 +54,9 @@ mod wire;
 pub use content::{Amounts, Content, Sealer};
 pub use copied::Copied;
 pub use piece::{Bucket, Head, Kind, Name, Piece, Spot, Tagged, Version};
-pub use results::are_few;
+pub use room::MAX_COPY;
 pub(crate) use serve::answer_from;
-pub(crate) use store::Store;
+pub(crate) use store::{CopyIndex, Store};
 pub use store::{adopt_receipt, read_whole};
 pub use task::Records;
 pub use wire::{Lane, Listing, News, Request, Summary};

@@ -35,7 +35,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use tidewater_base::{Digest, Disk, Roster, codec};
+use tidewater_base::{Digest, Disk, PublicKey, Roster, codec};
 use tidewater_program::Plan;
 
 /// The results that one turn looks over, unless it has had to seal one.
@@ -59,6 +59,8 @@ pub(super) struct Own {
     pub coming_floor: u64,
     /// The roster that the bank has approved to follow this one, or the newest if it has left.
     pub successor: Option<Arc<Roster>>,
+    /// Each bank's last exchange key, also if it has left.
+    pub last_keys: BTreeMap<String, PublicKey>,
     /// Whether some result that needs a copy has found no room for one, since the last review.
     pub lacks_room_for_copies: bool,
     /// The results that were copied without an annex that may yet come.
@@ -85,6 +87,7 @@ impl Own {
             serials: Default::default(),
             coming_floor: 0,
             successor: None,
+            last_keys: BTreeMap::new(),
             lacks_room_for_copies: false,
             unannexed: BTreeSet::new(),
             next: 0,

@@ -56,7 +56,7 @@ fn is_rested_on(store: &Store, results: &Results, place: Place) -> bool {
 }
 
 /// Whether `later` has too few of these members of `roster` to be sure that one of them can serve its results.
-pub fn are_few(roster: &Roster, holders: PartySet, later: &Roster) -> bool {
+fn are_few(roster: &Roster, holders: PartySet, later: &Roster) -> bool {
     let names = BTreeSet::from_iter(later.cards().iter().map(|card| &card.name));
     let left = holders.iter().filter(|holder| names.contains(&roster.cards()[*holder].name));
     left.count() <= 2 * roster.committee().t().max(later.committee().t())

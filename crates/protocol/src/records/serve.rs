@@ -8,7 +8,7 @@ use super::{
 use crate::{Limits, context::serving::Serve};
 use serde::Serialize;
 use std::collections::BTreeMap;
-use tidewater_base::{Disk, Party, codec};
+use tidewater_base::{Disk, Party, PartySet, codec};
 
 /// This bank's pieces of this run, in the order in which peers take them.
 pub(super) struct Lanes {
@@ -19,6 +19,8 @@ pub(super) struct Lanes {
     rest: Vec<Option<Spot>>,
     /// How many of those each peer has stored, with all that this party held before.
     stored: BTreeMap<Party, usize>,
+    /// The peers that have left some copies out of that.
+    pub cramped: PartySet,
 }
 
 fn now(answer: &impl Serialize) -> Serve {
@@ -55,7 +57,8 @@ pub(crate) fn answer_from(
 
 impl Lanes {
     pub fn new(start: u64) -> Self {
-        Self { start, books: Vec::new(), rest: Vec::new(), stored: BTreeMap::new() }
+        let (books, rest, stored, cramped) = Default::default();
+        Self { start, books, rest, stored, cramped }
     }
 
     pub fn position(&self) -> u64 {
@@ -65,7 +68,7 @@ impl Lanes {
     pub fn push(&mut self, lane: Lane, spot: Spot) {
         match lane {
             Lane::Books => self.books.push(spot),
-            Lane::Rest => self.rest.push(Some(spot)),
+            Lane::Rest | Lane::Cramped => self.rest.push(Some(spot)),
         }
     }
 
@@ -90,6 +93,12 @@ impl Lanes {
         self.stored.values().filter(|count| self.start + **count as u64 >= position).count()
     }
 
+    /// How many peers have stored all of them, and every copy.
+    pub fn holders_of_copies(&self) -> usize {
+        let with_room = self.stored.iter().filter(|(peer, _)| !self.cramped.contains(**peer));
+        with_room.filter(|(_, count)| **count == self.rest.len()).count()
+    }
+
     pub fn serve(
         &mut self,
         store: &Store,
@@ -105,8 +114,12 @@ impl Lanes {
             let next = self.start + open.unwrap_or(self.books.len()) as u64;
             return now(&News { pieces: Vec::new(), next, has_others: true });
         };
-        if lane == Lane::Rest {
+        if lane != Lane::Books {
             self.stored.insert(asker, at);
+            self.cramped.remove(asker);
+        }
+        if lane == Lane::Cramped {
+            self.cramped.insert(asker);
         }
         if at == len {
             return if lane == Lane::Books { Serve::Later } else { Serve::Noted };

@@ -2,10 +2,11 @@
 
 use super::{
     piece::{Bucket, FLOOR, Head, Kind, Name, Piece, Spot, Version},
+    room::Room,
     usage::Usage,
 };
 use crate::{
-    MAX_DOCUMENT, Receipt, Tuning,
+    Receipt, Resources, Tuning,
     archive::{EXPIRED, Place},
 };
 use bytes::Bytes;
@@ -27,6 +28,9 @@ const MAX_READERS: usize = 256;
 /// A piece's version, and the length of its body.
 pub type Held = (Version, u32);
 
+/// By record, the roster of its result if it is a copy. That never changes.
+pub(crate) type CopyIndex = BTreeMap<Digest, Option<Digest>>;
+
 #[derive(Default)]
 struct Shelf {
     pieces: BTreeMap<(Digest, u32), Held>,
@@ -37,6 +41,7 @@ pub(crate) struct Store {
     /// The bank whose records are this party's own.
     bank: Digest,
     cap: u64,
+    pub room: Room,
     shelves: BTreeMap<Bucket, Shelf>,
     /// What counts towards each bank's cap.
     used: BTreeMap<Digest, Usage>,
@@ -87,9 +92,23 @@ impl Store {
         Self::of(disk, bank, tuning, keys)
     }
 
-    /// Only the records of `bank`.
-    pub fn load_own(disk: &mut dyn Disk, bank: Digest, tuning: &Tuning) -> Self {
-        let keys = HEADS.keys_under(disk, &bank).into_iter().map(|key| (bank, key)).collect();
+    /// Only the records of `bank`, and all banks' copies of the results of the rosters that it was in.
+    pub fn load_for_leaver(
+        disk: &mut dyn Disk,
+        bank: Digest,
+        tuning: &Tuning,
+        index: &mut CopyIndex,
+        was_in: impl Fn(Digest) -> bool,
+    ) -> Self {
+        let mut keys = HEADS.keys(disk);
+        keys.retain(|key @ (maker, (id, _))| {
+            if !index.contains_key(id)
+                && let Some(Head { name, .. }) = HEADS.salvage(disk, key)
+            {
+                index.insert(*id, matches!(name.kind, Kind::Copy(_)).then_some(name.bucket.roster));
+            }
+            *maker == bank || index.get(id).copied().flatten().is_some_and(&was_in)
+        });
         Self::of(disk, bank, tuning, keys)
     }
 
@@ -104,6 +123,7 @@ impl Store {
         let mut store = Self {
             bank,
             cap: tuning.record_bytes,
+            room: Room::new(tuning.record_bytes),
             shelves,
             used,
             serials,
@@ -213,7 +233,13 @@ impl Store {
 
     /// What a bank's records take of its caps.
     pub fn usage(&self, bank: Digest) -> Usage {
-        self.used.get(&bank).copied().unwrap_or(Usage::under(self.cap))
+        let usage = self.used.get(&bank).copied().unwrap_or(Usage::under(self.cap));
+        usage.with_copies_cap(self.room.cap)
+    }
+
+    /// Fits the room for copies to the host. Says whether there is more of it.
+    pub fn follow_host(&mut self, host: &Resources, members: usize) -> bool {
+        self.room.follow(host, self.used.values().map(|it| it.of_copies()).sum(), members)
     }
 
     /// The same for this bank.
@@ -382,11 +408,11 @@ impl Store {
         self.copies.range(first..).map(|(name, _)| name)
     }
 
-    /// A head of a copy, if that is here, whole and no longer than an honest one.
+    /// A head of a copy, if that is here, whole and short enough to be read.
     pub fn copy(&self, name: &Name) -> Option<&Head> {
         let len: usize = self.record(name.spot(0)).map(|(_, (_, len))| len as usize).sum();
         self.copies.get(name).filter(|head| {
-            self.is_whole(head) && len <= MAX_DOCUMENT && !self.hollow.contains(&name.id())
+            self.is_whole(head) && len <= self.room.longest && !self.hollow.contains(&name.id())
         })
     }
 }

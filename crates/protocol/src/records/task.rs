@@ -15,10 +15,16 @@ use super::{
     wire::Request,
 };
 use crate::{
-    Limits, Refusal,
+    Limits, Refusal, Resources,
     archive::{EXPIRED, OPENINGS, OWN_ROWS, POSTED, REGAINED},
-    context::{cx::Cx, serving::Serve, view::View, waits::Wait},
+    context::{
+        cx::{Cx, Timer, one},
+        serving::Serve,
+        view::View,
+        waits::Wait,
+    },
     member::{desk::Desk, filing::OwnRecords, proposals::Proposals},
+    membership::Copies,
     results::Results,
 };
 use bytes::Bytes;
@@ -51,6 +57,8 @@ pub struct Records {
     is_current: bool,
     /// The peers that have given back records of this bank's, and are still being compared with.
     givers: PartySet,
+    /// Runs at a bank that has left, from the last piece that it was given.
+    silence: Timer,
     /// The next piece to be read for damage, and when.
     scrub: (Spot, Duration),
 }
@@ -176,6 +184,7 @@ impl Records {
             restorer: Restorer::default(),
             is_current: false,
             givers: PartySet::default(),
+            silence: Timer::default(),
             scrub: Default::default(),
         };
         records.set_signers(std::slice::from_ref(&identity.roster));
@@ -201,6 +210,15 @@ impl Records {
         if self.signers.knows_eras {
             self.store.drop_above(disk, |bank| self.signers.last_serial(bank));
         }
+        let cards = rosters.iter().flat_map(|roster| roster.cards());
+        self.own.last_keys.extend(cards.map(|card| (card.name.clone(), card.exchange_key)));
+    }
+
+    /// Makes the copies that fit only now.
+    pub(crate) fn set_resources(&mut self, host: &Resources) {
+        if self.store.follow_host(host, self.committee.n) && self.own.lacks_room_for_copies {
+            self.review();
+        }
     }
 
     pub(crate) fn set_successor(&mut self, roster: Arc<Roster>) {
@@ -224,16 +242,24 @@ impl Records {
         self.is_current && self.own.has_looked_over(results)
     }
 
-    /// Whether a quorum has stored the copies that this bank must make before a roster takes over.
-    pub(crate) fn has_copied_for(&self, successor: Digest, results: &Results) -> bool {
-        self.own.successor.as_ref().is_some_and(|next| next.id() == successor)
-            && self.is_settled(results)
-            && (!self.store.own_usage().has_copies() || self.are_all_kept())
-    }
-
-    /// Whether some of them have found no room.
-    pub(crate) fn lacks_room_for_copies(&self) -> bool {
-        self.own.lacks_room_for_copies
+    /// How far this bank has come with the copies that it must make before a roster takes over.
+    pub(crate) fn copies_for(&self, own: &Identity, next: Digest, results: &Results) -> Copies {
+        let has_any = self.store.own_usage().of_copies() > 0;
+        let is_done = self.is_settled(results) && (!has_any || self.are_all_kept());
+        let Some(next) = self.own.successor.as_ref().filter(|it| it.id() == next && is_done) else {
+            return Copies::Pending;
+        };
+        // Such a change, as of a stolen key, puts no result at more risk than it is.
+        let stays = |name| next.names().any(|it| it == name);
+        if next.committee().t() <= self.committee.t() && own.roster.names().all(stays) {
+            Copies::Kept
+        } else if self.own.lacks_room_for_copies {
+            Copies::NeedRoom(one(own.me))
+        } else if has_any && self.own.lanes.holders_of_copies() + 1 < self.committee.quorum() {
+            Copies::NeedRoom(self.own.lanes.cramped)
+        } else {
+            Copies::Kept
+        }
     }
 
     /// Takes what this party lacks of earlier results from other banks' copies.
@@ -246,7 +272,10 @@ impl Records {
         results.awaits_copies = match self.is_current {
             true => self.unopened.open(cx, &self.store, results, proposals).is_some(),
             // Nobody may be left to give a leaver its records.
-            false => !cx.io.has_left(),
+            false if cx.io.has_left() => {
+                !cx.others().is_empty() && !cx.after(&mut self.silence, cx.wait(Wait::Discarded))
+            }
+            false => true,
         };
     }
 
@@ -280,6 +309,9 @@ impl Records {
         };
         let before = comparing(self);
         let stored = self.following.advance(cx, &mut self.store, &self.signers);
+        if !stored.is_empty() {
+            self.silence = Timer::default();
+        }
         for head in &stored {
             self.unopened.note(&self.store, head.name);
             if head.name == self.store.name(head.name.bucket, head.name.kind) {

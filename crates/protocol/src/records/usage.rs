@@ -25,6 +25,8 @@ pub(super) const FULL_PERCENT: u64 = 93;
 #[derive(Clone, Copy)]
 pub(crate) struct Usage {
     cap: u64,
+    /// That of copies, which follows the holder's disk.
+    copies_cap: u64,
     results: u64,
     copies: u64,
     /// Each counts as the least that a piece does.
@@ -37,7 +39,12 @@ pub(crate) struct Usage {
 impl Usage {
     /// No records, under caps of this many bytes.
     pub fn under(cap: u64) -> Self {
-        Self { cap, results: 0, copies: 0, remains: 0, blanks: 0, others: 0 }
+        Self { cap, copies_cap: cap, results: 0, copies: 0, remains: 0, blanks: 0, others: 0 }
+    }
+
+    /// The same records, under another cap of copies.
+    pub fn with_copies_cap(self, copies_cap: u64) -> Self {
+        Self { copies_cap, ..self }
     }
 
     /// With one more piece.
@@ -80,7 +87,7 @@ impl Usage {
     pub fn may_become(self, next: Self) -> bool {
         next.of_books() <= self.cap.max(self.of_books())
             && next.results <= self.cap.max(self.results)
-            && next.copies <= self.cap.max(self.copies)
+            && next.copies <= self.copies_cap.max(self.copies)
     }
 
     /// The bytes that it takes of the cap of books and orders, or of that of results if those are more.
@@ -100,11 +107,11 @@ impl Usage {
 
     /// The same for copies.
     pub fn percent_of_copies(self) -> u64 {
-        self.copies * 100 / self.cap
+        self.copies * 100 / self.copies_cap
     }
 
-    pub fn has_copies(self) -> bool {
-        self.copies > 0
+    pub fn of_copies(self) -> u64 {
+        self.copies
     }
 
     /// The part that it takes of the cap of results, in percent.

@@ -28,11 +28,13 @@ pub enum Lane {
     Books,
     /// All others.
     Rest,
+    /// The same, for an asker that has had no room for some of the bank's copies.
+    Cramped,
 }
 
 impl Request {
     pub(crate) fn is_bulk(self) -> bool {
-        matches!(self, Self::News(Lane::Rest, _) | Self::Piece(_))
+        matches!(self, Self::News(Lane::Rest | Lane::Cramped, _) | Self::Piece(_))
     }
 }
 

@@ -181,9 +181,9 @@ impl Chain {
 
     /// Whether a member may still have the next result of an earlier roster. No timer ends that, as
     /// a holder that is down looks like one that will never answer, and results would lose their order.
-    pub fn expects_more(&mut self, cx: &mut Cx, epoch: &PastEpoch) -> bool {
+    pub fn expects_more(&mut self, cx: &mut Cx, epoch: &PastEpoch, awaits_copies: bool) -> bool {
         self.horizons.ask(cx, self.end(), self.sources(cx, epoch));
-        !self.sources(cx, epoch).is_empty()
+        !self.sources(cx, epoch).is_empty() || awaits_copies && !self.horizons.is_refused(cx)
     }
 
     /// What this party tells a peer that it has, from this place on.

@@ -65,8 +65,7 @@ impl Horizons {
                 self.refusing.insert(peer);
             }
         }
-        // One of them is honest, so the others would say the same.
-        if self.refusing.len() > cx.committee.t() {
+        if self.is_refused(cx) {
             self.lacking = cx.others();
         }
         if !self.heard.is_empty() && cx.after(&mut self.pause, cx.wait(Wait::Source)) {
@@ -76,6 +75,11 @@ impl Horizons {
         if !unheard.is_empty() {
             cx.io.asking.want(request, unheard, HORIZON_BYTES);
         }
+    }
+
+    /// Whether no member serves this party. One of those that say so is honest, so the others would say the same.
+    pub fn is_refused(&self, cx: &Cx) -> bool {
+        self.refusing.len() > cx.committee.t()
     }
 
     /// Those of these peers that may still serve a result, whose fetching has come this far.

@@ -214,7 +214,7 @@ impl Results {
             }
             let is_whole = epoch.last.is_some_and(|last| chain.reaches(last));
             let is_coming = epoch.last.is_none()
-                || !is_whole && (chain.expects_more(cx, epoch) || self.awaits_copies);
+                || !is_whole && chain.expects_more(cx, epoch, self.awaits_copies);
             let roster = epoch.roster.id();
             if is_whole || is_coming {
                 self.lost.remove(&roster);

@@ -1,0 +1,39 @@
+//! The room that a party has for copies.
+//!
+//! Old results have no bound, so no fixed cap would do. Each bank gets a part of the holder's disk. Holders thus
+//! differ in what they take, and one that has refused a copy [tells its bank](super::Lane::Cramped).
+
+use crate::Resources;
+
+/// The longest copy. It has a job, its outcome and the readers' parts.
+pub const MAX_COPY: usize = 4 * crate::MAX_DOCUMENT;
+
+/// All members' copies may take one part in so many of the disk, so liars' take under a third of that.
+const DISK_PARTS: u64 = 4;
+/// One bank's take at most so many times the least cap, which bounds the memory for their heads.
+const MAX_CAPS: u64 = 64;
+/// To seal or open a result takes its length several times over. So it may have one part in so many of the memory.
+const MEMORY_PARTS: u64 = 8;
+
+pub(crate) struct Room {
+    least: u64,
+    /// The bytes of each bank's copies.
+    pub cap: u64,
+    /// The longest result that this party seals, or opens.
+    pub longest: usize,
+}
+
+impl Room {
+    pub fn new(least: u64) -> Self {
+        Self { least, cap: least, longest: MAX_COPY }
+    }
+
+    /// Follows the host, of whose disk copies already take `held` bytes. Says whether there is more room.
+    pub fn follow(&mut self, host: &Resources, held: u64, members: usize) -> bool {
+        let (cap, longest) = (self.cap, self.longest);
+        let disk = host.disk.map_or(0, |free| free.saturating_add(held));
+        self.cap = (disk / DISK_PARTS / members as u64).clamp(self.least, MAX_CAPS * self.least);
+        self.longest = (host.memory.unwrap_or(u64::MAX) / MEMORY_PARTS).min(MAX_COPY as u64) as _;
+        self.cap > cap || self.longest > longest
+    }
+}
