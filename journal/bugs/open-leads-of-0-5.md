@@ -25,7 +25,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - No command changes a filer's pinned level or program. A hand edit would fail `filer verify --book` of its old nights.
 - A reseal exits 0 while an earlier roster's results are awaited, and a restart then leaves those under the old key.
 - `erase_converted` waits while a result is awaited, so the old release's archive stays beyond the reach of discards.
-- A discard removes only the counted input's opening. A draft's has the same seed of the pads.
 - A running node whose key file has gone takes a change that removes others for its own removal (`identity_in`).
 - No list of what to back up has `api.crt` and `api.key`, so a restore makes a certificate that pinned clients refuse.
 - `upgrade --check` does not try whether a recovery key can be saved.

@@ -61,23 +61,6 @@ def test_a_rotated_key_leaves_the_nodes_memory(consortium: Consortium) -> None:
     expect(soon(lambda: not is_in_memory(), 15, 5), "the seed is still there")
 
 
-@racy_issue("openings and submissions are public tables, and no discard removes the latter")
-def test_a_discard_erases_the_salt_of_a_books_proof(consortium: Consortium) -> None:
-    alder, *_ = nodes = consortium.found()
-    consortium.night("monday", nodes)
-    alder.ok("receipt", "monday", "--proof", proof := consortium.root / "proof.json")
-    salt = bytes.fromhex(json.loads(proof.read_text())["salt"])
-    alder.kill()
-    alder.configure(keep_results='"1s"')
-    start([alder])
-    assert soon(lambda: "no longer kept" in alder.run("result", "monday").stderr, PATIENCE, 1)
-    time.sleep(10)
-    alder.kill()
-    files = [path for path in (alder.folder / "data").rglob("*") if path.is_file()]
-    left = [path.name for path in files if salt in path.read_bytes()]
-    expect(not left, f"it is still in {left}")
-
-
 @known_issue("each roster numbers its approvals afresh, and a withdrawal names no roster")
 def test_a_withdrawal_that_runs_again_ends_no_later_rosters_approval(
     consortium: Consortium,

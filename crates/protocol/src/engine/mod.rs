@@ -480,6 +480,7 @@ impl Engine {
         records.fetch(cx);
         records.open_copies(cx, results, proposals);
         results.follow_past(cx, proposals);
+        records.follow_discards(cx, results);
         let EngineState { io, limits, .. } = &mut self.shared;
         let sends = io.asking.flush(io.reachable, limits.list_len);
         Effects { sends, wake: io.wake.take(), halt: io.halt, ..Effects::default() }

@@ -25,7 +25,7 @@ use crate::{
     avss::Posted,
     context::cx::Cx,
     ledger::Session,
-    member::filing::Filings,
+    member::filing::{Filings, erase_openings},
     require,
     results::{Results, Signatures},
 };
@@ -372,7 +372,7 @@ impl Own {
         }
         if self.next < listing.len() {
             cx.again();
-        } else if !std::mem::replace(&mut self.has_seen_the_rest, true) {
+        } else if !std::mem::replace(&mut self.has_seen_the_rest, true) && !cx.io.has_left() {
             self.blank_unrun(cx, store, results);
             // Those of nights whose results are still to come.
             for name in Vec::from_iter(self.under_other_keys(store).map(|head| head.name)) {
@@ -433,7 +433,30 @@ impl Own {
         let epoch = results.epoch(place.roster)?;
         let verdict = CERTIFICATES.get(cx.disk, place)?.statement;
         let bucket = Bucket::of(place.roster, name);
-        let is_over = *abandoned || EXPIRED.contains(cx.disk, place);
+        let is_discarded = EXPIRED.contains(cx.disk, place);
+        if is_discarded {
+            // A lost disk's books have only their records.
+            for input in store.own_in(bucket).filter_map(|head| head.name.kind.input()) {
+                if OPENINGS.contains(cx.disk, &input) {
+                    OPENINGS.remove(cx.disk, &input);
+                }
+            }
+            // An upgrade can free a name for another night.
+            if results.place_of(name).is_some_and(|(_, newest)| newest == *place)
+                && (place.roster == cx.identity.roster.id()
+                    || cx.ledger.session_named(name).is_none())
+            {
+                erase_openings(cx.disk, name);
+            }
+        }
+        if cx.io.has_left() {
+            // Members take no blank from a leaver, but this disk then gives none of these back.
+            let is_over =
+                |kind| is_discarded && !matches!(kind, Kind::Result(_) | Kind::Receipt(_));
+            self.blank(cx, store, bucket, is_over);
+            return None;
+        }
+        let is_over = *abandoned || is_discarded;
         let sealed = verdict.inputs.get(epoch.me).copied().flatten();
         let counted = sealed.filter(|_| !is_over);
         self.blank(cx, store, bucket, |kind| match kind {

@@ -202,7 +202,8 @@ impl Records {
 
     fn set_signers(&mut self, rosters: &[Arc<Roster>]) {
         self.signers = Signers::of(rosters);
-        self.own.serials = self.signers.serials_of_key(self.signer);
+        let (first, last) = self.signers.serials_of_key(self.signer);
+        self.own.serials = (first, if self.signers.knows_eras { last } else { u64::MAX });
     }
 
     pub(crate) fn set_lineage(&mut self, disk: &mut dyn Disk, rosters: &[Arc<Roster>]) {
@@ -427,6 +428,11 @@ impl Records {
             let peers = (&self.signers, self.following.followed());
             self.raising.advance(cx, (&mut self.own, &mut self.store), peers, results);
         }
+    }
+
+    /// What a party that has left does in place of that.
+    pub(crate) fn follow_discards(&mut self, cx: &mut Cx, results: &Results) {
+        self.own.follow_results(cx, &mut self.store, results);
     }
 
     /// Seals what the driver gives, or blanks the record if that is nothing.

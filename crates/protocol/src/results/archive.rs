@@ -15,11 +15,12 @@ use tidewater_evidence::{Annexed, NamedPart, Outcome, Outline, OwnRows};
 pub const PROPOSALS: Table<Digest, Proposal> = Table::public("archive/proposal", 1);
 /// Proposals that are kept although no result here names them.
 pub const KEPT: Table<Digest, ()> = Table::public("archive/kept", 1);
-/// Outcomes as certified. The newest may still await their certificates.
-pub const OUTCOMES: Table<Place, Outcome> = Table::public("archive/outcome", 1);
+/// Outcomes as certified. The newest may still await their certificates. The node's key takes the pads off its
+/// private outputs.
+pub const OUTCOMES: Table<Place, Outcome> = Table::secret("archive/outcome", 1);
 /// This bank's party, and its rows of each result's private outputs without their pads, which only the release
 /// that made them can take off.
-pub const OWN_ROWS: Table<Place, (Party, OwnRows)> = Table::public("archive/own-rows", 1);
+pub const OWN_ROWS: Table<Place, (Party, OwnRows)> = Table::secret("archive/own-rows", 1);
 /// The certificates of delivered results. Each roster's have no gaps.
 pub const CERTIFICATES: Table<Place, Certificate> = Table::public("archive/certificate", 1);
 /// What t+1 members have signed of each result's annex. It is saved after the parts that it names.
@@ -35,7 +36,7 @@ pub const NEEDS_KEY: Table<Place, ()> = Table::public("archive/needs-key", 1);
 /// The results in the order in which this bank's client sees them.
 pub const LISTING: Table<u64, Listed> = Table::public("archive/listing", 1);
 /// What opens the label of each of this bank's dealt inputs, by the input's digest.
-pub const OPENINGS: Table<Digest, Opening> = Table::public("archive/book-opening", 1);
+pub const OPENINGS: Table<Digest, Opening> = Table::secret("archive/book-opening", 1);
 /// What the log said of this bank's inputs whose receipts a lost disk never left with its peers.
 pub const POSTED: Table<Digest, Posted> = Table::public("archive/posted", 1);
 /// This bank's receipts, by the digests of their inputs.

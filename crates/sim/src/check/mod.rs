@@ -72,8 +72,17 @@ use tidewater_log::Event;
 use tidewater_protocol::{Message, Offence, Request, SHARES, Status, Vote};
 
 /// What a finished party may still have on its engine's disk.
-const LASTING: &[&str] =
-    &["archive/", tidewater_protocol::kept::store::PREFIX, "desk@", "reputation@", "membership@"];
+const LASTING: &[&str] = &[
+    "archive/",
+    "secret/archive/outcome/",
+    "secret/archive/own-rows/",
+    "secret/archive/book-opening/",
+    "secret/archive/submissions/",
+    tidewater_protocol::kept::store::PREFIX,
+    "desk@",
+    "reputation@",
+    "membership@",
+];
 
 /// What Tidewater promises to honest parties.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -125,7 +125,11 @@ impl World {
         let node = &self.nodes[party];
         if let Some(has) = node.resources.as_ref().and_then(|it| it.disk).filter(|_| is_honest) {
             let disk = &node.disks[Machine::Engine as usize];
-            let apart = if node.has_archive_apart { disk.size_under("archive/") } else { 0 };
+            let apart = if node.has_archive_apart {
+                disk.size_under("archive/") + disk.size_under("secret/archive/")
+            } else {
+                0
+            };
             let holds = (disk.size() - apart) as u64;
             let why = || format!("party {party} holds {holds} bytes on a disk of {has}");
             Promise::Robustness.require(holds <= has, why)?;

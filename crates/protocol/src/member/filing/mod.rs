@@ -22,14 +22,17 @@ mod submit;
 pub(crate) use submit::OwnRecords;
 
 use crate::{
-    Label, Purpose, Submission, avss::Posted, context::cx::Cx, decisions::Subject,
-    results::archive::REGAINED,
+    Label, Purpose, Submission,
+    avss::Posted,
+    context::cx::Cx,
+    decisions::Subject,
+    results::archive::{OPENINGS, REGAINED},
 };
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Disk, PartySet, Revision, Seed, Table};
 
 /// Each name's submissions, by its digest.
-const SUBMISSIONS: Table<Digest, Saved> = Table::public("archive/submissions", 1);
+const SUBMISSIONS: Table<Digest, Saved> = Table::secret("archive/submissions", 1);
 /// The newest of them, while it may have to be dealt. This and its figures end with the roster, and are
 /// committed together. A crash may leave a submission without them, but then its client was told nothing.
 const DRAFTS: Table<Digest, Draft> = Table::public("draft", 1);
@@ -50,6 +53,24 @@ pub(crate) fn use_spares(disk: &mut dyn Disk, roster: Digest) {
             FIGURES.put(disk, &key, &figures);
         }
         SPARES.remove(disk, &key);
+    }
+}
+
+/// Erases what opens the labels of all books for a name, drafts too. Their revisions and receipts stay.
+pub(crate) fn erase_openings(disk: &mut dyn Disk, name: &str) {
+    let key = name_digest(name);
+    let mut saved = SUBMISSIONS.salvage(disk, &key).unwrap_or_default();
+    let mut has_changed = false;
+    for entry in &mut saved.entries {
+        if let Some(input) = entry.input.filter(|input| OPENINGS.contains(disk, input)) {
+            OPENINGS.remove(disk, &input);
+        }
+        if let Some(book) = entry.book.as_mut().filter(|book| book.salt != Digest::default()) {
+            (book.salt, book.key, has_changed) = (Digest::default(), None, true);
+        }
+    }
+    if has_changed {
+        SUBMISSIONS.put(disk, &key, &saved);
     }
 }
 
