@@ -533,7 +533,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
 | [open-hung-disk-stays-ready](open-hung-disk-stays-ready.md) | A node whose disk hangs shows a frozen, green status |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
-| [open-leavers-last-positions](open-leavers-last-positions.md) | A leaver makes no record of the positions in its last report |
+| [leavers-last-positions](leavers-last-positions.md) | A leaver makes no record of the positions in its last report |
 | [open-new-filer-before-the-switch](open-new-filer-before-the-switch.md) | A filer that 0.5.0 made cannot repeat its book before the switch |
 | [open-old-layout-refuses-early-days](open-old-layout-refuses-early-days.md) | A layout of 0.4.0 refuses its export on days 1 to 12 after the switch |
 | [open-package-runs-0-4-0](open-package-runs-0-4-0.md) | The package runs version 0.4.0 unchanged until the switch |

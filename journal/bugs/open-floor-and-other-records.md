@@ -4,7 +4,6 @@
 
 | Row | Cause | Suggested fix, not tried |
 | --- | --- | --- |
-| 34, 65 | A leaver's engine makes no record, and `Library` only answers | Have the leaver send its pieces. A thief of its key would then need no liar, so take only those that replace nothing, or ask more for a blank |
 | 66 | `serial_for` reuses a serial, and all notes have one tag | Give the note a new serial, and blank the one that it replaces |
 | 67 | A draft's figures are gone, so its positions are not sealed again | Take them from the node's copy of that book |
 | 67 | `Outcome::judge` cannot tell whether a record under the present key is on the disk | Have the node say so |

@@ -31,7 +31,7 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 
 ## Of 0.5.0
 
-- A leaver's discard blanks no record, so `recover` brings the positions back. Its `upgrade wait` exits 4, and `token revoke --revision 1` ends revision 2. Each was seen once.
+- A leaver's `upgrade wait` exits 4, and `token revoke --revision 1` ends revision 2. Each was seen once.
 - A review's vote names no terms, so one that is confirmed across a change of terms counts under the new ones.
 - A query with a missing night gives empty private tables.
 - An `approve` token can use up the bank's 4,096 names of orders.

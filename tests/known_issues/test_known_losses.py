@@ -30,26 +30,6 @@ def test_terms_that_only_this_bank_approved_come_back_after_a_lost_disk(
     expect(soon(lambda: alder.session("monday").get("approved"), 5), "it lacks the terms")
 
 
-@racy_issue("members take no record from a bank that has left")
-def test_the_positions_in_a_leavers_last_report_outlast_a_lost_disk(consortium: Consortium) -> None:
-    alder, *others = nodes = consortium.found()
-    consortium.open("monday", nodes)
-    consortium.file("monday", nodes)
-    alder.kill()
-    consortium.finish("monday", others)
-    change(consortium, others, [alder], ["elm"])
-    alder.start()
-    alder.ok("result", "monday", "--wait")
-    before = positions(alder, "monday")
-    assert ("acme", "acme/fx", "300.00") in before
-    time.sleep(10)
-    alder.lose_disk()
-    alder.start()
-    recover(alder)
-    alder.ok("result", "monday", "--wait")
-    expect((after := positions(alder, "monday")) == before, f"they are {after}")
-
-
 @known_issue("the ledger has the approval of a roster, and only the disk has that consent")
 def test_the_consent_to_forget_outlasts_a_lost_disk(consortium: Consortium) -> None:
     alder, birch, *_ = nodes = consortium.found()

@@ -10,20 +10,6 @@ from test_recovery import key_of, wipe
 from test_restores import public_of
 
 
-@racy_issue("a leaver writes no record, not even a blank")
-def test_a_leavers_discard_ends_the_nights_records(consortium: Consortium) -> None:
-    *_, dogwood = nodes = consortium.found()
-    consortium.night("monday", nodes)
-    consortium.replace(dogwood, "elm", nodes)
-    await_leaving(dogwood)
-    dogwood.kill()
-    dogwood.configure(keep_results='"1s"')
-    dogwood.start()
-    assert soon(lambda: "no longer kept" in dogwood.run("result", "monday").stderr, PATIENCE)
-    back = dogwood.json("recover", "--key", key_of(dogwood))["recovered"]
-    expect("proof" not in back, f"it brought back {back}")
-
-
 @racy_issue("a later refusal takes the third note's serial, whose record is not made again")
 def test_the_last_refused_revision_outlasts_a_lost_disk(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()

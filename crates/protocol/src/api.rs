@@ -61,6 +61,8 @@ pub enum Input {
     Damaged(Place),
     /// A read may have found one of the bank's records damaged, which the next turn then fetches again.
     DamagedRecord,
+    /// The pieces that a [`Library`](crate::membership::Library) has got from banks that have left.
+    Parting(Vec<crate::records::Piece>),
     /// A delivered result is no longer to be kept, but for its certificate.
     Expire(Place),
     /// The bank wants to read the proposal with this digest, which some member has approved.

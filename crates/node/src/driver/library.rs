@@ -7,10 +7,10 @@ use std::{
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
-use tidewater_base::{Disk, DiskError, MemoryDisk, Roster};
+use tidewater_base::{Disk, DiskError, MemoryDisk, Roster, fresh_entropy};
 use tidewater_net::{Event, Network};
 use tidewater_protocol::{
-    Limits, Link, Links,
+    Input, Limits, Link, Links,
     membership::{Library, Readers},
 };
 
@@ -30,10 +30,12 @@ pub(crate) fn start_library(
     readers: Readers,
     calls: mpsc::Receiver<Call>,
 ) -> Result<JoinHandle<Option<()>>, Error> {
-    let archive = hub.archive.clone();
+    let (archive, own) = (hub.archive.clone(), hub.clone());
     spawn("library", hub, move || -> Result<(), DiskError> {
         let committee = roster.committee();
-        let mut library = Library::new(roster, Limits::default(), readers);
+        let [a, b, c, d, ..] = fresh_entropy();
+        let mut library =
+            Library::new(roster, Limits::default(), readers, u32::from_le_bytes([a, b, c, d]));
         let mut links = Links { peers: vec![Link::default(); committee.n], ..Links::default() };
         let (start, mut patience) = (Instant::now(), POLL);
         loop {
@@ -42,8 +44,7 @@ pub(crate) fn start_library(
             for call in calls {
                 match call {
                     Some(Event::Message { from, bytes, .. }) => library.receive(from, bytes),
-                    Some(Event::Down(peer)) => library.lose_link(peer),
-                    Some(Event::Up(_)) => {}
+                    Some(Event::Up(peer) | Event::Down(peer)) => library.lose_link(peer),
                     None => return Ok(()),
                 }
             }
@@ -53,6 +54,10 @@ pub(crate) fn start_library(
             disk.failure().map_or(Ok(()), Err)?;
             effects.withdrawn.iter().for_each(|(party, ticket)| network.withdraw(*party, *ticket));
             effects.sends.iter().for_each(|(party, message)| send(&network, *party, message));
+            let pieces = library.take_fetched();
+            if let Some(service) = own.view().service.as_ref().filter(|_| !pieces.is_empty()) {
+                service.tell(Input::Parting(pieces));
+            }
             thread::sleep(began.elapsed() * REST);
             patience = effects.wake.map_or(POLL, |at| at.saturating_sub(start.elapsed()).min(POLL));
         }

@@ -51,13 +51,15 @@ impl Retired {
         let (library, calls) = mpsc::channel();
         let (to_library, leavers) = (library.clone(), readers.clone());
         let network = host.join(&roster, me, link_key, move |event| match event {
-            Event::Up(peer) => ear.link_up(peer),
+            Event::Up(peer) => {
+                ear.link_up(peer);
+                drop(leavers.contains_key(&peer).then(|| to_library.send(Some(event))));
+            }
             Event::Message { from, bytes, permit, .. } if asks && is_notice(&bytes) => {
                 ear.notice(from, bytes, permit)
             }
-            Event::Message { from, lane: Lane::Prompt, .. } | Event::Down(from)
-                if leavers.contains_key(&from) =>
-            {
+            Event::Message { lane: Lane::Log, .. } => {}
+            Event::Message { from, .. } | Event::Down(from) if leavers.contains_key(&from) => {
                 drop(to_library.send(Some(event)))
             }
             _ => {}

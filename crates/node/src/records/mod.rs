@@ -26,6 +26,9 @@ use tokio::time::{Instant, sleep};
 /// How long an answer waits for a quorum to store a record.
 const BRIEFLY: Duration = Duration::from_secs(2);
 
+/// As many results as can come at once.
+const LAST_RESULTS: u64 = 8;
+
 /// Leaves all that the node knows with its peers, for as long as it runs.
 pub(crate) async fn keep(hub: Arc<Hub>) {
     let mut settled = BTreeSet::new();
@@ -47,7 +50,16 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
 async fn tend(hub: &Arc<Hub>, view: &View, settled: &mut BTreeSet<u64>) -> Result<(), Problem> {
     let service = view.service()?;
     let is_current = service.query(|engine, _| engine.records().is_current()).await?;
-    if !is_current || service.has_left {
+    if !is_current {
+        return Ok(());
+    } else if service.has_left {
+        for result in view.results.iter().rev() {
+            if !settled.contains(&result.index)
+                && seal_positions(hub, service, result).await.is_ok()
+            {
+                settled.insert(result.index);
+            }
+        }
         return Ok(());
     }
     orders::tend(hub).await?;
@@ -122,14 +134,21 @@ async fn seal_positions(
         return Ok(Vec::new());
     };
     let bucket = Bucket::of(result.roster, &result.name);
-    let records = [Kind::Groups(input), Kind::Cells(input)].map(|kind| (bucket, kind, input));
-    let due = service.query(move |engine, _| records.map(|record| engine.records().is_due(record)));
-    if !due.await?.contains(&true) {
-        return Ok(records.into());
+    let [groups, cells, last] =
+        [Kind::Groups, Kind::Cells, Kind::LastCells].map(|kind| (bucket, kind(input), input));
+    let records = if service.has_left { [None, Some(last)] } else { [Some(groups), Some(cells)] };
+    // The roster may have ended before any peer had the records of its last results.
+    let is_old = service.has_left && result.index + LAST_RESULTS < hub.view().results.len() as u64;
+    let is_due = service.query(move |engine, _| {
+        let own = engine.records();
+        records.into_iter().flatten().any(|it| own.is_due(it)) && !(is_old && own.has(cells))
+    });
+    if !is_due.await? {
+        return Ok(records.into_iter().flatten().collect());
     }
     let (own, summary) = (hub.clone(), result.clone());
     let contents = blocking(move || positions::to_seal(&own, &summary, input)).await?;
-    let made = records.into_iter().zip(contents).filter_map(|(record, it)| Some((record, it?)));
+    let made = records.into_iter().zip(contents).filter_map(|(record, it)| record.zip(it));
     let keep = |(record, content)| {
         service.tell(Input::Keep(record, Some(Box::new(content))));
         record

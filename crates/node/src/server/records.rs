@@ -62,7 +62,7 @@ pub(super) async fn records(
         let kind = match head.name.kind {
             Kind::Order(_) => RecordKind::Order,
             Kind::Opening(_) | Kind::Receipt(_) => RecordKind::Proof,
-            Kind::Groups(_) | Kind::Cells(_) => RecordKind::Positions,
+            Kind::Groups(_) | Kind::Cells(_) | Kind::LastCells(_) => RecordKind::Positions,
             Kind::Note(_) => RecordKind::Notes,
             Kind::LinkKey(_) => RecordKind::LinkKey,
             Kind::Rows => RecordKind::PrivateOutputs,

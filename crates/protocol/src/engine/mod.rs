@@ -481,9 +481,18 @@ impl Engine {
         records.open_copies(cx, results, proposals);
         results.follow_past(cx, proposals);
         records.follow_discards(cx, results);
+        let (mut effects, limits) = (Effects::default(), cx.limits);
+        let serve = |request: &Request, asker, _| match request {
+            Request::Records(news @ crate::records::Request::News(..)) => {
+                records.serve(&mut cx.view(), *news, asker)
+            }
+            _ => Serve::Never,
+        };
+        self.serving.answer(clock.now, limits, links, &mut effects, serve);
         let EngineState { io, limits, .. } = &mut self.shared;
-        let sends = io.asking.flush(io.reachable, limits.list_len);
-        Effects { sends, wake: io.wake.take(), halt: io.halt, ..Effects::default() }
+        effects.sends.extend(io.asking.flush(io.reachable, limits.list_len));
+        let wake = [effects.wake, io.wake.take()].into_iter().flatten().min();
+        Effects { wake, halt: io.halt, ..effects }
     }
 
     /// Hands this party's messages to itself straight back, and says whether there were any.
@@ -540,6 +549,7 @@ impl Conduct for Engine {
             Input::Left(leavers) => {
                 self.shared.io.leavers = leavers | one(self.shared.identity.me);
                 self.shared.ledger.names = membership::Endings::load(disk);
+                self.tasks.records.leave();
                 disk.remove_prefix(crate::kept::store::PREFIX);
             }
             Input::Outdated => self.tasks.keeping.is_outdated = true,
@@ -557,6 +567,7 @@ impl Conduct for Engine {
                 self.tasks.records.review();
             }
             Input::Expire(_) | Input::ChoreDone | Input::DamagedRecord => {}
+            Input::Parting(pieces) => self.tasks.records.take_parting(disk, pieces),
             Input::Reseal => {
                 self.shared.io.rest.wake_all();
                 self.tasks.records.reseal(&mut self.shared.cx(clock, disk, &Links::default()))

@@ -1,18 +1,24 @@
 //! What a member still does for the banks that have left: it gives them the results of their own time,
-//! the copies of those, and their own records.
+//! the copies of those, and their own records. It also fetches the records of their last reports.
 
 use crate::{
     Effects, Limits, Links, Message, Request,
-    context::serving::{Serve, Serving},
-    records::{CopyIndex, Name, Store, answer_from},
+    context::{
+        asking::Asking,
+        serving::{Serve, Serving},
+    },
+    records::{self, CopyIndex, Lane, Name, News, Piece, Store, answer_from, max_len},
     results::Bygone,
 };
 use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tidewater_base::{Digest, Disk, Party, Roster};
+use tidewater_base::{Digest, Disk, Party, PartySet, Roster, codec};
 
 /// The archive is read again after this long, as the member may have fetched or discarded results.
 const STALE: Duration = Duration::from_secs(10);
+
+/// Between two answers of one leaver.
+const PAUSE: Duration = Duration::from_secs(1);
 
 /// By leaver, the rosters that it was a member of, with its party in each.
 pub type Readers = BTreeMap<Party, BTreeMap<Digest, Party>>;
@@ -28,29 +34,102 @@ pub struct Library {
     records: BTreeMap<Party, Store>,
     copies: CopyIndex,
     read_at: Duration,
+    asking: Asking,
+    /// The readers that have called since their links were made.
+    callers: BTreeMap<Party, Caller>,
+    /// What the engine is yet to be given.
+    fetched: Vec<Piece>,
+}
+
+#[derive(Default)]
+struct Caller {
+    /// The position in its lane.
+    position: u64,
+    /// When it may be asked again.
+    due: Duration,
+    has_given: bool,
 }
 
 impl Library {
-    /// Serves each of these parties the results of these rosters, and the others nothing.
-    pub fn new(roster: Arc<Roster>, limits: Limits, readers: Readers) -> Self {
+    /// Serves each of these parties the results of these rosters, and the others nothing. The ticket is random.
+    pub fn new(roster: Arc<Roster>, limits: Limits, readers: Readers, first_ticket: u32) -> Self {
         let serving = Serving::new(roster.committee().n);
-        let (results, records, copies, read_at) = Default::default();
-        Self { roster, limits, readers, serving, results, records, copies, read_at }
+        let asking = Asking::new(u64::from(first_ticket) << 24);
+        let (results, records, copies, read_at, callers, fetched) = Default::default();
+        Self {
+            roster,
+            limits,
+            readers,
+            serving,
+            results,
+            records,
+            copies,
+            read_at,
+            asking,
+            callers,
+            fetched,
+        }
     }
 
     /// Takes an untrusted message.
     pub fn receive(&mut self, from: Party, bytes: Bytes) {
         let message = Message::decode(bytes).filter(|message| message.fits(&self.limits));
-        if let Some(Message::Ask(asks, drops)) = message
-            && self.readers.contains_key(&from)
-        {
-            self.serving.receive(&self.limits, from, asks, drops);
+        let Some((message, rosters)) = message.zip(self.readers.get(&from)) else { return };
+        if !rosters.is_empty() {
+            self.callers.entry(from).or_default();
+        }
+        match message {
+            Message::Ask(asks, drops) => self.serving.receive(&self.limits, from, asks, drops),
+            Message::HandBack(tickets) => self.asking.ask_again(from, &tickets),
+            Message::Part(part, bytes) => {
+                _ = self.asking.receive(Duration::ZERO, from, part, bytes)
+            }
         }
     }
 
     /// A link has ended, with all that was asked over it.
     pub fn lose_link(&mut self, peer: Party) {
         self.serving.link_reset(peer);
+        self.asking.link_reset(peer);
+        // It may have lost its disk, and must then find what it has just given.
+        if self.callers.remove(&peer).is_some_and(|it| it.has_given) {
+            self.records.remove(&peer);
+        }
+    }
+
+    /// Takes what is for [`Input::Parting`](crate::Input::Parting). It comes again until the archive has it.
+    pub fn take_fetched(&mut self) -> Vec<Piece> {
+        std::mem::take(&mut self.fetched)
+    }
+
+    /// A position is left only once the archive has all that it will take of the news there.
+    fn fetch(&mut self, now: Duration, disk: &mut dyn Disk, effects: &mut Effects) {
+        let limits = &self.limits;
+        for (&party, caller) in self.callers.iter_mut().filter(|(_, it)| it.due <= now) {
+            let request = records::Request::News(Lane::Rest, caller.position);
+            let answers =
+                self.asking.want(request.into(), PartySet::default(), max_len(limits, request));
+            let Some((_, answer)) = answers.extract_if(.., |(from, _)| *from == party).last()
+            else {
+                self.asking.want(request.into(), PartySet::from_iter([party]), 0);
+                continue;
+            };
+            caller.due = now + PAUSE;
+            let Some(News { mut pieces, next, .. }) = codec::decode(&answer) else { continue };
+            let bank = Name::of_bank(&self.roster.cards()[party].name);
+            let load = || Store::load_own(disk, bank, &limits.tuning);
+            let own = self.records.entry(party).or_insert_with(load);
+            pieces.retain(|it| {
+                it.body.len() <= limits.tuning.piece_bytes && own.takes_from_leaver(&it.head)
+            });
+            match pieces.is_empty() {
+                true => caller.position = next,
+                false => (caller.due, caller.has_given) = (now + STALE, true),
+            }
+            self.fetched.extend(pieces);
+        }
+        let callers = self.callers.keys().copied().collect();
+        effects.sends.extend(self.asking.flush(callers, limits.list_len));
     }
 
     /// Answers what it can from the archive. The disk must not be committed.
@@ -73,6 +152,7 @@ impl Library {
             _ => Serve::Never,
         };
         self.serving.answer(now, &self.limits, links, &mut effects, serve);
+        self.fetch(now, disk, &mut effects);
         effects
     }
 }

@@ -161,8 +161,11 @@ pub(super) fn is_genuine<'a>(
                 None => is_known(bucket.roster),
             }
         }
-        Kind::Opening(_) | Kind::Groups(_) | Kind::Cells(_) | Kind::Rows | Kind::Note(_) => {
-            is_known(bucket.roster)
-        }
+        Kind::Opening(_)
+        | Kind::Groups(_)
+        | Kind::Cells(_)
+        | Kind::LastCells(_)
+        | Kind::Rows
+        | Kind::Note(_) => is_known(bucket.roster),
     }
 }

@@ -90,7 +90,7 @@ fn queue(request: Request) -> usize {
     if let Request::News(lane, _) = request { (lane != Lane::Books).into() } else { 2 }
 }
 
-fn max_len(limits: &Limits, request: Request) -> usize {
+pub(crate) fn max_len(limits: &Limits, request: Request) -> usize {
     let piece = limits.tuning.piece_bytes + FRAMING;
     match request {
         Request::News(..) => NEWS_BYTES + piece,

@@ -18,6 +18,7 @@
 //! | `wire`, `serve`, `follow` | The exchange |
 //! | `own` | Makes this bank's records, and blanks those that it no longer needs |
 //! | `floor` | Signs them again, and has all that is older dropped |
+//! | `parting` | Says what members take from a bank that has left |
 //! | `results` | Seals whole results, and puts them back |
 //! | `copied`, `copies` | Encrypts a result for its other members and its readers, and opens such copies |
 //!
@@ -39,6 +40,7 @@ mod copies;
 mod floor;
 mod follow;
 mod own;
+mod parting;
 mod piece;
 mod results;
 mod room;
@@ -53,6 +55,7 @@ mod wire;
 
 pub use content::{Amounts, Content, Sealer};
 pub use copied::Copied;
+pub(crate) use follow::max_len;
 pub use piece::{Bucket, Head, Kind, Name, Piece, Spot, Tagged, Version};
 pub use room::MAX_COPY;
 pub(crate) use serve::answer_from;

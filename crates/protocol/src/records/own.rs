@@ -12,6 +12,7 @@
 
 use super::{
     content::{Content, Sealer},
+    parting,
     piece::{Bucket, CHOICE, Head, Kind, Piece, Tagged},
     serve::Lanes,
     store::Store,
@@ -129,7 +130,8 @@ impl Own {
 
     /// Whether a sealed record is for another recovery key than the present one.
     pub fn has_other_key(&self, head: &Head) -> bool {
-        head.stamp.0[HALF..] != self.key().0[HALF..]
+        !matches!(head.name.kind, Kind::LastCells(_))
+            && head.stamp.0[HALF..] != self.key().0[HALF..]
     }
 
     fn under_other_keys<'a>(&self, store: &'a Store) -> impl Iterator<Item = &'a Head> {
@@ -176,7 +178,7 @@ impl Own {
     pub fn is_due(&self, store: &Store, (bucket, kind, tag): Tagged) -> bool {
         store.own(bucket, kind).is_none_or(|head| match (head.len, kind) {
             (0, Kind::Order(_) | Kind::Receipt(_)) => true,
-            (0, _) => false,
+            (0, _) | (_, Kind::LastCells(_)) => false,
             (_, Kind::Receipt(input)) => head.stamp == input || !store.is_whole(head),
             _ => !Self::has_tag(head, tag) || self.has_other_key(head) || !store.is_whole(head),
         })
@@ -198,7 +200,11 @@ impl Own {
         require(self.may_seal(store, (bucket, kind, tag)))?;
         let sealer = self.sealer.as_ref()?;
         let sealed = sealer.seal(&codec::encode(&content(cx.disk)?));
-        self.write(cx, store, (bucket, kind, self.stamp(tag)), sealed.into())
+        let stamp = match kind {
+            Kind::LastCells(input) => parting::stamp(cx.disk, input, &sealed)?,
+            _ => self.stamp(tag),
+        };
+        self.write(cx, store, (bucket, kind, stamp), sealed.into())
     }
 
     /// Above all of the bank's, and so above any floor, even one that has yet to come back after a lost disk.
@@ -459,7 +465,11 @@ impl Own {
         let is_over = *abandoned || is_discarded;
         let sealed = verdict.inputs.get(epoch.me).copied().flatten();
         let counted = sealed.filter(|_| !is_over);
+        let has_cells =
+            counted.is_some_and(|input| store.own(bucket, Kind::Cells(input)).is_some());
         self.blank(cx, store, bucket, |kind| match kind {
+            // The bank has joined again.
+            Kind::LastCells(_) if has_cells => true,
             Kind::Result(_) | Kind::Copy(_) => false,
             // Also after an abandonment, a job that runs again is told which revision it had filed.
             Kind::Receipt(input) => Some(input) != sealed,

@@ -57,6 +57,8 @@ pub enum Kind {
     Copy(u64),
     /// A blank, which says that some of those are for the reader with this signing key.
     Reader(PublicKey),
+    /// What [`Self::Cells`] holds, from a bank that has left.
+    LastCells(Digest),
 }
 
 impl Kind {
@@ -68,7 +70,11 @@ impl Kind {
     /// The input that it is about.
     pub fn input(self) -> Option<Digest> {
         match self {
-            Self::Opening(it) | Self::Groups(it) | Self::Cells(it) | Self::Receipt(it) => Some(it),
+            Self::Opening(it)
+            | Self::Groups(it)
+            | Self::Cells(it)
+            | Self::LastCells(it)
+            | Self::Receipt(it) => Some(it),
             _ => None,
         }
     }

@@ -167,7 +167,7 @@ impl Store {
     }
 
     /// The pieces that it has of a spot's record, by index.
-    fn record(&self, spot: Spot) -> impl Iterator<Item = (u32, Held)> {
+    pub(super) fn record(&self, spot: Spot) -> impl Iterator<Item = (u32, Held)> {
         let shelf = self.shelves.get(&spot.bucket).into_iter();
         let pieces = shelf.flat_map(move |it| it.pieces.range((spot.id, 0)..=(spot.id, u32::MAX)));
         pieces.map(|((_, index), held)| (*index, *held))

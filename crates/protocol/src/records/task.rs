@@ -6,13 +6,14 @@ use super::{
     floor::Raising,
     follow::Following,
     own::Own,
-    piece::{Bucket, Head, Kind, Name, Spot, Tagged},
+    parting,
+    piece::{Bucket, Head, Kind, Name, Piece, Spot, Tagged},
     results::Restorer,
     serve::{Lanes, answer_from},
     signers::Signers,
     store::Store,
     usage::FULL_PERCENT,
-    wire::Request,
+    wire::{Lane, Request},
 };
 use crate::{
     Limits, Refusal, Resources,
@@ -25,6 +26,7 @@ use crate::{
     },
     member::{desk::Desk, filing::OwnRecords, proposals::Proposals},
     membership::Copies,
+    require,
     results::Results,
 };
 use bytes::Bytes;
@@ -112,7 +114,12 @@ impl Records {
     /// This bank's record with this id. Its bytes are None while part of it is missing.
     pub fn read(&self, disk: &mut dyn Disk, id: Digest) -> Option<Option<Bytes>> {
         let mut heads = self.store.own_from(Bucket::default());
-        heads.find(|head| head.len > 0 && head.name.id() == id).map(|it| self.store.whole(disk, it))
+        let head = heads.find(|head| head.len > 0 && head.name.id() == id)?;
+        let whole = self.store.whole(disk, head);
+        if let Kind::LastCells(input) = head.name.kind {
+            require(parting::stamp(disk, input, whole.as_ref()?)? == head.stamp)?;
+        }
+        Some(whole)
     }
 
     /// Whether [`Input::Keep`](crate::Input::Keep) would make a record of this tag.
@@ -433,6 +440,29 @@ impl Records {
     /// What a party that has left does in place of that.
     pub(crate) fn follow_discards(&mut self, cx: &mut Cx, results: &Results) {
         self.own.follow_results(cx, &mut self.store, results);
+    }
+
+    /// Offers members the records that this bank has made since it left.
+    pub(crate) fn leave(&mut self) {
+        for head in self.store.own_from(Bucket::default()) {
+            if let Kind::LastCells(_) = head.name.kind {
+                (0..head.count).for_each(|at| self.own.lanes.push(Lane::Rest, head.name.spot(at)));
+            }
+        }
+    }
+
+    /// Takes such untrusted pieces, and hands them on, as newcomers have no link to the leaver.
+    pub(crate) fn take_parting(&mut self, disk: &mut dyn Disk, pieces: Vec<Piece>) {
+        for piece in pieces {
+            if self.signers.knows_eras
+                && self.store.takes_from_leaver(&piece.head)
+                && self.signers.vouch_for(&piece)
+                && self.store.put(disk, &piece)
+            {
+                self.own.lanes.push(Lane::Rest, piece.head.spot());
+                tracing::info!("stored a record from a bank that has left");
+            }
+        }
     }
 
     /// Seals what the driver gives, or blanks the record if that is nothing.

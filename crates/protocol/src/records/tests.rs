@@ -313,6 +313,56 @@ fn a_new_record_is_above_a_floor_that_has_yet_to_come_back() {
 }
 
 #[test]
+fn a_leavers_key_replaces_and_displaces_nothing() {
+    let disk = &mut MemoryDisk::default();
+    let (mut store, input) = (load(disk, 32 * PIECE as u64), Digest([3; 32]));
+    let of =
+        |kind, serial, len| record(&bank(1), Name { kind, ..name(1, 0) }, serial, vec![7; len]);
+    assert!(store.put(disk, &of(Kind::Opening(input), 1, 1)[0]));
+    let mut taken = |(kind, serial, len)| {
+        let pieces = of(kind, serial, len).into_iter();
+        pieces.filter(|it| store.takes_from_leaver(&it.head) && store.put(disk, it)).count()
+    };
+    let last = Kind::LastCells(input);
+    let offers = [
+        (Kind::Opening(input), 2, 0),
+        (Kind::Cells(input), 2, 1),
+        (Kind::LastCells(Digest([4; 32])), 2, 1),
+        (last, 2, 0),
+        (last, 2, 3 * PIECE),
+        (last, 3, 1),
+    ];
+    assert_eq!(offers.map(&mut taken), [0, 0, 0, 0, 2, 0]);
+    assert_eq!(store.usage(name(1, 0).bank).fullest(), 1);
+}
+
+#[test]
+fn a_leavers_record_counts_only_if_its_maker_knew_the_books_salt() {
+    use crate::archive::{OPENINGS, Opening};
+
+    let (input, mut disks) = (Digest([3; 32]), [(); 2].map(|()| MemoryDisk::default()));
+    let label = crate::Label { book: input, pads: input };
+    let posting =
+        crate::BookPosting { revision: Default::default(), version: 1, header: input, label };
+    let stamps = [0, 1].map(|at| {
+        let opening = Opening { posting, salt: Digest([at as u8; 32]), pad_seed: input };
+        OPENINGS.put(&mut disks[at], &input, &opening);
+        parting::stamp(&mut disks[at], input, b"true").unwrap()
+    });
+    let (name, disk) = (Name { kind: Kind::LastCells(input), ..name(0, 0) }, &mut disks[0]);
+    let is_read = |(serial, stamp, body): (u64, Digest, &'static str)| {
+        let piece = Piece::cut(&bank(0), (name, serial, stamp), body.into(), PIECE).remove(0);
+        assert!(load(disk, 1 << 20).put(disk, &piece));
+        let entropy = tidewater_base::Entropy::new([1; 32]);
+        let records = Records::load(disk, &bank(0), &crate::Limits::tiny(), &entropy);
+        assert!(!records.has_other_key(&piece.head));
+        records.read(disk, name.id()).is_some()
+    };
+    let cases = [(1, stamps[1], "true"), (2, stamps[0], "true"), (3, stamps[0], "false")];
+    assert_eq!(cases.map(is_read), [false, true, false]);
+}
+
+#[test]
 fn a_record_stays_whole_while_it_is_signed_again() {
     let disk = &mut MemoryDisk::default();
     let (body, cap) = (vec![7; 3 * PIECE], 3 * PIECE as u64);

@@ -1,6 +1,6 @@
 //! What a bank's records take of its caps.
 //!
-//! Sealed results and copies each have a cap of their own, so that they never bar a book or an order. So have blanks and receipts,
+//! Sealed results, copies and a leaver's last positions each have a cap of their own, so that they never bar a book or an order. So have blanks and receipts,
 //! which *remain* after a discard, so that this gives all its room back. Remains beyond their cap take the room of
 //! books and orders.
 
@@ -11,6 +11,9 @@ const MAX_PIECES: u64 = 1 << 16;
 
 /// The same for a copy, whose whole head every member has in memory.
 const MAX_COPIES: u64 = 1 << 12;
+
+/// A leaver's last positions have this many times less room than the rest.
+const PARTING_SHARE: u64 = 16;
 
 /// Some years' worth.
 pub(super) const MANY_BLANKS: u64 = MAX_PIECES / 8;
@@ -29,6 +32,7 @@ pub(crate) struct Usage {
     copies_cap: u64,
     results: u64,
     copies: u64,
+    parting: u64,
     /// Each counts as the least that a piece does.
     remains: u64,
     /// How many of those are the blanks of discarded records.
@@ -39,7 +43,16 @@ pub(crate) struct Usage {
 impl Usage {
     /// No records, under caps of this many bytes.
     pub fn under(cap: u64) -> Self {
-        Self { cap, copies_cap: cap, results: 0, copies: 0, remains: 0, blanks: 0, others: 0 }
+        Self {
+            cap,
+            copies_cap: cap,
+            results: 0,
+            copies: 0,
+            parting: 0,
+            remains: 0,
+            blanks: 0,
+            others: 0,
+        }
     }
 
     /// The same records, under another cap of copies.
@@ -70,6 +83,7 @@ impl Usage {
             (_, 0) | (Kind::Receipt(_), ..=MAX_RECEIPT) => (&mut self.remains, least),
             (Kind::Result(_), _) => (&mut self.results, least.max(len.into())),
             (Kind::Copy(_), _) => (&mut self.copies, (self.cap / MAX_COPIES).max(len.into())),
+            (Kind::LastCells(_), _) => (&mut self.parting, least.max(len.into())),
             _ => (&mut self.others, least.max(len.into())),
         }
     }
@@ -88,6 +102,7 @@ impl Usage {
         next.of_books() <= self.cap.max(self.of_books())
             && next.results <= self.cap.max(self.results)
             && next.copies <= self.copies_cap.max(self.copies)
+            && next.parting <= (self.cap / PARTING_SHARE).max(self.parting)
     }
 
     /// The bytes that it takes of the cap of books and orders, or of that of results if those are more.

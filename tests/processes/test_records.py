@@ -1,0 +1,42 @@
+"""A bank's records after it has left, and when they are replaced."""
+
+import shutil
+
+import pytest
+from consortium import PATIENCE, Consortium, soon
+from steps import await_leaving, change
+from test_recovery import key_of, positions, recover, wipe
+from test_restores import public_of
+
+
+def test_the_positions_in_a_leavers_last_report_outlast_a_lost_disk(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes)
+    alder.kill()
+    consortium.finish("monday", others)
+    change(consortium, others, [alder], ["elm"])
+    alder.start()
+    alder.ok("result", "monday", "--wait")
+    before = positions(alder, "monday")
+    assert ("acme", "acme/fx", "300.00") in before
+    for node in others:
+        assert soon(lambda it=node: "a bank that has left" in it.log.read_text(), PATIENCE)
+    alder.lose_disk()
+    alder.start()
+    recover(alder)
+    alder.ok("result", "monday", "--wait")
+    assert (after := positions(alder, "monday")) == before, f"they are {after}"
+
+
+def test_a_leavers_discard_ends_the_nights_records(consortium: Consortium) -> None:
+    *_, dogwood = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    consortium.replace(dogwood, "elm", nodes)
+    await_leaving(dogwood)
+    dogwood.kill()
+    dogwood.configure(keep_results='"1s"')
+    dogwood.start()
+    assert soon(lambda: "no longer kept" in dogwood.run("result", "monday").stderr, PATIENCE)
+    back = dogwood.json("recover", "--key", key_of(dogwood))["recovered"]
+    assert "proof" not in back, f"it brought back {back}"
