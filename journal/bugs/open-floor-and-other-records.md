@@ -4,7 +4,6 @@
 
 | Row | Cause | Suggested fix, not tried |
 | --- | --- | --- |
-| 66 | `serial_for` reuses a serial, and all notes have one tag | Give the note a new serial, and blank the one that it replaces |
 | 67 | A draft's figures are gone, so its positions are not sealed again | Take them from the node's copy of that book |
 | 67 | `Outcome::judge` cannot tell whether a record under the present key is on the disk | Have the node say so |
 | 67 | A leaver's sealed books are listed only once its records are current. This has no test | List them first |

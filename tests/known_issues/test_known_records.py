@@ -10,18 +10,6 @@ from test_recovery import key_of, wipe
 from test_restores import public_of
 
 
-@racy_issue("a later refusal takes the third note's serial, whose record is not made again")
-def test_the_last_refused_revision_outlasts_a_lost_disk(consortium: Consortium) -> None:
-    alder, *_ = nodes = consortium.found()
-    consortium.night("monday", nodes)
-    for revision in range(2, 7):
-        alder.answer("submit", "monday", consortium.book("1.00"), "--revision", revision)
-    wipe(alder)
-    alder.ok("recover", "--key", key_of(alder))
-    text = alder.json("report", "monday")["warnings"][0]["text"]
-    expect("Revision 6 of" in text, text)
-
-
 @racy_issue("a draft's figures are gone, and `--key` must open every record")
 @pytest.mark.parametrize("case", ["corrected", "repeated"])
 def test_a_reseal_succeeds_when_all_is_on_the_disk(consortium: Consortium, case: str) -> None:

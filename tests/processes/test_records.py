@@ -40,3 +40,14 @@ def test_a_leavers_discard_ends_the_nights_records(consortium: Consortium) -> No
     assert soon(lambda: "no longer kept" in dogwood.run("result", "monday").stderr, PATIENCE)
     back = dogwood.json("recover", "--key", key_of(dogwood))["recovered"]
     assert "proof" not in back, f"it brought back {back}"
+
+
+def test_the_last_refused_revision_outlasts_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    for revision in range(2, 7):
+        alder.answer("submit", "monday", consortium.book("1.00"), "--revision", revision)
+    wipe(alder)
+    alder.ok("recover", "--key", key_of(alder))
+    text = alder.json("report", "monday")["warnings"][0]["text"]
+    assert "Revision 6 of" in text, text

@@ -48,7 +48,11 @@ pub(crate) async fn submit(
         Err(closed) if closed.code == Code::Closed && same.is_some() => return Err(closed),
         Err(closed) if closed.code == Code::Closed => {
             let (own, name) = (hub.clone(), session.to_owned());
-            blocking(move || results::note_refused(&own, &name, revision)).await?;
+            if let Some(replaced) =
+                blocking(move || results::note_refused(&own, &name, revision)).await?
+            {
+                crate::records::replace_note(hub, session, replaced).await?;
+            }
             return Err(OwnBooks::of(hub, session).await?.explain(closed));
         }
         // The night has opened on other terms than the bank's.

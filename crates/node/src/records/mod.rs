@@ -180,6 +180,16 @@ pub(crate) async fn seal_notes(hub: &Arc<Hub>, name: &str) -> Result<Vec<Tagged>
     Ok(due.await?.into_iter().map(keep).collect())
 }
 
+/// Seals a night's new note, and discards the record of the one whose place it takes.
+pub(crate) async fn replace_note(hub: &Arc<Hub>, name: &str, serial: u64) -> Result<(), Problem> {
+    let Some(&new @ (bucket, _, tag)) = seal_notes(hub, name).await?.last() else { return Ok(()) };
+    let service = hub.view().service()?.clone();
+    if service.query(move |engine, _| engine.records().has(new)).await? {
+        service.tell(Input::Keep((bucket, Kind::Note(serial), tag), None));
+    }
+    is_kept_within(&service, new, BRIEFLY).await.map(drop)
+}
+
 /// Waits a little for a quorum to store a night's new notes.
 pub(crate) async fn secure_notes(hub: &Arc<Hub>, name: &str) {
     let view = hub.view();

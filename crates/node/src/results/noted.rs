@@ -22,7 +22,7 @@ pub(super) const DAMAGED_NOTES: Table<Digest, ()> = Table::public("damaged-notes
 /// The most notes of refused books on one night. Any `file` token can send those, and each note is a record.
 const MAX_REFUSED: usize = 3;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Noted {
     session: String,
     /// By their serials, which are about the times at which they were made.
@@ -132,13 +132,17 @@ impl Noted {
         }
     }
 
-    /// The serial of a note, if it is news. One refused book too many takes the place of the last.
-    fn serial_for(&self, note: &Note, now_ms: u64) -> Option<u64> {
+    /// Adds a note if it is news. One refused book too many takes the place of the last, whose serial it gives.
+    fn add(&mut self, note: Note, now_ms: u64) -> Option<u64> {
+        if !self.is_news(&note) {
+            return None;
+        }
         let is_refusal = |note: &Note| matches!(note, Note::Refused(_));
-        let mut refusals = self.notes.iter().filter(|(_, it)| is_refusal(it) && is_refusal(note));
+        let mut refusals = self.notes.iter().filter(|(_, it)| is_refusal(it) && is_refusal(&note));
+        let replaced = refusals.nth(MAX_REFUSED - 1).map(|(serial, _)| *serial);
         let next = self.notes.keys().next_back().map_or(0, |last| last.saturating_add(1));
-        let serial = refusals.nth(MAX_REFUSED - 1).map_or(next.max(now_ms), |(serial, _)| *serial);
-        self.is_news(note).then_some(serial)
+        self.notes.insert(next.max(now_ms), note);
+        replaced.inspect(|serial| drop(self.notes.remove(serial)))
     }
 }
 
@@ -146,26 +150,22 @@ fn has_rows(tables: &[SetAside]) -> bool {
     tables.iter().any(|table| table.rows > 0)
 }
 
-/// Saves a note under the serial that `serial` gives, if any.
-fn save(
-    hub: &Hub,
-    session: &str,
-    note: Note,
-    serial: impl FnOnce(&Noted, &Note) -> Option<u64>,
-) -> Result<(), Problem> {
+fn edit<T>(hub: &Hub, session: &str, change: impl FnOnce(&mut Noted) -> T) -> Result<T, Problem> {
     let key = name_digest(session);
     hub.transact(|disk| {
         let empty = || Noted { session: session.to_owned(), ..Noted::default() };
-        let mut noted = Noted::read(disk, &key).unwrap_or_else(empty);
-        if let Some(serial) = serial(&noted, &note) {
-            noted.notes.insert(serial, note);
+        let saved = Noted::read(disk, &key).unwrap_or_else(empty);
+        let mut noted = saved.clone();
+        let answer = change(&mut noted);
+        if noted != saved {
             NOTED.put(disk, &key, &noted);
         }
+        answer
     })
 }
 
 fn note(hub: &Hub, session: &str, note: Note) -> Result<(), Problem> {
-    save(hub, session, note, |noted, note| noted.serial_for(note, unix_ms()))
+    edit(hub, session, |noted| _ = noted.add(note, unix_ms()))
 }
 
 /// Notes a book, and those of its rows that were set aside.
@@ -208,9 +208,13 @@ pub(crate) fn came_with(
     Ok(noted.is_some_and(|it| it.has(&keyed(book, key))))
 }
 
-/// Notes a book that came after the seal.
-pub(crate) fn note_refused(hub: &Hub, session: &str, revision: Revision) -> Result<(), Problem> {
-    note(hub, session, Note::Refused(revision))
+/// Notes a book that came after the seal. Gives the serial of the note that this replaces.
+pub(crate) fn note_refused(
+    hub: &Hub,
+    session: &str,
+    revision: Revision,
+) -> Result<Option<u64>, Problem> {
+    edit(hub, session, |noted| noted.add(Note::Refused(revision), unix_ms()))
 }
 
 /// Notes the publication that the session has if it runs on these terms.
@@ -247,7 +251,7 @@ pub(crate) fn recover_note(hub: &Hub, encoded: &[u8]) -> Result<(), Problem> {
     let refusal = || Problem::invalid("the record holds no note that this release reads");
     let (Sealed { session, serial, note }, _) =
         codec::decode_prefix(encoded).ok_or_else(refusal)?;
-    save(hub, &session, note, |_, _| Some(serial))?;
+    edit(hub, &session, |noted| noted.notes.insert(serial, note))?;
     hub.transact(|disk| DAMAGED_NOTES.remove(disk, &name_digest(&session)))
 }
 
