@@ -41,6 +41,8 @@ struct Outcome {
     lost: Vec<SealedRecord>,
     /// The key does not open these.
     closed: Vec<SealedRecord>,
+    /// How many more it does not open, and need not.
+    resealed: usize,
 }
 
 impl Recover {
@@ -103,7 +105,11 @@ impl Recover {
             })?;
             let Some(sealed) = sealed else { continue };
             let Some(plain) = secrets.open(&sealed) else {
-                outcome.closed.push(record);
+                // An earlier run of this command has sealed it to the new key.
+                match self.reseal && record.is_from_this_disk && !record.has_other_key {
+                    true => outcome.resealed += 1,
+                    false => outcome.closed.push(record),
+                }
                 continue;
             };
             let refusal =
@@ -143,7 +149,7 @@ impl Outcome {
                 "no member holds the order for {}, so set it again",
                 listed(&status.lost_orders)
             )
-        } else if self.back.is_empty() && self.spent.is_empty() {
+        } else if self.back.is_empty() && self.spent.is_empty() && self.resealed == 0 {
             return Ok("The other members hold no record of this bank's. ".into());
         } else {
             let is_order = |it: &SealedRecord| it.kind == RecordKind::Order;
@@ -184,7 +190,9 @@ fn name(records: &[SealedRecord]) -> String {
 
 /// For each kind, how many orders or nights have a record of it.
 fn count(records: &[SealedRecord]) -> BTreeMap<RecordKind, usize> {
-    let subjects = records.iter().map(|it| (it.kind, it.session.as_ref().unwrap_or(&it.id)));
+    let subjects = records
+        .iter()
+        .map(|it| (it.kind, it.session.as_ref().or(it.session_id.as_ref()).unwrap_or(&it.id)));
     let mut counts = BTreeMap::new();
     BTreeSet::from_iter(subjects)
         .into_iter()

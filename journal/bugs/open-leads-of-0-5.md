@@ -10,7 +10,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - After a discard and lost disks, `reader fetch` exits 3, not 4.
 - The receipt of a session that an upgrade interrupted is gone after a lost disk.
 - A roster's fingerprint does not cover `--at`. Banks that approve different times wait for each other, and nothing says why.
-- `recover` miscounts records that it cannot name.
 - `keep_results = "3ms"` is accepted, although minutes are refused as a likely slip.
 
 ## From reading

@@ -1,6 +1,5 @@
 """Tokens, keys, endings, and who can read what."""
 
-import json
 import os
 import re
 import time
@@ -12,7 +11,6 @@ from consortium import (
     Consortium,
     order,
     soon,
-    start,
 )
 from expected import expect, known_issue, racy_issue
 from steps import (

@@ -1,21 +1,19 @@
 """Lost disks."""
 
-import time
 
 from consortium import (
     PATIENCE,
     Consortium,
     soon,
 )
-from expected import expect, known_issue, racy_issue
+from expected import expect, known_issue
 from steps import (
-    change,
     everyone,
     restore,
 )
 from test_carried_nights import kept_night
 from test_holders import return_after_leaving
-from test_recovery import key_of, positions, recover, wipe
+from test_recovery import key_of, wipe
 
 
 @known_issue("the ledger has only the digest of terms, and no record has them")

@@ -51,3 +51,16 @@ def test_the_last_refused_revision_outlasts_a_lost_disk(consortium: Consortium) 
     alder.ok("recover", "--key", key_of(alder))
     text = alder.json("report", "monday")["warnings"][0]["text"]
     assert "Revision 6 of" in text, text
+
+
+@pytest.mark.parametrize("case", ["corrected", "repeated"])
+def test_a_reseal_succeeds_when_all_is_on_the_disk(consortium: Consortium, case: str) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", [alder])
+    shutil.copy(public_of(consortium.add("spare")), public_of(alder))
+    reseal = ["recover", "--reseal", "--key", key_of(alder)]
+    correct = ["submit", "monday", consortium.book("12.00"), "--revision", 2]
+    alder.ok(*(correct if case == "corrected" else reseal))
+    done = alder.answer(*(reseal[:2] if case == "corrected" else reseal))
+    assert done.returncode == 0, done.stderr

@@ -14,6 +14,12 @@ pub struct SealedRecord {
     pub session: Option<String>,
     /// Whether it is sealed to other recovery keys than the node now has.
     pub has_other_key: bool,
+    /// Whether the node made it from what its disk has, so that it need not be put back.
+    #[serde(default)]
+    pub is_from_this_disk: bool,
+    /// What all records of its session share, even if that has no name here.
+    #[serde(default)]
+    pub session_id: Option<String>,
 }
 
 /// What a record holds.

@@ -104,7 +104,7 @@ async fn seal_link_keys(hub: &Arc<Hub>, service: &Service) -> Result<(), Problem
     Ok(())
 }
 
-/// Seals the positions again that have come back from under another key, and that no result has taken yet.
+/// Seals the positions again that are under another key, and that no result has taken yet.
 async fn seal_recovered(hub: &Arc<Hub>, service: &Service) -> Result<(), Problem> {
     let due = service.query(|engine, _| {
         let own = engine.records();
@@ -115,8 +115,11 @@ async fn seal_recovered(hub: &Arc<Hub>, service: &Service) -> Result<(), Problem
     for name in due.await?.into_iter().map(|head| head.name) {
         let (Kind::Groups(input) | Kind::Cells(input)) = name.kind else { continue };
         let (own, of_cells) = (hub.clone(), name.kind == Kind::Cells(input));
-        if let Some(content) = blocking(move || positions::recovered(&own, input, of_cells)).await?
-        {
+        let content = blocking(move || match positions::recovered(&own, input, of_cells)? {
+            None if !of_cells => positions::of_open_night(&own, name.bucket, input),
+            content => Ok(content),
+        });
+        if let Some(content) = content.await? {
             service.tell(Input::Keep((name.bucket, name.kind, input), Some(content.into())));
         }
     }

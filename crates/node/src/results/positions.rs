@@ -7,6 +7,7 @@ use super::{
     own::positions,
     read::{has_expired, load},
     recovered::RECOVERED,
+    sealed_books::BOOKS,
 };
 use crate::{
     api::{Level, Problem, ResultSummary},
@@ -15,7 +16,11 @@ use crate::{
 };
 use std::collections::{BTreeSet, HashSet};
 use tidewater_base::Digest;
-use tidewater_protocol::records::{Amounts, Content};
+use tidewater_protocol::{
+    archive::OPENINGS,
+    name_digest,
+    records::{Amounts, Bucket, Content, Sealer},
+};
 
 /// This bank's input to a result, if it may have positions in that.
 pub(crate) fn clearing_input(
@@ -86,6 +91,27 @@ pub(crate) fn recovered(
             false => Content::Groups { input, positions },
         }
     }))
+}
+
+/// What the record of an input's groups holds, by the copy of its book. The engine has only the newest one's figures.
+pub(crate) fn of_open_night(
+    hub: &Hub,
+    night: Bucket,
+    input: Digest,
+) -> Result<Option<Content>, Problem> {
+    let book = Counted { input, opening: hub.transact(|disk| OPENINGS.salvage(disk, &input))? };
+    let is_it = |name: &str| book.opening.is_some() && Bucket::of(night.roster, name) == night;
+    if let Some((name, (_, plan))) = hub.view().plans.iter().find(|(name, _)| is_it(name)) {
+        let name = name_digest(name);
+        for number in hub.transact(|disk| BOOKS.keys_under(disk, &name))? {
+            let copy = hub.transact(|disk| BOOKS.salvage(disk, &(name, number)))?;
+            if let Some(copy) = copy.filter(|copy| book.has(copy)) {
+                let positions = hub.sealer().groups(plan.job(), &copy);
+                return Ok(positions.map(|positions| Content::Groups { input, positions }));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// Erases the recovered positions of all other inputs, such as drafts.

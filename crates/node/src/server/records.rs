@@ -38,9 +38,11 @@ pub(super) async fn records(
     State(hub): State<Arc<Hub>>,
 ) -> Result<Json<Vec<SealedRecord>>, Problem> {
     let service = hub.view().service()?.clone();
-    let heads = service.query(|engine, _| {
+    let heads = service.query(|engine, disk| {
         let records = engine.records();
-        let heads = records.sealed().into_iter().map(|head| (head, records.has_other_key(&head)));
+        let heads = records.sealed().into_iter().map(|head| {
+            (head, (records.has_other_key(&head), records.was_sealed_here(disk, &head)))
+        });
         engine
             .can_recover()
             .then(|| (Vec::from_iter(heads), records.doubts_key(), engine.lost_rosters()))
@@ -58,7 +60,7 @@ pub(super) async fn records(
     let open = view.engine.sessions.iter().map(|it| (service.identity.roster.id(), &it.name));
     let all = view.results.iter().map(|result| (result.roster, &result.name)).chain(open);
     let names = BTreeMap::from_iter(all.map(|(roster, name)| (Bucket::of(roster, name), name)));
-    let shown = |(head, has_other_key): (Head, bool)| {
+    let shown = |(head, (has_other_key, is_from_this_disk)): (Head, _)| {
         let kind = match head.name.kind {
             Kind::Order(_) => RecordKind::Order,
             Kind::Opening(_) | Kind::Receipt(_) => RecordKind::Proof,
@@ -69,7 +71,16 @@ pub(super) async fn records(
             Kind::Result(_) | Kind::Copy(_) | Kind::Reader(_) => RecordKind::Result,
         };
         let session = names.get(&head.name.bucket).map(|name| (*name).clone());
-        SealedRecord { id: head.name.id().to_string(), kind, session, has_other_key }
+        let night = Some(head.name.bucket).filter(|bucket| *bucket != Bucket::ORDERS);
+        let session_id = night.map(|it| Digest::of("tidewater 1 listed night", &it).to_string());
+        SealedRecord {
+            id: head.name.id().to_string(),
+            kind,
+            session,
+            has_other_key,
+            is_from_this_disk,
+            session_id,
+        }
     };
     let own = hub.clone();
     let books =
@@ -79,6 +90,8 @@ pub(super) async fn records(
                 kind: RecordKind::Positions,
                 session,
                 has_other_key: false,
+                is_from_this_disk: false,
+                session_id: None,
             }
         });
     Ok(Json(books.chain(heads.into_iter().map(shown)).collect()))

@@ -36,8 +36,11 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use tidewater_base::{Digest, Disk, PublicKey, Roster, codec};
+use tidewater_base::{Digest, Disk, PublicKey, Roster, Table, codec};
 use tidewater_program::Plan;
+
+/// By record, the digest of the version that was sealed from this disk.
+const SEALED_HERE: Table<Digest, Digest> = Table::public("archive/record-sealed-here", 1);
 
 /// The results that one turn looks over, unless it has had to seal one.
 const PER_TURN: usize = 16;
@@ -204,7 +207,14 @@ impl Own {
             Kind::LastCells(input) => parting::stamp(cx.disk, input, &sealed)?,
             _ => self.stamp(tag),
         };
-        self.write(cx, store, (bucket, kind, stamp), sealed.into())
+        self.write(cx, store, (bucket, kind, stamp), sealed.into())?;
+        let head = store.own(bucket, kind)?;
+        SEALED_HERE.put(cx.disk, &head.name.id(), &head.version.digest);
+        Some(())
+    }
+
+    pub fn was_sealed_here(disk: &mut dyn Disk, head: &Head) -> bool {
+        SEALED_HERE.salvage(disk, &head.name.id()) == Some(head.version.digest)
     }
 
     /// Above all of the bank's, and so above any floor, even one that has yet to come back after a lost disk.
@@ -275,6 +285,7 @@ impl Own {
         let kinds = store.own_in(bucket).filter(|head| head.len > 0).map(|head| head.name.kind);
         for kind in Vec::from_iter(kinds.filter(|kind| is_over(*kind))) {
             self.write(cx, store, (bucket, kind, Digest::default()), Bytes::new());
+            SEALED_HERE.remove(cx.disk, &store.name(bucket, kind).id());
             // A book may be waiting for that room.
             if std::mem::take(&mut self.refusals) > 0 {
                 self.offered.clear();
@@ -501,3 +512,6 @@ impl Own {
         self.follow_result(cx, store, results, *place, is_scarce).or(copied)
     }
 }
+
+#[cfg(test)]
+tidewater_golden::pin!(table(SEALED_HERE));

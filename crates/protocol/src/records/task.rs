@@ -85,6 +85,11 @@ impl Records {
         self.own.has_other_key(head)
     }
 
+    /// Whether one of those was made from what this disk has.
+    pub fn was_sealed_here(&self, disk: &mut dyn Disk, head: &Head) -> bool {
+        Own::was_sealed_here(disk, head)
+    }
+
     /// Whether the bank is known to have chosen another key, so that nothing is sealed.
     pub fn doubts_key(&self) -> bool {
         self.is_current && self.own.doubts_key(&self.store)
