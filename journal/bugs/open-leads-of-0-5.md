@@ -10,7 +10,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - After a discard and lost disks, `reader fetch` exits 3, not 4.
 - The receipt of a session that an upgrade interrupted is gone after a lost disk.
 - A roster's fingerprint does not cover `--at`. Banks that approve different times wait for each other, and nothing says why.
-- `keep_results = "3ms"` is accepted, although minutes are refused as a likely slip.
 
 ## From reading
 
@@ -25,7 +24,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - A reseal exits 0 while an earlier roster's results are awaited, and a restart then leaves those under the old key.
 - `erase_converted` waits while a result is awaited, so the old release's archive stays beyond the reach of discards.
 - A running node whose key file has gone takes a change that removes others for its own removal (`identity_in`).
-- No list of what to back up has `api.crt` and `api.key`, so a restore makes a certificate that pinned clients refuse.
 - `upgrade --check` does not try whether a recovery key can be saved.
 
 ## Of 0.5.0

@@ -161,7 +161,21 @@ impl Config {
     pub fn retention(&self) -> Option<Duration> {
         let span: Span = self.keep_results.as_ref()?.parse().ok()?;
         let length = span.to_duration(SpanRelativeTo::days_are_24_hours()).ok()?;
-        // `6m` is six minutes, and could be meant as months.
-        (length.is_positive() && span.get_minutes() == 0).then(|| length.unsigned_abs())
+        // `6m` is six minutes, and like `6ms` could be meant as months.
+        (length.is_positive() && span.get_minutes() == 0 && span.get_milliseconds() == 0)
+            .then(|| length.unsigned_abs())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_term_is_taken_that_could_be_meant_as_months() {
+        let is_taken = |term: &str| {
+            Config { keep_results: Some(term.into()), ..Config::default() }.retention().is_some()
+        };
+        assert_eq!(["90d", "1s", "6m", "6ms"].map(is_taken), [true, true, false, false]);
     }
 }

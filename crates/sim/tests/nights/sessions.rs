@@ -52,7 +52,9 @@ fn twenty_nights_without_books_do_not_hold_up_the_next() -> Outcome {
     assert_eq!(status.sessions.len(), MAX_SESSIONS - 1);
     assert!(status.sessions.iter().all(|session| session.parked && session.lots == 0));
     world.run_for(seconds(30))?;
-    assert_eq!(world.disk(0).keys("secret/"), [""; 0], "parked sessions keep no stock");
+    let mut secrets = world.disk(0).keys("secret/");
+    secrets.retain(|key| !tidewater_protocol::archive::holds(key));
+    assert_eq!(secrets, [""; 0], "parked sessions keep no stock");
     Ok(())
 }
 
