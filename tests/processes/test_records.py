@@ -64,3 +64,29 @@ def test_a_reseal_succeeds_when_all_is_on_the_disk(consortium: Consortium, case:
     alder.ok(*(correct if case == "corrected" else reseal))
     done = alder.answer(*(reseal[:2] if case == "corrected" else reseal))
     assert done.returncode == 0, done.stderr
+
+
+def test_a_discard_outlasts_a_floor_and_a_lost_disk(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    consortium.night("absent", others)
+
+    def are_discarded() -> bool:
+        return all(
+            "no longer kept" in alder.run("result", it).stderr for it in ["monday", "absent"]
+        )
+
+    alder.kill()
+    alder.configure(keep_results='"1s"')
+    alder.start()
+    assert soon(are_discarded, PATIENCE)
+    alder.kill()
+    alder.configure(keep_results='"30d"')
+    alder.start()
+    consortium.night("tuesday", nodes)
+    consortium.rotate(alder, nodes)
+    assert soon(lambda: "all under its present key" in alder.log.read_text(), PATIENCE)
+    wipe(alder)
+    alder.ok("recover", "--key", key_of(alder))
+    assert soon(are_discarded, PATIENCE / 3)
+    assert ("acme", "acme/fx", "300.00") in positions(alder, "tuesday")

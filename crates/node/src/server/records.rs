@@ -68,7 +68,7 @@ pub(super) async fn records(
             Kind::Note(_) => RecordKind::Notes,
             Kind::LinkKey(_) => RecordKind::LinkKey,
             Kind::Rows => RecordKind::PrivateOutputs,
-            Kind::Result(_) | Kind::Copy(_) | Kind::Reader(_) => RecordKind::Result,
+            Kind::Result(_) | Kind::Copy(_) | Kind::Reader(_) | Kind::Discard => RecordKind::Result,
         };
         let session = names.get(&head.name.bucket).map(|name| (*name).clone());
         let night = Some(head.name.bucket).filter(|bucket| *bucket != Bucket::ORDERS);

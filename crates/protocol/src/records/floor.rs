@@ -165,6 +165,7 @@ pub(super) fn is_genuine<'a>(
         | Kind::Groups(_)
         | Kind::Cells(_)
         | Kind::LastCells(_)
+        | Kind::Discard
         | Kind::Rows
         | Kind::Note(_) => is_known(bucket.roster),
     }

@@ -19,7 +19,7 @@ use super::{
     wire::Lane,
 };
 use crate::{
-    BookAcceptance, Receipt, SessionId,
+    BookAcceptance, Receipt, SessionId, Statement,
     archive::{
         self, ANNEXES, CERTIFICATES, EXPIRED, Listed, OPENINGS, OWN_ROWS, POSTED, Place, REGAINED,
     },
@@ -69,6 +69,10 @@ pub(super) struct Own {
     pub lacks_room_for_copies: bool,
     /// The results that were copied without an annex that may yet come.
     pub unannexed: BTreeSet<Place>,
+    /// The results that a lost disk had discarded, and that this one has fetched again.
+    pub revived: BTreeSet<Place>,
+    /// How many results the disk had at the start.
+    pub listed_at_start: usize,
     /// The listed results before this one have been looked over.
     next: usize,
     /// The inputs of open sessions whose records are in the lane of books.
@@ -94,6 +98,8 @@ impl Own {
             last_keys: BTreeMap::new(),
             lacks_room_for_copies: false,
             unannexed: BTreeSet::new(),
+            revived: BTreeSet::new(),
+            listed_at_start: 0,
             next: 0,
             offered,
             swept: None,
@@ -466,6 +472,21 @@ impl Own {
                 erase_openings(cx.disk, name);
             }
         }
+        let sealed = verdict.inputs.get(epoch.me).copied().flatten();
+        let is_noted =
+            store.own(bucket, Kind::Discard).is_some_and(|it| it.stamp == verdict.digest());
+        if is_noted && !is_discarded {
+            // A thief of the bank's key must not erase what this disk has had all along.
+            let was_fetched = match sealed {
+                Some(input) => !OPENINGS.contains(cx.disk, &input),
+                None => self.next > self.listed_at_start,
+            };
+            if was_fetched {
+                self.revived.insert(*place);
+                cx.again();
+                return None;
+            }
+        }
         if cx.io.has_left() {
             // Members take no blank from a leaver, but this disk then gives none of these back.
             let is_over =
@@ -473,8 +494,10 @@ impl Own {
             self.blank(cx, store, bucket, is_over);
             return None;
         }
+        if is_discarded && !is_noted {
+            self.write(cx, store, (bucket, Kind::Discard, verdict.digest()), Bytes::new());
+        }
         let is_over = *abandoned || is_discarded;
-        let sealed = verdict.inputs.get(epoch.me).copied().flatten();
         let counted = sealed.filter(|_| !is_over);
         let has_cells =
             counted.is_some_and(|input| store.own(bucket, Kind::Cells(input)).is_some());

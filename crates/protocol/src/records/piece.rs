@@ -59,12 +59,14 @@ pub enum Kind {
     Reader(PublicKey),
     /// What [`Self::Cells`] holds, from a bank that has left.
     LastCells(Digest),
+    /// A blank, which says that the bank has discarded the result. Its stamp is the verdict's digest.
+    Discard,
 }
 
 impl Kind {
     /// Whether a record of this kind and length says only that its bank has discarded it.
     pub(super) fn is_discarded(self, len: u32) -> bool {
-        len == 0 && !matches!(self, CHOICE | FLOOR | Self::Reader(_))
+        len == 0 && !matches!(self, CHOICE | FLOOR | Self::Reader(_) | Self::Discard)
     }
 
     /// The input that it is about.

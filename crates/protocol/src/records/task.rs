@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Limits, Refusal, Resources,
-    archive::{EXPIRED, OPENINGS, OWN_ROWS, POSTED, REGAINED},
+    archive::{EXPIRED, LISTING, OPENINGS, OWN_ROWS, POSTED, REGAINED},
     context::{
         cx::{Cx, Timer, one},
         serving::Serve,
@@ -199,6 +199,7 @@ impl Records {
             silence: Timer::default(),
             scrub: Default::default(),
         };
+        records.own.listed_at_start = LISTING.keys(disk).len();
         records.set_signers(std::slice::from_ref(&identity.roster));
         records
     }
@@ -275,13 +276,22 @@ impl Records {
         }
     }
 
-    /// Takes what this party lacks of earlier results from other banks' copies.
+    /// Takes what this party lacks of earlier results from other banks' copies, and discards again what a lost disk had.
     pub(crate) fn open_copies(
         &mut self,
         cx: &mut Cx,
         results: &mut Results,
         proposals: &mut Proposals,
     ) {
+        if self.own.has_looked_over(results) && !self.own.revived.is_empty() {
+            for place in std::mem::take(&mut self.own.revived) {
+                results.expire(cx.disk, cx.ledger, proposals, place);
+                match EXPIRED.contains(cx.disk, &place) {
+                    true => self.review(),
+                    false => _ = self.own.revived.insert(place),
+                }
+            }
+        }
         results.awaits_copies = match self.is_current {
             true => self.unopened.open(cx, &self.store, results, proposals).is_some(),
             // Nobody may be left to give a leaver its records.
