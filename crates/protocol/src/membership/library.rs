@@ -47,7 +47,6 @@ struct Caller {
     position: u64,
     /// When it may be asked again.
     due: Duration,
-    has_given: bool,
 }
 
 impl Library {
@@ -92,9 +91,8 @@ impl Library {
         self.serving.link_reset(peer);
         self.asking.link_reset(peer);
         // It may have lost its disk, and must then find what it has just given.
-        if self.callers.remove(&peer).is_some_and(|it| it.has_given) {
-            self.records.remove(&peer);
-        }
+        self.records.remove(&peer);
+        self.callers.remove(&peer);
     }
 
     /// Takes what is for [`Input::Parting`](crate::Input::Parting). It comes again until the archive has it.
@@ -124,7 +122,7 @@ impl Library {
             });
             match pieces.is_empty() {
                 true => caller.position = next,
-                false => (caller.due, caller.has_given) = (now + STALE, true),
+                false => caller.due = now + STALE,
             }
             self.fetched.extend(pieces);
         }

@@ -274,6 +274,9 @@ impl Store {
             self.note(disk, &piece.head);
             save(disk, piece);
             self.follow_discard(disk, piece.head.name);
+            if let (Kind::LastCells(_), 1..) = (piece.head.name.kind, piece.head.len) {
+                tracing::info!("stored a record of a bank that has left");
+            }
         }
         is_taken
     }

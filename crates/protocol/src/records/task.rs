@@ -475,7 +475,6 @@ impl Records {
                 && self.store.put(disk, &piece)
             {
                 self.own.lanes.push(Lane::Rest, piece.head.spot());
-                tracing::info!("stored a record from a bank that has left");
             }
         }
     }
