@@ -1,12 +1,11 @@
 """Lost disks."""
 
-
 from consortium import (
     PATIENCE,
     Consortium,
     soon,
 )
-from expected import expect, known_issue
+from expected import expect, known_issue, racy_issue
 from steps import (
     everyone,
     restore,

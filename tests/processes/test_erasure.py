@@ -94,7 +94,8 @@ def test_no_marker_outlasts_its_erasure(consortium: Consortium) -> None:
     assert search.places(figure("51928374655")) == on_disk
     consortium.file("private", others, consortium.write("x.csv", "x\n5\n"))
     consortium.finish("private", nodes)
-    assert (output := str(3 * 51928374655)) in (private_rows(alder, "private") or "")
+    output = str(3 * 51928374655)
+    assert output in (private_rows(alder, "private") or "")
     search.await_erased(book=figure("51928374655"))
 
     seed = secret(next((alder.folder / "keys").glob("*.key")).read_text().strip()[-64:])

@@ -114,8 +114,8 @@ impl Library {
             };
             caller.due = now + PAUSE;
             let Some(News { mut pieces, next, .. }) = codec::decode(&answer) else { continue };
-            let bank = Name::of_bank(&self.roster.cards()[party].name);
-            let load = || Store::load_own(disk, bank, &limits.tuning);
+            let load =
+                || load(disk, (&self.roster, &self.readers, limits), &mut self.copies, party);
             let own = self.records.entry(party).or_insert_with(load);
             pieces.retain(|it| {
                 it.body.len() <= limits.tuning.piece_bytes && own.takes_from_leaver(&it.head)
@@ -140,10 +140,9 @@ impl Library {
             Request::Session(request) => self.results.serve(disk, &self.readers[&asker], request),
             // A key that its bank has replaced is given no roster, and so nothing.
             Request::Records(request) if !self.readers[&asker].is_empty() => {
-                let bank = Name::of_bank(&self.roster.cards()[asker].name);
-                let was_in = |roster| self.readers[&asker].contains_key(&roster);
-                let (tuning, copies) = (&self.limits.tuning, &mut self.copies);
-                let load = || Store::load_for_leaver(disk, bank, tuning, copies, was_in);
+                let load = || {
+                    load(disk, (&self.roster, &self.readers, &self.limits), &mut self.copies, asker)
+                };
                 let own = self.records.entry(asker).or_insert_with(load);
                 answer_from(own, disk, &self.limits, *request, 0)
             }
@@ -153,4 +152,16 @@ impl Library {
         self.fetch(now, disk, &mut effects);
         effects
     }
+}
+
+fn load(
+    disk: &mut dyn Disk,
+    (roster, readers, limits): (&Roster, &Readers, &Limits),
+    copies: &mut CopyIndex,
+    reader: Party,
+) -> Store {
+    let bank = Name::of_bank(&roster.cards()[reader].name);
+    Store::load_for_leaver(disk, bank, &limits.tuning, copies, |it| {
+        readers[&reader].contains_key(&it)
+    })
 }
