@@ -51,7 +51,8 @@ pub(crate) async fn submit(
             if let Some(replaced) =
                 blocking(move || results::note_refused(&own, &name, revision)).await?
             {
-                crate::records::replace_note(hub, session, replaced).await?;
+                let mut notes = hub.recent.replaced_notes.lock().expect("the lock is not poisoned");
+                notes.entry(session.to_owned()).or_default().push(replaced);
             }
             return Err(OwnBooks::of(hub, session).await?.explain(closed));
         }

@@ -159,7 +159,7 @@ async fn seal_positions(
     Ok(made.map(keep).collect())
 }
 
-/// Seals those notes on a night that have no record yet, and names their records.
+/// Seals those notes on a night that have no record yet, and names their records. It discards those that they replace.
 pub(crate) async fn seal_notes(hub: &Arc<Hub>, name: &str) -> Result<Vec<Tagged>, Problem> {
     let view = hub.view();
     let service = view.service()?;
@@ -169,6 +169,7 @@ pub(crate) async fn seal_notes(hub: &Arc<Hub>, name: &str) -> Result<Vec<Tagged>
     let Some(roster) = roster.or(open.map(|_| service.identity.roster.id())) else {
         return Ok(Vec::new());
     };
+    let replaced = hub.recent.replaced_notes.lock().expect("the lock is not poisoned").remove(name);
     let (bucket, own, name) = (Bucket::of(roster, name), hub.clone(), name.to_owned());
     let notes = blocking(move || results::notes_to_seal(&own, &name)).await?;
     // Peers see a tag, and could guess a note from its digest.
@@ -180,17 +181,9 @@ pub(crate) async fn seal_notes(hub: &Arc<Hub>, name: &str) -> Result<Vec<Tagged>
         service.tell(Input::Keep(record(serial), Some(Content::Note(note.into()).into())));
         record(serial)
     };
-    Ok(due.await?.into_iter().map(keep).collect())
-}
-
-/// Seals a night's new note, and discards the record of the one whose place it takes.
-pub(crate) async fn replace_note(hub: &Arc<Hub>, name: &str, serial: u64) -> Result<(), Problem> {
-    let Some(&new @ (bucket, _, tag)) = seal_notes(hub, name).await?.last() else { return Ok(()) };
-    let service = hub.view().service()?.clone();
-    if service.query(move |engine, _| engine.records().has(new)).await? {
-        service.tell(Input::Keep((bucket, Kind::Note(serial), tag), None));
-    }
-    is_kept_within(&service, new, BRIEFLY).await.map(drop)
+    let made = due.await?.into_iter().map(keep).collect();
+    replaced.into_iter().flatten().for_each(|it| service.tell(Input::Keep(record(it), None)));
+    Ok(made)
 }
 
 /// Waits a little for a quorum to store a night's new notes.
