@@ -21,6 +21,7 @@ from steps import (
     everyone,
     open_by_order,
     program,
+    restore,
     secret_of,
     warnings,
 )
@@ -81,6 +82,39 @@ output groups.alert[group]: integer = abs(sum(amount, group_of, bank)) > sum(lim
         job = [*program(consortium, source), "--table", consortium.catalogue]
         consortium.night(night, nodes, job, consortium.book(amount))
         assert changes(alder, night, "cell") == [change]
+
+
+def test_a_net_at_its_limit_is_not_cured_by_a_stricter_comparison(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    catalogue = consortium.write("one.csv", "cell,group,limit\nacme/fx,acme,1200\n")
+    book = consortium.write("book.csv", "cell,amount\nacme/fx,300.00\n")
+    for night, test in [("night-1", ">="), ("night-2", ">")]:
+        source = f"""{ADAPTED}
+output cells.alert[cell]: integer = size {test} limit
+output groups.alert[group]: integer = abs(sum(amount, group_of, bank)) > sum(limit, group_of)
+"""
+        consortium.night(night, nodes, [*program(consortium, source), "--table", catalogue], book)
+    assert changes(alder, "night-2", "cell") == ["unconfirmed"]
+
+
+def test_a_hedged_row_that_is_set_aside_cures_nothing_even_after_a_restore(
+    consortium: Consortium,
+) -> None:
+    alder, *others = nodes = consortium.found()
+    rows = "cell,group,limit,group_limit\nfx,acme,9000,2000\nrates,acme,9000,2000\n"
+    job = ["--catalogue", consortium.write("hedged.csv", rows)]
+    said = []
+    for night, cell in [("night-1", "fx"), ("night-2", "spot"), ("night-3", "fx")]:
+        consortium.open(night, nodes, job)
+        book = consortium.write("book.csv", f"cell,amount\n{cell},3000.00\nrates,-3000.00\n")
+        alder.ok("submit", night, book, "--unknown", "set-aside")
+        consortium.file(night, others, consortium.write("other.csv", "cell,amount\nfx,1000.00\n"))
+        consortium.finish(night, nodes)
+        said += changes(alder, night, "group")
+    restore(alder)
+    said += changes(alder, "night-2", "group")
+    assert said == [None, "unconfirmed", "continuing", "unconfirmed"]
+    assert warnings(alder, "night-2") == ["damaged-notes"]
 
 
 def test_an_alert_of_2_is_not_cured(consortium: Consortium) -> None:

@@ -69,15 +69,24 @@ enum Limit {
     OfGroups,
 }
 
-/// A limit, and whether the expression says that something is above it, or else is that limit.
-type Bound = (Limit, bool);
+/// What raises an alert.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub enum Threshold {
+    /// More than the limit.
+    Above,
+    /// The limit, or more.
+    AtLeast,
+}
 
-/// Whether the cells' alerts, and the groups', say that something is above the catalogue's very limit.
-pub fn alerts_on_limits(source: &str) -> [bool; 2] {
-    let Ok(statements) = parse(source) else { return [false; 2] };
-    let mut known = HashMap::from([("limit", (Limit::OfCells, false))]);
+/// A limit, and how the expression holds something against it, unless it is that limit.
+type Bound = (Limit, Option<Threshold>);
+
+/// How the cells' alerts, and the groups', hold something against the catalogue's very limit, if they do.
+pub fn alerts_on_limits(source: &str) -> [Option<Threshold>; 2] {
+    let Ok(statements) = parse(source) else { return [None; 2] };
+    let mut known = HashMap::from([("limit", (Limit::OfCells, None))]);
     let is_given = Declarations::of(&statements).takes_param("group_limit");
-    known.extend(is_given.then_some(("group_limit", (Limit::OfGroups, false))));
+    known.extend(is_given.then_some(("group_limit", (Limit::OfGroups, None))));
     let mut outputs = HashMap::new();
     for statement in &statements {
         match &statement.kind {
@@ -93,20 +102,23 @@ pub fn alerts_on_limits(source: &str) -> [bool; 2] {
     }
     let of_groups = if is_given { Limit::OfGroups } else { Limit::Summed };
     [("cells.alert", Limit::OfCells), ("groups.alert", of_groups)]
-        .map(|(name, limit)| outputs.get(name) == Some(&(limit, true)))
+        .map(|(name, limit)| outputs.get(name).filter(|it| it.0 == limit)?.1)
 }
 
 fn bound(expression: &Expression, known: &HashMap<&str, Bound>) -> Option<Bound> {
-    let tested = |side| bound(side, known).filter(|it| !it.1).map(|(limit, _)| (limit, true));
+    let tested =
+        |side, how| bound(side, known).filter(|it| it.1.is_none()).map(|it| (it.0, Some(how)));
     match &expression.kind {
         ExpressionKind::Name(name) => known.get(name.as_str()).copied(),
         ExpressionKind::Call(function, arguments) if function == "sum" => {
             let [value, over] = &arguments[..] else { return None };
-            (over.name()? == "group_of" && bound(value, known)? == (Limit::OfCells, false))
-                .then_some((Limit::Summed, false))
+            (over.name()? == "group_of" && bound(value, known)? == (Limit::OfCells, None))
+                .then_some((Limit::Summed, None))
         }
-        ExpressionKind::Binary(Operator::Greater | Operator::AtLeast, sides) => tested(&sides[1]),
-        ExpressionKind::Binary(Operator::Less | Operator::AtMost, sides) => tested(&sides[0]),
+        ExpressionKind::Binary(Operator::Greater, sides) => tested(&sides[1], Threshold::Above),
+        ExpressionKind::Binary(Operator::Less, sides) => tested(&sides[0], Threshold::Above),
+        ExpressionKind::Binary(Operator::AtLeast, sides) => tested(&sides[1], Threshold::AtLeast),
+        ExpressionKind::Binary(Operator::AtMost, sides) => tested(&sides[0], Threshold::AtLeast),
         _ => None,
     }
 }
@@ -169,13 +181,14 @@ mod tests {
 
     #[test]
     fn only_the_catalogues_own_limits_pass_for_the_thresholds() {
+        let above = Some(Threshold::Above);
         for (level, given) in Disclosure::ALL.into_iter().flat_map(|it| [(it, false), (it, true)]) {
-            assert_eq!(alerts_on_limits(&clearing_source(level, given)), [true; 2]);
-            assert_eq!(alerts_on_limits(&clearing_source_with_filers(level, given)), [true; 2]);
+            assert_eq!(alerts_on_limits(&clearing_source(level, given)), [above; 2]);
+            assert_eq!(alerts_on_limits(&clearing_source_with_filers(level, given)), [above; 2]);
         }
         let source = clearing_source(Disclosure::Alerts, false);
-        assert_eq!(alerts_on_limits(&source.replace("> limit", "> 2 * limit")), [false, true]);
-        assert_eq!(alerts_on_limits(&source.replace("sum(limit, group_of)", "cap")), [true, false]);
+        assert_eq!(alerts_on_limits(&source.replace("> limit", "> 2 * limit")), [None, above]);
+        assert_eq!(alerts_on_limits(&source.replace("sum(limit, group_of)", "cap")), [above, None]);
     }
 
     #[test]

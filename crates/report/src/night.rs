@@ -59,8 +59,8 @@ impl<'a> Night<'a> {
         // A certified job may have entries that its program never read.
         let given = job.params.get("group_limit").filter(|_| declared.takes_param("group_limit"));
         let [cells, groups] = alerts_on_limits(&job.source);
-        let group_limits = groups.then(|| given.cloned().unwrap_or(summed));
-        let cell_limits = cells.then_some(&cell_limits[..]);
+        let group_limits = groups.map(|_| given.cloned().unwrap_or(summed));
+        let cell_limits = cells.map(|_| &cell_limits[..]);
         let night = Self {
             job,
             outcome,
@@ -145,9 +145,9 @@ impl<'a> Night<'a> {
     pub(crate) fn terms(&self) -> [Digest; 2] {
         let is_plain = nets_plain_amounts(&self.job.source);
         let job = LazyCell::new(|| Digest::of("tidewater 1 a report's job", self.job));
-        let plain = Digest::of("tidewater 1 a report's currency", &self.currency);
-        [self.group_limits.is_some(), self.cell_limits.is_some()]
-            .map(|has_limit| if is_plain && has_limit { plain } else { *job })
+        let plain = |how| Digest::of("tidewater 1 a report's threshold", &(&self.currency, how));
+        let [cells, groups] = alerts_on_limits(&self.job.source);
+        [groups, cells].map(|how| how.filter(|_| is_plain).map_or_else(|| *job, plain))
     }
 
     pub(crate) fn alerts(&self, level: Level) -> &'a [Option<i128>] {

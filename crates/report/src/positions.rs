@@ -1,6 +1,7 @@
 //! The member's own positions on one night.
 
 use crate::{Change, Level, Line, Night};
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use tidewater_tables::by_group;
 
@@ -38,6 +39,13 @@ impl Positions {
         let known = &self.known[level as usize];
         let found = known.binary_search_by(|(own, _)| own.as_str().cmp(label));
         found.map(|at| known[at].1).ok().or(self.is_whole.then_some(0))
+    }
+
+    /// The groups of their night with a cell in which there may be a position. Those may net to zero.
+    pub fn groups_held<'a>(&self, night: &Night<'a>) -> HashSet<&'a str> {
+        let cells = night.labels(Level::Cell).iter().enumerate();
+        let held = cells.filter(|(_, cell)| self.get(Level::Cell, cell) != Some(0));
+        held.map(|(at, _)| night.group_at(at)).collect()
     }
 
     /// Whether every position is known.

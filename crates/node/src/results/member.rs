@@ -13,7 +13,7 @@ use crate::{
     loaded::{Brief, Loaded},
 };
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 use tidewater_base::Table;
 use tidewater_program::nets_plain_amounts;
 use tidewater_report::{Before, Comparison, sort_lines};
@@ -60,17 +60,42 @@ pub(crate) fn report(
     let mut kept = if brief.is_clearing { kept(hub, &summary)? } else { Kept::default() };
     let has_positions = brief.is_clearing && !kept.is_converted;
     let own = if has_positions { own::positions(hub, &summary)? } else { Own::default() };
-    if warnings
-        .iter()
-        .any(|it| matches!(it.kind, WarningKind::SetAside | WarningKind::DamagedNotes))
-    {
+    if may_lack_rows(&warnings) {
         doubt_cures(hub, &summary, &mut kept)?;
     }
+    resume_doubted(hub, &summary, &mut kept)?;
     let lines = &mut kept.comparison.lines;
     lines.iter_mut().for_each(|line| own.positions.fill(line));
     sort_lines(lines);
     let publication = publication(hub, &summary)?;
     Ok(WholeReport { summary, bank, brief, kept, own, shows_book, warnings, publication })
+}
+
+fn may_lack_rows(warnings: &[Warning]) -> bool {
+    warnings.iter().any(|it| matches!(it.kind, WarningKind::SetAside | WarningKind::DamagedNotes))
+}
+
+/// A breach is not new if the report before has doubted its cure.
+fn resume_doubted(hub: &Arc<Hub>, tonight: &ResultSummary, own: &mut Kept) -> Result<(), Problem> {
+    let mut new =
+        own.comparison.lines.iter_mut().filter(|it| it.change == Some(Change::New)).peekable();
+    let Some(previous) = night_before(hub, tonight)?.filter(|_| new.peek().is_some()) else {
+        return Ok(());
+    };
+    let mut before = kept(hub, &previous)?;
+    if before.comparison.cures.is_empty()
+        || !may_lack_rows(&warnings(hub, &previous, &brief(hub, &previous)?)?)
+    {
+        return Ok(());
+    }
+    doubt_cures(hub, &previous, &mut before)?;
+    let Comparison { lines, cures, .. } = &before.comparison;
+    let cured = cures.iter().flat_map(|it| &it.1).map(|place| &lines[*place as usize]);
+    let doubted = cured.filter(|it| it.change == Some(Change::Unconfirmed));
+    let doubted = HashSet::<_>::from_iter(doubted.map(|it| (it.level(), it.label())));
+    new.filter(|it| doubted.contains(&(it.level(), it.label())))
+        .for_each(|it| it.change = Some(Change::Continuing));
+    Ok(())
 }
 
 /// A row that was set aside may be a position of the breach's night, under another name.
@@ -79,13 +104,21 @@ fn doubt_cures(hub: &Hub, tonight: &ResultSummary, kept: &mut Kept) -> Result<()
     for (name, places) in cures {
         // Two rosters may have used one name.
         let night = hub.view().result(name).filter(|it| it.index != tonight.index).cloned();
-        let held = match night {
-            Some(night) if !has_expired(hub, &night)? => own::positions(hub, &night)?,
-            _ => Own::default(),
+        let (held, loaded) = match night {
+            Some(night) if !has_expired(hub, &night)? => {
+                (own::positions(hub, &night)?, Some(read(hub, &night)?))
+            }
+            _ => (Own::default(), None),
         };
+        let groups =
+            loaded.as_ref().and_then(Loaded::night).map(|it| held.positions.groups_held(&it));
         for place in places {
             let line = &mut lines[*place as usize];
-            if held.positions.get(line.level(), line.label()) != Some(0) {
+            let may_be_held = match &line.cell {
+                Some(cell) => held.positions.get(Level::Cell, cell) != Some(0),
+                None => groups.as_ref().is_none_or(|it| it.contains(&*line.group)),
+            };
+            if may_be_held {
                 line.change = Some(Change::Unconfirmed);
             }
         }

@@ -9,12 +9,12 @@ use crate::{
     api::{
         Contribution, Edition, OwnBook, Problem, ResultSummary, Submission, Warning, WarningKind,
     },
-    hub::Hub,
+    hub::{Hub, View},
     loaded::{Brief, MISSED_ROWS},
     own_books::OwnBooks,
 };
 use std::sync::Arc;
-use tidewater_base::Revision;
+use tidewater_base::{Release, Revision};
 use tidewater_protocol::name_digest;
 use tokio::runtime::Handle;
 
@@ -38,6 +38,7 @@ pub(crate) fn warnings(
     if reading.lacks_a_night {
         warn(WarningKind::MissingNight, crate::api::MISSING_NIGHT.into());
     }
+    let mut lacks_notes = hub.transact(|disk| DAMAGED_NOTES.contains(disk, &name_digest(name)))?;
     if reading.is_query {
         if why_not.is_some() && !reading.lacks_a_night {
             let text = format!("{bank} was NOT counted in every night that this query reads.");
@@ -59,6 +60,8 @@ pub(crate) fn warnings(
             );
             warn(WarningKind::LateCorrection, text);
         }
+        let counted = own.counted.as_ref().map_or(Revision::IMPORTED, |own| own.revision);
+        lacks_notes |= noted.filed() < Some(counted) && had_notes(&view, summary);
         let set_aside = own.counted.iter().flat_map(|own| noted.set_aside(&own.id));
         for SetAside { rows, gross } in set_aside.filter(|table| table.rows > 0) {
             let rows = if *rows == 1 { "1 row".into() } else { format!("{rows} rows") };
@@ -69,8 +72,8 @@ pub(crate) fn warnings(
             warn(WarningKind::SetAside, text);
         }
     }
-    if hub.transact(|disk| DAMAGED_NOTES.contains(disk, &name_digest(name)))? {
-        let text = "This node's disk damaged its notes on this night, so warnings may be missing. \
+    if lacks_notes {
+        let text = "This node's disk lacks its notes on this night, or has damaged them, so warnings may be missing. \
                     `tidewater recover` brings them back.";
         warn(WarningKind::DamagedNotes, text.into());
     }
@@ -86,6 +89,13 @@ pub(crate) fn warnings(
         warn(WarningKind::NotKept, text.into());
     }
     Ok(warnings)
+}
+
+/// Whether a night ran under a release that notes every book.
+fn had_notes(view: &View, summary: &ResultSummary) -> bool {
+    let since = view.epochs.iter().skip_while(|it| it.roster.predecessor != Some(summary.roster));
+    view.rosters.contains(&summary.roster)
+        && since.filter_map(|it| it.roster.step()).all(|step| step.from >= Release::FIRST_TO_STAGE)
 }
 
 /// The publication that a night ran on, if orders approved it on one.
