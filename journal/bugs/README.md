@@ -528,7 +528,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [old-job-undoes-a-forgotten-ending](old-job-undoes-a-forgotten-ending.md) | After 1,024 later endings, an old job revived a cleared order |
 | [old-report-got-another-night-before](old-report-got-another-night-before.md) | After a lost disk, an old report was compared with another night |
 | [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk was dead lost its old results |
-| [open-cleared-orders-rerun](open-cleared-orders-rerun.md) | After `schedule clear`, the job of the book that counted exits 2 |
+| [series-cleared-orders-rerun](series-cleared-orders-rerun.md) | After `schedule clear`, the job of the book that counted exits 2 |
 | [open-floor-and-other-records](open-floor-and-other-records.md) | What is still wrong with a bank's records |
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
 | [open-hung-disk-stays-ready](open-hung-disk-stays-ready.md) | A node whose disk hangs shows a frozen, green status |

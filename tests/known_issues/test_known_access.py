@@ -3,37 +3,16 @@
 import os
 import re
 import time
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
 
 from consortium import (
     PATIENCE,
     Consortium,
-    order,
     soon,
 )
 from expected import expect, known_issue, racy_issue
-from steps import (
-    HOUR,
-    paused,
-    running,
-)
 from test_recovery import rotate_and_erase
-
-
-@racy_issue("an order is checked before it reaches the engine, and a `clear` is not")
-def test_a_changed_order_does_not_outlive_a_later_clear(consortium: Consortium) -> None:
-    alder, *_ = consortium.found()
-    alder.ok(*order("night", time.time() + 20 * HOUR), *consortium.clearing)
-    changed = [*order("night", time.time() + 21 * HOUR), *consortium.clearing, "--revision", 2]
-    with ExitStack() as jobs:
-        with paused(alder):
-            setting = jobs.enter_context(running(alder, *changed))
-            time.sleep(3)
-            clearing = jobs.enter_context(running(alder, "schedule", "clear", "night"))
-            time.sleep(2)
-        setting.wait(PATIENCE)
-        expect(clearing.wait(PATIENCE) or not alder.json("status")["orders"], "the order stands")
 
 
 @racy_issue("past epochs keep their secrets")

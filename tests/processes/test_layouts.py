@@ -3,7 +3,9 @@
 import time
 
 import pytest
+from clock import Clock
 from consortium import Consortium, Node, each, order, soon, start, utc
+from steps import DAY, HOUR, everyone
 
 USUAL = "currency = USD\ngross = 100..9999\n"
 INVALID, NOT_YET = 2, 3
@@ -240,3 +242,30 @@ def test_a_filers_named_range_holds_until_its_book_has_counted(consortium: Conso
     layout.write_text("currency = USD\ngross = 500..999\n")
     assert "counted in night-1" in fund.ok(*file, consortium.book("111.00"))
     assert "with other figures" in fund.answer(*file, consortium.book("112.00")).stderr
+
+
+def test_a_counted_books_job_runs_again_after_its_order_is_cleared(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 1.5) * DAY
+    clock.move(noon - HOUR)
+    alder, *_ = nodes = consortium.found()
+    book = consortium.write("desks.csv", "cell,amount,desk\nacme/fx,300.00,paris\n")
+    layout = consortium.write("desks.txt", "currency = USD\ngross = 100..999\nignore = desk\n")
+    everyone(nodes, *order("night", noon, 120, layout), *consortium.clearing)
+    consortium.file(night := utc("night-%F", noon), nodes, book)
+    clock.move(noon + 60)
+    alder.ok("result", night, "--wait")
+    alder.ok("schedule", "clear", "night")
+    alder.ok("submit", night, book)
+    alder.ok(*order("night", noon, 120), *consortium.clearing, "--revision", 2)
+    alder.ok("submit", night, book)
+
+
+def test_an_open_night_keeps_its_layout_after_a_clear_and_a_lone_cancel(
+    consortium: Consortium,
+) -> None:
+    series = Series(consortium)
+    series.alder.ok("schedule", "clear", "night")
+    series.alder.ok("cancel", series.night)
+    series.refuses(book("300000.00"), "above its layout's range")

@@ -7,6 +7,7 @@ import time
 import pytest
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, order, soon, start, utc
 from expected import expect
+from steps import await_leaving
 
 OVER_BANKS = """param limit[bank]: integer
 input exposure: integer in 0 .. 1000
@@ -233,3 +234,22 @@ def test_an_order_that_waits_to_be_confirmed_does_not_outlive_a_clear(
         job.communicate(timeout=PATIENCE)
     assert job.returncode == 4 and not alder.json("status")["orders"]
     alder.ok(*command, "--revision", 2, "--yes")
+
+
+def test_a_leavers_clear_says_that_it_has_left(consortium: Consortium) -> None:
+    *_, leaver = nodes = consortium.found()
+    leaver.ok(*order("night", time.time() + 20 * 3600), *consortium.clearing)
+    consortium.replace(leaver, "elm", nodes)
+    await_leaving(leaver)
+    done = leaver.run("schedule", "clear", "--timeout", 30)
+    assert done.returncode == 4 and "has left" in done.stderr, done
+
+
+def test_a_clear_with_its_revision_ends_an_order_that_the_node_has_yet_to_hear(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = consortium.found()
+    alder.ok(*order("night", time.time() + 20 * 3600), *consortium.clearing)
+    alder.ok("schedule", "clear", "night", "--revision", 2)
+    changed = [*order("night", time.time() + 21 * 3600), *consortium.clearing, "--revision", 2]
+    assert alder.answer(*changed).returncode == 4 and not alder.json("status")["orders"]

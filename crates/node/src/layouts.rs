@@ -6,6 +6,7 @@
 use crate::{
     api::{Code, Problem},
     hub::{Hub, View},
+    results,
     series::{Series, date_in},
     standing::{BETWEEN_LAYOUTS, Standing},
 };
@@ -16,7 +17,7 @@ use tidewater_program::{
     library::{level, split_currency, with_currency},
 };
 use tidewater_protocol::{
-    Refusal,
+    Phase, Refusal,
     decisions::{Decision, Subject, Value},
 };
 use tidewater_tables::Layout;
@@ -35,7 +36,6 @@ pub(crate) enum Age {
 }
 
 pub(crate) async fn age(hub: &Hub, prefix: String, wait: Duration) -> Result<Age, Problem> {
-    hub.view().service.iter().try_for_each(|service| service.check_membership())?;
     hub.view_when(wait, |view| view.engine.active).await;
     let view = hub.view();
     if !view.engine.active {
@@ -128,14 +128,29 @@ fn fits(layout: &str, declared: &Declarations) -> bool {
 }
 
 /// The layout for a session's book that comes with none. A session of no series needs none.
-pub(crate) fn of_series(view: &View, session: &str) -> Result<Option<Layout>, Problem> {
+pub(crate) fn of_night(hub: &Hub, view: &View, session: &str) -> Result<Option<Layout>, Problem> {
+    let has_result = view.result(session).is_some();
+    // A book can then only be a repeat, and the order may have changed or gone.
+    if (has_result || view.session(session).is_some_and(|it| it.phase > Phase::Open))
+        && let Some(text) = results::noted_layout(hub, session)?
+    {
+        return Ok(Some(Layout::parse(NAME, &text)?));
+    }
+    of_series(view, session).or_else(|problem| if has_result { Ok(None) } else { Err(problem) })
+}
+
+fn of_series(view: &View, session: &str) -> Result<Option<Layout>, Problem> {
     // A restored node's ledger may be as old as its orders.
     if !view.engine.active && Series::of(session).date.is_some() {
         return Err(Refusal::CatchingUp.into());
     }
+    let is_here =
+        |it: Decision| it.value.digest().is_some_and(|it| view.orders.documents.contains_key(&it));
     let listed = view.engine.decisions.all().filter_map(|(subject, decision)| match subject {
-        // The nights that an order has approved go on when it is cleared.
-        Subject::Order(prefix) if !decision.ended || view.is_by_order(session) => {
+        // Its open nights go on when an order is cleared, even if the bank votes to cancel them.
+        Subject::Order(prefix)
+            if !decision.ended || is_here(decision) || view.is_by_order(session) =>
+        {
             Some(prefix.clone())
         }
         _ => None,

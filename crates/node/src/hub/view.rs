@@ -116,6 +116,11 @@ impl View {
         })
     }
 
+    /// Refuses if the bank has left. During a switch that is not known.
+    pub fn check_membership(&self) -> Result<(), Problem> {
+        self.service.iter().try_for_each(|service| service.check_membership())
+    }
+
     /// Refuses what only a node of the release in service can do. That comes with a staging, so jobs may wait.
     pub fn check_release(&self) -> Result<(), Problem> {
         let Some(Manifest { release, version, .. }) =

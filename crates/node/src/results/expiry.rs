@@ -7,7 +7,7 @@ use super::{
     brief::{BRIEFS, READINGS},
     cutoffs::cutoff,
     member::{COMPARED_WITH, REPORTS},
-    noted::{DAMAGED_NOTES, NOTED},
+    noted::{DAMAGED_NOTES, LAYOUTS, NOTED},
     own::POSITIONS,
     read::is_discarded,
 };
@@ -93,6 +93,7 @@ impl Sweeper {
                 POSITIONS.remove(disk, &summary.index);
                 NOTED.remove(disk, &name_digest(&summary.name));
                 DAMAGED_NOTES.remove(disk, &name_digest(&summary.name));
+                LAYOUTS.remove(disk, &name_digest(&summary.name));
                 LATE_STARTS.remove(disk, &summary.index);
             })?;
             self.discarded += 1;

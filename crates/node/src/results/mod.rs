@@ -22,8 +22,8 @@ pub(crate) use self::{
     expiry::{CONFIRMED, discard_old},
     member::COMPARED_WITH,
     noted::{
-        came_with, edition, note_edition, note_filed, note_key, note_refused, notes_to_seal,
-        recover_note,
+        came_with, edition, note_edition, note_filed, note_key, note_layout, note_refused,
+        noted_layout, notes_to_seal, recover_note,
     },
     own::{Own, POSITIONS, keep_book},
     read::{certificate, load},

@@ -18,6 +18,8 @@ use tidewater_tables::Totals;
 pub(super) const NOTED: Table<Digest, Noted> = Table::secret("night-notes", 1);
 /// The sessions whose notes the disk has damaged, until the bank's records give them back.
 pub(super) const DAMAGED_NOTES: Table<Digest, ()> = Table::public("damaged-notes", 1);
+/// The text of the order's layout that read the session's last book. No record has it.
+pub(super) const LAYOUTS: Table<Digest, String> = Table::secret("night-layouts", 1);
 
 /// The most notes of refused books on one night. Any `file` token can send those, and each note is a record.
 const MAX_REFUSED: usize = 3;
@@ -183,6 +185,16 @@ pub(crate) fn note_filed(
     note(hub, session, Note::Filed { book, revision, set_aside: set_aside.collect() })
 }
 
+/// Notes the layout that read a book, so that its job can run again whatever becomes of the order.
+pub(crate) fn note_layout(hub: &Hub, session: &str, text: &String) -> Result<(), Problem> {
+    hub.transact(|disk| LAYOUTS.put(disk, &name_digest(session), text))
+}
+
+/// Reads that note.
+pub(crate) fn noted_layout(hub: &Hub, session: &str) -> Result<Option<String>, Problem> {
+    hub.transact(|disk| LAYOUTS.salvage(disk, &name_digest(session)))
+}
+
 fn keyed(book: &Submission, key: [u8; 16]) -> Note {
     Note::Keyed(Digest::of("tidewater 1 noted key", &(&book.id, key)))
 }
@@ -263,13 +275,19 @@ pub(super) fn forget_ended(hub: &Hub) -> Result<(), Problem> {
         for key in NOTED.keys(disk).iter().filter(|key| !delivered.contains(key)) {
             if Noted::read(disk, key).is_some_and(|it| view.ending(&it.session).is_some()) {
                 NOTED.remove(disk, key);
+                LAYOUTS.remove(disk, key);
             }
         }
     })
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(NOTED), table(DAMAGED_NOTES), format::<Sealed>("record-note"));
+tidewater_golden::pin!(
+    table(NOTED),
+    table(DAMAGED_NOTES),
+    table(LAYOUTS),
+    format::<Sealed>("record-note")
+);
 
 #[cfg(test)]
 mod tests {

@@ -99,7 +99,7 @@ impl View {
     /// Whether the bank's approval of a session is an order's. One by hand has a number.
     pub fn is_by_order(&self, session: &str) -> bool {
         let approval = self.engine.decisions.latest(&Subject::Approval(session.to_owned()));
-        approval.is_some_and(|it| it.revision == Revision::IMPORTED && !it.ended)
+        approval.is_some_and(|it| it.revision == Revision::IMPORTED)
     }
 
     /// Whether nothing can put this document in force again, and neither the status nor a book has use for it.
@@ -109,7 +109,6 @@ impl View {
             |digest| digest != order.digest && self.orders.documents.contains_key(&digest);
         let takes_books = |it: &SessionStatus| {
             matches!(it.phase, Phase::Approving | Phase::Open)
-                && self.is_by_order(&it.name)
                 && date_in(&it.name, &order.timetable.prefix).is_some()
         };
         let is_done = || !self.engine.sessions.iter().any(takes_books);
@@ -130,7 +129,8 @@ pub(crate) async fn set(
     loop {
         let turn = hub.ordering.lock().await;
         let (seen, make) = (hub.view(), make.clone());
-        seen.service.iter().try_for_each(|service| service.check_membership())?;
+        // The bank may leave during the wait.
+        seen.check_membership()?;
         let answer = match seen.engine.active {
             true => post(hub, move |view| make(view, super::clocks::common_unix_ms(view))).await,
             false => Err(Problem::new(Code::Pending, Refusal::CatchingUp)),

@@ -121,7 +121,7 @@ impl JobSource {
             });
         }
         let new = new.salted(fresh_entropy());
-        let command = Command::Start(new.subject(), revision, new.value());
+        let command = Command::StartAfter(standing, new.subject(), revision, new.value());
         Ok((new.into(), command))
     }
 }

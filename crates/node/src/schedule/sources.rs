@@ -164,7 +164,7 @@ pub(crate) fn job_of(hub: &Hub, prefix: &str) -> Result<Arc<Job>, Problem> {
 
 /// Until the node has caught up, its disk may be a backup.
 fn current(hub: &Hub) -> Result<View, Problem> {
-    hub.view().service.iter().try_for_each(|service| service.check_membership())?;
+    hub.view().check_membership()?;
     Some(hub.view()).filter(|view| view.engine.active).ok_or(Refusal::CatchingUp.into())
 }
 

@@ -178,7 +178,8 @@ pub(super) async fn submit(
         return Err(Refusal::OtherTerms(session).into());
     }
     let needs_roster = terms.plan.declarations().has_input_by_member();
-    let Read { book, is_bare } = read(&hub, &session, terms, options, &headers, body).await?;
+    let Read { book, is_bare, layout } =
+        read(&hub, &session, terms, options, &headers, body).await?;
     // They go by position, and only their sender knows for which terms it put them in order.
     if is_bare && (meant.proposal.is_none() || needs_roster && meant.roster.is_none()) {
         let roster = if needs_roster { "&roster=FINGERPRINT" } else { "" };
@@ -210,6 +211,7 @@ pub(super) async fn submit(
     let (own, name, totals) = (hub.clone(), session.clone(), found.totals.clone());
     let noted = blocking(move || {
         results::note_filed(&own, &name, &filed, &totals)?;
+        layout.iter().try_for_each(|text| results::note_layout(&own, &name, text))?;
         results::edition(&own, &name, proposal)
     });
     let publication = noted.await?;
@@ -329,6 +331,8 @@ async fn list(hub: &Arc<Hub>, name: &str) -> Result<Vec<Submission>, Problem> {
 struct Read {
     book: tables::Book,
     is_bare: bool,
+    /// The order's layout, if that has read a new book.
+    layout: Option<String>,
 }
 
 /// Parses and checks a book, on a thread of its own.
@@ -345,7 +349,7 @@ async fn read(
     let options = with_header(options, headers)?;
     let session = name.to_owned();
     // Once there is a result, a book can only be a repeat.
-    let view = hub.view();
+    let (hub, view) = (hub.clone(), hub.view());
     let was_filed = view.result(name).is_some();
     parsing(move || {
         let stated = upload(options.clone(), Bytes::new())?.reading;
@@ -356,11 +360,10 @@ async fn read(
         };
         let is_bare = matches!(given, Given::Figures(_));
         let is_laid_out = |file: &Source| file.reading.layout.is_some();
-        let layout = match (layout, &given) {
-            (Some(own), _) => Some(own),
-            (None, Given::Files(files)) if files.iter().all(is_laid_out) => None,
-            (None, _) if was_filed => layouts::of_series(&view, &session).unwrap_or_default(),
-            (None, _) => layouts::of_series(&view, &session)?,
+        let (layout, is_orders) = match (layout, &given) {
+            (Some(own), _) => (Some(own), false),
+            (None, Given::Files(files)) if files.iter().all(is_laid_out) => (None, false),
+            (None, _) => (layouts::of_night(&hub, &view, &session)?, true),
         };
         let book = match given {
             Given::Files(mut files) => {
@@ -381,7 +384,8 @@ async fn read(
                 tables::Book { figures, ..tables::Book::default() }
             }
         };
-        Ok(Read { book, is_bare })
+        let layout = layout.filter(|_| is_orders && !was_filed).map(|it| it.to_string());
+        Ok(Read { book, is_bare, layout })
     })
     .await
 }

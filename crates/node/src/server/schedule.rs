@@ -102,7 +102,7 @@ pub(super) async fn set_schedule(
     body: Bytes,
 ) -> Result<Json<Schedule>, Problem> {
     let (revision, wait) = (numbered.revision()?, wait.duration()?);
-    hub.view().service.as_ref().map_or(Ok(()), |service| service.check_membership())?;
+    hub.view().check_membership()?;
     // Until the node is active, its disk may be a backup.
     let was_active = hub.view().engine.active;
     let (own, at_first) = (hub.clone(), hub.view().engine.decisions.clone());
@@ -224,6 +224,7 @@ pub(super) async fn clear_schedule(
     Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
     let view = hub.view();
+    view.check_membership()?;
     let mut known = BTreeSet::from_iter(view.given_orders().into_keys().chain(view.lost_orders()));
     // A repeat waits for the ending that the first request posted.
     known.extend(view.engine.decisions.all().filter_map(|(subject, _)| match subject {

@@ -35,6 +35,8 @@ use tidewater_base::Revision;
 pub enum Command {
     /// Start something, under the sender's number.
     Start(Subject, Revision, Value),
+    /// The same, unless the last decision on it is no longer this one.
+    StartAfter(Option<Decision>, Subject, Revision, Value),
     /// Give this decision another value, unless it has changed since it was read. It keeps its revision.
     Amend(Subject, Decision, Value),
     /// End the revision that stands, for good. The node acts on that at once, even if it has not caught up.
@@ -60,7 +62,7 @@ impl Command {
         match self {
             Self::End(subject) => Some((subject, None)),
             Self::EndRevision(subject, revision) => Some((subject, Some(*revision))),
-            Self::Start(..) | Self::Amend(..) | Self::Import(_) => None,
+            Self::Start(..) | Self::StartAfter(..) | Self::Amend(..) | Self::Import(_) => None,
         }
     }
 }

@@ -65,7 +65,11 @@ impl Outbox {
     ) -> Result<Reply, Refusal> {
         let own = self.own(ledger);
         let (subject, decision) = match command {
-            Command::Start(subject, revision, value) => {
+            Command::StartAfter(read, subject, ..) if own.latest(&subject) != read => {
+                return Err(Refusal::CatchingUp);
+            }
+            Command::Start(subject, revision, value)
+            | Command::StartAfter(_, subject, revision, value) => {
                 let decision = start(&own, &subject, revision, value)?;
                 (subject, decision)
             }

@@ -99,6 +99,19 @@ fn a_request_that_runs_again_repeats_itself_and_undoes_no_ending() {
 }
 
 #[test]
+fn a_start_that_was_checked_before_an_ending_does_not_follow_it() {
+    let mut bench = Bench::open(0);
+    let mut station = Station::new(&bench, 0);
+    let first = give(&bench, &mut station, Command::StartAfter(None, token(), number(1), X)).ok();
+    order(&mut bench, &mut station);
+    let ending = give(&bench, &mut station, Command::End(token())).ok();
+    order(&mut bench, &mut station);
+    let mut after =
+        |read| give(&bench, &mut station, Command::StartAfter(read, token(), number(2), Y));
+    assert!(after(first).is_err() && after(ending).is_ok());
+}
+
+#[test]
 fn an_ending_counts_a_vote_that_was_on_its_way_before_a_restart() {
     let mut bench = Bench::open(0);
     let station = &mut Station::new(&bench, 0);
