@@ -67,7 +67,7 @@ impl Review {
             return context.print(&read, text);
         }
         confirm(context, &text, self.yes)?;
-        context.decide(patience, |node| node.review(prefix, &read.publication))?;
+        context.decide(patience, |node| node.review(prefix, &read))?;
         context.print(&read, format!("\nThis bank has reviewed revision {revision}."))
     }
 }

@@ -16,8 +16,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - A crash between the commits of `cancel` or `approve --revision 2` may make `drop_outdated` take the disk for a backup, and drop a book with no receipt.
 - `undealt` answers `Never` by the dealer's own ledger, and nobody asks again. After a `Retract`, a slow restored dealer may get no acks.
 - A public column in a private table is checked only against the bank's own signature if the pads do not fit.
-- With `--allow cells`, a publisher could add a reviewed cell in its other Unicode form, and so draw rows into another group.
-- A prefix that ends like a date, as `fy2030-01`, makes `Series::of` find the wrong date.
 - The upgrade makes each report again, and so may forget an unconfirmed breach whose night has been discarded.
 - `filer report --out` and `terms --out` leave another night's files.
 - No command changes a filer's pinned level or program. A hand edit would fail `filer verify --book` of its old nights.
@@ -29,7 +27,5 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 ## Of 0.5.0
 
 - A leaver's `upgrade wait` exits 4, and `token revoke --revision 1` ends revision 2. Each was seen once.
-- A review's vote names no terms, so one that is confirmed across a change of terms counts under the new ones.
 - A query with a missing night gives empty private tables.
-- An `approve` token can use up the bank's 4,096 names of orders.
 - Of a name with two addresses, one never gets a patient dial.

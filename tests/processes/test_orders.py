@@ -253,3 +253,10 @@ def test_a_clear_with_its_revision_ends_an_order_that_the_node_has_yet_to_hear(
     alder.ok("schedule", "clear", "night", "--revision", 2)
     changed = [*order("night", time.time() + 21 * 3600), *consortium.clearing, "--revision", 2]
     assert alder.answer(*changed).returncode == 4 and not alder.json("status")["orders"]
+
+
+def test_a_new_series_has_no_date_in_its_prefix(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    for prefix, code in [("as-of-2029-12-31", 2), ("fy2030-01", 0)]:
+        done = alder.answer(*order(prefix, time.time() + 20 * 3600), *consortium.clearing)
+        assert done.returncode == code, done

@@ -103,6 +103,9 @@ pub struct PublishRequest {
 pub struct Review {
     /// The publication.
     pub publication: PublicationState,
+    /// The digest of the standing terms that it is read under.
+    #[schema(value_type = String)]
+    pub terms: Digest,
     /// How many banks must review it.
     pub needed: usize,
     /// The revision of the last reviewed tables, if there are any.

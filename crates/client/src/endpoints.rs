@@ -210,11 +210,13 @@ impl Client {
     }
 
     /// Reviews a publication, as it was read.
-    pub fn review(&self, prefix: &str, publication: &PublicationState) -> Result<()> {
+    pub fn review(&self, prefix: &str, Review { publication, terms, .. }: &Review) -> Result<()> {
         let (prefix, PublicationState { revision, digest, .. }) = (escape(prefix), publication);
         self.act(
             Method::POST,
-            &format!("/v1/series/{prefix}/publications/{revision}/review?digest={digest}"),
+            &format!(
+                "/v1/series/{prefix}/publications/{revision}/review?digest={digest}&terms={terms}"
+            ),
         )
     }
 

@@ -70,6 +70,11 @@ pub(crate) fn declare(
         view.decision_on(prefix).is_none().then(|| view.given_orders().remove(prefix));
     let earlier = view.newest_order(prefix).cloned().or(unconfirmed.flatten());
     let age = if earlier.is_some() { Age::Old } else { age };
+    if age == Age::New && Series::of(&format!("{prefix}-2000-01-01")).stem() != prefix {
+        return Err(Problem::invalid(
+            "a date in a prefix would pass for each night's; leave it out",
+        ));
+    }
     let is_clearing = level(&order.job).is_some();
     let had = earlier.as_ref().and_then(|it| split_currency(&it.job.source).0);
     if is_clearing && had.is_some() && split_currency(&order.job.source).0.is_none() {

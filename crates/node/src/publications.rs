@@ -224,11 +224,14 @@ pub(crate) async fn publish(
 pub(crate) async fn review(
     hub: &Hub,
     prefix: &str,
-    digest: Digest,
+    [terms, digest]: [Digest; 2],
     wait: Duration,
 ) -> Result<(), Problem> {
     let act = || async {
-        let command = Command::Cast(prefix.into(), Vote::Review(digest));
+        if hub.view().published(prefix)?.terms.digest != terms {
+            return Err(Problem::new(Code::Taken, "the series has other terms now; read it again"));
+        }
+        let command = Command::Cast(prefix.into(), Vote::Review { terms, publication: digest });
         hub.view().service()?.command(command.into()).await.map(drop)
     };
     let bank = hub.view().service()?.bank().to_owned();
@@ -267,10 +270,10 @@ pub(crate) async fn read(
     let today = Day::at(tidewater_clock::unix());
     let granted = series.granted.clone().split_off(&today);
     service.command(Command::Seek(new.tables).into()).await?;
-    let (hub, terms, publication) =
+    let (hub, in_force, publication) =
         (hub.clone(), series.terms.digest, view.describe(prefix, series, listed));
     parsing(move || {
-        let (mut terms, banks) = (standing_terms(&hub, terms)?, service.banks());
+        let (mut terms, banks) = (standing_terms(&hub, in_force)?, service.banks());
         terms.check_shape(&tables(&hub, new.tables)?).map_err(Problem::invalid)?;
         // A review takes the tables whole, so they are shown with no guard.
         terms.publishing.iter_mut().for_each(|it| it.allow.clear());
@@ -298,6 +301,7 @@ pub(crate) async fn read(
         files.extend(with_files.then(|| ("holidays.txt".into(), dates.into())));
         Ok(Review {
             publication,
+            terms: in_force,
             needed: service.identity.committee().t() + 1,
             compared_with: old.map(|it| it.revision.get()),
             differences,

@@ -61,7 +61,9 @@ pub(crate) struct Series<'a> {
 
 impl<'a> Series<'a> {
     pub fn of(name: &'a str) -> Self {
-        let found = name.char_indices().find_map(|(at, _)| Some((at, start(&name[at..], DATE)?)));
+        let dates = name.char_indices().filter_map(|(at, _)| Some((at, start(&name[at..], DATE)?)));
+        // The end of a prefix such as `fy2030-01` makes one with the start of the year.
+        let found = dates.min_by_key(|(at, _)| start(&name[at + DATE.len()..], "0").is_some());
         let Some((at, date)) = found else {
             let prefix = name.trim_end_matches(|c: char| c.is_ascii_digit());
             let prefix = prefix.trim_end_matches(|c: char| !c.is_alphanumeric());
@@ -104,6 +106,12 @@ mod tests {
         assert!(series.is_sorted_by(|a, b| a.is_with(*b) && a.cutoff() < b.cutoff()));
         assert!(!series[0].is_with(Series::of("n3-2030-01-30")));
         assert!(Series::of("night-9").is_with(Series::of("night-10")));
+    }
+
+    #[test]
+    fn a_prefix_may_end_like_a_date() {
+        let series = Series::of("fy2030-01-2030-02-28-1700");
+        assert_eq!((series.stem(), series.date), ("fy2030-01", Some("2030-02-28")));
     }
 
     #[test]

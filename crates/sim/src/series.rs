@@ -334,7 +334,10 @@ impl Run {
         tell(
             world,
             party,
-            series::Command::Cast(PREFIX.into(), Vote::Review(publication.digest())),
+            series::Command::Cast(
+                PREFIX.into(),
+                Vote::Review { terms: self.terms.id().digest, publication: publication.digest() },
+            ),
         );
     }
 
@@ -405,7 +408,7 @@ impl Run {
         let lie = match self.dice.random_range(0..12) {
             0 => tidewater_protocol::Vote::Series(
                 PREFIX.into(),
-                Vote::Review(listed.publication.digest()),
+                Vote::Review { terms: terms.digest, publication: listed.publication.digest() },
             ),
             1 => decide(
                 Subject::Order(PREFIX.into()),

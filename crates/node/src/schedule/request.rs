@@ -15,8 +15,8 @@ use tidewater_program::{
     library::{Disclosure, level},
 };
 use tidewater_protocol::{
-    Refusal,
-    decisions::Command,
+    MAX_LASTING_NAMES, Refusal,
+    decisions::{Command, Decision, Subject},
     series::{Publication, Signer, split},
 };
 use tidewater_tables::{Source, plain_lines, program_with_readers};
@@ -35,7 +35,7 @@ impl JobSource {
     pub fn apply(
         &self,
         order: &Standing,
-        revision: Revision,
+        (revision, is_owner): (Revision, bool),
         view: &View,
         now_ms: u64,
     ) -> Result<(Arc<Standing>, Command), Problem> {
@@ -89,6 +89,9 @@ impl JobSource {
             }
             _ => {}
         }
+        if !standing.is_some_and(Decision::has_stood) && !is_owner {
+            check_names_left(view.engine.decisions.all())?;
+        }
         let current = current.map(Arc::as_ref);
         let new = order.clone().set_at(now_ms, current);
         let mut new = match (self, objection) {
@@ -124,6 +127,17 @@ impl JobSource {
         let command = Command::StartAfter(standing, new.subject(), revision, new.value());
         Ok((new.into(), command))
     }
+}
+
+/// Refuses a token a new prefix once half of the bank's are used, as none ever comes back.
+fn check_names_left<'a>(all: impl Iterator<Item = (&'a Subject, Decision)>) -> Result<(), Problem> {
+    let used = all.filter(|(subject, it)| matches!(subject, Subject::Order(_)) && it.has_stood());
+    if used.count() >= MAX_LASTING_NAMES / 2 {
+        let cause =
+            "the bank's remaining prefixes are the owner's; give one that it has used before";
+        return Err(Problem::new(Code::Forbidden, cause));
+    }
+    Ok(())
 }
 
 /// Whether a new order's tables are the bank's review, or its publication. A bank that gives its old file
@@ -273,5 +287,25 @@ fn without_tables(program: &Program, banks: &[String]) -> Option<Result<Job, Pro
             Some(read())
         }
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_leaves_the_owner_half_of_the_prefixes() {
+        let names =
+            Vec::from_iter((0..MAX_LASTING_NAMES / 2).map(|at| Subject::Order(at.to_string())));
+        let mistyped = Decision::end(Revision::FIRST);
+        let cleared = mistyped.after(Some(mistyped));
+        let has_room =
+            |names: &[Subject], it| check_names_left(names.iter().map(|name| (name, it))).is_ok();
+        assert!(
+            has_room(&names[1..], cleared)
+                && has_room(&names, mistyped)
+                && !has_room(&names, cleared)
+        );
     }
 }

@@ -117,6 +117,7 @@ pub(super) async fn set_schedule(
     crate::records::admit_order(&hub, &order).await?;
     let stood = at_first.latest(&order.subject()).filter(|it| !it.ended);
     let replaces = replaces.or(stood.filter(|_| was_active).map(|it| it.revision.get()));
+    let is_owner = authorization::is_owner();
     let make = move |view: &View, now_ms| {
         let ending = view.decision_on(&order.timetable.prefix).filter(|it| it.ended);
         if let Some((ending, replaces)) = ending.zip(replaces)
@@ -126,7 +127,12 @@ pub(super) async fn set_schedule(
                 "the order was cleared after this command began; run it again if it is still meant";
             return Err(Problem::new(Code::Conflict, cause));
         }
-        source.apply(&layouts::declare(order.clone(), revision, age, view)?, revision, view, now_ms)
+        source.apply(
+            &layouts::declare(order.clone(), revision, age, view)?,
+            (revision, is_owner),
+            view,
+            now_ms,
+        )
     };
     let order = schedule::set(&hub, wait.saturating_sub(began.elapsed()), make).await?;
     if let Some(earlier) = earlier {

@@ -87,6 +87,9 @@ pub(super) struct AsRead {
     /// Review it only if it has this digest, which it had when it was read.
     #[param(value_type = Option<String>)]
     digest: Option<Digest>,
+    /// The same for the standing terms that it was read under.
+    #[param(value_type = Option<String>)]
+    terms: Option<Digest>,
 }
 
 /// Review a publication. Once t+1 banks have, its groups show their totals.
@@ -100,7 +103,8 @@ pub(super) async fn review(
     Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
     let (revision, wait) = (Revision::new(revision).map_err(Problem::invalid)?, wait.duration()?);
-    let digest = publications::read(&hub, &prefix, revision, false).await?.publication.digest;
+    let now = publications::read(&hub, &prefix, revision, false).await?;
+    let (terms, digest) = (read.terms.unwrap_or(now.terms), now.publication.digest);
     if read.digest.is_some_and(|it| it != digest) {
         return Err(Problem::new(
             Code::Taken,
@@ -108,6 +112,6 @@ pub(super) async fn review(
         ));
     }
     authorization::describe(format_args!("revision {revision} of {prefix}, with digest {digest}"));
-    publications::review(&hub, &prefix, digest, wait).await?;
+    publications::review(&hub, &prefix, [terms, digest], wait).await?;
     Ok(StatusCode::NO_CONTENT)
 }

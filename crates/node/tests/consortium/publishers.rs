@@ -84,9 +84,7 @@ impl Office {
             eventually("it has the tables", || {
                 client.publication("night", revision, false).is_ok()
             });
-            client
-                .review("night", &client.publication("night", revision, false).unwrap().publication)
-                .unwrap();
+            client.review("night", &client.publication("night", revision, false).unwrap()).unwrap();
         }
         let is_in_force =
             |bank: &Bank| bank.client().series("night", None).unwrap().reviewed == Some(revision);

@@ -58,7 +58,7 @@ fn a_regrouped_cell_waits_for_more_members_than_can_be_faulty() {
     assert_eq!(read.differences[0].examples, ["loan: zenith to house"]);
     assert_eq!(read.files["catalogue.csv"].replace(".00\n", "\n"), today);
     assert_eq!((read.needed, read.publication.reviewed_by.len()), (3, 2));
-    banks[2].client().review("night", &read.publication).unwrap();
+    banks[2].client().review("night", &read).unwrap();
     await_tables(&consortium, &today);
 }
 

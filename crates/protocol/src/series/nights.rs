@@ -90,14 +90,17 @@ impl Ledger {
                 reviewed: night.tables[1],
                 nights: night.age + 1,
             };
-            if series.last.as_ref().is_none_or(|last| *last.name < *name) {
+            // Their places decide, as a name may be from a time when the banks' clocks were ahead.
+            let last = series.last.as_ref().map(|it| &it.name);
+            let last = series.nights.iter().position(|it| Some(&it.name) == last);
+            if last < Some(at) {
                 // A bank's copy is only that day's. The publisher could otherwise come back to it.
                 series.spend(&self.decisions, prefix, |order| order.terms == terms);
                 // The terms are no longer new, so other tables now need the publisher too.
                 series.carried = None;
             }
             // A night that a change of epoch has dropped opens a second time.
-            series.last = series.last.take().filter(|last| *last.name > *name).or(Some(new));
+            series.last = series.last.take().filter(|_| last > Some(at)).or(Some(new));
         }
     }
 

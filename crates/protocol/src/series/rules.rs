@@ -20,8 +20,13 @@ use tidewater_base::{Committee, Digest, Party, Revision, Roster, Signature};
 pub enum Vote {
     /// The publisher has signed this, and the author has its tables.
     Publish(Signed),
-    /// The author's bank has reviewed the publication with this digest.
-    Review(Digest),
+    /// The author's bank has reviewed a publication.
+    Review {
+        /// The digest of the standing terms under which it read that.
+        terms: Digest,
+        /// The publication's digest.
+        publication: Digest,
+    },
     /// The author has saved the documents of a candidate, and found that its reviewed tables fit.
     Checked {
         /// The candidate's digest.
@@ -175,9 +180,10 @@ impl Ledger {
                 }
                 series.settle_reviews(&self.decisions, prefix, committee.t());
             }
-            Vote::Review(digest) => {
+            Vote::Review { terms, publication } => {
+                Rejected::WrongPhase.unless(terms == series.terms.digest)?;
                 let mut all = series.publications.iter_mut();
-                let listed = all.rfind(|listed| listed.publication.digest() == digest);
+                let listed = all.rfind(|listed| listed.publication.digest() == publication);
                 let reviewers = &mut listed.ok_or(Rejected::WrongPhase)?.reviewers;
                 Rejected::Repeated.unless(reviewers.insert(bank.clone()))?;
                 series.settle_reviews(&self.decisions, prefix, committee.t());

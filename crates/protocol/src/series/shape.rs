@@ -1,7 +1,8 @@
 //! What tables mean. Their values are bare numbers by position, so only a program's declarations say that.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use tidewater_program::{Declarations, Job, MEMBER_AXES};
+use unicode_normalization::UnicodeNormalization;
 
 /// The declarations of a program's maps and parameters, one on each line. Tables carry those that read them.
 pub(super) fn shape(declared: &Declarations) -> String {
@@ -34,6 +35,17 @@ pub(super) fn check(tables: &Job, declared: &Declarations) -> Result<(), String>
     own.lines().for_each(|line| _ = lacking.remove(line));
     let how = lacking.first().map_or("with more tables".into(), |line| format!("without `{line}`"));
     Err(format!("its tables were read by a program {how}; give them again with the banks' program"))
+}
+
+/// A new label that is a reviewed one's text in another Unicode form. Books that spell it so would move to it.
+pub(super) fn respelled<'a>(reviewed: &Job, new: &'a Job) -> Option<&'a String> {
+    new.axes.iter().find_map(|(axis, labels)| {
+        let known =
+            HashSet::<_>::from_iter(reviewed.axes.get(axis)?.iter().filter(|it| !it.is_ascii()));
+        let texts = HashSet::<String>::from_iter(known.iter().map(|it| it.nfc().collect()));
+        let mut added = labels.iter().filter(|it| !it.is_ascii() && !known.contains(it));
+        added.find(|it| texts.contains(&String::from_iter(it.nfc())))
+    })
 }
 
 fn fixed_len(declared: &Declarations, axis: &str) -> Option<usize> {

@@ -184,6 +184,11 @@ impl StandingTerms {
         // With no share at all, nothing stays that a night has had under other terms.
         let baseline = if publishing.max_change_percent == 0 { reviewed } else { baseline };
         let (old, new) = (self.build(baseline, reviewed)?, self.build(published, reviewed)?);
+        if let Some(label) = shape::respelled(reviewed, &new) {
+            return Err(format!(
+                "it adds {label:.64?}, which is a reviewed label in another Unicode form"
+            ));
+        }
         if level(&self.job).is_some() {
             let [published, reviewed, old, new] =
                 [published, reviewed, &old, &new].map(Catalogue::of);

@@ -143,7 +143,10 @@ impl Rig {
     }
 
     fn review(&mut self, banks: Range<usize>, publication: &Publication) -> Vec<Rejected> {
-        self.cast(banks, Vote::Review(publication.digest()))
+        self.cast(
+            banks,
+            Vote::Review { terms: self.series().terms.digest, publication: publication.digest() },
+        )
     }
 
     /// Has these banks say that they have all listed tables.

@@ -208,3 +208,22 @@ fn a_member_keeps_the_earlier_terms_while_carried_tables_may_become_contested() 
         }
     }
 }
+
+#[test]
+fn a_review_that_was_read_under_earlier_terms_does_not_count() {
+    let mut rig = Rig::running(terms(Disclosure::Alerts, "limits"), &tables(USUAL, 0));
+    let publication = rig.publish(&tables("swap house, loan house", 0), &[]).digest();
+    let late = Vote::Review { terms: rig.terms.id().digest, publication };
+    rig.terms = terms(Disclosure::Groups, "limits");
+    rig.order(0..7, None);
+    assert_eq!(rig.cast(0..1, late), [Rejected::WrongPhase]);
+}
+
+#[test]
+fn a_night_that_opened_ahead_of_its_date_does_not_stay_the_last() {
+    let mut rig = Rig::usual("limits,holidays");
+    rig.night("2030-06-01");
+    rig.night("2030-01-01");
+    rig.offer(&tables(USUAL, 0), &["2030-02-01"]).unwrap();
+    assert_eq!(rig.series().holidays(), ["2030-02-01".parse().unwrap()].into());
+}

@@ -150,3 +150,12 @@ fn a_stated_group_limit_is_not_taken_for_a_sum() {
     rig.offer(&job(USUAL, 200), &[]).unwrap();
     assert_eq!(rig.job(), job(USUAL, 200));
 }
+
+#[test]
+fn a_reviewed_cell_is_not_added_again_in_its_other_unicode_form() {
+    let reviewed = tables("swap house, caf\u{e9} zenith", 0);
+    let mut rig = Rig::running(terms(Disclosure::Groups, "cells"), &reviewed);
+    let refusal = rig.offer(&tables("swap house, cafe\u{301} new", 0), &[]).unwrap_err();
+    assert!(refusal.contains("Unicode form"), "{refusal}");
+    rig.offer(&tables("swap house, caf\u{e9} zenith, th\u{e9} new", 0), &[]).unwrap();
+}
