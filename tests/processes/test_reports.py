@@ -161,9 +161,9 @@ def test_a_filers_report_warns_of_rows_that_were_set_aside(consortium: Consortiu
     fund.ok("filer", "submit", book, "--session", "night-1", *options)
     consortium.file("night-1", nodes)
     consortium.finish("night-1", nodes)
-    assert "set aside 1" in fund.ok(
-        "filer", "report", "night-1", "--wait", "--book", book, *options
-    )
+    out = consortium.root / "report.csv"
+    said = fund.ok("filer", "report", "night-1", "--wait", "--book", book, "--out", out, *options)
+    assert "set aside 1" in said and "\nwarning,set-aside," in out.read_text()
 
 
 def test_no_public_column_goes_missing_with_a_private_one(consortium: Consortium) -> None:

@@ -160,6 +160,13 @@ impl Line {
         if self.cell.is_some() { Level::Cell } else { Level::Group }
     }
 
+    /// A warning as a row under the same header.
+    pub fn warning<'a>(kind: &'a str, text: &'a str) -> [Field<'a>; Self::HEADER.len()] {
+        let mut fields = [Field::Blank; Self::HEADER.len()];
+        fields[..3].copy_from_slice(&["warning", kind, text].map(Field::Text));
+        fields
+    }
+
     /// The size of this bank's position against the limit, in tenths of a per cent.
     pub fn limit_use(&self) -> Option<i128> {
         per_mille(self.own?.checked_abs()?, self.limit?)

@@ -75,7 +75,7 @@ impl Report {
             it.suppressed(Level::Cell).chain(it.suppressed(Level::Group)).next().is_none()
         };
         let clearing = clearing.filter(shows_all);
-        let rows = clearing.map(|night| Rows::of(&night, book.as_deref()));
+        let mut rows = clearing.map(|night| Rows::of(&night, book.as_deref()));
 
         let mut facts = json!({ "session": name, "revision": counted.revision });
         let mut text =
@@ -85,9 +85,12 @@ impl Report {
                 "This filer set aside {aside} of its book's rows. No figure or alert here includes them."
             );
             text += &format!("WARNING: {warning}\n");
+            rows.iter_mut()
+                .filter(|_| self.out.is_some())
+                .for_each(|it| it.1 = Some(warning.clone()));
             facts["warnings"] = json!([Warning { kind: WarningKind::SetAside, text: warning }]);
         }
-        if let Some(Rows(lines)) = &rows {
+        if let Some(Rows(lines, _)) = &rows {
             let breaches = || lines.iter().filter(|line| line.breach);
             let groups = breaches().filter(|line| line.cell.is_none()).count();
             let cells = breaches().count() - groups;
@@ -144,8 +147,9 @@ fn holds_cells(plan: &Plan) -> bool {
         && nets_plain_amounts(&plan.job().source)
 }
 
-/// Every breach, and every group and cell in which the book has a position.
-struct Rows(Vec<Line>);
+/// Every breach, and every group and cell in which the book has a position. A file also has the
+/// warning of rows that were set aside.
+struct Rows(Vec<Line>, Option<String>);
 
 impl Rows {
     fn of(night: &Night, book: Option<&[i128]>) -> Self {
@@ -157,7 +161,7 @@ impl Rows {
         sort_lines(&mut lines);
         // A filer holds few cells, and thousands of others may be in breach.
         lines.sort_by_key(|line| line.own == Some(0));
-        Self(lines)
+        Self(lines, None)
     }
 }
 
@@ -171,6 +175,7 @@ impl Grid for Rows {
     }
 
     fn each_row(&self, visit: &mut dyn FnMut(&[Field])) {
+        self.1.iter().for_each(|text| visit(&without_change(Line::warning("set-aside", text))));
         self.0.iter().for_each(|line| visit(&without_change(line.fields())));
     }
 }

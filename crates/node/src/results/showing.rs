@@ -135,10 +135,7 @@ impl Grid for Chosen {
             let night = self.is_trend.then_some(Field::Text(&head.summary.name));
             let mut visit = |fields: &[Field]| visit(&[night.as_slice(), fields].concat());
             for Warning { kind, text } in &head.warnings {
-                let kind = word(kind);
-                let mut fields = [Field::Blank; Line::HEADER.len()];
-                fields[..3].copy_from_slice(&["warning", &kind, text].map(Field::Text));
-                visit(&fields);
+                visit(&Line::warning(&word(kind), text));
             }
             lines.iter().for_each(|line| visit(&line.fields()));
         }
