@@ -46,7 +46,7 @@ Tables of the banks' own program name no declarations. They go on under programs
 Two cases equal a sound state.
 
 - Group limits that passed unmeasured under a share above 0% equal those that the publisher could have reached night by night.
-- A publisher whose copy of the program read 1000 as an integer signed the same bytes as one that read 10.00 as a decimal. No member has its file or its program, so any rule treats both alike: `release_5_signed_the_same_for_tables_at_a_wrong_scale_as_for_sound_ones`. To stop both would cost every sound series of that kind its nights. A review before staging would show the figures, but says nothing of the next day's publication.
+- A publisher whose copy of the program read 1000 as an integer signed the same bytes as one that read 10.00 as a decimal. No member has its file or its program, so any rule treats both alike: `release_5_signed_the_same_for_tables_at_a_wrong_scale_as_for_sound_ones`. To stop both would cost every sound series of that kind its nights. A review before staging would show the figures, but says nothing of the next day's publication. A model that did not write this argument has checked it.
 
 What 0.4.0 puts in force between the last staging and the switch has had only its own measure. This release sees the state next when the switch is final. That is a [known issue](../docs/known-issues.md).
 

@@ -2,12 +2,10 @@
 
 import os
 import re
-import time
 from contextlib import suppress
 from pathlib import Path
 
 from consortium import (
-    PATIENCE,
     Consortium,
     soon,
 )

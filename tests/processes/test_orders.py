@@ -3,11 +3,12 @@
 import os
 import subprocess
 import time
+from contextlib import ExitStack
 
 import pytest
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, order, soon, start, utc
 from expected import expect
-from steps import await_leaving
+from steps import await_leaving, paused, running
 
 OVER_BANKS = """param limit[bank]: integer
 input exposure: integer in 0 .. 1000
@@ -260,3 +261,16 @@ def test_a_new_series_has_no_date_in_its_prefix(consortium: Consortium) -> None:
     for prefix, code in [("as-of-2029-12-31", 2), ("fy2030-01", 0)]:
         done = alder.answer(*order(prefix, time.time() + 20 * 3600), *consortium.clearing)
         assert done.returncode == code, done
+
+
+def test_a_mistyped_clear_fails_also_while_a_lost_disk_catches_up(consortium: Consortium) -> None:
+    alder, _, *others = consortium.found()
+    alder.ok(*order("night", time.time() + 20 * 3600), *consortium.clearing)
+    alder.lose_disk()
+    with ExitStack() as jobs:
+        with paused(*others):
+            alder.start()
+            assert soon(lambda: alder.run("--json", "status").stdout.count("readiness"), PATIENCE)
+            clearing = jobs.enter_context(running(alder, "schedule", "clear", "nihgt"))
+            time.sleep(3)
+        assert clearing.wait(PATIENCE) == 4

@@ -279,3 +279,11 @@ def test_the_expiry_of_the_filers_certificate_has_a_metric(consortium: Consortiu
     start([alder])
     assert metric(alder, "tidewater_")
     assert soon(lambda: metric(alder, r"\w*certificate_expiry"), 3), "no metric has it"
+
+
+def test_a_days_last_night_is_the_night_before_even_without_a_time(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    nights = ["n-2020-01-01-0900", "n-2020-01-01", "n-2020-01-02"]
+    for night in nights:
+        consortium.night(night, nodes)
+    assert [alder.json("report", night)["previous"] for night in nights] == [None, *nights[:2]]

@@ -4,6 +4,7 @@ use jiff::{
     civil::{Date, Time},
     tz::Offset,
 };
+use std::collections::BTreeMap;
 
 /// Where the digits of `YYYY-MM-DD` and of `-HHMMSS` or `-HHMM` are.
 const DATE: &str = "0000-00-00";
@@ -83,9 +84,18 @@ impl<'a> Series<'a> {
         self.prefix == other.prefix && self.date.is_some() == other.date.is_some()
     }
 
-    /// Sorts by the cut-off that a name stands for. A rerun keeps that of its night.
-    pub fn cutoff(self) -> impl Ord + 'a {
-        (self.date, self.time)
+    /// What sorts these sessions, which are in the order of their seals, by their cut-offs. A rerun keeps its
+    /// night's. A night with no time in its name follows those of its day that were sealed before it.
+    pub fn cutoffs(
+        all: impl IntoIterator<Item = Self>,
+    ) -> Vec<(Option<&'a str>, Option<&'a str>, bool)> {
+        let (mut latest, mut untimed) = (BTreeMap::<_, Option<&str>>::new(), BTreeMap::new());
+        let cutoff = |Self { date, time, .. }| {
+            let latest = latest.entry(date).or_default();
+            *latest = time.max(*latest);
+            (date, time.or_else(|| *untimed.entry(date).or_insert(*latest)), time.is_none())
+        };
+        all.into_iter().map(cutoff).collect()
     }
 }
 
@@ -103,9 +113,18 @@ mod tests {
     fn a_rerun_and_a_second_cutoff_keep_their_places() {
         let names = ["n2-2030-01-30-rerun", "n2-2030-01-31-0900", "n2-2030-01-31-1700-again"];
         let series = names.map(Series::of);
-        assert!(series.is_sorted_by(|a, b| a.is_with(*b) && a.cutoff() < b.cutoff()));
+        assert!(series.is_sorted_by(|a, b| a.is_with(*b)));
+        assert!(Series::cutoffs(series).is_sorted_by(|a, b| a < b));
         assert!(!series[0].is_with(Series::of("n3-2030-01-30")));
         assert!(Series::of("night-9").is_with(Series::of("night-10")));
+    }
+
+    #[test]
+    fn a_night_with_no_time_has_its_place_by_its_seal() {
+        let names =
+            ["-0900", "", "-1700", "-rerun", "-0900-rerun"].map(|it| format!("n-2030-01-31{it}"));
+        let all = Series::cutoffs(names.iter().map(|it| Series::of(it)));
+        assert!(all[0] < all[1] && all[1] < all[2] && all[3] == all[1] && all[4] == all[0]);
     }
 
     #[test]

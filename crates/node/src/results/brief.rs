@@ -107,30 +107,22 @@ pub(super) fn previous_cutoff(
     fits: impl Fn(&Brief) -> bool,
 ) -> Result<Option<ResultSummary>, Problem> {
     let view = hub.view();
-    let results = view.in_seal_order();
-    let own = Series::of(name);
-    let own_seal = results.iter().rposition(|result| result.name == name).unwrap_or(usize::MAX);
-    let mut earlier = Vec::new();
-    for (seal, result) in results.into_iter().enumerate() {
-        let other = Series::of(&result.name);
-        // Among equal cut-offs, such as none at all, the seals decide.
-        let is_earlier = (other.cutoff(), seal) < (own.cutoff(), own_seal);
-        // One that was sealed later must not count either, or a report would depend on when it is made.
-        if own.is_with(other) && is_earlier && seal < own_seal {
-            earlier.push(result);
-        }
-    }
-    // A rerun stands for its night, and so has the same night before.
-    let is_own_night = |it: &&ResultSummary| Series::of(&it.name).cutoff() == own.cutoff();
+    let (mut results, own) = (view.in_seal_order(), Series::of(name));
+    // One that was sealed later must not count, or a report would depend on when it is made.
+    results.truncate(results.iter().rposition(|it| it.name == name).unwrap_or(usize::MAX));
+    results.retain(|it| own.is_with(Series::of(&it.name)));
+    let cutoffs = Series::cutoffs(results.iter().map(|it| Series::of(&it.name)).chain([own]));
     let was_held = |night: &str| {
         let has_ended = view.ending(night).is_some() || view.interruption(night).is_some();
-        has_ended || earlier.iter().any(|result| result.name == night)
+        has_ended || results.iter().any(|result| result.name == night)
     };
-    if own.night.is_some_and(was_held) {
-        earlier.retain(|result| !is_own_night(result));
-    }
-    earlier.sort_by_key(|result| Series::of(&result.name).cutoff());
-    last_fitting(hub, &earlier, fits)
+    // A rerun stands for its night, and so has the same night before.
+    let (tonight, is_rerun) = (cutoffs[results.len()], own.night.is_some_and(was_held));
+    let mut earlier = Vec::from_iter(cutoffs.into_iter().zip(results));
+    earlier.retain(|(cutoff, _)| *cutoff < tonight || *cutoff == tonight && !is_rerun);
+    // Among equal cut-offs, such as none at all, the seals decide.
+    earlier.sort_by_key(|(cutoff, _)| *cutoff);
+    last_fitting(hub, &Vec::from_iter(earlier.into_iter().map(|it| it.1)), fits)
 }
 
 /// [`previous_cutoff`], or else the last result of all. `before` is an index.

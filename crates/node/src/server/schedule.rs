@@ -267,7 +267,9 @@ pub(super) async fn clear_schedule(
     hub.decide(Command::end(Subject::Order(prefix.clone()), meant.revision()?), wait.duration()?)
         .await?;
     // A mistyped prefix must not pass for an order that has ended.
-    let has_stood = hub.view().decision_on(&prefix).is_some_and(|it| it.has_stood());
+    let view = hub.view();
+    known.extend(view.given_orders().into_keys().chain(view.lost_orders()));
+    let has_stood = view.decision_on(&prefix).is_some_and(|it| it.has_stood());
     if !known.is_empty() && !known.contains(&prefix) && !has_stood {
         let cause = format!("there is no order for {prefix:?}; {}", listed(known));
         return Err(Problem::new(Code::NotFound, cause));
