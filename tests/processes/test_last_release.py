@@ -16,6 +16,7 @@ from releases import (
     LAST_OUTSIDER,
     LAST_RELEASE,
     OWN,
+    PACKAGED,
     Package,
     built,
     is_outdated,
@@ -110,13 +111,22 @@ def clock(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Clock:
     return Clock(monkeypatch, tmp_path)
 
 
-@pytest.mark.parametrize("kills", [False, True], ids=["healthy", "kills"])
+@pytest.mark.parametrize(
+    ("kills", "mixed"),
+    [(False, False), (True, False), (True, True)],
+    ids=["healthy", "kills", "mixed-builds"],
+)
 def test_a_series_and_its_outsiders_go_on_and_nothing_is_lost(
-    consortium: Consortium, package: Package, clock: Clock, kills: bool
+    consortium: Consortium, package: Package, clock: Clock, kills: bool, mixed: bool
 ) -> None:
     old = Recorded(consortium, package, clock, "fifth-settled")
     alder, birch, cedar, dogwood = nodes = old.nodes
     ready, (first, second, _) = nodes[:3], old.nights
+    if mixed:
+        package.place(f"packaged/{LAST}", built(PACKAGED))
+        packaged = str(package.place(f"packaged/{OWN}", package.bank))
+        for node in [alder, cedar, dogwood, old.supervisor]:
+            node.binary = packaged
     start(nodes)
     before = each(old.seen_by, nodes)
     old.outsiders_have(first, NETS)

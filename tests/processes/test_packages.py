@@ -10,7 +10,7 @@ from http.client import HTTPSConnection
 from pathlib import Path
 
 from consortium import BANKS, PATIENCE, Consortium, Done, named, soon, start
-from releases import LAST_RELEASE, OWN, Package, built
+from releases import OWN, PACKAGED, Package, built
 
 DEPLOY = Path(__file__).parent.parent.parent / "deploy"
 
@@ -67,7 +67,7 @@ def test_the_image_starts_as_the_stateful_set_runs_it(
     root, context = consortium.root / "image", consortium.root / "context"
     consortium.root.chmod(0o755)
     root.mkdir()
-    pack(context, package.bank, built(LAST_RELEASE))
+    pack(context, package.bank, built(PACKAGED))
 
     # Follows the Dockerfile, with each of its paths under `root`.
     image: dict[str, str] = {}
@@ -112,7 +112,7 @@ def test_the_image_starts_as_the_stateful_set_runs_it(
             alder.process.terminate()
             assert alder.process.wait(PATIENCE) == 0
 
-    consortium.binary = str(built(LAST_RELEASE))
+    consortium.binary = str(built(PACKAGED))
     others, roster = [consortium.add(name) for name in BANKS[1:]], consortium.root / "roster.json"
     others[0].ok(
         "roster", "new", "--name", "test", "--out", roster, card, *(it.card for it in others)

@@ -72,8 +72,10 @@ def test_a_folder_that_no_longer_passes_its_check_has_not_passed(
     assert any("no room" in node.ok("upgrade", "status") for node in nodes)
 
 
-def found_on_the_last_release(consortium: Consortium, package: Package) -> list[Node]:
-    last = package.place(f"lib/{OWN - 1}", built(LAST_RELEASE))
+def found_on_the_last_release(
+    consortium: Consortium, package: Package, build: str = LAST_RELEASE
+) -> list[Node]:
+    last = package.place(f"lib/{OWN - 1}", built(build))
     package.link.unlink()
     package.link.symlink_to(last)
     return consortium.found()

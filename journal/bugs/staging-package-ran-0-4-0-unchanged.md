@@ -1,0 +1,13 @@
+# The package ran version 0.4.0 unchanged until the switch
+
+**Found by** a tester (a model), on real processes. An outdated node kept the shares of expired nights, and a restore brought a staging back, although release 6 had both fixes.
+Control totals that a job gave in the environment or in the header, as this version's manual advises, were ignored in silence, and a cut book was certified.
+
+**Cause.** Release 5 serves until the switch, and at an outdated node after it. No fix in release 6 reaches it.
+
+**Fix.** The package has version 0.4.1, whose rulebook is that of 0.4.0. It has the fixes of release 5's side of a switch, those of the worst bugs that stand alone and need no rule, message or table, and the new places for control totals.
+Its branch is merged with `-s ours`, so that its commit can be built from this history. The fix of a restored node's stale readiness is left out: its test needs release 6's wait for the shares.
+
+**Test.** `tests/processes/test_packaged_release.py`, and the case `mixed-builds` of `test_a_series_and_its_outsiders_go_on_and_nothing_is_lost`.
+
+**Cost.** Installing the package refuses some faulty books before the switch. A node runs 0.4.0 until it is restarted. Release 5 keeps its other bugs.
