@@ -181,6 +181,9 @@ impl Findings {
         if let Some(cause) = &status.upgrade.unstaged_because {
             self.add(Severity::Warning, "staging", format!("has ended: {cause}"));
         }
+        if let Some(said) = &status.upgrade.check_said {
+            self.add(Severity::Warning, "staging", format!("its last check said: {said}"));
+        }
         for lack in status.lacks.iter().filter(|_| status.readiness == Readiness::Active) {
             self.add(Severity::Warning, "lacks", crate::progress::describe_lack(lack));
         }

@@ -104,6 +104,11 @@ impl Upgrade {
         match command {
             Command::Stage { release, patience } => {
                 let staged = context.decide(&patience, |node| node.stage(release))?;
+                if let Some(said) =
+                    context.ask(|node| node.status()).ok().and_then(|it| it.upgrade.check_said)
+                {
+                    eprintln!("warning: {said}");
+                }
                 let how = if release == release_number() { "in service" } else { "staged" };
                 context.print(&staged, format!("Release {release} ({}) is {how}.", staged.version))
             }

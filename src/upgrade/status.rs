@@ -57,6 +57,7 @@ pub fn describe(status: &Status) -> Vec<String> {
     lines.extend(
         upgrade.unstaged_because.iter().map(|cause| format!("This node has unstaged: {cause}")),
     );
+    lines.extend(upgrade.check_said.iter().map(|said| format!("The last check said: {said}")));
     if status.readiness == Readiness::Outdated {
         return lines;
     }

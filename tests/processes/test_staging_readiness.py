@@ -72,6 +72,34 @@ def test_a_folder_that_no_longer_passes_its_check_has_not_passed(
     assert any("no room" in node.ok("upgrade", "status") for node in nodes)
 
 
+def test_checks_that_are_killed_end_no_staging_and_pass_no_test(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    short = consortium.root / "short-of-memory"
+    kills = f'[ -e {short} -a "$5" = {alder.folder} ] && echo >>{short} && kill -9 $$'
+    package.wrap(NEXT, probe=f'{kills}; exec $real "$@"')
+    stage(nodes)
+    short.touch()
+    approve(nodes)
+    goes_on(consortium, nodes)
+    assert soon(lambda: len(short.read_text()) > 3, PATIENCE)
+    assert "could not finish its check" in alder.ok("upgrade", "status")
+    short.unlink()
+    assert soon(lambda: alder.json("upgrade", "status")["staged_here"], PATIENCE)
+    assert alder.json("upgrade", "status")["not_staged"] == []
+
+
+def test_the_owner_hears_what_a_check_that_passes_has_said(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, *_ = consortium.found()
+    package.wrap(NEXT, probe='echo mend your layout >&2; exec $real "$@"')
+    staged = alder.answer("upgrade", "stage", NEXT)
+    assert staged.returncode == 0 and "mend your layout" in staged.stderr
+    assert "mend your layout" in alder.ok("upgrade", "status")
+
+
 def found_on_the_last_release(
     consortium: Consortium, package: Package, build: str = LAST_RELEASE
 ) -> list[Node]:

@@ -16,8 +16,10 @@ pub struct UpgradeStatus {
     pub next: Option<Manifest>,
     /// Whether this node has staged and checked it.
     pub staged_here: bool,
-    /// Whether it has just started, and has yet to check what its folder has staged.
+    /// Whether it has yet to check what its folder has staged, as after a start.
     pub is_checking: bool,
+    /// What the staged release's last check said although it passed, or why it came to no verdict.
+    pub check_said: Option<String>,
     /// The members that have staged it, as the ledger has them.
     pub staged: Vec<String>,
     /// Those that have staged its number with another rulebook.

@@ -231,7 +231,7 @@ impl ServingRoster {
                     .then_some(End::Release(needed.release)));
             }
             // Until then the old engine runs on, as it serves the bank's results.
-            if !view.release.is_checking && !std::mem::replace(&mut self.is_outdated, true) {
+            if !view.release.expects_verdict() && !std::mem::replace(&mut self.is_outdated, true) {
                 self.service().tell(tidewater_protocol::Input::Outdated);
             }
             return Ok(None);

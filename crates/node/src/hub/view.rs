@@ -75,6 +75,8 @@ pub(crate) struct ReleaseView {
     pub staged: Option<(Manifest, Stamp)>,
     /// Whether the folder has a staging that this process has yet to check.
     pub is_checking: bool,
+    /// What the last check said although it passed, or why it came to no verdict.
+    pub check_said: Option<String>,
     /// Whether the owner gave the staging to this very process, so that it is no backup's.
     pub is_owners_word: bool,
     /// Why the node has ended that staging.
@@ -90,6 +92,17 @@ impl ReleaseView {
     pub fn set_staged(&mut self, staged: Option<(Manifest, Stamp)>, why_not: Option<String>) {
         (self.staged, self.unstaged_because, self.is_checking) = (staged, why_not, false);
         self.is_owners_word &= staged.is_some();
+        self.check_said = None;
+    }
+
+    /// Has the staging wait for another check, with the cause if the last came to no verdict.
+    pub fn check_again(&mut self, cause: Option<String>) {
+        (self.staged, self.is_checking, self.check_said) = (None, true, cause);
+    }
+
+    /// Whether a check is under way that is worth holding anything back for.
+    pub fn expects_verdict(&self) -> bool {
+        self.is_checking && self.check_said.is_none()
     }
 }
 

@@ -69,7 +69,7 @@ fn admit(hub: &Hub, holder: &TokenHolder, method: &Method, route: &str) -> Resul
         let TokenHolder::Unconfirmed(_) = holder else { return Ok(()) };
         // Its disk may be a backup from before a revocation that only the new release's ledger has.
         let view = hub.view();
-        let may_follow = view.release.is_checking || view.release.staged.is_some();
+        let may_follow = view.release.expects_verdict() || view.release.staged.is_some();
         let release = view.release.needed.filter(|_| !may_follow).map(|it| it.release);
         view.check_release().map_err(|outdated| Problem { release, ..outdated })?;
         let cause = "this node has yet to see this token in the ledger; try again shortly, or";

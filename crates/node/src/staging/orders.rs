@@ -1,7 +1,7 @@
 //! What an operator says about the next release.
 
 use super::{
-    staged::{Staged, forget, probe},
+    staged::{Checked, Staged, forget, probe, state},
     status::default_need,
     testing::LAST_END_S,
 };
@@ -44,10 +44,11 @@ pub(crate) async fn stage(hub: &Hub, release: u32, wait: Duration) -> Result<Man
         it.release == release && Some(*stamp) == super::staged::stamp(release)
     });
     let is_repeat = hub.view().engine.decisions.pending(&Subject::Staging).is_some();
-    let (manifest, stamp) = match known.filter(|_| is_repeat) {
-        Some(known) => known,
-        None => probe(hub, release).await?,
+    let checked = match known.filter(|_| is_repeat) {
+        Some((manifest, stamp)) => Checked { manifest, stamp, said: hub.view().release.check_said },
+        None => probe(hub, release, state(hub).await?).await?,
     };
+    let manifest = checked.manifest;
     let view = hub.view();
     match view.release.needed {
         Some(needed) if needed.release != release => {
@@ -71,7 +72,7 @@ pub(crate) async fn stage(hub: &Hub, release: u32, wait: Duration) -> Result<Man
     }
     staged.save(&hub.folder)?;
     hub.update(|view| {
-        view.release.set_staged(Some((manifest, stamp)), None);
+        checked.show_in(view);
         view.release.is_owners_word = true;
     });
     tracing::info!(release, version = %manifest.version, "staged");

@@ -12,10 +12,17 @@ use crate::{
         self,
         release::{self, Unusable},
     },
-    hub::{Hub, Stamp},
+    hub::{Hub, Stamp, View},
 };
+use bytes::Bytes;
+use rustix::{io::Errno, process::Signal};
 use serde::{Deserialize, Serialize};
-use std::{fs, io, os::unix::fs::MetadataExt, sync::Arc, time::Duration};
+use std::{
+    fs, io,
+    os::unix::{fs::MetadataExt, process::ExitStatusExt},
+    sync::Arc,
+    time::Duration,
+};
 use tidewater_base::{Manifest, Revision};
 use tidewater_protocol::decisions::{Command, Decision, Subject, Value};
 use tokio::{
@@ -29,6 +36,8 @@ const PERIOD: Duration = Duration::from_secs(1);
 const PROBE_PATIENCE: Duration = Duration::from_secs(600);
 /// How often a probe must fail before a staging ends. A package may be half unpacked, or the archive busy.
 const PROBES: usize = 3;
+/// The pause after a probe that came to no verdict. The host may be short of memory.
+const RESPITE: Duration = Duration::from_secs(10);
 const MAX_OUTPUT: u64 = 1 << 20;
 
 /// The file `staged.json`.
@@ -82,8 +91,32 @@ pub(super) fn stamp(release: u32) -> Option<Stamp> {
     Some((file.ino(), file.ctime(), file.ctime_nsec()))
 }
 
-/// Has a release's binary check itself against this folder.
-pub(super) async fn probe(hub: &Hub, release: u32) -> Result<(Manifest, Stamp), Problem> {
+/// The lasting state as it is now, for a probe to convert.
+pub(super) async fn state(hub: &Hub) -> Result<Bytes, Problem> {
+    hub.view().service()?.query(|it, _| it.ledger().lasting_so_far().encode()).await
+}
+
+/// A binary that has passed its check.
+pub(super) struct Checked {
+    pub manifest: Manifest,
+    pub stamp: Stamp,
+    /// What it has for the owner to do before the switch.
+    pub said: Option<String>,
+}
+
+impl Checked {
+    pub fn show_in(self, view: &mut View) {
+        view.release.set_staged(Some((self.manifest, self.stamp)), None);
+        view.release.check_said = self.said;
+    }
+}
+
+/// Has a release's binary check itself against this folder. It is `Unavailable` if the host kept it from a verdict.
+pub(super) async fn probe(hub: &Hub, release: u32, state: Bytes) -> Result<Checked, Problem> {
+    let unfinished = |cause: &dyn std::fmt::Display| {
+        let cause = format_args!("release {release} could not finish its check: {cause}");
+        Problem::new(Code::Unavailable, cause)
+    };
     let failed = |cause: &dyn std::fmt::Display| {
         Problem::new(
             Code::CheckFailed,
@@ -95,20 +128,29 @@ pub(super) async fn probe(hub: &Hub, release: u32) -> Result<(Manifest, Stamp), 
         _ => failed(&cause),
     })?;
     let stamp = stamp(release).ok_or_else(|| failed(&"its binary is being replaced"))?;
-    let state = hub.view().service()?.query(|it, _| it.ledger().lasting_so_far().encode()).await?;
     let started = Child::start(&binary, contract::probe(hub.folder.path()));
-    let (mut child, mut input, output, errors) = started.map_err(|cause| failed(&cause))?;
+    let (mut child, mut input, output, errors) =
+        started.map_err(|cause| match Errno::from_io_error(&cause) {
+            Some(Errno::NOEXEC | Errno::ACCESS | Errno::PERM | Errno::NOENT) => failed(&cause),
+            _ => unfinished(&cause),
+        })?;
     let feed = async move { drop(input.write_all(&state).await) };
     let run = async { tokio::join!(feed, read(output), read(errors), child.process.wait()) };
     let ((), output, errors, status) =
-        timeout(PROBE_PATIENCE, run).await.map_err(|_| failed(&"it did not end"))?;
-    let status = status.map_err(|cause| failed(&cause))?;
+        timeout(PROBE_PATIENCE, run).await.map_err(|_| unfinished(&"it did not end"))?;
+    let status = status.map_err(|cause| unfinished(&cause))?;
+    let was_killed =
+        [Signal::KILL, Signal::TERM].iter().any(|it| status.signal() == Some(it.as_raw()));
     match serde_json::from_str::<Manifest>(&output) {
+        _ if was_killed => Err(unfinished(&status)),
         _ if !status.success() => {
             let cause = errors.trim().trim_start_matches("error: ");
             Err(failed(&format_args!("{cause:.2000} ({status})")))
         }
-        Ok(manifest) if manifest.release == release => Ok((manifest, stamp)),
+        Ok(manifest) if manifest.release == release => {
+            let said = Some(format!("{:.2000}", errors.trim())).filter(|it| !it.is_empty());
+            Ok(Checked { manifest, stamp, said })
+        }
         Ok(other) => {
             Err(failed(&format_args!("{} is release {}", binary.display(), other.release)))
         }
@@ -122,20 +164,28 @@ async fn read(pipe: impl AsyncRead + Unpin) -> String {
     String::from_utf8_lossy(&bytes).into()
 }
 
+/// How many probes in a row have failed, and how many came to no verdict.
+#[derive(Default)]
+struct Misses {
+    failed: usize,
+    unfinished: usize,
+}
+
 /// Keeps the disk, the binary and the ledger in step.
 pub(crate) async fn keep(hub: Arc<Hub>) {
-    let mut failures = 0;
+    let mut misses = Misses::default();
     loop {
         let turn = hub.staging.lock().await;
-        if let Err(cause) = attend(&hub, &mut failures).await {
+        if let Err(cause) = attend(&hub, &mut misses).await {
             tracing::debug!(%cause, "the staging is looked at again");
         }
         drop(turn);
-        sleep(PERIOD).await;
+        sleep(if misses.unfinished < PROBES { PERIOD } else { RESPITE }).await;
     }
 }
 
-async fn attend(hub: &Hub, failures: &mut usize) -> Result<(), Problem> {
+async fn attend(hub: &Hub, misses: &mut Misses) -> Result<(), Problem> {
+    let unfinished = std::mem::take(&mut misses.unfinished);
     let view = hub.view();
     let decided = view.engine.decisions.latest(&Subject::Staging);
     let post = async |command: Command| match view.engine.active {
@@ -172,20 +222,27 @@ async fn attend(hub: &Hub, failures: &mut usize) -> Result<(), Problem> {
         .staged
         .is_none_or(|(it, checked)| it != staged.manifest || Some(checked) != stamp(release))
     {
-        let cause = match probe(hub, release).await {
-            Ok(checked) if checked.0 == staged.manifest => {
-                *failures = 0;
-                hub.update(|view| view.release.set_staged(Some(checked), None));
+        let cause = match probe(hub, release, state(hub).await?).await {
+            Ok(checked) if checked.manifest == staged.manifest => {
+                misses.failed = 0;
+                hub.update(|view| checked.show_in(view));
                 return Ok(());
             }
             Ok(_) => {
                 format!("the binary of release {release} has another rulebook than was staged")
             }
-            Err(cause) if cause.code == Code::Unavailable => return Err(cause),
+            Err(cause) if cause.code == Code::Unavailable => {
+                misses.unfinished = unfinished + 1;
+                if misses.unfinished >= PROBES {
+                    tracing::warn!(%cause, "the staging stands, and is checked again");
+                    hub.update(|view| view.release.check_again(Some(cause.message)));
+                }
+                return Ok(());
+            }
             Err(cause) => cause.message,
         };
-        *failures = (*failures + 1) % PROBES;
-        if *failures == 0 {
+        misses.failed = (misses.failed + 1) % PROBES;
+        if misses.failed == 0 {
             tracing::error!(%cause, "the staging is ended");
             return forget(hub, Some(cause));
         }

@@ -39,6 +39,7 @@ pub(crate) fn status(view: &View, service: &Service) -> UpgradeStatus {
         need: progress.map_or(default_need(committee), |it| it.terms.need),
         staged_here: view.release.staged.is_some_and(|(own, _)| Some(own) == next),
         is_checking: view.release.is_checking,
+        check_said: view.release.check_said.clone(),
         unstaged_because: view.release.unstaged_because.clone(),
         approval: progress.map(|progress| approval(service, progress)),
         ..UpgradeStatus::default()

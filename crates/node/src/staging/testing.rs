@@ -70,7 +70,7 @@ impl Tester {
             return self.tested;
         }
         let awaits_check =
-            view.release.is_checking || view.release.staged.is_some_and(|(own, _)| own == to);
+            view.release.expects_verdict() || view.release.staged.is_some_and(|(own, _)| own == to);
         // Silence would hold later nights back until the approvals lapse.
         (!awaits_check).then_some((approval, Finding::Interrupted))
     }
@@ -129,7 +129,11 @@ impl Tester {
         erase_scratch(&hub.folder);
         note(finding)?;
         // The run had an empty archive, and the last check of the real one may be weeks old.
-        hub.update(|view| view.release.is_checking |= view.release.staged.take().is_some());
+        hub.update(|view| {
+            if view.release.staged.is_some() {
+                view.release.check_again(None);
+            }
+        });
         tracing::info!(release, ?finding, "the test run is over");
         Ok(())
     }
