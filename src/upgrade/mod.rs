@@ -158,7 +158,12 @@ fn wait(context: &Context, release: u32, patience: &Patience) -> Result<()> {
             return Err(binary::run(later, patience.since(start).put_into(env::args_os().skip(1))));
         }
         let status = node.status()?;
-        refuse_leaver(&status)?;
+        // A bank that has left has no part in the choice, but may follow it.
+        if status.has_left() && status.upgrade.release >= release {
+            return Ok(Some(status));
+        } else if status.readiness != Readiness::Outdated {
+            refuse_leaver(&status)?;
+        }
         let upgrade = &status.upgrade;
         let is_next = upgrade.next.is_some_and(|next| next.release == release);
         let state = upgrade.approval.as_ref().filter(|_| is_next).map(|approval| approval.state);

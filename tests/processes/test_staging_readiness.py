@@ -15,6 +15,7 @@ from releases import (
     Package,
     approve,
     built,
+    is_outdated,
     release_of,
     stage,
     wait,
@@ -186,6 +187,25 @@ def test_the_order_that_stands_is_checked_and_not_the_job_of_its_last_night(
     stage(stayers)
     approve(stayers)
     wait(stayers)
+
+
+def test_a_bank_that_has_left_waits_for_the_release_that_it_follows(
+    consortium: Consortium, package: Package
+) -> None:
+    *stayers, elm = nodes = consortium.found(SEVEN[:5])
+    consortium.night("monday", nodes)
+    switch(consortium.propose(stayers[0], "--remove", "elm"), nodes, stayers)
+    package.install(NEXT)
+    stage(stayers)
+    approve(stayers)
+    wait(stayers)
+    assert is_outdated(elm)
+    refused = elm.run("upgrade", "wait", NEXT)
+    assert refused.returncode == 4 and f"upgrade stage {NEXT}" in refused.stderr
+    stage([elm])
+    wait([elm])
+    assert release_of(elm) == NEXT
+    elm.ok("result", "monday")
 
 
 def test_a_bank_that_has_not_staged_a_release_does_not_wait_for_it(
