@@ -14,11 +14,15 @@ use std::{
     path::{Path, PathBuf},
     thread,
 };
-use tidewater_base::{Card, Roster};
+use tidewater_base::{Card, Digest, Roster};
+use tidewater_commands::fingerprint;
 use tidewater_folder::files::{read_card, read_roster};
-use tidewater_node::api::{
-    DecisionKind, Epoch, Readiness, RosterChange, RosterFile, Status, check_stayers, upgrading,
-    verify_lineage,
+use tidewater_node::{
+    Client, ClientError,
+    api::{
+        DecisionKind, Epoch, Readiness, RosterChange, RosterFile, Status, check_stayers, upgrading,
+        verify_lineage,
+    },
 };
 use tidewater_protocol::membership::{LAPSE, PATIENCE_S};
 use tidewater_tables::Source;
@@ -61,7 +65,7 @@ pub enum RosterCommand {
         numbered: Numbered,
     },
     /// Take back this bank's approval of the next roster
-    Withdraw(Meant),
+    Withdraw(Withdrawal),
     /// Wait until the node serves a roster
     Wait {
         /// The roster's file
@@ -129,7 +133,7 @@ impl RosterCommand {
                 let roster = read_confirmed(&path, &fingerprint)?;
                 approve(context, &roster, read_time(&path)?, force, forget_kept, &numbered)
             }
-            Self::Withdraw(meant) => withdraw(context, &meant),
+            Self::Withdraw(withdrawal) => withdraw(context, &withdrawal),
             Self::Wait { roster, patience } => {
                 wait(context, &read_roster(&roster)?, read_time(&roster)?, &patience)
             }
@@ -266,13 +270,33 @@ fn approve(
     describe(context, &next, approved?)
 }
 
-fn withdraw(context: &Context, meant: &Meant) -> Result<()> {
-    let serving = context.ask(|node| node.status())?.roster;
-    meant.end(context, (DecisionKind::Roster, Some("")), |node, _| node.withdraw_roster())?;
-    // A retry that came after the switch has ended an approval of the roster after that.
-    if context.ask(|node| node.status())?.roster != serving {
-        return Err(Kind::Refused.because("a quorum chose the new roster before the withdrawal"));
+/// The options that take back an approval of a roster or a release.
+#[derive(Args)]
+pub struct Withdrawal {
+    #[command(flatten)]
+    meant: Meant,
+    /// The roster that was in service at the approval. --revision needs it, as each roster numbers its approvals afresh
+    #[arg(long, value_name = "FINGERPRINT", value_parser = fingerprint)]
+    under: Option<Digest>,
+}
+
+impl Withdrawal {
+    /// Sends it so that no retry acts under a later roster, and gives the status from before.
+    pub fn send(
+        &self,
+        context: &Context,
+        request: fn(&Client, Option<Digest>) -> Result<(), ClientError>,
+    ) -> Result<Status> {
+        let status = context.ask(|node| node.status())?;
+        let under = self.under.or(self.meant.revision.is_none().then_some(status.roster));
+        self.meant
+            .end(context, (DecisionKind::Roster, Some("")), |node, _| request(node, under))?;
+        Ok(status)
     }
+}
+
+fn withdraw(context: &Context, withdrawal: &Withdrawal) -> Result<()> {
+    let serving = withdrawal.send(context, Client::withdraw_roster)?.roster;
     context.print(&json!({ "fingerprint": serving }), "This bank approves no change of roster.")
 }
 

@@ -541,7 +541,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [series-repeat-passes-for-equivocation](series-repeat-passes-for-equivocation.md) | A publisher's repeat after the switch is recorded as signing twice |
 | [series-switch-drops-the-publication](series-switch-drops-the-publication.md) | The switch from 0.4.0 drops the publication in force |
 | [open-terms-hide-a-dropped-line](open-terms-hide-a-dropped-line.md) | `terms` leaves a dropped condition out of the differences |
-| [open-withdrawal-under-the-next-roster](open-withdrawal-under-the-next-roster.md) | A withdrawal that runs again under the next roster ends a later approval |
+| [withdrawal-under-the-next-roster](withdrawal-under-the-next-roster.md) | A withdrawal that ran again under the next roster ended a later approval |
 | [outage-empties-a-querys-private-tables](outage-empties-a-querys-private-tables.md) | After a long outage, a query was certified with no private row for any bank |
 | [outage-hands-over-to-a-dead-roster](outage-hands-over-to-a-dead-roster.md) | After an outage, the banks handed over to a roster without a quorum |
 | [page-hides-a-night-cancelled-by-hand](page-hides-a-night-cancelled-by-hand.md) | A new tab hid a cancelled night |

@@ -9,16 +9,19 @@ pub use status::describe;
 use crate::{
     approve::moment,
     binary,
-    context::{Context, Meant, Numbered, Patience, utc},
+    context::{Context, Numbered, Patience, utc},
     failure::Kind,
-    roster::refuse_leaver,
+    roster::{Withdrawal, refuse_leaver},
 };
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use std::{env, path::PathBuf, thread, time::Instant};
 use tidewater_folder::release;
-use tidewater_node::api::{DecisionKind, Readiness, UpgradeRequest, UpgradeState};
+use tidewater_node::{
+    Client,
+    api::{Readiness, UpgradeRequest, UpgradeState},
+};
 use tidewater_protocol::release_number;
 
 /// The arguments of `upgrade`.
@@ -47,7 +50,7 @@ enum Command {
     /// Vote for a time to test the staged release, and to switch to it if enough members pass
     Approve(Approve),
     /// Take that vote back
-    Withdraw(Meant),
+    Withdraw(Withdrawal),
     /// Wait until this node serves a release, or a mere test of it has passed
     Wait {
         /// The release's number
@@ -118,7 +121,10 @@ impl Upgrade {
             }
             Command::Status => status::show(context),
             Command::Approve(args) => args.run(context),
-            Command::Withdraw(meant) => withdraw(context, &meant),
+            Command::Withdraw(withdrawal) => {
+                let release = withdrawal.send(context, Client::withdraw_upgrade)?.upgrade.release;
+                context.print(&json!({ "release": release }), "This bank approves no upgrade.")
+            }
             Command::Wait { release, patience } => wait(context, release, &patience),
             Command::Probe { state_on_stdin } => child::probe(context, state_on_stdin),
             Command::TestRun { scratch } => child::test_run(context, &scratch),
@@ -139,16 +145,6 @@ impl Approve {
         );
         context.print(&approved, text)
     }
-}
-
-fn withdraw(context: &Context, meant: &Meant) -> Result<()> {
-    let serving = || anyhow::Ok(context.ask(|node| node.status())?.upgrade.release);
-    let before = serving()?;
-    meant.end(context, (DecisionKind::Roster, Some("")), |node, _| node.withdraw_upgrade())?;
-    if serving()? != before {
-        return Err(Kind::Refused.because("a quorum chose the new release before the withdrawal"));
-    }
-    context.print(&json!({ "release": before }), "This bank approves no upgrade.")
 }
 
 fn wait(context: &Context, release: u32, patience: &Patience) -> Result<()> {

@@ -9,7 +9,7 @@ from consortium import (
     Consortium,
     soon,
 )
-from expected import expect, known_issue, racy_issue
+from expected import expect, racy_issue
 from test_recovery import rotate_and_erase
 
 
@@ -34,15 +34,3 @@ def test_a_rotated_key_leaves_the_nodes_memory(consortium: Consortium) -> None:
     rotate_and_erase(consortium, alder, nodes)
     consortium.night("monday", nodes)
     expect(soon(lambda: not is_in_memory(), 15, 5), "the seed is still there")
-
-
-@known_issue("each roster numbers its approvals afresh, and a withdrawal names no roster")
-def test_a_withdrawal_that_runs_again_ends_no_later_rosters_approval(
-    consortium: Consortium,
-) -> None:
-    alder, birch, cedar, _ = nodes = consortium.found()
-    consortium.rotate(birch, nodes)
-    cedar.ok("rotate-key")
-    alder.ok("roster", "approve", *consortium.propose(alder, "--replace", cedar.card))
-    # This is the job that was written for the first change.
-    expect(alder.answer("roster", "withdraw", "--revision", 1).returncode, "it is withdrawn")

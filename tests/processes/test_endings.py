@@ -1,5 +1,6 @@
 """A cut-off or an ending acts on the decision that it means, and on no later one."""
 
+import json
 import shutil
 import time
 from collections.abc import Callable, Iterator
@@ -10,6 +11,7 @@ from threading import Thread
 
 import pytest
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, switch
+from releases import NEXT, Package, approve, stage
 from steps import INVALID, call, paused
 
 from tidewater import Client
@@ -217,3 +219,39 @@ def test_a_backups_waiting_token_undoes_no_repeated_revocation(consortium: Conso
     start([alder])
     alder.ok("token", "new", "later")
     assert "feed" not in alder.ok("token", "list")
+
+
+@pytest.mark.parametrize("command", ["roster", "upgrade"])
+def test_a_withdrawal_that_runs_again_ends_no_later_rosters_approval(
+    consortium: Consortium, package: Package, command: str
+) -> None:
+    alder, birch, cedar, _ = nodes = consortium.found()
+    withdraw = [command, "withdraw", "--revision", 1]
+    job = [*withdraw, "--under", alder.json("status")["roster"]]
+    alder.ok(*job)
+    birch.ok("rotate-key")
+    switch(consortium.propose(birch, "--replace", birch.card), nodes[1:], nodes[1:])
+    assert soon(lambda: alder.json("status")["roster"] != job[-1], PATIENCE)
+    alder.ok("status", "--wait")
+    token = alder.token("approve").read_text().strip()
+
+    def is_refused() -> bool:
+        tries = [job, withdraw, [*withdraw, "--under", "0" * 64]]
+        return [alder.answer(*words).returncode for words in tries] == [4, INVALID, INVALID]
+
+    def stands() -> bool:
+        _, listed = call(alder, token, "GET", "/v1/decisions")
+        (approval,) = [it for it in json.loads(listed) if it["kind"] == "roster"]
+        return not approval["ended"]
+
+    assert is_refused()
+    if command == "roster":
+        cedar.ok("rotate-key")
+        alder.ok("roster", "approve", *consortium.propose(alder, "--replace", cedar.card))
+    else:
+        package.install(NEXT)
+        stage([alder])
+        approve([alder], ago=-3600)
+    assert is_refused() and stands()
+    alder.ok(*withdraw, "--under", alder.json("status")["roster"])
+    assert not stands()

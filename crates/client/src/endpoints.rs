@@ -372,9 +372,9 @@ impl Client {
         self.get(&format!("/v1/audit?last={last}"))
     }
 
-    /// Withdraws this bank's approval of the next roster.
-    pub fn withdraw_roster(&self) -> Result<()> {
-        self.act(Method::DELETE, "/v1/rosters/next")
+    /// Withdraws this bank's approval of the next roster. One with a revision must name the roster in service.
+    pub fn withdraw_roster(&self, under: Option<Digest>) -> Result<()> {
+        self.withdraw("/v1/rosters/next", under)
     }
 
     /// Has the node check an installed release, and tell the ledger that it may switch to that.
@@ -396,8 +396,13 @@ impl Client {
     }
 
     /// Withdraws that approval.
-    pub fn withdraw_upgrade(&self) -> Result<()> {
-        self.act(Method::DELETE, "/v1/upgrade/approval")
+    pub fn withdraw_upgrade(&self, under: Option<Digest>) -> Result<()> {
+        self.withdraw("/v1/upgrade/approval", under)
+    }
+
+    fn withdraw(&self, path: &str, under: Option<Digest>) -> Result<()> {
+        let query = under.map(|it| format!("?under={it}")).unwrap_or_default();
+        self.act(Method::DELETE, &format!("{path}{query}"))
     }
 
     /// The metrics, in the text format of Prometheus.

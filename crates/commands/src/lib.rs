@@ -19,6 +19,8 @@ pub mod rosters;
 pub mod secrecy;
 mod verify;
 
+pub use outsider::fingerprint;
+
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use context::Context;

@@ -141,6 +141,7 @@ pub(crate) fn classify(error: FilingError) -> anyhow::Error {
     }
 }
 
-pub(crate) fn fingerprint(text: &str) -> Result<Digest, &'static str> {
+/// Reads a roster's fingerprint.
+pub fn fingerprint(text: &str) -> Result<Digest, &'static str> {
     serde_json::from_value(text.into()).map_err(|_| "give all 64 hexadecimal digits")
 }

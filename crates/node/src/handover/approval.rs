@@ -14,6 +14,7 @@ use crate::{
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Card, Digest, PartySet, Revision, Roster};
 use tidewater_protocol::{
+    Refusal,
     decisions::{self, Subject},
     membership::{Change, Copies, Handover, HandoverPhase, PATIENCE_S},
 };
@@ -221,11 +222,28 @@ async fn follow_upgrade(
 /// Takes this bank's approval back. The roster stays on file, in case a quorum was quicker.
 pub(crate) async fn withdraw(
     hub: &Hub,
+    under: Option<Digest>,
     meant: Option<Revision>,
     wait: Duration,
 ) -> Result<(), Problem> {
-    let serving = hub.view().service()?.identity.roster.id();
-    decide(hub, serving, decisions::Command::end(Subject::Roster, meant), wait).await?;
+    if meant.is_some() && under.is_none() {
+        return Err(Problem::invalid(
+            "each roster numbers its approvals afresh, so a revision needs the fingerprint of the \
+             roster in service; give --under FINGERPRINT (`under` in the API)",
+        ));
+    }
+    let view = hub.view();
+    let serving = view.service()?.identity.roster.id();
+    let under = under.unwrap_or(serving);
+    if under != serving && chosen(&view, under).is_none() {
+        return Err(match view.engine.active && chosen(&view, serving).is_none() {
+            true => {
+                Problem::invalid(format_args!("this node serves roster {serving}, and not {under}"))
+            }
+            false => Refusal::CatchingUp.into(),
+        });
+    }
+    decide(hub, under, decisions::Command::end(Subject::Roster, meant), wait).await?;
     tracing::info!("approval of a roster withdrawn");
     Ok(())
 }

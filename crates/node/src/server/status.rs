@@ -1,6 +1,6 @@
 //! Endpoints about the node and its rosters.
 
-use super::wire::{LedgerWait, Meant, Numbered, Wait, parse};
+use super::wire::{LedgerWait, Meant, Numbered, Under, Wait, parse};
 use crate::{
     api::*,
     authorization, handover,
@@ -84,14 +84,15 @@ pub(super) async fn hand_over(
 }
 
 /// Withdraw this bank's approval of the next roster. A later approval needs a higher revision.
-#[utoipa::path(delete, path = "/v1/rosters/next", params(Meant, LedgerWait),
+#[utoipa::path(delete, path = "/v1/rosters/next", params(Meant, Under, LedgerWait),
     responses((status = NO_CONTENT, description = "The ledger has the withdrawal.")))]
 pub(super) async fn withdraw(
     State(hub): State<Arc<Hub>>,
     Query(meant): Query<Meant>,
+    Query(Under { under }): Query<Under>,
     Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
-    handover::withdraw(&hub, meant.revision()?, wait.duration()?)
+    handover::withdraw(&hub, under, meant.revision()?, wait.duration()?)
         .await
         .map(|()| StatusCode::NO_CONTENT)
 }

@@ -1,6 +1,6 @@
 //! Endpoints about the next release. The status says how things stand with it.
 
-use super::wire::{LedgerWait, Meant, Numbered, parse};
+use super::wire::{LedgerWait, Meant, Numbered, Under, parse};
 use crate::{
     api::*,
     authorization, handover,
@@ -59,11 +59,12 @@ pub(super) async fn approve_upgrade(
 }
 
 /// Withdraw that approval. A later one needs a higher revision.
-#[utoipa::path(delete, path = "/v1/upgrade/approval", params(Meant, LedgerWait),
+#[utoipa::path(delete, path = "/v1/upgrade/approval", params(Meant, Under, LedgerWait),
     responses((status = NO_CONTENT, description = "The ledger has the withdrawal.")))]
 pub(super) async fn withdraw_upgrade(
     State(hub): State<Arc<Hub>>,
     Query(meant): Query<Meant>,
+    Query(Under { under }): Query<Under>,
     Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
     let view = hub.view();
@@ -77,7 +78,7 @@ pub(super) async fn withdraw_upgrade(
         let cause = format!("a quorum has already switched to release {}", needed.release);
         return Err(Problem::new(Code::Conflict, cause));
     }
-    handover::withdraw(&hub, meant.revision()?, wait.duration()?)
+    handover::withdraw(&hub, under, meant.revision()?, wait.duration()?)
         .await
         .map(|()| StatusCode::NO_CONTENT)
 }

@@ -10,7 +10,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
-use tidewater_base::Revision;
+use tidewater_base::{Digest, Revision};
 use tidewater_tables::MAX_ENTRIES;
 use utoipa::IntoParams;
 
@@ -113,6 +113,15 @@ impl Meant {
         };
         self.revision.map(read).transpose()
     }
+}
+
+/// The roster under which an approval of the next one was given.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Under {
+    /// The fingerprint of the roster in service. `revision` needs it, as each roster numbers its approvals afresh.
+    #[param(value_type = Option<String>)]
+    pub under: Option<Digest>,
 }
 
 /// Parses a request that holds no secret.

@@ -175,7 +175,7 @@ fn restores_in_turn_before_a_change_of_roster_shut_no_bank_out() {
     for bank in &consortium.banks[..3] {
         eventually("the founding", || stage(bank) == Some(HandoverStage::Proposed));
     }
-    consortium.banks[0].client().withdraw_roster().unwrap();
+    consortium.banks[0].client().withdraw_roster(None).unwrap();
     eventually("the withdrawal", || stage(&consortium.banks[0]).is_none());
     for bank in &mut consortium.banks[1..3] {
         bank.stop();
