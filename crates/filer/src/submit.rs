@@ -343,7 +343,11 @@ impl Filing<'_> {
             Some(it) => {
                 filer.is_signed_for(night, it, (it.statement.proposal, it.statement.position))?
             }
-            None => false,
+            // Until the switch to this release, a listener's word is all that there is.
+            None => {
+                night.form().lacks_challenges()
+                    && night.form().roster().id() == filer.pins()?.roster
+            }
         };
         let brought = receipt.as_ref().map(|receipt| receipt.statement.seat.book);
         if let Some(receipt) = receipt

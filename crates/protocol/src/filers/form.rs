@@ -77,6 +77,8 @@ pub struct Form {
     plan: Plan,
     /// Whether the session's members deal and prove as this release does.
     is_of_this_release: bool,
+    /// Whether they are known to answer no challenge.
+    lacks_challenges: bool,
 }
 
 impl FilerTerms {
@@ -90,6 +92,11 @@ impl FilerTerms {
             totals: plan.totals(),
             method: Digest::of("tidewater 2 filers' method", &(plan.fingerprint(), *REHEARSAL)),
         })
+    }
+
+    /// What members sign as the method. Those that answer no challenge sign it bare.
+    pub(crate) fn signed_method(&self) -> Digest {
+        Digest::of("tidewater 1 filers' method with challenges", &self.method)
     }
 }
 
@@ -120,10 +127,12 @@ impl Form {
         }
         let form = Self::of_ended(roster, limits, proposal)?;
         let session = SessionId(opened.id);
+        let lacks_challenges = opened.method == form.terms.method;
         Ok(Self {
             session,
             context: Session::context_of(&form.roster, opened.proposal, session),
-            is_of_this_release: form.terms.method == opened.method,
+            is_of_this_release: lacks_challenges || opened.method == form.terms.signed_method(),
+            lacks_challenges,
             ..form
         })
     }
@@ -139,12 +148,26 @@ impl Form {
         let (terms, plan) =
             FilerTerms::of(&plan).zip(plan.for_filers()).ok_or(Unfit::Unregistered)?;
         let (proposal, session, context) = (proposal.digest(), SessionId(0), Digest::default());
-        Ok(Self { roster, proposal, session, context, terms, plan, is_of_this_release: false })
+        Ok(Self {
+            roster,
+            proposal,
+            session,
+            context,
+            terms,
+            plan,
+            is_of_this_release: false,
+            lacks_challenges: false,
+        })
     }
 
     /// Whether this release can deal for the session.
     pub fn check_release(&self) -> Result<(), Unfit> {
         if self.is_of_this_release { Ok(()) } else { Err(Unfit::OtherRelease) }
+    }
+
+    /// Whether a quorum has signed that the session's members answer no challenge.
+    pub fn lacks_challenges(&self) -> bool {
+        self.lacks_challenges
     }
 
     /// A member's form, if the session has filers.
@@ -157,6 +180,7 @@ impl Form {
             terms: *session.terms.filers.clone()?,
             plan: plan.for_filers()?,
             is_of_this_release: true,
+            lacks_challenges: false,
         })
     }
 

@@ -196,7 +196,7 @@ fn statement(
 }
 
 fn opening_of(session: &Session) -> Option<Opened> {
-    let method = session.terms.filers.as_ref()?.method;
+    let method = session.terms.filers.as_ref()?.signed_method();
     let name = session.terms.name.clone();
     let proposal = session.terms.proposal;
     Some(Opened { session: name, proposal, id: session.id.0, method })

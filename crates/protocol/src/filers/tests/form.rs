@@ -48,14 +48,17 @@ fn a_filer_takes_only_the_proposal_and_the_release_that_a_quorum_opened() {
     let roster = &rig.bench.members[0].roster;
     let proposal =
         Proposal { name: "night".into(), job: job().into(), cutoff: Cutoff::Manual, cold: false };
-    let verify = |signers: Range<Party>, method, shown: &Proposal| {
+    let form = |signers: Range<Party>, method, shown: &Proposal| {
         let opened = Opened { session: "night".into(), proposal: proposal.digest(), id: 0, method };
         let sign = |party: Party| (party, rig.bench.members[party].sign(opened.digest()));
         let attested = Attested::new(roster, opened.clone(), signers.map(sign).collect());
-        Form::verify(roster.clone(), &Limits::default(), &attested, shown).err()
+        Form::verify(roster.clone(), &Limits::default(), &attested, shown)
     };
-    let method = FilerTerms::of(&rig.plan).unwrap().method;
-    assert_eq!(verify(0..5, method, &proposal), None);
+    let verify = |signers, method, shown: &Proposal| form(signers, method, shown).err();
+    let terms = FilerTerms::of(&rig.plan).unwrap();
+    let method = terms.signed_method();
+    assert!(!form(0..5, method, &proposal).unwrap().lacks_challenges());
+    assert!(form(0..5, terms.method, &proposal).unwrap().lacks_challenges());
     assert!(matches!(verify(0..4, method, &proposal), Some(Unfit::Unattested(_))));
     assert_eq!(verify(0..5, Digest::default(), &proposal), Some(Unfit::OtherRelease));
     let other = Proposal { cold: true, ..proposal.clone() };
