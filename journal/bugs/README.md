@@ -535,7 +535,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
 | [leavers-last-positions](leavers-last-positions.md) | A leaver makes no record of the positions in its last report |
 | [staging-new-filer-cannot-repeat](staging-new-filer-cannot-repeat.md) | A filer that 0.5.0 made could not repeat its book before the switch |
-| [open-old-layout-refuses-early-days](open-old-layout-refuses-early-days.md) | A layout of 0.4.0 refuses its export on days 1 to 12 after the switch |
+| [staging-old-layout-refuses-early-days](staging-old-layout-refuses-early-days.md) | A layout of 0.4.0 refused its export on days 1 to 12 after the switch |
 | [staging-package-ran-0-4-0-unchanged](staging-package-ran-0-4-0-unchanged.md) | The package ran version 0.4.0 unchanged until the switch |
 | [series-proof-of-a-review-lapses](series-proof-of-a-review-lapses.md) | A sound series stops at the switch, although `stage` passed |
 | [series-repeat-passes-for-equivocation](series-repeat-passes-for-equivocation.md) | A publisher's repeat after the switch is recorded as signing twice |

@@ -24,9 +24,11 @@ pub fn probe(context: &Context, state_on_stdin: bool) -> Result<()> {
     let checked = match state_on_stdin || context.folder().config_path().exists() {
         true => tidewater_node::probe(&context.folder(), state_on_stdin.then_some(&state)),
         // Outside a bank's folder it only says what it is.
-        false => tidewater_protocol::this_manifest().map_err(Into::into),
+        false => tidewater_protocol::this_manifest().map(|it| (it, Vec::new())).map_err(Into::into),
     };
-    say(&checked.map_err(|cause| Kind::Unsound.because(cause))?)
+    let (manifest, advice) = checked.map_err(|cause| Kind::Unsound.because(cause))?;
+    advice.iter().for_each(|line| eprintln!("{line}"));
+    say(&manifest)
 }
 
 pub fn test_run(context: &Context, scratch: &Path) -> Result<()> {

@@ -4,7 +4,7 @@ import time
 
 import pytest
 from clock import Clock
-from consortium import PATIENCE, Consortium, Node, soon, start
+from consortium import LAYOUT, PATIENCE, Consortium, Node, order, soon, start
 from releases import (
     LAST_RELEASE,
     OWN,
@@ -99,3 +99,50 @@ def test_control_totals_count_before_the_switch_wherever_this_release_takes_them
         with pytest.raises(tidewater.InvalidError, match=name):
             client._line.ask("POST", "/v1/sessions/monday/check", book.read_bytes(), header)
     assert release_of(alder) == OWN - 1
+
+
+def test_a_layout_without_an_order_of_dates_is_named_and_mended_before_the_switch(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, *_ = nodes = found_on_the_last_release(consortium, package, PACKAGED)
+    layout = consortium.write("layout.txt", f"{LAYOUT.read_text()}date = as_of\n")
+    standing = [*order("night", time.time() + 16 * 3600, layout=layout), *consortium.clearing]
+    alder.ok(*standing)
+    staged = alder.answer("upgrade", "stage", OWN)
+    assert staged.returncode == 0 and "date-order" in staged.stderr
+    layout.write_text(f"{layout.read_text()}date-order = dmy\n")
+    alder.ok(*standing, "--revision", 2)
+    staged = alder.answer("upgrade", "stage", OWN)
+    assert staged.returncode == 0 and "date-order" not in staged.stderr
+    book = consortium.write("book.csv", "cell,amount,as_of\nacme/fx,300.00,01/02/2030\n")
+    check = ["check", book, "--layout", layout, *consortium.clearing, "--expect-date"]
+
+    def answers() -> list[int]:
+        return [alder.answer(*check, day).returncode for day in ["2030-02-01", "2030-01-02"]]
+
+    assert answers() == [0, INVALID]
+    switch_to_this_release(nodes)
+    assert answers() == [0, INVALID]
+    alder.ok(*standing, "--revision", 2)
+
+
+def test_a_new_filer_can_repeat_its_book_before_the_switch_and_after(
+    consortium: Consortium, package: Package
+) -> None:
+    nodes = found_on_the_last_release(consortium, package)
+    package.link.unlink()
+    package.link.symlink_to(package.root / f"lib/{OWN}/tidewater")
+    (fund,), register, file = consortium.admit_filers(1, nodes[0])
+    assert (release_of(fund), release_of(nodes[0])) == (OWN, OWN - 1)
+
+    def run(night: str) -> None:
+        consortium.open(night, nodes, [*consortium.clearing, *register])
+        for _ in range(2):
+            assert "is accepted" in fund.ok(*file, "--session", night)
+        consortium.file(night, nodes)
+        consortium.finish(night, nodes)
+
+    run("night-1")
+    switch_to_this_release(nodes)
+    assert "counted" in fund.ok(*file, "--session", "night-1")
+    run("night-2")

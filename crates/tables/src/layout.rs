@@ -9,8 +9,8 @@ mod draft;
 pub use draft::{Draft, draft_layout, plan_of_sample};
 
 use crate::{
-    DecimalMark, Error, Reading, Source, currency::check_symbol, decimal, format_decimal,
-    plain_lines,
+    DecimalMark, Error, Reading, Source, currency::check_symbol, decimal, filter::NIGHT,
+    format_decimal, plain_lines,
 };
 use ethnum::I256;
 use serde::{Deserialize, Serialize};
@@ -139,6 +139,12 @@ impl Layout {
         if let Some(name) = self.reading.negate.keys().next().filter(|_| own.keep_sign.is_empty()) {
             own.keep_sign.insert(name.clone(), Vec::new());
         }
+    }
+
+    /// Whether it compares dates with the night's, and does not say how to read one such as `01/02/2030`.
+    pub fn lacks_date_order(&self) -> bool {
+        let Reading { date, date_order, filters, .. } = &self.reading;
+        date_order.is_none() && (date.is_some() || filters.values().any(|it| it.contains(NIGHT)))
     }
 
     /// Refuses terms that name another currency, or lack an input that it names.

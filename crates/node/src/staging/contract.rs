@@ -2,7 +2,7 @@
 //!
 //! | Command | Standard input | Standard output | Exit |
 //! | --- | --- | --- | --- |
-//! | [`probe`] | The encoded lasting state | A [`Manifest`](tidewater_base::Manifest) | 0, or 6 with the cause on standard error |
+//! | [`probe`] | The encoded lasting state | A [`Manifest`](tidewater_base::Manifest) | 0, or 6. Standard error has the cause, or any advice |
 //! | [`test_run`] | A [`TestOrder`] on one line. The run stops when the input ends | A [`TestEvent`] on each line | The same |
 
 use serde::{Deserialize, Serialize};

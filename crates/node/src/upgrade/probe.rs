@@ -13,13 +13,15 @@ use tidewater_protocol::{
     ledger::Lasting,
     this_manifest, this_release,
 };
+use tidewater_tables::Layout;
 
 /// The free disk that the new roster needs for its founding, beside the copy.
 const SPARE: u64 = 16 << 20;
 
 /// Rehearses this release's rules, converts the archive and the encoded lasting state in memory, and compiles
-/// each series' job. The folder's node may be running, and nothing that it reads is changed.
-pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<Manifest, Error> {
+/// each series' job. The folder's node may be running, and nothing that it reads is changed. It also gives
+/// what the owner may have to do before the switch.
+pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Manifest, Vec<String>), Error> {
     let (manifest, config, roster) = (this_manifest()?, folder.config()?, folder.roster()?);
     if let Some(state) = state {
         let unread = || Error::start("this release cannot read the ledger's lasting state");
@@ -37,7 +39,22 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<Manifest, Error> {
         let refused = |cause| Error::Start(format!("the series {prefix:?} would not run: {cause}"));
         proposals::check_resources(&night, &banks, &resources).map_err(refused)?;
     }
-    Ok(manifest)
+    Ok((manifest, Vec::from_iter(advise_on_dates(folder)?)))
+}
+
+/// Only a book shows whether its dates need an order, so this cannot refuse.
+fn advise_on_dates(folder: &Folder) -> Result<Option<String>, Error> {
+    let orders = reread(|| Ok(store::all(&mut draft(folder, owner(folder)?)?)))?;
+    let lacks_order = |text| Layout::parse("", text).is_ok_and(|it| it.lacks_date_order());
+    let unordered = orders.values().filter(|order| order.layouts().next().is_some_and(lacks_order));
+    let prefixes = Vec::from_iter(unordered.map(|order| &*order.timetable.prefix)).join(", ");
+    Ok((!prefixes.is_empty()).then(|| {
+        format!(
+            "the layouts of these series check a date, and state no order for one such as 01/02/2030: \
+             {prefixes}. If their books have such dates, add a line such as `date-order = dmy` now, or \
+             they are refused on days 1 to 12"
+        )
+    }))
 }
 
 /// Nothing of the earlier release is erased before the copy is whole, so only what is free now counts.
