@@ -378,6 +378,9 @@ impl ShowReceipt {
     /// A result's certificate names the book that counted, so it stands in for a receipt that is lost.
     fn give_certificate(&self, context: &Context, own: &OwnBook) -> Result<()> {
         let name = &self.session;
+        if own.later.as_ref().is_some_and(|it| it.state == SubmissionState::Dealing) {
+            return Err(ClientError::Refused(Problem::new(Code::NotYet, &own.note)).into());
+        }
         let certificate = context.ask(|node| match own.counts.then(|| node.certificate(name)) {
             Some(Err(error)) if error.code() == Some(Code::NotFound) => Ok(None),
             answer => answer.transpose(),

@@ -347,6 +347,21 @@ def test_what_waited_through_a_long_pause_is_filed(consortium: Consortium) -> No
     assert [job.wait(PATIENCE) for job in jobs] == [0, 0]
 
 
+def test_a_receipt_that_is_still_to_come_is_not_denied(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.open("night", nodes)
+    each(Node.kill, others)
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(alder.ok, "submit", "night", consortium.book("300.00"))
+        assert soon(lambda: "no receipt yet" in alder.run("receipt", "night").stderr, PATIENCE)
+        assert alder.run("receipt", "night").returncode == UNAVAILABLE
+        with pytest.raises(tidewater.NotYetError):
+            tidewater.Client.from_folder(alder.folder).receipt("night")
+        start(others)
+        job.result()
+    alder.ok("receipt", "night")
+
+
 def test_a_node_that_runs_for_half_a_second_at_a_time_takes_a_book(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     consortium.open("night", nodes)

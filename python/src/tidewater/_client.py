@@ -471,6 +471,8 @@ class Client:
                 return receipt
 
     def _certificate_for(self, session: str, own: Json, proof: StrPath | None) -> Json:
+        if own["later"] and own["later"]["state"] == "dealing":
+            raise NotYetError(own["note"])
         if not own["counts"] or all(it["name"] != session for it in self.results()):
             raise RefusedError("not-found", own["note"])
         if proof is not None:
