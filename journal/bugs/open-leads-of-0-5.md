@@ -16,7 +16,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - A crash between the commits of `cancel` or `approve --revision 2` may make `drop_outdated` take the disk for a backup, and drop a book with no receipt.
 - `undealt` answers `Never` by the dealer's own ledger, and nobody asks again. After a `Retract`, a slow restored dealer may get no acks.
 - A public column in a private table is checked only against the bank's own signature if the pads do not fit.
-- The upgrade makes each report again, and so may forget an unconfirmed breach whose night has been discarded.
 - `filer report --out` and `terms --out` leave another night's files.
 - No command changes a filer's pinned level or program. A hand edit would fail `filer verify --book` of its old nights.
 - A reseal exits 0 while an earlier roster's results are awaited, and a restart then leaves those under the old key.

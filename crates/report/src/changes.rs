@@ -13,21 +13,21 @@ use tidewater_base::Digest;
 /// The breaches that last showed on one night.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sighting {
-    night: String,
-    counted: Contributors,
+    pub(crate) night: String,
+    pub(crate) counted: Contributors,
     /// What else its alerts rested on, at each level.
-    terms: [Digest; 2],
-    breaches: Vec<Breach>,
+    pub(crate) terms: [Digest; 2],
+    pub(crate) breaches: Vec<Breach>,
 }
 
 /// A breach, as the catalogue had it on its night.
 #[derive(Clone, Serialize, Deserialize)]
-struct Breach {
-    group: String,
-    cell: Option<String>,
-    limit: Option<i128>,
+pub(crate) struct Breach {
+    pub group: String,
+    pub cell: Option<String>,
+    pub limit: Option<i128>,
     /// For a group, the digest of its cells' names.
-    cells: Option<Digest>,
+    pub cells: Option<Digest>,
 }
 
 /// The night before.
@@ -67,8 +67,16 @@ pub struct Comparison {
 impl Night<'_> {
     /// Its lines, each with its change.
     pub fn compare(&self, before: Option<&Before>) -> Comparison {
+        self.compare_with(before, before.map_or(&[], |before| before.unconfirmed))
+    }
+
+    /// The same once the night before is gone, and only these breaches are known of earlier ones.
+    pub fn recall(&self, unconfirmed: &[Sighting]) -> Comparison {
+        self.compare_with(None, unconfirmed)
+    }
+
+    fn compare_with(&self, before: Option<&Before>, older: &[Sighting]) -> Comparison {
         let last = before.map(|before| before.night.sighting(before.name));
-        let older = before.iter().flat_map(|before| before.unconfirmed);
         let sightings: Vec<_> = last.iter().chain(older).collect();
         let (counted, invited) = (self.counted(), self.invited());
         let missing: Vec<_> = sightings.iter().map(|it| it.counted.without(&counted)).collect();

@@ -7,6 +7,7 @@ mod changes;
 mod line;
 mod night;
 mod positions;
+pub mod released;
 
 pub use changes::{Absence, Before, Comparison, Sighting};
 pub use line::{Change, Hidden, Level, Line, sort_lines};

@@ -6,7 +6,7 @@
 use super::{
     brief::{BRIEFS, READINGS},
     cutoffs::cutoff,
-    member::{COMPARED_WITH, REPORTS},
+    member::{COMPARED_WITH, INHERITED, REPORTS},
     noted::{DAMAGED_NOTES, LAYOUTS, NOTED},
     own::POSITIONS,
     read::is_discarded,
@@ -89,6 +89,7 @@ impl Sweeper {
                 BRIEFS.remove(disk, &summary.index);
                 READINGS.remove(disk, &summary.index);
                 REPORTS.remove(disk, &summary.index);
+                INHERITED.remove(disk, &summary.index);
                 COMPARED_WITH.remove(disk, &summary.index);
                 POSITIONS.remove(disk, &summary.index);
                 NOTED.remove(disk, &name_digest(&summary.name));

@@ -16,12 +16,14 @@ use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, sync::Arc};
 use tidewater_base::Table;
 use tidewater_program::nets_plain_amounts;
-use tidewater_report::{Before, Comparison, sort_lines};
+use tidewater_report::{Before, Comparison, Sighting, sort_lines};
 
 /// By the result's index. A damaged one is made again.
 pub(super) const REPORTS: Table<u64, Kept> = Table::public("comparison", 2);
 /// The night that each was compared with, so that one which is made again says the same.
 pub(crate) const COMPARED_WITH: Table<u64, Option<String>> = Table::public("compared-with", 1);
+/// The unconfirmed breaches of each report that an upgrade has dropped. Their nights may be discarded.
+pub(crate) const INHERITED: Table<u64, Vec<Sighting>> = Table::public("inherited-breaches", 1);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Kept {
@@ -161,7 +163,7 @@ pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<Kept, Problem> 
             previous.as_ref().is_none_or(|it| it.roster != night.roster)
         });
     for (night, previous) in due.into_iter().rev() {
-        last = compare(hub, &*load(hub, &night)?, previous, &last)?;
+        last = compare(hub, &night, previous, &last)?;
         if is_provisional {
             continue;
         }
@@ -185,10 +187,11 @@ fn night_before(hub: &Hub, night: &ResultSummary) -> Result<Option<ResultSummary
 
 fn compare(
     hub: &Hub,
-    loaded: &Loaded,
+    night: &ResultSummary,
     previous: Option<ResultSummary>,
     last: &Kept,
 ) -> Result<Kept, Problem> {
+    let loaded = load(hub, night)?;
     let Some(tonight) = loaded.night() else { return Ok(Kept::default()) };
     let earlier = previous.as_ref().map(|previous| read(hub, previous)).transpose()?;
     let earlier = earlier.as_ref().and_then(Loaded::night);
@@ -196,8 +199,12 @@ fn compare(
     let before = previous.as_ref().zip(earlier.as_ref());
     let before =
         before.map(|(previous, night)| Before { name: &previous.name, night, unconfirmed });
+    let comparison = match hub.transact(|disk| INHERITED.salvage(disk, &night.index))? {
+        Some(inherited) if before.is_none() => tonight.recall(&inherited),
+        _ => tonight.compare(before.as_ref()),
+    };
     Ok(Kept {
-        comparison: tonight.compare(before.as_ref()),
+        comparison,
         previous: previous.map(|previous| previous.name),
         filers: tonight.invited().filers.len() as u64,
         counted_filers: tonight.counted().filers.len() as u64,
@@ -208,4 +215,4 @@ fn compare(
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(REPORTS), table(COMPARED_WITH));
+tidewater_golden::pin!(table(REPORTS), table(COMPARED_WITH), table(INHERITED));

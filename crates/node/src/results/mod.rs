@@ -20,10 +20,10 @@ pub(crate) use self::{
     counted::Counted,
     cutoffs::cutoff,
     expiry::{CONFIRMED, discard_old},
-    member::COMPARED_WITH,
+    member::{COMPARED_WITH, INHERITED},
     noted::{
-        came_with, edition, note_edition, note_filed, note_key, note_layout, note_refused,
-        noted_layout, notes_to_seal, recover_note,
+        came_with, edition, mark_lost_notes, note_edition, note_filed, note_key, note_layout,
+        note_refused, noted_layout, notes_to_seal, recover_note,
     },
     own::{Own, POSITIONS, keep_book},
     read::{certificate, load},

@@ -216,7 +216,7 @@ pub(crate) fn came_with(
     book: &Submission,
     key: [u8; 16],
 ) -> Result<bool, Problem> {
-    let noted = hub.transact(|disk| NOTED.salvage(disk, &name_digest(session)))?;
+    let noted = hub.transact(|disk| Noted::read(disk, &name_digest(session)))?;
     Ok(noted.is_some_and(|it| it.has(&keyed(book, key))))
 }
 
@@ -265,6 +265,15 @@ pub(crate) fn recover_note(hub: &Hub, encoded: &[u8]) -> Result<(), Problem> {
         codec::decode_prefix(encoded).ok_or_else(refusal)?;
     edit(hub, &session, |noted| noted.notes.insert(serial, note))?;
     hub.transact(|disk| DAMAGED_NOTES.remove(disk, &name_digest(&session)))
+}
+
+/// Marks the notes that a copy of the archive has left out, as they were damaged.
+pub(crate) fn mark_lost_notes(original: &mut dyn Disk, copy: &mut dyn Disk) {
+    for key in NOTED.keys(original) {
+        if !NOTED.contains(copy, &key) {
+            DAMAGED_NOTES.put(copy, &key, &());
+        }
+    }
 }
 
 /// Erases the notes on sessions that have ended without a result.

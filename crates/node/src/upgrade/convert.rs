@@ -23,6 +23,7 @@ const SALVAGED: &[&str] = &[
     "begun-changes",
     "compared-with",
     "comparison",
+    "inherited-breaches",
     "known-readers",
     "last-ended",
     "night-notes",

@@ -9,6 +9,7 @@ use crate::{
     Error, Folder,
     api::{Epoch, RosterFile},
     archive::{APPROVED, EPOCHS},
+    results::INHERITED,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::ops::RangeInclusive;
@@ -17,6 +18,7 @@ use tidewater_program::Filer;
 use tidewater_protocol::archive::{NEEDS_KEY, OUTCOMES, OWN_ROWS, PROPOSALS};
 use tidewater_protocol::filers::KNOWN_FILERS;
 use tidewater_protocol::{AnyTransfer, Attested, Bequest, Proposal, Succession};
+use tidewater_report::released::unconfirmed_in;
 use tidewater_upgrade::fourth::Logged;
 
 /// Each migration, with the releases whose folders need it. They run in this order, and before anything
@@ -78,7 +80,14 @@ fn forget_briefs(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
 
 /// These could call an adapted program's breach cured. They are made again, against the same nights.
 fn forget_comparisons(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
-    Table::<u64, ()>::public("comparison", 1).clear(disk);
+    const SAVED: Table<u64, ()> = Table::public("comparison", 1);
+    for index in SAVED.keys(disk) {
+        let unconfirmed = SAVED.salvage_bytes(disk, &index).and_then(|it| unconfirmed_in(&it));
+        if let Some(unconfirmed) = unconfirmed.filter(|it| !it.is_empty()) {
+            INHERITED.put(disk, &index, &unconfirmed);
+        }
+    }
+    SAVED.clear(disk);
     Ok(())
 }
 

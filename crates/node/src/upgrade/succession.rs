@@ -7,6 +7,7 @@ use crate::{
     Error, Folder,
     api::{Epoch, verify_lineage},
     archive::{self, APPROVED, EPOCHS},
+    results::mark_lost_notes,
 };
 use tidewater_base::{Disk, Release, Roster};
 use tidewater_store::released::{self, Borrowed};
@@ -38,7 +39,9 @@ pub(crate) fn succeed(folder: &Folder, own: Release, ask: Ask) -> Result<(), Err
     let name = archive::disk_name(own.number);
     released::erase(&path, &name).map_err(Error::start)?;
     let mut new = store.disk(&name);
-    convert::copy(&mut released::read(&path, &archive::disk_name(from)), "", &mut new)?;
+    let old = || released::read(&path, &archive::disk_name(from));
+    convert::copy(&mut old(), "", &mut new)?;
+    mark_lost_notes(&mut old(), &mut new);
     migrations::apply(folder, from, &mut new)?;
     EPOCHS.put(&mut new, &(), &epochs);
     APPROVED.remove(&mut new, &());
