@@ -29,9 +29,11 @@ def discard_an_unconfirmed_breachs_night(
     clock.set(time.time(), nodes)
     for night in ["night-2", "night-3"]:
         without_the_last_bank(consortium, night, nodes)
-    each(lambda node: node.configure(keep_results='"5d"'), nodes)
-    clock.set(time.time(), nodes)
+    each(lambda node: node.configure(keep_results='"1s"'), nodes)
+    clock.set(time.time() - 5 * DAY, nodes)
     assert soon(lambda: all(it.run("result", "night-1").returncode == 4 for it in nodes), PATIENCE)
+    each(lambda node: node.configure(keep_results='"400d"'), nodes)
+    clock.set(time.time(), nodes)
     assert changes(nodes[0], "night-3") == {"unconfirmed"}
 
 

@@ -25,7 +25,7 @@ pub(crate) use self::{
         came_with, edition, mark_lost_notes, note_edition, note_filed, note_key, note_layout,
         note_refused, noted_layout, notes_to_seal, recover_note,
     },
-    own::{Own, POSITIONS, keep_book},
+    own::{Own, POSITIONS, keep_book, mark_lost_positions},
     read::{certificate, load},
     showing::choose,
     warnings::{publication, warnings},

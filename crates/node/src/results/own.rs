@@ -15,9 +15,9 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::Ordering::Relaxed;
-use tidewater_base::{Digest, Table};
+use tidewater_base::{Digest, Disk, Table};
 use tidewater_program::{Status, nets_plain_amounts};
-use tidewater_protocol::name_digest;
+use tidewater_protocol::{archive::listing, name_digest};
 use tidewater_report::Positions;
 
 /// By the result's index.
@@ -91,6 +91,19 @@ pub(super) fn settle_books(hub: &Hub, has_given_up: bool) -> Result<(), Problem>
         hub.transact(|disk| BOOKS.remove(disk, &key))?;
     }
     sealed_books::erase_spent(hub, &view, is_sure)
+}
+
+/// Marks the positions that a copy of the archive lacks, as they or their book were damaged.
+pub(crate) fn mark_lost_positions(original: &mut dyn Disk, copy: &mut dyn Disk) {
+    let books = BOOKS.keys(original).into_iter().filter(|key| !BOOKS.contains(copy, key));
+    let sessions = Vec::from_iter(books.map(|(session, _)| session));
+    for (index, result) in (0..).zip(listing(copy)) {
+        let were_known =
+            POSITIONS.contains(original, &index) || sessions.contains(&name_digest(&result.name));
+        if were_known && !POSITIONS.contains(copy, &index) {
+            POSITIONS.put(copy, &index, &Own { was_damaged: true, ..Own::default() });
+        }
+    }
 }
 
 /// What is known of the positions in a result. It takes them from a copy of the book, or from the bank's records.

@@ -7,7 +7,7 @@ use crate::{
     Error, Folder,
     api::{Epoch, verify_lineage},
     archive::{self, APPROVED, EPOCHS},
-    results::mark_lost_notes,
+    results::{mark_lost_notes, mark_lost_positions},
 };
 use tidewater_base::{Disk, Release, Roster};
 use tidewater_store::released::{self, Borrowed};
@@ -42,6 +42,7 @@ pub(crate) fn succeed(folder: &Folder, own: Release, ask: Ask) -> Result<(), Err
     let old = || released::read(&path, &archive::disk_name(from));
     convert::copy(&mut old(), "", &mut new)?;
     mark_lost_notes(&mut old(), &mut new);
+    mark_lost_positions(&mut old(), &mut new);
     migrations::apply(folder, from, &mut new)?;
     EPOCHS.put(&mut new, &(), &epochs);
     APPROVED.remove(&mut new, &());
