@@ -8,3 +8,5 @@
 - **What would narrow it.** A witness that is heard in time could prove a name with its receipt. Its bare word will not do, or a liar could bar tomorrow's name every day, so a cancelled name could never be barred. That was not built.
   The witnesses themselves approve no such night.
 - **Since [epochs](../epochs.md).** This is a stated limit. A node with both results refuses the bare name, and takes `NAME@ROSTER`.
+- **Checked by** a model that did not write the argument. It holds for the names that no transfer lists. A staged upgrade carries every name in the signed lasting state.
+- **Test.** `test_a_name_that_two_rosters_have_used_means_neither_result_until_the_roster_is_named` brings it about on real processes, and checks that refusal.
