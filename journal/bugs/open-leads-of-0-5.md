@@ -8,7 +8,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - `night` and `submit` exit 4 for a book that counted, once its result is discarded.
 - A leaver's listener tells a filer that a counted book "may still come to count".
 - After a discard and lost disks, `reader fetch` exits 3, not 4.
-- The receipt of a session that an upgrade interrupted is gone after a lost disk.
 - A roster's fingerprint does not cover `--at`. Banks that approve different times wait for each other, and nothing says why.
 
 ## From reading
@@ -19,9 +18,7 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - `filer report --out` and `terms --out` leave another night's files.
 - No command changes a filer's pinned level or program. A hand edit would fail `filer verify --book` of its old nights.
 - A reseal exits 0 while an earlier roster's results are awaited, and a restart then leaves those under the old key.
-- `erase_converted` waits while a result is awaited, so the old release's archive stays beyond the reach of discards.
 - A running node whose key file has gone takes a change that removes others for its own removal (`identity_in`).
-- `upgrade --check` does not try whether a recovery key can be saved.
 
 ## Of 0.5.0
 

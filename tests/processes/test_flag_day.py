@@ -401,3 +401,32 @@ def test_a_night_that_was_cancelled_while_a_bank_was_down_is_not_interrupted(
     refused = alder.answer("receipt", "tuesday")
     assert refused.returncode == REFUSED and "cancelled" in refused.stderr
     assert alder.answer("approve", "again", "--from", "tuesday", "--yes").returncode == REFUSED
+
+
+@pytest.mark.usefixtures("old_release")
+def test_an_interrupted_nights_receipt_outlasts_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", [alder])
+    for node in nodes:
+        node.binary = "tidewater"
+        node.let_go()
+    upgrade(nodes)
+    before = alder.json("receipt", "monday")["receipt"]
+    alder.ok("status", "--wait")
+    consortium.night("tuesday", nodes)
+    alder.lose_disk()
+    start([alder])
+    assert alder.json("receipt", "monday")["receipt"] == before
+
+
+@pytest.mark.usefixtures("old_release")
+def test_the_check_fails_if_no_recovery_key_could_be_saved(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    alder.binary, keys = "tidewater", alder.folder / "keys"
+    keys.mkdir(0o700, exist_ok=True)
+    alder.ok("upgrade", "--check")
+    read_only = 'mount --bind "$0" "$0" && mount -o remount,bind,ro "$0" && exec "$@"'
+    command = ["unshare", "--mount", "sh", "-c", read_only, str(keys)]
+    checked = subprocess.run([*command, *alder.command("upgrade", "--check")], capture_output=True)
+    assert checked.returncode == INVALID and b"age-keygen" in checked.stderr, checked

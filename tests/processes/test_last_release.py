@@ -27,7 +27,7 @@ from releases import (
     wait,
 )
 from test_kept import held, table
-from test_staging_faults import back_up, restore
+from test_staging_faults import back_up, kills_at_syncs, restore
 
 pytestmark = pytest.mark.usefixtures("own_network")
 
@@ -213,3 +213,23 @@ def test_a_bank_that_was_killed_in_mid_night_needs_only_this_release(
     dogwood.ok("receipt", second)
     assert old.ask(second, nodes) == NETS
     old.outsiders_have(second, NETS)
+
+
+@pytest.mark.parametrize(
+    ("first", "build"), [(1, LAST_RELEASE), (2, LAST_RELEASE), (3, LAST_RELEASE), (1, PACKAGED)]
+)
+def test_a_recorded_folder_opens_whole_after_a_kill_at_each_write_of_the_switch(
+    consortium: Consortium, package: Package, clock: Clock, first: int, build: str
+) -> None:
+    old = Recorded(consortium, package, clock, "fifth-settled")
+    package.place(f"lib/{LAST}", built(build))
+    *others, dogwood = nodes = old.nodes
+    start(nodes)
+    before, old_store = old.seen_by(dogwood), dogwood.json("status")["roster"]
+    stage(nodes, OWN)
+    back_up(dogwood)
+    old.approve(others)
+    wait(others, OWN)
+    for _ in kills_at_syncs(dogwood, OWN, old_store, first, old.root):
+        assert old.seen_by(dogwood) == before
+    assert old.ask(old.nights[0], nodes) == NETS

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -79,11 +80,46 @@ def test_a_node_that_fails_at_each_step_ends_in_the_same_epoch(
     serve_one_epoch(consortium, nodes)
 
 
+def kills_at_syncs(
+    node: Node, release: int, old_store: str, first: int, scratch: Path
+) -> Iterator[None]:
+    """Has a backup follow a switch again and again, under a later kill each time.
+
+    It takes every third sync, since peers answer a repeated request ever more slowly.
+    """
+    library = shim(scratch)
+    reached: set[tuple[int, bool, bool]] = set()
+    for sync in itertools.count(first, 3):
+        restore(node)
+        epochs = len(json.loads((node.folder / "history.json").read_text()))
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(library))
+            # The old log and engine are only opened and closed, as at any restart.
+            patch.setenv("UNCOUNTED", old_store)
+            patch.setenv("KILL_AT", str(sync))
+            patch.setenv("SYNCS", str(scratch / f"syncs-{sync}"))
+            node.start()
+        assert node.process and node.process.wait(PATIENCE) == -signal.SIGKILL
+        is_converted = f"release {release}" in (node.folder / "data/archive/owner").read_text()
+        is_settled = len(json.loads((node.folder / "history.json").read_text())) == epochs + 1
+        reached.add((release_of(node), is_converted, is_settled))
+        node.start()
+        wait([node], release)
+        yield
+        if is_settled:
+            break
+    assert reached == {
+        (release - 1, False, False),
+        (release, False, False),
+        (release, True, False),
+        (release, True, True),
+    }
+
+
 @pytest.mark.parametrize("first", [1, 2, 3])
 def test_a_kill_before_or_after_each_write_of_the_switch_loses_nothing(
     consortium: Consortium, package: Package, tmp_path: Path, first: int
 ) -> None:
-    """Each case takes every third sync, since peers answer a repeated request ever more slowly."""
     *others, dogwood = nodes = consortium.found()
     package.install(NEXT)
     consortium.night("before", nodes)
@@ -93,32 +129,8 @@ def test_a_kill_before_or_after_each_write_of_the_switch_loses_nothing(
     old_store = dogwood.json("status")["roster"]
     approve(others)
     wait(nodes)
-    library = shim(tmp_path)
-    reached: set[tuple[int, bool, bool]] = set()
-    for sync in itertools.count(first, 3):
-        restore(dogwood)
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setenv("LD_PRELOAD", str(library))
-            # The old log and engine are only opened and closed, as at any restart.
-            patch.setenv("UNCOUNTED", old_store)
-            patch.setenv("KILL_AT", str(sync))
-            patch.setenv("SYNCS", str(tmp_path / f"syncs-{sync}"))
-            dogwood.start()
-        assert dogwood.process and dogwood.process.wait(PATIENCE) == -signal.SIGKILL
-        is_converted = f"release {NEXT}" in (dogwood.folder / "data/archive/owner").read_text()
-        is_settled = len(json.loads((dogwood.folder / "history.json").read_text())) == 2
-        reached.add((release_of(dogwood), is_converted, is_settled))
-        dogwood.start()
-        wait([dogwood])
+    for _ in kills_at_syncs(dogwood, NEXT, old_store, first, tmp_path):
         dogwood.ok("receipt", "before")
-        if is_settled:
-            break
-    assert reached == {
-        (OWN, False, False),
-        (NEXT, False, False),
-        (NEXT, True, False),
-        (NEXT, True, True),
-    }
     serve_one_epoch(consortium, nodes)
 
 
@@ -275,3 +287,26 @@ def test_nothing_of_a_test_run_counts_in_either_epoch(
     approve(others, "--need", 3)
     wait(others)
     assert is_refused(others[0])
+
+
+def test_the_converted_archive_is_erased_while_a_result_is_awaited(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    package.install(NEXT)
+    stage(nodes)
+    dogwood.kill()
+    consortium.night("missed", quorum := [alder, birch, cedar])
+    approve(quorum, "--need", 3)
+    wait(quorum)
+    for node in [birch, cedar]:
+        node.kill()
+        node.configure(keep_results='"1s"')
+        start([node])
+        assert soon(lambda node=node: node.run("result", "missed").returncode == 4, PATIENCE)
+    alder.kill()
+    dogwood.start()
+    wait([dogwood])
+    converted = dogwood.folder / f"data/archive/release-{OWN}"
+    assert soon(lambda: not converted.exists(), PATIENCE)
+    assert dogwood.json("status")["readiness"] == "active"

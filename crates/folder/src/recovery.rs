@@ -159,6 +159,7 @@ impl Folder {
         if let Some(keys) = self.recovery_keys()? {
             return Ok(keys);
         }
+        self.check_for_recovery_keys()?;
         let (path, key) = (self.recovery_secret_path(), Identity::generate());
         // A secret that is there may open older records, so it stays in the file.
         let before = files::exists(&path)?.then(|| files::read_text(&path)).transpose()?;
@@ -166,17 +167,23 @@ impl Folder {
         let (public, secret) = (key.to_public(), key.to_string());
         let text = format!("{}# public key: {public}\n{}\n", *before, secret.expose_secret());
         self.make_keys_folder()?;
-        files::write_text(&path, &Zeroizing::new(text)).map_err(|cause| {
-            // A disk that is full or failing may be mended with no change to the folder.
-            if rustix::fs::access(self.keys_path(), rustix::fs::Access::WRITE_OK).is_ok() {
-                return cause;
-            }
-            let advice = "the bank needs a recovery key, and none can be saved here. Make one with \
-                          age-keygen, and put its public half in this file";
-            Error::file(self.recovery_keys_path(), format_args!("{advice} ({cause})"))
-        })?;
+        files::write_text(&path, &Zeroizing::new(text))?;
         let keys = RecoveryKeys(vec![RecoveryKey(Arc::new(public))]);
         self.set_recovery_keys(&keys).map(|()| keys)
+    }
+
+    /// Refuses a folder that has no recovery key, and in which none may be saved. It changes nothing.
+    pub fn check_for_recovery_keys(&self) -> Result<(), Error> {
+        let keys = self.keys_path();
+        let place = if files::exists(&keys)? { &keys } else { self.path() };
+        match (self.recovery_keys()?, rustix::fs::access(place, rustix::fs::Access::WRITE_OK)) {
+            (None, Err(cause)) => {
+                let advice = "the bank needs a recovery key, and none can be saved here. Make one \
+                              with age-keygen, and put its public half in this file";
+                Err(Error::file(self.recovery_keys_path(), format_args!("{advice} ({cause})")))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// What the operator must still do, if the secret half of a recovery key is in the folder.

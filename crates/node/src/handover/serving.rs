@@ -72,6 +72,8 @@ pub(super) struct ServingRoster {
     /// Tells the engine whether that roster could serve.
     telling: Option<JoinHandle<()>>,
     next: Option<Next>,
+    /// Whether it has been active in this epoch.
+    has_begun: bool,
     /// Whether this node has all that earlier rosters left it.
     is_tidy: bool,
     /// Whether their keys are yet to be erased.
@@ -125,6 +127,7 @@ impl ServingRoster {
             charter: None,
             telling: None,
             next: None,
+            has_begun: false,
             is_tidy: false,
             has_old_keys: true,
             is_outdated: false,
@@ -252,13 +255,14 @@ impl ServingRoster {
             self.tell_all(&Notice::WantRoster(own.successor));
         }
         self.tell_of_readiness(node, view);
-        // The old key unpads the private outputs of results that this bank missed.
-        if !self.is_tidy && view.engine.active && !view.engine.needs_old_keys {
-            self.is_tidy = true;
+        if !self.has_begun && view.engine.active {
+            self.has_begun = true;
             // It may only now have the state that this epoch starts from.
             node.host.port.post(notices::board(&node.hub, &self.service().identity)?);
             node.host.trial.erase_converted()?;
         }
+        // The old key unpads the private outputs of results that this bank missed.
+        self.is_tidy |= view.engine.active && !view.engine.needs_old_keys;
         // It also opens the dealings from which a late member gets its kept shares.
         let is_crossing = view.engine.kept.iter().any(|night| night.phase == KeptPhase::Crossing);
         if self.is_tidy && !is_crossing && std::mem::take(&mut self.has_old_keys) {

@@ -60,6 +60,7 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
     else {
         return Ok(UpgradeCheck::default());
     };
+    folder.check_for_recovery_keys()?;
     let read = || if from == 1 { read_first(folder) } else { read_tables(folder, from) };
     // A running node may erase a file between two reads, which looks like damage.
     let contents = (1..READS).fold(read(), |contents, _| contents.or_else(|_| read()));

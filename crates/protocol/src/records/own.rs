@@ -427,6 +427,18 @@ impl Own {
         ) {
             self.blank(cx, store, bucket, |kind| !matches!(kind, Kind::Receipt(_)));
         }
+        // Their receipts stay, and those from before records have none yet.
+        let recorded =
+            BTreeSet::from_iter(store.own_from(Bucket::default()).map(|it| it.name.kind));
+        for input in REGAINED.keys(cx.disk) {
+            if !recorded.contains(&Kind::Receipt(input))
+                && let Some(receipt) = REGAINED.salvage(cx.disk, &input)
+                && rosters.contains(&receipt.roster)
+                && !run.contains(&Bucket::of(receipt.roster, &receipt.statement.session))
+            {
+                self.keep_receipt(cx, store, &receipt);
+            }
+        }
     }
 
     pub fn is_gathering_receipt(&self, session: &str) -> bool {

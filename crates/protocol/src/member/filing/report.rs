@@ -4,7 +4,7 @@
 
 use super::{Entry, Filings, State};
 use crate::{
-    CountedBook, Ledger, OwnBooks, OwnSubmission, Submission, Verdict,
+    BookAcceptance, CountedBook, Ledger, OwnBooks, OwnSubmission, Submission, Usage, Verdict,
     results::{
         Results,
         archive::{CERTIFICATES, REGAINED},
@@ -71,6 +71,22 @@ impl Filings {
             later = later.or(stands.then_some(version));
         }
         submissions.reverse();
+        // No certificate names an interrupted session's books, so a lost disk has only their records.
+        if submissions.is_empty() && ledger.names.earlier().usage(name) == Some(Usage::Interrupted)
+        {
+            let all = REGAINED.keys(disk).into_iter().filter_map(|it| REGAINED.salvage(disk, &it));
+            submissions.extend(all.filter(|it| it.statement.session == *name).map(|receipt| {
+                let BookAcceptance { version, revision, label, .. } = receipt.statement;
+                OwnSubmission {
+                    version,
+                    revision,
+                    label,
+                    later: None,
+                    state: Submission::Accepted { receipt },
+                }
+            }));
+            submissions.sort_by_key(|own| own.version);
+        }
         let counted = counted.map(|counted| CountedBook {
             version: counting.map(|at| self.saved.entries[at].number),
             revision: counted.revision,
