@@ -294,9 +294,9 @@ def test_the_converted_archive_is_erased_while_a_result_is_awaited(
 ) -> None:
     alder, birch, cedar, dogwood = nodes = consortium.found()
     package.install(NEXT)
-    stage(nodes)
     dogwood.kill()
     consortium.night("missed", quorum := [alder, birch, cedar])
+    stage(quorum)
     approve(quorum, "--need", 3)
     wait(quorum)
     for node in [birch, cedar]:
@@ -306,6 +306,8 @@ def test_the_converted_archive_is_erased_while_a_result_is_awaited(
         assert soon(lambda node=node: node.run("result", "missed").returncode == 4, PATIENCE)
     alder.kill()
     dogwood.start()
+    assert is_outdated(dogwood)
+    stage([dogwood])
     wait([dogwood])
     converted = dogwood.folder / f"data/archive/release-{OWN}"
     assert soon(lambda: not converted.exists(), PATIENCE)

@@ -1,5 +1,6 @@
 """What a report said under the last release, it says under this one."""
 
+import csv
 import time
 
 import pytest
@@ -12,7 +13,8 @@ from test_staging_readiness import found_on_the_last_release
 
 
 def changes(node: Node, night: str) -> set[str]:
-    return {line["change"] for line in node.json("report", night)["lines"]} - {None}
+    node.ok("report", night, "--out", saved := node.folder.with_suffix(".csv"))
+    return {row["change"] for row in csv.DictReader(saved.read_text().splitlines())} - {""}
 
 
 def without_the_last_bank(consortium: Consortium, night: str, nodes: list[Node]) -> None:
@@ -26,6 +28,8 @@ def discard_an_unconfirmed_breachs_night(
 ) -> None:
     """The clock must have been set back by ten days."""
     consortium.night("night-1", nodes)
+    # Its term begins at the next sweep. One comes every 5 s, and nothing shows it.
+    time.sleep(15)
     clock.set(time.time(), nodes)
     for night in ["night-2", "night-3"]:
         without_the_last_bank(consortium, night, nodes)
