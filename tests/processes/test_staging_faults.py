@@ -292,7 +292,7 @@ def test_nothing_of_a_test_run_counts_in_either_epoch(
 def test_the_converted_archive_is_erased_while_a_result_is_awaited(
     consortium: Consortium, package: Package
 ) -> None:
-    alder, birch, cedar, dogwood = nodes = consortium.found()
+    alder, birch, cedar, dogwood = consortium.found()
     package.install(NEXT)
     dogwood.kill()
     consortium.night("missed", quorum := [alder, birch, cedar])
