@@ -3,8 +3,10 @@
 // counts those, also across a change of binary, but for those whose paths contain UNCOUNTED. Nor does
 // it count those of files without a name, which no kill can leave behind: a probe's scratch copy is one.
 // Or, while the symbolic link HUNG exists, it holds up the syncs of paths that contain its target.
+// Or, while the file UNREADABLE exists, it fails the reads of the archive's packs.
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <stdio.h>
@@ -42,3 +44,15 @@ static int count(const char *call, int descriptor) {
 
 int fsync(int descriptor) { return count("fsync", descriptor); }
 int fdatasync(int descriptor) { return count("fdatasync", descriptor); }
+
+ssize_t read(int descriptor, void *buffer, size_t length) {
+    static ssize_t (*real)(int, void *, size_t);
+    if (!real) real = dlsym(RTLD_NEXT, "read");
+    if (getenv("UNREADABLE") && !access(getenv("UNREADABLE"), F_OK)) {
+        char link[32], path[4096] = "";
+        sprintf(link, "/proc/self/fd/%d", descriptor);
+        if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/archive/") && strstr(path, ".pack"))
+            return errno = EIO, -1;
+    }
+    return real(descriptor, buffer, length);
+}

@@ -31,7 +31,7 @@ pub trait Disk {
     fn failure(&self) -> Option<DiskError>;
 
     /// [`Disk::get`] for a value that can be had again. If it is damaged it is removed, and the disk
-    /// carries on.
+    /// carries on. One that only could not be read may be back at the next start, unless it is replaced or removed.
     fn salvage(&mut self, key: &str) -> Option<Bytes> {
         self.get(key)
     }

@@ -92,6 +92,11 @@ impl Disk for StoreDisk {
                 files.remove(key);
                 Ok(None)
             }
+            (Err(StoreError::Unreadable(pack)), _) => {
+                packs::note_damage(&pack, key);
+                files.index.set_aside(key);
+                Ok(None)
+            }
             (read, _) => read,
         })
     }
@@ -107,6 +112,13 @@ impl Disk for StoreDisk {
     fn remove(&mut self, key: &str) {
         if let Ok(files) = &mut self.state {
             files.remove(key);
+        }
+    }
+
+    fn remove_prefix(&mut self, prefix: &str) {
+        if let Ok(files) = &mut self.state {
+            let keys = [files.index.lookup().keys(prefix), files.index.keys_set_aside(prefix)];
+            keys.concat().iter().for_each(|key| files.remove(key));
         }
     }
 
@@ -206,6 +218,30 @@ mod tests {
         assert_eq!(disk.keys(""), ["secret/old"]);
         assert_eq!(disk.get("secret/old").unwrap(), "kept");
         message
+    }
+
+    #[test]
+    fn a_value_that_is_set_aside_is_back_at_the_next_start_unless_it_was_erased() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(&folder, Owner::default()).unwrap();
+        let mut disk = store.disk("engine");
+        for key in ["secret/left", "secret/removed", "secret/replaced", "secret/swept/1"] {
+            disk.put(key, "old".into());
+            disk.commit().unwrap();
+            disk.state.as_mut().unwrap().index.set_aside(key);
+        }
+        assert!(disk.keys("").is_empty());
+        disk.remove("secret/removed");
+        disk.put("secret/replaced", "new".into());
+        disk.remove_prefix("secret/swept/");
+        disk.commit().unwrap();
+        assert_eq!(super::Packs::list(&folder.path().join("engine")).unwrap().len(), 2);
+        drop(disk);
+        let mut disk = store.disk("engine");
+        assert_eq!(
+            Vec::from_iter(disk.keys("").iter().filter_map(|it| disk.get(it))),
+            ["old", "new"]
+        );
     }
 
     #[test]

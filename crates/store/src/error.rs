@@ -64,6 +64,12 @@ pub enum StoreError {
          backup and start the node again"
     )]
     Damaged(PathBuf),
+    /// A file's device fails to read a value. It may be damaged, or the fault may pass.
+    #[error(
+        "{0} cannot be read. Check the disk and start the node again. If that fails too, the file \
+         is missing or damaged, so restore the whole data folder from a backup"
+    )]
+    Unreadable(PathBuf),
     /// The operating system refused a read, a write or a sync.
     #[error("cannot use {0}: {1}. {advice}", advice = advice(.1))]
     Io(PathBuf, io::Error),

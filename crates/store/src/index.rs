@@ -88,6 +88,8 @@ pub struct Index {
     lookup: Arc<Lookup>,
     /// The keys changed since the last commit, each with its value if that is inline.
     changes: BTreeMap<String, Option<Bytes>>,
+    /// The keys that count as absent until the index is opened again.
+    aside: BTreeMap<String, Place>,
     weight: u64,
     /// The greatest weight since the last compaction.
     peak_weight: u64,
@@ -135,7 +137,7 @@ impl Index {
         let weight = places.iter().map(|(key, place)| place.weight(key)).sum();
         let peak_weight = fs::metadata(&path).at(&path)?.len();
         let lookup = Arc::new(Lookup { path, database: database.into(), places: places.into() });
-        Ok(Self { lookup, changes: BTreeMap::new(), weight, peak_weight })
+        Ok(Self { lookup, changes: BTreeMap::new(), aside: BTreeMap::new(), weight, peak_weight })
     }
 
     pub fn lookup(&self) -> &Arc<Lookup> {
@@ -167,10 +169,20 @@ impl Index {
     }
 
     pub fn remove(&mut self, key: &str) -> Option<Place> {
-        let place = exclusive(&self.lookup.places).remove(key)?;
+        let place =
+            exclusive(&self.lookup.places).remove(key).or_else(|| self.aside.remove(key))?;
         self.weight -= place.weight(key);
         self.changes.insert(key.into(), None);
         Some(place)
+    }
+
+    /// Hides a key, and leaves its value in the files until it is removed.
+    pub fn set_aside(&mut self, key: &str) {
+        self.aside.extend(exclusive(&self.lookup.places).remove_entry(key));
+    }
+
+    pub fn keys_set_aside(&self, prefix: &str) -> Vec<String> {
+        self.aside.keys().filter(|key| key.starts_with(prefix)).cloned().collect()
     }
 
     pub fn is_dirty(&self) -> bool {

@@ -176,7 +176,7 @@ impl Packs {
 /// Reads the value of `key` from a pack in `folder`.
 pub fn read(folder: &Path, key: &str, extent: Extent) -> Result<Bytes> {
     let path = path(folder, extent.pack);
-    let bytes = read_span(&mut File::open(&path).at(&path)?, extent).at(&path)?;
+    let bytes = read_span(&mut File::open(&path).at(&path)?, extent, &path)?;
     match bytes.split_at_checked(extent.len as usize) {
         Some((value, sum)) if sum == checksum(key.as_bytes(), value) => {
             Ok(Bytes::from(bytes).slice(..extent.len as usize))
@@ -186,19 +186,19 @@ pub fn read(folder: &Path, key: &str, extent: Extent) -> Result<Bytes> {
 }
 
 /// A value with its checksum. Drives and file systems report damage as an error of the read. So do passing
-/// faults, and a damaged value is dropped for good, so only an error that stays counts.
-fn read_span(file: &mut (impl Read + Seek), extent: Extent) -> io::Result<Vec<u8>> {
+/// faults, so only an error that stays counts.
+fn read_span(file: &mut (impl Read + Seek), extent: Extent, path: &Path) -> Result<Vec<u8>> {
     for attempt in 0..READS {
         thread::sleep(attempt * READ_PAUSE);
-        file.seek(SeekFrom::Start(extent.offset))?;
+        file.seek(SeekFrom::Start(extent.offset)).at(path)?;
         // Reading into spare capacity saves zeroing the buffer first.
         let mut bytes = Vec::with_capacity((extent.len + CHECKSUM_LEN) as usize);
         match file.by_ref().take(extent.len + CHECKSUM_LEN).read_to_end(&mut bytes) {
             Err(error) if reports_damage(&error) => {}
-            read => return read.map(|_| bytes),
+            read => return read.map(|_| bytes).at(path),
         }
     }
-    Err(io::ErrorKind::InvalidData.into())
+    Err(StoreError::Unreadable(path.into()))
 }
 
 fn reports_damage(error: &io::Error) -> bool {
@@ -253,9 +253,9 @@ mod tests {
     #[test]
     fn a_bad_sector_is_damage_and_a_passing_error_is_not() {
         let extent = Extent { pack: 0, offset: 0, len: 1 };
-        let read = |mut file| read_span(&mut file, extent).at(Path::new("0.pack"));
+        let read = |mut file| read_span(&mut file, extent, Path::new("0.pack"));
         for cause in [Errno::IO, Errno::BADMSG, Errno::UCLEAN] {
-            assert!(matches!(read(Failing(u32::MAX, cause)), Err(StoreError::Damaged(_))));
+            assert!(matches!(read(Failing(u32::MAX, cause)), Err(StoreError::Unreadable(_))));
         }
         assert!(read(Failing(2, Errno::IO)).is_ok());
         assert!(matches!(read(Failing(1, Errno::NOMEM)), Err(StoreError::Io(..))));

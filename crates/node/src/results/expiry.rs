@@ -8,7 +8,7 @@ use super::{
     cutoffs::cutoff,
     member::{COMPARED_WITH, INHERITED, REPORTS},
     noted::{DAMAGED_NOTES, LAYOUTS, NOTED},
-    own::POSITIONS,
+    own::{POSITIONS, STAND_INS},
     read::is_discarded,
 };
 use crate::{
@@ -92,6 +92,7 @@ impl Sweeper {
                 INHERITED.remove(disk, &summary.index);
                 COMPARED_WITH.remove(disk, &summary.index);
                 POSITIONS.remove(disk, &summary.index);
+                STAND_INS.remove(disk, &summary.index);
                 NOTED.remove(disk, &name_digest(&summary.name));
                 DAMAGED_NOTES.remove(disk, &name_digest(&summary.name));
                 LAYOUTS.remove(disk, &name_digest(&summary.name));

@@ -23,6 +23,9 @@ use tidewater_report::Positions;
 /// By the result's index.
 pub(crate) const POSITIONS: Table<u64, Own> = Table::secret("positions", 1);
 
+/// What takes the place of those that could not be read. They lie apart, as the next start may read those again.
+pub(super) const STAND_INS: Table<u64, Own> = Table::secret("stand-in-positions", 1);
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Own {
     pub positions: Positions,
@@ -59,6 +62,7 @@ pub(super) fn settle_books(hub: &Hub, has_given_up: bool) -> Result<(), Problem>
         return hub.transact(|disk| {
             BOOKS.clear(disk);
             POSITIONS.clear(disk);
+            STAND_INS.clear(disk);
             RECOVERED.clear(disk);
             sealed_books::SEALED_BOOKS.clear(disk);
         });
@@ -115,13 +119,15 @@ pub(super) fn positions(hub: &Hub, summary: &ResultSummary) -> Result<Own, Probl
     let index = &summary.index;
     let mut own = hub.transact(|disk| {
         let was_saved = POSITIONS.contains(disk, index);
-        POSITIONS.salvage(disk, index).unwrap_or_else(|| {
-            let own = Own { was_damaged: was_saved, ..Own::default() };
-            if was_saved {
-                POSITIONS.put(disk, index, &own);
-            }
-            own
-        })
+        POSITIONS.salvage(disk, index).or_else(|| STAND_INS.salvage(disk, index)).unwrap_or_else(
+            || {
+                let own = Own { was_damaged: was_saved, ..Own::default() };
+                if was_saved {
+                    STAND_INS.put(disk, index, &own);
+                }
+                own
+            },
+        )
     })?;
     if !own.positions.is_whole() {
         let name = name_digest(&summary.name);
@@ -133,18 +139,23 @@ pub(super) fn positions(hub: &Hub, summary: &ResultSummary) -> Result<Own, Probl
         } else if copies()? < before {
             // Reading a damaged copy removes it.
             own.was_damaged = true;
-            hub.transact(|disk| POSITIONS.put(disk, index, &own))?;
+            hub.transact(|disk| save_part(disk, index, &own))?;
         }
     }
     let used = recovered::add_to(hub, summary, &mut own.positions)?;
     if !used.is_empty() {
         own.was_damaged = false;
         hub.transact(|disk| {
-            POSITIONS.put(disk, index, &own);
+            save_part(disk, index, &own);
             used.iter().for_each(|key| RECOVERED.remove(disk, key));
         })?;
     }
     Ok(own)
+}
+
+fn save_part(disk: &mut dyn Disk, index: &u64, own: &Own) {
+    let is_unread = !POSITIONS.contains(disk, index) && STAND_INS.contains(disk, index);
+    if is_unread { STAND_INS } else { POSITIONS }.put(disk, index, own);
 }
 
 /// Those of the copy that opens the commitment of the input that the certificate counts.
@@ -171,4 +182,4 @@ fn of_counted_book(hub: &Hub, summary: &ResultSummary) -> Result<Option<Position
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(BOOKS), table(POSITIONS));
+tidewater_golden::pin!(table(BOOKS), table(POSITIONS), table(STAND_INS));

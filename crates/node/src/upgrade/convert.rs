@@ -34,6 +34,7 @@ const SALVAGED: &[&str] = &[
     "result-cutoff",
     "result-reading",
     "sealed-book",
+    "stand-in-positions",
 ];
 /// The bytes that are copied between two commits.
 const BATCH_BYTES: usize = 16 << 20;

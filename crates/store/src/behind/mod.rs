@@ -181,7 +181,10 @@ impl Disk for WriteBehind {
 
     fn salvage(&mut self, key: &str) -> Option<Bytes> {
         match (self.read(key), self.lookup.place(key)) {
-            (Err(StoreError::Damaged(pack)), Some(Place::Packed(_))) => {
+            (
+                Err(StoreError::Damaged(pack) | StoreError::Unreadable(pack)),
+                Some(Place::Packed(_)),
+            ) => {
                 crate::packs::note_damage(&pack, key);
                 self.remove(key);
                 None

@@ -1,0 +1,45 @@
+"""What only one disk has, as the other members have discarded it."""
+
+import pytest
+from consortium import PATIENCE, Consortium, Node, soon, start
+from releases import shim
+from steps import REFUSED
+from test_recovery import key_of, positions, wipe
+
+
+def last_holder(consortium: Consortium) -> Node:
+    alder, *others = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    for node in others:
+        node.kill()
+        node.configure(keep_results='"1s"')
+    start(others)
+    for node in others:
+        assert soon(lambda it=node: "no longer kept" in it.run("result", "monday").stderr, PATIENCE)
+    return alder
+
+
+def test_reads_that_fail_for_a_while_erase_nothing(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    alder = last_holder(consortium)
+    before = positions(alder, "monday")
+    assert ("acme", "acme/fx", "300.00") in before
+    alder.kill()
+    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
+    monkeypatch.setenv("UNREADABLE", str(fault := consortium.write("fault", "")))
+    start([alder])
+    assert soon(lambda: "no member serves this result" in alder.log.read_text(), PATIENCE)
+    alder.kill()
+    fault.unlink()
+    start([alder])
+    assert soon(lambda: alder.run("report", "monday").returncode == 0, PATIENCE / 3)
+
+    fault.touch()
+    alder.run("report", "monday", "--timeout", 1)
+    assert soon(lambda: "secret/positions/" in alder.log.read_text(), PATIENCE)
+    alder.kill()
+    fault.unlink()
+    start([alder])
+    assert soon(lambda: alder.run("report", "monday").returncode == 0, PATIENCE / 3)
+    assert positions(alder, "monday") == before
