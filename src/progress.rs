@@ -137,6 +137,7 @@ fn describe_status(status: &Status) -> String {
         status.awaited_rosters.iter().map(|id| ("Awaited", format!("results of roster {id}"))),
     );
     facts.extend(lost_results(status).map(|lost| ("Lost", lost)));
+    facts.extend(unserved_results(status).map(|lost| ("Lost", lost)));
     facts.extend(status.proposals.iter().map(|terms| {
         (
             "Proposed",
@@ -307,6 +308,18 @@ pub fn lost_results(status: &Status) -> Option<String> {
     (!rosters.is_empty()).then(|| {
         format!("no member has the remaining results of roster {}; {advice}", listed(&rosters))
     })
+}
+
+/// What to do about results of which the members serve only the certificates.
+pub fn unserved_results(status: &Status) -> Option<String> {
+    let which = match &status.lost_results[..] {
+        [] => return None,
+        [only] => format!("result of {only}"),
+        all @ [first, .., last] => format!("{} results from {first} to {last}", all.len()),
+    };
+    Some(format!(
+        "no member serves the {which}; unless one that is down does, use a backup of data/"
+    ))
 }
 
 /// What to do about an order that stands, and that the node's disk lacks.

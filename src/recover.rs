@@ -3,7 +3,7 @@
 use crate::{
     context::{Context, Patience, listed},
     failure::Kind,
-    progress::{await_readiness, lost_results},
+    progress::{await_readiness, lost_results, unserved_results},
 };
 use anyhow::Result;
 use clap::Args;
@@ -83,7 +83,8 @@ impl Recover {
         if !status.has_left() {
             text += "The node has caught up. ";
         }
-        if let Some(lost) = lost_results(&status).filter(|_| self.key.is_some()) {
+        let lost = lost_results(&status).or_else(|| unserved_results(&status));
+        if let Some(lost) = lost.filter(|_| self.key.is_some()) {
             return Err(Kind::Refused.because(format!("{text}But {lost}")));
         }
         context.print(&json!({ "recovered": count(&outcome.back) }), text)

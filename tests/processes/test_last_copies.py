@@ -43,3 +43,13 @@ def test_reads_that_fail_for_a_while_erase_nothing(
     start([alder])
     assert soon(lambda: alder.run("report", "monday").returncode == 0, PATIENCE / 3)
     assert positions(alder, "monday") == before
+
+
+def test_recover_names_a_result_that_only_the_lost_disk_had(consortium: Consortium) -> None:
+    alder, birch = last_holder(consortium), consortium.nodes[1]
+    wipe(alder)
+    done = alder.answer("recover", "--key", key_of(alder))
+    assert done.returncode == REFUSED and "the result of monday" in done.stderr, done
+    assert "the result of monday" in alder.ok("status")
+    wipe(birch)
+    birch.ok("recover", "--key", key_of(birch))

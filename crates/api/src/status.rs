@@ -104,6 +104,9 @@ pub struct Status {
     /// The sessions whose private tables cannot be read until the bank's key of their day is back in
     /// `keys/`.
     pub needs_key: Vec<String>,
+    /// The sessions whose results are neither here nor served by any member, and that the bank has not discarded.
+    #[serde(default)]
+    pub lost_results: Vec<String>,
     /// What became of this bank's input to it.
     pub last_contribution: Option<super::Contribution>,
     /// The sessions that an upgrade interrupted, until this bank runs them again or cancels them.

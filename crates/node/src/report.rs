@@ -83,6 +83,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         awaited_rosters: view.engine.awaited.clone(),
         lost_rosters: view.engine.lost_rosters.clone(),
         damaged: view.engine.damaged.clone(),
+        lost_results: view.engine.lost_results.clone(),
         needs_key: view.engine.needs_key.clone(),
         last_contribution: view
             .last_brief()

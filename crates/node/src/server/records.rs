@@ -43,16 +43,22 @@ pub(super) async fn records(
         let heads = records.sealed().into_iter().map(|head| {
             (head, (records.has_other_key(&head), records.was_sealed_here(disk, &head)))
         });
-        engine
-            .can_recover()
-            .then(|| (Vec::from_iter(heads), records.doubts_key(), engine.lost_rosters()))
+        engine.can_recover().then(|| {
+            (
+                Vec::from_iter(heads),
+                records.doubts_key(),
+                (engine.lost_rosters(), engine.lost_results()),
+            )
+        })
     });
     let (mut heads, doubts, lost) = heads.await?.ok_or_else(not_yet)?;
     // A job goes on as soon as its order is back, and must then find all of its report.
     heads.sort_by_key(|(head, _)| matches!(head.name.kind, Kind::Order(_)));
     // The status lags behind the engine, and one that is read after this answer must agree with it.
-    let agrees =
-        |view: &View| view.engine.doubts_recovery_key == doubts && view.engine.lost_rosters == lost;
+    let agrees = |view: &View| {
+        view.engine.doubts_recovery_key == doubts
+            && (&view.engine.lost_rosters, &view.engine.lost_results) == (&lost.0, &lost.1)
+    };
     let view = hub.view_when(STATUS_LAG, agrees).await;
     if !agrees(&view) {
         return Err(Problem::interrupted());

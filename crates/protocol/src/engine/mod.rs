@@ -236,6 +236,13 @@ impl Engine {
         self.tasks.results.lost_rosters()
     }
 
+    /// The sessions whose results no member serves, and that this bank has not discarded.
+    pub fn lost_results(&self) -> Vec<String> {
+        let lost =
+            self.tasks.results.passed_over().filter(|it| !self.tasks.records.has_discarded(*it));
+        lost.map(|(_, name)| name.clone()).collect()
+    }
+
     /// Whether this party has its own records, and the results of this roster that they belong to.
     pub fn can_recover(&self) -> bool {
         self.tasks.records.is_current() && !self.tasks.results.is_behind(self.ledger())

@@ -65,6 +65,7 @@ impl Engine {
             records_used_percent: tasks.records.used_percent(),
             doubts_recovery_key: tasks.records.doubts_key(),
             recovery_key: tasks.records.key(),
+            lost_results: self.lost_results(),
             needs_key: tasks.results.padded().cloned().collect(),
             needs_old_keys: tasks.results.needs_old_keys(),
             liars: self.liars(),

@@ -306,6 +306,11 @@ impl Records {
         !self.is_settled(results) || self.own.is_gathering_receipt(session)
     }
 
+    /// Whether this bank has discarded a result, on this disk or a lost one.
+    pub(crate) fn has_discarded(&self, (roster, session): (Digest, &String)) -> bool {
+        self.store.own(Bucket::of(roster, session), Kind::Discard).is_some()
+    }
+
     pub(crate) fn key(&self) -> Option<Digest> {
         self.own.sealer.as_ref().map(|sealer| sealer.key())
     }

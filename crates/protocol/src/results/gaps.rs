@@ -91,6 +91,10 @@ impl Gaps {
         self.wanted.iter().filter(|(_, want)| **want == Want::Damaged).map(|(at, _)| *at)
     }
 
+    pub fn passed_over(&self) -> impl Iterator<Item = u64> {
+        self.wanted.iter().filter(|(_, want)| **want == Want::PassedOver).map(|(at, _)| *at)
+    }
+
     pub fn padded(&self) -> impl Iterator<Item = u64> {
         self.padded.iter().copied()
     }

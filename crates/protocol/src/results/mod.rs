@@ -116,6 +116,12 @@ impl Results {
         self.chains().flat_map(|chain| chain.names(chain.gaps.damaged()))
     }
 
+    /// The sessions whose results no member serves, each with its roster.
+    pub fn passed_over(&self) -> impl Iterator<Item = (Digest, &String)> {
+        self.chains()
+            .flat_map(|it| it.names(it.gaps.passed_over()).map(|name| (it.place(0).roster, name)))
+    }
+
     /// The sessions whose private outputs cannot be read without this bank's key of their day.
     pub fn padded(&self) -> impl Iterator<Item = &String> {
         self.chains().flat_map(|chain| chain.names(chain.gaps.padded()))
