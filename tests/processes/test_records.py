@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from consortium import PATIENCE, Consortium, soon
-from steps import await_leaving, change
+from steps import await_leaving, change, running, warnings
 from test_recovery import key_of, positions, recover, wipe
 from test_restores import public_of
 
@@ -90,3 +90,18 @@ def test_a_discard_outlasts_a_floor_and_a_lost_disk(consortium: Consortium) -> N
     alder.ok("recover", "--key", key_of(alder))
     assert soon(are_discarded, PATIENCE / 3)
     assert ("acme", "acme/fx", "300.00") in positions(alder, "tuesday")
+
+
+def test_a_book_that_waited_for_its_night_has_its_warning_kept(consortium: Consortium) -> None:
+    alder, *others = consortium.found()
+    consortium.open("monday", [alder])
+    book = consortium.write("own.csv", "cell,amount\nacme/fx,10.00\nodd,7.00\n")
+    with running(alder, "submit", "monday", book, "--unknown", "set-aside") as job:
+        assert soon(lambda: "book submitted" in alder.log.read_text(), PATIENCE)
+        consortium.open("monday", others)
+        assert job.wait(PATIENCE) == 0
+    wipe(alder)
+    alder.ok("recover", "--key", key_of(alder))
+    consortium.file("monday", others)
+    consortium.finish("monday", others)
+    assert "set-aside" in warnings(alder, "monday")

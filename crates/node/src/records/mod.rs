@@ -39,7 +39,10 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
         }
         // What fails now is tried again at the next turn.
         drop(tend(&hub, &view, &mut settled).await);
-        let state = |view: &View| (view.results.len(), view.engine.caught_up);
+        let state = |view: &View| {
+            let open = view.engine.sessions.iter().filter(|it| it.phase != Phase::Approving);
+            (view.results.len(), open.count(), view.engine.caught_up)
+        };
         let has_news = |now: &View| {
             state(now) != state(&view) || now.engine.decisions != view.engine.decisions
         };
@@ -159,7 +162,7 @@ async fn seal_positions(
     Ok(made.map(keep).collect())
 }
 
-/// Seals those notes on a night that have no record yet, and names their records. It discards those that they replace.
+/// Seals those notes on a night that have no record yet, and discards those that they replace. It names the records of all.
 pub(crate) async fn seal_notes(hub: &Arc<Hub>, name: &str) -> Result<Vec<Tagged>, Problem> {
     let view = hub.view();
     let service = view.service()?;
@@ -174,26 +177,25 @@ pub(crate) async fn seal_notes(hub: &Arc<Hub>, name: &str) -> Result<Vec<Tagged>
     let notes = blocking(move || results::notes_to_seal(&own, &name)).await?;
     // Peers see a tag, and could guess a note from its digest.
     let record = move |serial| (bucket, Kind::Note(serial), Default::default());
+    let all = notes.iter().map(|(serial, _)| record(*serial)).collect();
     let due = service.query(move |engine, _| {
         Vec::from_iter(notes.into_iter().filter(|note| engine.records().is_due(record(note.0))))
     });
-    let keep = |(serial, note): (u64, Vec<u8>)| {
+    for (serial, note) in due.await? {
         service.tell(Input::Keep(record(serial), Some(Content::Note(note.into()).into())));
-        record(serial)
-    };
-    let made = due.await?.into_iter().map(keep).collect();
+    }
     replaced.into_iter().flatten().for_each(|it| service.tell(Input::Keep(record(it), None)));
-    Ok(made)
+    Ok(all)
 }
 
-/// Waits a little for a quorum to store a night's new notes.
+/// Waits a little for a quorum to store a night's notes.
 pub(crate) async fn secure_notes(hub: &Arc<Hub>, name: &str) {
     let view = hub.view();
     if let (Ok(service), Ok(records)) = (view.service(), seal_notes(hub, name).await) {
         for record in records {
             // A new engine seals nothing at first, so the results are looked over again.
             if is_kept_within(service, record, BRIEFLY).await != Ok(true) {
-                hub.recent.has_new_positions.store(true, Relaxed);
+                return hub.recent.has_new_positions.store(true, Relaxed);
             }
         }
     }

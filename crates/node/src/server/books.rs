@@ -252,6 +252,9 @@ pub(super) async fn submission(
         })?;
         if found.state == SubmissionState::Dealing {
             own_books::check_not_called_off(&hub, &name).await?;
+        } else if found.receipt.is_some() && hub.view().session(&name).is_some() {
+            // A book that came before its night opened had no record of its notes then.
+            crate::records::secure_notes(&hub, &name).await;
         }
         if found.state != SubmissionState::Dealing || Instant::now() >= deadline {
             return Ok(Json(found));
