@@ -158,3 +158,17 @@ def test_a_reader_is_told_of_a_night_that_all_have_passed_over(consortium: Conso
     everyone(nodes, "cancel", night := utc("night-%F", cutoff))
     done = reader.run(*fetch(consortium, night, via), "--wait", "--timeout", 120)
     assert done.returncode == REFUSED, done.stderr
+
+
+def test_a_filers_damaged_copy_of_the_roster_is_replaced(consortium: Consortium) -> None:
+    nodes = consortium.found()
+    (fund,), register, file = consortium.admit_filers(1, nodes[0])
+    consortium.open("night-1", nodes, [*consortium.clearing, *register])
+    fund.ok(*file, "--session", "night-1")
+    consortium.file("night-1", nodes)
+    consortium.finish("night-1", nodes)
+    (copy,) = fund.folder.glob("rosters/*.json")
+    whole = copy.read_text()
+    copy.write_text(whole[:500])
+    fund.ok(*file, "--session", "night-1")
+    assert copy.read_text() == whole

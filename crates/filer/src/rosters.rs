@@ -80,13 +80,16 @@ impl Outsider {
     }
 
     pub(super) fn keep_roster(&self, roster: &Roster) -> Result<(), Error> {
-        let path = self.roster_path(roster.id());
-        if exists(&path)? { Ok(()) } else { write_roster(&path, roster) }
+        match self.kept_roster(roster.id())? {
+            Some(_) => Ok(()),
+            None => write_roster(&self.roster_path(roster.id()), roster),
+        }
     }
 
+    /// A damaged copy counts as none, since any listener gives it again.
     fn kept_roster(&self, id: Digest) -> Result<Option<Roster>, Error> {
         let path = self.roster_path(id);
-        let roster = exists(&path)?.then(|| read_roster(&path)).transpose()?;
+        let roster = exists(&path)?.then(|| read_roster(&path).ok()).flatten();
         Ok(roster.filter(|roster| roster.id() == id))
     }
 
