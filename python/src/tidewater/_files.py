@@ -45,6 +45,7 @@ class Reading(TypedDict, total=False):
     """What becomes of the lines after the table's last row."""
     subtotals: Literal["refuse", "none"] | None
     """With `none`, a row that says `Total`, or is the sum of its neighbours, is like any other."""
+    date_order: Literal["dmy", "mdy", "ymd"] | None
     splits: Literal["refuse", "none"] | None
     """With `none`, two fields such as `1,234` are never one number that lacks its quotes."""
 
