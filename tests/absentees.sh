@@ -1,7 +1,16 @@
 # Seven banks found a consortium and change its roster twice, with t away throughout and others
 # killed at random. Nothing here is specific to a seed: every schedule must pass.
 declare -A pid
-start() { for bank; do tidewater -C $bank node 2>> $bank.log & pid[$bank]=$!; done; }
+# The shim kills a node once its file of syncs is this long, which only `harry` brings about.
+fuse=1000000000
+start() {
+    for bank; do
+        : > $bank.syncs
+        LD_PRELOAD=$PWD/shim.so KILL_AT=$fuse SYNCS=$PWD/$bank.syncs UNCOUNTED=// \
+            tidewater -C $bank node 2>> $bank.log &
+        pid[$bank]=$!
+    done
+}
 slay() { for bank; do kill -KILL ${pid[$bank]}; wait ${pid[$bank]} || true; unset "pid[$bank]"; done; }
 each() { local bank; for bank in ${!pid[@]}; do tidewater -C $bank "$@"; done; }
 night() {
@@ -10,13 +19,20 @@ night() {
     for bank in ${!pid[@]}; do tidewater -C $bank cutoff $1 || true; done
     each result $1 --wait
 }
-# Kills and restarts one of these banks after another, until the first of them has the roster.
+# Kills and restarts one of these banks after another, until the first of them has the roster. Each dies at
+# one of its next few syncs, so a slow machine gets no more kills for its work than a fast one. None
+# can be spared, so "few" grows until the change gets through.
 harry() {
-    local roster=$1 victims=("${@:2}") victim
+    local roster=$1 victims=("${@:2}") victim status few=7
     until cmp -s $roster $2/roster.json; do
-        sleep 0.$((RANDOM % 7))
         victim=${victims[RANDOM % ${#victims[@]}]}
-        slay $victim
+        truncate -s $((fuse - 1 - RANDOM % few++)) $victim.syncs
+        set +x
+        while kill -0 ${pid[$victim]} 2> /dev/null && ! cmp -s $roster $2/roster.json; do sleep 0.01; done
+        set -x
+        kill -KILL ${pid[$victim]} 2> /dev/null || true
+        wait ${pid[$victim]} && status=0 || status=$?
+        ((status == 128 + 9))
         start $victim
     done
     each roster wait $roster

@@ -139,6 +139,8 @@ fn the_service_runs_a_valid_command() {
 #[test]
 fn a_consortium_is_founded_and_changed_with_members_away_and_under_kills() {
     let addresses = [(); 8].map(|()| free_address().to_string()).join(" ");
-    let script = format!("addresses=({addresses})\n{}", include_str!("absentees.sh"));
+    let shim = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/shim.c");
+    let prelude = format!("addresses=({addresses})\ncc -shared -fPIC -o shim.so '{shim}' -ldl");
+    let script = format!("{prelude}\n{}", include_str!("absentees.sh"));
     run(&script, tempfile::tempdir().unwrap().path());
 }
