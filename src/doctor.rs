@@ -77,7 +77,10 @@ pub fn run(context: &Context) -> Result<()> {
                     found.add(Severity::Problem, "recovery", advice);
                 }
                 // Only the owner can list them, and only once the node has caught up.
-                let records = context.client()?.records().unwrap_or_default();
+                let records = match status.stall {
+                    None => context.client()?.records().unwrap_or_default(),
+                    Some(_) => Vec::new(),
+                };
                 if let Some(advice) = crate::recover::other_keys(&status, &records) {
                     let is_barred = status.doubts_recovery_key;
                     let level = if is_barred { Severity::Problem } else { Severity::Warning };

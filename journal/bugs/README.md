@@ -531,7 +531,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [series-cleared-orders-rerun](series-cleared-orders-rerun.md) | After `schedule clear`, the job of the book that counted exits 2 |
 | [open-floor-and-other-records](open-floor-and-other-records.md) | What is still wrong with a bank's records |
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
-| [open-hung-disk-stays-ready](open-hung-disk-stays-ready.md) | A node whose disk hangs shows a frozen, green status |
+| [hung-disk-stays-ready](hung-disk-stays-ready.md) | A node whose disk hangs shows a frozen, green status |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
 | [leavers-last-positions](leavers-last-positions.md) | A leaver makes no record of the positions in its last report |
 | [staging-new-filer-cannot-repeat](staging-new-filer-cannot-repeat.md) | A filer that 0.5.0 made could not repeat its book before the switch |

@@ -8,6 +8,8 @@ import time
 import pytest
 from consortium import Consortium, soon
 from expected import expect
+from releases import shim
+from steps import await_caught_up, call
 
 from tidewater import Client, UnavailableError
 
@@ -51,3 +53,24 @@ def test_both_nodes_with_one_key_are_told(consortium: Consortium) -> None:
         return [n.folder.name for n in [dogwood, twin] if not n.json("status")["twin_seen_by"]]
 
     expect(soon(lambda: not untold(), 100), f"not told: {untold()}")
+
+
+def test_a_node_whose_disk_hangs_is_not_ready(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
+    monkeypatch.setenv("HUNG", str(hung := consortium.root / "hung"))
+    alder, *others = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", others)
+    time.sleep(3)
+    assert await_caught_up(alder)
+    hung.symlink_to("/alder/data/")
+    consortium.finish("monday", others)
+    expect(soon(lambda: call(alder, "", "GET", "/readyz")[0] != 200, 30, 1), "it is still ready")
+    status = alder.json("status")
+    assert status["readiness"] == "active" and "check its disk" in status["stall"]["reason"]
+    assert "check its disk" in alder.run("doctor").stdout
+    hung.unlink()
+    assert await_caught_up(alder)
+    assert call(alder, "", "GET", "/readyz")[0] == 200

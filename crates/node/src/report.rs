@@ -57,7 +57,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         // How many more members could fail before those that are up and honest fall short.
         margin: (up - liars).len() as i64 - quorum as i64,
         round: log.status.round,
-        stall: log_stall(service, &log, readiness, &links),
+        stall: engine_stall(view).or_else(|| log_stall(service, &log, readiness, &links)),
         disk_budget_bytes: view.engine.disk_budget,
         disk_charged_bytes: view.engine.disk_charged,
         disk_offered_bytes: view.engine.disk_offered,
@@ -100,7 +100,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
 }
 
 pub(crate) fn readiness(service: &Service, view: &View) -> Readiness {
-    let is_lagging = service.log_view().lagging_for(Instant::now()).is_some();
+    let is_lagging = service.log_view().lagging_for(Instant::now()).or(view.frozen_for()).is_some();
     match (view.engine.active, view.engine.caught_up && !is_lagging) {
         _ if view.release.needed.is_some() => Readiness::Outdated,
         (true, true) => Readiness::CaughtUp,
@@ -215,6 +215,14 @@ fn peer(view: &View, service: &Service, log: &LogView, party: Party, link: &Peer
             .map(|(reason, count)| (crate::api::word(reason), *count))
             .collect(),
     }
+}
+
+pub(crate) fn engine_stall(view: &View) -> Option<Stall> {
+    let seconds = view.frozen_for()?.as_secs();
+    let reason = format!(
+        "this node has saved nothing for {seconds} s, and its status is as old; check its disk and its load"
+    );
+    Some(Stall { seconds, reason, waiting_for: Vec::new() })
 }
 
 fn log_stall(

@@ -195,6 +195,7 @@ impl EngineSeat {
                     (status.active, status.caught_up) = (false, false);
                 }
                 view.engine = status.into();
+                view.published = Some(Instant::now());
                 view.plans = plans;
             });
         }

@@ -132,6 +132,7 @@ impl RunningRoster {
         runtime.block_on(self.service.network.close());
         hub.update(|view| {
             view.engine = Arc::default();
+            view.published = None;
             view.plans = Arc::default();
             view.opened = Arc::default();
         });

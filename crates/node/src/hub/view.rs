@@ -11,6 +11,7 @@ use crate::{
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::{Duration, Instant},
 };
 use tidewater_base::{Digest, Manifest, Roster};
 use tidewater_program::Plan;
@@ -18,12 +19,17 @@ use tidewater_protocol::{
     Accusation, Ending, Refusal, SessionStatus, Status, Usage, decisions::Subject,
 };
 
+/// An engine that has published nothing for this long is stuck. A sound one does so every second.
+const FROZEN: Duration = Duration::from_secs(20);
+
 /// The published state of the node. It holds only what is durable, and is cheap to clone.
 #[derive(Clone, Default)]
 pub(crate) struct View {
     /// The roster in service, except during a switch.
     pub service: Option<Arc<Service>>,
     pub engine: Arc<Status>,
+    /// When the engine published that.
+    pub published: Option<Instant>,
     /// The plans of the sessions that this bank approved, each with its proposal's digest, so that
     /// checking a book needs no engine.
     pub plans: Arc<BTreeMap<String, (Digest, Plan)>>,
@@ -115,6 +121,11 @@ pub(crate) struct Approved {
 }
 
 impl View {
+    /// The age of the engine's status, if that is too old to say how things stand.
+    pub fn frozen_for(&self) -> Option<Duration> {
+        self.published.map(|at| at.elapsed()).filter(|age| *age >= FROZEN)
+    }
+
     /// The roster that this bank last approved, if it has this fingerprint.
     pub fn approved(&self, id: Digest) -> Option<&Approved> {
         self.successor.as_deref().filter(|approved| approved.roster.id() == id)

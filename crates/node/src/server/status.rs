@@ -100,5 +100,9 @@ pub(super) async fn withdraw(
 /// Answers a probe that has no token.
 pub(super) async fn ready(State(hub): State<Arc<Hub>>) -> Result<&'static str, Problem> {
     let not_yet = || Problem::new(Code::Unavailable, "the node does not take commands yet");
-    hub.view().engine.active.then_some("ok\n").ok_or_else(not_yet)
+    let view = hub.view();
+    if let Some(stall) = report::engine_stall(&view) {
+        return Err(Problem::new(Code::Unavailable, stall.reason));
+    }
+    view.engine.active.then_some("ok\n").ok_or_else(not_yet)
 }
