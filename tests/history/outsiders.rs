@@ -2,7 +2,7 @@
 //!
 //! A series runs by the clock, so the genuine run is recorded beforehand. `outsiders.tar.xz` has `plan.json`
 //! and the histories of `--banks 4 --nights 4 --cells 30 --filers 2 --readers --queries 1,3 --staged 2
-//! --series 1,2 --seed 1`.
+//! --series 1,2,3 --seed 1`.
 
 use crate::support::{TIDEWATER, broken};
 use serde_json::{Value, json};
@@ -69,10 +69,17 @@ const FORGERIES: &[Forgery] = &[
             it["result"]["certificate"]["statement"]["inputs"][3] = Value::Null;
         }
     }),
+    ("Answers", "exits Some(4)", "job-ended", |it| it["code"] = json!(4)),
+    ("Answers", "exits Some(0)", "job-ended", |it| it["code"] = json!(0)),
+    ("Answers", "exits Some(2)", "job-ended", |it| it["code"] = json!(2)),
+    ("Answers", "never ends", "job-ended", |it| it["rerun"] = Value::Null),
+    ("Readers", "no such result", "series-read", |it| flip(&mut answer(it)["tables"]["cells"])),
+    ("Queries", "not the sum", "delivered", |it| table(it, "rolling", "total", add_a_digit)),
+    ("Queries", "is blank, although", "delivered", |it| table(it, "rolling", "total", blank)),
     ("Handover", "0 honest banks had approved", "approving-upgrade", |it| *it = Value::Null),
     ("Handover", "without a quorum's handover", "serving", |it| {
         if let Some(succession) = it["successions"].get_mut(0) {
-            succession["statement"]["release"] = json!(7);
+            succession["statement"]["release"] = json!(8);
         }
     }),
 ];
@@ -132,6 +139,14 @@ fn flip(csv: &mut Value) {
 
 fn add_a_digit(csv: &mut Value) {
     replace(csv, ".", "1.");
+}
+
+fn blank(csv: &mut Value) {
+    let rows = csv.as_str().unwrap().lines().count() - 1;
+    *csv = json!(format!(
+        "cell,total\n{}",
+        String::from_iter((0..rows).map(|it| format!("c{it},\n")))
+    ));
 }
 
 fn renumber(line: &mut Value, old: u64, new: u64) {

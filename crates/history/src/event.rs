@@ -1,6 +1,9 @@
 //! A bank's history: one line of JSON for each thing that it sent, received or suffered.
 
-use crate::{plan::Load, series::Edition};
+use crate::{
+    plan::Load,
+    series::{Edition, Filing},
+};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -210,6 +213,23 @@ pub(crate) enum Event {
     /// The bank's book for a night of the series has its receipt.
     SeriesFiled {
         session: String,
+        revision: u64,
+    },
+    /// A job has ended with a code after which no scheduler repeats it.
+    JobEnded {
+        filing: Filing,
+        /// The disk and the era, if the bank had the result when the job began.
+        rerun: Option<(usize, usize)>,
+        began_ms: u64,
+        code: Option<i32>,
+        message: String,
+    },
+    /// A reader has asked this bank's listener alone for a night of the series.
+    SeriesRead {
+        session: String,
+        disk: usize,
+        era: usize,
+        answer: Result<Box<Reading>, String>,
     },
     Token {
         number: usize,

@@ -27,7 +27,9 @@
 //! With `--readers`, two readers fetch and verify each clearing night through each member alone, one
 //! of them only when all nights are over, and filers fetch their reports. `--queries` keeps nights,
 //! reads them and forgets them. `--series` adds nights that standing orders run by the clock, on the
-//! catalogues of a publisher that also contradicts itself and oversteps. Record such a plan at once.
+//! catalogues, registers and holidays of a publisher that also contradicts itself and oversteps. Schedulers
+//! file for those with `night` and `filer submit`, and repeat them only after exit 3 or 5. Each is kept
+//! for four minutes, and a second series adds up the last two. Record such a plan at once.
 //!
 //! The client syncs what it sent and received to `run/records/bank-NNN.jsonl`, so a `record` that
 //! is killed resumes from there. `--records DIR` keeps those on another disk: copy them back before
@@ -47,10 +49,9 @@
 //! - No session is open at the upgrade, or waits for a timed change of roster. No bank both loses a disk
 //!   and changes its key. A removal goes with no series, query or staged upgrade. No clock is wrong.
 //! - No book breaks its layout, and no client uses TLS.
-//! - The publisher gives no register or holidays, and asks no liar. Its series has no filers, readers
-//!   or kept arrays.
-//! - No kept night expires, no query meets a missing one, and no series queries. The checker works out
-//!   the tables of a query or a series' night, but not the digests of its terms and outcome.
+//! - The publisher asks no liar, and no holiday in force falls within a run.
+//! - The checker works out the tables of a query or a series' night, but not the digests of its terms
+//!   and outcome.
 //! - The staged release has the same code as this one, and its test run meets no delay, loss or lie.
 //! - No whole folder is restored across an upgrade, and no bank's records are at their cap.
 //! - Only the first approval and order run again, and no vote on a cut-off or a roster. A proof is

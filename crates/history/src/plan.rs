@@ -8,7 +8,7 @@ use crate::{
     event::now_ms,
     faults::{self, Drill},
     filer_name,
-    series::Series,
+    series::{PREFIX, Series},
 };
 use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
@@ -27,7 +27,7 @@ use tidewater_node::{Config, Folder, RELEASE, api::RosterFile};
 use tidewater_oracle::Level;
 
 /// The version of the plan and of the histories beside it.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 
 /// The arguments of `new`.
 #[derive(Debug, Args)]
@@ -107,6 +107,8 @@ pub(crate) const PRIVATE_TABLE: &str = "own";
 pub(crate) const QUERY: &str = include_str!("query.tw");
 /// How long a night is kept. No run lasts so long.
 pub(crate) const KEEP: &str = "7d";
+/// That of the series' books.
+pub(crate) const SERIES_LAYOUT: &str = "currency=USD\ngross=1000..99000\n";
 /// Both get the nets. The first asks after each night, and the second only once all are over.
 pub(crate) const READERS: [&str; 2] = ["daily", "offline"];
 
@@ -248,8 +250,21 @@ pub(crate) fn found(args: NewArgs) -> Result<()> {
     let readers = READERS.iter().filter(|_| load.readers);
     let reader_keys = readers.map(|name| make_reader(&dir, name, load.banks, &pinned));
     let reader_keys: Vec<_> = reader_keys.collect::<Result<_>>()?;
-    let series = (!series.is_empty()).then(|| make_series(&dir, &series, &pinned)).transpose()?;
-    let filer_keys = (0..load.filers).map(|filer| make_filer(&dir, filer, &pinned, &reader_keys));
+    let series =
+        (!series.is_empty()).then(|| make_series(&dir, &load, &series, &pinned, &reader_keys));
+    let series = series.transpose()?;
+    let layout = dir.join("layout.txt");
+    fs::write(&layout, "gross = 1..99\n")?;
+    let filer_keys = (0..load.filers).map(|filer| {
+        let folder = dir.join("filers").join(filer_name(filer));
+        make_filer(
+            &folder,
+            filer,
+            &["--roster", &pinned, "--prefix", "night-"],
+            &layout,
+            &reader_keys,
+        )
+    });
     let filer_keys = filer_keys.collect::<Result<_>>()?;
     let hosts = hosts.len();
     let plan = Plan {
@@ -276,17 +291,19 @@ pub(crate) fn found(args: NewArgs) -> Result<()> {
 }
 
 /// Makes a filer's folder, and returns its key. It must follow the rosters from the first by itself.
-fn make_filer(dir: &Path, filer: usize, roster: &str, reader_keys: &[String]) -> Result<String> {
-    let name = filer_name(filer);
-    let folder = dir.join("filers").join(&name);
-    let init = ["filer", "init", &name, "--roster", roster, "--prefix", "night-", "--keep", KEEP];
-    let layout = dir.join("layout.txt");
-    fs::write(&layout, "gross = 1..99\n")?;
-    let answer = succeed(tidewater(&folder)?.args(init).arg("--layout").arg(layout))?;
+fn make_filer(
+    folder: &Path,
+    filer: usize,
+    pins: &[&str],
+    layout: &Path,
+    reader_keys: &[String],
+) -> Result<String> {
+    let init = ["filer", "init", &filer_name(filer), "--keep", KEEP];
+    let answer = succeed(tidewater(folder)?.args(init).args(pins).arg("--layout").arg(layout))?;
     if !reader_keys.is_empty() {
-        let list = dir.join("readers.csv");
+        let list = folder.with_extension("readers.csv");
         fs::write(&list, readers_csv(reader_keys))?;
-        succeed(tidewater(&folder)?.args(["filer", "allow", "--readers"]).arg(list))?;
+        succeed(tidewater(folder)?.args(["filer", "allow", "--readers"]).arg(list))?;
     }
     Ok(answer["key"].as_str().context("`filer init` gave no key")?.to_owned())
 }
@@ -314,12 +331,28 @@ pub(crate) fn publisher_folder(dir: &Path, is_rival: bool) -> PathBuf {
     dir.join("publisher").join(if is_rival { "rival" } else { "own" })
 }
 
-fn make_series(dir: &Path, minutes: &[u64], roster: &str) -> Result<Series> {
+/// A filer pins one prefix and one level, so the series has its own.
+pub(crate) fn series_filer_folder(dir: &Path, filer: usize) -> PathBuf {
+    dir.join("series-filers").join(filer_name(filer))
+}
+
+fn make_series(
+    dir: &Path,
+    load: &Load,
+    minutes: &[u64],
+    roster: &str,
+    reader_keys: &[String],
+) -> Result<Series> {
     let [own, rival] = [false, true].map(|is_rival| publisher_folder(dir, is_rival));
     let init = ["publisher", "init", "secretariat", "--roster", roster];
     let card = succeed(tidewater(&own)?.args(init))?;
     copy_files(&own, &rival)?;
-    Series::new(card, minutes)
+    let layout = dir.join("series.layout");
+    fs::write(&layout, SERIES_LAYOUT)?;
+    let pins = ["--roster", roster, "--prefix", PREFIX, "--disclose", "cells"];
+    let make =
+        |filer| make_filer(&series_filer_folder(dir, filer), filer, &pins, &layout, reader_keys);
+    Series::new(card, (0..load.filers).map(make).collect::<Result<_>>()?, minutes)
 }
 
 /// Makes each era's roster, and installs each bank's first.

@@ -59,6 +59,9 @@ pub(super) fn planned(plan: &Plan) -> BTreeMap<Promise, usize> {
     add(&[Abandonment], 2 * calendar.held.len());
     add(&[Parking], calendar.parked.len());
     add(&[Publications], plan.series.iter().count() * stayers);
+    let series_nights = plan.series.as_ref().map_or(0, |series| series.cutoffs.len());
+    add(&[Answers], 4 * series_nights * stayers);
+    add(&[Queries], series_nights);
     add(&[Stalls], plan.faults.iter().any(crate::faults::is_stall).into());
     planned
 }

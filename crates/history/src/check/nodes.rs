@@ -100,7 +100,7 @@ fn check_link(
     let verdict = &certificate.statement;
     let night = records.night(session);
     // The clock decides under which roster a night of the series runs.
-    let is_series = plan.series.as_ref().is_some_and(|it| it.cutoff_of(session).is_some());
+    let is_series = plan.series.as_ref().is_some_and(|it| it.has(session));
     let era = night.map(|it| plan.calendar.era(it)).or(records.era(result).filter(|_| is_series));
     let Some(era) = era else {
         return report.expect(Order, false, || format!("bank {bank} has a result {session}"));

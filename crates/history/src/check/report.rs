@@ -70,6 +70,8 @@ pub(super) enum Promise {
     Readers,
     /// One publication is in force, and it never goes back. Each night of the series runs, on the one that was.
     Publications,
+    /// `night` and `filer submit` end with 0 for the book that counts, and with 4 for any other.
+    Answers,
     /// A query is exact over the very books that its nights counted.
     Queries,
     /// A night is kept until a quorum forgets it or the members change. Then no query reads it again.
@@ -192,7 +194,9 @@ fn tallies(records: &Records) -> Vec<String> {
                 Event::Accused { offence, .. } => ("accusations", offence.as_str()),
                 Event::Recovered { .. } => ("records", "disks recovered"),
                 Event::Owned { disk: 1.., .. } => ("records", "nights read from a later disk"),
-                Event::Read { .. } => ("outsiders", "readings"),
+                Event::Read { .. } | Event::SeriesRead { .. } => ("outsiders", "readings"),
+                Event::JobEnded { code: Some(0), .. } => ("jobs", "succeeded"),
+                Event::JobEnded { .. } => ("jobs", "failed"),
                 Event::FilerReported { answer: Ok(_), .. } => ("outsiders", "filers' reports"),
                 Event::FilerReported { .. } => ("outsiders", "filers' reports refused"),
                 Event::Published { refusal: None, .. } => ("outsiders", "publications in force"),

@@ -1,13 +1,16 @@
 //! The promises about a publisher and its series.
 
 use super::{
-    Records,
+    Records, jobs,
     report::{Promise::*, Report},
+    rolling,
 };
 use crate::{
     bank_name,
-    event::{Delivery, Entry, Event},
-    series::{self, CELLS, Edition, LEAD_S, Series},
+    event::{Delivery, Entry, Event, Tables},
+    filer_name,
+    plan::{Load, tolerated},
+    series::{self, Author, Edition, Filing, LEAD_S, PREFIX, REVISIONS},
 };
 use std::collections::BTreeMap;
 use tidewater_oracle::decimal;
@@ -38,8 +41,9 @@ pub(super) fn check(records: &Records, report: &mut Report) {
     check_answers(&fates, report);
     check_in_force(records, &fates, report);
     for cutoff in &series.cutoffs {
-        check_night(records, series, *cutoff, &fates, report);
+        check_night(records, *cutoff, &fates, report);
     }
+    series.rolling().into_iter().for_each(|cutoff| rolling::check(records, series, cutoff, report));
 }
 
 /// Of a revision's editions just one comes into force, and none if it needs reviews.
@@ -89,68 +93,144 @@ fn check_in_force(records: &Records, fates: &Fates, report: &mut Report) {
 }
 
 /// A night runs if it is due after the first publication, on one that is no older than the last before that.
-fn check_night(
-    records: &Records,
-    series: &Series,
-    cutoff: u64,
-    fates: &Fates,
-    report: &mut Report,
-) {
+fn check_night(records: &Records, cutoff: u64, fates: &Fates, report: &mut Report) {
     let plan = &records.plan;
     let is_earlier =
         |fate: &Fate| fate.confirmed_ms.is_some_and(|ms| ms / 1000 + LEAD_S + 1 < cutoff);
     let least = fates.iter().filter(|(_, fate)| is_earlier(fate)).map(|(it, _)| it.revision).max();
-    let is_its = |session: &str| series.cutoff_of(session) == Some(cutoff);
-    let copies = |bank| records.deliveries(bank).filter(|result| is_its(&result.session));
-    let first = records.honest().flat_map(copies).next();
+    let name = &series::name(PREFIX, cutoff);
+    let first = records.result(name);
     report.expect(Publications, first.is_some() || least.is_none(), || {
         format!("the series has no night for its cut-off {cutoff}")
     });
-    let Some(result) = first else { return };
-    let (name, inputs) = (&result.session, &result.certificate.statement.inputs);
-    let edition = eligible(fates).find(|edition| is_exact(records, cutoff, *edition, result));
+    let Some(result) = first else { return jobs::check(records, cutoff, &[], &[], report) };
+    let counted = counted(&plan.load, cutoff, result);
+    let is_once = counted.windows(2).all(|pair| pair[0].author != pair[1].author);
+    report.expect(Once, is_once, || format!("{name} counts two books of one author"));
+    let edition = eligible(fates).find(|edition| is_exact(&plan.load, &counted, *edition, result));
     report.expect(Publications, edition.is_some(), || {
         format!("{name} is not its contributors' books under any publication in force")
     });
     report.expect(Publications, edition.is_none_or(|it| Some(it.revision) >= least), || {
         format!("{name} ran on {edition:?}, although {least:?} was in force when it became due")
     });
-    let counted = inputs.iter().flatten().count();
-    report.expect(Contributors, inputs.len() - counted <= (inputs.len() - 1) / 3, || {
-        format!("{name} has {counted} contributors")
+    let inputs = &result.certificate.statement.inputs;
+    let contributors = inputs.iter().flatten().count();
+    report.expect(Contributors, inputs.len() - contributors <= tolerated(inputs.len()), || {
+        format!("{name} has {contributors} contributors")
     });
+    check_copies(records, result, report);
     for bank in (0..inputs.len()).filter(|bank| !plan.is_liar(*bank)) {
-        report.expect(Completion, copies(bank).next().is_some(), || {
-            format!("bank {bank} never gets {name}")
+        let stands =
+            counted.iter().find(|it| it.author == Author::Bank(bank) && inputs[bank].is_some());
+        let is_kept = records.events(bank).all(|event| match event {
+            Event::SeriesFiled { session, revision } if session == name => {
+                stands.is_some_and(|it| it.revision >= *revision)
+            }
+            _ => true,
         });
-        report.expect(Agreement, copies(bank).all(|copy| copy.public() == result.public()), || {
-            format!("{name}: bank {bank} differs")
-        });
-        let is_receipt =
-            |it: &Event| matches!(it, Event::SeriesFiled { session } if is_its(session));
-        let is_kept = inputs[bank].is_some() || !records.events(bank).any(is_receipt);
         report
             .expect(Receipts, is_kept, || format!("{name}: bank {bank}'s receipt does not count"));
     }
+    let seated = (0..plan.load.filers)
+        .filter(|it| edition.is_some_and(|edition| edition.seats(&plan.load, *it)));
+    let owed = Vec::from_iter((0..inputs.len()).map(Author::Bank).chain(seated.map(Author::Filer)));
+    jobs::check(records, cutoff, &counted, &owed, report);
+    if plan.load.readers {
+        (0..inputs.len()).for_each(|bank| check_readings(records, bank, result, report));
+    }
 }
 
-fn is_exact(records: &Records, cutoff: u64, edition: Edition, result: &Delivery) -> bool {
-    let load = &records.plan.load;
-    let mut contributors = "bank,status\n".to_owned();
-    let mut books = Vec::new();
-    for (bank, input) in result.certificate.statement.inputs.iter().enumerate() {
-        let status = if input.is_some() { "counted" } else { "absent" };
-        contributors += &format!("{},{status}\n", bank_name(bank));
-        books.extend(input.as_ref().map(|_| series::book(load, cutoff, bank)));
+/// Every honest member of its roster gets a result, and the same.
+pub(super) fn check_copies(records: &Records, result: &Delivery, report: &mut Report) {
+    let name = &result.session;
+    let members = records.era(result).map_or(0, |era| records.plan.rosters[era].members.len());
+    for bank in records.honest().filter(|bank| *bank < members) {
+        let copies = || records.deliveries(bank).filter(|copy| copy.session == *name);
+        report.expect(Completion, copies().next().is_some(), || {
+            format!("bank {bank} never gets {name}")
+        });
+        report.expect(Agreement, copies().all(|copy| copy.public() == result.public()), || {
+            format!("{name}: bank {bank} differs")
+        });
     }
-    let mut cells = "cell,alert,net,sum_squares\n".to_owned();
-    for (cell, alert) in (0..CELLS).zip(edition.alerts(load)) {
-        let total = |power| {
-            decimal(books.iter().map(|book| (100 * book[cell]).pow(power)).sum(), 2 * power)
-        };
-        cells += &format!("c{cell},{},{},{}\n", u8::from(alert), total(1), total(2));
+}
+
+/// A reader gets the banks' tables from every honest member, and no others from a liar.
+fn check_readings(records: &Records, bank: usize, result: &Delivery, report: &mut Report) {
+    let (name, is_liar) = (&result.session, records.plan.is_liar(bank));
+    let mut was_served = false;
+    for event in records.events(bank) {
+        let Event::SeriesRead { session, answer, .. } = event else { continue };
+        if session == name {
+            let is_right = answer.as_ref().map_or(is_liar, |reading| {
+                reading.certificate.statement == result.certificate.statement
+                    && result
+                        .tables
+                        .iter()
+                        .all(|(table, csv)| reading.tables.get(table) == Some(csv))
+            });
+            report.expect(Readers, is_right, || {
+                format!("{name}: bank {bank} gives a reader no such result")
+            });
+            was_served = true;
+        }
     }
-    [("contributors", contributors), ("cells", cells)]
-        .iter()
-        .all(|(name, text)| result.tables.get(*name) == Some(text))
+    report
+        .expect(Readers, was_served || is_liar, || format!("{name}: bank {bank} served no reader"));
+}
+
+/// The books whose marks a night's nets show, by author.
+pub(super) fn counted(load: &Load, cutoff: u64, result: &Delivery) -> Vec<Filing> {
+    let rows =
+        Vec::from_iter(result.tables.get("cells").map_or("", String::as_str).lines().skip(1));
+    let is_marked = |filing: &Filing| {
+        rows.get(filing.mark(load)).is_some_and(|row| row.split(',').nth(2) != Some("0.00"))
+    };
+    let books = |author| REVISIONS.map(|revision| Filing { cutoff, author, revision });
+    Author::all(load).flat_map(books).filter(is_marked).collect()
+}
+
+/// For each cell, the sum of a power of these books' cents.
+pub(super) fn nets(
+    load: &Load,
+    books: &[Filing],
+    power: u32,
+) -> impl Iterator<Item = i128> + use<> {
+    let books = Vec::from_iter(books.iter().map(|filing| filing.book(load)));
+    (0..series::cells(load))
+        .map(move |cell| books.iter().map(|book| (100 * book[cell]).pow(power)).sum())
+}
+
+fn is_exact(load: &Load, counted: &[Filing], edition: Edition, result: &Delivery) -> bool {
+    let status = |author| match counted.iter().any(|it| it.author == author) {
+        true => "counted",
+        false => "absent",
+    };
+    let members = 0..result.certificate.statement.inputs.len();
+    let contributors =
+        members.map(|bank| format!("{},{}\n", bank_name(bank), status(Author::Bank(bank))));
+    // New filers come after the reviewed ones.
+    let mut seated = Vec::from_iter((0..load.filers).filter(|filer| edition.seats(load, *filer)));
+    seated.sort_by_key(|filer| filer % 2);
+    let filers =
+        seated.iter().map(|it| format!("{},{}\n", filer_name(*it), status(Author::Filer(*it))));
+    let sums = nets(load, counted, 1).zip(nets(load, counted, 2));
+    let cells =
+        sums.zip(edition.alerts(load)).enumerate().map(|(cell, ((net, squares), is_zero))| {
+            format!(
+                "c{cell},{},{},{}\n",
+                u8::from(is_zero && net > 0),
+                decimal(net, 2),
+                decimal(squares, 4)
+            )
+        });
+    let mut exact = Tables::from([
+        ("contributors".into(), format!("bank,status\n{}", String::from_iter(contributors))),
+        ("cells".into(), format!("cell,alert,net,sum_squares\n{}", String::from_iter(cells))),
+    ]);
+    if load.filers > 0 {
+        exact.insert("filers".into(), format!("filer,status\n{}", String::from_iter(filers)));
+    }
+    exact.iter().all(|(name, text)| result.tables.get(name) == Some(text))
 }

@@ -4,9 +4,9 @@ use crate::{
     books::habits,
     event::{self, Delivery, Entry, Event, Fate, Note, Vote},
     faults::is_hold,
-    night_name,
+    filer_name, night_name,
     plan::Plan,
-    series::Edition,
+    series::{Author, Edition, Filing, REVISIONS},
 };
 use anyhow::{Context, Result};
 use std::{
@@ -41,9 +41,14 @@ pub(super) struct Journal<'a> {
     pub fetched: usize,
     /// The nights among them, and whether each has tables.
     pub held: BTreeMap<usize, bool>,
-    pub has_last_of_series: bool,
-    /// The series' nights for which it has a receipt.
-    pub series_filed: BTreeSet<String>,
+    /// The series' nights among them, each with the filers that have a seat.
+    series_held: BTreeMap<String, Vec<usize>>,
+    /// The series' nights and revisions for which it has a receipt.
+    pub series_filed: BTreeSet<(String, u64)>,
+    /// Those nights that a reader has had an answer for, each with the disk and the era.
+    series_reads: BTreeSet<(String, Option<(usize, usize)>)>,
+    /// The jobs that have ended, each with the disk and the era if it ran after the result.
+    jobs: BTreeSet<(Filing, Option<(usize, usize)>)>,
     /// What the publisher has sent, and whether it has had its answer.
     pub editions: BTreeMap<Edition, bool>,
     /// Each night and reader that has had its answer, with the disk and the era.
@@ -127,7 +132,9 @@ impl<'a> Journal<'a> {
             caught_up: false,
             fetched: 0,
             held: BTreeMap::new(),
-            has_last_of_series: false,
+            series_held: BTreeMap::new(),
+            series_reads: BTreeSet::new(),
+            jobs: BTreeSet::new(),
             series_filed: BTreeSet::new(),
             editions: BTreeMap::new(),
             reads: BTreeSet::new(),
@@ -205,6 +212,43 @@ impl<'a> Journal<'a> {
         let all = nights.flat_map(|(night, _)| (0..online).map(|reader| (*night, reader)));
         all.filter(|&(night, reader)| !self.reads.contains(&(night, reader, self.disk, self.era)))
             .collect()
+    }
+
+    /// The present disk and era.
+    fn occasion(&self) -> Option<(usize, usize)> {
+        Some((self.disk, self.era?))
+    }
+
+    /// The series' nights that no reader has asked the present disk for in this era.
+    pub fn due_series_reads(&self) -> Vec<String> {
+        let series = self.plan.series.as_ref().filter(|_| self.plan.load.readers);
+        let is_due = |session: &String| {
+            series.is_some_and(|it| it.cutoff_of(session).is_some())
+                && !self.series_reads.contains(&(session.clone(), self.occasion()))
+        };
+        self.series_held.keys().filter(|it| is_due(it)).cloned().collect()
+    }
+
+    /// If a job is to run now, this has the disk and the era of a run after the result.
+    pub fn due_job(&self, filing: Filing) -> Option<Option<(usize, usize)>> {
+        let occasion = self.occasion().filter(|_| !self.runs_old_release)?;
+        let rerun = self.series_held.contains_key(&filing.session()).then_some(occasion);
+        (!self.jobs.contains(&(filing, rerun))).then_some(rerun)
+    }
+
+    /// Whether the bank holds the series' last nights, and the jobs and readers on its host are done.
+    pub fn has_finished_series(&self, bank: usize) -> bool {
+        let Some(series) = &self.plan.series else { return true };
+        let has_jobs = |(session, seated): (&String, &Vec<usize>)| {
+            let Some(cutoff) = series.cutoff_of(session) else { return false };
+            let authors = seated.iter().copied().map(Author::Filer).chain([Author::Bank(bank)]);
+            let own = authors.filter(|author| author.host(self.plan) == bank);
+            own.flat_map(|author| REVISIONS.map(|revision| Filing { cutoff, author, revision }))
+                .any(|filing| self.due_job(filing).is_some())
+        };
+        series.last_nights().iter().all(|name| self.series_held.contains_key(name))
+            && self.due_series_reads().is_empty()
+            && !self.series_held.iter().any(has_jobs)
     }
 
     /// Whether the owner has yet to make and end a token, as it does at first and after each result.
@@ -289,7 +333,15 @@ impl<'a> Journal<'a> {
             Event::Requeried { night, .. } => self.nights[night].is_kept = false,
             Event::Publishing { edition } => _ = self.editions.insert(edition, false),
             Event::Published { edition, .. } => _ = self.editions.insert(edition, true),
-            Event::SeriesFiled { session } => _ = self.series_filed.insert(session),
+            Event::SeriesFiled { session, revision } => {
+                _ = self.series_filed.insert((session, revision))
+            }
+            Event::SeriesRead { session, disk, era, .. } => {
+                _ = self.series_reads.insert((session, Some((disk, era))))
+            }
+            Event::JobEnded { filing, rerun, .. } => {
+                self.jobs.extend([(filing, None), (filing, rerun)])
+            }
             Event::Voted { night, disk, vote, .. } => {
                 self.nights[night].votes.insert((vote, disk));
             }
@@ -327,13 +379,17 @@ impl<'a> Journal<'a> {
     }
 
     fn hold(&mut self, result: &Delivery) {
-        let Plan { calendar, series, .. } = self.plan;
+        let Plan { calendar, load, series, .. } = self.plan;
         let night = (0..self.nights.len()).find(|it| night_name(*it) == result.session);
         let has_tables = !result.tables.is_empty();
         self.fetched += 1;
         self.held.extend(night.map(|night| (night, has_tables)));
         self.unasked.extend(night.filter(|night| has_tables && !calendar.is_query(*night)));
-        self.has_last_of_series |= series.as_ref().is_some_and(|it| it.ends_with(&result.session));
+        if series.as_ref().is_some_and(|it| it.has(&result.session)) {
+            let filers = result.tables.get("filers").map_or("", String::as_str);
+            let seated = (0..load.filers).filter(|filer| filers.contains(&filer_name(*filer)));
+            self.series_held.insert(result.session.clone(), seated.collect());
+        }
     }
 
     fn suffer(&mut self, fault: usize, ms: u64) {
@@ -350,7 +406,7 @@ impl<'a> Journal<'a> {
             self.caught_up = false;
             self.fetched = 0;
             self.held.clear();
-            self.has_last_of_series = false;
+            self.series_held.clear();
             self.lost_receipts.clear();
             self.unasked.clear();
             self.nights.iter_mut().for_each(|night| night.diary.move_to(self.disk));

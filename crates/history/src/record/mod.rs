@@ -1,5 +1,5 @@
 //! Runs this host's banks. Each has a `client` with its `reader`, a `monitor`, a `keeper` of its node, and a `journal` for all.
-//! A `filer` runs on the host of one bank, and writes to its journal. So do the `publisher`, and a `supervisor`
+//! A `filer` runs on the host of one bank, and writes to its journal. So do the `publisher`, the series' `jobs`, and a `supervisor`
 //! for each bank's listener.
 //!
 //! Hosts tell each other nothing, so any of them may die and resume at any time.
@@ -9,6 +9,7 @@ mod client;
 mod decisions;
 mod filer;
 mod folders;
+mod jobs;
 mod journal;
 mod keeper;
 mod kept;
@@ -29,6 +30,7 @@ use crate::{
     event::{Event, log_path},
     faults::is_hold,
     plan::Plan,
+    series::{Author, REVISIONS},
 };
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -189,6 +191,12 @@ pub(crate) fn run(args: &RecordArgs) -> Result<()> {
             if let Some(series) = plan.series.as_ref().filter(|_| bank.index == 0) {
                 workers.push(scope.spawn(move || end(publisher::work(run, bank, series))));
             }
+            if let Some(series) = &plan.series {
+                let authors = Author::all(&plan.load).filter(|it| it.host(plan) == bank.index);
+                for job in authors.flat_map(|author| REVISIONS.map(|revision| (author, revision))) {
+                    workers.push(scope.spawn(move || end(jobs::work(run, bank, series, job))));
+                }
+            }
             for filer in (0..plan.load.filers).filter(|filer| plan.patron(*filer) == bank.index) {
                 workers.push(scope.spawn(move || run.end_with(filer::work(run, bank, filer))));
             }
@@ -248,7 +256,7 @@ impl<'a> Run<'a> {
             self.pending(bank).is_empty() && bank.is_sound() && {
                 let journal = bank.journal();
                 journal.held.len() >= verdicts
-                    && journal.has_last_of_series == self.plan.series.is_some()
+                    && journal.has_finished_series(bank.index)
                     && journal.due_reads().is_empty()
                     && !journal.keeps_any()
                     && if self.plan.is_leaver(bank.index) {

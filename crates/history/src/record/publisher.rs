@@ -1,4 +1,4 @@
-//! The publisher, who signs a new catalogue every few seconds until the series' last cut-off.
+//! The publisher, who signs new tables every few seconds until the series' last cut-off.
 //!
 //! Some change more than the orders allow. Some race with a rival, through other listeners.
 
@@ -23,7 +23,7 @@ pub(super) fn work(run: &Run, patron: &Bank, series: &Series) -> Result<()> {
             break;
         }
         thread::scope(|scope| {
-            let start = |edition| scope.spawn(move || publish(run, patron, edition));
+            let start = |edition| scope.spawn(move || publish(run, patron, series, edition));
             let jobs = Vec::from_iter(Edition::all(revision).map(start));
             jobs.into_iter().try_for_each(|job| job.join().expect("no job panics"))
         })?;
@@ -35,13 +35,17 @@ pub(super) fn work(run: &Run, patron: &Bank, series: &Series) -> Result<()> {
 }
 
 /// Repeats the command until it has an answer. Answers are unsigned, so it asks no liar.
-fn publish(run: &Run, patron: &Bank, edition: Edition) -> Result<()> {
+fn publish(run: &Run, patron: &Bank, series: &Series, edition: Edition) -> Result<()> {
     if patron.journal().editions.get(&edition) == Some(&true) {
         return Ok(());
     }
     let folder = publisher_folder(&run.dir, edition.is_rival);
-    let catalogue = folder.with_extension("csv");
-    fs::write(&catalogue, edition.csv(&run.plan.load))?;
+    let load = &run.plan.load;
+    let mut files =
+        vec![("catalogue", edition.catalogue(load)), ("holidays-file", edition.holidays(series))];
+    files.extend((load.filers > 0).then(|| ("register", edition.register(load, series))));
+    let path = |option| folder.with_extension(format!("{option}.csv"));
+    files.iter().try_for_each(|(option, text)| fs::write(path(*option), text))?;
     patron.note(Event::Publishing { edition })?;
     let mut banks = Vec::from_iter(run.banks.iter().map(|bank| bank.index));
     banks.retain(|bank| !run.plan.is_liar(*bank) && *bank < run.plan.members(0));
@@ -50,7 +54,9 @@ fn publish(run: &Run, patron: &Bank, edition: Edition) -> Result<()> {
         let via = banks.iter().copied().cycle().skip(attempt).take(LISTENERS.min(banks.len()));
         let mut command = tidewater(&folder)?;
         command.args(["publish", PREFIX, "--revision", &edition.revision.to_string()]);
-        command.arg("--catalogue").arg(&catalogue);
+        for (option, _) in &files {
+            command.arg(format!("--{option}")).arg(path(option));
+        }
         let refusal = match ask(&mut command, run.plan, &Vec::from_iter(via), &folder)? {
             Some(Ok(IgnoredAny)) => None,
             Some(Err(refusal)) if edition.revision > 1 => Some(refusal.message),

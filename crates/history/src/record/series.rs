@@ -1,4 +1,4 @@
-//! The part of a client that serves the series: it sets the order, reviews the first publication, and files.
+//! The part of a client that serves the series: it sets the orders, reviews the first publication, and notes receipts.
 
 use super::{
     api::{Status, Submission},
@@ -7,14 +7,13 @@ use super::{
 use crate::{
     bank_name,
     event::Event,
-    series::{self, LEAD_S, PREFIX, Series},
+    plan::{Plan, SERIES_LAYOUT, readers_csv},
+    series::{self, KEEP_S, LEAD_S, PREFIX, READ, ROLLING, ROLLING_PROGRAM, Series},
 };
 use anyhow::Result;
 use serde_json::{Value, json};
 use tidewater_lab::driver::{Line, code};
 use tidewater_node::api::{Phase, Readiness, SeriesState};
-
-const LAYOUT: &str = "currency=USD\ngross=1000..99000\n";
 
 #[derive(Default)]
 pub(super) struct Subscription {
@@ -31,21 +30,20 @@ impl Client<'_> {
         }
         if !self.subscription.has_ordered {
             let is_liar = self.run.plan.is_liar(self.bank.index);
-            match line.send("PUT", "schedule", &order(series).to_string()) {
-                // If a lost disk had the order, `recover` brings it back.
-                Err(error) if code(&error) == "taken" => {}
-                // A liar gets back the junk records that it has signed, and then doubts its recovery key.
-                Err(error) if code(&error) == "conflict" && is_liar => {}
-                answer => drop(answer?),
+            for order in orders(self.run.plan, series) {
+                match line.send("PUT", "schedule", &order.to_string()) {
+                    // If a lost disk had the order, `recover` brings it back.
+                    Err(error) if code(&error) == "taken" => {}
+                    // A liar gets back the junk records that it has signed, and then doubts its recovery key.
+                    Err(error) if code(&error) == "conflict" && is_liar => {}
+                    answer => drop(answer?),
+                }
             }
             self.subscription.has_ordered = true;
         }
         for session in status.sessions.iter().filter(|session| session.phase == Phase::Open) {
-            let Some(cutoff) = series.cutoff_of(&session.name) else { continue };
-            match self.file_in_series(line, &session.name, cutoff) {
-                // The night has been sealed, or dropped with its roster, or has a lost disk's book.
-                Err(error) if !["", "unavailable", "invalid"].contains(&code(&error)) => {}
-                outcome => outcome?,
+            if series.cutoff_of(&session.name).is_some() {
+                self.note_receipts(line, &session.name)?;
             }
         }
         let state: SeriesState = match line.get(&format!("series/{PREFIX}")) {
@@ -71,36 +69,53 @@ impl Client<'_> {
         Ok(())
     }
 
-    /// Sends the book until it has its receipt, and never after that.
-    fn file_in_series(&self, line: &Line, name: &str, cutoff: u64) -> Result<()> {
-        if self.bank.journal().series_filed.contains(name) {
-            return Ok(());
+    fn note_receipts(&self, line: &Line, name: &str) -> Result<()> {
+        let all: Vec<Submission> = match line.get(&format!("sessions/{name}/submissions")) {
+            // The night has just been dropped with its roster.
+            Err(error) if ["not-found", "not-yet"].contains(&code(&error)) => return Ok(()),
+            answer => answer?,
+        };
+        for receipt in all.into_iter().filter_map(|submission| submission.receipt) {
+            let (session, revision) = (name.to_owned(), receipt.statement.revision);
+            if !self.bank.journal().series_filed.contains(&(session.clone(), revision)) {
+                self.bank.note(Event::SeriesFiled { session, revision })?;
+            }
         }
-        let path = format!("sessions/{name}/submissions");
-        let all: Vec<Submission> = line.get(&path)?;
-        if all.iter().any(|submission| submission.receipt.is_some()) {
-            return self.bank.note(Event::SeriesFiled { session: name.to_owned() });
-        }
-        let figures = series::book(&self.run.plan.load, cutoff, self.bank.index);
-        let rows = figures.iter().enumerate().map(|(cell, figure)| format!("c{cell},{figure}\n"));
-        let text = format!("cell,amount\n{}", String::from_iter(rows));
-        let book = json!({"files": [{"name": "book.csv", "text": text}]});
-        // Until then the node also lacks the order's layout.
-        let layout = LAYOUT.replace('=', "%3D").replace('\n', "%0A");
-        line.post::<Value>(&format!("{path}?layout={layout}"), &book).map(drop)
+        Ok(())
     }
 }
 
-fn order(series: &Series) -> Value {
-    json!({
+fn orders(plan: &Plan, series: &Series) -> [Value; 2] {
+    let mut clearing =
+        json!({"disclose": "cells", "currency": "USD", "keep": format!("{KEEP_S}s")});
+    if plan.load.readers {
+        clearing["readers"] =
+            json!({"name": "readers.csv", "text": readers_csv(&plan.reader_keys)});
+    }
+    let filed = json!({
         "timetable": {
             "prefix": PREFIX,
-            "cutoff": series.timetable(),
+            "cutoff": series::timetable(&series.cutoffs),
             "lead_minutes": LEAD_S / 60,
             "publisher": series.publisher,
+            "allow": ["limits", "filers", "holidays"],
             "max_change_percent": 100,
         },
-        "program": {"clearing": {"disclose": "cells", "currency": "USD"}},
-        "layout": LAYOUT,
-    })
+        "program": {"clearing": clearing},
+        "layout": SERIES_LAYOUT,
+    });
+    let cells = String::from_iter((0..series::cells(&plan.load)).map(|cell| format!("c{cell}\n")));
+    let rolling = json!({
+        "timetable": {
+            "prefix": ROLLING,
+            "cutoff": series::timetable(&series.rolling()),
+            "lead_minutes": LEAD_S / 60,
+        },
+        "program": {"custom": {
+            "source": {"name": "rolling.tw", "text": ROLLING_PROGRAM},
+            "tables": [{"name": "cells.csv", "text": format!("cell\n{cells}")}],
+            "read": {"last": READ, "of": PREFIX},
+        }},
+    });
+    [filed, rolling]
 }

@@ -18,24 +18,37 @@ struct Fetched {
 
 pub(super) fn work(run: &Run, bank: &Bank) -> Result<()> {
     while !run.has_ended() {
-        let due = bank.journal().due_reads();
-        for (night, reader) in due.into_iter().take_while(|_| !run.has_ended()) {
-            read(run, bank, night, reader)?;
-        }
         thread::sleep(2 * TICK);
+        let journal = bank.journal();
+        let (disk, Some(era)) = (journal.disk, journal.era) else { continue };
+        let (nights, sessions) = (journal.due_reads(), journal.due_series_reads());
+        drop(journal);
+        for (night, reader) in nights.into_iter().take_while(|_| !run.has_ended()) {
+            if let Some(answer) = read(run, bank, &night_name(night), reader)? {
+                bank.note(Event::Read { night, reader, disk, era, answer })?;
+            }
+        }
+        for session in sessions.into_iter().take_while(|_| !run.has_ended()) {
+            if let Some(answer) = read(run, bank, &session, 0)? {
+                bank.note(Event::SeriesRead { session, disk, era, answer })?;
+            }
+        }
     }
     Ok(())
 }
 
-fn read(run: &Run, bank: &Bank, night: usize, reader: usize) -> Result<()> {
-    let journal = bank.journal();
-    let (disk, Some(era)) = (journal.disk, journal.era) else { return Ok(()) };
-    drop(journal);
+/// There is no answer if it is to be tried again.
+fn read(
+    run: &Run,
+    bank: &Bank,
+    session: &str,
+    reader: usize,
+) -> Result<Option<Result<Box<Reading>, String>>> {
     let folder = reader_folder(&run.dir, READERS[reader], bank.index);
     let out = folder.with_extension("out");
     ignore_absence(fs::remove_dir_all(&out))?;
     let mut command = tidewater(&folder)?;
-    command.args(["reader", "fetch", &night_name(night), "--wait", "--out"]).arg(&out);
+    command.args(["reader", "fetch", session, "--wait", "--out"]).arg(&out);
     let answer = match ask(&mut command, run.plan, &[bank.index], &folder)? {
         Some(Ok(Fetched { false_dealers: accused })) => {
             let certificate = serde_json::from_slice(&fs::read(out.join("certificate.json"))?)?;
@@ -44,7 +57,7 @@ fn read(run: &Run, bank: &Bank, night: usize, reader: usize) -> Result<()> {
             verified.map(|_| reading).map_err(|error| error.to_string())
         }
         Some(Err(refusal)) => Err(refusal.message),
-        None => return Ok(()),
+        None => return Ok(None),
     };
-    bank.note(Event::Read { night, reader, disk, era, answer })
+    Ok(Some(answer))
 }
