@@ -116,11 +116,8 @@ impl Hub {
 
     /// The first view that satisfies `ready`, or the one at the end of the wait.
     pub async fn view_when(&self, wait: Duration, ready: impl FnMut(&View) -> bool) -> View {
-        let mut views = self.watch();
-        match tokio::time::timeout(wait, views.wait_for(ready)).await {
-            Ok(Ok(view)) => view.clone(),
-            _ => self.view(),
-        }
+        let found = tokio::time::timeout(wait, first(self.watch(), ready)).await;
+        found.ok().flatten().unwrap_or_else(|| self.view())
     }
 
     /// Stops the node. The first failure is the one reported, even if a stop was asked for.
@@ -173,6 +170,22 @@ impl Hub {
     }
 }
 
+/// The first value that satisfies `ready`, which is given a copy. Under the channel's lock it could not
+/// read the channel again, as a writer may have come between.
+async fn first<T: Clone>(
+    mut values: watch::Receiver<T>,
+    mut ready: impl FnMut(&T) -> bool,
+) -> Option<T> {
+    loop {
+        let value = values.borrow_and_update().clone();
+        if ready(&value) {
+            return Some(value);
+        }
+        drop(value);
+        values.changed().await.ok()?;
+    }
+}
+
 fn end_with(end: &watch::Sender<Option<Result<(), Error>>>, outcome: Result<(), Error>) {
     end.send_modify(|end| {
         if !matches!(end, Some(Err(_))) {
@@ -199,4 +212,21 @@ pub(crate) async fn parsing<T: Send + 'static>(
         work()
     };
     blocking(in_turn).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_waiter_holds_no_lock_while_it_judges_a_value() {
+        let sender = watch::Sender::new(0);
+        let ready = |value: &u32| {
+            let (writer, (done, written)) = (sender.clone(), std::sync::mpsc::channel());
+            std::thread::spawn(move || done.send(writer.send_replace(1)));
+            written.recv_timeout(Duration::from_secs(60)).expect("the writer gets its turn");
+            *value == *sender.borrow()
+        };
+        assert_eq!(first(sender.subscribe(), ready).await, Some(1));
+    }
 }
