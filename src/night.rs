@@ -178,6 +178,13 @@ impl Job<'_> {
             Err(none) if Kind::of(&none) == Kind::Refused => return Err(refusal),
             own => own?,
         };
+        let standing = match refusal.downcast_ref() {
+            Some(ClientError::Refused(problem)) => problem.revision,
+            _ => None,
+        };
+        if standing > Some(self.revision.get()) && self.await_correction()? {
+            return Ok(());
+        }
         let may_be_it = own.counts && own.revision.is_none_or(|it| it == self.revision);
         let doubt = format!("{}. This node cannot tell whether it is this book", own.note);
         match code_of(&refusal) {
@@ -192,6 +199,20 @@ impl Job<'_> {
             Some(Code::Taken) => Err(refusal),
             _ => Err(Kind::Failed.because(format!("{doubt}: {refusal:#}"))),
         }
+    }
+
+    /// Waits while a correction may yet fail, and leave this book to count. Says whether it has.
+    fn await_correction(&self) -> Result<bool> {
+        let wait = "a correction has no receipt yet, so this book may still count";
+        self.context.insist(&self.left(), |node| {
+            let is_open = matches!(node.session(&self.name)?, Progress::Running(it) if it.phase <= Phase::Open);
+            match node.own_book(&self.name)?.revision {
+                counted if is_open && counted <= Some(self.revision) => {
+                    Err(ClientError::Refused(Problem::new(Code::NotYet, wait)))
+                }
+                counted => Ok(counted == Some(self.revision)),
+            }
+        })
     }
 
     /// Whether the night takes no more books, and so has its result soon.

@@ -4,7 +4,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 
 ## Seen once or twice
 
-- A bank's draft that is run again exits 4, "revision 2 stands", while that correction has no receipt. The draft then counts.
 - `night` and `submit` exit 4 for a book that counted, once its result is discarded.
 - A leaver's listener tells a filer that a counted book "may still come to count".
 - After a discard and lost disks, `reader fetch` exits 3, not 4.

@@ -253,6 +253,8 @@ def test_a_day_in_utc_is_not_taken_for_that_of_the_files_own_zone(zone: str) -> 
     assert check(book(0, 30, 31), "--where=x={date} 00:00+09:00", night) == "30.00"
     assert check(book(0, 30), "--date=x", night) == "30.00"
     assert "another date" in check(book(0, 31), "--date=x", night)
+    assert check(book(0, 30), "--constant=x=2030-01-30") == "30.00"
+    assert "another value" in check(book(17, 30), "--constant=x=2030-01-30")
 
 
 @pytest.mark.parametrize("writer", ["INT96", "struct", "pandas", "Spark", "unknown"])

@@ -289,9 +289,20 @@ def test_nan_is_a_blank_only_where_pandas_has_no_other(node: Client) -> None:
     assert net(table.to_pandas()) == net(table.to_pandas().to_dict("records")) == -5
     exact = table.to_pydict() | {"long": [Decimal("NaN")]}
     on_arrow = table.to_pandas(types_mapper=pandas.ArrowDtype)
-    for book in (table, polars.DataFrame(table), on_arrow, exact, pandas.DataFrame(exact)):
+    frames = [table, polars.DataFrame(table), on_arrow]
+    by_column = [{name: frame[name] for name in exact} for frame in frames]
+    for book in (*frames, *by_column, exact, pandas.DataFrame(exact)):
         with pytest.raises(InvalidError, match="is NaN"):
             net(book)
+
+
+def test_a_stream_that_was_read_is_no_nil_return(node: Client) -> None:
+    table = pyarrow.table({"cell": ["a"], "amount": [5]})
+    stream = table.to_reader()
+    assert node.check("forms", stream)[0].net == 5
+    with pytest.raises(InvalidError, match="was read before"):
+        node.check("forms", stream)
+    assert node.check("forms", table.slice(0, 0))[0].net == 0
 
 
 def test_a_whole_number_of_nineteen_digits_is_no_float() -> None:

@@ -1,6 +1,5 @@
 """One node, and what its operator sees."""
 
-
 from consortium import (
     Consortium,
     soon,

@@ -11,6 +11,8 @@ from consortium import (
     PATIENCE,
     UNAVAILABLE,
     Consortium,
+    Node,
+    each,
     order,
     soon,
     start,
@@ -200,3 +202,25 @@ def test_a_crash_in_a_correction_leaves_one_of_the_two_books(
     assert soon(lambda: "alder" in alder.session("monday")["filed"], PATIENCE), (
         "neither book is dealt"
     )
+
+
+def test_a_correction_without_a_receipt_refuses_no_job(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    book, out = consortium.book("300.00"), consortium.root / "out"
+    job = daily_job(consortium, "--session", "monday")
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes, book)
+    each(Node.kill, others)
+    correction = alder.run("correct", "monday", consortium.book("400.00"), "--timeout", 1)
+    assert correction.returncode == TIMEOUT, correction
+    assert soon(lambda: alder.json("receipt", "monday")["later"], PATIENCE)
+    assert alder.run(*job, "--timeout", 2).returncode in (TIMEOUT, UNAVAILABLE)
+    client = tidewater.Client.from_folder(alder.folder)
+    with pytest.raises((TimeoutError, tidewater.UnavailableError)):
+        client.night("night", book, out=out, session="monday", timeout=2)
+    with running(alder, *job) as rerun:
+        alder.kill()
+        start(others)
+        consortium.finish("monday", others)
+        alder.start()
+        assert rerun.wait(PATIENCE) == 0

@@ -2,6 +2,7 @@
 
 import json
 import re
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -26,6 +27,7 @@ from steps import (
     warnings,
 )
 from test_kept import await_kept, keep
+from test_restores import discard_all
 
 from tidewater import Client
 
@@ -207,11 +209,16 @@ def test_the_folder_of_a_cancelled_night_breaks_no_chain(consortium: Consortium)
     nights, book = consortium.root / "nights", consortium.book("300.00")
     consortium.night("monday", nodes)
     alder.ok("result", "monday", "--out", nights / "monday")
+    alder.ok("receipt", "monday", "--out", receipt := consortium.root / "receipt.json")
     everyone(nodes, "cancel", night := open_by_order(consortium, nodes))
     job = alder.answer("night", "night", book, "--session", night, "--out", nights / night)
     assert job.returncode == REFUSED, job
     for folders in [nights], list(nights.iterdir()):
         assert alder.json("verify", "--chain", *folders)["without_result"] == [str(nights / night)]
+    discard_all(alder, "monday")
+    assert alder.run("result", "monday", "--out", nights / "discarded").returncode == REFUSED
+    receipt.rename(nights / "discarded/receipt.json")
+    alder.ok("verify", "--chain", nights / "discarded")
 
 
 def test_a_report_of_damaged_notes_gives_way_to_a_sound_one(consortium: Consortium) -> None:
@@ -287,3 +294,30 @@ def test_a_days_last_night_is_the_night_before_even_without_a_time(consortium: C
     for night in nights:
         consortium.night(night, nodes)
     assert [alder.json("report", night)["previous"] for night in nights] == [None, *nights[:2]]
+
+def test_a_download_that_is_under_way_decides_no_other_answer(consortium: Consortium) -> None:
+    cells = range(6000)
+    rows = "".join(f"c{cell},acme,1000000\n" for cell in cells)
+    catalogue = consortium.write("large.csv", f"cell,group,limit\n{rows}")
+    rows = "".join(f"c{cell},123.45\n" for cell in cells)
+    book = consortium.write("book.csv", f"cell,amount\n{rows}")
+    alder, *_ = nodes = consortium.found()
+    token = alder.token("read").read_text().strip()
+    consortium.open("monday", nodes, ["--catalogue", catalogue])
+    consortium.file("monday", nodes, book)
+    consortium.finish("monday", nodes)
+    path = "/v1/results/monday/report?group=acme&show=all"
+    with socket.socket(socket.AF_UNIX) as owner:
+        owner.connect(str(alder.folder / "admin.sock"))
+        owner.sendall(f"GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
+        assert b"123.45" in owner.recv(8000, socket.MSG_WAITALL)
+        assert (
+            alder.run(
+                "correct", "monday", consortium.write("late.csv", "cell,amount\nc0,5.00\n")
+            ).returncode
+            == REFUSED
+        )
+        assert soon(lambda: "late-correction" in warnings(alder, "monday"), PATIENCE)
+        status, report = call(alder, token, "GET", path)
+    assert status == 200 and "123.45" not in report
+    assert "late-correction" in report

@@ -5,7 +5,7 @@
 use crate::{
     context::Context,
     failure::Kind,
-    result_folder::{EVIDENCE, RECEIPT},
+    result_folder::{CERTIFICATE, EVIDENCE, RECEIPT},
 };
 use anyhow::{Context as _, Result};
 use serde_json::json;
@@ -48,6 +48,7 @@ pub fn results_under(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
         if !path.is_dir()
             || is_without_result(path)
             || path.join(EVIDENCE).try_exists().with_context(unreadable)?
+            || path.join(CERTIFICATE).try_exists().with_context(unreadable)?
         {
             results.push(path.clone());
             continue;

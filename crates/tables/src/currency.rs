@@ -47,6 +47,27 @@ const SIGNS: [(&str, &str); 33] = [
     ("RMB", "CNY CNH"),
 ];
 
+/// More signs, which mean a currency only right beside an amount. Elsewhere `LEI` is an identifier.
+const PRINTED: [(&str, &str); 17] = [
+    ("R", "ZAR BRL"),
+    ("RM", "MYR"),
+    ("Rp", "IDR"),
+    ("Rs", "INR LKR MUR NPR PKR SCR"),
+    ("SFr", "CHF"),
+    ("TL", "TRY"),
+    ("Ksh", "KES"),
+    ("Bs", "BOB VES"),
+    ("lei", "RON MDL"),
+    ("din", "RSD"),
+    ("kn", "HRK"),
+    ("\u{43b}\u{432}", "BGN"),
+    ("\u{440}", "RUB BYN"),
+    ("\u{440}\u{443}\u{431}", "RUB BYN"),
+    ("\u{433}\u{440}\u{43d}", "UAH"),
+    ("\u{5186}", "JPY"),
+    ("\u{5143}", "CNY CNH HKD TWD"),
+];
+
 /// Currencies' names, each with its sign or code. A `dollar` duration may be in any.
 const NAMES: [(&str, &str); 14] = [
     ("dollars", "$"),
@@ -72,9 +93,12 @@ const RARE_CODES: &str = "AFN AOA AWG AZN BBD BDT BHD BIF BMD BND BSD BTN BWP BY
     SYP SZL TJS TND TTD TZS UGX UYU UZS VES VUV XAF XCD XOF XPF YER ZMW ZWG";
 
 /// What a code may be run together with. Any word would not do: `entry` and `valeur` end in codes.
-const AMOUNTS: &str = "amount amounts amt asset assets bal balance base credit debit delta equiv \
+const AMOUNTS: &str = "amount amounts amt asset assets bal balance base credit debit delta ead equiv \
     equivalent exposure gross liabilities liability market mtm mv net nominal notional npv pnl \
     position principal pv total value";
+
+/// Multiples, which may be run together with a code in capitals, as in `TEUR` and `EURm`.
+const UNITS: [&str; 8] = ["t", "k", "m", "mm", "mn", "mio", "b", "bn"];
 
 /// Whether a sign or a code may stand for this currency, if it is known to stand for any.
 fn stands_for(mark: &str, code: &str) -> Option<bool> {
@@ -82,14 +106,20 @@ fn stands_for(mark: &str, code: &str) -> Option<bool> {
     if is_currency(mark) || is_rare_code(mark) || mark == code {
         return Some(is_same_text(mark, code));
     }
-    let (_, codes) = SIGNS.iter().find(|(sign, _)| is_same_text(sign, mark))?;
-    Some(codes.split(' ').any(|own| own == code))
+    Some(meaning(&SIGNS, mark)?.contains(code))
+}
+
+fn meaning<'a>(table: &[(&str, &'a str)], mark: &str) -> Option<&'a str> {
+    table.iter().find(|(own, _)| is_same_text(own, mark)).map(|(_, meant)| *meant)
 }
 
 /// Whether what is printed beside an amount, such as `C$` or `$ CAD`, rules this currency out.
 pub(crate) fn rules_out(mark: &str, code: &str) -> bool {
     let parts = mark.split(|c: char| !c.is_alphabetic()).chain(mark.matches(is_currency_sign));
-    parts.chain([mark]).any(|part| stands_for(part, code) == Some(false))
+    parts.chain([mark]).any(|part| {
+        let known = stands_for(meaning(&NAMES, part).unwrap_or(part), code);
+        known.or(meaning(&PRINTED, part).map(|codes| codes.contains(code))) == Some(false)
+    })
 }
 
 /// Refuses a symbol of another currency than the amounts must have.
@@ -115,8 +145,8 @@ fn mentions(text: &str, code: &str) -> Vec<String> {
         let ending = piece.get(piece.len().saturating_sub(3)..).unwrap_or(sign);
         [piece, ending, sign].into_iter().find(is_known).map(String::from)
     });
-    let named = |word: &str| match NAMES.iter().find(|(name, _)| *name == word) {
-        Some((_, mark)) => Some(mark.to_string()),
+    let named = |word: &str| match meaning(&NAMES, word) {
+        Some(mark) => Some(mark.to_string()),
         // `KR` may be a key rate.
         None => (word.len() > 2 && is_known(&&*word.to_uppercase())).then(|| word.to_uppercase()),
     };
@@ -133,9 +163,15 @@ fn mentions(text: &str, code: &str) -> Vec<String> {
         let last = word.split_at_checked(word.len().saturating_sub(3));
         let last =
             last.filter(|(rest, _)| amounts().any(|it| rest.trim_end_matches("in").ends_with(it)));
-        named(word).or_else(|| named(first?.0)).or_else(|| named(last?.1))
+        let unscaled = || named(without_unit(word).find(|it| text.contains(&it.to_uppercase()))?);
+        named(word).or_else(|| named(first?.0)).or_else(|| named(last?.1)).or_else(unscaled)
     });
     signs.chain(codes).collect()
+}
+
+fn without_unit(word: &str) -> impl Iterator<Item = &str> {
+    let rests = UNITS.iter().flat_map(|unit| [word.strip_prefix(unit), word.strip_suffix(unit)]);
+    rests.flatten().filter(|rest| is_currency(rest))
 }
 
 /// Whether some words name this very currency, or else another. A bare `$` confirms none.
@@ -155,7 +191,14 @@ fn holds_it(column: &str, value: &str, code: &str) -> Option<bool> {
     let bare = ["code", "cd", "id", "iso"].iter().fold(bare, |it, end| it.trim_end_matches(end));
     let is_code = value.len() == 3 && value.bytes().all(|byte| byte.is_ascii_alphabetic());
     let is_its_code = is_code && COLUMNS.iter().any(|it| bare.ends_with(it));
-    if bare == "cur" || COLUMNS.iter().any(|it| column.replace("current", "").contains(it)) {
+    // A `unit` may also be a desk, such as `EUR rates`.
+    let is_plain =
+        |word: &String| UNITS.contains(&&**word) || AMOUNTS.split(' ').any(|it| it == word);
+    let is_unit = bare == "unit" && words(value).iter().filter(|it| !is_plain(it)).count() == 1;
+    if is_unit
+        || bare == "cur"
+        || COLUMNS.iter().any(|it| column.replace("current", "").contains(it))
+    {
         let known = stands_for(value, code).or_else(|| names_it(value, code));
         return known.or(is_its_code.then(|| is_same_text(value, code)));
     }

@@ -270,7 +270,12 @@ impl Reading {
             }
         }
         // Beside a filter, `ignore` drops the rows that it cannot place. Only one author can mean that.
-        let roles: Vec<_> = self.named_columns().map(|(_, name)| fold(name)).collect();
+        let read = self.columns.values().flat_map(|it| it.split(['+', '-']).chain([&**it]));
+        let roles: Vec<_> =
+            self.named_columns().map(|(_, name)| name).chain(read).map(fold).collect();
+        // Beside `negate` it says that negative amounts are reversals, and alone that they have their signs.
+        let is_negated = |name: &String| saved.negate.keys().any(|it| fold(it) == fold(name));
+        self.ignore.retain(|it| roles.contains(&fold(it)) || !is_negated(it));
         self.ignore.extend(saved.ignore.iter().filter(|it| !roles.contains(&fold(it))).cloned());
         fill(&mut self.columns, &saved.columns);
         fill(&mut self.filters, &saved.filters);

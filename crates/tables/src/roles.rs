@@ -96,8 +96,11 @@ impl Constants {
         let order = sheet.reading().date_order;
         for (place, wanted) in &sheet.constants {
             let field = rows.at(*place);
-            // A time in UTC is on the day of the zone that it came from.
-            let local = || rows.day_in_own_zone(*place).filter(|_| !has_clock(wanted));
+            // A time in UTC may be the midnight of the zone that it came from.
+            let local = || {
+                let own = rows.in_own_zone(*place).filter(|it| *it == it.start_of_day())?;
+                (!has_clock(wanted)).then(|| own.date().to_string())
+            };
             if !is_same_word(field, wanted)
                 && !is_same_date(wanted, local().as_deref().unwrap_or(field), order)
             {

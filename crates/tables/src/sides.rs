@@ -99,7 +99,7 @@ impl Sides<'_> {
         };
         let cause = format!(
             "{fault}; if the amounts have their signs, give --ignore '{}' in place of --negate, and \
-             if these are reversals, give both",
+             if these are reversals, give both. To do without a layout's `negate`, give another --layout",
             sheet.fields[self.place]
         );
         Err(sheet.text.error(tally.offset, cause))

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import io
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sized
 from typing import Any, Protocol
 
 from ._errors import InvalidError
@@ -36,6 +36,8 @@ def encode_frame(data: Any, decimal: str | None) -> tuple[bytes, str | None]:
         if is_a(data, "pandas", "DataFrame"):
             data, decimal = _from_pandas(data, decimal)
         table = arrow.table(data)
+        if not table.num_rows and not isinstance(data, Sized):
+            raise InvalidError("the stream is empty, or was read before; a nil return is a table")
         while any(arrow.types.is_struct(kind) for kind in table.schema.types):
             table = table.flatten()
         table = arrow.table([_storable(own) for own in table.columns], names=table.column_names)

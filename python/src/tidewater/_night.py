@@ -129,6 +129,16 @@ class DailyJob:
             own = self.get(path)
         except RefusedError:
             raise refusal from None
+
+        def has_correction_failed() -> bool:
+            is_sealed, counted = self.is_sealed(name), self.get(path).get("revision") or 0
+            if not is_sealed and counted <= self.revision:
+                raise NotYetError("a correction has no receipt yet, so this book may still count")
+            return counted == self.revision
+
+        is_corrected = isinstance(refusal, TakenError) and refusal.revision > self.revision
+        if is_corrected and self.insist(has_correction_failed):
+            return
         if not own["counts"] or own.get("revision", 0) not in (None, self.revision):
             raise refusal
         doubt = f"{own['note']}. This node cannot tell whether it is this book"

@@ -7,9 +7,11 @@ from __future__ import annotations
 
 import csv
 import io
+import math
 import sys
 from array import array as Array
 from collections.abc import Iterable, KeysView, Mapping, Sequence, Set
+from decimal import Decimal
 from itertools import chain
 from operator import itemgetter
 from typing import Any
@@ -68,12 +70,25 @@ def _from_mapping(data: Mapping[Any, Any]) -> _Table:
 def _listed(column: Any) -> list[Any]:
     if isinstance(column, Array | memoryview) and memoryview(column).format[-1] in "ef":
         raise InvalidError("an array of narrow floats may have lost its cents; give one of doubles")
+    own = values = list(column.to_pylist() if hasattr(column, "to_pylist") else column)
     # A series widens narrow floats as it gives them out, which hides that they lost their cents.
     if hasattr(column, "to_numpy") and (numpy := sys.modules.get("numpy")):
         array = numpy.asarray(column)
         if array.dtype.kind == "f" and array.itemsize < 8:
-            return list(array)
-    return list(column.to_pylist() if hasattr(column, "to_pylist") else column)
+            values = list(array)
+    if not _has_own_null(column):
+        return values
+    return [Decimal("NaN") if _is_nan(it) else value for it, value in zip(own, values, strict=True)]
+
+
+def _has_own_null(column: Any) -> bool:
+    """Whether NaN is no blank there."""
+    null = getattr(getattr(column, "dtype", None), "na_value", math.nan)
+    return hasattr(column, "to_pylist") or is_a(column, "polars", "Series") or not _is_nan(null)
+
+
+def _is_nan(value: object) -> bool:
+    return isinstance(value, float) and math.isnan(value)
 
 
 def _from_rows(rows: list[Any]) -> _Table:

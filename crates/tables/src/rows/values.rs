@@ -52,11 +52,15 @@ impl Rows<'_> {
         self.record.get(place).is_some_and(|field| field.ends_with(unreadable::OWN_MARK))
     }
 
-    /// The day of a time that is stored in UTC, if the file says which zone it came from.
     pub fn day_in_own_zone(&self, place: usize) -> Option<String> {
+        Some(self.in_own_zone(place)?.date().to_string())
+    }
+
+    /// A time that is stored in UTC, in the zone that the file says it came from.
+    pub fn in_own_zone(&self, place: usize) -> Option<jiff::civil::DateTime> {
         let zone = self.sheet.text.kinds.zones.get(place)?.as_ref()?;
         let moment: Timestamp = self.at(place).replace(" UTC", "Z").parse().ok()?;
-        Some(zone.to_datetime(moment).date().to_string())
+        Some(zone.to_datetime(moment))
     }
 
     /// The first column that is used, and has a formula without a result.

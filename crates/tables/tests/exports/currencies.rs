@@ -26,9 +26,18 @@ fn a_format_shows_no_other_currency() {
         read_clearing(&catalogue, None, Disclosure::Cells, Some("USD"))
     };
     let amounts = |format| night(USUAL, formatted(&["cell", "amount"], format), "");
-    for format in
-        ["0.00 \"EUR\"", "0.00 [$\u{20ac}-407]", "\u{a3}0", "\"C$\"0", "0 \"kr\"", "[$CHF] 0"]
-    {
+    for format in [
+        "0.00 \"EUR\"",
+        "0.00 [$\u{20ac}-407]",
+        "\u{a3}0",
+        "\"C$\"0",
+        "0 \"kr\"",
+        "[$CHF] 0",
+        "[$R-1C09]\\ 0",
+        "0\\ [$lei-418]",
+        "\"SFr.\"0",
+        "0 \"Euro\"",
+    ] {
         fails(amounts(format), "must be in USD");
         assert!(limits(format).is_err_and(|error| error.cause.contains("must be in USD")));
     }
@@ -68,10 +77,12 @@ fn another_currency_is_known_in_each_usual_spelling() {
         night(USUAL, format!("cell,{name}\nacme/fx,500\n"), &format!("column amount={name}"))
     };
     let foreign = "Amount (\u{20ac})|Amount\u{a3}|Exposure HK$|netHK$|MV C$|EURAmount|EURSensitivity|\
-        AMOUNTEUR|amounteur|amountineur|Amount RMB|Amount in euros|mv_bhd|EUR1|Amount $ CAD";
+        AMOUNTEUR|amounteur|amountineur|Amount RMB|Amount in euros|mv_bhd|EUR1|Amount $ CAD|\
+        Betrag (TEUR)|MEUR|Amount (EURm)|EADEUR";
     foreign.split('|').for_each(|name| fails(named(name), "must be in USD"));
     for name in
-        "Amount ($)|US$|AMOUNTUSD|entry|valeur|open_amount|KR dv|dollars|EUR in USD".split('|')
+        "Amount ($)|US$|AMOUNTUSD|entry|valeur|open_amount|KR dv|dollars|EUR in USD|LEI net|tron"
+            .split('|')
     {
         assert_eq!(named(name), Ok("500.00".into()), "{name}");
     }
@@ -79,10 +90,24 @@ fn another_currency_is_known_in_each_usual_spelling() {
         let (name, value) = pair.split_once('=').unwrap();
         night(USUAL, book(name, &format!("{value}:500")), &format!("constant {pair}"))
     };
-    for pair in ["currency_code=eur", "CurrencyCode=MAD", "ccy=Euro", "TRADECCY=chf", "x=C$"] {
+    for pair in [
+        "currency_code=eur",
+        "CurrencyCode=MAD",
+        "ccy=Euro",
+        "TRADECCY=chf",
+        "x=C$",
+        "unit=kEUR",
+        "unit=EUR m",
+    ] {
         fails(held(pair), "must be in USD");
     }
-    for pair in ["ccy=US Dollar", "currency_hedged=yes", "current_trader=Ron", "desk=STERLING"] {
+    for pair in [
+        "ccy=US Dollar",
+        "currency_hedged=yes",
+        "current_trader=Ron",
+        "desk=STERLING",
+        "unit=EUR rates",
+    ] {
         assert_eq!(held(pair), Ok("500.00".into()), "{pair}");
     }
     let mixed = "cell,long_usd,short_eur\nacme/fx,700,200\n";

@@ -159,6 +159,19 @@ fn a_commands_options_override_its_layout() {
 }
 
 #[test]
+fn only_one_author_can_lift_a_guard() {
+    let layout = format!("{USUAL}negate = side=Short\nkeep_sign = side=Long");
+    let signed = "cell,side,amount\nacme/fx,Long,100\nzenith/fx,Short,-700\n";
+    fails(night(&layout, signed, "ignore side"), "negative already");
+    assert_eq!(night(&layout, signed, "ignore side, negate side=Short"), Ok("800.00".into()));
+    let layout = format!("{USUAL}ignore = AmountEUR");
+    fails(
+        night(&layout, "cell,AmountEUR\nacme/fx,500\n", "column amount=AmountEUR"),
+        "must be in USD",
+    );
+}
+
+#[test]
 fn a_faulty_layout_is_refused_with_its_line() {
     for (text, words) in [
         ("currency = USD", "no range"),
