@@ -29,6 +29,7 @@ use tidewater_node::{
         SubmissionState, Warning, WarningKind, parse_key,
     },
 };
+use tidewater_protocol::Receipt;
 use tidewater_tables::{Readers, Source, Totals};
 
 const KEY: &str = ".key";
@@ -79,7 +80,8 @@ impl Night {
         result_folder::replace(&out, &name, &[])?;
         let files = files?;
         let submit = Submit::unattended(name.clone(), book, revision, key(&out)?);
-        let mut job = Job { context, name, out, files, revision, submit, patience, start };
+        let mut job =
+            Job { context, name, out, files, revision, submit, patience, start, receipt: None };
         let outcome = job.count();
         if outcome.as_ref().is_err_and(|error| Kind::of(error) != Kind::Refused || !job.is_sealed())
         {
@@ -93,7 +95,9 @@ impl Night {
             }
             (Err(error), Err(_)) => return Err(error),
         };
-        let Job { name, out, .. } = job;
+        let Job { name, out, receipt, .. } = job;
+        // Another night's job may have taken it away meanwhile.
+        receipt.map(|it| write_json(&out.join(RECEIPT), &it)).transpose()?;
         if report.contribution != Contribution::Counted {
             return Err(Kind::Refused.because(format!("{name}: {}", report.notes[0])));
         }
@@ -121,6 +125,8 @@ struct Job<'a> {
     /// For the whole job.
     patience: Patience,
     start: Instant,
+    /// The one that it has saved.
+    receipt: Option<Receipt>,
 }
 
 impl Job<'_> {
@@ -163,7 +169,10 @@ impl Job<'_> {
             }
             books::conclude(&self.name, &own)?;
             match (&own.receipt, own.later) {
-                (Some(receipt), None) => write_json(&self.out.join(RECEIPT), receipt)?,
+                (Some(receipt), None) => {
+                    write_json(&self.out.join(RECEIPT), receipt)?;
+                    self.receipt = Some(receipt.clone());
+                }
                 // The certificate stands for it.
                 (None, None) => result_folder::remove_earlier_receipt(&self.out, own.revision)?,
                 (_, Some(_)) => {}

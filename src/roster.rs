@@ -155,9 +155,10 @@ impl RosterCommand {
                 };
                 let epochs = read_history(&history, own)?;
                 let next = epochs.iter().find(|epoch| epoch.roster.predecessor == Some(own));
-                let current =
-                    || Kind::Refused.because("this node serves that history's last roster");
-                let next = next.ok_or_else(current)?;
+                let Some(next) = next else {
+                    let text = "This node serves that history's last roster.";
+                    return context.print(&json!({ "roster": own }), text.to_owned());
+                };
                 describe(context, next, context.ask(|node| node.hand_over(next))?)
             }
         }

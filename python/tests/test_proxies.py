@@ -187,3 +187,15 @@ def test_no_figure_is_in_the_address_that_a_proxy_logs(folders: list[Path], tmp_
                 assert "logged" in command(folders[0], url, *words, file, option).stderr
     assert {"check", "submissions", "layout"} <= set(re.split("[/? ]", " ".join(paths)))
     assert not any("731946" in path for path in paths)
+
+
+def test_a_busy_node_is_not_asked_again_after_the_timeout() -> None:
+    asked: list[str] = []
+
+    def busy(path: str, _: dict[str, str]) -> Answer:
+        asked.append(path)
+        return 503, "application/json", b'{"code": "unavailable", "message": "catching up"}'
+
+    with proxy(busy) as url, pytest.raises(UnavailableError):
+        Client(url, "token").wait("monday", timeout=0)
+    assert len(asked) == 1

@@ -2,6 +2,8 @@
 
 import shutil
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clock import Clock
@@ -32,7 +34,7 @@ from steps import (
     rows,
     running,
 )
-from test_recovery import recover, rotate_and_erase, wipe
+from test_recovery import key_of, recover, rotate_and_erase, wipe
 
 import tidewater
 
@@ -224,3 +226,41 @@ def test_a_correction_without_a_receipt_refuses_no_job(consortium: Consortium) -
         consortium.finish("monday", others)
         alder.start()
         assert rerun.wait(PATIENCE) == 0
+
+
+@pytest.mark.parametrize("by", ["command", "python"])
+def test_a_job_ends_with_its_receipt_beside_the_last_nights_job(
+    consortium: Consortium, by: str
+) -> None:
+    alder, *others = nodes = consortium.found()
+    book, out = consortium.book("300.00"), consortium.root / "out"
+    consortium.night("monday", nodes)
+    consortium.open("tuesday", nodes)
+    client = tidewater.Client.from_folder(alder.folder)
+    jobs: dict[str, Callable[[], object]] = {
+        "command": lambda: alder.ok(*daily_job(consortium, "--session", "tuesday")),
+        "python": lambda: client.night("night", book, out=out, session="tuesday", timeout=PATIENCE),
+    }
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(jobs[by])
+        assert soon((out / "receipt.json").exists, PATIENCE)
+        alder.ok("result", "monday", "--out", out)
+        assert not (out / "receipt.json").exists()
+        consortium.file("tuesday", others)
+        consortium.finish("tuesday", nodes)
+        job.result()
+    assert "tuesday" in (out / "receipt.json").read_text()
+
+
+def test_a_leaver_repeats_its_counted_book_after_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes, book=(book := consortium.book("300.00")))
+    consortium.replace(alder, "elm", nodes)
+    await_leaving(alder)
+    key_of(alder)
+    alder.lose_disk()
+    alder.start()
+    await_leaving(alder)
+    recover(alder)
+    alder.ok("submit", "monday", book)
+    assert alder.answer("submit", "monday", consortium.book("301.00")).returncode == REFUSED

@@ -76,9 +76,8 @@ def test_an_old_result_that_only_a_dead_member_has_holds_no_newer_one_back(
 
     birch.start()
     alder.start()
-    followed = alder.answer("roster", "follow", history)
-    # A peer may have told it of the change first.
-    assert followed.returncode == 0 or "serves that history's last roster" in followed.stderr
+    for _ in range(2):
+        alder.ok("roster", "follow", history)
     live = [alder, birch, elm]
     consortium.open("tuesday", live)
     consortium.file("tuesday", live)

@@ -446,6 +446,7 @@ def test_it_ends_if_the_others_cancel_the_night_before_it_opens(
     set_order(consortium, [cedar], cutoff)
     cedar.ok("cancel", name)
     Job(client, alder, consortium.book("300.00")).ends(REFUSED, "have cancelled it: birch, cedar")
+    assert "the book is withdrawn" in (alder.folder / "audit.log").read_text()
 
 
 def test_it_files_in_a_late_night_that_its_node_slept_through(consortium: Consortium) -> None:

@@ -295,9 +295,10 @@ def test_a_days_last_night_is_the_night_before_even_without_a_time(consortium: C
         consortium.night(night, nodes)
     assert [alder.json("report", night)["previous"] for night in nights] == [None, *nights[:2]]
 
+
 def test_a_download_that_is_under_way_decides_no_other_answer(consortium: Consortium) -> None:
     cells = range(6000)
-    rows = "".join(f"c{cell},acme,1000000\n" for cell in cells)
+    rows = "".join(f"c{cell},acme,1000000\nd{cell},g{cell},1000\n" for cell in cells)
     catalogue = consortium.write("large.csv", f"cell,group,limit\n{rows}")
     rows = "".join(f"c{cell},123.45\n" for cell in cells)
     book = consortium.write("book.csv", f"cell,amount\n{rows}")
@@ -311,13 +312,18 @@ def test_a_download_that_is_under_way_decides_no_other_answer(consortium: Consor
         owner.connect(str(alder.folder / "admin.sock"))
         owner.sendall(f"GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
         assert b"123.45" in owner.recv(8000, socket.MSG_WAITALL)
-        assert (
-            alder.run(
-                "correct", "monday", consortium.write("late.csv", "cell,amount\nc0,5.00\n")
-            ).returncode
-            == REFUSED
-        )
+        late = consortium.write("late.csv", "cell,amount\nc0,5.00\n")
+        assert alder.run("correct", "monday", late).returncode == REFUSED
         assert soon(lambda: "late-correction" in warnings(alder, "monday"), PATIENCE)
         status, report = call(alder, token, "GET", path)
     assert status == 200 and "123.45" not in report
     assert "late-correction" in report
+    path = "/v1/results/monday/report?show=all"
+    _, report = call(alder, token, "GET", path)
+    with socket.socket(socket.AF_UNIX) as analyst:
+        analyst.connect(str(alder.folder / "api.sock"))
+        head = f"Host: localhost\r\nAuthorization: Bearer {token}\r\nConnection: close"
+        analyst.sendall(f"GET {path} HTTP/1.1\r\n{head}\r\n\r\n".encode())
+        assert analyst.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
+        alder.ok("token", "revoke", "weak")
+        assert len(analyst.makefile("rb").read()) < len(report), "a revoked token has read it all"

@@ -94,7 +94,7 @@ pub(crate) struct Authorization {
     entry: AuditEntry,
     /// Whose token it came with, if anyone's.
     holder: Option<TokenHolder>,
-    admit: Box<dyn Fn() -> Result<(), Problem> + Send + Sync>,
+    admit: Arc<dyn Fn() -> Result<(), Problem> + Send + Sync>,
     /// Its number among the changes, once it is about to make one.
     number: OnceLock<u64>,
     /// Whether it was still admitted then. If so it runs to its end, and is not left half done.
@@ -117,7 +117,7 @@ impl Authorization {
             changes,
             entry,
             holder,
-            admit: Box::new(admit),
+            admit: Arc::new(admit),
             number,
             exercised,
             subject,
@@ -197,6 +197,16 @@ impl Drop for Authorization {
 /// Refuses the present request if its token no longer admits it.
 pub(crate) fn check() -> Result<(), Problem> {
     CURRENT.try_with(|authorization| authorization.check()).unwrap_or(Ok(()))
+}
+
+/// Tells whether the present request's token has ended, also after the request has.
+pub(crate) fn watch_token() -> impl Fn() -> bool + Send + use<> {
+    let admit = CURRENT.try_with(|authorization| authorization.admit.clone()).ok();
+    move || {
+        admit
+            .as_ref()
+            .is_some_and(|admit| admit().is_err_and(|it| it.code != crate::api::Code::Unavailable))
+    }
 }
 
 /// Whether there is a request in hand, and its token has one of these rights.

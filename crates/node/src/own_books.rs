@@ -67,7 +67,11 @@ pub(crate) async fn submit(
         let (hub, session) = (hub.clone(), session.to_owned());
         blocking(move || results::keep_book(&hub, &session, roster, version, &copy)).await?;
     }
-    let filed = OwnBooks::of(hub, session).await?.take(version).ok_or_else(Problem::interrupted)?;
+    let filed = OwnBooks::of(hub, session)
+        .await?
+        .take(version)
+        .or(same)
+        .ok_or_else(Problem::interrupted)?;
     if let Some(key) = needed_key {
         let (hub, session, filed) = (hub.clone(), session.to_owned(), filed.clone());
         blocking(move || results::note_key(&hub, &session, &filed, key)).await?;
@@ -91,12 +95,10 @@ async fn compare_with_counted(
         }
     }
     let (service, name) = (hub.view().service()?.clone(), session.to_owned());
-    let compared = service.query(move |engine, disk| {
-        let version = engine.counted_with(disk, &name, &offer);
-        let mut all = engine.books(disk, &name).submissions.into_iter();
-        (offer, all.find(|own| Some(own.version) == version).map(Into::into))
-    });
-    compared.await
+    let compared =
+        service.query(move |engine, disk| (engine.counted_with(disk, &name, &offer), offer));
+    let (is_same, offer) = compared.await?;
+    Ok((offer, if is_same { OwnBooks::of(hub, session).await?.counting() } else { None }))
 }
 
 /// Refuses to go on waiting for a night that so many banks have cancelled that it did not open by its
@@ -121,6 +123,7 @@ pub(crate) async fn check_not_called_off(hub: &Arc<Hub>, name: &str) -> Result<(
     if hub.decide(Command::WithdrawBook(name.to_owned()), Duration::from_secs(5)).await.is_err() {
         return Ok(());
     }
+    authorization::note("the book is withdrawn, as its night did not open");
     let message = format!(
         "{name:?} has not opened by its cut-off, and cannot while these banks have cancelled it: {}. \
          The book is withdrawn",

@@ -89,6 +89,7 @@ class Line:
     """The owner needs none."""
     trusted: ssl.SSLContext | None = None
     answer_s: float = _ANSWER_S
+    busy_s: float = _ANSWER_S
 
     def ask(
         self, method: str, path: str, body: Body = None, headers: Mapping[str, str] | None = None
@@ -103,7 +104,7 @@ class Line:
         self, method: str, path: str, body: Body = None, headers: Mapping[str, str] | None = None
     ) -> bytes:
         """One request, with its answer as it comes."""
-        deadline = time.monotonic() + self.answer_s
+        deadline = time.monotonic() + self.busy_s
         while True:
             try:
                 return self._send(method, path, body, headers or {})
@@ -204,7 +205,8 @@ class Line:
         It has a second more for each MiB that is `sent`, so that a large book is still filed.
         """
         limit = math.inf if timeout is None else timeout + _LAST_ANSWER_S + (sent >> 20)
-        return replace(self, answer_s=min(limit, _ANSWER_S))
+        busy_s = _ANSWER_S if timeout is None else min(timeout, _ANSWER_S)
+        return replace(self, answer_s=min(limit, _ANSWER_S), busy_s=busy_s)
 
     def insist(self, attempt: Callable[[Line, float], T | None], timeout: float | None) -> T:
         """Like `persist`, and it keeps the timeout if the node hangs."""

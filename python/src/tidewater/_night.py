@@ -59,6 +59,9 @@ class DailyJob:
                     refusal.add_note(f"The night's result is saved in {self.out}.")
             raise
         report = self.save(name)
+        # Another night's job may have taken it away meanwhile.
+        if submission.receipt is not None and submission.later is None:
+            save(self.out / "receipt.json", _pretty(submission.receipt), private=False)
         if report.contribution != "counted":
             raise RefusedError(report.contribution, f"{name}: {report.notes[0]}")
         return Night(name, submission, report)

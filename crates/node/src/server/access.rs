@@ -156,7 +156,7 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
         let effect = authorization.effect();
         let is_refused = matches!(status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN);
         let is_void = status == StatusCode::SERVICE_UNAVAILABLE && effect.is_none() && is_known;
-        if (is_audited || is_refused) && !is_void {
+        if (is_audited || is_refused || effect.is_some()) && !is_void {
             entry.status = status.as_u16();
             entry.detail = if status.is_success() { authorization.subject() } else { effect };
             hub.audit.note(entry).await;

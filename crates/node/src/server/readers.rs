@@ -5,6 +5,7 @@
 
 use crate::{
     api::{Code, Problem},
+    authorization,
     hub::Hub,
 };
 use axum::{
@@ -130,12 +131,12 @@ fn send(slot: Arc<AnswerSlot>) -> Response {
     let (feed, pieces) = mpsc::channel(1);
     let body = Body::new(Pieces { pieces, left: answer.bytes.len() });
     let response = (answer.status, answer.headers.clone(), body).into_response();
-    let bytes = answer.bytes.clone();
+    let (bytes, has_token_ended) = (answer.bytes.clone(), authorization::watch_token());
     tokio::spawn(async move {
         let _held = slot;
         for piece in bytes.chunks(PIECE) {
             let sent = feed.send_timeout(Bytes::copy_from_slice(piece), READER_PATIENCE).await;
-            if sent.is_err() {
+            if sent.is_err() || has_token_ended() {
                 return;
             }
         }

@@ -300,9 +300,9 @@ impl Engine {
         Filings::load(disk, session).report(identity, ledger, &self.tasks.results, *active, disk)
     }
 
-    /// The version of the book that counts in a session, if it has an offer's figures, under any revision.
+    /// Whether the book that counts in a session has an offer's figures, under any revision.
     /// They are compared only for a sender that could repeat that book.
-    pub fn counted_with(&self, disk: &mut dyn Disk, session: &str, offer: &Offer) -> Option<u32> {
+    pub fn counted_with(&self, disk: &mut dyn Disk, session: &str, offer: &Offer) -> bool {
         let EngineState { identity, ledger, .. } = &self.shared;
         Filings::load(disk, session).counted_with(
             identity,

@@ -170,9 +170,12 @@ impl Rows<'_> {
     fn repeats_the_header(&self) -> bool {
         let is_same = |place| fold(self.at(place)) == fold(&self.sheet.fields[place]);
         let first = self.at(0).trim_start_matches(['\u{feff}', '#']).trim_matches('"');
-        let first = first.bytes().next().map(|byte| byte.to_ascii_lowercase());
-        first == self.sheet.fields[0].bytes().next().map(|byte| byte.to_ascii_lowercase())
-            && (usize::from(self.sheet.named > 1)..self.sheet.named).all(is_same)
+        // Most rows differ in their first letter, which is quick to see.
+        let initial = |text: &str| text.bytes().next().map(|byte| byte.to_ascii_lowercase());
+        let own = &self.sheet.fields[0];
+        initial(first) == initial(own)
+            && (1..self.sheet.named).all(is_same)
+            && fold(first) == fold(own)
     }
 
     /// Files that were joined have a second header, below which the columns may be others.

@@ -47,6 +47,14 @@ fn a_format_shows_no_other_currency() {
 }
 
 #[test]
+fn a_second_header_that_differs_only_in_its_first_name_is_refused() {
+    let joined = "AmountUSD,cell,desk\n200,acme/fx,a\nAmountJPY,cell,desk\n300,acme/fx,a\n";
+    let options = "column amount=AmountUSD, where desk=a";
+    fails(night(USUAL, joined, options), "header");
+    assert_eq!(night(USUAL, joined.replace("JPY", "USD"), options), Ok("500.00".into()));
+}
+
+#[test]
 fn no_sign_of_another_currency_is_a_symbol() {
     for symbol in ["\u{a3}", "\u{a5}", "\u{20b9}", "C$", "R$", "kr", "KZT"] {
         let text = format!("cell,amount\nacme/fx,{symbol}500\n");

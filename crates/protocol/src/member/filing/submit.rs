@@ -140,7 +140,7 @@ impl Filings {
         }
     }
 
-    /// The version of the book that counts, if the sender may know that it has these figures, and it has.
+    /// Whether the book that counts has these figures, and the sender may know that.
     pub fn counted_with(
         &self,
         identity: &Identity,
@@ -148,11 +148,11 @@ impl Filings {
         results: &Results,
         offer: &Offer,
         disk: &mut dyn Disk,
-    ) -> Option<u32> {
-        let counted = self.counted(identity, ledger, results, disk)?;
-        let is_same = (counted.roster, counted.proposal) == (offer.roster, offer.proposal)
-            && self.commitment_to(disk, &counted)?.is_repeated_by(offer);
-        counted.entry.filter(|_| is_same).map(|at| self.saved.entries[at].number)
+    ) -> bool {
+        self.counted(identity, ledger, results, disk).is_some_and(|counted| {
+            (counted.roster, counted.proposal) == (offer.roster, offer.proposal)
+                && self.commitment_to(disk, &counted).is_some_and(|it| it.is_repeated_by(offer))
+        })
     }
 
     fn taken(&self, revision: Revision, counted: Option<Counted>, is_open: bool) -> Refusal {
