@@ -7,7 +7,7 @@ from consortium import (
 from expected import expect, known_issue, racy_issue
 from releases import Package, is_outdated
 from test_outdated import switch_releases
-from test_small_nodes import overwhelm
+from test_small_nodes import PRIVATE, overwhelm
 
 
 @known_issue("an outdated node that has restarted has no ledger to ask about a token")
@@ -26,8 +26,7 @@ def test_an_outdated_node_serves_its_results_to_a_token_after_a_restart(
     expect(done.returncode == 0, done.stderr)
 
 
-@racy_issue("the engine decodes a whole outcome to take the pads off one bank's rows")
+@racy_issue("a node holds a result several times over while it joins the pieces")
 def test_a_small_node_survives_a_result_with_private_outputs(consortium: Consortium) -> None:
-    output = "private output out.value[bank, lane]: field = x + index(lane)\n"
-    small, process = overwhelm(consortium, output)
+    small, process = overwhelm(consortium, PRIVATE)
     expect(not soon(process.poll, 25), small.log.read_text()[-150:])

@@ -263,8 +263,15 @@ def test_a_newcomer_without_a_copy_sends_a_reader_to_the_others(consortium: Cons
     consortium.night("monday", nodes, [*consortium.clearing, *readers])
     *_, newcomer = members = consortium.replace(nodes[0], "elm", nodes)
     via = listen(consortium, newcomer)
-    asking = fetch(consortium, "monday", via)
-    assert soon(lambda: "before it joined" in reader.run(*asking).stderr, PATIENCE, 4)
+
+    def has_caught_up() -> bool:
+        asked = reader.run(*fetch(consortium, "monday", via))
+        is_behind = "is catching up" in asked.stderr
+        assert asked.returncode == UNAVAILABLE, asked
+        assert is_behind or "before it joined" in asked.stderr, asked
+        return not is_behind
+
+    assert soon(has_caught_up, PATIENCE, 4)
     consortium.night("tuesday", members, [*consortium.clearing, *readers])
     reader.ok(*fetch(consortium, "tuesday", via))
     refused = reader.answer(*fetch(consortium, "monday", via))

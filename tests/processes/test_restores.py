@@ -136,28 +136,39 @@ def test_a_reseal_covers_an_open_night_or_names_it(
     assert proves(alder, "monday", book)
 
 
-def test_a_discard_before_recover_destroys_no_later_result(consortium: Consortium) -> None:
+@pytest.mark.parametrize("source", ["records", "copies"])
+def test_a_discard_before_recover_destroys_no_later_result(
+    consortium: Consortium, source: str
+) -> None:
     alder, *leavers = nodes = consortium.found()
     consortium.night("monday", nodes)
+    delivered = time.monotonic()
     alder.back_up()
+    (first_key,) = (alder.folder / "keys").glob("*.key")
+    saved_key = shutil.copy(first_key, consortium.root)
     start([alder])
     later = ["tuesday", "wednesday"]
     for night in later:
         consortium.night(night, nodes)
     before = [alder.json("result", night) for night in later]
+    # The copies are then made for a key that is gone, so only `recover` brings the later ones back.
+    if source == "records":
+        rotate_and_erase(consortium, alder, nodes)
     for leaver, name in zip(leavers, ["elm", "fir", "gum"], strict=True):
         nodes = consortium.replace(leaver, name, nodes)
         leaver.kill()
+    if source == "records":
+        rotate_and_erase(consortium, alder, nodes)
+        alder.kill()
+        shutil.copy(saved_key, first_key)
 
     wipe(alder)
-    discard_all(alder, "monday", "20s")
+    # Monday's age, which grows with the host's load. That of the others begins when they come back.
+    discard_all(alder, "monday", f"{int(time.monotonic() - delivered)}s")
     alder.kill()
     start([alder])
-    # Copies bring the later ones back too, so on a slow host their own term may have ended.
-    audited = (alder.folder / "audit.log").read_text().splitlines()
-    while later and any("keep_results" in line and later[0] in line for line in audited):
-        del later[0], before[0]
-    alder.ok("recover", "--key", key_of(alder))
+    recovered = alder.json("recover", "--key", key_of(alder))["recovered"]
+    assert source == "copies" or recovered["result"] == 2
     assert [alder.json("result", night) for night in later] == before
 
     # They now rest on no record of Monday's, which has gone with its result.

@@ -2,16 +2,22 @@
 
 import subprocess
 
+import pytest
 from consortium import PATIENCE, Consortium, Node, each, soon
 from steps import INVALID, program
 
+PUBLIC = "output out.value[lane]: field = sum(x) * 123456789 + index(lane)\n"
+PRIVATE = "private output out.value[bank, lane]: field = x + index(lane)\n"
 
-def overwhelm(consortium: Consortium, output: str) -> tuple[Node, "subprocess.Popen[bytes]"]:
-    """Gives a node with 512 MiB once it has a result with this wide output, or has died of it."""
+
+def overwhelm(
+    consortium: Consortium, output: str, mib: int = 512
+) -> tuple[Node, "subprocess.Popen[bytes]"]:
+    """Gives a small node once it has a result with this wide output, or has died of it."""
     *others, small = consortium.found()
     small.kill()
     with small.log.open("a") as log:
-        command = ["prlimit", f"--data={512 << 20}", *small.command("node")]
+        command = ["prlimit", f"--data={mib << 20}", *small.command("node")]
         small.process = process = subprocess.Popen(command, stdout=log, stderr=log)
     small.ready()
     source = "input x: field\naxis lane = 3_500_000\n" + output
@@ -23,9 +29,13 @@ def overwhelm(consortium: Consortium, output: str) -> tuple[Node, "subprocess.Po
     return small, process
 
 
-def test_a_node_that_cannot_afford_a_job_survives_its_result(consortium: Consortium) -> None:
-    output = "output out.value[lane]: field = sum(x) * 123456789 + index(lane)\n"
-    small, process = overwhelm(consortium, output)
+@pytest.mark.parametrize(
+    ("output", "mib"), [(PUBLIC, 512), (PRIVATE, 1024)], ids=["public", "private"]
+)
+def test_a_node_that_cannot_afford_a_job_survives_its_result(
+    consortium: Consortium, output: str, mib: int
+) -> None:
+    small, process = overwhelm(consortium, output, mib)
     assert not soon(process.poll, 25), small.log.read_text()[-150:]
     refused = small.answer("result", "wide")
     assert refused.returncode == INVALID and "MiB of memory" in refused.stderr
