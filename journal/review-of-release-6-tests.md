@@ -5,7 +5,7 @@ It asked whether each is as strict as before, or hides a bug. It then judged the
 
 ## Checks that outlived what they allowed for
 
-None of those changes widens a margin, changes a seed or adds an excuse. But fixes left these behind, so a bug that came back would pass, or a sound run fail. The reviewer mended each, and no other has checked that.
+None of those changes widens a margin, changes a seed or adds an excuse. But fixes left these behind, so a bug that came back would pass, or a sound run fail. The reviewer mended each, and [a second reader](#a-second-reading) checked that.
 The simulator's 56 tests of kept nights, records, handovers and crashes pass without the two excuses.
 
 | Check | What is wrong |
@@ -99,7 +99,34 @@ The argument shows no more than that.
 
 So these are limits of a file that comes with no such word, and the manual's row gives that way out.
 
-## Changed since, and checked by nobody else
+## A second reading
 
-- `test_a_discard_before_recover_destroys_no_later_result` failed when copies brought the later results back within its term of one second. The term is now 20 s, and a result whose own discard is in the audit log is spared. A last step with a new key shows that the records alone have the rest.
-- The private case of `test_a_node_that_cannot_afford_a_job_survives_its_result` failed under load, so it is an expected failure again.
+Another model, which wrote none of them, checked the first reviewer's own changes and all others up to `d019f933`. It mended three tests, and nobody else has checked those mends. Each passed three runs of three.
+
+| Test | Verdict |
+| --- | --- |
+| `test_a_discard_before_recover_…` | **It was weaker, and failed now and then.** At a load of 200, its excuse for audited discards spared both results in two runs of three, and one in the third. With none left, its last step failed. **Mended:** nothing is excused. In one case no copy opens, and `recover` must bring back exactly two results, as at first. The other has copies, and a term that grows with the load |
+| `test_a_newcomer_without_a_copy_…` | **It was weaker:** any answer passed before the right one. **Mended:** each must exit 3, and say either that or "catching up" |
+| The small node's private case | **Weaker.** It is known issue 51, and no outcome fails it, so no ordinary test had a small node meet private outputs. **Partly mended:** one now does with 1 GiB. We did not run it without `d8f2f7bd`. Only a fix of the node makes 512 MiB strict again |
+| `test_an_old_result_that_only_a_dead_member_has_…`, of known issue 4 | **Weaker, but rightly.** It waits for the newcomer before its faults, which are already two where t is 1. Without that wait the newcomer may lack the copy, though it passed three runs of three |
+| Its `roster follow` | **It excuses a small bug.** The command exits 4 if the node has already followed, where other repeats exit 0. Let it succeed, and drop the excuse. The check of results is unchanged, and two other tests need `follow` to work |
+| `a_schedule_survives_a_restart_…` | Nearly as strict. The result must now agree with the fourth bank's answer, which is stricter. But that book may be shut out a second before the cut-off: drop the `- 1`. The first three books still race the real clock, which only a moved clock would end |
+| The history checker's `Abandonment` | Sound, as the refusal that it checked is no longer promised. `Agreement` catches the second verdict that the refusal guarded against, and three fixed stories of the simulator abandon after a restore. The checker does not require that such a vote is taken |
+| The recorder's wait for filers | As strict in its checks and its bound, and it repeats a rerun that it used to drop. **Less coverage:** a cut-off by hand now meets a filer's correction only when that bound runs out. Some nights should cut off without the wait |
+| The simulator's check of masks | Stricter. `by_precision` lays a row out as `Grid::new` does, so it compares the true values. No test pins the seed that showed it, `kept --handover --largest 7 --from 1026` |
+| The page's selector | As strict as it was meant to be. A tile's tone is on its figure, so the old selector could never find the note. Both are now checked |
+| The weight of `under_kills` | As strict. It changes no limit, workload or seed, though the test meets less load from its neighbours |
+| `test_last_release.py` | Stricter: it adds the outsiders before the switch, and their move. The manual of 0.4.0 already let a release need newer clients. Only the filer is tried with a stale wheel, and no reader or publisher |
+| The checker's tokens under `--whole-folders` | A new excuse, for the one token that a backup may lack. It spares no ended token, and no earlier kind of run |
+| The simulator's two dropped excuses, its count of votes to abandon, `Stalls` and `Coverage` | Stricter |
+| The lab's client | Sound. It goes on only if the night has a certificate |
+
+## Whether three more limits can be avoided
+
+The same second reader checked these arguments.
+
+| Row | Verdict |
+| --- | --- |
+| [A night lapses on disks for less than two](bugs/lapsed-night-blames-punctual-banks.md) | **A limit.** Nights that lack a quorum can come without end, and a late bank looks like an absent one. So a finite disk must drop one, or stop those that have a quorum. The ledger drops one only after its cut-off, with no receipt, and when the budget needs it. A design that held less for such a night would move the threshold, and not remove it |
+| [An ending without `--revision` can be dropped](bugs/endings-dropped-at-a-stop.md) | **A limit.** Take a saved ending, and a decision in the ledger that its disk never saw. If the decision came first it must end, and if the disk is a backup from before it, it must stand. Only a clock tells the two apart. The command has not exited 0, so nothing confirmed is lost |
+| [A filer's key tests guesses at the books of 0.4.0](bugs/filers-key-tested-guesses.md) | **Partly a bug.** The argument shows that those labels cannot change, but not that an honest listener must give them to the key alone. On real processes it does so after the switch. It could ask the caller for the saved receipt, at the cost of old proofs for a filer that has lost its folder. The limit is only a thief who has a lying member's help, or who fetched the label before the switch |
