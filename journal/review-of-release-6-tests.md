@@ -130,3 +130,16 @@ The same second reader checked these arguments.
 | [A night lapses on disks for less than two](bugs/lapsed-night-blames-punctual-banks.md) | **A limit.** Nights that lack a quorum can come without end, and a late bank looks like an absent one. So a finite disk must drop one, or stop those that have a quorum. The ledger drops one only after its cut-off, with no receipt, and when the budget needs it. A design that held less for such a night would move the threshold, and not remove it |
 | [An ending without `--revision` can be dropped](bugs/endings-dropped-at-a-stop.md) | **A limit.** Take a saved ending, and a decision in the ledger that its disk never saw. If the decision came first it must end, and if the disk is a backup from before it, it must stand. Only a clock tells the two apart. The command has not exited 0, so nothing confirmed is lost |
 | [A filer's key tests guesses at the books of 0.4.0](bugs/filers-key-tested-guesses.md) | **Partly a bug.** The argument shows that those labels cannot change, but not that an honest listener must give them to the key alone. On real processes it does so after the switch. It could ask the caller for the saved receipt, at the cost of old proofs for a filer that has lost its folder. The limit is only a thief who has a lying member's help, or who fetched the label before the switch |
+
+## The scripts that showed the bugs of 0.4.0
+
+The second reader ran all 149 once against `d019f933`, without their controls, and 141 held. Those that stage a release had 0.4.1 as release 5, so they say nothing of a package that has 0.4.0.
+Three show known issues 33, 36 and 41. The other five no longer fit:
+
+| Story | Why | What stands in its place |
+| --- | --- | --- |
+| A `cutoff` or an ending runs again | It needs a bare `cutoff` after a second approval, which is refused | It holds with revisions, also when the stale `cutoff` and `cancel` have none. `test_endings.py` has the stories. A bare `revoke` or `clear` still ends what stands |
+| A book counts although its job exited 4 | The same refusal | It holds with a revision, and an unchanged check |
+| An ending is dropped at a stop | Its `cancel` is bare, which is the limit above | It holds with a revision |
+| Two endpoints' rights | One half is fixed. For the other the manual changed, as its finder allowed: any token gets tonight's name, which the status shows too | `test_a_read_token_previews_an_order`, for the first half |
+| Receipts without records at the cap | It fills the cap with refused books, which now leave at most three notes a night. We stopped it after 16 minutes | `a_book_whose_records_find_no_room_…`, `a_bank_whose_results_fill_its_cap_…` and `an_order_whose_record_finds_no_room_…`. They are stricter in wanting no receipt, where a warning used to pass. But they lower the cap, so no test has real processes reach the true one |
