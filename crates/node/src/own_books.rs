@@ -67,11 +67,7 @@ pub(crate) async fn submit(
         let (hub, session) = (hub.clone(), session.to_owned());
         blocking(move || results::keep_book(&hub, &session, roster, version, &copy)).await?;
     }
-    let filed = OwnBooks::of(hub, session)
-        .await?
-        .take(version)
-        .or(same)
-        .ok_or_else(Problem::interrupted)?;
+    let filed = OwnBooks::of(hub, session).await?.take(version).ok_or_else(Problem::interrupted)?;
     if let Some(key) = needed_key {
         let (hub, session, filed) = (hub.clone(), session.to_owned(), filed.clone());
         blocking(move || results::note_key(&hub, &session, &filed, key)).await?;
@@ -181,7 +177,12 @@ impl OwnBooks {
         })
     }
 
-    fn take(&self, version: u32) -> Option<Submission> {
+    /// A lost disk leaves only the receipt of the book that counts.
+    pub fn take(&self, version: u32) -> Option<Submission> {
+        self.saved(version).or_else(|| self.receipted().filter(|own| own.version == version))
+    }
+
+    fn saved(&self, version: u32) -> Option<Submission> {
         self.submissions.iter().find(|own| own.version == version).cloned()
     }
 
@@ -215,7 +216,7 @@ impl OwnBooks {
     fn receipted(&self) -> Option<Submission> {
         let CountedBook { version, receipt, .. } = self.counted.clone()?;
         let receipt = receipt?;
-        version.and_then(|version| self.take(version)).or_else(|| {
+        version.and_then(|version| self.saved(version)).or_else(|| {
             let protocol::BookAcceptance { version, revision, label, .. } = receipt.statement;
             let state = protocol::Submission::Accepted { receipt };
             Some(OwnSubmission { version, revision, label, later: None, state }.into())

@@ -244,6 +244,11 @@ pub(super) async fn submission(
     let mut views = hub.watch();
     loop {
         let found = list(&hub, &name).await?.into_iter().find(|found| found.version == version);
+        let found = match found {
+            // A leaver takes no book in again.
+            None if hub.view().has_left() => OwnBooks::of(&hub, &name).await?.take(version),
+            found => found,
+        };
         let found = found.ok_or_else(|| {
             Problem::new(
                 Code::NotFound,
