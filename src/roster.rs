@@ -157,7 +157,7 @@ impl RosterCommand {
                 let next = epochs.iter().find(|epoch| epoch.roster.predecessor == Some(own));
                 let Some(next) = next else {
                     let text = "This node serves that history's last roster.";
-                    return context.print(&json!({ "roster": own }), text.to_owned());
+                    return context.print(&json!({ "roster": own }), text);
                 };
                 describe(context, next, context.ask(|node| node.hand_over(next))?)
             }
