@@ -53,7 +53,16 @@ impl Recover {
         let records = context.insist(&self.patience, |node| node.records())?;
         let (mut outcome, mut text) = (Outcome::default(), String::new());
         if let Some((secrets, key)) = secrets.as_ref().zip(self.key.as_deref()) {
-            outcome = self.bring_back(context, secrets, records)?;
+            // A leaver that has yet to hear a quorum lists only the books on its own disk.
+            let is_book =
+                |it: &SealedRecord| it.kind == RecordKind::Positions && it.session_id.is_none();
+            let may_have_more = !records.is_empty() && records.iter().all(is_book);
+            self.bring_back(context, secrets, records, &mut outcome)?;
+            if may_have_more {
+                let mut rest = context.insist(&self.patience, |node| node.records())?;
+                rest.retain(|it| !is_book(it));
+                self.bring_back(context, secrets, rest, &mut outcome)?;
+            }
             text = outcome.judge(key, &context.ask(|node| node.status())?)?;
         }
         if self.reseal {
@@ -96,8 +105,8 @@ impl Recover {
         context: &Context,
         secrets: &RecoverySecrets,
         records: Vec<SealedRecord>,
-    ) -> Result<Outcome> {
-        let mut outcome = Outcome::default();
+        outcome: &mut Outcome,
+    ) -> Result<()> {
         for record in records {
             let sealed = context.insist(&self.patience, |node| match node.record(&record.id) {
                 // The bank has discarded it since it was listed.
@@ -126,7 +135,7 @@ impl Recover {
                 Some(_) => outcome.lost.push(record),
             }
         }
-        Ok(outcome)
+        Ok(())
     }
 }
 

@@ -529,7 +529,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [old-report-got-another-night-before](old-report-got-another-night-before.md) | After a lost disk, an old report was compared with another night |
 | [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk was dead lost its old results |
 | [series-cleared-orders-rerun](series-cleared-orders-rerun.md) | After `schedule clear`, the job of the book that counted exits 2 |
-| [open-floor-and-other-records](open-floor-and-other-records.md) | What is still wrong with a bank's records |
+| [leavers-book-waited-for-a-quorum](leavers-book-waited-for-a-quorum.md) | A leaver needed a quorum to open a book on its own disk |
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
 | [hung-disk-stays-ready](hung-disk-stays-ready.md) | A node whose disk hangs shows a frozen, green status |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch
+from steps import running
 from test_recovery import BREACH, key_of, positions, proves, rotate_and_erase, wipe
 
 import tidewater
@@ -299,7 +300,10 @@ def has_figure(node: Node) -> bool:
     return True
 
 
-def test_a_leavers_late_result_gets_its_positions_from_recover(consortium: Consortium) -> None:
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_a_leavers_late_result_gets_its_positions_from_recover(
+    consortium: Consortium, is_alone: bool
+) -> None:
     *others, dogwood = nodes = consortium.found()
     consortium.open("monday", nodes)
     consortium.file("monday", nodes, consortium.book("987654321.23"))
@@ -316,7 +320,16 @@ def test_a_leavers_late_result_gets_its_positions_from_recover(consortium: Conso
 
     start(members)
     assert soon(lambda: dogwood.run("result", "monday").returncode == 0, PATIENCE)
-    dogwood.ok("recover", "--key", key_of(dogwood))
+    recover = ["recover", "--key", key_of(dogwood)]
+    if is_alone:
+        each(Node.kill, [*members, dogwood])
+        dogwood.start()
+        assert positions(dogwood, "monday") != whole
+        with running(dogwood, *recover) as job:
+            assert soon(lambda: positions(dogwood, "monday") == whole, PATIENCE)
+            assert job.poll() != 0
+    else:
+        dogwood.ok(*recover)
     assert positions(dogwood, "monday") == whole
 
 

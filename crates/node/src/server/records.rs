@@ -19,7 +19,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tidewater_base::{Digest, codec};
 use tidewater_protocol::{
     Input,
-    records::{Bucket, Head, Kind},
+    records::{Bucket, Content, Head, Kind},
 };
 
 /// Far longer than the status takes to follow the engine.
@@ -32,6 +32,8 @@ fn not_yet() -> Problem {
 }
 
 /// List the records that peers hold for this bank, in the order in which they are put back.
+///
+/// Until it has heard a quorum, a bank that has left lists only the books that its own disk has sealed. Ask again once those are back.
 #[utoipa::path(get, path = "/v1/records",
     responses((status = OK, body = Vec<SealedRecord>, description = "Those that need a recovery key.")))]
 pub(super) async fn records(
@@ -51,7 +53,22 @@ pub(super) async fn records(
             )
         })
     });
-    let (mut heads, doubts, lost) = heads.await?.ok_or_else(not_yet)?;
+    let own = hub.clone();
+    let books =
+        blocking(move || sealed_books::list(&own)).await?.into_iter().map(|(id, session)| {
+            SealedRecord {
+                id: id.to_string(),
+                kind: RecordKind::Positions,
+                session,
+                has_other_key: false,
+                is_from_this_disk: false,
+                session_id: None,
+            }
+        });
+    let Some((mut heads, doubts, lost)) = heads.await? else {
+        let of_use = Vec::from_iter(books.filter(|book| book.session.is_some()));
+        return if of_use.is_empty() { Err(not_yet()) } else { Ok(Json(of_use)) };
+    };
     // A job goes on as soon as its order is back, and must then find all of its report.
     heads.sort_by_key(|(head, _)| matches!(head.name.kind, Kind::Order(_)));
     // The status lags behind the engine, and one that is read after this answer must agree with it.
@@ -88,18 +105,6 @@ pub(super) async fn records(
             session_id,
         }
     };
-    let own = hub.clone();
-    let books =
-        blocking(move || sealed_books::list(&own)).await?.into_iter().map(|(id, session)| {
-            SealedRecord {
-                id: id.to_string(),
-                kind: RecordKind::Positions,
-                session,
-                has_other_key: false,
-                is_from_this_disk: false,
-                session_id: None,
-            }
-        });
     Ok(Json(books.chain(heads.into_iter().map(shown)).collect()))
 }
 
@@ -140,7 +145,9 @@ pub(super) async fn restore(
     let refusal = || Problem::invalid("the body is no opened record of this release");
     let content = blocking(move || codec::decode(&body).ok_or_else(refusal)).await?;
     let service = hub.view().service()?.clone();
-    if !service.query(|engine, _| engine.can_recover()).await? {
+    if !matches!(content, Content::Book(..))
+        && !service.query(|engine, _| engine.can_recover()).await?
+    {
         return Err(not_yet());
     }
     authorization::exercise().await?;
