@@ -220,6 +220,7 @@ fn describe(counts: &BTreeMap<RecordKind, usize>) -> String {
             RecordKind::PrivateOutputs => format!("the private outputs of {count} other night{s}"),
             RecordKind::Result => format!("{count} result{s} of earlier rosters"),
             RecordKind::LinkKey => format!("the link keys of {count} earlier roster{s}"),
+            RecordKind::Terms => format!("the terms of {count} session{s}"),
             RecordKind::Notes => format!("the notes on {count} night{s}"),
         }
     };

@@ -15,7 +15,7 @@ from test_holders import return_after_leaving
 from test_recovery import key_of, wipe
 
 
-@known_issue("the ledger has only the digest of terms, and no record has them")
+@racy_issue("terms get a record only once no other bank has approved them for a while")
 def test_terms_that_only_this_bank_approved_come_back_after_a_lost_disk(
     consortium: Consortium,
 ) -> None:

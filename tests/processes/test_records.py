@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from consortium import PATIENCE, Consortium, soon
-from steps import await_leaving, change, running, warnings
+from steps import await_leaving, call, change, everyone, running, secret_of, warnings
 from test_recovery import key_of, positions, recover, wipe
 from test_restores import public_of
 
@@ -105,3 +105,19 @@ def test_a_book_that_waited_for_its_night_has_its_warning_kept(consortium: Conso
     consortium.file("monday", others)
     consortium.finish("monday", others)
     assert "set-aside" in warnings(alder, "monday")
+
+
+def test_terms_that_wait_for_other_banks_come_back_and_then_go(consortium: Consortium) -> None:
+    alder, *others = consortium.found()
+
+    def has_record() -> bool:
+        return '"terms"' in call(alder, secret_of(alder), "GET", "/v1/records")[1]
+
+    consortium.open("monday", [alder])
+    assert soon(has_record, PATIENCE)
+    alder.ok("recover", "--reseal")
+    wipe(alder)
+    alder.ok("recover", "--key", key_of(alder))
+    assert soon(lambda: alder.session("monday").get("approved"), PATIENCE)
+    everyone(others, "approve", "monday", "--proposed-by", "alder", "--yes")
+    assert soon(lambda: not has_record(), PATIENCE)

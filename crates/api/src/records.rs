@@ -40,4 +40,6 @@ pub enum RecordKind {
     Notes,
     /// What lets the node answer members of an earlier roster, once it has erased its key of that time.
     LinkKey,
+    /// Terms that only this bank has approved.
+    Terms,
 }

@@ -1,6 +1,7 @@
-//! The records that the node makes, where the engine makes the others: positions, notes, link keys and standing orders.
+//! The records that the node makes, where the engine makes the others: positions, notes, link keys, terms and standing orders.
 
 mod orders;
+mod terms;
 
 use orders::{PAUSE, POLL};
 pub(crate) use orders::{admit_order, secure_order};
@@ -66,6 +67,7 @@ async fn tend(hub: &Arc<Hub>, view: &View, settled: &mut BTreeSet<u64>) -> Resul
         return Ok(());
     }
     orders::tend(hub).await?;
+    terms::tend(hub).await?;
     seal_link_keys(hub, service).await?;
     for session in &view.engine.sessions {
         seal_notes(hub, &session.name).await?;
@@ -316,7 +318,7 @@ pub(crate) async fn restore(
             service.tell(Input::Recovered(content.into()));
             check_result(service, place).await?;
         }
-        Content::Opening(_) | Content::Rows(..) => {
+        Content::Opening(_) | Content::Rows(..) | Content::Terms(_) => {
             service.tell(Input::Recovered(content.into()));
             service.query(|_, _| ()).await?;
         }

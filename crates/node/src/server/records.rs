@@ -90,6 +90,7 @@ pub(super) async fn records(
             Kind::Groups(_) | Kind::Cells(_) | Kind::LastCells(_) => RecordKind::Positions,
             Kind::Note(_) => RecordKind::Notes,
             Kind::LinkKey(_) => RecordKind::LinkKey,
+            Kind::Terms(_) => RecordKind::Terms,
             Kind::Rows => RecordKind::PrivateOutputs,
             Kind::Result(_) | Kind::Copy(_) | Kind::Reader(_) | Kind::Discard => RecordKind::Result,
         };

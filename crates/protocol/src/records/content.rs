@@ -53,6 +53,8 @@ pub enum Content {
     Book((Digest, u64), Vec<i128>),
     /// An earlier roster, with the bank's place and link key in it. The rest of that key is erased.
     LinkKey(Digest, Party, [u8; 32]),
+    /// An encoded proposal.
+    Terms(Bytes),
 }
 
 /// A result in a record.

@@ -148,7 +148,7 @@ pub(super) fn is_genuine<'a>(
     let (bucket, is_known) = (head.name.bucket, |id| signers.may_have_served(id));
     match head.name.kind {
         FLOOR => false,
-        Kind::Order(_) | Kind::Reader(_) => bucket == Bucket::ORDERS,
+        Kind::Order(_) | Kind::Reader(_) | Kind::Terms(_) => bucket == Bucket::ORDERS,
         Kind::LinkKey(roster) => {
             bucket == Bucket::ORDERS && is_known(roster) && whole.len() <= MAX_LINK_KEY
         }

@@ -186,7 +186,7 @@ impl Own {
     /// Whether a record with this tag should be made. What the bank has discarded of its secrets stays so.
     pub fn is_due(&self, store: &Store, (bucket, kind, tag): Tagged) -> bool {
         store.own(bucket, kind).is_none_or(|head| match (head.len, kind) {
-            (0, Kind::Order(_) | Kind::Receipt(_)) => true,
+            (0, Kind::Order(_) | Kind::Receipt(_) | Kind::Terms(_)) => true,
             (0, _) | (_, Kind::LastCells(_)) => false,
             (_, Kind::Receipt(input)) => head.stamp == input || !store.is_whole(head),
             _ => !Self::has_tag(head, tag) || self.has_other_key(head) || !store.is_whole(head),

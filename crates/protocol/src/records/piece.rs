@@ -22,7 +22,7 @@ pub struct Bucket {
 }
 
 impl Bucket {
-    /// The standing orders, link keys and readers, which belong to no night.
+    /// The standing orders, link keys, readers and terms, which belong to no night.
     pub const ORDERS: Self = Self { roster: Digest([0; 32]), night: Digest([0; 32]) };
 
     /// The bucket of a session.
@@ -61,6 +61,8 @@ pub enum Kind {
     LastCells(Digest),
     /// A blank, which says that the bank has discarded the result. Its stamp is the verdict's digest.
     Discard,
+    /// The terms with this digest, while only this bank has approved them.
+    Terms(Digest),
 }
 
 impl Kind {

@@ -520,6 +520,9 @@ impl Records {
             Content::Result(result) => {
                 self.restorer.put_back(cx, &self.store, results, proposals, *result);
             }
+            Content::Terms(encoded) => {
+                proposals.put(cx.disk, Digest::of_bytes(crate::Proposal::DOMAIN, &encoded), encoded)
+            }
             Content::Groups { .. }
             | Content::Cells { .. }
             | Content::Order(_)
