@@ -6,7 +6,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 
 - `night` and `submit` exit 4 for a book that counted, once its result is discarded.
 - A leaver's listener tells a filer that a counted book "may still come to count".
-- After a discard and lost disks, `reader fetch` exits 3, not 4.
 - A roster's fingerprint does not cover `--at`. Banks that approve different times wait for each other, and nothing says why.
 
 ## From reading

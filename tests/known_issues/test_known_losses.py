@@ -7,12 +7,15 @@ from consortium import (
 )
 from expected import expect, known_issue, racy_issue
 from steps import (
+    REFUSED,
     everyone,
     restore,
 )
 from test_carried_nights import kept_night
 from test_holders import return_after_leaving
+from test_readers import admit, fetch, listen
 from test_recovery import key_of, wipe
+from test_restores import discard_all
 
 
 @racy_issue("terms get a record only once no other bank has approved them for a while")
@@ -53,3 +56,19 @@ def test_a_bank_that_is_removed_while_away_outlasts_its_last_roster(consortium: 
     return_after_leaving(consortium, alder, members[0])
     done = alder.run("result", "monday", "--wait", "--timeout", 40)
     expect(done.returncode == 0, done.stderr)
+
+
+@racy_issue("only the discarded terms named that reader")
+def test_a_reader_is_refused_after_all_have_discarded_and_one_was_restored(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    (reader,), readers = admit(consortium, alder, supervisor="nets")
+    consortium.night("monday", nodes, [*consortium.clearing, *readers])
+    via = listen(consortium, alder)
+    for node in nodes:
+        discard_all(node, "monday")
+    wipe(alder)
+    alder.ok("recover", "--key", key_of(alder))
+    done = reader.run(*fetch(consortium, "monday", via), "--wait", "--timeout", 10)
+    expect(done.returncode == REFUSED, done.stderr)

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from consortium import PATIENCE, Consortium, soon
-from steps import await_leaving, call, change, everyone, running, secret_of, warnings
+from steps import await_leaving, change, everyone, running, warnings
 from test_recovery import key_of, positions, recover, wipe
 from test_restores import public_of
 
@@ -111,7 +111,7 @@ def test_terms_that_wait_for_other_banks_come_back_and_then_go(consortium: Conso
     alder, *others = consortium.found()
 
     def has_record() -> bool:
-        return '"terms"' in call(alder, secret_of(alder), "GET", "/v1/records")[1]
+        return "terms" in alder.json("recover", "--key", key_of(alder))["recovered"]
 
     consortium.open("monday", [alder])
     assert soon(has_record, PATIENCE)

@@ -1,6 +1,6 @@
 //! The records of terms that only this bank has approved, by hand. The ledger has only their digest.
 
-use crate::{api::Problem, hub::Hub};
+use crate::{api::Problem, hub::Hub, series::is_night_of};
 use std::time::{Duration, Instant};
 use tidewater_base::{Digest, PartySet};
 use tidewater_protocol::{
@@ -35,10 +35,9 @@ pub(super) async fn tend(hub: &Hub) -> Result<(), Problem> {
     let (mut lone, open, sealed) = asked.await?;
     // An order gives its nights' terms again.
     lone.retain(|(name, _)| {
-        let is_its =
-            |prefix: &str| name.strip_prefix(prefix).is_some_and(|it| it.starts_with("-2"));
         !decisions.all().any(|(subject, decision)| {
-            matches!(subject, Subject::Order(it) if is_its(it)) && decision.in_force().is_some()
+            matches!(subject, Subject::Order(it) if is_night_of(name, it))
+                && decision.in_force().is_some()
         })
     });
     let mut wanted = {
