@@ -39,3 +39,17 @@ def test_a_node_that_cannot_afford_a_job_survives_its_result(
     assert not soon(process.poll, 25), small.log.read_text()[-150:]
     refused = small.answer("result", "wide")
     assert refused.returncode == INVALID and "MiB of memory" in refused.stderr
+
+
+def test_a_small_node_survives_a_result_with_private_outputs(consortium: Consortium) -> None:
+    output = "private output out.value[bank, lane]: field = x + index(lane)\n"
+    small, process = overwhelm(consortium, output)
+    assert not soon(process.poll, 25), small.log.read_text()[-150:]
+    refused = small.answer("result", "wide")
+    assert refused.returncode == INVALID and "too little memory" in refused.stderr, refused
+    consortium.night("later", consortium.nodes[:3])
+    small.ok("result", "later", "--wait")
+    small.kill()
+    small.start()
+    contributors = ["result", "wide", "--table", "contributors"]
+    assert soon(lambda: small.run(*contributors).returncode == 0, PATIENCE, 1)

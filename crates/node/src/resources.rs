@@ -19,6 +19,7 @@ pub(crate) fn measure(folder: &Folder, config: &Config, roster: &Roster) -> Reso
     let committee = roster.committee();
     Resources {
         memory: config.memory_mib.map(|mib| mib.saturating_mul(1 << 20)).or_else(host_memory),
+        host_memory: host_memory(),
         for_liars: committee.t() as u64 * tidewater_net::most_held_for_a_peer(committee.n),
         disk: free.map(|free| free + used).into_iter().chain(allowed).min(),
         held: config.hold.clone(),

@@ -60,6 +60,8 @@ pub struct Status {
     pub inherited: Option<Succession>,
     /// The sessions whose results are damaged on this disk, and being fetched again.
     pub damaged: Vec<String>,
+    /// The sessions whose results this party has too little memory to fetch.
+    pub too_long: Vec<String>,
     /// The disk that all sessions may take of each member, in bytes, once t+1 members have offered theirs.
     pub disk_budget: Option<u64>,
     /// The part of it that they have been given.

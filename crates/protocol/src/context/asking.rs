@@ -25,6 +25,8 @@ struct Want {
     /// Those of them that the request is known to have been sent to.
     asked: PartySet,
     answered: PartySet,
+    /// Those whose answers are longer than `max_len`.
+    too_long: PartySet,
     /// When the first answer came, from which the others' lag is counted.
     first_answer: Option<Duration>,
     partial: BTreeMap<Party, PartialAnswer>,
@@ -54,6 +56,8 @@ pub(crate) struct Asking {
     keeps_standing: bool,
     tickets: BTreeMap<u64, Request>,
     last_ticket: u64,
+    /// The longest document that this party has the memory to fetch.
+    pub longest_document: usize,
 }
 
 const STANDING: usize = 1;
@@ -66,7 +70,14 @@ impl Asking {
     /// `first_ticket` is random, so that answers to an earlier incarnation match nothing.
     pub fn new(first_ticket: u64) -> Self {
         let (wants, undisturbed, keeps_standing, tickets) = Default::default();
-        Self { wants, undisturbed, keeps_standing, tickets, last_ticket: first_ticket }
+        Self {
+            wants,
+            undisturbed,
+            keeps_standing,
+            tickets,
+            last_ticket: first_ticket,
+            longest_document: usize::MAX,
+        }
     }
 
     /// Renews the last turn's standing wants, and says so, unless there were none, one has an answer, or
@@ -114,6 +125,11 @@ impl Asking {
         partial.map(|(peer, answer)| (*peer, answer.parts.len() * PART_BYTES))
     }
 
+    /// The peers whose answers were dropped for their length.
+    pub fn too_long(&self, request: &Request) -> PartySet {
+        self.wants[kind(request)].get(request).map(|want| want.too_long).unwrap_or_default()
+    }
+
     /// Whether any such request is wanted, other than a standing one.
     pub fn wants_any(&self, counts: impl Fn(&Request) -> bool) -> bool {
         self.wants[0]
@@ -133,7 +149,11 @@ impl Asking {
         let (_, owing) = want.owing.iter_mut().find(|(ticket, _)| *ticket == part.ticket)?;
         // An empty answer has one empty part. Every part but the last is full.
         let count = part.total.div_ceil(PART_BYTES).max(1);
-        require(owing.contains(from) && part.total <= want.max_len && part.index < count)?;
+        require(owing.contains(from) && part.index < count)?;
+        if part.total > want.max_len {
+            want.too_long.insert(from);
+            return None;
+        }
         require(bytes.len() == PART_BYTES.min(part.total - part.index * PART_BYTES))?;
         let whole = if count == 1 {
             bytes

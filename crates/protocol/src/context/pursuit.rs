@@ -37,7 +37,7 @@ impl Pursuit {
         digest: Digest,
     ) -> Option<Bytes> {
         let check = |bytes: Bytes| (Digest::of_bytes(domain, &bytes) == digest).then_some(bytes);
-        self.answer(cx, request, holders, MAX_DOCUMENT, check)
+        self.answer(cx, request, holders, MAX_DOCUMENT.min(cx.io.asking.longest_document), check)
     }
 
     /// The first answer that passes `check`, as every honest one must. The last source is asked

@@ -549,6 +549,7 @@ impl Conduct for Engine {
                 if self.tasks.desk.holds_others_than(&resources) {
                     self.shared.io.rest.wake_all();
                 }
+                self.shared.io.asking.longest_document = resources.longest_document();
                 self.tasks.records.set_resources(&resources);
                 self.tasks.desk.set_resources(resources)
             }

@@ -58,6 +58,7 @@ impl Engine {
             lost_rosters: tasks.results.lost_rosters(),
             inherited: tasks.heir.as_ref().and_then(|heir| heir.succession.clone()),
             damaged: tasks.results.damaged().cloned().collect(),
+            too_long: tasks.results.too_long().cloned().collect(),
             resting: self.shared.io.rest.count(),
             disk_budget: ledger.budget.bytes(outlook.committee),
             disk_charged: ledger.budget.used,

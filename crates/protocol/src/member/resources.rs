@@ -13,7 +13,9 @@ const MAX_WORK: u64 = 1 << 36;
 pub struct Resources {
     /// The bytes of memory that it may use, if that is known.
     pub memory: Option<u64>,
-    /// The part of that which t liars can fill with what they send, whatever the session.
+    /// The bytes of memory that its host allows it in all, if that is known.
+    pub host_memory: Option<u64>,
+    /// The part of its memory which t liars can fill with what they send, whatever the session.
     pub for_liars: u64,
     /// The bytes of disk that its sessions may use, if that is known.
     pub disk: Option<u64>,
@@ -26,6 +28,11 @@ impl Resources {
     /// parties that withhold their acks nearly double it: their Δ are kept and dispersed.
     fn with_liars(&self, memory: u64) -> u64 {
         memory.saturating_mul(2).saturating_add(self.for_liars)
+    }
+
+    /// The longest result or job that it fetches, seals or opens. That takes its length several times over.
+    pub(crate) fn longest_document(&self) -> usize {
+        self.host_memory.map_or(usize::MAX, |memory| (memory / 8) as usize)
     }
 
     /// Whether it has the memory for sessions that are estimated at so much together.

@@ -12,8 +12,6 @@ pub const MAX_COPY: usize = 4 * crate::MAX_DOCUMENT;
 const DISK_PARTS: u64 = 4;
 /// One bank's take at most so many times the least cap, which bounds the memory for their heads.
 const MAX_CAPS: u64 = 64;
-/// To seal or open a result takes its length several times over. So it may have one part in so many of the memory.
-const MEMORY_PARTS: u64 = 8;
 
 pub(crate) struct Room {
     least: u64,
@@ -33,7 +31,7 @@ impl Room {
         let (cap, longest) = (self.cap, self.longest);
         let disk = host.disk.map_or(0, |free| free.saturating_add(held));
         self.cap = (disk / DISK_PARTS / members as u64).clamp(self.least, MAX_CAPS * self.least);
-        self.longest = (host.memory.unwrap_or(u64::MAX) / MEMORY_PARTS).min(MAX_COPY as u64) as _;
+        self.longest = host.longest_document().min(MAX_COPY);
         self.cap > cap || self.longest > longest
     }
 }

@@ -3,7 +3,7 @@
 use super::{
     expiry::{Horizon, Horizons},
     gaps::Gaps,
-    headway::Headway,
+    headway::{Headway, too_long},
     stripes::Stripes,
 };
 use crate::{
@@ -195,7 +195,9 @@ impl Chain {
     /// Those of these peers that are asked for the next result, unless it is to be passed over.
     fn holders(&mut self, cx: &mut Cx, proposals: &Proposals, peers: PartySet) -> Option<PartySet> {
         let place = self.end();
-        let headway = Headway::of(cx, proposals, place, Some(&self.next.as_ref()?.statement));
+        let verdict = &self.next.as_ref()?.statement;
+        let headway = Headway::of(cx, proposals, place, Some(verdict));
+        self.horizons.too_long = self.horizons.too_long | too_long(cx, place, verdict);
         let holders = self.horizons.holders(cx, place, peers, headway);
         if !holders.is_empty() {
             return Some(holders);
@@ -290,18 +292,18 @@ impl Chain {
         certificate: Certificate,
         is_whole: bool,
     ) {
-        let place = self.end();
+        let (place, is_too_long) = (self.end(), !self.horizons.too_long.is_empty());
         self.horizons.move_on();
         CERTIFICATES.put(cx.disk, &place, &certificate);
         if is_whole {
             self.gaps.unpad(cx, epoch, proposals, &certificate.statement);
             tracing::info!(session = certificate.statement.session, "delivered a certified result");
         } else {
-            self.gaps.pass_over(cx.disk, place, &certificate.statement);
+            self.gaps.pass_over(cx.disk, place, &certificate.statement, is_too_long);
         }
         self.push(certificate.statement);
         self.batch = Pursuit::default();
-        self.outcome = Pursuit::default();
+        (self.outcome, self.stripes) = Default::default();
         cx.again();
     }
 

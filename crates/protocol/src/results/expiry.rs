@@ -42,6 +42,8 @@ pub(super) struct Horizons {
     refusing: PartySet,
     /// The peers that may have had a result, and sent none of it in time.
     pub silent: PartySet,
+    /// The peers that have more of the present result than this party can hold. They are as good as without it.
+    pub too_long: PartySet,
     /// The peers that have answered since all were last asked.
     heard: PartySet,
     pause: Timer,
@@ -115,10 +117,10 @@ impl Horizons {
             Self { said: std::mem::take(&mut self.said), silent: self.silent, ..Self::default() };
     }
 
-    /// The peers that say that they have only this result's certificate.
+    /// The peers that say that they have only this result's certificate, or too much.
     pub fn discarders(&self, place: Place) -> PartySet {
         let discarders = self.said.iter().filter(|(_, kept_from)| **kept_from > place.sequence);
-        discarders.map(|(peer, _)| *peer).collect()
+        discarders.map(|(peer, _)| *peer).collect::<PartySet>() | self.too_long
     }
 }
 

@@ -3,7 +3,11 @@
 //! Only the bank's own choice discards a result. One that is damaged, or that no peer would serve in
 //! time, is sought for as long as it is missing: in passes, each of which asks the peers afresh.
 
-use super::{expiry::Horizons, headway::Headway, pads::save_own_rows};
+use super::{
+    expiry::Horizons,
+    headway::{Headway, too_long},
+    pads::save_own_rows,
+};
 use crate::{
     PastEpoch, Verdict,
     context::{
@@ -31,6 +35,8 @@ pub(super) struct Gaps {
     wanted: BTreeMap<u64, Want>,
     /// The results whose private outputs are still under their pads.
     padded: BTreeSet<u64>,
+    /// The wanted ones that a peer has offered, and that this party has too little memory for.
+    too_long: BTreeSet<u64>,
     pass: Pass,
     /// Whether the last pass ended with every peer saying that it has none of the wanted results.
     is_hopeless: bool,
@@ -83,6 +89,10 @@ impl Gaps {
         self.wanted.contains_key(&sequence)
     }
 
+    pub fn too_long(&self) -> impl Iterator<Item = u64> {
+        self.too_long.iter().copied().filter(|sequence| self.is_wanted(*sequence))
+    }
+
     pub fn wanted(&self) -> impl Iterator<Item = u64> {
         self.wanted.keys().copied()
     }
@@ -121,7 +131,21 @@ impl Gaps {
     }
 
     /// Goes on without a result's documents, until some peer serves them.
-    pub fn pass_over(&mut self, disk: &mut dyn Disk, place: Place, verdict: &Verdict) {
+    pub fn pass_over(
+        &mut self,
+        disk: &mut dyn Disk,
+        place: Place,
+        verdict: &Verdict,
+        is_too_long: bool,
+    ) {
+        if !is_too_long {
+            self.too_long.remove(&place.sequence);
+        } else if self.too_long.insert(place.sequence) {
+            tracing::error!(
+                session = verdict.session,
+                "this node has too little memory to fetch this result"
+            );
+        }
         if self.wanted.insert(place.sequence, Want::PassedOver) != Some(Want::PassedOver) {
             tracing::warn!(session = verdict.session, "no member serves this result for now");
             PASSED_OVER.put(disk, &place, &());
@@ -199,11 +223,13 @@ impl Gaps {
             let Pass { horizons, outcome, .. } = &mut self.pass;
             let members = epoch.members_of(&cx.identity.roster) & cx.others();
             let headway = Headway::of(cx, proposals, place, Some(verdict));
+            horizons.too_long = horizons.too_long | too_long(cx, place, verdict);
             let holders = horizons.holders(cx, place, members - horizons.lacking, headway);
             let holders = holders - horizons.lacking;
             if holders.is_empty() {
                 if horizons.is_gone(cx, place, members - horizons.lacking) {
-                    self.pass_over(cx.disk, place, verdict);
+                    let is_too_long = !horizons.too_long.is_empty();
+                    self.pass_over(cx.disk, place, verdict, is_too_long);
                 }
                 return true;
             }

@@ -8,6 +8,7 @@ use crate::{
     session::Request,
 };
 use std::time::Duration;
+use tidewater_base::PartySet;
 
 /// A transfer counts as moving whenever it has grown by this much. A liar cannot then keep the wait
 /// alive with a trickle, nor for more steps than a document has.
@@ -20,6 +21,12 @@ pub(super) struct Headway {
     has_certificate: bool,
     documents: usize,
     steps: usize,
+}
+
+/// The peers that have offered a document of this result which is too long for this party's memory.
+pub(super) fn too_long(cx: &Cx, place: Place, verdict: &Verdict) -> PartySet {
+    let offered = |request: Request| cx.io.asking.too_long(&request.into());
+    offered(Request::Outcome(place)) | offered(Request::Proposal(verdict.proposal))
 }
 
 impl Headway {

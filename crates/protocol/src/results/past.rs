@@ -169,6 +169,12 @@ impl Results {
         }
     }
 
+    /// The sessions whose results are missing only for want of memory.
+    pub fn too_long(&self) -> impl Iterator<Item = &String> {
+        let chains = self.earlier.values().chain([&self.chain]);
+        chains.flat_map(|chain| chain.names(chain.gaps.too_long()))
+    }
+
     pub fn has_lost_annex(&self, place: Place) -> bool {
         self.parts.is_lost(place)
     }

@@ -52,11 +52,12 @@ impl Stripes {
 
     /// The outcome, if every stripe has come and was right.
     pub fn gather(&mut self, cx: &mut Cx, place: Place, digest: Digest) -> Option<Bytes> {
-        let count = self.sources.len();
+        let (count, longest) =
+            (self.sources.len(), MAX_DOCUMENT.min(cx.io.asking.longest_document));
         for (index, (peer, stripe)) in self.sources.iter_mut().enumerate() {
             if stripe.is_none() {
                 let request = Request::Stripe { place, index: index as u8, count: count as u8 };
-                let mut answers = cx.gather(request, one(*peer), MAX_DOCUMENT.div_ceil(count));
+                let mut answers = cx.gather(request, one(*peer), longest.div_ceil(count));
                 *stripe = answers.pop().map(|(_, bytes)| bytes);
             }
         }
