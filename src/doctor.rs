@@ -244,6 +244,9 @@ impl Findings {
             );
             self.add(Severity::Problem, "roster", advice);
         }
+        if let Some(advice) = status.handover.as_ref().and_then(crate::roster::other_times) {
+            self.add(Severity::Warning, "roster", advice);
+        }
         self.results(status);
         for liar in &status.liars {
             let proof = format!("has lied: {} ({})", word(liar.offence), liar.evidence);

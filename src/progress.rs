@@ -176,6 +176,9 @@ fn describe_status(status: &Status) -> String {
     }));
     let awaited = status.handover.iter().flat_map(|handover| &handover.sessions);
     facts.extend(awaited.map(|session| ("Handover", crate::roster::in_the_way(session))));
+    facts.extend(
+        status.handover.iter().filter_map(crate::roster::other_times).map(|it| ("Handover", it)),
+    );
     if status.upgrade.next.is_some() || status.upgrade.unstaged_because.is_some() {
         facts.extend(crate::upgrade::describe(status).into_iter().map(|line| ("Upgrade", line)));
     }

@@ -20,8 +20,8 @@ use tidewater_folder::files::{read_card, read_roster};
 use tidewater_node::{
     Client, ClientError,
     api::{
-        DecisionKind, Epoch, Readiness, RosterChange, RosterFile, Status, check_stayers, upgrading,
-        verify_lineage,
+        DecisionKind, Epoch, HandoverStatus, Readiness, RosterChange, RosterFile, Status,
+        check_stayers, upgrading, verify_lineage,
     },
 };
 use tidewater_protocol::membership::{LAPSE, PATIENCE_S};
@@ -299,6 +299,15 @@ impl Withdrawal {
 fn withdraw(context: &Context, withdrawal: &Withdrawal) -> Result<()> {
     let serving = withdrawal.send(context, Client::withdraw_roster)?.roster;
     context.print(&json!({ "fingerprint": serving }), "This bank approves no change of roster.")
+}
+
+/// Says who has approved the same roster from a file with another time.
+pub(crate) fn other_times(next: &HandoverStatus) -> Option<String> {
+    let banks = Some(next.other_times.join(", ")).filter(|it| !it.is_empty())?;
+    Some(format!(
+        "{banks} approved it for another time, which its fingerprint does not cover. Agree on one file, \
+         and approve that with a higher --revision"
+    ))
 }
 
 fn describe(context: &Context, next: &Epoch, change: RosterChange) -> Result<()> {

@@ -6,7 +6,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 
 - `night` and `submit` exit 4 for a book that counted, once its result is discarded.
 - A leaver's listener tells a filer that a counted book "may still come to count".
-- A roster's fingerprint does not cover `--at`. Banks that approve different times wait for each other, and nothing says why.
 
 ## From reading
 
@@ -21,5 +20,4 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 ## Of 0.5.0
 
 - A leaver's `upgrade wait` exits 4, and `token revoke --revision 1` ends revision 2. Each was seen once.
-- A query with a missing night gives empty private tables.
 - Of a name with two addresses, one never gets a patient dial.

@@ -1,17 +1,13 @@
 """Lost disks."""
 
 from consortium import (
-    PATIENCE,
     Consortium,
     soon,
 )
-from expected import expect, known_issue, racy_issue
+from expected import expect, racy_issue
 from steps import (
     REFUSED,
-    everyone,
-    restore,
 )
-from test_carried_nights import kept_night
 from test_holders import return_after_leaving
 from test_readers import admit, fetch, listen
 from test_recovery import key_of, wipe
@@ -28,21 +24,6 @@ def test_terms_that_only_this_bank_approved_come_back_after_a_lost_disk(
     wipe(alder)
     alder.ok("recover", "--key", key_of(alder))
     expect(soon(lambda: alder.session("monday").get("approved"), 5), "it lacks the terms")
-
-
-@known_issue("the ledger has the approval of a roster, and only the disk has that consent")
-def test_the_consent_to_forget_outlasts_a_lost_disk(consortium: Consortium) -> None:
-    alder, birch, *_ = nodes = consortium.found()
-    kept_night(consortium, "monday", nodes)
-    roster = consortium.propose(alder, "--add", consortium.add("elm").card)
-    everyone([alder, birch], "roster", "approve", *roster, "--forget-kept")
-    restore(alder)
-
-    def stage() -> object:
-        return alder.json("status")["handover"]["stage"]
-
-    assert soon(lambda: stage() != "needs-roster", PATIENCE)
-    expect(stage() != "needs-consent", "the bank must approve again")
 
 
 @racy_issue("a bank that has left has links only to the members of its last roster")

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import pytest
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch, utc
-from test_kept import await_kept, keep, table
+from test_kept import REFUSED, await_kept, keep, table
 
 INVALID = 2
 TOTAL = "axis cell\nkept cell_net[night, cell]: decimal(2)\n"
@@ -163,6 +163,9 @@ def test_a_night_near_its_cutoff_reads_one_that_has_yet_to_cross(consortium: Con
     opened(nodes, "tuesday")
     consortium.rotate(nodes[3], nodes)
     consortium.file("tuesday", nodes[:3], consortium.write("y.csv", "y\n400\n"))
+    # On a slow machine the books come after the cut-off, and the night would wait five minutes.
+    if alder.session("tuesday").get("late"):
+        consortium.finish("tuesday", nodes)
     assert table(alder, "tuesday", "change") == ["200.00"]
 
 
@@ -188,3 +191,21 @@ def test_a_change_of_members_ends_no_kept_night_without_consent(consortium: Cons
     start([dogwood])
     switch([*roster, "--forget-kept"], [alder, birch], [*nodes, elm])
     await_kept(nodes, [])
+
+
+def test_a_quorum_cancels_a_query_that_lapsed_at_a_change_of_members(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("monday", nodes, [*consortium.clearing, "--keep", "1h"])
+    opened(nodes, "monday")
+    consortium.open("q", nodes, [*total(consortium), "--read", "monday"])
+    opened(nodes, "q")
+    roster = consortium.propose(alder, "--add", consortium.add("elm").card)
+    switch([*roster, "--forget-kept"], nodes, nodes)
+    opened(nodes, "monday")
+    assert soon(lambda: "approve it anew" in alder.ok("status"), PATIENCE)
+    each(lambda node: node.ok("cancel", "q"), nodes)
+    done = alder.answer("result", "q", "--wait", "--timeout", 60)
+    assert done.returncode == REFUSED and "cancelled" in done.stderr, done
+    assert soon(lambda: not alder.session("q"), PATIENCE)

@@ -49,3 +49,14 @@ def test_a_bank_that_missed_a_query_is_refused_its_rows_and_asks_again(
     others.pop().kill()
     consortium.open("again", [*others, late], query(consortium))
     assert table(late, "again", "mine") == ["dogwood,1000.00"]
+
+
+def test_a_missing_night_leaves_a_banks_private_rows_blank(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    keep(consortium, "monday", nodes[:3])
+    consortium.open("query", nodes, query(consortium))
+    each(lambda node: node.ok("watch", "query", "--until", "open"), nodes)
+    each(lambda node: node.ok("cancel", "monday"), nodes[:3])
+    assert table(alder, "query", "mine") == ["alder,"]
+    alder.ok("result", "query", "--out", out := consortium.root / "out")
+    assert "less the pads" in alder.ok("verify", out)

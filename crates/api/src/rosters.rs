@@ -32,6 +32,9 @@ pub struct HandoverStatus {
     pub waiting_for: Vec<String>,
     /// The open sessions that must first be sealed or cancelled, as they hold receipts or were extended.
     pub sessions: Vec<String>,
+    /// The members that have approved this roster for another time, or with none. Their approvals do not count for this one.
+    #[serde(default)]
+    pub other_times: Vec<String>,
 }
 
 /// How far a change of roster has come.

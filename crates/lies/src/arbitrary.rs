@@ -86,6 +86,9 @@ impl<'a> Arbitrary<'a> {
                 _ if !self.ledger.budget.offers.is_empty() && self.flip() => {
                     Vote::Offer(if self.flip() { 0 } else { u64::MAX })
                 }
+                _ if self.identity.roster.predecessor().is_some() && self.flip() => {
+                    Vote::MayForget(Default::default())
+                }
                 _ => Vote::Membership(membership::Vote {
                     revision: Default::default(),
                     serial: self.number(),

@@ -21,8 +21,6 @@ use tidewater_store::{Owner, Store, StoreError, released};
 
 pub(crate) const EPOCHS: Table<(), Vec<Epoch>> = Table::public("terms", 4);
 pub(crate) const APPROVED: Table<(), Epoch> = Table::public("approved", 4);
-/// The last roster for whose sake this bank has agreed to end all kept nights.
-const FORGETS_FOR: Table<(), Digest> = Table::public("forgets-for", 1);
 /// This bank's place and link key in each earlier roster whose key has been erased.
 const LINK_KEYS: Table<Digest, (Party, [u8; 32])> = Table::secret("link-key", 1);
 /// When each listed result became durable here, in milliseconds since the Unix epoch.
@@ -89,14 +87,6 @@ impl Archive {
 
     pub fn set_approved_epoch(&self, epoch: &Epoch) -> Result<()> {
         self.set(APPROVED, (), Some(epoch))
-    }
-
-    pub fn forgets_for(&self) -> Result<Option<Digest>> {
-        self.get(FORGETS_FOR, ())
-    }
-
-    pub fn set_forgets_for(&self, roster: Option<Digest>) -> Result<()> {
-        self.set(FORGETS_FOR, (), roster.as_ref())
     }
 
     pub fn link_key(&self, roster: Digest) -> Result<Option<(Party, [u8; 32])>> {
@@ -222,7 +212,6 @@ fn has_stores(archive: &Path) -> std::result::Result<bool, Error> {
 tidewater_golden::pin!(
     table(EPOCHS),
     table(APPROVED),
-    table(FORGETS_FOR),
     table(LINK_KEYS),
     table(DELIVERED_AT),
     table(ACCUSATIONS),

@@ -10,7 +10,7 @@ use std::{
 use tidewater_program::Status;
 use tidewater_protocol::{Certificate, Delivery};
 use tidewater_report::Night;
-use tidewater_tables::{Table, tabulate};
+use tidewater_tables::{Table, tabulate_for};
 
 /// A result, from the archive.
 pub(crate) struct Loaded {
@@ -23,7 +23,7 @@ pub(crate) struct Loaded {
 
 impl Loaded {
     pub fn tables(&self) -> Vec<Table<'_>> {
-        tabulate(&self.record.proposal.job, &self.record.outcome, &self.banks)
+        tabulate_for(self.me, &self.record.proposal.job, &self.record.outcome, &self.banks)
     }
 
     /// Whether this bank counted, but has no private rows.

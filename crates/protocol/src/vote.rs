@@ -30,6 +30,8 @@ pub enum Vote {
     Offer(u64),
     /// On the series of this prefix.
     Series(String, series::Vote),
+    /// The author's approval of a roster, which has this revision, may end the kept nights.
+    MayForget(Revision),
 }
 
 /// A vote within a session, by the protocol whose rules count it.

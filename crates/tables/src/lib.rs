@@ -66,7 +66,7 @@ pub use readers::{ReaderList, clearing_with_readers, program_with_readers};
 pub use reading::{Footer, Reading, Splits, Subtotals, Unknown};
 pub use register::Register;
 pub use rejects::Rejects;
-pub use result::{Table, tabulate, to_json, to_json_columns, write_tables};
+pub use result::{Table, tabulate, tabulate_for, to_json, to_json_columns, write_tables};
 pub use rounding::Rounding;
 pub use rows::MAX_ROW_BYTES;
 pub use save::{DraftFile, Readers, make_folder, save};

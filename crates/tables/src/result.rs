@@ -17,6 +17,8 @@ pub struct Table<'a> {
     /// Each axis's name and labels.
     axes: Vec<(&'a str, Axis<'a>)>,
     columns: Vec<ResultColumn<'a>>,
+    /// The bank whose rows are shown even if they are blank.
+    owner: Option<usize>,
 }
 
 enum Axis<'a> {
@@ -55,6 +57,7 @@ pub fn tabulate<'a>(job: &'a Job, outcome: &'a Outcome, banks: &'a [String]) -> 
     let mut tables = vec![Table {
         name: "contributors".into(),
         private: false,
+        owner: None,
         axes: vec![("bank", Axis::Listed(banks[..outcome.statuses.len().min(banks.len())].into()))],
         columns: vec![ResultColumn::Statuses((&outcome.statuses).into())],
     }];
@@ -64,6 +67,7 @@ pub fn tabulate<'a>(job: &'a Job, outcome: &'a Outcome, banks: &'a [String]) -> 
         tables.push(Table {
             name: "filers".into(),
             private: false,
+            owner: None,
             columns: vec![ResultColumn::Statuses((0..names.len() as u32).map(status).collect())],
             axes: vec![("filer", Axis::Listed(names.into()))],
         });
@@ -81,6 +85,7 @@ pub fn tabulate<'a>(job: &'a Job, outcome: &'a Outcome, banks: &'a [String]) -> 
         tables.push(Table {
             name: own.map_or("nights".into(), |table| table.name),
             private: false,
+            owner: None,
             axes: [kept::NIGHT_AXIS, "bank"].map(axis).into(),
             columns: vec![ResultColumn::Earlier(statuses)],
         });
@@ -98,11 +103,24 @@ pub fn tabulate<'a>(job: &'a Job, outcome: &'a Outcome, banks: &'a [String]) -> 
         tables.push(Table {
             name,
             private: columns.iter().any(|output| output.private),
+            owner: None,
             axes: first.axes.iter().map(|name| axis(name)).collect(),
             columns: columns.into_iter().map(ResultColumn::Numbers).collect(),
         });
     }
     tables
+}
+
+/// The same for one bank. Its private rows are blank, and not left out, if a missing night is the reason.
+pub fn tabulate_for<'a>(
+    bank: Option<usize>,
+    job: &'a Job,
+    outcome: &'a Outcome,
+    banks: &'a [String],
+) -> Vec<Table<'a>> {
+    let lacks_a_night = kept::contributors(outcome).is_some_and(|all| all.contains(&None));
+    let owner = bank.filter(|_| lacks_a_night);
+    tabulate(job, outcome, banks).into_iter().map(|table| Table { owner, ..table }).collect()
 }
 
 /// An output's table and column. A name without a prefix serves as both.
@@ -127,8 +145,13 @@ impl Table<'_> {
             ResultColumn::Statuses(_) | ResultColumn::Earlier(_) => false,
             ResultColumn::Numbers(output) => output.private && value(output, at).is_none(),
         };
-        let len = self.axes.iter().map(|(_, labels)| labels.len()).product();
-        (0..len).filter(move |at| !self.columns.iter().all(|column| is_anothers(column, *at)))
+        let len: usize = self.axes.iter().map(|(_, labels)| labels.len()).product();
+        // A private output's first axis is `bank`.
+        let is_own =
+            move |at| self.private && self.owner == Some(at / (len / self.axes[0].1.len()));
+        (0..len).filter(move |at| {
+            is_own(*at) || !self.columns.iter().all(|column| is_anothers(column, *at))
+        })
     }
 
     /// The field at a position, in one of the header's columns.

@@ -19,7 +19,7 @@ use tidewater_base::{Digest, Roster};
 use tidewater_filer::ReaderProof;
 use tidewater_program::{Status, compile};
 use tidewater_protocol::{Attested, Certificate, Receipt, Statement, Verdict};
-use tidewater_tables::{Occasion, Source, read_book_for, tabulate};
+use tidewater_tables::{Occasion, Source, read_book_for, tabulate, tabulate_for};
 
 /// Enough of a file to tell which kind it is.
 #[derive(Deserialize)]
@@ -293,7 +293,9 @@ impl FileJudge<'_> {
         }
         let banks = names(roster);
         let unpadded = proof.as_ref().and_then(|proof| proof.unpad(evidence));
-        let own = unpadded.iter().flat_map(|own| tabulate(&evidence.proposal.job, own, &banks));
+        let bank = proof.as_ref().and_then(|proof| banks.iter().position(|it| *it == proof.bank));
+        let own =
+            unpadded.iter().flat_map(|own| tabulate_for(bank, &evidence.proposal.job, own, &banks));
         let own: Vec<_> = own.filter(|table| table.private).collect();
         for table in tabulate(&evidence.proposal.job, &evidence.outcome, &banks) {
             let name = format!("{}.csv", table.name);

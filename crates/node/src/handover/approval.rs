@@ -16,7 +16,7 @@ use tidewater_base::{Card, Digest, PartySet, Revision, Roster};
 use tidewater_protocol::{
     Refusal,
     decisions::{self, Subject},
-    membership::{Change, Copies, Handover, HandoverPhase, PATIENCE_S},
+    membership::{self, Change, Command, Copies, Handover, HandoverPhase, PATIENCE_S},
 };
 
 /// Far longer than a node takes to save an epoch.
@@ -26,7 +26,7 @@ const FOLLOWING: Duration = Duration::from_secs(10);
 const LAST_TIME_S: u64 = 221_845_392_000;
 /// A change keeps this far from a series' last cut-off, whose night must have ended, and from its next,
 /// whose night must still get its books if the change lapses.
-const CLEARANCE_S: [u64; 2] = [3600, 2 * 3600];
+const CLEARANCE_S: [u64; 2] = [3600, membership::CLEARANCE_S];
 
 /// How an operator approves a roster.
 pub(crate) struct Approving {
@@ -48,7 +48,8 @@ fn ended_nights(view: &View, current: &Roster, next: &Roster) -> Vec<String> {
 impl Approved {
     /// Whether it would now end kept nights without the bank's word. They may have opened since its approval.
     pub(super) fn lacks_consent(&self, view: &View, current: &Roster) -> bool {
-        !self.may_forget && !ended_nights(view, current, &self.roster).is_empty()
+        view.engine.handover.as_ref().is_none_or(|it| !it.may_forget)
+            && !ended_nights(view, current, &self.roster).is_empty()
     }
 }
 
@@ -77,12 +78,12 @@ pub(crate) async fn approve(
     if successor == serving {
         return Ok(change);
     }
-    let approved = Arc::new(Approved { roster, epoch: next, may_forget: how.forget_kept });
+    let approved = Arc::new(Approved { roster, epoch: next });
     if approved.epoch.succession.is_some() || chosen(&view, serving) == Some(successor) {
         return keep(hub, approved).await.map(|()| change);
     }
     at.map_or(Ok(()), |at| check_time(&view, at, how.force))?;
-    if approved.lacks_consent(&view, &service.identity.roster) {
+    if !how.forget_kept && !change.forgets.is_empty() {
         return Err(Problem::invalid(format_args!(
             "a change of members ends every kept night, and no query could then read {}; to agree to that, \
              give --forget-kept (`forget_kept=true` in the API)",
@@ -96,7 +97,10 @@ pub(crate) async fn approve(
     let decided = match posted {
         Ok(_) => {
             keep(hub, approved.clone()).await?;
-            decide(hub, serving, start, how.wait).await
+            match decide(hub, serving, start, how.wait).await {
+                Ok(()) if how.forget_kept => consent(hub, service, &how).await,
+                decided => decided,
+            }
         }
         Err(problem) => Err(problem),
     };
@@ -111,11 +115,20 @@ pub(crate) async fn approve(
     Ok(change)
 }
 
+/// Waits for the ledger to take the bank's word that its approval may end the kept nights.
+async fn consent(hub: &Hub, service: &Service, how: &Approving) -> Result<(), Problem> {
+    service.command(Command::MayForget(how.revision).into()).await?;
+    let is_taken = |view: &View| view.engine.handover.as_ref().is_some_and(|it| it.may_forget);
+    let is_over =
+        |view: &View| is_taken(view) || chosen(view, service.identity.roster.id()).is_some();
+    let pending = || Problem::new(Code::Pending, "no quorum has this consent yet");
+    is_taken(&hub.view_when(how.wait, is_over).await).then_some(()).ok_or_else(pending)
+}
+
 /// Saves the next roster's file, from which the node founds it.
 async fn keep(hub: &Arc<Hub>, approved: Arc<Approved>) -> Result<(), Problem> {
     hub.with_archive(move |hub| {
         let _writing = hub.writing();
-        hub.archive.set_forgets_for(approved.may_forget.then(|| approved.roster.id()))?;
         hub.archive.set_approved_epoch(&approved.epoch)?;
         hub.update(|view| view.successor = Some(approved));
         Ok(())
@@ -133,9 +146,8 @@ pub(super) fn regain(node: &NodeState, service: &Service, file: &RosterFile) -> 
     let id = roster.id();
     if standing.is_some_and(|it| it.successor == id) && hub.view().approved(id).is_none() {
         let epoch = Epoch { roster: (&roster).into(), succession: None };
-        let may_forget = hub.archive.forgets_for()? == Some(id);
         hub.archive.set_approved_epoch(&epoch)?;
-        let approved = Arc::new(Approved { roster: roster.into(), epoch, may_forget });
+        let approved = Arc::new(Approved { roster: roster.into(), epoch });
         hub.update(|view| view.successor = Some(approved));
     }
     Ok(())
@@ -206,7 +218,7 @@ async fn follow_upgrade(
     }
     let (shared, epoch) = (hub.clone(), next.clone());
     let (roster, change) = blocking(move || examine(&shared, &upgraded, &epoch)).await?;
-    let brought = Arc::new(Approved { roster, epoch: next, may_forget: false });
+    let brought = Arc::new(Approved { roster, epoch: next });
     hub.update(|view| view.successor = Some(brought.clone()));
     let is_taken =
         |view: &View| view.successor.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &brought));
@@ -317,6 +329,7 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
         stage: HandoverStage::Incoming,
         waiting_for: Vec::new(),
         sessions: Vec::new(),
+        other_times: Vec::new(),
     };
     if service.has_left {
         let successor = *view.rosters.iter().skip_while(|id| **id != current.id()).nth(1)?;
@@ -330,6 +343,7 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
         parties.iter().map(|party| roster.cards()[party].name.clone()).collect()
     };
     (status.successor, status.at_unix_s) = (handover.successor, handover.at);
+    status.other_times = names(current, handover.other_times);
     status.stage = match &handover.stage {
         HandoverPhase::Founding if view.approved(handover.successor).is_none() => {
             HandoverStage::NeedsRoster

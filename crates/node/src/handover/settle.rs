@@ -99,11 +99,10 @@ fn publish(hub: &Hub, lineage: &Lineage, next: Option<Epoch>) -> Result<(), Erro
     let current = lineage.current().id();
     let old_liars = hub.archive.transact(|disk| ACCUSATIONS.get(disk, &current))?;
     let approved = next.or(hub.archive.approved_epoch()?);
-    let forgets_for = hub.archive.forgets_for()?;
     let successor = approved.filter(|epoch| epoch.roster.predecessor == Some(current));
     let successor = successor.and_then(|epoch| {
         let roster = Arc::new(epoch.roster.roster().ok()?);
-        Some(Arc::new(Approved { may_forget: forgets_for == Some(roster.id()), roster, epoch }))
+        Some(Arc::new(Approved { roster, epoch }))
     });
     let unlisted =
         lineage.past().filter(|(_, next)| match next.succession.as_ref().map(|it| &it.statement) {

@@ -116,8 +116,6 @@ impl ReleaseView {
 pub(crate) struct Approved {
     pub roster: Arc<Roster>,
     pub epoch: Epoch,
-    /// Whether the bank has agreed that all kept nights end for it.
-    pub may_forget: bool,
 }
 
 impl View {

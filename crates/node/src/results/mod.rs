@@ -161,6 +161,11 @@ pub(crate) async fn with_verdict<T: Send + 'static>(
     blocking(move || {
         if read::has_expired(&hub, &summary)? {
             let name = &summary.name;
+            if hub.view().engine.too_long.contains(name) {
+                let cause =
+                    "this node has too little memory to fetch that result; start it with more";
+                return Err(Problem::new(Code::TooLarge, cause));
+            }
             let message = match read::is_discarded(&hub, &summary)? {
                 true => {
                     format!("the result of {name:?} is no longer kept; only its certificate is")

@@ -42,10 +42,6 @@ pub(super) fn read(hub: &Hub, summary: &ResultSummary) -> Result<Loaded, Problem
         hub.archive.epochs().map_err(failed)?.into_iter().rev().map(|epoch| epoch.roster);
     let roster = rosters.find(|file| file.roster().is_ok_and(is_signer)).ok_or_else(lost)?;
     if has_expired(hub, summary)? {
-        if view.engine.too_long.contains(&summary.name) {
-            let cause = "this node has too little memory to fetch that result; start it with more";
-            return Err(Problem::new(Code::TooLarge, cause));
-        }
         return Err(Problem::new(Code::NotFound, "that result is no longer kept"));
     }
     resources::check_result(hub.transact(|disk| {

@@ -644,15 +644,6 @@ fn bring_the_absentee_back(consortium: &mut Consortium) {
     eventually("it catches up", || serves(absentee, &consortium.roster));
 }
 
-/// Whether the running banks choose a successor in the time that this should take many times over.
-fn is_chosen_soon(consortium: &Consortium, new: &Roster) -> bool {
-    let is_chosen = |bank| stage(bank) == Some(HandoverStage::Chosen) || serves(bank, new);
-    (0..100).any(|_| {
-        sleep(Duration::from_millis(100));
-        consortium.running().take(3).any(is_chosen)
-    })
-}
-
 #[test]
 fn a_quorum_changes_the_roster_although_an_absent_member_lacks_an_old_result() {
     let mut consortium = Consortium::found(4);
@@ -671,33 +662,37 @@ fn a_quorum_changes_the_roster_although_an_absent_member_lacks_an_old_result() {
     assert_eq!(results(newcomer), ["third"]);
 }
 
-/// A known issue: the change names no time, and each night has a book before the one before it ends.
+/// Each night gets a book as soon as it opens, and its others only after the next is approved.
 #[test]
-#[should_panic(expected = "the change is put off")]
 fn nights_that_keep_lacking_books_do_not_put_a_change_off() {
-    let consortium = Consortium::found(4);
-    let night = |day: usize| format!("day-{day}");
-    consortium.approve(&clearing(&night(0), CATALOGUE));
-    consortium.banks[0].file(&night(0), "acme-fx,1\n");
+    let mut consortium = Consortium::found(4);
+    let finish = |night| {
+        consortium.banks[1..].iter().for_each(|bank| drop(bank.file(night, "acme-fx,1\n")));
+        consortium.finish(night);
+    };
+    consortium.approve(&clearing("first", CATALOGUE));
+    consortium.banks[0].file("first", "acme-fx,1\n");
     let new = consortium.successor(consortium.rotated(&[0]));
     (0..4).for_each(|bank| consortium.approve_at(bank, &new));
     for bank in consortium.running() {
-        eventually("its vote", || stage(bank) == Some(HandoverStage::Proposed));
+        eventually("a quorum's votes", || {
+            handover(bank).is_some_and(|it| it.sessions == ["first"])
+        });
     }
-    for day in 0..3 {
-        let (today, next) = (night(day), night(day + 1));
-        consortium.approve(&clearing(&next, CATALOGUE));
-        consortium.running().for_each(|bank| bank.client().cut_off(&next).unwrap());
-        consortium.banks[0].file(&next, "acme-fx,1\n");
-        consortium.banks[1..3].iter().for_each(|bank| drop(bank.file(&today, "acme-fx,1\n")));
-        // The night may have sealed.
-        let mut last = book("acme-fx,1\n");
-        last.reading.unusual = true;
-        let filed = consortium.banks[3].client().submit_csv(&today, &last, None);
-        assert!(filed.is_ok() || code(filed) == Code::Closed);
-        consortium.finish(&today);
-    }
-    assert!(is_chosen_soon(&consortium, &new), "the change is put off");
+    consortium.approve(&clearing("second", CATALOGUE));
+    consortium.banks[0].file("second", "acme-fx,1\n");
+    finish("first");
+    consortium.approve(&clearing("third", CATALOGUE));
+    consortium.banks[0].client().cut_off("third").unwrap();
+    eventually("it waits for the change", || {
+        let third = consortium.banks[0].client().session("third").unwrap();
+        assert!(!third.has_reached(Milestone::Open), "the change is put off");
+        format!("{third:?}").contains("it opens after the change")
+    });
+    finish("second");
+    consortium.await_switch(&new);
+    consortium.running().for_each(|bank| drop(bank.file("third", "acme-fx,1\n")));
+    consortium.finish("third");
 }
 
 /// Each night gets a book before the one before it has its last.

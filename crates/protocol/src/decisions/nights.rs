@@ -38,7 +38,10 @@ impl Ledger {
                 Rejected::WrongPhase.unless(is_sealed && session.awaits_annex())
             }
             Subject::Cutoff(_) | Subject::Extension(_) => {
-                Rejected::WrongPhase.unless(!is_sealed)?;
+                // Its books are closed already while its seal waits for a kept night.
+                let is_moot = matches!(subject, Subject::Extension(_))
+                    && session.is_some_and(|it| !it.takes_books());
+                Rejected::WrongPhase.unless(!is_sealed && !is_moot)?;
                 let terms = session.map(|it| it.terms.proposal).or(self.approval_of(bank, name));
                 Rejected::NoSession.unless(terms.is_some() && terms == new.in_force())
             }

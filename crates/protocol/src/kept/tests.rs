@@ -366,6 +366,23 @@ fn a_seal_waits_until_a_crossing_night_is_folded_or_forgotten_and_holds_up_no_ot
 }
 
 #[test]
+fn a_night_whose_books_are_closed_takes_no_extension() {
+    let mut bench = Bench::keeping_one();
+    let reads = KeptTerms { is_query: false, ..query("a", None) };
+    let terms = Terms { cutoff: Cutoff::At(12), ..bench.terms_with("r", reads) };
+    bench.switch();
+    bench.approve_terms(0..7, &terms);
+    bench.file("r", 0..5);
+    bench.cast_in("r", 0..5, Seal(terms.cutoff));
+    assert!(!bench.ledger.session_named("r").unwrap().is_sealed());
+    let later = Decision::start(Revision::new(14).unwrap(), Value::Digest(terms.proposal));
+    assert_eq!(
+        bench.decide(0..1, Subject::Extension("r".into()), later),
+        Some(Rejected::WrongPhase)
+    );
+}
+
+#[test]
 fn a_query_opens_neither_before_its_dropped_night_nor_on_another_description() {
     for description in [Digest::default(), Digest([2; 32])] {
         let mut bench = Bench::open(0);

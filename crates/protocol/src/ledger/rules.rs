@@ -69,6 +69,7 @@ impl Ledger {
             Vote::Decision(vote) => self.apply_decision(roster, author, vote),
             Vote::Membership(vote) => self.apply_membership(author, vote),
             Vote::Inherit(vote) => self.apply_inheritance(roster, limits, author, vote),
+            Vote::MayForget(revision) => self.note_consent(author, revision),
             Vote::KeptEnding(name) => self.note_kept_ending(committee, author, &name),
             Vote::Tested(approval, finding) => self.note_finding(author, approval, finding),
             Vote::Offer(bytes) => self.budget.offer(author, bytes),

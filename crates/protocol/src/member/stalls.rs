@@ -80,7 +80,7 @@ impl Outlook<'_> {
             )
         } else if self.ledger.holds_back(self.committee, terms) {
             (
-                "it opens after the change of roster or release, whose time a quorum has approved",
+                "it opens after the change of roster or release that a quorum has approved",
                 nobody,
                 times.due,
             )

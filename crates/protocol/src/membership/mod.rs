@@ -19,6 +19,7 @@
 //! transfer names the last verdict.
 
 mod endings;
+mod holding;
 mod library;
 mod rules;
 mod start;
@@ -30,18 +31,19 @@ mod upgrades;
 
 pub use crate::limits::LAPSE;
 pub(crate) use endings::Endings;
+pub use holding::{CLEARANCE_S, PATIENCE_S};
 pub use library::{Library, Readers};
 pub use rules::Vote;
 pub use start::STATES;
 pub(crate) use start::Start;
 pub use state::{Approval, Approvals, Change, Finding, Stage, TestEnd, TestRun};
+pub use task::LEAD_S;
 pub(crate) use task::Membership;
-pub use task::{LEAD_S, PATIENCE_S};
 pub use upgrades::{UpgradeProgress, Upgrades};
 
 use crate::{Attested, EpochChange};
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Digest, PartySet};
+use tidewater_base::{Digest, PartySet, Revision};
 
 /// Something that a party can ask for in a change of roster.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -60,6 +62,8 @@ pub enum Command {
     Founded(Digest),
     /// Fewer than a quorum of this roster run. The vote is taken back until it is `Founded` again.
     Unready(Digest),
+    /// The bank agrees that its approval with this revision ends the kept nights.
+    MayForget(Revision),
     /// How the node's test run went, under the approval with this digest.
     Tested(Digest, Finding),
 }
@@ -79,6 +83,10 @@ pub struct Handover {
     pub is_confirmed: bool,
     /// The parties whose votes for it stand.
     pub votes: PartySet,
+    /// Those that approve the same roster for another time, or with none.
+    pub other_times: PartySet,
+    /// Whether the ledger has the bank's word that it may end the kept nights.
+    pub may_forget: bool,
     /// How far this bank has come with the copies that it calls for.
     pub copies: Copies,
     /// The open sessions that it waits for.

@@ -2,7 +2,7 @@
 
 use super::{Approval, Change, Finding, Stage, TestEnd, TestRun};
 use crate::{
-    Cutoff, Ledger, Rejected, Terms,
+    Ledger, Rejected,
     decisions::{Decision, Subject, Value},
     ledger::Session,
     limits::LAPSE,
@@ -46,8 +46,17 @@ impl Ledger {
         let own =
             own.filter(|own| !own.has_lapsed(self.record.sealed)).ok_or(Rejected::WrongPhase)?;
         Rejected::Repeated.unless((vote.revision, vote.serial) == (own.revision, own.serial))?;
+        if own.stage.min(vote.stage) < Stage::Near {
+            (own.near_since, own.is_put_off) = (self.record.next_id, false);
+        }
         (own.stage, own.serial) = (vote.stage, own.serial + 1);
         Ok(())
+    }
+
+    pub(crate) fn note_consent(&mut self, author: Party, to: Revision) -> Result<(), Rejected> {
+        let own = self.handovers.0.get_mut(&author).filter(|own| own.revision == to);
+        let had_agreed = std::mem::replace(&mut own.ok_or(Rejected::WrongPhase)?.may_forget, true);
+        Rejected::Repeated.unless(!had_agreed)
     }
 
     /// Makes the approvals follow the banks' decisions. A new one starts at the first stage.
@@ -59,24 +68,24 @@ impl Ledger {
                 let until = self.record.sealed + LAPSE;
                 self.handovers.0.remove(&party);
                 self.handovers.0.extend(decided.map(|(revision, change)| {
-                    (party, Approval { revision, change, until, stage: Stage::Approved, serial: 0 })
+                    let (serial, near_since, is_put_off, may_forget) = Default::default();
+                    let stage = Stage::Approved;
+                    (
+                        party,
+                        Approval {
+                            revision,
+                            change,
+                            until,
+                            stage,
+                            serial,
+                            near_since,
+                            is_put_off,
+                            may_forget,
+                        },
+                    )
                 }));
             }
         }
-    }
-
-    /// Whether a session on these terms must wait for the next epoch. An open session takes every book, so
-    /// nights that overlap would otherwise put the change off for ever.
-    pub(crate) fn holds_back(&self, committee: Committee, terms: &Terms) -> bool {
-        let may_come = |change: &Change| {
-            change.upgrade.is_none_or(|it| !it.test_only) && !self.has_concluded(*change)
-        };
-        let time = |stage| self.handovers.of_quorum(committee, stage).filter(may_come)?.at;
-        self.successor.is_some()
-            || match terms.cutoff {
-                Cutoff::At(cutoff) => time(Stage::Founded).is_some_and(|at| cutoff > at),
-                Cutoff::Manual => time(Stage::Near).is_some(),
-            }
     }
 
     /// The sessions that a handover waits for. One with a receipt ends only by its seal or by a
@@ -127,6 +136,7 @@ impl Ledger {
 
     pub(crate) fn settle_membership(&mut self, roster: &Roster) {
         if self.successor.is_none() {
+            self.note_putting_off(roster.committee());
             let has_passed = self.settle_test_run(roster);
             self.choose(roster.committee(), has_passed);
         }

@@ -1,6 +1,6 @@
 //! The members' approvals of a successor roster, as the epoch's part of the ledger has them.
 
-use crate::decisions::UpgradeTerms;
+use crate::{IdMark, decisions::UpgradeTerms};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Committee, Digest, Party, PartySet, Revision};
@@ -85,7 +85,8 @@ pub enum Stage {
     Approved,
     /// The successor could serve. Sessions with a cut-off after the time should wait for it.
     Founded,
-    /// Any time that it names is near, so sessions with a manual cut-off should wait too.
+    /// Any time that it names is near, so sessions with a manual cut-off should wait too. If it names none,
+    /// no session has waited for too long.
     Near,
     /// That time has come, and nothing else is in the way.
     Ready,
@@ -104,6 +105,12 @@ pub struct Approval {
     pub stage: Stage,
     /// How many such words the ledger has taken.
     pub serial: u64,
+    /// The sessions from this one on have opened since the node came to [`Stage::Near`].
+    pub near_since: IdMark,
+    /// Whether such sessions alone have been in the way. Later ones then wait, although the change names no time.
+    pub is_put_off: bool,
+    /// Whether the bank agrees that the change ends the kept nights.
+    pub may_forget: bool,
 }
 
 /// Each party's standing approval.

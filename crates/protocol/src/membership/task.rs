@@ -4,6 +4,7 @@
 use super::{
     Approval, Change, Command, Copies, Endings, Finding, Handover, HandoverPhase, Request, STATES,
     Stage, Vote,
+    holding::{PATIENCE_S, Patience},
 };
 use crate::{
     Attested, EpochChange, Ledger,
@@ -17,7 +18,7 @@ use crate::{
     this_manifest,
 };
 use std::time::Duration;
-use tidewater_base::{Committee, Digest, Disk, Manifest, Party, Table};
+use tidewater_base::{Committee, Digest, Disk, Manifest, Party, Revision, Table};
 
 /// The certified end of this epoch, until the driver has switched.
 const CERTIFIED: Table<(), Attested<EpochChange>> = Table::public("membership", 2);
@@ -25,14 +26,15 @@ const CERTIFIED: Table<(), Attested<EpochChange>> = Table::public("membership", 
 /// Sessions with a manual cut-off wait from this long before the time of a change. It is a standing
 /// order's usual lead, and so as long as a night is open.
 pub const LEAD_S: u64 = 12 * 3600;
-/// A node withdraws its approval this long after that time, so that the nights which wait can open.
-pub const PATIENCE_S: u64 = 30 * 60;
 
 pub(crate) struct Membership {
     /// What the driver last said of a successor: whether it could serve.
     told: Option<(Digest, bool)>,
     /// What it last said of a test run, with the digest of that approval.
     tested: Option<(Digest, Finding)>,
+    /// The revision of the approval that may end the kept nights, until the ledger has that.
+    may_forget: Option<Revision>,
+    patience: Patience,
     /// What this party signs. It is set only with the saving of the state that it names.
     pub change: Option<EpochChange>,
     /// Runs while the approval's time is over, by a clock that peers agree with.
@@ -48,6 +50,8 @@ impl Membership {
         Self {
             told: None,
             tested: None,
+            may_forget: None,
+            patience: Patience::default(),
             change: None,
             over: Timer::default(),
             signatures: Signatures::default(),
@@ -60,6 +64,7 @@ impl Membership {
         match command {
             Command::Founded(roster) => self.told = Some((roster, true)),
             Command::Unready(roster) => self.told = Some((roster, false)),
+            Command::MayForget(revision) => self.may_forget = Some(revision),
             Command::Tested(approval, finding) => self.tested = Some((approval, finding)),
         }
     }
@@ -91,6 +96,9 @@ impl Membership {
             && run.change.at.is_some_and(|at| cx.clock.unix.as_secs() < at.saturating_add(PATIENCE_S))
         {
             cx.vote(crate::Vote::Tested(approval, finding));
+        }
+        if let Some(own) = own.filter(|it| !it.may_forget && self.may_forget == Some(it.revision)) {
+            cx.vote(crate::Vote::MayForget(own.revision));
         }
         // What the driver said of an earlier approval is no word on the next.
         self.told.take_if(|_| own.is_none() && cx.decisions().pending(&Subject::Roster).is_none());
@@ -128,10 +136,17 @@ impl Membership {
             cx.decide(decisions::Command::End(Subject::Roster)).expect("no ending is refused");
             return cx.again();
         }
+        let is_founded = self.is_founded(own.change, Some(own));
         let stage = match own.change.at {
-            _ if is_over || !self.is_founded(own.change, Some(own)) => Stage::Approved,
+            _ if is_over => Stage::Approved,
+            // An outage may pass, but a night that opened meanwhile would stay in the way.
+            Some(_) if !is_founded => own.stage.min(Stage::Near),
+            None if !is_founded => Stage::Approved,
             Some(at) if !has_come(cx, at.saturating_sub(LEAD_S)) => Stage::Founded,
             Some(at) if !has_come(cx, at) => Stage::Near,
+            None if self.patience.is_spent(cx) && (own.is_put_off || !self.is_due(cx, own)) => {
+                Stage::Founded
+            }
             _ if !self.is_due(cx, own) => Stage::Near,
             Some(_) | None => Stage::Ready,
         };
@@ -227,6 +242,13 @@ impl Membership {
             stage,
             is_confirmed: self.is_confirmed(change),
             votes: ledger.handovers.voters(change, Stage::Founded),
+            other_times: (ledger.handovers.at(Stage::Approved))
+                .filter(|(_, it)| it.successor == change.successor && it.at != change.at)
+                .map(|(party, _)| party)
+                .collect(),
+            may_forget: logged.is_some_and(|it| {
+                it.may_forget && latest.is_some_and(|latest| latest.revision == it.revision)
+            }),
             copies: copies(change.successor),
             sessions: ledger.sessions_awaited(committee).map(|it| it.terms.name.clone()).collect(),
         })

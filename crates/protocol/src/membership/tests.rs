@@ -145,13 +145,89 @@ fn a_successor_waits_for_a_receipt_until_a_quorum_cancels_its_session() {
 }
 
 #[test]
-fn without_a_time_no_night_waits_for_a_change() {
+fn without_a_time_no_night_waits_behind_one_that_is_older_than_the_change() {
     let mut bench = Bench::open(0);
     bench.file("night", 0..1);
     agree(&mut bench, 0..5, UNTIMED, Stage::Ready);
     bench.approve_until("timed", Cutoff::At(u64::MAX), 0..5);
     bench.approve("manual", 0..5);
     assert!(is_open(&bench, "timed") && is_open(&bench, "manual"));
+}
+
+/// A change that names no time has waited for one night, and now waits for `second`. Two liars stay ready.
+fn put_off(cutoff: Cutoff) -> (Bench, Vec<Member>) {
+    let mut bench = Bench::open(0);
+    bench.file("night", 6..7);
+    agree(&mut bench, 0..5, UNTIMED, Stage::Near);
+    agree(&mut bench, 5..7, UNTIMED, Stage::Ready);
+    bench.approve_until("second", cutoff, 0..5);
+    bench.file("second", 6..7);
+    bench.cancel("night", 0..5);
+    let members = Vec::from_iter((0..3).map(|me| Member::start(&bench, me)));
+    (bench, members)
+}
+
+fn approve(bench: &mut Bench, name: &str, cutoff: Cutoff) {
+    let terms = bench.ledger.session_named("second").unwrap().terms.clone();
+    bench.approve_terms(0..5, &crate::Terms { name: name.into(), cutoff, ..terms });
+}
+
+fn take_turns(bench: &mut Bench, members: &mut [Member], unix_s: u64) {
+    for member in members {
+        member.0.now = Duration::from_secs(unix_s);
+        member.turn(bench, unix_s);
+    }
+}
+
+#[test]
+fn nights_that_overlap_by_hours_put_a_change_that_names_no_time_off_only_once() {
+    let (mut bench, mut members) = put_off(Cutoff::At(AT));
+    approve(&mut bench, "third", Cutoff::At(AT + 86_400));
+    approve(&mut bench, "earlier", Cutoff::At(AT - 1));
+    [AT - LEAD_S, AT - 1, AT].into_iter().for_each(|now| take_turns(&mut bench, &mut members, now));
+    assert!(is_open(&bench, "earlier"));
+    bench.file("second", 0..4);
+    bench.cast_in("second", 0..5, Motion::Seal(Cutoff::At(AT)));
+    bench.commit([]);
+    assert!(!is_open(&bench, "third"));
+    take_turns(&mut bench, &mut members, AT + 1);
+    assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
+}
+
+#[test]
+fn a_night_that_never_ends_holds_later_ones_back_once_and_for_a_bounded_time() {
+    let (start, tomorrow) = (AT - LEAD_S, Cutoff::At(AT + 86_400));
+    for (second, third, end) in [
+        (Cutoff::At(AT), tomorrow, AT + PATIENCE_S),
+        (Cutoff::At(AT), Cutoff::At(AT + 60), AT + 60 - super::CLEARANCE_S),
+        (Cutoff::At(AT), Cutoff::Manual, start + PATIENCE_S),
+        (Cutoff::Manual, tomorrow, start + PATIENCE_S),
+    ] {
+        let (mut bench, mut members) = put_off(second);
+        approve(&mut bench, "third", third);
+        for now in [start, end - PATIENCE_S, end - 1] {
+            take_turns(&mut bench, &mut members, now);
+        }
+        assert!(!is_open(&bench, "third"));
+        take_turns(&mut bench, &mut members, end);
+        assert!(is_open(&bench, "third") && is_open(&bench, "second"));
+        take_turns(&mut bench, &mut members, end + 1);
+        assert_eq!(bench.ledger.handovers.voters(UNTIMED, Stage::Near), set(0..7));
+        approve(&mut bench, "fourth", Cutoff::Manual);
+        assert!(is_open(&bench, "fourth"));
+    }
+}
+
+#[test]
+fn a_consent_to_forget_counts_only_for_its_own_approval() {
+    let mut bench = Bench::open(0);
+    let consent = || [(0, crate::Vote::MayForget(Revision::FIRST))];
+    bench.approve_change(0..1, 1, UNTIMED);
+    assert_eq!(bench.commit(consent()), []);
+    assert!(bench.ledger.handovers.of(0).unwrap().may_forget);
+    bench.approve_change(0..1, 2, UNTIMED);
+    assert_eq!(bench.commit(consent()), [Rejected::WrongPhase]);
+    assert!(!bench.ledger.handovers.of(0).unwrap().may_forget);
 }
 
 /// Each night gets a receipt as soon as it opens, and its other books only after the next is approved.
@@ -209,6 +285,22 @@ fn a_night_in_the_way_keeps_its_receipt_and_those_that_waited_open_half_an_hour_
     members.iter_mut().for_each(|member| member.outwait(&mut bench));
     assert_eq!(bench.ledger.handovers.voters(TIMED, Stage::Approved), set(3..7));
     assert_eq!(bench.ledger.successor, None);
+}
+
+#[test]
+fn an_outage_lets_no_later_night_open_and_no_roster_take_over() {
+    let mut bench = Bench::open(0);
+    agree(&mut bench, 0..4, TIMED, Stage::Ready);
+    agree(&mut bench, 4..5, TIMED, Stage::Near);
+    bench.approve_until("later", Cutoff::At(AT + 7200), 0..5);
+    let mut member = Member::start(&bench, 0);
+    member.1.command(Command::Unready(SUCCESSOR));
+    member.turn(&mut bench, AT);
+    bench.reach(4..5, Stage::Ready);
+    assert!(!is_open(&bench, "later") && bench.ledger.successor.is_none());
+    member.1.command(Command::Founded(SUCCESSOR));
+    member.turn(&mut bench, AT);
+    assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! has listed their terms again. Standing orders leave those as they are.
 
 use crate::{
-    Ledger,
+    Ending, Ledger,
     decisions::{Decisions, Subject},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -64,8 +64,26 @@ impl Ledger {
         if self.successor.is_some() {
             return self.carry(committee);
         }
+        self.cancel_outdated(committee);
         let carried = std::mem::take(&mut self.carried);
         self.carry_of(committee, carried);
+    }
+
+    /// Votes to cancel one count when it opens again. This counts them for one whose kept nights rule that out.
+    fn cancel_outdated(&mut self, committee: Committee) {
+        while let Some((terms, _)) = self.approvals.iter().find(|(terms, by)| {
+            self.carried.get(&terms.name) == Some(&terms.proposal)
+                && by.len() > committee.t()
+                && self.decisions.refusers(&terms.name) >= committee.quorum()
+                && self.miscounted(terms).is_some()
+        }) {
+            let (name, proposal) = (terms.name.clone(), terms.proposal);
+            self.approvals.retain(|(terms, _)| terms.name != name);
+            self.drop_night(name.clone());
+            self.decisions.end_night(&name);
+            self.record.note_end(name.clone(), proposal);
+            self.names.end(name, Ending::Cancelled);
+        }
     }
 
     fn carry_of(&mut self, committee: Committee, all: impl IntoIterator<Item = (String, Digest)>) {
