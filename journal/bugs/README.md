@@ -224,7 +224,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-job-that-met-no-node](open-job-that-met-no-node.md) | A keyed job that met a stopped node undid a correction when it ran again |
 | [open-keys-that-leave-no-trace](open-keys-that-leave-no-trace.md) | A draft's retry replaced its correction if a lost disk left no trace of its key |
 | [open-last-holder-holds-results-back](open-last-holder-holds-results-back.md) | A bank gets no newer result while the only holder of an older one is down |
-| [late-nights-put-a-change-off](open-late-nights-put-a-change-off.md) | Nights that each lack their books until the next one's cut-off put a change of roster off |
+| [late-nights-put-a-change-off](late-nights-put-a-change-off.md) | Nights that each lack their books until the next one's cut-off put a change of roster off |
 | [open-liars-lower-a-budget](open-liars-lower-a-budget.md) | Open: t liars beside one narrow peer can lower an honest node's uplink budget |
 | [open-liars-slow-a-night](open-liars-slow-a-night.md) | Liars can slow a night |
 | [open-night-beside-acked-books](open-night-beside-acked-books.md) | A night can wait behind one whose receipts needed a small disk |

@@ -42,8 +42,7 @@ def test_a_node_that_cannot_afford_a_job_survives_its_result(
 
 
 def test_a_small_node_survives_a_result_with_private_outputs(consortium: Consortium) -> None:
-    output = "private output out.value[bank, lane]: field = x + index(lane)\n"
-    small, process = overwhelm(consortium, output)
+    small, process = overwhelm(consortium, PRIVATE)
     assert not soon(process.poll, 25), small.log.read_text()[-150:]
     refused = small.answer("result", "wide")
     assert refused.returncode == INVALID and "too little memory" in refused.stderr, refused

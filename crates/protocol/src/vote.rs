@@ -32,6 +32,8 @@ pub enum Vote {
     Series(String, series::Vote),
     /// The author's approval of a roster, which has this revision, may end the kept nights.
     MayForget(Revision),
+    /// The author has submitted again for this night, after a switch dropped its book.
+    Refiled(String),
 }
 
 /// A vote within a session, by the protocol whose rules count it.

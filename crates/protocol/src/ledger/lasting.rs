@@ -39,6 +39,8 @@ pub struct Lasting {
     pub kept: Kept,
     /// The series, by their prefixes.
     pub series: BTreeMap<String, Arc<Series>>,
+    /// By name, the unopened proposals whose cut-offs a quorum has moved, with the new times.
+    pub extended: BTreeMap<String, (Digest, u64)>,
     /// Whether it was read from an earlier release's encoding, so that its series may be in doubt.
     #[serde(skip)]
     pub is_released: bool,
@@ -77,6 +79,7 @@ impl From<released::Lasting> for Lasting {
             seats_roots: old.seats_roots,
             annexes: old.annexes.into_iter().map(place).collect(),
             kept: old.kept.into(),
+            extended: BTreeMap::new(),
             series: old
                 .series
                 .into_iter()
@@ -113,14 +116,23 @@ impl Ledger {
             annexes: self.annexes.clone(),
             kept: self.kept.clone(),
             series: self.series.clone(),
+            extended: self.extended.clone(),
             is_released: false,
         }
     }
 
     /// The ledger of an empty log, in the epoch of `roster`.
     pub fn starting_from(roster: &Roster, lasting: Lasting) -> Self {
-        let Lasting { names, mut decisions, seats_roots, annexes, kept, mut series, is_released } =
-            lasting;
+        let Lasting {
+            names,
+            mut decisions,
+            seats_roots,
+            annexes,
+            kept,
+            extended,
+            mut series,
+            is_released,
+        } = lasting;
         decisions.keep_members(roster);
         for (prefix, series) in series.iter_mut().filter(|_| is_released) {
             Arc::make_mut(series).drop_doubts(&decisions, prefix, roster.committee());
@@ -132,9 +144,11 @@ impl Ledger {
             annexes,
             series,
             kept,
+            extended,
             ..Self::new(roster.committee())
         };
         ledger.carry(roster.committee());
+        ledger.note_dropped_books(roster);
         ledger.cross(roster);
         ledger.begin_series(roster);
         ledger

@@ -70,6 +70,7 @@ impl Ledger {
             Vote::Membership(vote) => self.apply_membership(author, vote),
             Vote::Inherit(vote) => self.apply_inheritance(roster, limits, author, vote),
             Vote::MayForget(revision) => self.note_consent(author, revision),
+            Vote::Refiled(name) => self.note_refiled(&name, author),
             Vote::KeptEnding(name) => self.note_kept_ending(committee, author, &name),
             Vote::Tested(approval, finding) => self.note_finding(author, approval, finding),
             Vote::Offer(bytes) => self.budget.offer(author, bytes),

@@ -35,12 +35,16 @@ pub struct Ledger {
     pub kept: Kept,
     /// The series, by their prefixes.
     pub series: BTreeMap<String, Arc<Series>>,
+    /// By name, the proposals whose cut-offs a quorum moved before a switch, with the new times.
+    pub extended: BTreeMap<String, (Digest, u64)>,
 
     // Those above are the lasting state. The rest ends with the epoch.
     /// Proposals that have not opened, oldest first, with their approvers.
     pub approvals: Vec<(Terms, PartySet)>,
     /// By name, those that a quorum stands by across a switch, until they open.
     pub carried: BTreeMap<String, Digest>,
+    /// By name, the banks whose books that switch dropped, until they submit again.
+    pub dropped_books: BTreeMap<String, PartySet>,
     /// The sessions that a quorum has neither delivered nor cancelled.
     pub sessions: BTreeMap<SessionId, Session>,
     /// Every session that has or will have a signed root over its filers' seats, with the signers' roster.
@@ -67,6 +71,8 @@ impl Ledger {
         Self {
             approvals: Vec::new(),
             carried: BTreeMap::new(),
+            extended: BTreeMap::new(),
+            dropped_books: BTreeMap::new(),
             decisions: Decisions::default(),
             series: BTreeMap::new(),
             names: Names::default(),

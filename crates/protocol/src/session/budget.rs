@@ -83,8 +83,7 @@ impl Ledger {
 
     /// Whether a session will run without any further word of a bank's.
     pub(super) fn is_wanted(&self, committee: Committee, session: &Session) -> bool {
-        session.terms.kept.is_query
-            || self.decisions.submitters(&session.terms.name) >= committee.quorum()
+        session.terms.kept.is_query || self.submitters(&session.terms.name) >= committee.quorum()
     }
 
     /// Whether the budget lets a session take another book now.

@@ -139,3 +139,22 @@ fn a_night_whose_books_wait_for_the_disk_does_not_lapse() {
     }
     assert!(bench.ledger.names.ended().map(|(name, _)| name).eq(["day-1", "day-3"]));
 }
+
+#[test]
+fn the_books_that_a_switch_dropped_give_no_night_the_last_room() {
+    let mut bench = with_budget(NEEDS.whole() + 15);
+    let filed = Decision::start(Revision::FIRST, Value::Nothing);
+    bench.decide(0..5, Subject::Book("short".into()), filed);
+    bench.choose_successor();
+    let lasting = bench.ledger.lasting().unwrap();
+    let terms = Terms { cutoff: NOON, disk: NEEDS, ..Bench::open(10).session().terms.clone() };
+    bench.ledger = crate::Ledger::starting_from(&bench.members[0].roster, lasting);
+    offer(&mut bench, 0..7, NEEDS.whole() + 5);
+    bench.approve_terms(0..5, &Terms { name: "short".into(), ..terms });
+    let again = |banks: Range<Party>| banks.map(|bank| (bank, Vote::Refiled("short".into())));
+    assert_eq!(bench.commit(again(0..4)), []);
+    assert!(!takes_a_book(&bench, "short"));
+    let corrected = Decision::start(Revision::SECOND, Value::Nothing);
+    bench.decide(4..5, Subject::Book("short".into()), corrected);
+    assert!(takes_a_book(&bench, "short"));
+}

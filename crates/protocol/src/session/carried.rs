@@ -3,13 +3,16 @@
 //! A switch drops each open session, as its keys and stock belong to the old roster. Its approvals are decisions,
 //! and outlast that. So the next ledger knows from its start which proposals a quorum stands by, before any member
 //! has listed their terms again. Standing orders leave those as they are.
+//!
+//! What the old quorum has settled is not counted again by the new one: it ends a session that it has cancelled, and
+//! leaves the cut-offs that it has moved in the lasting state.
 
 use crate::{
-    Ending, Ledger,
+    Cutoff, Ending, Ledger, Rejected, Terms,
     decisions::{Decisions, Subject},
 };
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Committee, Digest};
+use tidewater_base::{Committee, Digest, Party, Roster};
 
 impl Decisions {
     /// How many banks approve any terms under this name, and have not voted to cancel.
@@ -62,28 +65,89 @@ impl Ledger {
     /// its sessions: what an order decides then is posted in the next.
     pub(crate) fn settle_carried(&mut self, committee: Committee) {
         if self.successor.is_some() {
-            return self.carry(committee);
+            self.carry(committee);
+            self.note_extensions(committee);
+        } else {
+            let carried = std::mem::take(&mut self.carried);
+            self.carry_of(committee, carried);
         }
-        self.cancel_outdated(committee);
-        let carried = std::mem::take(&mut self.carried);
-        self.carry_of(committee, carried);
+        self.cancel_carried(committee);
+        self.extended.retain(|name, (proposal, _)| self.decisions.standing_by(name, *proposal) > 0);
     }
 
-    /// Votes to cancel one count when it opens again. This counts them for one whose kept nights rule that out.
-    fn cancel_outdated(&mut self, committee: Committee) {
-        while let Some((terms, _)) = self.approvals.iter().find(|(terms, by)| {
-            self.carried.get(&terms.name) == Some(&terms.proposal)
-                && by.len() > committee.t()
-                && self.decisions.refusers(&terms.name) >= committee.quorum()
-                && self.miscounted(terms).is_some()
-        }) {
-            let (name, proposal) = (terms.name.clone(), terms.proposal);
+    /// Votes to cancel one count when it opens again. This counts them for one that cannot open in this epoch.
+    fn cancel_carried(&mut self, committee: Committee) {
+        let is_outdated = |proposal: &Digest| {
+            let mut listed = self.approvals.iter().filter(|(_, by)| by.len() > committee.t());
+            listed.any(|(terms, _)| terms.proposal == *proposal && self.miscounted(terms).is_some())
+        };
+        let mut cancelled = self.carried.clone();
+        cancelled.retain(|name, proposal| {
+            self.decisions.refusers(name) >= committee.quorum()
+                && (self.successor.is_some() || is_outdated(proposal))
+        });
+        for (name, proposal) in cancelled {
+            self.carried.remove(&name);
             self.approvals.retain(|(terms, _)| terms.name != name);
             self.drop_night(name.clone());
             self.decisions.end_night(&name);
             self.record.note_end(name.clone(), proposal);
             self.names.end(name, Ending::Cancelled);
         }
+    }
+
+    /// Notes for each the latest time that a quorum has asked for.
+    fn note_extensions(&mut self, committee: Committee) {
+        for (name, proposal) in &self.carried {
+            let subject = Subject::Extension(name.clone());
+            let asked = self.decisions.rows().filter_map(|(_, row)| row.get(&subject));
+            let asked = asked.filter(|it| it.in_force() == Some(*proposal));
+            let mut times = Vec::from_iter(asked.map(|it| it.revision.get()));
+            times.sort_unstable();
+            if let Some(time) = times.into_iter().nth_back(committee.quorum() - 1) {
+                let known = self.extended.get(name).filter(|it| it.0 == *proposal);
+                let time = known.map_or(time, |it| it.1.max(time));
+                self.extended.insert(name.clone(), (*proposal, time));
+            }
+        }
+    }
+
+    /// The cut-off with which a session opens.
+    pub(super) fn first_cutoff(&self, terms: &Terms) -> Cutoff {
+        match (terms.cutoff, self.extended.get(&terms.name)) {
+            (Cutoff::At(own), Some((proposal, time))) if *proposal == terms.proposal => {
+                Cutoff::At(own.max(*time))
+            }
+            (own, _) => own,
+        }
+    }
+
+    /// Notes the books that the switch has dropped. Their decisions stay, for their revisions.
+    pub(crate) fn note_dropped_books(&mut self, roster: &Roster) {
+        for (party, card) in roster.cards().iter().enumerate() {
+            for (subject, _) in self.decisions.of(&card.name).iter().filter(|(_, it)| !it.ended) {
+                if let Subject::Book(name) = subject {
+                    self.dropped_books.entry(name.clone()).or_default().insert(party);
+                }
+            }
+        }
+    }
+
+    /// Whether a bank has submitted for a night only before the switch.
+    pub(crate) fn has_dropped_book(&self, name: &str, bank: Party) -> bool {
+        self.dropped_books.get(name).is_some_and(|banks| banks.contains(bank))
+    }
+
+    pub(crate) fn note_refiled(&mut self, name: &str, bank: Party) -> Result<(), Rejected> {
+        Rejected::Repeated.unless(self.has_dropped_book(name, bank))?;
+        self.dropped_books.entry(name.to_owned()).or_default().remove(bank);
+        Ok(())
+    }
+
+    /// How many banks have submitted a book for a night in this epoch, whether or not it has been dealt.
+    pub(super) fn submitters(&self, name: &str) -> usize {
+        let dropped = self.dropped_books.get(name).map_or(0, |banks| banks.len());
+        self.decisions.submitters(name).saturating_sub(dropped)
     }
 
     fn carry_of(&mut self, committee: Committee, all: impl IntoIterator<Item = (String, Digest)>) {

@@ -26,7 +26,7 @@ impl Ledger {
     /// Ends the oldest of them while there are too many sessions, or the budget lacks room for the newcomers' terms.
     pub(super) fn lapse_for_newcomers(&mut self, committee: Committee) {
         // Books may be waiting at their banks for the disk.
-        let is_empty = |it: &&Session| self.decisions.submitters(&it.terms.name) <= committee.t();
+        let is_empty = |it: &&Session| self.submitters(&it.terms.name) <= committee.t();
         let empty = self.deserted(committee).filter(is_empty).map(|session| session.id);
         let excess = self.sessions.len().saturating_sub(MAX_SESSIONS);
         Vec::from_iter(empty.take(excess)).into_iter().for_each(|id| self.lapse(id));

@@ -74,6 +74,7 @@ impl Ledger {
             })
         {
             let mut session = Session::new(roster, &mut self.record, terms.clone());
+            session.closing.cutoff = self.first_cutoff(&session.terms);
             session.annex.is_denied = self.denies_keeping(committee, limits, &session.terms);
             session.filers.packing = limits.rungs(committee)[0];
             self.approvals.retain(|(terms, _)| terms.name != session.terms.name);

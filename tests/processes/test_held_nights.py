@@ -1,0 +1,69 @@
+"""What banks say about a night that waits for the next roster."""
+
+import time
+from collections.abc import Sequence
+
+from consortium import PATIENCE, Consortium, Node, each, soon, start, utc
+from steps import HOUR, REFUSED, TIMEOUT, everyone, program
+
+
+def choose(consortium: Consortium, nodes: Sequence[Node], roster: Sequence[object]) -> None:
+    """The roster is chosen, and the switch waits for a night that two members hold."""
+    consortium.open("tonight", nodes)
+    consortium.file("tonight", nodes[:3])
+    hold(nodes, '["tonight"]')
+    everyone(nodes, "roster", "approve", *roster)
+    each(lambda node: node.answer("cutoff", "tonight"), nodes)
+    for node in nodes:
+        assert soon(lambda n=node: n.json("status")["handover"]["stage"] == "chosen", PATIENCE)
+
+
+def hold(nodes: Sequence[Node], names: str) -> None:
+    for node in nodes[2:]:
+        node.kill()
+        node.configure(hold=names)
+    start(nodes[2:])
+
+
+def test_a_new_member_voids_no_cancellation_and_no_extension(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    cutoff = int(time.time()) + 2 * HOUR
+    terms = [*consortium.clearing, "--cutoff", utc("%FT%TZ", cutoff)]
+    for night in "cancelled", "extended":
+        consortium.open(night, nodes, terms)
+    roster = consortium.propose(alder, "--add", consortium.add("elm").card)
+    choose(consortium, nodes, roster)
+    everyone(nodes[:3], "cancel", "cancelled")
+    everyone(nodes[:3], "extend", "extended", "--to", utc("%FT%TZ", cutoff + HOUR))
+    hold(nodes, "[]")
+    everyone(nodes, "roster", "wait", roster[0])
+    alder.ok("watch", "extended", "--until", "open")
+    assert alder.session("extended")["cutoff_unix_s"] == cutoff + HOUR
+    done = alder.answer("submit", "cancelled", consortium.book("300.00"))
+    assert done.returncode == REFUSED and "a quorum cancelled it" in done.stderr, done
+
+
+def test_books_that_a_switch_dropped_let_no_short_night_take_the_last_room(
+    consortium: Consortium,
+) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    for node in nodes:
+        node.kill()
+        node.configure(disk_mib="4")
+    start(nodes)
+    lanes = 24_000
+    source = f"axis lane = {lanes}\ninput x[lane]: field\n"
+    job = program(consortium, source + "output out.value[lane]: field = sum(x, bank)\n")
+    book = consortium.write("x.csv", "lane,x\n" + "".join(f"{i},{i}\n" for i in range(lanes)))
+    consortium.open("short", nodes[:2], job)
+    everyone(nodes[:2], "submit", "short", book, "--no-wait")
+    # Terms of its own keep the night from opening.
+    consortium.open("short", nodes[2:3], [*job, "--cold"])
+    nodes[2].ok("submit", "short", book, "--no-wait")
+    consortium.rotate(alder, nodes)
+    consortium.open("short", nodes[2:], [*job, "--revision", 2])
+    filed = [node.answer("submit", "short", book, "--timeout", 20) for node in (alder, birch)]
+    assert TIMEOUT in [done.returncode for done in filed], "two books took the last room"
+    consortium.night("later", nodes, job, book)
+    consortium.file("short", nodes[:3], book)
+    consortium.finish("short", nodes)
