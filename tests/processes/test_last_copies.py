@@ -53,3 +53,25 @@ def test_recover_names_a_result_that_only_the_lost_disk_had(consortium: Consorti
     assert "the result of monday" in alder.ok("status")
     wipe(birch)
     birch.ok("recover", "--key", key_of(birch))
+
+
+def test_a_book_stays_while_its_opening_cannot_be_read(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    alder.kill()
+    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
+    monkeypatch.setenv("UNREADABLE", str(fault := consortium.root / "fault"))
+    start([alder])
+    consortium.open("monday", nodes)
+    consortium.file("monday", [alder])
+    fault.touch()
+    alder.run("receipt", "monday", "--proof", consortium.root / "proof.json")
+    fault.unlink()
+    assert soon(lambda: "book-opening" in alder.log.read_text(), PATIENCE)
+    consortium.file("monday", nodes[1:])
+    consortium.finish("monday", nodes)
+    consortium.night("tuesday", nodes)
+    alder.kill()
+    start([alder])
+    assert positions(alder, "monday") == positions(birch, "monday")

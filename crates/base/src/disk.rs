@@ -36,6 +36,11 @@ pub trait Disk {
         self.get(key)
     }
 
+    /// Whether [`Disk::salvage`] has had to do without some value since the disk was opened.
+    fn has_met_damage(&self) -> bool {
+        false
+    }
+
     /// Erases every key that starts with `prefix`.
     fn remove_prefix(&mut self, prefix: &str) {
         for key in self.keys(prefix) {

@@ -18,6 +18,7 @@ const MAX_INLINE: usize = 32 << 10;
 /// a failed sync, nobody knows what the files hold until they are opened again.
 pub struct StoreDisk {
     state: std::result::Result<Files, DiskError>,
+    has_met_damage: bool,
     _store_lock: Option<Arc<File>>,
 }
 
@@ -32,6 +33,7 @@ impl StoreDisk {
     pub(crate) fn open(store: &Path, name: &str, store_lock: Arc<File>) -> Self {
         Self {
             state: Files::open(store, name).map_err(to_disk_error),
+            has_met_damage: false,
             _store_lock: Some(store_lock),
         }
     }
@@ -41,6 +43,7 @@ impl StoreDisk {
         let files = |index| Files { index, packs: Packs::untouched(folder), lock: None };
         Self {
             state: Index::open_copy(folder).map(files).map_err(to_disk_error),
+            has_met_damage: false,
             _store_lock: None,
         }
     }
@@ -86,7 +89,8 @@ impl Disk for StoreDisk {
     }
 
     fn salvage(&mut self, key: &str) -> Option<Bytes> {
-        self.attempt(|files| match (files.get(key), files.index.lookup().place(key)) {
+        let was_here = self.attempt(|files| Ok(files.index.lookup().place(key).is_some()));
+        let value = self.attempt(|files| match (files.get(key), files.index.lookup().place(key)) {
             (Err(StoreError::Damaged(pack)), Some(Place::Packed(_))) => {
                 packs::note_damage(&pack, key);
                 files.remove(key);
@@ -98,7 +102,13 @@ impl Disk for StoreDisk {
                 Ok(None)
             }
             (read, _) => read,
-        })
+        });
+        self.has_met_damage |= was_here && value.is_none();
+        value
+    }
+
+    fn has_met_damage(&self) -> bool {
+        self.has_met_damage
     }
 
     fn keys(&mut self, prefix: &str) -> Vec<String> {

@@ -86,13 +86,22 @@ pub(super) fn settle_books(hub: &Hub, has_given_up: bool) -> Result<(), Problem>
                     continue;
                 }
             }
-            Some(result) => drop(positions(hub, result)?),
+            Some(result) => {
+                // Its opening may be back at the next start, or with `recover`.
+                if !positions(hub, result)?.positions.is_whole()
+                    && hub.transact(|disk| disk.has_met_damage())?
+                    && Counted::in_result(hub, result)?.is_some_and(|it| it.opening.is_none())
+                {
+                    continue;
+                }
+            }
             None if is_sure => {}
             None if has_given_up => sealed_books::seal(hub, key)?,
             None => continue,
         }
         let _alone = hub.recent.positions.lock().expect("the lock is not poisoned");
-        hub.transact(|disk| BOOKS.remove(disk, &key))?;
+        // One that could not be read just now is looked at again after the next start.
+        hub.transact(|disk| BOOKS.contains(disk, &key).then(|| BOOKS.remove(disk, &key)))?;
     }
     sealed_books::erase_spent(hub, &view, is_sure)
 }
