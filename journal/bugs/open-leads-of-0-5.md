@@ -14,10 +14,11 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - A public column in a private table is checked only against the bank's own signature if the pads do not fit.
 - `filer report --out` and `terms --out` leave another night's files.
 - No command changes a filer's pinned level or program. A hand edit would fail `filer verify --book` of its old nights.
-- A reseal exits 0 while an earlier roster's results are awaited, and a restart then leaves those under the old key.
 - A running node whose key file has gone takes a change that removes others for its own removal (`identity_in`).
 
 ## Of 0.5.0
 
 - A leaver's `upgrade wait` exits 4, and `token revoke --revision 1` ends revision 2. Each was seen once.
 - Of a name with two addresses, one never gets a patient dial.
+- An upgrade leaves out a value that the device fails to read just then, and later erases the old archive.
+- A bank that is restored onto a small disk may have no room for its own copies, and its next floor then drops them at every holder.
