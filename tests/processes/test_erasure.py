@@ -117,3 +117,26 @@ def test_no_marker_outlasts_its_erasure(consortium: Consortium) -> None:
         recovery_key=[key_of(alder).read_bytes().split()[-1]],
     )
     assert search.places([secret_of(alder).encode()]) == {"alder/token"}
+
+
+def test_a_leaver_erases_what_it_has_recovered(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    search, draft, counted = Search([alder]), "918273645.19", "827364519.28"
+    consortium.open("monday", nodes)
+    for revision, amount in enumerate([draft, counted], 1):
+        book = consortium.book(amount).rename(consortium.root / "book.csv")
+        alder.ok("submit", "monday", book, "--revision", revision)
+    alder.lose_disk()
+    consortium.file("monday", others)
+    consortium.finish("monday", others)
+    consortium.replace(alder, "elm", others)
+    alder.start()
+    alder.ok("result", "monday", "--wait")
+    alder.ok("recover", "--key", key_of(alder))
+    assert soon(lambda: search.places(figure(counted)) == {"alder/data"}, PATIENCE)
+    search.await_erased(draft=figure(draft))
+    alder.kill()
+    alder.configure(keep_results='"1s"')
+    alder.start()
+    assert soon(lambda: "no longer kept" in alder.run("result", "monday").stderr, PATIENCE)
+    search.await_erased(book=figure(counted))

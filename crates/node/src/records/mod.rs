@@ -54,6 +54,12 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
 async fn tend(hub: &Arc<Hub>, view: &View, settled: &mut BTreeSet<u64>) -> Result<(), Problem> {
     let service = view.service()?;
     let is_current = service.query(|engine, _| engine.records().is_current()).await?;
+    // A leaver may never hear a quorum again.
+    if is_current || service.has_left {
+        let (own, sealed) = (hub.clone(), service.query(|it, _| it.records().sealed()).await?);
+        let inputs = BTreeSet::from_iter(sealed.iter().filter_map(|head| head.name.kind.input()));
+        blocking(move || positions::retain_recovered(&own, &inputs)).await?;
+    }
     if !is_current {
         return Ok(());
     } else if service.has_left {
@@ -81,15 +87,12 @@ async fn tend(hub: &Arc<Hub>, view: &View, settled: &mut BTreeSet<u64>) -> Resul
             settled.insert(result.index);
         }
     }
-    let own = hub.clone();
     let sealed = service.query(|engine, _| engine.records().sealed()).await?;
     for name in sealed.iter().map(|head| head.name).filter(|_| !hub.config.keep_positions) {
         if let Kind::Groups(input) | Kind::Cells(input) = name.kind {
             service.tell(Input::Keep((name.bucket, name.kind, input), None));
         }
     }
-    let inputs = BTreeSet::from_iter(sealed.iter().filter_map(|head| head.name.kind.input()));
-    blocking(move || positions::retain_recovered(&own, &inputs)).await?;
     seal_recovered(hub, service).await
 }
 

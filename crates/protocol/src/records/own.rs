@@ -501,8 +501,13 @@ impl Own {
         }
         if cx.io.has_left() {
             // Members take no blank from a leaver, but this disk then gives none of these back.
-            let is_over =
-                |kind| is_discarded && !matches!(kind, Kind::Result(_) | Kind::Receipt(_));
+            let is_over = |kind| match kind {
+                Kind::Result(_) | Kind::Receipt(_) => false,
+                _ => {
+                    is_discarded
+                        || kind.input().is_some_and(|input| *abandoned || Some(input) != sealed)
+                }
+            };
             self.blank(cx, store, bucket, is_over);
             return None;
         }
