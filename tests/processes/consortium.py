@@ -110,7 +110,8 @@ class Node:
     def let_go(self) -> "Node":
         """Lets an upgrade interrupt whatever is open under the node's roster."""
         roster = self.ok("roster", "fingerprint").strip()
-        self.configure(may_interrupt=f'["{roster}"]')
+        nights = json.loads(self.run("--json", "upgrade", "--check").stdout)["open_sessions"]
+        self.configure(may_interrupt=json.dumps([roster, *nights]))
         return self
 
     def configure(self, **settings: str) -> None:

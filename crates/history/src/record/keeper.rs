@@ -119,6 +119,7 @@ impl<'a> Keeper<'a> {
             let mut config = folder.config()?;
             if config.may_interrupt.is_empty() {
                 config.may_interrupt = [folder.roster()?.id().to_string()].into();
+                config.may_interrupt.extend(tidewater_node::check_upgrade(folder)?.open_sessions);
                 folder.set_config(&config)?;
             }
         }

@@ -27,7 +27,7 @@ pub(super) fn unreleased(
     estate: &Estate,
 ) -> Result<Vec<String>, Error> {
     let released = folder.config()?.may_interrupt;
-    let holds_shares = estate.holds_shares && !released.contains(&roster.to_string());
+    let holds_shares = estate.holds_shares;
     let proposals = estate.unfinished.iter().map(|session| &session.proposal);
     let guarded = proposals.filter(|it| holds_shares || may_hold_filers_receipts(from, it));
     let approved = guarded.map(|proposal| &proposal.name);
@@ -104,6 +104,17 @@ mod tests {
         let may_interrupt = ["monday".into()].into();
         folder.set_config(&Config { may_interrupt, ..Config::default() }).unwrap();
         assert_eq!(objection(&folder, RELEASE, Digest::default(), &open).unwrap(), None);
+    }
+
+    #[test]
+    fn the_rosters_fingerprint_voids_no_receipt_of_a_night_that_has_a_name() {
+        let (root, roster) = (tempfile::tempdir().unwrap(), Digest([7; 32]));
+        let config = Config { may_interrupt: [roster.to_string()].into(), ..Config::default() };
+        let folder = Folder::create(root.path().join("bank"), "", "", &config).unwrap();
+        let mut open = Estate { holds_shares: true, ..Estate::default() };
+        assert_eq!(objection(&folder, RELEASE, roster, &open).unwrap(), None);
+        open.unfinished.push(session("monday", "cell"));
+        assert_eq!(unreleased(&folder, RELEASE, roster, &open).unwrap(), ["monday"]);
     }
 
     #[test]

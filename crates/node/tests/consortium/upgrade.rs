@@ -59,7 +59,8 @@ pub fn unpack_as_recorded(case: &str) -> Consortium {
 /// Lets each bank upgrade although it has a night or a change of roster under way.
 pub fn let_go(banks: &[Bank]) {
     for Bank { folder, .. } in banks {
-        let may_interrupt = [folder.roster().unwrap().id().to_string()].into();
+        let open = check_upgrade(folder).unwrap().open_sessions.into_iter();
+        let may_interrupt = open.chain([folder.roster().unwrap().id().to_string()]).collect();
         folder.set_config(&Config { may_interrupt, ..folder.config().unwrap() }).unwrap();
     }
 }
