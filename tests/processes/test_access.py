@@ -467,3 +467,22 @@ def test_a_token_reads_no_whole_book_unless_its_owner_lets_it(consortium: Consor
     alder.configure(tokens_read_books="true")
     start([alder])
     assert cells(*token) == cells()
+
+
+def test_a_download_that_is_under_way_decides_no_other_answer(consortium: Consortium) -> None:
+    rows = "".join(f"c{cell},acme,1000000\n" for cell in range(6000))
+    catalogue = consortium.write("large.csv", f"cell,group,limit\n{rows}")
+    rows = "".join(f"c{cell},123.45\n" for cell in range(6000))
+    book = consortium.write("book.csv", f"cell,amount\n{rows}")
+    alder, *_ = nodes = consortium.found()
+    token = alder.token("read").read_text().strip()
+    consortium.night("monday", nodes, ["--catalogue", catalogue], book)
+    path = "/v1/results/monday/report?group=acme&show=all"
+    line = http.client.HTTPConnection(*alder.endpoint(), timeout=PATIENCE)
+    with socket.socket(socket.AF_UNIX) as owner, closing(line):
+        owner.connect(str(alder.folder / "admin.sock"))
+        owner.sendall(f"GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
+        assert b"123.45" in owner.recv(8000, socket.MSG_WAITALL)
+        line.request("GET", path, headers={"Authorization": f"Bearer {token}"})
+        answer = line.getresponse()
+        assert answer.status == 200 and b"123.45" not in answer.read()
