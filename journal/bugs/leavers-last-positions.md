@@ -10,4 +10,4 @@ The first design took any piece from a leaver. Its second reader, a model, objec
 So the new record replaces none, has a cap of its own, and is passed over unless its stamp was made with the book's salt. A thief can only get in first, which loses what was lost before.
 
 For the same reason members take no blank from a leaver, which is now a limit. They know only its signing key, so they cannot tell its discard from the thief's, and a lost record is worse than a sealed one that stays.
-The recovery key could tell them apart, but it is off the host when `keep_results` discards. A leaver that loses its disk forgets the discards since it left, and makes them again after that term.
+The recovery key could tell them apart, but it is off the host when `keep_results` discards. A leaver that loses its disk forgets the discards since it left, and makes them again after that term. The second reader checked this argument.
