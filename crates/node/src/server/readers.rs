@@ -1,7 +1,7 @@
 //! Keeps the memory that readers of results take within bounds.
 //!
 //! A part of a large result renders to hundreds of megabytes. So one is rendered at a time, readers
-//! of the same part share its bytes, and the bytes that wait to be sent have a budget.
+//! of the same certified part share its bytes, and the bytes that wait to be sent have a budget.
 
 use crate::{
     api::{Code, Problem},
@@ -107,7 +107,11 @@ pub(super) async fn ration(
 /// For a route whose answers may be large, whether its readers can share one.
 fn sharing(route: &str) -> Option<bool> {
     match route.strip_prefix("/v1/results/{name}/") {
-        Some(part) => (part != "certificate").then_some(true),
+        Some("certificate") => None,
+        // A report depends on who asks, and gains warnings.
+        Some(part) => {
+            Some(["tables", "tables/{table}", "columns", "outcome", "evidence"].contains(&part))
+        }
         // These change at any time.
         None => ["/v1/sessions/{name}/proof", "/v1/audit"].contains(&route).then_some(false),
     }
