@@ -214,8 +214,11 @@ impl Job<'_> {
     fn await_correction(&self) -> Result<bool> {
         let wait = "a correction has no receipt yet, so this book may still count";
         self.context.insist(&self.left(), |node| {
-            let is_open = matches!(node.session(&self.name)?, Progress::Running(it) if it.phase <= Phase::Open);
-            match node.own_book(&self.name)?.revision {
+            let (progress, own) = (node.session(&self.name)?, node.own_book(&self.name)?);
+            // A night that has yet to open may never end.
+            let is_open = matches!(progress, Progress::Running(it) if it.phase == Phase::Open)
+                || own.later.is_some_and(|it| it.state == SubmissionState::Dealing);
+            match own.revision {
                 counted if is_open && counted <= Some(self.revision) => {
                     Err(ClientError::Refused(Problem::new(Code::NotYet, wait)))
                 }

@@ -445,7 +445,10 @@ def test_it_ends_if_the_others_cancel_the_night_before_it_opens(
     birch.ok("cancel", name)
     set_order(consortium, [cedar], cutoff)
     cedar.ok("cancel", name)
-    Job(client, alder, consortium.book("300.00")).ends(REFUSED, "have cancelled it: birch, cedar")
+    book = consortium.book("300.00")
+    Job(client, alder, book).ends(REFUSED, "have cancelled it: birch, cedar")
+    assert alder.run("correct", name, consortium.book("400.00")).returncode == REFUSED
+    Job(client, alder, book).ends(REFUSED, "revision 2")
     assert "the book is withdrawn" in (alder.folder / "audit.log").read_text()
 
 

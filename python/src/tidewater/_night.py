@@ -54,7 +54,7 @@ class DailyJob:
             submission = self.count(name, key)
         except RefusedError as refusal:
             with suppress(RefusedError, TimeoutError, ConnectionError):
-                if self.is_sealed(name):
+                if self.phase(name) not in ("approving", "open"):
                     self.save(name)
                     refusal.add_note(f"The night's result is saved in {self.out}.")
             raise
@@ -134,8 +134,10 @@ class DailyJob:
             raise refusal from None
 
         def has_correction_failed() -> bool:
-            is_sealed, counted = self.is_sealed(name), self.get(path).get("revision") or 0
-            if not is_sealed and counted <= self.revision:
+            phase, book = self.phase(name), self.get(path)
+            # A night that has yet to open may never end.
+            is_open = phase == "open" or (book.get("later") or {}).get("state") == "dealing"
+            if (counted := book.get("revision") or 0) <= self.revision and is_open:
                 raise NotYetError("a correction has no receipt yet, so this book may still count")
             return counted == self.revision
 
@@ -157,9 +159,9 @@ class DailyJob:
         else:
             raise refusal
 
-    def is_sealed(self, name: str) -> bool:
+    def phase(self, name: str) -> str | None:
         running = self.get(f"/v1/sessions/{quote(name, safe='')}").get("running")
-        return not running or running["phase"] not in ("approving", "open")
+        return str(running["phase"]) if running else None
 
     def save(self, name: str) -> Report:
         self.node.wait(name, timeout=self.left())
