@@ -5,6 +5,7 @@ from consortium import PATIENCE, Consortium, Node, soon, start
 from releases import shim
 from steps import REFUSED
 from test_recovery import key_of, positions, wipe
+from test_restores import discard_all
 
 
 def last_holder(consortium: Consortium) -> Node:
@@ -75,3 +76,27 @@ def test_a_book_stays_while_its_opening_cannot_be_read(
     alder.kill()
     start([alder])
     assert positions(alder, "monday") == positions(birch, "monday")
+
+
+def test_a_read_error_discards_no_night_that_a_backup_gave_back(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    alder.back_up()
+    discard_all(alder, "monday")
+    alder.lose_disk()
+    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
+    monkeypatch.setenv("UNREADABLE", str(fault := consortium.root / "fault"))
+    start([alder])
+    alder.ok(*(proof := ["receipt", "monday", "--proof", consortium.root / "proof.json"]))
+    fault.touch()
+    alder.run(*proof)
+    fault.unlink()
+    assert soon(lambda: "book-opening" in alder.log.read_text(), PATIENCE)
+    # It looks over all its results.
+    alder.ok("recover", "--reseal")
+    consortium.night("tuesday", nodes)
+    alder.kill()
+    start([alder])
+    alder.ok(*proof)

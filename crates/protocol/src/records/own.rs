@@ -488,11 +488,9 @@ impl Own {
         let is_noted =
             store.own(bucket, Kind::Discard).is_some_and(|it| it.stamp == verdict.digest());
         if is_noted && !is_discarded {
-            // A thief of the bank's key must not erase what this disk has had all along.
-            let was_fetched = match sealed {
-                Some(input) => !OPENINGS.contains(cx.disk, &input),
-                None => self.next > self.listed_at_start,
-            };
+            // Neither damage nor a thief of the bank's key may erase what this disk has had all along.
+            let was_fetched = self.next > self.listed_at_start
+                && sealed.is_none_or(|input| !OPENINGS.contains(cx.disk, &input));
             if was_fetched {
                 self.revived.insert(*place);
                 cx.again();
