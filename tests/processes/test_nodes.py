@@ -4,12 +4,13 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from consortium import Consortium, soon
+from consortium import Consortium, order, soon, utc
 from expected import expect
 from releases import shim
-from steps import await_caught_up, call
+from steps import HOUR, await_caught_up, call, paused
 
 from tidewater import Client, UnavailableError
 
@@ -74,3 +75,15 @@ def test_a_node_whose_disk_hangs_is_not_ready(
     hung.unlink()
     assert await_caught_up(alder)
     assert call(alder, "", "GET", "/readyz")[0] == 200
+
+
+def test_pythons_night_keeps_its_timeout_when_the_node_hangs(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    alder.ok(*order("n", cutoff := time.time() + 6 * HOUR, 60), *consortium.clearing)
+    night, book = Client.from_folder(alder.folder).night, consortium.book("300.00")
+    name, out = utc("n-%F", cutoff), consortium.root / "out"
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(night, "n", book, out=out, session=name, timeout=8)
+        time.sleep(2)
+        with paused(alder):
+            assert isinstance(job.exception(100), UnavailableError | TimeoutError)

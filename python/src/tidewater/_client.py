@@ -397,7 +397,7 @@ class Client:
                 if time.monotonic() < due:
                     raise early.with_traceback(None)
                 with suppress(RefusedError):
-                    running = self._line.ask("GET", _session(session)).get("running")
+                    running = self._line.within(left).ask("GET", _session(session)).get("running")
                     if running and not running["approved"] and running["phase"] in _UNSEALED:
                         raise early.with_traceback(None)
             try:

@@ -296,7 +296,7 @@ def persist(
             if (value := attempt(left)) is not None:
                 return value
         except passing:
-            if not left:
+            if not left or time.monotonic() > deadline + _LAST_ANSWER_S / 2:
                 raise
             time.sleep(_RETRY_S)
             continue

@@ -9,6 +9,7 @@ import time
 import uuid
 from collections.abc import Callable
 from contextlib import suppress
+from copy import copy
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote
@@ -75,6 +76,12 @@ class DailyJob:
 
     def left(self) -> float:
         return max(self.deadline - time.monotonic(), 0)
+
+    def hurried(self) -> Client:
+        """The client, which gives up on a silent node soon after the job's timeout."""
+        node = copy(self.node)
+        node._line = node._line.within(self.left())
+        return node
 
     def get(self, path: str) -> dict[str, Any]:
         return self.node._patiently(path, self.left())
@@ -165,7 +172,7 @@ class DailyJob:
 
     def save(self, name: str) -> Report:
         self.node.wait(name, timeout=self.left())
-        self.insist(lambda: self.node.save_result(name, self.out))
+        self.insist(lambda: self.hurried().save_result(name, self.out))
         path = f"/v1/results/{quote(name, safe='')}"
         summary, report = self.get(path), self.get(f"{path}/report")
         fuller = _fuller_report(self.out, report)
@@ -174,7 +181,7 @@ class DailyJob:
         has_rows = fuller and (self.out / "report.csv").exists()
         # A program's own table has the first claim on the name.
         if not has_rows and summary["has_report"] and "report" not in summary["tables"]:
-            self.insist(lambda: self.node.save_report(name, self.out / "report.csv"))
+            self.insist(lambda: self.hurried().save_report(name, self.out / "report.csv"))
         return read_report(fuller or report)
 
 
