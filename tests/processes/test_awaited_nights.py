@@ -43,8 +43,9 @@ def test_no_older_night_passes_for_one_that_an_outage_took(
     assert f"{utc('nightly-%F', cutoff)} is MISSING" in alder.ok("terms", reader)
 
 
+@pytest.mark.parametrize("is_timed", [True, False])
 def test_a_reader_waits_for_an_extended_night_with_its_books_closed(
-    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, is_timed: bool
 ) -> None:
     clock = Clock(monkeypatch, consortium.root)
     alder, *_, dogwood = nodes = consortium.found()
@@ -54,10 +55,12 @@ def test_a_reader_waits_for_an_extended_night_with_its_books_closed(
     source = "input y: decimal(2) in 0 .. 1000\naxis cell\nkept cell_net[cell]: decimal(2)\n"
     source += "output change: decimal(2) = sum(y, bank) - sum(cell_net)"
     job = ["--program", consortium.write("change.tw", source), "--read", "monday"]
-    consortium.open("reader", nodes, [*job, *at(second)])
+    consortium.open("reader", nodes, [*job, *at(second)] if is_timed else job)
     consortium.file("reader", nodes[:3], book := consortium.write("y.csv", "y\n500\n"))
     each(lambda node: node.ok("extend", "monday", "--to", at(extended)[1]), nodes)
     clock.set(second + 1, nodes)
+    if not is_timed:
+        each(lambda node: node.ok("cutoff", "reader"), nodes[:3])
     # Its result shows that the ledger has the votes on the reader's cut-off.
     consortium.night("meanwhile", nodes)
     assert dogwood.answer("submit", "reader", book).returncode == REFUSED

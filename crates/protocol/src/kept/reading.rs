@@ -56,6 +56,12 @@ impl Ledger {
     pub(crate) fn awaits_a_night(&self, committee: Committee, session: &Session) -> bool {
         let goes_first = |night: &Session| match (night.terms.cutoff, session.terms.cutoff) {
             (Cutoff::At(theirs), Cutoff::At(own)) if theirs < own => !night.is_overdue(committee),
+            // The ledger has no clock. So many votes show that its time has come.
+            (Cutoff::At(_), Cutoff::Manual)
+                if night.is_extended() || night.closing.seals.len() > committee.t() =>
+            {
+                !night.is_overdue(committee)
+            }
             _ => night.is_sealed(),
         };
         let is_slow = |night: &KeptNight| match night.base {
