@@ -233,3 +233,23 @@ def test_a_recorded_folder_opens_whole_after_a_kill_at_each_write_of_the_switch(
     for _ in kills_at_syncs(dogwood, OWN, old_store, first, old.root):
         assert old.seen_by(dogwood) == before
     assert old.ask(old.nights[0], nodes) == NETS
+
+
+def test_a_filers_key_alone_gets_no_label_of_the_last_release(
+    consortium: Consortium, package: Package, clock: Clock
+) -> None:
+    old = Recorded(consortium, package, clock, "fifth-settled")
+    night, book = old.nights[0], old.root / "fund.csv"
+    start(old.nodes)
+    stage(old.nodes, OWN)
+    old.approve(old.nodes)
+    wait(old.nodes, OWN)
+    thief = Node(old.root / "thief", old.fund.binary)
+    shutil.copytree(old.fund.folder, thief.folder, ignore=shutil.ignore_patterns("nights"))
+    proof = old.fund.folder / "nights" / night / "proof.json"
+    assert not proof.exists()
+    assert f"counted in {night}" in old.file_for_the_fund(night) and proof.exists()
+    for command in [["submit", book, "--session", night], ["report", night]]:
+        done = thief.answer("filer", *command, *old.via)
+        assert done.returncode == 1 and "only to the folder" in done.stderr, done
+    assert not list(thief.folder.rglob(proof.name))

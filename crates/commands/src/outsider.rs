@@ -133,9 +133,10 @@ pub(crate) fn classify(error: FilingError) -> anyhow::Error {
                 Problem { revision: Some(revision.get()), ..Problem::new(Code::Taken, message) };
             ClientError::Refused(problem).into()
         }
-        FilingError::Unprovable(_) | FilingError::Uncompared(..) | FilingError::OtherSalt(..) => {
-            Kind::Failed.because(error)
-        }
+        FilingError::Unprovable(_)
+        | FilingError::Uncompared(..)
+        | FilingError::OtherSalt(..)
+        | FilingError::Withheld(_) => Kind::Failed.because(error),
         FilingError::Outdated(_) => Kind::Outdated.because(error),
         FilingError::Timeout(_) => Kind::Timeout.because(error),
     }

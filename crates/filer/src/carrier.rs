@@ -12,7 +12,7 @@ use std::{
 };
 use tidewater_api::{
     Code, Problem,
-    filing::{Asked, Offer, Pass, STALL, Standing},
+    filing::{Asked, Offer, Pass, STALL, Standing, State},
 };
 use tidewater_base::{Digest, PublicKey, Secrets};
 use tidewater_client::{ClientError, Expected, exchange, parse, remote_agent};
@@ -48,6 +48,8 @@ pub struct Carrier {
     /// Whether it has yet to answer the last request.
     is_silent: Arc<AtomicBool>,
     invitations: Arc<Mutex<Invitations>>,
+    /// The digests of the filer's books that it is shown, with dots between.
+    knows: String,
 }
 
 #[derive(Default)]
@@ -78,7 +80,16 @@ impl Carrier {
             address,
             is_silent: Arc::default(),
             invitations: Arc::default(),
+            knows: String::new(),
         })
+    }
+
+    /// The same listener, for a filer that has dealt these books.
+    pub(super) fn knowing(&self, books: &[Digest]) -> Self {
+        Self {
+            knows: Vec::from_iter(books.iter().map(Digest::to_string)).join("."),
+            ..self.clone()
+        }
     }
 
     /// Its address.
@@ -148,8 +159,22 @@ impl Carrier {
         book: Option<Digest>,
         waits: bool,
     ) -> Result<Standing> {
-        let query = book.map(|book| format!("?book={book}&waits={waits}")).unwrap_or_default();
-        parse(&self.get(secrets, &format!("/v1/seats/{name}{query}"))?)
+        self.seat(secrets, name, book.map(|book| format!("book={book}&waits={waits}")))
+    }
+
+    fn seat(&self, secrets: &Secrets, name: &str, about: Option<String>) -> Result<Standing> {
+        let about = about.map(|it| it + "&").unwrap_or_default();
+        let ask = |books: &str| {
+            parse(&self.get(secrets, &format!("/v1/seats/{name}?{about}knows={books}"))?)
+        };
+        match ask("")? {
+            Standing { state: State::Withheld, .. } if !self.knows.is_empty() => {
+                // That may have been the last of this second's requests.
+                thread::sleep(Duration::from_secs(1));
+                ask(&self.knows)
+            }
+            standing => Ok(standing),
+        }
     }
 
     /// The same, with a quorum's answer to a challenge.
@@ -159,7 +184,7 @@ impl Carrier {
         name: &str,
         challenge: Digest,
     ) -> Result<Standing> {
-        parse(&self.get(secrets, &format!("/v1/seats/{name}?challenge={challenge}"))?)
+        self.seat(secrets, name, Some(format!("challenge={challenge}")))
     }
 
     /// The upload of a body of this length.

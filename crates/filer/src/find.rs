@@ -91,7 +91,7 @@ impl<'a> Search<'a> {
         wishes: Wishes<'a>,
     ) -> Result<Self, FilingError> {
         filer.pins()?.check_name(name)?;
-        let via = filer.in_own_order(via);
+        let via = filer.in_own_order(&filer.showing_books(via, name)?);
         let setbacks = Setbacks::new(via.len());
         Ok(Self { filer, name, wishes, via, setbacks, t: None, is_unopened: false })
     }
@@ -166,6 +166,7 @@ impl<'a> Search<'a> {
                 Ok(Lead::Open(roster, offered.expect("otherwise it was asked for the state")))
             }
             Some(State::Ended(proof)) => Ok(Lead::Ended(*proof)),
+            Some(State::Withheld) => Err(FilingError::Withheld(name.into())),
             Some(State::Unproven { has_result }) => Ok(Lead::Unproven { has_result }),
             Some(State::Running { receipt: None, barred: Some(cause), .. }) => {
                 Err(FilingError::Refused(cause))

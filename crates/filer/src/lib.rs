@@ -96,6 +96,11 @@ pub enum FilingError {
         "revision {1} of this filer's book is in the result of {0}, but these figures cannot be compared with it, as neither this folder nor these listeners have that night's terms; use the folder that filed it, or add a member of that time to --via"
     )]
     Uncompared(String, Revision),
+    /// Listeners give no proof of a book of version 0.4.0 in the night of this name, as the folder cannot name it.
+    #[error(
+        "listeners say that the result of {0} has a book of this filer's, and this folder has no trace of it. As version 0.4.0 filed it, they prove it only to the folder that did; restore that, or ask a member to look in that result's filers.csv"
+    )]
+    Withheld(String),
     /// The accepted book's label has the salt of another folder.
     #[error(
         "revision {1} of this filer's book is accepted for {0}, but these figures cannot be compared with it, as this folder lacks the filer.salt that it was filed with; restore that file, or use the folder that filed it. If version 0.4.0 filed it, the figures differ"

@@ -5,7 +5,8 @@
 //! The layouts here are theirs, and never change.
 
 use super::{
-    Accepted, Evidence, Filer, Night, drafts::KeptDraft, evidence::read, folder::read_if_there,
+    Accepted, Carrier, Evidence, Filer, Night, drafts::KeptDraft, evidence::read,
+    folder::read_if_there,
 };
 use serde::{Deserialize, Serialize};
 use std::{fs::File, io::Read, path::Path};
@@ -13,11 +14,13 @@ use tidewater_base::{Digest, PartySet, PublicKey, Revision, codec};
 use tidewater_folder::{Error, files::exists};
 use tidewater_protocol::{
     Attested, Label,
-    filers::{self, Filed},
+    filers::{self, Filed, FilerReceipt, SeatProof},
 };
 
 /// A packet begins with the lengths of its docket, of each Δ and of their list, in eight bytes each.
 const LENGTHS: usize = 24;
+/// So many digests fit into any request's head.
+const MAX_SHOWN: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -38,6 +41,18 @@ impl Filer {
     fn fifth_label(&self, night: &Night, revision: Revision, figures: &[i128]) -> Digest {
         let salt = self.secrets().derive("tidewater 2 filer's salt", &(night.proposal(), revision));
         Label::of_book(Digest(salt), figures)
+    }
+
+    /// These listeners, to be shown the books that this folder has for a night. Without its digest they
+    /// give no proof of one that release 5 has filed.
+    pub(super) fn showing_books(&self, via: &[Carrier], name: &str) -> Result<Vec<Carrier>, Error> {
+        let mut drafts = self.drafts(name)?;
+        drafts.sort_unstable();
+        let receipt = read::<FilerReceipt>(&self.receipt_path(name))?.map(|it| it.statement.seat);
+        let proven = read::<SeatProof>(&self.proof_path(name))?.and_then(|it| it.book());
+        let books = receipt.into_iter().chain(proven).map(|seat| seat.book);
+        let books = Vec::from_iter(books.chain(drafts.iter().rev().map(|it| it.1)).take(MAX_SHOWN));
+        Ok(via.iter().map(|it| it.knowing(&books)).collect())
     }
 
     /// A draft that release 5 kept, with the label that it was sent with. `open` decrypts its file.

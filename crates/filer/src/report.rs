@@ -39,13 +39,14 @@ impl Filer {
         };
         // The inner error has a quorum's signatures, so no other listener need be asked.
         self.seek_signed(
-            via,
+            &self.showing_books(via, name)?,
             (waits, wishes),
             ask,
             signers,
             |Heard { answer, via, at, .. }| {
                 let proof = match answer {
                     State::Ended(proof) => *proof,
+                    State::Withheld => return Err(FilingError::Withheld(name.into())),
                     State::Unproven { has_result: true } => return Err(without_report(name)),
                     State::Unproven { has_result } => return Err(unproven(name, has_result)),
                     State::Unopened | State::Running { .. } => {

@@ -91,7 +91,7 @@ impl Filer {
     ) -> Result<Accepted, FilingError> {
         let lock = self.lock_night(night.name(), wishes)?;
         let packets = Packets::open(self, night, figures, wishes)?;
-        let via = self.in_own_order(via);
+        let via = self.in_own_order(&self.showing_books(via, night.name())?);
         let mut filing = Filing {
             filer: self,
             night,
@@ -118,6 +118,9 @@ impl Filer {
 
     /// Asks a listener how things stand. A receipt that does not verify is left out.
     pub fn ask(&self, night: &Night, carrier: &Carrier) -> Result<State, ClientError> {
+        let shown =
+            self.showing_books(std::slice::from_ref(carrier), night.name()).unwrap_or_default();
+        let carrier = shown.first().unwrap_or(carrier);
         let mut state = carrier.standing(self.secrets(), night.name(), None, false)?.state;
         if let State::Running { receipt, .. } = &mut state {
             receipt.take_if(|receipt| !matches!(self.is_own(night, receipt), Ok(true)));
@@ -312,6 +315,7 @@ impl Filing<'_> {
                     Err(cause) => Visit::Setback(cause),
                 }
             }
+            State::Withheld => Visit::Setback(FilingError::Withheld(night.name().into())),
             State::Unproven { has_result: false } => Visit::Setback(unproven(night.name(), false)),
             State::Unproven { .. } if night.check_release().is_err() && self.is_repeat()? => {
                 Visit::BearsOut

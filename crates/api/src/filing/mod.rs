@@ -6,7 +6,7 @@
 //! | `GET /v1/nights` | An [`Offer`] |
 //! | `GET /v1/nights/{proposal}` | The encoded proposal |
 //! | `PUT /v1/nights/{proposal}/books/{book}?revision=&replaces=&packing=&undo_packing=` | 202 for a packet and any undo. That is no receipt |
-//! | `GET /v1/seats/{name}?book=&waits=&challenge=` | A [`Standing`]. With `waits`, a carrier of that book first waits up to 2 s for its receipt |
+//! | `GET /v1/seats/{name}?book=&waits=&challenge=&knows=` | A [`Standing`]. With `waits`, a carrier of that book first waits up to 2 s for its receipt |
 //! | `GET /v1/seats/{name}/terms` | The encoded proposal of a night that has ended, if the member keeps it |
 //! | `GET /v1/seats/{name}/report` | The encoded report that its root names, for a filer that counted |
 //! | `GET /v1/results/{name}` | What is [`Signed`] of a result, for one of its readers |
@@ -87,6 +87,9 @@ pub enum State {
     },
     /// It has ended so.
     Ended(Box<SeatProof>),
+    /// It has its result, with a book of version 0.4.0 that the caller has not named. The label in its proof
+    /// would let the filer's key alone test guesses at that book.
+    Withheld,
     /// It has ended with no root, as it had no filers or is from before seats were signed.
     Unproven {
         /// Whether it was sealed, and is not known to be abandoned.

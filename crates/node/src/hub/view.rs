@@ -138,6 +138,13 @@ impl View {
         })
     }
 
+    /// The release that a roster ran, if this node knows that roster.
+    pub fn release_of(&self, roster: Digest) -> Option<u32> {
+        let mut since = self.epochs.iter().skip_while(|it| it.roster.predecessor != Some(roster));
+        let upgrade = since.find_map(|it| it.roster.step());
+        self.rosters.contains(&roster).then(|| upgrade.map_or(self.release.own, |step| step.from))
+    }
+
     /// Refuses if the bank has left. During a switch that is not known.
     pub fn check_membership(&self) -> Result<(), Problem> {
         self.service.iter().try_for_each(|service| service.check_membership())

@@ -12,10 +12,10 @@ use axum::{
 };
 use serde::Deserialize;
 use std::time::Duration;
-use tidewater_base::{Digest, Disk, PublicKey};
+use tidewater_base::{Digest, Disk, PublicKey, Release};
 use tidewater_protocol::{
     Attested, Engine, Input, Usage,
-    filers::{Barred, Confirmed, FilerReceipt, FoldedBook},
+    filers::{Barred, Confirmed, FilerReceipt, FoldedBook, SeatProof},
 };
 
 /// How long a request waits for a quorum's signatures.
@@ -28,6 +28,8 @@ pub(super) struct About {
     #[serde(default)]
     waits: bool,
     challenge: Option<Digest>,
+    /// The digests of the books that the filer's folder has for this night, with dots between.
+    knows: Option<String>,
 }
 
 /// What the engine has under a name.
@@ -53,7 +55,11 @@ pub(super) async fn seat(
     let state = match service.query(move |engine, _| find(engine, &own)).await? {
         Found::Root => {
             let night = guest.desk.ended.night(hub, &name).await?;
-            State::Ended(night.prover.prove(guest.key).into())
+            let proof = night.prover.prove(guest.key);
+            match view.release_of(proof.root.roster) {
+                Some(release) if release > Release::FIRST_TO_STAGE => State::Ended(proof.into()),
+                _ => guarding_label(proof, about.knows.as_deref()),
+            }
         }
         // These may last for days, so no filer is to wait for it as for one that is busy.
         _ if view.has_left() => {
@@ -72,6 +78,17 @@ pub(super) async fn seat(
         Found::Otherwise(state) => state,
     };
     Ok(Json(Standing { roster: service.identity.roster.id(), state }))
+}
+
+/// The end of a night whose labels the filer's key alone has salted. Only the folder that dealt a book has its digest.
+fn guarding_label(proof: SeatProof, known: Option<&str>) -> State {
+    let book = proof.leaf.and_then(|leaf| leaf.seat).map(|seat| seat.book.to_string());
+    match book.is_none_or(|book| known.unwrap_or_default().split('.').any(|it| it == book)) {
+        true => State::Ended(proof.into()),
+        false if proof.book().and(known).is_some() => State::Withheld,
+        // Without a result, the root says all. A filer of that release must parse this to learn that it is outdated.
+        false => State::Ended(SeatProof { leaf: None, path: Vec::new(), ..proof }.into()),
+    }
 }
 
 /// The filer's standing in those nights where it has no book, and one would neither wait nor be refused.
@@ -126,7 +143,7 @@ async fn running(
     guest: &Guest,
     service: &Service,
     proposal: Digest,
-    About { book, waits, challenge }: About,
+    About { book, waits, challenge, .. }: About,
 ) -> Result<State, Problem> {
     let key = guest.key;
     let night = guest.desk.nights.borrow().all.get(&proposal).cloned();

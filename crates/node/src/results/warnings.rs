@@ -9,7 +9,7 @@ use crate::{
     api::{
         Contribution, Edition, OwnBook, Problem, ResultSummary, Submission, Warning, WarningKind,
     },
-    hub::{Hub, View},
+    hub::Hub,
     loaded::{Brief, MISSED_ROWS},
     own_books::OwnBooks,
 };
@@ -61,7 +61,9 @@ pub(crate) fn warnings(
             warn(WarningKind::LateCorrection, text);
         }
         let counted = own.counted.as_ref().map_or(Revision::IMPORTED, |own| own.revision);
-        lacks_notes |= noted.filed() < Some(counted) && had_notes(&view, summary);
+        // Earlier releases did not note every book.
+        lacks_notes |= noted.filed() < Some(counted)
+            && view.release_of(summary.roster) >= Some(Release::FIRST_TO_STAGE);
         let set_aside = own.counted.iter().flat_map(|own| noted.set_aside(&own.id));
         for SetAside { rows, gross } in set_aside.filter(|table| table.rows > 0) {
             let rows = if *rows == 1 { "1 row".into() } else { format!("{rows} rows") };
@@ -89,13 +91,6 @@ pub(crate) fn warnings(
         warn(WarningKind::NotKept, text.into());
     }
     Ok(warnings)
-}
-
-/// Whether a night ran under a release that notes every book.
-fn had_notes(view: &View, summary: &ResultSummary) -> bool {
-    let since = view.epochs.iter().skip_while(|it| it.roster.predecessor != Some(summary.roster));
-    view.rosters.contains(&summary.roster)
-        && since.filter_map(|it| it.roster.step()).all(|step| step.from >= Release::FIRST_TO_STAGE)
 }
 
 /// The publication that a night ran on, if orders approved it on one.
