@@ -86,7 +86,7 @@ def test_a_publication_that_now_needs_reviews_stops_a_staging_and_no_night(serie
         return series.program(lines, table, to=" + sum(limit * weight, kind)")
 
     series.follow(*job("jan", 1000), "--allow", "kind,limit", "--max-change-percent", 100)
-    stage(series.nodes[:3], OWN)
+    stage(series.nodes, OWN)
     assert series.publish(*job("feb", 50)).returncode == 0
     series.until(lambda node: state(node)["in_force"] == 2)
     late = series.nodes.pop()

@@ -6,15 +6,22 @@
 use super::succession::lineage_to;
 use crate::{
     Error, Folder,
-    files::{read_text, write_json},
+    files::{exists, read_text, write_json},
     standing::store,
 };
 use std::collections::BTreeSet;
 use tidewater_base::{Digest, Disk, Roster};
-use tidewater_protocol::{ledger::Lasting, series::DOCUMENTS, this_release};
+use tidewater_protocol::{
+    ledger::Lasting, membership::PATIENCE_S, series::DOCUMENTS, this_release,
+};
 
-/// The digests of an order, and of the terms that were in force.
-type Noted = BTreeSet<(Digest, Digest)>;
+#[derive(Clone, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+struct Noted {
+    /// The digests of an order, and of the terms that were in force.
+    orders: BTreeSet<(Digest, Digest)>,
+    /// Until then the last test run may lead to the switch. A node that unstaged would not follow its own vote.
+    votes_until_unix_s: u64,
+}
 
 /// Without the file, every order is checked again.
 fn noted(folder: &Folder) -> Noted {
@@ -24,7 +31,7 @@ fn noted(folder: &Folder) -> Noted {
         .unwrap_or_default()
 }
 
-/// Checks the series of each of the bank's orders that is not yet noted, and notes it.
+/// Checks the series of each of the bank's orders, and notes the order.
 pub(super) fn vouch(
     folder: &Folder,
     roster: &Roster,
@@ -37,12 +44,18 @@ pub(super) fn vouch(
     }
     let before = noted(folder);
     let mut sound = before.clone();
+    let is_voting = tidewater_clock::unix().as_secs() < before.votes_until_unix_s
+        && exists(&folder.staged_path())?;
     for (digest, order) in store::all(disk) {
         let prefix = &order.timetable.prefix;
-        if let Some(series) = state.series.get(prefix).filter(|it| it.terms.publisher.is_some())
-            && sound.insert((digest, series.terms.digest))
-        {
-            let checked = series.check_for_switch((&state.decisions, prefix), roster, disk);
+        let Some(series) = state.series.get(prefix).filter(|it| it.terms.publisher.is_some())
+        else {
+            continue;
+        };
+        let was_proven = !sound.orders.insert((digest, series.terms.digest));
+        if !(was_proven && is_voting) {
+            let checked =
+                series.check_for_switch((&state.decisions, prefix), roster, disk, was_proven);
             checked.map_err(|cause| needs_review(prefix, &cause))?;
         }
     }
@@ -63,19 +76,23 @@ fn needs_review(prefix: &str, cause: &str) -> Error {
 
 /// Refuses if an order with a publisher has been set since the last probe, or its terms have come into force.
 pub(super) fn check_vouched(folder: &Folder, disk: &mut dyn Disk) -> Result<(), Error> {
-    let sound = noted(folder);
+    let mut sound = noted(folder);
     for (digest, order) in store::all(disk) {
         // The archive gets the document of terms only once they are in force.
         let terms = order.named.terms;
         if terms.publisher.is_some()
             && DOCUMENTS.contains(disk, &terms.digest)
-            && !sound.contains(&(digest, terms.digest))
+            && !sound.orders.contains(&(digest, terms.digest))
         {
             return Err(Error::Start(format!(
                 "the order or the terms of {} have changed since this release was staged; stage it again",
                 order.timetable.prefix
             )));
         }
+    }
+    sound.votes_until_unix_s = tidewater_clock::unix().as_secs() + PATIENCE_S;
+    if !sound.orders.is_empty() {
+        write_json(&folder.sound_orders_path(), &sound)?;
     }
     Ok(())
 }

@@ -9,28 +9,38 @@ use super::{
     documents::Document,
     state::{Order, Publication, Series, Signer},
 };
-use crate::{Limits, decisions::Decisions};
+use crate::{
+    Limits,
+    decisions::{Decisions, Subject},
+};
 use tidewater_base::{Committee, Disk, Revision, Roster};
 
 type Orders<'a> = [(&'a str, Revision, Order)];
 
 impl Series {
     /// Why the series must not cross the switch as it is, if it must not. The disk has its documents.
+    /// A review that `was_proven` under these terms stays so, but each publication needs its own measure.
     pub fn check_for_switch(
         &self,
         (decisions, prefix): (&Decisions, &str),
         roster: &Roster,
         disk: &mut dyn Disk,
+        was_proven: bool,
     ) -> Result<(), String> {
         let afresh = Self { version: None, former: self.last_in_force(), ..self.clone() };
         let Some(candidate) = self.terms.publisher.and(afresh.candidate()) else { return Ok(()) };
-        if self.is_in_doubt(&Vec::from_iter(decisions.orders(prefix)), roster.committee()) {
+        if !was_proven
+            && self.is_in_doubt(&Vec::from_iter(decisions.orders(prefix)), roster.committee())
+        {
             return Err("its tables may have been reviewed under earlier terms".into());
         }
         let Some(version) = &self.version else { return Ok(()) };
         let loaded = candidate.documents().into_iter().filter_map(|it| Document::load(disk, it));
-        let documents = <[Document; 6]>::try_from(Vec::from_iter(loaded))
-            .map_err(|_| "this node has yet to fetch its tables, so first just try again")?;
+        let Ok(documents) = <[Document; 6]>::try_from(Vec::from_iter(loaded)) else {
+            // A node that starts may be behind, and must not unstage for that.
+            let cause = "this node has yet to fetch its tables, so first just try again";
+            return if was_proven { Ok(()) } else { Err(cause.into()) };
+        };
         let members = Vec::from_iter(roster.cards().iter().map(|card| card.name.clone()));
         let found = candidate.check(documents, &Limits::default(), &members)?;
         let last = self.last.as_ref().and_then(|night| Day::of_night(prefix, &night.name));
@@ -59,7 +69,11 @@ impl Series {
         let (orders, terms) = (Vec::from_iter(decisions.orders(prefix)), self.terms);
         // So few may be those that stayed when a quorum went back to earlier terms. The rest are a quorum.
         let others = orders.iter().filter(|it| it.2.terms != terms);
-        if others.clone().count() <= committee.t() {
+        // Two quorums share over t banks, and each of those has then replaced an order.
+        let subject = Subject::Order(prefix.to_owned());
+        let has_replaced = |bank| decisions.get(bank, &subject).is_some_and(|it| it.serial > 1);
+        let returners = orders.iter().filter(|it| it.2.terms == terms && has_replaced(it.0));
+        if others.clone().count() <= committee.t() && returners.count() > committee.t() {
             self.had_quorum.extend(others.map(|(bank, revision, _)| (bank.to_string(), *revision)));
         }
         self.spend(decisions, prefix, |order| order.terms != terms);

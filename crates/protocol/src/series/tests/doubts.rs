@@ -9,7 +9,7 @@ fn stage(rig: &Rig) -> Result<(), String> {
     let disk = &mut MemoryDisk::default();
     rig.documents.iter().for_each(|(digest, it)| DOCUMENTS.put_bytes(disk, digest, it.0.clone()));
     let series = (&rig.bench.ledger.decisions, PREFIX);
-    rig.series().check_for_switch(series, &rig.bench.members[0].roster, disk)
+    rig.series().check_for_switch(series, &rig.bench.members[0].roster, disk, false)
 }
 
 fn switch(rig: &mut Rig) {
@@ -183,6 +183,7 @@ fn reviews_from_before_a_night_may_be_from_earlier_terms() {
 #[test]
 fn orders_that_wait_for_two_new_terms_keep_the_series_its_quorum() {
     let mut rig = Rig::usual("limits");
+    rig.order(0..7, None);
     for (banks, allow) in [(0..2, "cells"), (2..4, "holidays")] {
         rig.terms = terms(Disclosure::Groups, allow);
         rig.order(banks, None);
@@ -214,4 +215,26 @@ fn limits_that_pass_unmeasured_after_the_staging_do_not_cross() {
     force(&mut rig, &tables(USUAL, 20));
     switch(&mut rig);
     assert!(rig.series().version.is_none() || rig.job() != tables(USUAL, 20), "they are in force");
+}
+
+/// Whether the first bank to name new terms still keeps to the old ones after the switch.
+fn keeps_waiting(mut rig: Rig) -> bool {
+    rig.terms.cold = true;
+    rig.order(0..1, None);
+    switch(&mut rig);
+    !rig.series().has_left("bank-000", rig.revision)
+}
+
+#[test]
+fn an_order_keeps_waiting_if_no_quorum_can_have_left_its_terms() {
+    assert!(keeps_waiting(Rig::usual("limits")));
+}
+
+/// Known issue 80.
+#[test]
+#[should_panic(expected = "its wait has ended")]
+fn an_order_keeps_waiting_although_the_others_have_been_set_twice() {
+    let mut rig = Rig::usual("limits");
+    rig.order(0..7, None);
+    assert!(keeps_waiting(rig), "its wait has ended");
 }
