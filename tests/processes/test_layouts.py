@@ -5,7 +5,7 @@ import time
 import pytest
 from clock import Clock
 from consortium import Consortium, Node, each, order, soon, start, utc
-from steps import DAY, HOUR, everyone
+from steps import DAY, HOUR, everyone, warnings
 
 USUAL = "currency = USD\ngross = 100..9999\n"
 INVALID, NOT_YET = 2, 3
@@ -269,3 +269,26 @@ def test_an_open_night_keeps_its_layout_after_a_clear_and_a_lone_cancel(
     series.alder.ok("schedule", "clear", "night")
     series.alder.ok("cancel", series.night)
     series.refuses(book("300000.00"), "above its layout's range")
+
+
+def test_a_new_layout_reads_a_correction_and_no_repeat(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 1.5) * DAY
+    clock.move(noon - HOUR)
+    alder, *_ = nodes = consortium.found()
+    book = consortium.write(
+        "desks.csv", "cell,amount,desk\nacme/fx,300.00,paris\nacme/fx,500.00,rome\n"
+    )
+    first, second = (
+        order("night", noon, 120, consortium.write(f"{it}.txt", f"{USUAL}where = desk={it}\n"))
+        for it in ["paris", "rome"]
+    )
+    everyone(nodes, *first, *consortium.clearing)
+    consortium.file(night := utc("night-%F", noon), nodes, book)
+    alder.ok(*second, *consortium.clearing, "--revision", 2)
+    assert "net 300.00" in alder.ok("submit", night, book)
+    clock.move(noon + 60)
+    alder.ok("result", night, "--wait")
+    assert alder.answer("submit", night, book, "--revision", 2).returncode == 4
+    assert warnings(alder, night) == ["late-correction"]

@@ -274,3 +274,14 @@ def test_a_mistyped_clear_fails_also_while_a_lost_disk_catches_up(consortium: Co
             clearing = jobs.enter_context(running(alder, "schedule", "clear", "nihgt"))
             time.sleep(3)
         assert clearing.wait(PATIENCE) == 4
+
+
+def test_a_mistyped_clear_fails_also_when_it_is_repeated(consortium: Consortium) -> None:
+    alder, _, *others = consortium.found()
+    alder.ok(*order("night", time.time() + 20 * 3600), *consortium.clearing)
+    with ExitStack() as jobs:
+        with paused(*others):
+            assert alder.run("schedule", "clear", "nihgt", "--timeout", 3).returncode == 5
+            clearing = jobs.enter_context(running(alder, "schedule", "clear", "nihgt"))
+            time.sleep(3)
+        assert clearing.wait(PATIENCE) == 4

@@ -327,3 +327,20 @@ def test_a_download_that_is_under_way_decides_no_other_answer(consortium: Consor
         assert analyst.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
         alder.ok("token", "revoke", "weak")
         assert len(analyst.makefile("rb").read()) < len(report), "a revoked token has read it all"
+
+
+def test_a_drafts_note_in_a_backup_is_not_the_counted_books(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    wider = consortium.write("wider.csv", "cell,group,limit\nacme/fx,acme,9\nnew,acme,9\n")
+    book = consortium.write("own.csv", "cell,amount\nacme/fx,1.00\nnew,2.00\n")
+    submit = ["submit", "night-1", book, "--unknown", "set-aside"]
+    consortium.open("night-1", [alder], ["--catalogue", wider])
+    alder.ok(*submit, "--no-wait")
+    alder.back_up()
+    start([alder])
+    consortium.open("night-1", nodes, [*consortium.clearing, "--revision", 2])
+    alder.ok(*submit)
+    consortium.file("night-1", others)
+    consortium.finish("night-1", nodes)
+    restore(alder)
+    assert warnings(alder, "night-1") == ["damaged-notes"]

@@ -17,7 +17,7 @@ use tidewater_program::{
     library::{level, split_currency, with_currency},
 };
 use tidewater_protocol::{
-    Phase, Refusal,
+    Refusal,
     decisions::{Decision, Subject, Value},
 };
 use tidewater_tables::Layout;
@@ -133,15 +133,21 @@ fn fits(layout: &str, declared: &Declarations) -> bool {
 }
 
 /// The layout for a session's book that comes with none. A session of no series needs none.
-pub(crate) fn of_night(hub: &Hub, view: &View, session: &str) -> Result<Option<Layout>, Problem> {
-    let has_result = view.result(session).is_some();
-    // A book can then only be a repeat, and the order may have changed or gone.
-    if (has_result || view.session(session).is_some_and(|it| it.phase > Phase::Open))
-        && let Some(text) = results::noted_layout(hub, session)?
-    {
-        return Ok(Some(Layout::parse(NAME, &text)?));
+/// A `book` with the terms and the revision of the last is a repeat, and has the layout that read that.
+pub(crate) fn of_night(
+    hub: &Hub,
+    view: &View,
+    session: &str,
+    book: Option<(Digest, Revision)>,
+) -> Result<Option<Layout>, Problem> {
+    let noted = results::noted_layout(hub, session)?;
+    let is_repeat = noted.as_ref().is_some_and(|it| Some(it.0) == book);
+    let noted = noted.map(|(_, text)| Layout::parse(NAME, &text)).transpose()?;
+    match of_series(view, session) {
+        _ if is_repeat => Ok(noted),
+        Ok(None) | Err(_) if view.result(session).is_some() => Ok(noted),
+        present => present,
     }
-    of_series(view, session).or_else(|problem| if has_result { Ok(None) } else { Err(problem) })
 }
 
 fn of_series(view: &View, session: &str) -> Result<Option<Layout>, Problem> {

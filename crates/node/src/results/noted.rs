@@ -19,7 +19,10 @@ pub(super) const NOTED: Table<Digest, Noted> = Table::secret("night-notes", 1);
 /// The sessions whose notes the disk has damaged, until the bank's records give them back.
 pub(super) const DAMAGED_NOTES: Table<Digest, ()> = Table::public("damaged-notes", 1);
 /// The text of the order's layout that read the session's last book. No record has it.
-pub(super) const LAYOUTS: Table<Digest, String> = Table::secret("night-layouts", 1);
+pub(super) const LAYOUTS: Table<Digest, (BookName, String)> = Table::secret("night-layouts", 1);
+
+/// The digest of a book's terms, and its revision.
+type BookName = (Digest, Revision);
 
 /// The most notes of refused books on one night. Any `file` token can send those, and each note is a record.
 const MAX_REFUSED: usize = 3;
@@ -94,6 +97,11 @@ impl Noted {
             _ => None,
         });
         all.rfind(|tables| has_rows(tables)).unwrap_or_default()
+    }
+
+    /// Whether the book with this id has its note.
+    pub fn has_book(&self, id: &Option<String>) -> bool {
+        self.notes.values().any(|note| matches!(note, Note::Filed { book, .. } if book == id))
     }
 
     /// The highest revision that was filed.
@@ -186,12 +194,20 @@ pub(crate) fn note_filed(
 }
 
 /// Notes the layout that read a book, so that its job can run again whatever becomes of the order.
-pub(crate) fn note_layout(hub: &Hub, session: &str, text: &String) -> Result<(), Problem> {
-    hub.transact(|disk| LAYOUTS.put(disk, &name_digest(session), text))
+pub(crate) fn note_layout(
+    hub: &Hub,
+    session: &str,
+    book: BookName,
+    text: String,
+) -> Result<(), Problem> {
+    hub.transact(|disk| LAYOUTS.put(disk, &name_digest(session), &(book, text)))
 }
 
 /// Reads that note.
-pub(crate) fn noted_layout(hub: &Hub, session: &str) -> Result<Option<String>, Problem> {
+pub(crate) fn noted_layout(
+    hub: &Hub,
+    session: &str,
+) -> Result<Option<(BookName, String)>, Problem> {
     hub.transact(|disk| LAYOUTS.salvage(disk, &name_digest(session)))
 }
 

@@ -61,8 +61,10 @@ pub(crate) fn warnings(
             warn(WarningKind::LateCorrection, text);
         }
         let counted = own.counted.as_ref().map_or(Revision::IMPORTED, |own| own.revision);
+        let is_unnoted =
+            own.counted.as_ref().is_some_and(|it| it.id.is_some() && !noted.has_book(&it.id));
         // Earlier releases did not note every book.
-        lacks_notes |= noted.filed() < Some(counted)
+        lacks_notes |= (is_unnoted || noted.filed() < Some(counted))
             && view.release_of(summary.roster) >= Some(Release::FIRST_TO_STAGE);
         let set_aside = own.counted.iter().flat_map(|own| noted.set_aside(&own.id));
         for SetAside { rows, gross } in set_aside.filter(|table| table.rows > 0) {

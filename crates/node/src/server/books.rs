@@ -137,7 +137,7 @@ pub(super) async fn check(
     body: Bytes,
 ) -> Result<Json<BookCheck>, Problem> {
     let terms = reading_terms(&hub, &name).await?;
-    let Read { book, .. } = read(&hub, &name, terms, options, &headers, body).await?;
+    let Read { book, .. } = read(&hub, (&name, None), terms, options, &headers, body).await?;
     Ok(Json(BookCheck::of(&book)))
 }
 
@@ -179,7 +179,7 @@ pub(super) async fn submit(
     }
     let needs_roster = terms.plan.declarations().has_input_by_member();
     let Read { book, is_bare, layout } =
-        read(&hub, &session, terms, options, &headers, body).await?;
+        read(&hub, (&session, Some(revision)), terms, options, &headers, body).await?;
     // They go by position, and only their sender knows for which terms it put them in order.
     if is_bare && (meant.proposal.is_none() || needs_roster && meant.roster.is_none()) {
         let roster = if needs_roster { "&roster=FINGERPRINT" } else { "" };
@@ -211,7 +211,9 @@ pub(super) async fn submit(
     let (own, name, totals) = (hub.clone(), session.clone(), found.totals.clone());
     let noted = blocking(move || {
         results::note_filed(&own, &name, &filed, &totals)?;
-        layout.iter().try_for_each(|text| results::note_layout(&own, &name, text))?;
+        layout
+            .into_iter()
+            .try_for_each(|text| results::note_layout(&own, &name, (proposal, revision), text))?;
         results::edition(&own, &name, proposal)
     });
     let publication = noted.await?;
@@ -346,8 +348,8 @@ struct Read {
 /// Parses and checks a book, on a thread of its own.
 async fn read(
     hub: &Arc<Hub>,
-    name: &str,
-    ReadingTerms { plan, banks, .. }: ReadingTerms,
+    (name, revision): (&str, Option<tidewater_base::Revision>),
+    ReadingTerms { plan, banks, proposal, .. }: ReadingTerms,
     options: Pairs,
     headers: &HeaderMap,
     body: Bytes,
@@ -371,7 +373,9 @@ async fn read(
         let (layout, is_orders) = match (layout, &given) {
             (Some(own), _) => (Some(own), false),
             (None, Given::Files(files)) if files.iter().all(is_laid_out) => (None, false),
-            (None, _) => (layouts::of_night(&hub, &view, &session)?, true),
+            (None, _) => {
+                (layouts::of_night(&hub, &view, &session, Some(proposal).zip(revision))?, true)
+            }
         };
         let book = match given {
             Given::Files(mut files) => {

@@ -232,6 +232,7 @@ pub(super) async fn clear_schedule(
     let view = hub.view();
     view.check_membership()?;
     let mut known = BTreeSet::from_iter(view.given_orders().into_keys().chain(view.lost_orders()));
+    let mut orders = known.clone();
     // A repeat waits for the ending that the first request posted.
     known.extend(view.engine.decisions.all().filter_map(|(subject, _)| match subject {
         Subject::Order(prefix) if view.engine.decisions.pending(subject).is_some() => {
@@ -268,10 +269,10 @@ pub(super) async fn clear_schedule(
         .await?;
     // A mistyped prefix must not pass for an order that has ended.
     let view = hub.view();
-    known.extend(view.given_orders().into_keys().chain(view.lost_orders()));
+    orders.extend(view.given_orders().into_keys().chain(view.lost_orders()));
     let has_stood = view.decision_on(&prefix).is_some_and(|it| it.has_stood());
-    if !known.is_empty() && !known.contains(&prefix) && !has_stood {
-        let cause = format!("there is no order for {prefix:?}; {}", listed(known));
+    if !orders.is_empty() && !orders.contains(&prefix) && !has_stood {
+        let cause = format!("there is no order for {prefix:?}; {}", listed(orders));
         return Err(Problem::new(Code::NotFound, cause));
     }
     Ok(StatusCode::NO_CONTENT)

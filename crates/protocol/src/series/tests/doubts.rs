@@ -35,6 +35,12 @@ fn force(rig: &mut Rig, job: &Job) {
     series.version.as_mut().unwrap().publication = publication;
 }
 
+/// Has each bank set its order again, in the knowledge of its first.
+fn replace_orders(rig: &mut Rig) {
+    let new = Decision::start(rig.next_revision(), rig.value(None));
+    assert_eq!(rig.bench.decide(0..7, Subject::Order(PREFIX.into()), new.after(Some(new))), None);
+}
+
 fn as_own(mut job: Job) -> Job {
     job.source += "# A program of the banks' own.\n";
     job
@@ -183,7 +189,7 @@ fn reviews_from_before_a_night_may_be_from_earlier_terms() {
 #[test]
 fn orders_that_wait_for_two_new_terms_keep_the_series_its_quorum() {
     let mut rig = Rig::usual("limits");
-    rig.order(0..7, None);
+    replace_orders(&mut rig);
     for (banks, allow) in [(0..2, "cells"), (2..4, "holidays")] {
         rig.terms = terms(Disclosure::Groups, allow);
         rig.order(banks, None);
@@ -235,6 +241,6 @@ fn an_order_keeps_waiting_if_no_quorum_can_have_left_its_terms() {
 #[should_panic(expected = "its wait has ended")]
 fn an_order_keeps_waiting_although_the_others_have_been_set_twice() {
     let mut rig = Rig::usual("limits");
-    rig.order(0..7, None);
+    replace_orders(&mut rig);
     assert!(keeps_waiting(rig), "its wait has ended");
 }
