@@ -171,7 +171,8 @@ fn mentions(text: &str, code: &str) -> Vec<String> {
 
 fn without_unit(word: &str) -> impl Iterator<Item = &str> {
     let rests = UNITS.iter().flat_map(|unit| [word.strip_prefix(unit), word.strip_suffix(unit)]);
-    rests.flatten().filter(|rest| is_currency(rest))
+    // With any code, `MARS` would be millions of pesos.
+    rests.flatten().filter(|rest| ["chf", "eur", "gbp", "jpy", "usd"].contains(rest))
 }
 
 /// Whether some words name this very currency, or else another. A bare `$` confirms none.
@@ -191,14 +192,7 @@ fn holds_it(column: &str, value: &str, code: &str) -> Option<bool> {
     let bare = ["code", "cd", "id", "iso"].iter().fold(bare, |it, end| it.trim_end_matches(end));
     let is_code = value.len() == 3 && value.bytes().all(|byte| byte.is_ascii_alphabetic());
     let is_its_code = is_code && COLUMNS.iter().any(|it| bare.ends_with(it));
-    // A `unit` may also be a desk, such as `EUR rates`.
-    let is_plain =
-        |word: &String| UNITS.contains(&&**word) || AMOUNTS.split(' ').any(|it| it == word);
-    let is_unit = bare == "unit" && words(value).iter().filter(|it| !is_plain(it)).count() == 1;
-    if is_unit
-        || bare == "cur"
-        || COLUMNS.iter().any(|it| column.replace("current", "").contains(it))
-    {
+    if bare == "cur" || COLUMNS.iter().any(|it| column.replace("current", "").contains(it)) {
         let known = stands_for(value, code).or_else(|| names_it(value, code));
         return known.or(is_its_code.then(|| is_same_text(value, code)));
     }

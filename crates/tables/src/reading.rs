@@ -269,8 +269,10 @@ impl Reading {
         let roles: Vec<_> =
             self.named_columns().map(|(_, name)| name).chain(read).map(fold).collect();
         // Beside `negate` it says that negative amounts are reversals, and alone that they have their signs.
-        let is_negated = |name: &String| saved.negate.keys().any(|it| fold(it) == fold(name));
-        self.ignore.retain(|it| roles.contains(&fold(it)) || !is_negated(it));
+        let has = |negate: &BTreeMap<String, _>, name: &str| {
+            negate.keys().any(|it| fold(it) == fold(name))
+        };
+        self.ignore.retain(|it| has(&self.negate, it) || !has(&saved.negate, it));
         self.ignore.extend(saved.ignore.iter().filter(|it| !roles.contains(&fold(it))).cloned());
         fill(&mut self.columns, &saved.columns);
         fill(&mut self.filters, &saved.filters);

@@ -163,6 +163,7 @@ fn only_one_author_can_lift_a_guard() {
     let layout = format!("{USUAL}negate = side=Short\nkeep_sign = side=Long");
     let signed = "cell,side,amount\nacme/fx,Long,100\nzenith/fx,Short,-700\n";
     fails(night(&layout, signed, "ignore side"), "negative already");
+    fails(night(&layout, signed, "ignore side, keep-sign side=Long"), "negative already");
     assert_eq!(night(&layout, signed, "ignore side, negate side=Short"), Ok("800.00".into()));
     let layout = format!("{USUAL}ignore = AmountEUR");
     fails(
