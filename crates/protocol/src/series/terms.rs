@@ -182,7 +182,10 @@ impl StandingTerms {
     pub(super) fn measure(&self, [published, reviewed, baseline]: [&Job; 3]) -> Result<(), String> {
         let Some(publishing) = &self.publishing else { return Ok(()) };
         // With no share at all, nothing stays that a night has had under other terms.
-        let baseline = if publishing.max_change_percent == 0 { reviewed } else { baseline };
+        // Nor are tables a measure that release 5 took with other declarations.
+        let is_unfit = !baseline.source.is_empty() && self.check_shape(baseline).is_err();
+        let baseline =
+            if publishing.max_change_percent == 0 || is_unfit { reviewed } else { baseline };
         let (old, new) = (self.build(baseline, reviewed)?, self.build(published, reviewed)?);
         if let Some(label) = shape::respelled(reviewed, &new) {
             return Err(format!(

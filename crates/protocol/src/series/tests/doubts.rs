@@ -244,3 +244,29 @@ fn an_order_keeps_waiting_although_the_others_have_been_set_twice() {
     replace_orders(&mut rig);
     assert!(keeps_waiting(rig), "its wait has ended");
 }
+
+/// A series that has crossed the switch on tables which name another scale.
+fn crossed_on_misread_tables() -> Rig {
+    let own = as_own(tables(USUAL, 0));
+    let mut rig = Rig::running(terms_of(&own, "limit"), &own);
+    let source = own.source.replacen("limit[cell]: decimal(2)", "limit[cell]: integer", 1);
+    force(&mut rig, &Job { source, ..own });
+    stage(&rig).unwrap_err();
+    switch(&mut rig);
+    rig.call(0..3, "n-2030-01-10");
+    rig
+}
+
+#[test]
+fn tables_with_other_declarations_keep_no_sound_ones_out() {
+    let (mut rig, sound) = (crossed_on_misread_tables(), as_own(tables(USUAL, 1)));
+    rig.offer(&sound, &[]).unwrap();
+    assert_eq!(rig.job(), sound);
+}
+
+/// Known issue 81.
+#[test]
+#[should_panic(expected = "were read by a program without")]
+fn tables_with_other_declarations_that_come_after_the_staging_stop_no_night() {
+    assert_eq!(crossed_on_misread_tables().job(), as_own(tables(USUAL, 0)));
+}
