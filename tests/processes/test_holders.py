@@ -179,3 +179,28 @@ def test_a_listener_that_lacks_a_readers_part_gives_it_a_copy(consortium: Consor
     alder.ok("result", "monday", "--wait")
     reader.ok(*fetch(consortium, "monday", via), "--wait", "--timeout", 90)
     assert (consortium.root / "out/nets.csv").read_text() == nets("1200.00")
+
+
+@pytest.mark.parametrize("is_restoring", [False, True])
+def test_one_member_gives_a_leaver_its_copies(consortium: Consortium, is_restoring: bool) -> None:
+    alder, *members = consortium.found()
+    alder.kill()
+    consortium.night("monday", members)
+    for leaver, name in zip([*members, alder], ["elm", "fir", "ginkgo", "hazel"], strict=True):
+        members = consortium.replace(leaver, name, members)
+        leaver.kill()
+    elm, *others = members
+    if is_restoring:
+        for leaver, name in zip(others[:2], ["ivy", "juniper"], strict=True):
+            members = consortium.replace(leaver, name, members)
+            leaver.kill()
+        assert all(await_caught_up(node) for node in members)
+    each(Node.kill, members[1:])
+    if is_restoring:
+        elm.lose_disk()
+        elm.start()
+    return_after_leaving(consortium, alder, elm)
+    if is_restoring:
+        assert soon(lambda: alder.run("result", "monday").returncode == REFUSED, PATIENCE)
+        start(members[1:])
+    assert soon(lambda: alder.run("result", "monday").returncode == 0, PATIENCE)

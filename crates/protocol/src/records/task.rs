@@ -61,6 +61,8 @@ pub struct Records {
     givers: PartySet,
     /// Runs at a bank that has left, from the last piece that it was given.
     silence: Timer,
+    /// Runs there from one search for a missing result's copies to the next.
+    pause: Timer,
     /// The next piece to be read for damage, and when.
     scrub: (Spot, Duration),
 }
@@ -197,6 +199,7 @@ impl Records {
             is_current: false,
             givers: PartySet::default(),
             silence: Timer::default(),
+            pause: Timer::default(),
             scrub: Default::default(),
         };
         records.own.listed_at_start = LISTING.keys(disk).len();
@@ -292,14 +295,22 @@ impl Records {
                 }
             }
         }
-        results.awaits_copies = match self.is_current {
-            true => self.unopened.open(cx, &self.store, results, proposals).is_some(),
-            // Nobody may be left to give a leaver its records.
-            false if cx.io.has_left() => {
-                !cx.others().is_empty() && !cx.after(&mut self.silence, cx.wait(Wait::Discarded))
-            }
-            false => true,
-        };
+        let has_left = cx.io.has_left();
+        // Members give a leaver no news, and one may have been restoring when it was compared with.
+        if has_left
+            && results.sought().next().is_some()
+            && cx.after(&mut self.pause, cx.wait(Wait::Discarded))
+        {
+            self.pause = Timer::default();
+            self.following.followed().iter().for_each(|peer| self.following.compare_again(peer));
+            cx.again();
+        }
+        // Too few may be left to make a leaver current, and each copy proves itself.
+        let has_opened = (self.is_current || has_left)
+            && self.unopened.open(cx, &self.store, results, proposals).is_some();
+        let is_forsaken = has_left
+            && (cx.others().is_empty() || cx.after(&mut self.silence, cx.wait(Wait::Discarded)));
+        results.awaits_copies = has_opened || !self.is_current && !is_forsaken;
     }
 
     pub(crate) fn may_regain_receipt(&self, results: &Results, session: &str) -> bool {
