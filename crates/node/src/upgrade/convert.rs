@@ -115,7 +115,7 @@ pub(super) fn copy(old: &mut dyn Disk, prefix: &str, new: &mut dyn Disk) -> Resu
     let mut uncommitted = 0;
     read_all(old, prefix, |key, value| {
         uncommitted += value.len();
-        new.put(&migrations::path_today(key), value);
+        new.put(&super::scratch::path_today(key), value);
         if uncommitted >= BATCH_BYTES {
             new.commit()?;
             uncommitted = 0;

@@ -13,7 +13,7 @@ use crate::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::ops::RangeInclusive;
-use tidewater_base::{Card, Digest, Disk, DiskError, SECRET_PREFIX, Table, Upgrade};
+use tidewater_base::{Card, Digest, Disk, DiskError, Table, Upgrade};
 use tidewater_program::Filer;
 use tidewater_protocol::archive::{NEEDS_KEY, OUTCOMES, OWN_ROWS, PROPOSALS};
 use tidewater_protocol::filers::KNOWN_FILERS;
@@ -42,25 +42,8 @@ const MIGRATIONS: &[(RangeInclusive<u32>, Migration)] = &[
 /// A fault of the disk needs no `Err`: it fails the disk, and so the upgrade.
 type Migration = fn(&Earlier, &mut dyn Disk) -> Result<(), Error>;
 
-/// The tables that were public up to release 5. An upgrade moves them as it copies them, since a public value
-/// lingers once it is written.
-const ONCE_PUBLIC: [&str; 4] =
-    ["archive/book-opening/", "archive/outcome/", "archive/own-rows/", "archive/submissions/"];
-
-/// Where an earlier release's entry lies now.
-pub(super) fn path_today(key: &str) -> String {
-    let is_moved = ONCE_PUBLIC.iter().any(|table| key.starts_with(table));
-    [if is_moved { SECRET_PREFIX } else { "" }, key].concat()
-}
-
 /// Migrates the tables that `release` wrote.
 pub(super) fn apply(folder: &Folder, release: u32, disk: &mut dyn Disk) -> Result<(), Error> {
-    for key in ONCE_PUBLIC.iter().flat_map(|table| disk.keys(table)).collect::<Vec<_>>() {
-        if let Some(value) = disk.salvage(&key) {
-            disk.put(&path_today(&key), value);
-        }
-        disk.remove(&key);
-    }
     let logged = Logged::read(&folder.data_path(), release, disk)?;
     let earlier = Earlier { folder, logged };
     let mut due = MIGRATIONS.iter().filter(|(releases, _)| releases.contains(&release));
