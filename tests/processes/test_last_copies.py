@@ -100,3 +100,20 @@ def test_a_read_error_discards_no_night_that_a_backup_gave_back(
     alder.kill()
     start([alder])
     alder.ok(*proof)
+
+
+def test_a_book_can_be_repeated_after_a_read_error(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    alder.kill()
+    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
+    monkeypatch.setenv("UNREADABLE", str(fault := consortium.root / "fault"))
+    start([alder])
+    consortium.open("monday", nodes)
+    consortium.file("monday", [alder])
+    fault.touch()
+    alder.run("receipt", "monday")
+    fault.unlink()
+    assert soon(lambda: "archive/submissions" in alder.log.read_text(), PATIENCE)
+    consortium.file("monday", [alder])

@@ -181,6 +181,13 @@ impl Filings {
         SUBMISSIONS.put(disk, &self.key(), &self.saved);
     }
 
+    /// Saves them again if the disk has damaged them. A client that finds its book missing there repeats it.
+    fn mend(&self, disk: &mut dyn Disk) {
+        if !self.saved.entries.is_empty() && !SUBMISSIONS.contains(disk, &self.key()) {
+            self.save(disk);
+        }
+    }
+
     fn set_draft(&mut self, disk: &mut dyn Disk, draft: Draft) {
         DRAFTS.put(disk, &self.key(), self.draft.insert(draft));
     }

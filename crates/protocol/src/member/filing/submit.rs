@@ -73,6 +73,7 @@ impl Filings {
         offer: &Offer,
         closure: Refusal,
     ) -> Result<u32, Refusal> {
+        self.mend(cx.disk);
         let Some(counted) = self.counted(cx.identity, cx.ledger, results, cx.disk) else {
             let is_here =
                 cx.ledger.session_named(&self.name).is_some() || results.has_result(&self.name);
@@ -114,6 +115,7 @@ impl Filings {
         results: &Results,
         offer: &Offer,
     ) -> Result<Option<u32>, Refusal> {
+        self.mend(cx.disk);
         let counted = self.counted(cx.identity, cx.ledger, results, cx.disk);
         let accepted = counted.as_ref().and_then(|counted| counted.revision);
         let dealing =
