@@ -79,3 +79,17 @@ def test_a_backup_from_an_open_night_undoes_no_discard(consortium: Consortium) -
     discard_all(alder, "monday")
     restore(alder)
     expect(soon(lambda: alder.run("result", "monday").returncode == REFUSED, 10), "it is served")
+
+
+@racy_issue("a leaver that lacks a night's result refuses every question about that night")
+def test_a_leaver_without_its_last_result_keeps_its_receipt(consortium: Consortium) -> None:
+    alder, *members = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes)
+    alder.kill()
+    consortium.finish("monday", members)
+    for leaver, name in zip(nodes, ["elm", "fir", "ginkgo", "hazel"], strict=True):
+        members = consortium.replace(leaver, name, members)
+        leaver.kill()
+    return_after_leaving(consortium, alder, members[0])
+    expect(soon(lambda: alder.run("receipt", "monday").returncode == 0, 40), "it is refused")
