@@ -302,6 +302,8 @@ def test_a_stream_that_was_read_is_no_nil_return(node: Client) -> None:
     assert node.check("forms", stream)[0].net == 5
     with pytest.raises(InvalidError, match="was read before"):
         node.check("forms", stream)
+    with pytest.raises(InvalidError, match="were read before"):
+        node.check("forms", {"cell": iter([]), "amount": iter([])})
     assert node.check("forms", table.slice(0, 0))[0].net == 0
 
 

@@ -10,7 +10,7 @@ import io
 import math
 import sys
 from array import array as Array
-from collections.abc import Iterable, KeysView, Mapping, Sequence, Set
+from collections.abc import Iterable, KeysView, Mapping, Sequence, Set, Sized
 from decimal import Decimal
 from itertools import chain
 from operator import itemgetter
@@ -64,6 +64,8 @@ def _from_mapping(data: Mapping[Any, Any]) -> _Table:
     columns = [_listed(column) for column in values]
     if len(set(map(len, columns))) > 1:
         raise InvalidError("the columns are not all of one length")
+    if values and not columns[0] and not all(isinstance(column, Sized) for column in values):
+        raise InvalidError("the columns are empty, or were read before; a nil return has lists")
     return list(data), columns
 
 
