@@ -199,3 +199,16 @@ def test_a_busy_node_is_not_asked_again_after_the_timeout() -> None:
     with proxy(busy) as url, pytest.raises(UnavailableError):
         Client(url, "token").wait("monday", timeout=0)
     assert len(asked) == 1
+
+
+def test_a_review_names_the_tables_and_the_terms_that_it_has_read() -> None:
+    asked: list[str] = []
+
+    def answer(path: str, _: dict[str, str]) -> Answer:
+        asked.append(path)
+        read = {"publication": {"digest": "d1"}, "terms": "t1", "files": {}, "differences": []}
+        return 200, "application/json", json.dumps(read).encode()
+
+    with proxy(answer) as url:
+        Client(url, "token").review("n", 1, timeout=5)
+    assert "/review?digest=d1&terms=t1" in asked[-1]

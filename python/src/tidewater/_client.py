@@ -276,8 +276,11 @@ class Client:
 
     def review(self, prefix: str, revision: int, *, timeout: float | None = None) -> None:
         """Reviews a `publication`. Once t+1 banks have, all its groups show their totals."""
-        path = f"{_series(prefix)}/publications/{revision:d}/review"
-        self._line.decide("POST", path, timeout=timeout)
+        began, read = time.monotonic(), self.publication(prefix, revision, timeout=timeout)
+        meant = urlencode({"digest": read["publication"]["digest"], "terms": read["terms"]})
+        path = f"{_series(prefix)}/publications/{revision:d}/review?{meant}"
+        left = timeout and max(began + timeout - time.monotonic(), 0)
+        self._line.decide("POST", path, timeout=left)
 
     def publish(
         self,

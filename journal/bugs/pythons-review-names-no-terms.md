@@ -6,6 +6,6 @@
 
 **Cause.** It sends no `terms`, so each retry takes those of the moment.
 
-**Fix.** None yet.
+**Fix.** It reads the publication first, and names its digest and terms, as the command does.
 
-**Test.** None.
+**Test.** `test_a_review_names_the_tables_and_the_terms_that_it_has_read`.

@@ -1,0 +1,69 @@
+"""Standing orders, and the reports of their nights."""
+
+import time
+from contextlib import ExitStack
+
+from consortium import PATIENCE, Consortium, order, soon, start
+from expected import expect, racy_issue
+from releases import OWN, stage
+from steps import HOUR, INVALID, open_by_order, paused, running
+from test_recovery import recover, wipe
+from test_reports import changes
+from test_series_terms import Series
+from test_series_upgrade import series, vote
+
+__all__ = ["series"]
+
+
+@racy_issue("a node that is catching up cannot tell the command which revision stands")
+def test_a_changed_order_does_not_outlive_a_later_clear(consortium: Consortium) -> None:
+    alder, _, *others = consortium.found()
+    terms = [*order("n", time.time() + 6 * HOUR), *consortium.clearing]
+    alder.ok(*terms)
+    alder.kill()
+    with ExitStack() as jobs:
+        with paused(*others):
+            alder.start()
+            assert soon(lambda: alder.run("status").returncode == 0, PATIENCE)
+            changed = jobs.enter_context(running(alder, *terms, "--revision", 2))
+            time.sleep(14)
+            clear = jobs.enter_context(running(alder, "schedule", "clear", "n"))
+            time.sleep(2)
+        changed.wait(PATIENCE)
+        assert clear.wait(PATIENCE) == 0
+    expect(not alder.json("status")["orders"], "the order stands")
+
+
+@racy_issue("after a cancel, the ledger does not show that an order had approved the night")
+def test_a_cleared_orders_night_needs_a_layout_after_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    night, cents = open_by_order(consortium, nodes), consortium.book("50000.00")
+    alder.ok("schedule", "clear", "night")
+    alder.ok("cancel", night)
+    assert alder.answer("submit", night, cents).returncode == INVALID
+    wipe(alder)
+    recover(alder)
+    expect(alder.answer("submit", night, cents).returncode != 0, "a book in cents is filed")
+
+
+@racy_issue("last night's lost notes are taken for a doubted cure")
+def test_a_new_breach_is_not_continuing_after_a_restore(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("n-1", nodes, book=consortium.book("5000.00"))
+    alder.back_up()
+    start([alder])
+    consortium.night("n-2", nodes, book=consortium.book("1.00"))
+    alder.lose_disk()
+    start([alder])
+    consortium.night("n-3", nodes, book=consortium.book("5000.00"))
+    is_warned = alder.json("report", "n-3")["warnings"]
+    expect(is_warned or changes(alder, "n-3", "cell") == ["new"], "it is called continuing")
+
+
+@racy_issue("the probe notes no order that names other terms than the series has")
+def test_an_order_that_lags_passes_the_test_run(series: Series) -> None:
+    job = series.consortium.clearing
+    series.follow(*job)
+    series.order(*job, nodes=series.nodes[1:])
+    stage(series.nodes[:3], OWN)
+    expect(vote(series) == [0] * 3, "a bank that has staged fails the test run")
