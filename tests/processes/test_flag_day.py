@@ -38,6 +38,10 @@ def restart(node: Node, binary: str) -> None:
 
 def upgrade(nodes: Sequence[Node]) -> None:
     for node in nodes:
+        # As the manual has it. A node that has just given a result may still hold that night's shares.
+        if node.process and node.process.poll() is None:
+            new = Node(node.folder, "tidewater")
+            assert soon(lambda new=new: new.run("upgrade", "--check").returncode == 0, PATIENCE)
         restart(node, "tidewater")
     each(Node.ready, nodes)
 
