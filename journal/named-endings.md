@@ -12,4 +12,4 @@
 "Could mean two" must not be "the revision is above 1", since a job may number its only approval by the date. So the ledger must know whether one came before.
 A new field would have changed the lasting state. The serial, which counted amendments, now counts every decision on its subject that the node knew of. That also says whether an ended name ever stood, and whether a start knew of the ending before it.
 
-**What is left.** [Each roster numbers its approvals of the next one afresh](bugs/withdrawal-under-the-next-roster.md).
+**Since.** A withdrawal [names its roster too](bugs/withdrawal-under-the-next-roster.md), as each numbers its approvals of the next one afresh.

@@ -1,11 +1,11 @@
-"""What a report said under the last release, it says under this one."""
+"""What a report has said, it says after a switch from the last release, or a lost disk."""
 
 import csv
 import time
 
 import pytest
 from clock import Clock
-from consortium import PATIENCE, Consortium, Node, each, soon
+from consortium import PATIENCE, Consortium, Node, each, soon, start
 from releases import OWN, Package
 from steps import DAY
 from test_packaged_release import switch_to_this_release
@@ -78,3 +78,18 @@ def test_notes_that_were_damaged_before_the_switch_are_missed_aloud(
     assert warnings() == ["damaged-notes"]
     alder.ok("recover", "--key", alder.folder / "keys/recovery.secret")
     assert warnings() == ["set-aside"]
+
+
+def test_a_breach_whose_night_is_discarded_stays_unconfirmed_after_a_lost_disk(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = Clock(monkeypatch, consortium.root)
+    clock.move(time.time() - 10 * DAY)
+    alder, *_ = nodes = consortium.found()
+    discard_an_unconfirmed_breachs_night(consortium, nodes, clock)
+    without_the_last_bank(consortium, "night-4", nodes)
+    alder.lose_disk()
+    start([alder])
+    alder.ok("report", "night-4")
+    alder.ok("recover", "--key", alder.folder / "keys/recovery.secret")
+    assert changes(alder, "night-4") == {"unconfirmed"}

@@ -10,8 +10,8 @@ use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use tidewater_base::Digest;
 
-/// The breaches that last showed on one night.
-#[derive(Clone, Serialize, Deserialize)]
+/// The breaches that last showed on one night. Peers keep these in records, so the layout stays.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Sighting {
     pub(crate) night: String,
     pub(crate) counted: Contributors,
@@ -21,7 +21,7 @@ pub struct Sighting {
 }
 
 /// A breach, as the catalogue had it on its night.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Breach {
     pub group: String,
     pub cell: Option<String>,

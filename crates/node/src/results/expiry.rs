@@ -6,7 +6,7 @@
 use super::{
     brief::{BRIEFS, READINGS},
     cutoffs::cutoff,
-    member::{COMPARED_WITH, INHERITED, REPORTS},
+    member::{COMPARED_WITH, INHERITED, REPORTS, note_orphans},
     noted::{DAMAGED_NOTES, LAYOUTS, NOTED},
     own::{POSITIONS, STAND_INS},
     read::is_discarded,
@@ -69,6 +69,8 @@ fn hold(term: Duration) -> Duration {
 struct Sweeper {
     /// How many of the oldest results are known to be discarded.
     discarded: usize,
+    /// For how many of those the nights after them have had their breaches noted.
+    noted: usize,
     /// The discards of the results before this index are in the audit log.
     audited: u64,
     due: Due,
@@ -100,8 +102,12 @@ impl Sweeper {
             })?;
             self.discarded += 1;
         }
+        let (discarded, kept) = view.results.split_at(self.discarded);
+        if self.noted < self.discarded && note_orphans(hub, &discarded[self.noted..], kept).is_ok()
+        {
+            self.noted = self.discarded;
+        }
         let Some(term) = hub.config.retention() else { return Ok(Vec::new()) };
-        let kept = &view.results[self.discarded..];
         let count = hub.transact(|disk| count_due(disk, kept, term, now_ms))?;
         let is_clock_doubted = count > 0 && !agrees;
         if is_clock_doubted && !self.is_clock_doubted {

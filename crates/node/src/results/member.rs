@@ -3,6 +3,7 @@
 
 use super::{
     brief::{brief, previous_cutoff},
+    noted::{Noted, note_unconfirmed},
     own::{self, Own},
     read::{has_expired, load, read},
     warnings::{publication, warnings},
@@ -13,9 +14,13 @@ use crate::{
     loaded::{Brief, Loaded},
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::HashSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 use tidewater_base::Table;
 use tidewater_program::nets_plain_amounts;
+use tidewater_protocol::name_digest;
 use tidewater_report::{Before, Comparison, Sighting, sort_lines};
 
 /// By the result's index. A damaged one is made again.
@@ -175,6 +180,38 @@ pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<Kept, Problem> 
     Ok(last)
 }
 
+/// Notes the unconfirmed breaches of each night that follows a discarded one, so that they outlast this disk.
+pub(super) fn note_orphans(
+    hub: &Hub,
+    discarded: &[ResultSummary],
+    rest: &[ResultSummary],
+) -> Result<(), Problem> {
+    for night in rest {
+        let before = hub.transact(|disk| COMPARED_WITH.salvage(disk, &night.index))?.flatten();
+        if discarded.iter().any(|it| Some(&it.name) == before.as_ref()) && !has_expired(hub, night)?
+        {
+            let breaches = kept(hub, night)?.comparison.unconfirmed;
+            if !breaches.is_empty() {
+                note_unconfirmed(hub, &night.name, breaches)?;
+                hub.recent.has_new_positions.store(true, Relaxed);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Has the reports from a night on made again, if its own was made without its unconfirmed breaches.
+pub(super) fn forget_since(hub: &Hub, night: &str) -> Result<(), Problem> {
+    let _alone = hub.recent.reporting.lock().expect("the lock is not poisoned");
+    let view = hub.view();
+    let Some(first) = view.result(night).map(|it| it.index) else { return Ok(()) };
+    hub.transact(|disk| {
+        if REPORTS.salvage(disk, &first).is_some_and(|it| it.comparison.unconfirmed.is_empty()) {
+            (first..view.results.len() as u64).for_each(|index| REPORTS.remove(disk, &index));
+        }
+    })
+}
+
 fn night_before(hub: &Hub, night: &ResultSummary) -> Result<Option<ResultSummary>, Problem> {
     let Some(name) = hub.transact(|disk| COMPARED_WITH.salvage(disk, &night.index))? else {
         return previous_cutoff(hub, &night.name, |it| it.is_clearing);
@@ -199,7 +236,11 @@ fn compare(
     let before = previous.as_ref().zip(earlier.as_ref());
     let before =
         before.map(|(previous, night)| Before { name: &previous.name, night, unconfirmed });
-    let comparison = match hub.transact(|disk| INHERITED.salvage(disk, &night.index))? {
+    let inherited = hub.transact(|disk| {
+        let noted = Noted::read(disk, &name_digest(&night.name)).and_then(|it| it.unconfirmed());
+        noted.or_else(|| INHERITED.salvage(disk, &night.index))
+    });
+    let comparison = match inherited? {
         Some(inherited) if before.is_none() => tonight.recall(&inherited),
         _ => tonight.compare(before.as_ref()),
     };

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Disk, Revision, Table, codec};
 use tidewater_protocol::name_digest;
+use tidewater_report::Sighting;
 use tidewater_tables::Totals;
 
 /// By the digest of the session's name.
@@ -51,6 +52,8 @@ enum Note {
     Edition(Digest, Edition),
     /// The [digest](keyed) of a book's id and of the key that it came with.
     Keyed(Digest),
+    /// The night before has been discarded, and this one's report leaves these breaches unconfirmed.
+    Unconfirmed(Vec<Sighting>),
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -127,6 +130,14 @@ impl Noted {
         })
     }
 
+    /// The unconfirmed breaches that no result shows any more.
+    pub fn unconfirmed(&self) -> Option<Vec<Sighting>> {
+        self.notes.values().find_map(|note| match note {
+            Note::Unconfirmed(breaches) => Some(breaches.clone()),
+            _ => None,
+        })
+    }
+
     fn has(&self, note: &Note) -> bool {
         self.notes.values().any(|known| known == note)
     }
@@ -139,6 +150,7 @@ impl Noted {
             Note::Filed { book, .. } => !self.has(note) && self.set_aside(book).is_empty(),
             Note::Refused(revision) => Some(*revision) > self.refused(),
             Note::Edition(..) | Note::Keyed(_) => !self.has(note),
+            Note::Unconfirmed(_) => self.unconfirmed().is_none(),
         }
     }
 
@@ -236,6 +248,15 @@ pub(crate) fn came_with(
     Ok(noted.is_some_and(|it| it.has(&keyed(book, key))))
 }
 
+/// Notes what a report leaves unconfirmed.
+pub(super) fn note_unconfirmed(
+    hub: &Hub,
+    session: &str,
+    breaches: Vec<Sighting>,
+) -> Result<(), Problem> {
+    note(hub, session, Note::Unconfirmed(breaches))
+}
+
 /// Notes a book that came after the seal. Gives the serial of the note that this replaces.
 pub(crate) fn note_refused(
     hub: &Hub,
@@ -279,7 +300,11 @@ pub(crate) fn recover_note(hub: &Hub, encoded: &[u8]) -> Result<(), Problem> {
     let refusal = || Problem::invalid("the record holds no note that this release reads");
     let (Sealed { session, serial, note }, _) =
         codec::decode_prefix(encoded).ok_or_else(refusal)?;
+    let has_breaches = matches!(note, Note::Unconfirmed(_));
     edit(hub, &session, |noted| noted.notes.insert(serial, note))?;
+    if has_breaches {
+        super::member::forget_since(hub, &session)?;
+    }
     hub.transact(|disk| DAMAGED_NOTES.remove(disk, &name_digest(&session)))
 }
 

@@ -78,7 +78,7 @@ pub(crate) fn warnings(
     }
     if lacks_notes {
         let text = "This node's disk lacks its notes on this night, or has damaged them, so warnings may be missing. \
-                    `tidewater recover` brings them back.";
+                    `tidewater recover` brings them back, or else submit the same book again.";
         warn(WarningKind::DamagedNotes, text.into());
     }
     if let Some(edition) = publication(hub, summary)?.filter(|it| it.age > 0 || it.outdated) {
