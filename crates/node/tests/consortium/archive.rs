@@ -208,7 +208,10 @@ fn private_tables_are_refused_without_the_key_of_their_day_and_come_back_with_it
     eventually("the result", || bank.client().evidence("monday").is_ok());
     let refused = refusal(bank.client().table_csv("monday", "own"));
     assert!(refused.code == Code::Conflict && refused.message.contains("key"), "{refused:?}");
-    assert_eq!(bank.client().status().unwrap().needs_key, ["monday"]);
+    // The status is published after the turn that archives the result.
+    eventually("its word in the status", || {
+        bank.client().status().unwrap().needs_key == ["monday"]
+    });
 
     bank.stop();
     // A secret store gives it back under a name of its own.
