@@ -4,6 +4,8 @@ import os
 import shutil
 import time
 from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch, utc
@@ -150,19 +152,26 @@ def test_damage_that_the_last_release_bears_does_not_stop_the_switch(
     job = ["--catalogue", consortium.write("wide.csv", f"cell,group,limit\n{rows}")]
     rows = "".join(f"c{cell},987654321.23\n" for cell in cells)
     consortium.night("monday", nodes, job, consortium.write("book.csv", f"cell,amount\n{rows}"))
-    alder.kill()
-    # Its copy of the book, which only its reports need.
-    figures = b"\xf6\x94\x87\xee\xdf\x05" * 100
-    packs = (alder.folder / f"data/archive/release-{OWN - 1}").glob("*.pack")
-    damaged = [pack for pack in packs if figures in pack.read_bytes()]
-    assert damaged
-    for pack in damaged:
-        pack.write_bytes(pack.read_bytes().replace(figures, b"\xf7" + figures[1:], 1))
-    start([alder])
+    alder.ok("report", "monday")
+    figure = b"\xf6\x94\x87\xee\xdf\x05"
+
+    def packs_with(value: bytes) -> list[Path]:
+        found = []
+        for pack in (alder.folder / f"data/archive/release-{OWN - 1}").glob("*.pack"):
+            with suppress(FileNotFoundError):
+                found += [pack] * (value in pack.read_bytes())
+        return found
+
+    # Once its copy of the book is erased it has only the positions, between the cells' names.
+    assert soon(lambda: not packs_with(figure * 100), PATIENCE)
+    (pack,) = packs_with(position := figure + b"\x06c20000")
+    with pack.open("r+b") as file:
+        os.pwrite(file.fileno(), b"\xf7", file.read().index(position))
     stage(nodes, OWN)
     approve(nodes, release=OWN)
     wait(nodes, OWN)
     alder.ok("result", "monday")
+    assert "damaged the bank's saved positions" in alder.ok("report", "monday")
 
 
 def test_the_order_that_stands_is_checked_and_not_the_job_of_its_last_night(
