@@ -8,7 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch, utc
+from consortium import PATIENCE, Consortium, Node, each, order, soon, switch, utc
 from releases import (
     LAST_RELEASE,
     NEXT,
