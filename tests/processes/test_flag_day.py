@@ -38,7 +38,7 @@ def restart(node: Node, binary: str) -> None:
 
 def upgrade(nodes: Sequence[Node]) -> None:
     for node in nodes:
-        # As the manual has it. A node that has just given a result may still hold that night's shares.
+        # As the manual has it. A node may still hold the shares of a night that has just ended.
         if node.process and node.process.poll() is None:
             new = Node(node.folder, "tidewater")
             assert soon(lambda new=new: new.run("upgrade", "--check").returncode == 0, PATIENCE)
