@@ -157,6 +157,7 @@ pub(crate) struct OwnBooks {
     counted: Option<CountedBook>,
     is_sure: bool,
     may_regain_receipt: bool,
+    has_records: bool,
 }
 
 impl OwnBooks {
@@ -164,9 +165,13 @@ impl OwnBooks {
         hub.view().named_result(name)?;
         let (service, session) = (hub.view().service()?.clone(), name.to_owned());
         let asked = service.query(move |engine, disk| {
-            (engine.books(disk, &session), engine.may_regain_receipt(&session))
+            (
+                engine.books(disk, &session),
+                engine.may_regain_receipt(&session),
+                engine.records().is_current(),
+            )
         });
-        let (protocol::OwnBooks { submissions, counted, is_sure }, may_regain_receipt) =
+        let (protocol::OwnBooks { submissions, counted, is_sure }, may_regain_receipt, has_records) =
             asked.await?;
         let is_sure = is_sure && is_known(&hub.view(), name);
         Ok(Self {
@@ -174,6 +179,7 @@ impl OwnBooks {
             counted,
             is_sure,
             may_regain_receipt,
+            has_records,
         })
     }
 
@@ -248,6 +254,10 @@ impl OwnBooks {
                 awaits_receipt: false,
                 note,
             });
+        }
+        // An interrupted session's receipt may yet come back with them.
+        if !self.has_records && !view.has_left() && view.interruption(name).is_some() {
+            return Err(view.behind());
         }
         if !self.is_sure {
             return Err(doubt(view, name));
