@@ -450,11 +450,16 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [change-of-members-ends-kept-nights-unasked](change-of-members-ends-kept-nights-unasked.md) | A change of members ended kept nights without consent |
 | [copies-for-a-lost-key](copies-for-a-lost-key.md) | A bank with a new key could open no copy |
 | [copies-outlast-a-discard](copies-outlast-a-discard.md) | Copies outlasted a discard |
+| [copies-pass-their-cap](copies-pass-their-cap.md) | A change of members went on without the copies that did not fit |
 | [copies-refuse-a-waiting-reader](copies-refuse-a-waiting-reader.md) | A newcomer refused a reader that waited for its first result there |
 | [damaged-notes-dropped-warnings](damaged-notes-dropped-warnings.md) | A damaged file silently took warnings or positions out of a report |
 | [damaged-record-held-recover-up](damaged-record-held-recover-up.md) | One damaged record held `recover` up |
+| [different-times-wait-in-silence](different-times-wait-in-silence.md) | Banks that approved one roster for different times waited for each other in silence |
 | [discard-broke-later-records](discard-broke-later-records.md) | A discard destroyed the records of later results |
 | [discard-erased-the-receipts-record](discard-erased-the-receipts-record.md) | A discard erased the receipt's record |
+| [discard-left-salts](discard-left-salts.md) | A discard left the salts and private outputs in the node's files |
+| [draft-refused-although-it-counts](draft-refused-although-it-counts.md) | `night` exited 4 for the book that counts |
+| [dropped-books-take-the-last-room](dropped-books-take-the-last-room.md) | Books that a switch had dropped let a short night stop all later ones |
 | [dry-run-of-a-query-has-no-private-rows](dry-run-of-a-query-has-no-private-rows.md) | The dry run of a query gave no private outputs |
 | [endings-backups-start-passed-for-an-amendment](endings-backups-start-passed-for-an-amendment.md) | A backup's waiting token replaced a confirmed one of its revision |
 | [endings-backups-start-undid-a-repeat](endings-backups-start-undid-a-repeat.md) | A backup's waiting token outlived a repeated revocation |
@@ -467,25 +472,31 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [endings-numbered-clear-hit-another-order](endings-numbered-clear-hit-another-order.md) | `schedule clear --revision 1` ended a later order of another prefix |
 | [endings-numbered-revocation-waited](endings-numbered-revocation-waited.md) | A numbered revocation left the token working between two rosters |
 | [endings-rerun-acted-on-a-later-decision](endings-rerun-acted-on-a-later-decision.md) | A cut-off or an ending that ran again acted on a later decision |
+| [extend-succeeds-on-closed-books](extend-succeeds-on-closed-books.md) | `extend` succeeded for a night whose books were closed |
 | [extension-blanks-the-reader](extension-blanks-the-reader.md) | Extending a night blanked its reader |
 | [fetched-result-kills-a-small-node](fetched-result-kills-a-small-node.md) | A node that had declined a job died of its result, and again at each start |
+| [filers-damaged-roster](filers-damaged-roster.md) | A damaged copy of a roster failed a filer's repeats |
 | [filers-key-tested-guesses](filers-key-tested-guesses.md) | A filer's key alone tested guesses at its past books |
 | [filers-leaver-offers-the-old-night](filers-leaver-offers-the-old-night.md) | A member that had left shut filers out |
 | [filers-lone-member-gives-no-proof](filers-lone-member-gives-no-proof.md) | A member with no quorum gave a filer no proof |
 | [filers-named-range-checked-nothing](filers-named-range-checked-nothing.md) | A filer's `gross = held=LOW..HIGH` checked nothing |
 | [filers-new-range-bars-an-old-proof](filers-new-range-bars-an-old-proof.md) | A filer got no proof once its layout's range had moved |
+| [filers-saved-report-lacks-its-warning](filers-saved-report-lacks-its-warning.md) | A filer's saved report lacked the warning of rows set aside |
 | [filers-stale-receipt-is-a-success](filers-stale-receipt-is-a-success.md) | A repeat in a cancelled night was told "accepted" |
 | [filers-taken-book-counts](filers-taken-book-counts.md) | `filer submit` said `taken` of the book that then counted |
 | [filers-terms-hide-an-extension](filers-terms-hide-an-extension.md) | `filer terms` gave the old cut-off after `extend` |
 | [filers-wait-ends-before-its-timeout](filers-wait-ends-before-its-timeout.md) | A waiting filer gave up long before its timeout |
 | [filers-waiting-job-barred-its-correction](filers-waiting-job-barred-its-correction.md) | A filer's waiting job locked its own correction out |
 | [filers-waiting-job-locks-the-folder](filers-waiting-job-locks-the-folder.md) | A job that waited for the next night made a correction exit 2 |
+| [files-constant-day-adds-snapshots](files-constant-day-adds-snapshots.md) | `--constant` with a day took any time of that day in zoned Parquet |
 | [files-control-line-passed-over](files-control-line-passed-over.md) | Control totals above the header, or before closing prose, were not checked |
 | [files-date-in-either-order](files-date-in-either-order.md) | `--date` took whichever order of day and month gave the night |
 | [files-date-went-unchecked](files-date-went-unchecked.md) | `--date` checked nothing if the session had no dashed date |
 | [files-draft-drops-the-time](files-draft-drops-the-time.md) | `layout new` dropped its filter's time |
+| [files-ignore-beside-a-layouts-negate](files-ignore-beside-a-layouts-negate.md) | Following a refusal's advice under a layout turned shorts into longs |
 | [files-inputs-that-differ-in-case-add-up](files-inputs-that-differ-in-case-add-up.md) | Inputs named `d` and `D` each got the rows of both |
 | [files-joined-files-lose-a-part](files-joined-files-lose-a-part.md) | Of two joined Parquet files or workbooks, one was read |
+| [files-more-currencies-pass](files-more-currencies-pass.md) | More spellings of another currency passed a layout |
 | [files-nan-was-zero](files-nan-was-zero.md) | A Parquet NaN in a difference was certified as zero |
 | [files-nightly-filter-fails-early-in-the-month](files-nightly-filter-fails-early-in-the-month.md) | A layout refused its own export from the 1st to the 12th |
 | [files-other-currency-in-other-spellings](files-other-currency-in-other-spellings.md) | A book that named another currency still passed |
@@ -496,6 +507,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [files-parquet-zone-in-other-notes](files-parquet-zone-in-other-notes.md) | Parquet times still lost their zone |
 | [files-refusal-quotes-a-header-total](files-refusal-quotes-a-header-total.md) | A refusal quoted the total that stood beside the header |
 | [files-respelled-times-flags-and-pieces](files-respelled-times-flags-and-pieces.md) | Times, flags and pieces of amounts passed for other values |
+| [files-second-header-with-another-first-name](files-second-header-with-another-first-name.md) | A second header passed if only its first name differed |
 | [files-shown-faults-were-certified](files-shown-faults-were-certified.md) | Subtotals, signed shorts, split numbers and cut amounts were certified |
 | [files-stand-ins-were-compared](files-stand-ins-were-compared.md) | Stand-ins for values were compared as values |
 | [files-whole-amount-above-the-header](files-whole-amount-above-the-header.md) | A row above the header passed as a title |
@@ -503,49 +515,68 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [held-night-is-read-as-yesterday](held-night-is-read-as-yesterday.md) | A series read yesterday's night while a change held today's back |
 | [history-stall-went-unseen](history-stall-went-unseen.md) | The recorder saw a stall too late to check it |
 | [holidays-stop-later-nights](holidays-stop-later-nights.md) | Two nights without books stopped all later ones |
+| [hung-disk-stays-ready](hung-disk-stays-ready.md) | A node whose disk hangs shows a frozen, green status |
 | [init-cannot-be-repeated](init-cannot-be-repeated.md) | A pod's `init` failed after a new address or recovery key |
+| [jobs-that-overlap-lose-the-receipt](jobs-that-overlap-lose-the-receipt.md) | Two nights' jobs in one folder left no receipt |
 | [keep-positions-erased-nothing](keep-positions-erased-nothing.md) | `keep_positions = false` erased no book |
 | [kept-array-singles-a-bank-out-unwarned](kept-array-singles-a-bank-out-unwarned.md) | A query of a kept array gave one bank's figure with no warning |
+| [kept-manual-reader-of-an-extended-night](kept-manual-reader-of-an-extended-night.md) | A reader with a manual cut-off did not wait for an extended night |
 | [kept-night-is-evicted](kept-night-is-evicted.md) | A kept night was erased for a night that nobody filed for |
 | [kept-outdated-node-keeps-shares](kept-outdated-node-keeps-shares.md) | An outdated node kept an expired night's shares |
 | [lapsed-night-blames-punctual-banks](lapsed-night-blames-punctual-banks.md) | Banks whose night had lapsed were told that they were late |
 | [lapsed-queries-fill-the-approvals](lapsed-queries-fill-the-approvals.md) | Lapsed approvals of queries stopped a standing order |
+| [lapsed-query-cannot-be-cancelled](lapsed-query-cannot-be-cancelled.md) | A query that lapsed at a change of members could not be cancelled |
 | [late-result-had-no-positions](late-result-had-no-positions.md) | A result that came late had lost the bank's positions |
+| [late-revision-after-a-lost-disk](late-revision-after-a-lost-disk.md) | After a lost disk a report named the wrong late revision |
+| [leaver-gets-no-copies](leaver-gets-no-copies.md) | A bank that was removed while it was away got no copies |
+| [leaver-gives-copies-up](leaver-gives-copies-up.md) | A leaver called a result lost although a member had its copies |
 | [leaver-kept-discarded-results](leaver-kept-discarded-results.md) | A leaver audited a discard, and kept the result |
+| [leaver-kept-recovered-positions](leaver-kept-recovered-positions.md) | A leaver kept the positions that it had recovered |
+| [leaver-refuses-its-counted-book](leaver-refuses-its-counted-book.md) | A restored leaver refused the repeat of its counted book |
 | [leaver-shows-its-status-to-a-revoked-token](leaver-shows-its-status-to-a-revoked-token.md) | A backup's token saw the status of a bank that had left |
 | [leaver-waited-for-later-leavers](leaver-waited-for-later-leavers.md) | A leaver's `recover` waited for members that had left too |
+| [leavers-book-waited-for-a-quorum](leavers-book-waited-for-a-quorum.md) | A leaver needed a quorum to open a book on its own disk |
+| [leavers-last-positions](leavers-last-positions.md) | A leaver made no record of its last positions, and discarded none |
 | [link-keys-went-with-the-disk](link-keys-went-with-the-disk.md) | After a rotation and a lost disk, a member never served a leaver again |
 | [linked-key-is-not-erased](linked-key-is-not-erased.md) | A retired key behind a link was not erased |
+| [listener-without-a-part-hides-copies](listener-without-a-part-hides-copies.md) | A listener that lacked a reader's part hid the copies that had it |
+| [lost-disk-loses-the-consent-to-forget](lost-disk-loses-the-consent-to-forget.md) | A lost disk lost a bank's `--forget-kept` |
 | [lost-disk-silences-a-rosters-approval](lost-disk-silences-a-rosters-approval.md) | A lost disk silenced a confirmed `roster approve` |
+| [lost-disk-undid-discards](lost-disk-undid-discards.md) | A lost disk undid the bank's discards |
 | [lost-part-was-still-to-come](lost-part-was-still-to-come.md) | A reader's lost part was "still to come" |
 | [lost-results-went-unsaid](lost-results-went-unsaid.md) | `recover` and `doctor` passed although results were lost |
 | [metrics-filers-certificate-expires-unseen](metrics-filers-certificate-expires-unseen.md) | The filers' certificate expired unseen |
 | [metrics-query-passes-for-a-night](metrics-query-passes-for-a-night.md) | A query raised a false alert, and ended a true one |
 | [minority-cancel-drops-a-nights-reads](minority-cancel-drops-a-nights-reads.md) | Too few votes to cancel, and a new key, blanked open queries |
 | [missed-query-gives-an-empty-private-table](missed-query-gives-an-empty-private-table.md) | A bank that was down during a query got an empty private table |
+| [missing-night-empties-private-tables](missing-night-empties-private-tables.md) | A missing night gave private tables with no rows |
+| [months-read-as-milliseconds](months-read-as-milliseconds.md) | `keep_results = "3ms"` discarded every result at once |
+| [new-member-voids-a-quorums-votes](new-member-voids-a-quorums-votes.md) | A change of members voided a quorum's cancellation, and its extension |
 | [new-volume-stopped-a-restore](new-volume-stopped-a-restore.md) | A node did not start on a new ext4 volume |
 | [night-opens-on-erased-terms](night-opens-on-erased-terms.md) | A night opened on terms that every member had erased |
 | [old-job-undoes-a-forgotten-ending](old-job-undoes-a-forgotten-ending.md) | After 1,024 later endings, an old job revived a cleared order |
 | [old-report-got-another-night-before](old-report-got-another-night-before.md) | After a lost disk, an old report was compared with another night |
+| [open-backups-and-discards](open-backups-and-discards.md) | A backup and a discard disagree |
 | [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk was dead lost its old results |
-| [series-cleared-orders-rerun](series-cleared-orders-rerun.md) | After `schedule clear`, the job of the book that counted exits 2 |
-| [leavers-book-waited-for-a-quorum](leavers-book-waited-for-a-quorum.md) | A leaver needed a quorum to open a book on its own disk |
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
-| [hung-disk-stays-ready](hung-disk-stays-ready.md) | A node whose disk hangs shows a frozen, green status |
+| [open-lagging-order-fails-the-test-run](open-lagging-order-fails-the-test-run.md) | Lagging order fails the test run |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
-| [leavers-last-positions](leavers-last-positions.md) | A leaver makes no record of the positions in its last report |
-| [staging-new-filer-cannot-repeat](staging-new-filer-cannot-repeat.md) | A filer that 0.5.0 made could not repeat its book before the switch |
-| [staging-old-layout-refuses-early-days](staging-old-layout-refuses-early-days.md) | A layout of 0.4.0 refused its export on days 1 to 12 after the switch |
-| [staging-package-ran-0-4-0-unchanged](staging-package-ran-0-4-0-unchanged.md) | The package ran version 0.4.0 unchanged until the switch |
-| [series-proof-of-a-review-lapses](series-proof-of-a-review-lapses.md) | A sound series stops at the switch, although `stage` passed |
-| [series-repeat-passes-for-equivocation](series-repeat-passes-for-equivocation.md) | A publisher's repeat after the switch is recorded as signing twice |
-| [series-switch-drops-the-publication](series-switch-drops-the-publication.md) | The switch from 0.4.0 drops the publication in force |
+| [open-lone-terms](open-lone-terms.md) | A lost disk loses terms that only its bank has approved |
+| [open-lost-disk-drops-a-cleared-layout](open-lost-disk-drops-a-cleared-layout.md) | Lost disk drops a cleared layout |
+| [open-misread-tables-cross-the-switch](open-misread-tables-cross-the-switch.md) | Tables that name other declarations stop a series at the switch |
+| [open-new-breach-continues-after-a-restore](open-new-breach-continues-after-a-restore.md) | New breach continues after a restore |
+| [open-oldest-report-loses-its-changes](open-oldest-report-loses-its-changes.md) | The switch takes the changes out of the oldest night's report |
+| [open-restored-member-forgets-a-reader](open-restored-member-forgets-a-reader.md) | A restored member cannot tell a reader that its result is gone |
+| [open-rotated-key-in-memory](open-rotated-key-in-memory.md) | A rotated key stays in the node's memory |
+| [open-set-outlives-clear-after-a-restart](open-set-outlives-clear-after-a-restart.md) | Set outlives clear after a restart |
+| [open-switch-ends-until-agreed](open-switch-ends-until-agreed.md) | The switch from 0.4.0 ends a bank's `--until-agreed` |
 | [open-terms-hide-a-dropped-line](open-terms-hide-a-dropped-line.md) | `terms` leaves a dropped condition out of the differences |
-| [withdrawal-under-the-next-roster](withdrawal-under-the-next-roster.md) | A withdrawal that ran again under the next roster ended a later approval |
 | [outage-empties-a-querys-private-tables](outage-empties-a-querys-private-tables.md) | After a long outage, a query was certified with no private row for any bank |
 | [outage-hands-over-to-a-dead-roster](outage-hands-over-to-a-dead-roster.md) | After an outage, the banks handed over to a roster without a quorum |
+| [outage-lets-a-night-pass-a-timed-change](outage-lets-a-night-pass-a-timed-change.md) | A short outage made a timed change of roster fail |
 | [page-hides-a-night-cancelled-by-hand](page-hides-a-night-cancelled-by-hand.md) | A new tab hid a cancelled night |
 | [parked-books-stop-later-nights](parked-books-stop-later-nights.md) | One bank's books in parked nights stopped all later ones |
+| [probe-held-every-result](probe-held-every-result.md) | The probe of an upgrade held every result in memory |
 | [proxy-cannot-open-the-socket](proxy-cannot-open-the-socket.md) | The documented proxy worked only as the bank's owner |
 | [python-arrow-dictionary-loses-its-zone](python-arrow-dictionary-loses-its-zone.md) | An Arrow dictionary of times was sent in UTC |
 | [python-enum-is-respelled](python-enum-is-respelled.md) | A `(str, Enum)` was sent by its name |
@@ -553,48 +584,70 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [python-leaves-the-table-of-nights](python-leaves-the-table-of-nights.md) | Python left another session's `nights.csv` in the folder |
 | [python-named-rows-taken-for-pairs](python-named-rows-taken-for-pairs.md) | Rows with two named columns were taken for cells and amounts |
 | [python-narrow-floats-lose-cents](python-narrow-floats-lose-cents.md) | NumPy's narrow floats were filed without their cents |
+| [python-overruns-at-a-busy-node](python-overruns-at-a-busy-node.md) | Python overran its timeout by 20 s at a node that was catching up |
+| [python-spent-stream-and-nan](python-spent-stream-and-nan.md) | Python filed a spent stream as a nil return, and NaN as zero |
 | [python-submit-gives-up-at-a-restart](python-submit-gives-up-at-a-restart.md) | Python's `submit` stopped waiting for its night when the node restarted |
 | [python-to-dict-reads-keys](python-to-dict-reads-keys.md) | `frame.to_dict()` was read as its index |
 | [python-totals-reach-a-proxys-log](python-totals-reach-a-proxys-log.md) | A book's net and gross were in the request's address |
 | [python-twofold-text-and-numpy-midnights](python-twofold-text-and-numpy-midnights.md) | Python misread padded text and NumPy's midnight, and refused `UST 4.125` |
 | [python-unnamed-index-is-dropped](python-unnamed-index-is-dropped.md) | An index without a name was dropped, whatever it held |
+| [pythons-review-names-no-terms](pythons-review-names-no-terms.md) | Python's review names no terms |
 | [query-opens-rows-to-an-absent-bank](query-opens-rows-to-an-absent-bank.md) | A query opened private rows to a bank that had not counted |
 | [query-outlives-its-nights-description](query-outlives-its-nights-description.md) | A query of an open night was blank after a switch |
 | [query-reopens-before-its-night](query-reopens-before-its-night.md) | A query that reopened before its night was blank for good |
 | [query-waits-behind-an-empty-night](query-waits-behind-an-empty-night.md) | A query waited behind tomorrow's empty night |
 | [rations-kept-a-restored-node-waiting](rations-kept-a-restored-node-waiting.md) | Rations kept a restored node from catching up |
+| [read-error-erased-sound-data](read-error-erased-sound-data.md) | Two seconds of read errors erased sound data |
 | [read-token-read-whole-books](read-token-read-whole-books.md) | A `read` token read the bank's whole books |
 | [readable-token-file-passes](readable-token-file-passes.md) | `--token-file` took a token that all users could read |
 | [readers-backup-was-of-no-use](readers-backup-was-of-no-use.md) | No command used a reader's backed-up key |
 | [readers-part-goes-with-its-members](readers-part-goes-with-its-members.md) | A reader's part went with its night's members |
 | [readers-wait-for-a-night-passed-over](readers-wait-for-a-night-passed-over.md) | A reader waited for ever for a night that all had passed over |
+| [receipt-before-its-notes-record](receipt-before-its-notes-record.md) | A book that waited for its night lost its warning with the disk |
+| [receipt-denied-while-it-is-to-come](receipt-denied-while-it-is-to-come.md) | `receipt` exited 4 for a book whose receipt was still to come |
 | [receipt-succeeded-without-a-receipt](receipt-succeeded-without-a-receipt.md) | After a lost disk, `receipt` exited 0 with no receipt |
 | [receipts-without-records](receipts-without-records.md) | A bank at its cap got receipts and orders with no record |
 | [recover-counted-an-order-that-it-dropped](recover-counted-an-order-that-it-dropped.md) | `recover` counted an order that it had dropped |
+| [recover-hid-lost-results](recover-hid-lost-results.md) | `recover` succeeded although results were lost |
 | [recovery-key-open-to-all](recovery-key-open-to-all.md) | `recover` took a recovery key that all users could read |
 | [refused-books-filled-the-records](refused-books-filled-the-records.md) | A `file` token's refused books filled the bank's records |
+| [repeat-spun-after-a-read-error](repeat-spun-after-a-read-error.md) | A repeated `submit` spun after a read error |
 | [report-before-recover-stayed-wrong](report-before-recover-stayed-wrong.md) | A report that was read before `recover` stayed wrong |
+| [report-doubted-breach-returns-as-new](report-doubted-breach-returns-as-new.md) | A breach that a set-aside row had left `unconfirmed` came back as `new` |
+| [report-drafts-note-passes](report-drafts-note-passes.md) | A draft's note in a backup passed for the counted book's |
 | [report-eased-left-side-is-cured](report-eased-left-side-is-cured.md) | A threshold that was eased on the left of `> limit` gave `cured` |
 | [report-graded-alert-is-cured](report-graded-alert-is-cured.md) | An alert of 2 was no breach |
+| [report-hedged-group-is-cured](report-hedged-group-is-cured.md) | A row that was set aside cured a group in which the bank was hedged |
 | [report-limit-that-nothing-tests](report-limit-that-nothing-tests.md) | A report showed a limit that its program did not use |
+| [report-restore-cures-a-breach](report-restore-cures-a-breach.md) | After a restore, a breach whose row was set aside was `cured` |
 | [report-set-aside-row-cures-a-breach](report-set-aside-row-cures-a-breach.md) | A breach whose row was set aside was `cured` |
 | [report-set-aside-row-cures-a-night-later](report-set-aside-row-cures-a-night-later.md) | A breach whose row was still set aside was `cured` a night later |
+| [report-skips-a-days-last-night](report-skips-a-days-last-night.md) | A report passed over the day's last night, and called its breach cured |
+| [report-stricter-comparison-cures](report-stricter-comparison-cures.md) | A net at its limit was `cured` by a change from `>=` to `>` |
+| [reseal-failed-needlessly](reseal-failed-needlessly.md) | A reseal failed although all was on the disk |
 | [reseal-skipped-an-open-night](reseal-skipped-an-open-night.md) | A reseal left an open night's records under the old key |
 | [reseal-succeeded-with-one-copy](reseal-succeeded-with-one-copy.md) | A reseal succeeded while one disk had the only copy |
 | [reseal-without-a-restart](reseal-without-a-restart.md) | A reseal without a restart kept the old key |
 | [restore-ends-before-the-shares-are-back](restore-ends-before-the-shares-are-back.md) | The restore steps ended before the shares were back |
 | [results-left-things-unsaid](results-left-things-unsaid.md) | Some forms of a result left things unsaid |
+| [retired-key-replaced-records](retired-key-replaced-records.md) | A retired key and one liar replaced a bank's records |
 | [retired-recovery-key-was-used-again](retired-recovery-key-was-used-again.md) | A retired recovery key was used again |
+| [review-hangs-the-node](review-hangs-the-node.md) | A review could hang the node for good |
+| [revoked-token-finishes-its-download](revoked-token-finishes-its-download.md) | A revoked token finished its download |
 | [roots-command-locked-the-node-out](roots-command-locked-the-node-out.md) | Root's `doctor` took the node's access to its key away |
 | [roots-key-stops-the-node](roots-key-stops-the-node.md) | After `rotate-key` as root, the node could not start |
 | [roster-approval-filled-the-records](roster-approval-filled-the-records.md) | Approving a change of members barred every book |
+| [roster-follow-cannot-be-repeated](roster-follow-cannot-be-repeated.md) | `roster follow` exited 4 if the node had followed already |
 | [rosters-passing-outage-is-invalid](rosters-passing-outage-is-invalid.md) | An outage of the secret store made `roster approve` exit 2 |
 | [rosters-restored-nodes-stale-readiness](rosters-restored-nodes-stale-readiness.md) | A restored node's stale readiness handed over to a roster without a quorum |
 | [rosters-wrong-clock-ended-an-approval](rosters-wrong-clock-ended-an-approval.md) | A clock that was wrong for a moment ended an approval for good |
 | [seal-during-a-crossing-is-blank](seal-during-a-crossing-is-blank.md) | A night that sealed while a kept one was crossing was blank |
 | [series-absent-bank-edition](series-absent-bank-edition.md) | A bank that was down got no `older-tables` warning |
 | [series-axis-regroups](series-axis-regroups.md) | An allowed axis moved cells between groups |
+| [series-cancel-drops-the-layout](series-cancel-drops-the-layout.md) | After `schedule clear` and a lone `cancel`, an open night took any book |
+| [series-cell-in-another-unicode-form](series-cell-in-another-unicode-form.md) | A publisher could draw a reviewed cell's rows into another group |
 | [series-cleared-layout](series-cleared-layout.md) | After `schedule clear`, the open night took any book |
+| [series-cleared-orders-rerun](series-cleared-orders-rerun.md) | After `schedule clear`, the job of the book that counted exited 2 |
 | [series-cold-dropped](series-cold-dropped.md) | An order that kept its job lost `--cold` |
 | [series-copy-drops-holidays](series-copy-drops-holidays.md) | A review by copy removed holidays |
 | [series-discarded-last-night](series-discarded-last-night.md) | A discarded result hid its series |
@@ -603,28 +656,40 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [series-guard-shuts-filers-out](series-guard-shuts-filers-out.md) | A new guard shut the filers of 0.4.0 out |
 | [series-holiday-removal-repeat](series-holiday-removal-repeat.md) | A holiday's removal could not be repeated |
 | [series-holidays-outlast-terms](series-holidays-outlast-terms.md) | Holidays outlasted the terms that allowed them |
+| [series-last-night-in-the-future](series-last-night-in-the-future.md) | A night that opened ahead of its date stayed a series' last |
 | [series-late-copies](series-late-copies.md) | Other tables counted only before the quorum |
 | [series-layout-until-agreed](series-layout-until-agreed.md) | A new currency had books refused under the old terms |
+| [series-leavers-clear-waits](series-leavers-clear-waits.md) | A leaver's bare `schedule clear` waited |
 | [series-level-reset](series-level-reset.md) | An order that named no level widened it |
 | [series-listed-tables-lost](series-listed-tables-lost.md) | Restores in turn lost the tables that awaited reviews |
+| [series-mistyped-clear-after-a-lost-disk](series-mistyped-clear-after-a-lost-disk.md) | A mistyped `schedule clear` exited 0 after a lost disk |
+| [series-mistyped-clear-repeats](series-mistyped-clear-repeats.md) | The repeat of a mistyped `schedule clear` exited 0 |
 | [series-new-cell-hides-breach](series-new-cell-hides-breach.md) | A new cell raised its group's limit |
 | [series-new-terms-old-catalogue](series-new-terms-old-catalogue.md) | A catalogue that came with new terms was ignored |
 | [series-night-announced-twice](series-night-announced-twice.md) | A later cut-off announced a night that had run |
+| [series-noted-layout-by-phase](series-noted-layout-by-phase.md) | A night's noted layout read a late correction, and no open night's repeat |
 | [series-own-program-stops](series-own-program-stops.md) | A series of the banks' own program stopped at the switch |
 | [series-past-holiday](series-past-holiday.md) | Next year's holidays opened a night on a past one |
+| [series-prefix-ends-like-a-date](series-prefix-ends-like-a-date.md) | A prefix that ends like a date gave its nights the wrong one |
+| [series-proof-of-a-review-lapses](series-proof-of-a-review-lapses.md) | A sound series stopped at the switch, although `stage` passed |
 | [series-publish-with-reader](series-publish-with-reader.md) | `publish` refused a program with a reader |
 | [series-publisher-named-again](series-publisher-named-again.md) | A publisher that was named again could go back to an old revision |
 | [series-python-currency](series-python-currency.md) | Python dropped a currency that came with no job |
 | [series-reads-ahead-of-the-timetable](series-reads-ahead-of-the-timetable.md) | A series read an older night than its timetable meant |
+| [series-repeat-passes-for-equivocation](series-repeat-passes-for-equivocation.md) | A publisher's repeat after the switch was recorded as signing twice |
+| [series-review-names-no-terms](series-review-names-no-terms.md) | A review counted under terms that its bank had not read it under |
 | [series-review-other-currency](series-review-other-currency.md) | A review called limits in another currency reviewed |
+| [series-second-staging-measures-nothing](series-second-staging-measures-nothing.md) | A second `upgrade stage` measured no publication |
 | [series-set-before-recover](series-set-before-recover.md) | An order that was set before `recover` lost its layout and currency |
 | [series-set-outlives-clear](series-set-outlives-clear.md) | A waiting `schedule set` outlived a later `clear` |
 | [series-stale-approvals](series-stale-approvals.md) | Stale approvals by hand stopped an order's nights |
 | [series-stated-limit-as-sum](series-stated-limit-as-sum.md) | A stated group limit was taken for a sum |
 | [series-summary-of-other-tables](series-summary-of-other-tables.md) | `schedule set` summed up other tables than it gave |
 | [series-summed-group-limits](series-summed-group-limits.md) | A moved cell stayed in its group, but its limit moved |
+| [series-switch-drops-the-publication](series-switch-drops-the-publication.md) | The switch from 0.4.0 dropped the publication in force |
 | [series-table-along-bank](series-table-along-bank.md) | A table along `bank` blocked the night after a change of members |
 | [series-tables-change-scale](series-tables-change-scale.md) | Tables were read at another scale |
+| [series-token-uses-up-prefixes](series-token-uses-up-prefixes.md) | An `approve` token could use up the bank's prefixes |
 | [series-unaffordable-publication](series-unaffordable-publication.md) | One publication stopped the nights |
 | [series-unmeasured-limits](series-unmeasured-limits.md) | A review let a later publication pass unmeasured |
 | [series-until-agreed](series-until-agreed.md) | `--until-agreed` never ended |
@@ -632,6 +697,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [series-waiting-copies](series-waiting-copies.md) | Copies in early orders undid a later review |
 | [series-waiting-file-published](series-waiting-file-published.md) | A publisher's waiting file undid a later one |
 | [series-wrong-clock](series-wrong-clock.md) | A wrong clock left its mark on an order |
+| [shared-report-shows-the-book](shared-report-shows-the-book.md) | A `read` token got the owner's report |
 | [shorter-axis-drops-entries-unsaid](shorter-axis-drops-entries-unsaid.md) | A query with a shorter axis left entries out, and did not say so |
 | [sighup-ended-a-waiting-node](sighup-ended-a-waiting-node.md) | SIGHUP ended a node that did not serve yet |
 | [simulator-misreads-a-kept-nights-fold](simulator-misreads-a-kept-nights-fold.md) | The simulator misread a kept night's fold |
@@ -642,28 +708,41 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [staging-bank-that-cannot-dial-never-follows](staging-bank-that-cannot-dial-never-follows.md) | A bank that could only be dialled never heard of an upgrade or a change of roster that it missed |
 | [staging-borne-damage-kills-at-the-switch](staging-borne-damage-kills-at-the-switch.md) | One damaged bit that the old release bore killed the node at the switch |
 | [staging-compiles-a-replaced-job](staging-compiles-a-replaced-job.md) | After a change of members no bank could stage, because of a table that all had replaced |
+| [staging-converted-archive-stays](staging-converted-archive-stays.md) | The earlier release's archive stayed for as long as a result was awaited |
 | [staging-damaged-sealed-book-stops-the-copy](staging-damaged-sealed-book-stops-the-copy.md) | A damaged sealed book would have stopped a leaver's next upgrade |
 | [staging-follower-finds-its-pipe-empty](staging-follower-finds-its-pipe-empty.md) | A command that followed a release found its pipe empty |
 | [staging-join-keeps-an-earlier-release](staging-join-keeps-an-earlier-release.md) | A newcomer whose card was older than a staged upgrade joined on the old release |
+| [staging-killed-checks-end-it](staging-killed-checks-end-it.md) | Three checks that were killed ended a staging |
+| [staging-leavers-wait-is-refused](staging-leavers-wait-is-refused.md) | A leaver's `upgrade wait` exited 4 although its node followed |
+| [staging-new-filer-cannot-repeat](staging-new-filer-cannot-repeat.md) | A filer that 0.5.0 made could not repeat its book before the switch |
 | [staging-next-wheel-locks-a-filer-out](staging-next-wheel-locks-a-filer-out.md) | Under umask 002, installing the next wheel stopped every command of a filer |
+| [staging-old-layout-refuses-early-days](staging-old-layout-refuses-early-days.md) | A layout of 0.4.0 refused its export on days 1 to 12 after the switch |
 | [staging-outdated-node-refuses-tokens](staging-outdated-node-refuses-tokens.md) | A restarted `outdated` node told tokens to try again shortly, for ever |
 | [staging-outsiders-stay-on-the-last-release](staging-outsiders-stay-on-the-last-release.md) | Filers, readers and publishers of 0.4.0 never got this version's fixes |
+| [staging-package-ran-0-4-0-unchanged](staging-package-ran-0-4-0-unchanged.md) | The package ran version 0.4.0 unchanged until the switch |
 | [staging-restore-revives-staging](staging-restore-revives-staging.md) | A restore brought back a staging that the owner had ended, and the node ran that binary |
+| [staging-switch-drops-damaged-notes](staging-switch-drops-damaged-notes.md) | The switch dropped a night's damaged notes in silence |
+| [staging-switch-forgets-unconfirmed-breaches](staging-switch-forgets-unconfirmed-breaches.md) | The switch forgot an unconfirmed breach whose night was discarded |
 | [staging-switch-without-room-for-the-copy](staging-switch-without-room-for-the-copy.md) | A node with no room for a copy of its archive passed, and died after the point of no return |
 | [staging-test-run-never-cuts-off](staging-test-run-never-cuts-off.md) | A test run never reached its cut-off if the banks' orders differed |
 | [staging-unstaged-nodes-vote-for-the-switch](staging-unstaged-nodes-vote-for-the-switch.md) | Nodes that unstaged during the test run still voted for the switch |
 | [staging-wait-hangs-if-not-staged](staging-wait-hangs-if-not-staged.md) | `upgrade wait` did not exit 4 at a bank that had not staged the release |
+| [status-forgot-an-absentee](status-forgot-an-absentee.md) | The status of a change forgot whom it waits for |
 | [switch-moves-an-open-nights-approvals](switch-moves-an-open-nights-approvals.md) | A switch made orders move an open night's approvals |
 | [switch-revives-a-lapsed-query](switch-revives-a-lapsed-query.md) | A new key revived a lapsed query, and lost an open one |
 | [terms-deny-own-approval](terms-deny-own-approval.md) | `terms` denied the bank's own approval |
 | [terms-miss-a-repeated-line](terms-miss-a-repeated-line.md) | The differences of terms left a line out |
 | [test-of-a-schedule-raced-its-cut-off](test-of-a-schedule-raced-its-cut-off.md) | A test of a standing order raced its own cut-off |
+| [tests-kills-starve-a-slow-machine](tests-kills-starve-a-slow-machine.md) | A test's kills starved the only quorum on a slow machine |
 | [tokens-digest-has-no-salt](tokens-digest-has-no-salt.md) | Members could test guesses at another bank's token |
 | [trial-run-opens-private-tables](trial-run-opens-private-tables.md) | `program run` saved private tables for all users to read |
 | [unanswerable-requests-never-cease](unanswerable-requests-never-cease.md) | Requests for terms that nobody has never ceased |
+| [unread-opening-erased-the-book](unread-opening-erased-the-book.md) | A book was erased because its opening could not be read |
 | [upgrade-cancelled-night-called-interrupted](upgrade-cancelled-night-called-interrupted.md) | After the upgrade, a bank that had been down called a cancelled night interrupted |
+| [upgrade-check-passes-read-only-keys](upgrade-check-passes-read-only-keys.md) | `upgrade --check` called a folder ready in which the node could not start |
 | [upgrade-fingerprint-voids-unlisted-receipts](upgrade-fingerprint-voids-unlisted-receipts.md) | A roster's fingerprint in `may_interrupt` voided the receipts of nights that it did not list |
 | [upgrade-full-disk-exits-2](upgrade-full-disk-exits-2.md) | A full disk at the upgrade exited 2, for which the unit never restarts the node |
+| [upgrade-interrupted-receipt-is-lost](upgrade-interrupted-receipt-is-lost.md) | A lost disk took the receipt of a night that an upgrade had interrupted |
 | [upgrade-lagging-member-hides-a-backup](upgrade-lagging-member-hides-a-backup.md) | An upgraded backup revived a revoked token and a cleared order, with no liar |
 | [upgrade-night-denies-the-upgraded-order](upgrade-night-denies-the-upgraded-order.md) | Right after the upgrade from 0.3.0, `night` said that the bank had no standing order |
 | [verdicts-book-given-up-before-the-cut-off](verdicts-book-given-up-before-the-cut-off.md) | A pending book was given up, and the night sealed, before the cut-off |
@@ -672,6 +751,9 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [verify-cancelled-night-breaks-the-chain](verify-cancelled-night-breaks-the-chain.md) | A cancelled night's folder failed `verify --chain` |
 | [verify-chain-hides-what-is-unchecked](verify-chain-hides-what-is-unchecked.md) | `verify --chain` hid what it had not checked |
 | [verify-named-cancelled-folder](verify-named-cancelled-folder.md) | `verify --chain nights/*` failed on a cancelled night's folder |
+| [verify-named-discarded-folder](verify-named-discarded-folder.md) | `verify --chain` failed on a discarded night's own folder |
 | [waiting-querys-pads-hold-up-a-switch](waiting-querys-pads-hold-up-a-switch.md) | A waiting query's pads held up a new key |
 | [waiting-reader-takes-late-books](waiting-reader-takes-late-books.md) | A night that waited for a kept one took late books |
 | [was-counted-picks-a-bank-unwarned](was-counted-picks-a-bank-unwarned.md) | `was_counted` picked out one bank with no warning |
+| [withdrawal-under-the-next-roster](withdrawal-under-the-next-roster.md) | A withdrawal that ran again under the next roster ended a later approval |
+| [withdrawn-book-has-no-audit-line](withdrawn-book-has-no-audit-line.md) | The withdrawal of a book had no line in the audit log |

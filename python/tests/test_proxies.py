@@ -206,6 +206,8 @@ def test_a_review_names_the_tables_and_the_terms_that_it_has_read() -> None:
 
     def answer(path: str, _: dict[str, str]) -> Answer:
         asked.append(path)
+        if "/review" in path:
+            return 204, "", b""
         read = {"publication": {"digest": "d1"}, "terms": "t1", "files": {}, "differences": []}
         return 200, "application/json", json.dumps(read).encode()
 
