@@ -220,7 +220,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-filers-6-too-few-members-remain](open-filers-6-too-few-members-remain.md) | A filer gets no receipt from a member that has joined since, or once at most t of its night's members remain |
 | [open-filers-K36-cheats-delay-filers](open-filers-K36-cheats-delay-filers.md) | Registered filers that cheat together delay an honest one at a listener |
 | [open-files-that-look-sound](open-files-that-look-sound.md) | Some faulty files are the same as sound ones |
-| [open-founding-needs-a-timely-network](open-founding-needs-a-timely-network.md) | A network that works against a founding can hold it up |
+| [founding-needs-a-timely-network](open-founding-needs-a-timely-network.md) | A network that works against a founding can hold it up |
 | [open-job-that-met-no-node](open-job-that-met-no-node.md) | A keyed job that met a stopped node undid a correction when it ran again |
 | [open-keys-that-leave-no-trace](open-keys-that-leave-no-trace.md) | A draft's retry replaced its correction if a lost disk left no trace of its key |
 | [open-last-holder-holds-results-back](open-last-holder-holds-results-back.md) | A bank gets no newer result while the only holder of an older one is down |

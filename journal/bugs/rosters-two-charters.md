@@ -22,4 +22,4 @@ An upgrade did the same, if banks went back after the founding and restored thei
 - *Follow a charter that t+1 peers hold.* That does not settle an even split. A tie-break does not either, since a liar can show the lower charter late, and to some members only.
 
 **Cost.** Nights wait for a founding after each change of roster. With 4 nodes and 100 ms each way, on a busy machine, a node was ready 6.5 to 7.8 s after its switch, where it had been 3.0 to 4.9 s. It was not measured among 100 banks, whose two logs together take 21 s to start.
-So a [hostile network](open-founding-needs-a-timely-network.md) that holds a founding up can now do so after the old roster has ended. The time in which a bank can go back from an upgrade ends about 20 rounds sooner.
+So a [hostile network](founding-needs-a-timely-network.md) that holds a founding up can now do so after the old roster has ended. The time in which a bank can go back from an upgrade ends about 20 rounds sooner.

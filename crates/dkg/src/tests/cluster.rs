@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeMap, time::Duration};
 use tidewater_base::{Disk, Identity, MemoryDisk, Party, PartySet, codec};
-use tidewater_log::{Config, Effects, Event, Input, Leaders, Log};
+use tidewater_log::{Config, Effects, Event, Input, Leaders, Log, coin::Dealt};
 
 enum Process {
     Honest(Box<FoundedLog>),
@@ -63,6 +63,14 @@ impl Cluster {
             let disk = &mut self.hosts[party].disk;
             let log =
                 FoundedLog::for_purpose(identity, purpose, Config::tiny(), self.rng.random(), disk);
+            self.launch(party, Process::Honest(log.into()));
+        }
+    }
+
+    pub fn start_heirs(&mut self, dealt: &Dealt, parties: impl IntoIterator<Item = Party>) {
+        for party in parties {
+            let (identity, disk) = (self.members[party].clone(), &mut self.hosts[party].disk);
+            let log = FoundedLog::heir(identity, dealt, Config::tiny(), self.rng.random(), disk);
             self.launch(party, Process::Honest(log.into()));
         }
     }

@@ -226,3 +226,30 @@ fn each_refused_vote_has_its_reason() {
     assert!(tally.draft.dealings.keys().eq(&[0, 1]));
     assert_eq!(tally.apply(roster, 0, early), Err(Rejected::WrongSignature));
 }
+
+#[test]
+fn heirs_mend_wrong_shares_and_order_votes_under_a_new_name_with_no_founding() {
+    let mut cluster = Cluster::new(7, 3);
+    for cheat in 0..2 {
+        cluster.start_cheat(rigged(&cluster.members[cheat], &[5, 6]));
+    }
+    cluster.start(2..5);
+    cluster.settle();
+    let mut dealt = cluster.log(2).dealt().unwrap();
+    assert_eq!(dealt.outline(), cluster.log(2).founding.charter().unwrap().outline(dealt.roster));
+    let share = |cluster: &Cluster| cluster.log(2).founding.coin().unwrap().share(1);
+    for from in [6, 7] {
+        let (before, step) = (share(&cluster), tidewater_base::Upgrade { from, to: from + 1 });
+        let roster = std::sync::Arc::new(cluster.members[0].roster.upgraded(step));
+        cluster = Cluster::new(7, 3);
+        for own in &mut cluster.members {
+            *own = Identity::new(roster.clone(), own.secrets.clone()).unwrap();
+        }
+        cluster.start_heirs(&dealt, [6, 5, 4, 3, 2]);
+        cluster.assert_founded(&[2, 3, 4, 5, 6]);
+        assert!(cluster.seen.iter().any(|(_, it)| matches!(it, Message::Complaints(_))));
+        assert!(cluster.seen.iter().all(|(_, it)| *it != Message::WantCharter));
+        assert!(share(&cluster) != before);
+        dealt = cluster.log(6).dealt().unwrap();
+    }
+}

@@ -767,3 +767,33 @@ fn a_member_that_is_wiped_and_misses_the_next_handover_gets_the_results_of_all_r
     assert_eq!(results(&consortium.banks[3]), ["first", "second", "third"]);
     assert_eq!(consortium.banks[3].client().rosters().unwrap().len(), 3);
 }
+
+/// The network delivers no message of a founding once a later roster serves, which is the worst that it could do.
+#[test]
+fn no_scheduler_of_a_founding_holds_up_the_nights_after_a_change_of_roster() {
+    const FOUNDING: u8 = 0x41;
+    let start = |bank: &mut Bank| {
+        let filter = |own: &tidewater_base::Identity| -> tidewater_node::LogFilter {
+            let is_first = own.roster.predecessor().is_none();
+            Box::new(move |_, mut sends| {
+                sends.retain(|(_, bytes)| is_first || bytes[0] != FOUNDING);
+                sends
+            })
+        };
+        let log_filter = Some(Box::new(filter) as _);
+        bank.start_with(tidewater_node::Hooks { log_filter, ..Default::default() });
+    };
+    let mut consortium = Consortium::create(4);
+    consortium.banks.iter_mut().for_each(start);
+    consortium.running().for_each(Bank::ready);
+    consortium.rotate(0);
+    consortium.replace(3, "bank-003b");
+    consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
+    for bank in &mut consortium.banks {
+        bank.stop();
+        std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+        start(bank);
+        bank.ready();
+    }
+    consortium.night(&clearing("second", CATALOGUE), "acme-fx,1\n");
+}

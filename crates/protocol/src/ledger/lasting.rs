@@ -19,6 +19,7 @@ use std::{
     sync::Arc,
 };
 use tidewater_base::{Digest, Roster, codec};
+use tidewater_log::coin::Dealt;
 
 /// The version of the encoding. A later release reads this one's. So once this one is out, any change
 /// of a type within needs a higher version, and a reader for the old one.
@@ -41,6 +42,8 @@ pub struct Lasting {
     pub series: BTreeMap<String, Arc<Series>>,
     /// By name, the unopened proposals whose cut-offs a quorum has moved, with the new times.
     pub extended: BTreeMap<String, (Digest, u64)>,
+    /// The key of the next log's coin. Without one, its members found that first.
+    pub coin: Option<Dealt>,
     /// Whether it was read from an earlier release's encoding, so that its series may be in doubt.
     #[serde(skip)]
     pub is_released: bool,
@@ -80,6 +83,7 @@ impl From<released::Lasting> for Lasting {
             annexes: old.annexes.into_iter().map(place).collect(),
             kept: old.kept.into(),
             extended: BTreeMap::new(),
+            coin: None,
             series: old
                 .series
                 .into_iter()
@@ -117,6 +121,7 @@ impl Ledger {
             kept: self.kept.clone(),
             series: self.series.clone(),
             extended: self.extended.clone(),
+            coin: self.successor.and_then(|it| self.next_coin.of(it)).cloned(),
             is_released: false,
         }
     }
@@ -124,6 +129,7 @@ impl Ledger {
     /// The ledger of an empty log, in the epoch of `roster`.
     pub fn starting_from(roster: &Roster, lasting: Lasting) -> Self {
         let Lasting {
+            coin: _,
             names,
             mut decisions,
             seats_roots,

@@ -1,6 +1,7 @@
 # A network that works against a founding can hold it up
 
-**Still open.** The README lists it, and `no_scheduler_stops_the_log_of_a_founding` is expected to fail.
+**Fixed** for every change of roster or release from release 6 on: [the old ledger takes the key](../coin-in-the-lasting-state.md), so no founding runs while nights wait. The first founding and the switch from 0.4.0 still need a timely network.
+The test is `no_scheduler_of_a_founding_holds_up_the_nights_after_a_change_of_roster`. The earlier one asked a log without a coin to outlast every scheduler, which none can.
 
 **Found by** the design itself: see [the founding](../log-founding.md). A model wrote the test.
 
