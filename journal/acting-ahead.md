@@ -18,3 +18,11 @@ The first [left a night without any verdict](bugs/verdicts-signed-night-could-no
 | `wan-killed`, which kills five at the cut-off | 2.96, 3.02, 3.06 | 3.74, 4.23, 4.46 | 1.2 |
 
 A first night never signed ahead, and took 3.0 to 3.1 s before and 3.0 to 3.4 s after. A night whose book stays pending was not measured, nor were the fixes after ed7a9ed0.
+
+Three first nights each then compared 053f4322 with b2a8e1f0, on one busy host of 32 cores. These are the medians.
+
+| Night | Seconds after the cut-off | MiB sent by a node | Peak MiB of memory |
+| --- | --- | --- | --- |
+| 16 banks, 20,000 cells, `wan` | 3.69, then 3.66 | 87.8, then 88.0 | 187, then 187 |
+| The same with `wan-killed` | 5.07, then 5.07 | 87.5, then 88.1 | 188, then 185 |
+| 100 banks, 5,000 cells, `wan` | 5.69, then 5.20, which is within the noise | 80.8, then 81.3 | 173, then 176 |

@@ -18,3 +18,5 @@ The founding ends once the schedule does, and never gives two keys.
 | The rehearsal's coin | Members may hold [different ones](rosters-two-charters.md), and a log whose parties elect differently can split. |
 | Each party's own random choice | That is another kind of agreement, whose expected time is exponential in n when t is near n/3. |
 | An asynchronous key generation | It would work. It is a second consensus protocol with its own sharing, and too large to build and check as a bug fix. |
+
+**Built, and never run.** Commit 3e913965 has the old ledger take the first whole rehearsed charter, so that no founding follows the switch. It is in the history but not in the tree. A second model read its design. It compiles, but no test has run, and its golden files are not recorded.
