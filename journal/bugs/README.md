@@ -558,6 +558,8 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [old-report-got-another-night-before](old-report-got-another-night-before.md) | After a lost disk, an old report was compared with another night |
 | [open-backups-and-discards](open-backups-and-discards.md) | A backup and a discard disagree |
 | [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk was dead lost its old results |
+| [open-consent-apart-from-its-approval](open-consent-apart-from-its-approval.md) | The consent to forget does not go with its approval |
+| [open-filer-blames-a-listener](open-filer-blames-a-listener.md) | A filer with a receipt of 0.4.0 can exit 6 after the switch |
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
 | [open-lagging-order-fails-the-test-run](open-lagging-order-fails-the-test-run.md) | Lagging order fails the test run |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
@@ -566,9 +568,11 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-misread-tables-cross-the-switch](open-misread-tables-cross-the-switch.md) | Tables that name other declarations stop a series at the switch |
 | [open-new-breach-continues-after-a-restore](open-new-breach-continues-after-a-restore.md) | New breach continues after a restore |
 | [open-oldest-report-loses-its-changes](open-oldest-report-loses-its-changes.md) | The switch takes the changes out of the oldest night's report |
+| [open-reader-starves-its-night](open-reader-starves-its-night.md) | A waiting reader starves its extended night |
 | [open-restored-member-forgets-a-reader](open-restored-member-forgets-a-reader.md) | A restored member cannot tell a reader that its result is gone |
 | [open-rotated-key-in-memory](open-rotated-key-in-memory.md) | A rotated key stays in the node's memory |
 | [open-set-outlives-clear-after-a-restart](open-set-outlives-clear-after-a-restart.md) | Set outlives clear after a restart |
+| [open-small-node-calls-a-result-lost](open-small-node-calls-a-result-lost.md) | A node with too little memory calls a result lost |
 | [open-switch-ends-until-agreed](open-switch-ends-until-agreed.md) | The switch from 0.4.0 ends a bank's `--until-agreed` |
 | [open-terms-hide-a-dropped-line](open-terms-hide-a-dropped-line.md) | `terms` leaves a dropped condition out of the differences |
 | [outage-empties-a-querys-private-tables](outage-empties-a-querys-private-tables.md) | After a long outage, a query was certified with no private row for any bank |

@@ -10,13 +10,14 @@ Its branch is merged with `-s ours`, so that its commit can be built from this h
 
 **Test.** `tests/processes/test_packaged_release.py`, and the case `mixed-builds` of `test_a_series_and_its_outsiders_go_on_and_nothing_is_lost`.
 
-**Its own CI** failed twice, on a machine with a load of 200 to 300.
+**Its own CI** has never passed whole. It failed three times, on a machine with a load of 200 to 650. The third run was stopped after 1,724 of its Rust tests.
 
 | Failure | Cause |
 | --- | --- |
 | A receipt was denied | [A bug](receipt-denied-while-it-is-to-come.md), now fixed |
 | The test under kills ran out of time, twice | [Its kills had a fixed rate](tests-kills-starve-a-slow-machine.md). It is replaced |
-| Two tests of `rates` in `crates/net`, once | They measure a rate in real time. They are unchanged, and passed alone and in the second run |
+| Tests of `rates` in `crates/net`, in two runs | They measure a rate in real time. They are unchanged, and passed alone and in the second run |
+| `roster follow` exited 4 in the set-up of a known issue | Probably [this bug](roster-follow-cannot-be-repeated.md), which 0.4.1 keeps |
 | A test of an old key | It read the status before that was published, and now waits for it |
 | Python's test of exports | A pick lacked `date_order`, which it now has |
 

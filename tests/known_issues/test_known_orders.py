@@ -64,6 +64,6 @@ def test_a_new_breach_is_not_continuing_after_a_restore(consortium: Consortium) 
 def test_an_order_that_lags_passes_the_test_run(series: Series) -> None:
     job = series.consortium.clearing
     series.follow(*job)
-    series.order(*job, nodes=[series.alder, *series.nodes[2:]])
+    series.order(*job, "--until-agreed", nodes=[series.alder, *series.nodes[2:]])
     stage(series.nodes[:3], OWN)
     expect(vote(series) == [0] * 3, "a bank that has staged fails the test run")
