@@ -3,7 +3,7 @@
 
 use super::{
     brief::{brief, previous_cutoff},
-    noted::{Noted, note_unconfirmed},
+    noted::{Noted, note_unconfirmed, take_back},
     own::{self, Own},
     read::{has_expired, load, read},
     warnings::{publication, warnings},
@@ -200,8 +200,13 @@ pub(super) fn note_orphans(
     Ok(())
 }
 
+/// Takes back a note from its record, and has the reports that lacked it made again.
+pub(crate) fn recover_note(hub: &Hub, encoded: &[u8]) -> Result<(), Problem> {
+    take_back(hub, encoded)?.map_or(Ok(()), |night| forget_since(hub, &night))
+}
+
 /// Has the reports from a night on made again, if its own was made without its unconfirmed breaches.
-pub(super) fn forget_since(hub: &Hub, night: &str) -> Result<(), Problem> {
+fn forget_since(hub: &Hub, night: &str) -> Result<(), Problem> {
     let _alone = hub.recent.reporting.lock().expect("the lock is not poisoned");
     let view = hub.view();
     let Some(first) = view.result(night).map(|it| it.index) else { return Ok(()) };

@@ -20,10 +20,10 @@ pub(crate) use self::{
     counted::Counted,
     cutoffs::cutoff,
     expiry::{CONFIRMED, discard_old},
-    member::{COMPARED_WITH, INHERITED},
+    member::{COMPARED_WITH, INHERITED, recover_note},
     noted::{
         came_with, edition, mark_lost_notes, note_edition, note_filed, note_key, note_layout,
-        note_refused, noted_layout, notes_to_seal, recover_note,
+        note_refused, noted_layout, notes_to_seal,
     },
     own::{Own, POSITIONS, keep_book, mark_lost_positions},
     read::{certificate, load},

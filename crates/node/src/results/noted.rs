@@ -296,16 +296,15 @@ pub(crate) fn notes_to_seal(hub: &Hub, session: &str) -> Result<Vec<(u64, Vec<u8
 }
 
 /// Saves a note from a record.
-pub(crate) fn recover_note(hub: &Hub, encoded: &[u8]) -> Result<(), Problem> {
+/// Gives its night, if it has that night's unconfirmed breaches.
+pub(super) fn take_back(hub: &Hub, encoded: &[u8]) -> Result<Option<String>, Problem> {
     let refusal = || Problem::invalid("the record holds no note that this release reads");
     let (Sealed { session, serial, note }, _) =
         codec::decode_prefix(encoded).ok_or_else(refusal)?;
     let has_breaches = matches!(note, Note::Unconfirmed(_));
     edit(hub, &session, |noted| noted.notes.insert(serial, note))?;
-    if has_breaches {
-        super::member::forget_since(hub, &session)?;
-    }
-    hub.transact(|disk| DAMAGED_NOTES.remove(disk, &name_digest(&session)))
+    hub.transact(|disk| DAMAGED_NOTES.remove(disk, &name_digest(&session)))?;
+    Ok(has_breaches.then_some(session))
 }
 
 /// Marks the notes that a copy of the archive has left out, as they were damaged.
