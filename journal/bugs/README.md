@@ -564,7 +564,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-lagging-order-fails-the-test-run](open-lagging-order-fails-the-test-run.md) | Lagging order fails the test run |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
 | [open-lone-terms](open-lone-terms.md) | A lost disk loses terms that only its bank has approved |
-| [open-lost-disk-drops-a-cleared-layout](open-lost-disk-drops-a-cleared-layout.md) | Lost disk drops a cleared layout |
 | [open-misread-tables-cross-the-switch](open-misread-tables-cross-the-switch.md) | Tables that name other declarations stop a series at the switch |
 | [open-new-breach-continues-after-a-restore](open-new-breach-continues-after-a-restore.md) | New breach continues after a restore |
 | [open-oldest-report-loses-its-changes](open-oldest-report-loses-its-changes.md) | The switch takes the changes out of the oldest night's report |
@@ -666,6 +665,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [series-leavers-clear-waits](series-leavers-clear-waits.md) | A leaver's bare `schedule clear` waited |
 | [series-level-reset](series-level-reset.md) | An order that named no level widened it |
 | [series-listed-tables-lost](series-listed-tables-lost.md) | Restores in turn lost the tables that awaited reviews |
+| [series-lost-disk-drops-a-cleared-layout](series-lost-disk-drops-a-cleared-layout.md) | After a lost disk, a cleared order's night took any book |
 | [series-mistyped-clear-after-a-lost-disk](series-mistyped-clear-after-a-lost-disk.md) | A mistyped `schedule clear` exited 0 after a lost disk |
 | [series-mistyped-clear-repeats](series-mistyped-clear-repeats.md) | The repeat of a mistyped `schedule clear` exited 0 |
 | [series-new-cell-hides-breach](series-new-cell-hides-breach.md) | A new cell raised its group's limit |

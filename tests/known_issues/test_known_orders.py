@@ -6,8 +6,7 @@ from contextlib import ExitStack
 from consortium import PATIENCE, Consortium, order, soon, start
 from expected import expect, racy_issue
 from releases import OWN, stage
-from steps import HOUR, INVALID, open_by_order, paused, running
-from test_recovery import recover, wipe
+from steps import HOUR, paused, running
 from test_reports import changes
 from test_series_terms import Series
 from test_series_upgrade import series, vote
@@ -32,18 +31,6 @@ def test_a_changed_order_does_not_outlive_a_later_clear(consortium: Consortium) 
         changed.wait(PATIENCE)
         assert clear.wait(PATIENCE) == 0
     expect(not alder.json("status")["orders"], "the order stands")
-
-
-@racy_issue("after a cancel, the ledger does not show that an order had approved the night")
-def test_a_cleared_orders_night_needs_a_layout_after_a_lost_disk(consortium: Consortium) -> None:
-    alder, *_ = nodes = consortium.found()
-    night, cents = open_by_order(consortium, nodes), consortium.book("50000.00")
-    alder.ok("schedule", "clear", "night")
-    alder.ok("cancel", night)
-    assert alder.answer("submit", night, cents).returncode == INVALID
-    wipe(alder)
-    recover(alder)
-    expect(alder.answer("submit", night, cents).returncode != 0, "a book in cents is filed")
 
 
 @racy_issue("last night's lost notes are taken for a doubted cure")

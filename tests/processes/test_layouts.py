@@ -6,6 +6,7 @@ import pytest
 from clock import Clock
 from consortium import Consortium, Node, each, order, soon, start, utc
 from steps import DAY, HOUR, everyone, warnings
+from test_recovery import recover, wipe
 
 USUAL = "currency = USD\ngross = 100..9999\n"
 INVALID, NOT_YET = 2, 3
@@ -269,6 +270,22 @@ def test_an_open_night_keeps_its_layout_after_a_clear_and_a_lone_cancel(
     series.alder.ok("schedule", "clear", "night")
     series.alder.ok("cancel", series.night)
     series.refuses(book("300000.00"), "above its layout's range")
+
+
+@pytest.mark.parametrize("is_taken_back", [False, True])
+def test_a_cleared_orders_night_needs_a_layout_after_a_lost_disk(
+    consortium: Consortium, is_taken_back: bool
+) -> None:
+    series = Series(consortium)
+    alder = series.alder
+    alder.ok("schedule", "clear", "night")
+    alder.ok("cancel", series.night)
+    if is_taken_back:
+        alder.ok("approve", series.night, "--proposed-by", "birch", "--revision", 2, "--yes")
+    wipe(alder)
+    recover(alder)
+    series.refuses(book("300000.00"), "its order is cleared")
+    series.takes(book("300.00"), "300.00", "--layout", consortium.root / "usual.txt")
 
 
 def test_a_new_layout_reads_a_correction_and_no_repeat(

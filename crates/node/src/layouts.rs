@@ -1,7 +1,7 @@
 //! The layout that a standing order keeps for its nights' books.
 //!
 //! Nobody watches a series' job, so its books are taken only with a layout. The ledger says whether the
-//! bank has an order and which, so no lost or restored disk lets a book in without one, or with an old one.
+//! bank has had an order and which, so no lost or restored disk lets a book in without one, or with an old one.
 
 use crate::{
     api::{Code, Problem},
@@ -155,15 +155,9 @@ fn of_series(view: &View, session: &str) -> Result<Option<Layout>, Problem> {
     if !view.engine.active && Series::of(session).date.is_some() {
         return Err(Refusal::CatchingUp.into());
     }
-    let is_here =
-        |it: Decision| it.value.digest().is_some_and(|it| view.orders.documents.contains_key(&it));
     let listed = view.engine.decisions.all().filter_map(|(subject, decision)| match subject {
-        // Its open nights go on when an order is cleared, even if the bank votes to cancel them.
-        Subject::Order(prefix)
-            if !decision.ended || is_here(decision) || view.is_by_order(session) =>
-        {
-            Some(prefix.clone())
-        }
+        // A cleared order's open nights go on, and the ledger does not show which those are.
+        Subject::Order(prefix) if decision.has_stood() => Some(prefix.clone()),
         _ => None,
     });
     let prefixes = listed.chain(view.given_orders().into_keys());
@@ -182,6 +176,10 @@ fn of_series(view: &View, session: &str) -> Result<Option<Layout>, Problem> {
             "its order has none. Make one from a usual book with `tidewater layout new`, and give it \
              to `schedule set --layout`, or with the book",
         ),
+        // It has no record any more.
+        None if view.decision_on(&prefix).is_some_and(|it| it.ended) => {
+            (Code::Invalid, "its order is cleared. Give --layout with the book")
+        }
         None => (
             Code::NotYet,
             "this disk lacks its order. Run `tidewater recover`, or give --layout with the book",

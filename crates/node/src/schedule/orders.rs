@@ -14,7 +14,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tidewater_base::{Digest, Revision};
+use tidewater_base::Digest;
 use tidewater_protocol::{
     Phase, Refusal, SessionStatus,
     decisions::{Command, Decision, Subject},
@@ -94,12 +94,6 @@ impl View {
             _ => None,
         });
         lost.collect()
-    }
-
-    /// Whether the bank's approval of a session is an order's. One by hand has a number.
-    pub fn is_by_order(&self, session: &str) -> bool {
-        let approval = self.engine.decisions.latest(&Subject::Approval(session.to_owned()));
-        approval.is_some_and(|it| it.revision == Revision::IMPORTED)
     }
 
     /// Whether nothing can put this document in force again, and neither the status nor a book has use for it.
