@@ -210,14 +210,15 @@ impl SetOrder {
             holidays_before: None,
             layout,
         };
-        // A `clear` that comes from here on wins, however long this command waits. A node that cannot tell
-        // what stands gets the order all the same.
-        let decisions = context.decide(&self.numbered.patience, |node| match node.decisions() {
-            Err(silence @ ClientError::Unreachable { .. }) => Err(silence),
-            answer => Ok(answer.unwrap_or_default()),
-        })?;
-        let mut orders = decisions.iter().filter(|it| it.kind == DecisionKind::Order && !it.ended);
-        let stood = orders.find(|it| it.name == request.timetable.prefix);
+        // Any `clear` wins that the node does not know of yet, however long this command waits.
+        let known =
+            context.decide(&self.numbered.patience, |node| match node.known_decisions() {
+                Err(silence @ ClientError::Unreachable { .. }) => Err(silence),
+                answer => Ok(answer.unwrap_or_default()),
+            })?;
+        let mut orders = known.iter().filter(|it| it.kind == DecisionKind::Order);
+        let known = orders.find(|it| it.name == request.timetable.prefix);
+        let replaces = known.map_or(0, |it| it.first_unended());
         let look = |request: &ScheduleRequest| {
             context.decide(&self.numbered.patience, |node| node.preview_schedule(request))
         };
@@ -244,10 +245,8 @@ impl SetOrder {
             context,
             &format!("{}\n\n{}", when(&request.timetable), preview.explanation),
         )?;
-        let set = self.numbered.decide(context, |node| match stood {
-            Some(it) => node.replace_schedule(&request, it.revision),
-            None => node.set_schedule(&request),
-        })?;
+        let set =
+            self.numbered.decide(context, |node| node.replace_schedule(&request, replaces))?;
         context.print(&set, format!("\nThe standing order is set. {}", takes_effect(&set)))
     }
 }

@@ -570,7 +570,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-reader-starves-its-night](open-reader-starves-its-night.md) | A waiting reader starves its extended night |
 | [open-restored-member-forgets-a-reader](open-restored-member-forgets-a-reader.md) | A restored member cannot tell a reader that its result is gone |
 | [open-rotated-key-in-memory](open-rotated-key-in-memory.md) | A rotated key stays in the node's memory |
-| [open-set-outlives-clear-after-a-restart](open-set-outlives-clear-after-a-restart.md) | Set outlives clear after a restart |
 | [open-small-node-calls-a-result-lost](open-small-node-calls-a-result-lost.md) | A node with too little memory calls a result lost |
 | [open-switch-ends-until-agreed](open-switch-ends-until-agreed.md) | The switch from 0.4.0 ends a bank's `--until-agreed` |
 | [open-terms-hide-a-dropped-line](open-terms-hide-a-dropped-line.md) | `terms` leaves a dropped condition out of the differences |
@@ -685,6 +684,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [series-review-other-currency](series-review-other-currency.md) | A review called limits in another currency reviewed |
 | [series-second-staging-measures-nothing](series-second-staging-measures-nothing.md) | A second `upgrade stage` measured no publication |
 | [series-set-before-recover](series-set-before-recover.md) | An order that was set before `recover` lost its layout and currency |
+| [series-set-outlives-clear-after-a-restart](series-set-outlives-clear-after-a-restart.md) | A `schedule set` that waited for its node to catch up outlived a later `clear` |
 | [series-set-outlives-clear](series-set-outlives-clear.md) | A waiting `schedule set` outlived a later `clear` |
 | [series-stale-approvals](series-stale-approvals.md) | Stale approvals by hand stopped an order's nights |
 | [series-stated-limit-as-sum](series-stated-limit-as-sum.md) | A stated group limit was taken for a sum |

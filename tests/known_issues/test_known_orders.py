@@ -1,36 +1,13 @@
 """Standing orders, and the reports of their nights."""
 
-import time
-from contextlib import ExitStack
-
-from consortium import PATIENCE, Consortium, order, soon, start
+from consortium import Consortium, start
 from expected import expect, racy_issue
 from releases import OWN, stage
-from steps import HOUR, paused, running
 from test_reports import changes
 from test_series_terms import Series
 from test_series_upgrade import series, vote
 
 __all__ = ["series"]
-
-
-@racy_issue("a node that is catching up cannot tell the command which revision stands")
-def test_a_changed_order_does_not_outlive_a_later_clear(consortium: Consortium) -> None:
-    alder, _, *others = consortium.found()
-    terms = [*order("n", time.time() + 6 * HOUR), *consortium.clearing]
-    alder.ok(*terms)
-    alder.kill()
-    with ExitStack() as jobs:
-        with paused(*others):
-            alder.start()
-            assert soon(lambda: alder.run("status").returncode == 0, PATIENCE)
-            changed = jobs.enter_context(running(alder, *terms, "--revision", 2))
-            time.sleep(14)
-            clear = jobs.enter_context(running(alder, "schedule", "clear", "n"))
-            time.sleep(2)
-        changed.wait(PATIENCE)
-        assert clear.wait(PATIENCE) == 0
-    expect(not alder.json("status")["orders"], "the order stands")
 
 
 @racy_issue("last night's lost notes are taken for a doubted cure")

@@ -10,6 +10,8 @@ from consortium import CATALOGUE, PATIENCE, Consortium, Node, order, soon, start
 from expected import expect
 from steps import await_leaving, paused, running
 
+import tidewater
+
 OVER_BANKS = """param limit[bank]: integer
 input exposure: integer in 0 .. 1000
 output over[bank]: integer = exposure > limit
@@ -235,6 +237,39 @@ def test_an_order_that_waits_to_be_confirmed_does_not_outlive_a_clear(
         job.communicate(timeout=PATIENCE)
     assert job.returncode == 4 and not alder.json("status")["orders"]
     alder.ok(*command, "--revision", 2, "--yes")
+
+
+@pytest.mark.parametrize("event", ["restart", "lost disk", "earlier clear"])
+def test_an_order_that_waits_for_its_node_to_catch_up_outlives_no_later_clear(
+    consortium: Consortium, event: str
+) -> None:
+    alder, _, *others = consortium.found()
+    terms = [*order("n", time.time() + 6 * 3600), *consortium.clearing]
+    alder.ok(*terms)
+    if is_earlier := event == "earlier clear":
+        alder.ok("schedule", "clear", "n")
+    alder.lose_disk() if event == "lost disk" else alder.kill()
+    with ExitStack() as jobs:
+
+        def waiting(*command: object) -> subprocess.Popen[bytes]:
+            job = subprocess.Popen(alder.command(*command), stderr=subprocess.PIPE)
+            jobs.callback(jobs.enter_context(job).kill)
+            assert job.stderr and any(b"still waiting" in line for line in job.stderr)
+            return job
+
+        with paused(*others):
+            alder.start()
+            assert soon(lambda: alder.run("status").returncode == 0, PATIENCE)
+            # It reads its own copy of the log first.
+            line = tidewater.Client.from_folder(alder.folder)._line
+            assert not is_earlier or soon(
+                lambda: line.first_unended("order", "n", None) == 2, PATIENCE
+            )
+            changed = waiting(*terms, "--revision", 2)
+            clear = None if is_earlier else waiting("schedule", "clear", "n")
+        assert not clear or clear.wait(PATIENCE) == 0
+        assert changed.wait(PATIENCE) == (0 if is_earlier else 4)
+    assert bool(alder.json("status")["orders"]) == is_earlier
 
 
 def test_a_leavers_clear_says_that_it_has_left(consortium: Consortium) -> None:

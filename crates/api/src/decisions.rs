@@ -33,3 +33,10 @@ pub struct ListedDecision {
     /// Whether that revision has been ended.
     pub ended: bool,
 }
+
+impl ListedDecision {
+    /// The lowest revision that can yet be ended.
+    pub fn first_unended(&self) -> u64 {
+        self.revision + u64::from(self.ended)
+    }
+}

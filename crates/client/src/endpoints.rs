@@ -156,6 +156,11 @@ impl Client {
         self.get("/v1/decisions")
     }
 
+    /// The same, as far as the node knows them, even while it is catching up.
+    pub fn known_decisions(&self) -> Result<Vec<ListedDecision>> {
+        self.get("/v1/decisions?stale=true")
+    }
+
     /// The kept nights, in the order of their opening.
     pub fn kept(&self) -> Result<Vec<KeptNight>> {
         self.get("/v1/kept")
@@ -181,9 +186,9 @@ impl Client {
         self.send_json(self.decision(Method::PUT, "/v1/schedule"), request)
     }
 
-    /// The same, unless the order has been cleared since it had this revision.
-    pub fn replace_schedule(&self, request: &ScheduleRequest, stood: u64) -> Result<Schedule> {
-        let path = format!("/v1/schedule?replaces={stood}");
+    /// The same, unless this revision of the order or a later one has been cleared.
+    pub fn replace_schedule(&self, request: &ScheduleRequest, first: u64) -> Result<Schedule> {
+        let path = format!("/v1/schedule?replaces={first}");
         self.send_json(self.decision(Method::PUT, &path), request)
     }
 

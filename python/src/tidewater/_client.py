@@ -188,8 +188,7 @@ class Client:
         request: Json = {"timetable": timetable, "program": program, "cold": cold}
         request["layout"] = None if layout is None else layout_text(layout)
         # A `clear_schedule` that comes from here on wins, however long this call waits.
-        stood = self._line.in_force("order", prefix, timeout)
-        path = "/v1/schedule" + ("" if stood is None else f"?replaces={stood}")
+        path = f"/v1/schedule?replaces={self._line.first_unended('order', prefix, timeout)}"
         # The warnings come first, so that a filter can stop the order.
         look = partial(self._line.decide, "POST", "/v1/schedule/preview", request, timeout=timeout)
         try:

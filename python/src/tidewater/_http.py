@@ -152,17 +152,17 @@ class Line:
 
         self._repeat(attempt, timeout)
 
-    def in_force(self, kind: str, name: str, timeout: float | None) -> int | None:
-        """The revision of a decision that stands, if the node can tell."""
+    def first_unended(self, kind: str, name: str, timeout: float | None) -> int:
+        """The lowest revision of a decision that the node does not know to have ended."""
 
         def attempt(line: Line, _: float) -> list[Any]:
             with suppress(_Busy, RefusedError):
-                return list(json.loads(line._send("GET", "/v1/decisions", None, {})))
+                return list(json.loads(line._send("GET", "/v1/decisions?stale=true", None, {})))
             return []
 
-        listed = (it for it in self._repeat(attempt, timeout) if not it["ended"])
-        own = (int(it["revision"]) for it in listed if (it["kind"], it["name"]) == (kind, name))
-        return next(own, None)
+        listed = self._repeat(attempt, timeout)
+        own = (it for it in listed if (it["kind"], it["name"]) == (kind, name))
+        return next((int(it["revision"] + it["ended"]) for it in own), 0)
 
     def _post(self, method: str, path: str, body: Body, revision: int | None, left: float) -> Any:
         path += "&" if "?" in path else "?"

@@ -42,8 +42,8 @@ pub(super) struct WhichOrder {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Replaced {
-    /// The revision that stood when the sender began. If the order has been cleared since, the request is
-    /// a `conflict`. By default, the one that stands when the request arrives.
+    /// The lowest revision that had not been cleared when the sender began. If it has been since, or a later
+    /// one, the request is a `conflict`. By default, as this node knows it when the request arrives.
     replaces: Option<u64>,
 }
 
@@ -103,8 +103,6 @@ pub(super) async fn set_schedule(
 ) -> Result<Json<Schedule>, Problem> {
     let (revision, wait) = (numbered.revision()?, wait.duration()?);
     hub.view().check_membership()?;
-    // Until the node is active, its disk may be a backup.
-    let was_active = hub.view().engine.active;
     let (own, at_first) = (hub.clone(), hub.view().engine.decisions.clone());
     let (order, source) = parsing(move || read_order(&own, parse_order(&body)?)).await?;
     let earlier = hub.view().newest_order(&order.timetable.prefix).cloned();
@@ -115,16 +113,15 @@ pub(super) async fn set_schedule(
     let began = Instant::now();
     let age = layouts::age(&hub, order.timetable.prefix.clone(), wait).await?;
     crate::records::admit_order(&hub, &order).await?;
-    let stood = at_first.latest(&order.subject()).filter(|it| !it.ended);
-    let replaces = replaces.or(stood.filter(|_| was_active).map(|it| it.revision.get()));
+    let subject = order.subject();
+    let known = at_first.latest(&subject).and_then(|it| super::decisions::listed((&subject, it)));
+    let replaces = replaces.or(known.map(|it| it.first_unended())).unwrap_or(0);
     let is_owner = authorization::is_owner();
     let make = move |view: &View, now_ms| {
         let ending = view.decision_on(&order.timetable.prefix).filter(|it| it.ended);
-        if let Some((ending, replaces)) = ending.zip(replaces)
-            && (replaces..revision.get()).contains(&ending.revision.get())
-        {
-            let cause =
-                "the order was cleared after this command began; run it again if it is still meant";
+        if ending.is_some_and(|it| (replaces..revision.get()).contains(&it.revision.get())) {
+            let cause = "since this command began, the node has learnt that the order is cleared; run it \
+                         again if it is still meant";
             return Err(Problem::new(Code::Conflict, cause));
         }
         source.apply(
