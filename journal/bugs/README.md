@@ -708,6 +708,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [slow-absentee-never-follows](slow-absentee-never-follows.md) | A member behind a slow path never followed a change of roster |
 | [slow-member-loses-a-kept-night](slow-member-loses-a-kept-night.md) | One slow bank and one dead one made a kept night unreadable |
 | [slow-path-never-links](slow-path-never-links.md) | No link came up over a round trip of more than 6 s |
+| [small-disk-drops-a-banks-copies](small-disk-drops-a-banks-copies.md) | A bank that was restored onto a small disk erased its copies at every holder |
 | [small-stock-outgrows-its-estimate](small-stock-outgrows-its-estimate.md) | A small stock of many kinds outgrew its estimate |
 | [staging-bank-that-cannot-dial-never-follows](staging-bank-that-cannot-dial-never-follows.md) | A bank that could only be dialled never heard of an upgrade or a change of roster that it missed |
 | [staging-borne-damage-kills-at-the-switch](staging-borne-damage-kills-at-the-switch.md) | One damaged bit that the old release bore killed the node at the switch |

@@ -21,7 +21,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - A leaver's `upgrade wait` exits 4, and `token revoke --revision 1` ends revision 2. Each was seen once.
 - Of a name with two addresses, one never gets a patient dial.
 - An upgrade leaves out a value that the device fails to read just then, and later erases the old archive.
-- A bank that is restored onto a small disk may have no room for its own copies, and its next floor then drops them at every holder.
 - A clock that is briefly ahead lowers a node's word on a timed change, and so may let a night open that waited for it.
 - A bank still counts as a night's submitter after it has approved other terms or lost its disk, or if its book came just as the epoch closed. So that night may take the last room.
 - A bank that has discarded a result counts among its holders, so the only true one may make no copy. One that is added again gets no wrap in existing copies.

@@ -628,6 +628,57 @@ fn no_change_takes_away_the_holders_of_a_result_that_a_quorum_has_no_room_to_cop
     assert_eq!(results(&consortium.banks[0]), ["first"]);
 }
 
+#[test]
+fn a_bank_that_is_restored_onto_a_small_disk_leaves_its_copies_with_their_holders() {
+    let mut consortium = with_a_large_result_and_an_absentee();
+    consortium.replace(3, "bank-003b");
+    bring_the_absentee_back(&mut consortium);
+    let held = |consortium: &Consortium| HeldCopy::at(&consortium.banks[3], "bank-001");
+    eventually("the newcomer has the copy", || held(&consortium).is_some_and(|it| it.is_whole));
+    consortium.banks[1].stop();
+    fs::remove_dir_all(consortium.banks[1].folder.data_path()).unwrap();
+    start_with_small_caps(&mut consortium.banks[1], Some(0));
+    consortium.banks[1].ready();
+    consortium.rotate(1);
+    eventually("it signs its other records again", || {
+        held(&consortium).inspect(|it| assert!(it.is_whole)).is_some_and(|it| it.floor > 0)
+    });
+    start_with_small_caps(&mut consortium.banks[1], None);
+    eventually("it signs the copy again", || {
+        held(&consortium).inspect(|it| assert!(it.is_whole)).is_some_and(|it| it.serial > it.floor)
+    });
+}
+
+/// A bank's copy of that large result, as a member holds it.
+struct HeldCopy {
+    is_whole: bool,
+    serial: u64,
+    /// That of the bank's other records.
+    floor: u64,
+}
+
+impl HeldCopy {
+    /// None if the holder's archive changed while it was read.
+    fn at(holder: &Bank, maker: &str) -> Option<Self> {
+        use tidewater_base::{Digest, Disk, codec};
+        use tidewater_protocol::records::{Head, Kind, Name};
+
+        let name = format!("release-{}", tidewater_protocol::RELEASE);
+        let mut disk = tidewater_store::released::read(&holder.folder.archive_path(), &name);
+        let keys = disk.keys("archive/record-head");
+        let heads =
+            Vec::<Head>::from_iter(keys.iter().flat_map(|it| codec::decode(&disk.get(it)?)));
+        let bank = Name::of_bank(maker);
+        let of = |kind| heads.iter().filter(move |it| (it.name.bank, it.name.kind) == (bank, kind));
+        let serial = |kind| of(kind).map(|it| it.version.serial).min().unwrap_or(0);
+        disk.failure().is_none().then(|| Self {
+            is_whole: of(Kind::Copy(0)).map(|it| it.len).sum::<u32>() > 32 << 10,
+            serial: serial(Kind::Copy(0)),
+            floor: serial(Kind::Order(Digest([1; 32]))),
+        })
+    }
+}
+
 fn bring_the_absentee_back(consortium: &mut Consortium) {
     consortium.banks[0].start();
     let absentee = &consortium.banks[0];

@@ -115,7 +115,7 @@ impl Own {
             (results.epoch(place.roster)?, CERTIFICATES.get(cx.disk, &place)?);
         let bucket = Bucket::of(place.roster, &certificate.statement.session);
         let kind = Kind::Copy(place.sequence);
-        let made = store.own(bucket, kind).map(|head| (Stamp::of(head), store.is_whole(head)));
+        let made = store.own_copy(bucket, kind).map(|head| (Stamp::of(head), store.is_whole(head)));
         let is_discarded = EXPIRED.contains(cx.disk, &place);
         let others = store.copies_from(bucket).take_while(|it| is_discarded && it.bucket == bucket);
         for name in Vec::from_iter(others.copied()) {

@@ -5,10 +5,11 @@
 //! whether a floor is due, so a node that restarts begins again.
 //!
 //! A floor erases what the bank does not know of. So it hears more peers first than it needs to catch up.
+//! Its copies have a floor of their own, which waits until its disk has had room for them all.
 
 use super::{
     own::Own,
-    piece::{Bucket, FLOOR, Head, Kind},
+    piece::{Bucket, COPIES_FLOOR, FLOOR, Head, Kind},
     signers::Signers,
     store::Store,
 };
@@ -37,6 +38,8 @@ pub(super) struct Raising {
 
 struct Pass {
     floor: u64,
+    /// Whether all of the bank's copies are among the records.
+    has_copies: bool,
     /// The records yet to be signed again. What a retired key adds meanwhile is not among them.
     left: Vec<(Bucket, Kind)>,
     /// Where the lane ended after the last of them.
@@ -53,20 +56,24 @@ impl Raising {
         (signers, heard): (&Signers, PartySet),
         results: &Results,
     ) {
-        let is_due = store.own_floor() < own.serials.0 || store.own_usage().has_many_blanks();
+        let is_due = store.own_floor(FLOOR) < own.serials.0
+            || store.own_floor(COPIES_FLOOR) < own.serials.0 && !store.lacks_own_copies()
+            || store.own_usage().has_many_blanks();
         if self.pass.is_none() && is_due && self.has_heard_enough(cx, signers, heard) {
             let floor = own.next_serial(cx, store);
             own.coming_floor = floor;
             let heads = store.own_from(Bucket::default());
             let left = heads.map(|head| (head.name.bucket, head.name.kind)).collect();
             // Only a thief of the present key can have used up its serials.
-            self.pass = (floor > store.own_floor() && floor < own.serials.1).then(|| Pass {
+            self.pass = (floor > store.own_floor(FLOOR) && floor < own.serials.1).then(|| Pass {
                 floor,
+                has_copies: true,
                 left,
                 end: own.lanes.position(),
             });
         }
         let Some(pass) = &mut self.pass else { return };
+        pass.has_copies &= !store.lacks_own_copies();
         let mut signed = 0;
         while let Some((bucket, kind)) = pass.left.pop() {
             let head = store.own(bucket, kind).filter(|it| !kind.is_discarded(it.len));
@@ -87,14 +94,22 @@ impl Raising {
             }
         }
         if own.lanes.holders_up_to(pass.end) + 1 >= cx.committee.quorum() {
-            let record = (Bucket::ORDERS, FLOOR, Digest::default());
-            own.write_as(cx, store, record, pass.floor, Bytes::new());
+            let mut raise = |kind| {
+                let record = (Bucket::ORDERS, kind, Digest::default());
+                own.write_as(cx, store, record, pass.floor, Bytes::new());
+            };
+            raise(FLOOR);
+            if pass.has_copies {
+                raise(COPIES_FLOOR);
+                tracing::info!("this bank's records are all under its present key");
+            } else {
+                tracing::warn!("this node needs more disk to sign its copies of old results again");
+            }
             // A peer may have had no room for some until now.
             own.lanes.invite_all();
             own.offer_again();
             *self = Self::default();
             cx.again();
-            tracing::info!("this bank's records are all under its present key");
         }
     }
 
@@ -147,7 +162,7 @@ pub(super) fn is_genuine<'a>(
 ) -> bool {
     let (bucket, is_known) = (head.name.bucket, |id| signers.may_have_served(id));
     match head.name.kind {
-        FLOOR => false,
+        FLOOR | COPIES_FLOOR => false,
         Kind::Order(_) | Kind::Reader(_) | Kind::Terms(_) => bucket == Bucket::ORDERS,
         Kind::LinkKey(roster) => {
             bucket == Bucket::ORDERS && is_known(roster) && whole.len() <= MAX_LINK_KEY

@@ -12,6 +12,8 @@ pub(super) const FRAMING: usize = 512;
 pub(super) const CHOICE: Kind = Kind::Order(Digest([0; 32]));
 /// A blank record among the orders, whose serial is its bank's [floor](super::floor).
 pub(super) const FLOOR: Kind = Kind::Order(Digest([1; 32]));
+/// The same for its copies.
+pub(super) const COPIES_FLOOR: Kind = Kind::Order(Digest([2; 32]));
 
 /// The records of one night, of all banks. Parties compare what they hold bucket by bucket.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,7 +70,12 @@ pub enum Kind {
 impl Kind {
     /// Whether a record of this kind and length says only that its bank has discarded it.
     pub(super) fn is_discarded(self, len: u32) -> bool {
-        len == 0 && !matches!(self, CHOICE | FLOOR | Self::Reader(_) | Self::Discard)
+        len == 0 && !matches!(self, CHOICE | FLOOR | COPIES_FLOOR | Self::Reader(_) | Self::Discard)
+    }
+
+    /// The floor that ends the older records of this kind.
+    pub(super) fn floor(self) -> Self {
+        if matches!(self, Self::Copy(_) | COPIES_FLOOR) { COPIES_FLOOR } else { FLOOR }
     }
 
     /// The input that it is about.

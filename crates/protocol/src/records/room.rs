@@ -11,7 +11,7 @@ pub const MAX_COPY: usize = 4 * crate::MAX_DOCUMENT;
 /// All members' copies may take one part in so many of the disk, so liars' take under a third of that.
 const DISK_PARTS: u64 = 4;
 /// One bank's take at most so many times the least cap, which bounds the memory for their heads.
-const MAX_CAPS: u64 = 64;
+pub(super) const MAX_CAPS: u64 = 64;
 
 pub(crate) struct Room {
     least: u64,

@@ -1,9 +1,9 @@
 //! Every bank's records on this party's disk.
 
 use super::{
-    piece::{Bucket, FLOOR, Head, Kind, Name, Piece, Spot, Version},
-    room::Room,
-    usage::Usage,
+    piece::{Bucket, Head, Kind, Name, Piece, Spot, Version},
+    room::{MAX_CAPS, Room},
+    usage::{MAX_COPIES, Usage},
 };
 use crate::{
     Receipt, Resources, Tuning,
@@ -24,6 +24,9 @@ const PIECES: Table<(Digest, u64), Piece> = Table::public("archive/record-piece"
 
 /// How many readers one bank's word lets ask for copies. A night can have as many.
 const MAX_READERS: usize = 256;
+
+/// No holder has more of one bank's copies.
+const MAX_UNHELD: usize = (MAX_COPIES * MAX_CAPS) as usize;
 
 /// A piece's version, and the length of its body.
 pub type Held = (Version, u32);
@@ -49,6 +52,8 @@ pub(crate) struct Store {
     serials: BTreeMap<Digest, BTreeSet<(u64, Digest, u32)>>,
     /// Each own record's head with the greatest version.
     own: BTreeMap<(Bucket, Kind), Head>,
+    /// A head of each of this bank's copies that a peer has offered, and that found no room.
+    unheld: BTreeMap<(Bucket, Kind), Head>,
     /// A head of each copy, of any bank.
     copies: BTreeMap<Name, Head>,
     /// The ids of those that have only their heads here.
@@ -128,6 +133,7 @@ impl Store {
             used,
             serials,
             own,
+            unheld: BTreeMap::new(),
             copies,
             hollow,
             readers,
@@ -190,16 +196,17 @@ impl Store {
     }
 
     pub fn is_news(&self, head: &Head) -> bool {
-        self.lacks(head.spot(), head.version) && head.version.serial >= self.floor(head.name.bank)
+        self.lacks(head.spot(), head.version)
+            && head.version.serial >= self.floor(head.name.bank, head.name.kind.floor())
     }
 
-    fn floor(&self, bank: Digest) -> u64 {
-        let held = self.held(Name { bucket: Bucket::ORDERS, bank, kind: FLOOR }.spot(0));
+    fn floor(&self, bank: Digest, kind: Kind) -> u64 {
+        let held = self.held(Name { bucket: Bucket::ORDERS, bank, kind }.spot(0));
         held.map_or(0, |(version, _)| version.serial)
     }
 
-    pub fn own_floor(&self) -> u64 {
-        self.own(Bucket::ORDERS, FLOOR).map_or(0, |head| head.version.serial)
+    pub fn own_floor(&self, kind: Kind) -> u64 {
+        self.own(Bucket::ORDERS, kind).map_or(0, |head| head.version.serial)
     }
 
     pub fn highest_own_serial(&self) -> u64 {
@@ -211,13 +218,20 @@ impl Store {
     pub fn drop_above(&mut self, disk: &mut dyn Disk, last: impl Fn(Digest) -> u64) {
         for bank in Vec::from_iter(self.serials.keys().copied()) {
             let above = self.serials[&bank].iter().rev().take_while(|it| it.0 > last(bank));
-            self.drop_all(disk, bank, above.copied().collect());
+            self.drop_all(disk, bank, above.copied().collect(), |_| true);
         }
     }
 
-    fn drop_all(&mut self, disk: &mut dyn Disk, bank: Digest, pieces: Vec<(u64, Digest, u32)>) {
+    fn drop_all(
+        &mut self,
+        disk: &mut dyn Disk,
+        bank: Digest,
+        pieces: Vec<(u64, Digest, u32)>,
+        is_meant: impl Fn(Kind) -> bool,
+    ) {
         for (_, id, index) in pieces {
-            let Some(Head { name, .. }) = HEADS.salvage(disk, &(bank, (id, index.into()))) else {
+            let head = HEADS.salvage(disk, &(bank, (id, index.into())));
+            let Some(Head { name, .. }) = head.filter(|it| is_meant(it.name.kind)) else {
                 continue;
             };
             self.remove(disk, &name, index);
@@ -278,7 +292,31 @@ impl Store {
                 tracing::info!("stored a record of a bank that has left");
             }
         }
+        self.note_unheld(&piece.head);
         is_taken
+    }
+
+    fn note_unheld(&mut self, head: &Head) {
+        let Name { bucket, bank, kind } = head.name;
+        if bank == self.bank
+            && matches!(kind, Kind::Copy(_))
+            && self.is_news(head)
+            && self.unheld.len() < MAX_UNHELD
+        {
+            let known = self.unheld.entry((bucket, kind)).or_insert(*head);
+            *known = std::cmp::max_by_key(*known, *head, |it| it.version);
+        }
+    }
+
+    /// Whether peers hold some of this bank's copies that have found no room here.
+    pub fn lacks_own_copies(&self) -> bool {
+        self.unheld.values().any(|head| self.is_news(head))
+    }
+
+    /// A head of the newest version of one of this bank's copies, even if only peers hold that.
+    pub fn own_copy(&self, bucket: Bucket, kind: Kind) -> Option<&Head> {
+        let unheld = self.unheld.get(&(bucket, kind)).filter(|head| self.is_news(head));
+        self.own(bucket, kind).into_iter().chain(unheld).max_by_key(|head| head.version)
     }
 
     /// Enters a piece that is news, and erases what it replaces.
@@ -313,10 +351,11 @@ impl Store {
         }
         let serials = self.serials.entry(bank).or_default();
         serials.insert((head.version.serial, spot.id, spot.index));
-        if (spot.bucket, head.name.kind, spot.index) == (Bucket::ORDERS, FLOOR, 0) {
+        let floor = head.name.kind.floor();
+        if (spot.bucket, head.name.kind, spot.index) == (Bucket::ORDERS, floor, 0) {
             let below =
                 serials.iter().take_while(|it| it.0 < head.version.serial).copied().collect();
-            self.drop_all(disk, bank, below);
+            self.drop_all(disk, bank, below, |kind| kind.floor() == floor);
         }
     }
 

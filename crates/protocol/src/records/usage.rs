@@ -4,13 +4,13 @@
 //! which *remain* after a discard, so that this gives all its room back. Remains beyond their cap take the room of
 //! books and orders.
 
-use super::piece::Kind;
+use super::piece::{FLOOR, Kind};
 
 /// A piece counts as at least this part of a cap, which bounds the memory for its heads.
 const MAX_PIECES: u64 = 1 << 16;
 
 /// The same for a copy, whose whole head every member has in memory.
-const MAX_COPIES: u64 = 1 << 12;
+pub(super) const MAX_COPIES: u64 = 1 << 12;
 
 /// A leaver's last positions have this many times less room than the rest.
 const PARTING_SHARE: u64 = 16;
@@ -24,6 +24,11 @@ const MAX_RECEIPT: u32 = 16 << 10;
 /// With this part of a cap used, in percent, a bank adds no night to it. The rest is for what must follow:
 /// that night's other records, orders, and a job that moves from one result's record to the next.
 pub(super) const FULL_PERCENT: u64 = 93;
+
+/// Whether every floor clears such a piece away.
+fn is_blank(kind: Kind, len: u32) -> bool {
+    kind.is_discarded(len) && kind.floor() == FLOOR
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Usage {
@@ -64,7 +69,7 @@ impl Usage {
     pub fn with(mut self, kind: Kind, len: u32) -> Self {
         let (account, charge) = self.charge(kind, len);
         *account += charge;
-        self.blanks += u64::from(kind.is_discarded(len));
+        self.blanks += u64::from(is_blank(kind, len));
         self
     }
 
@@ -72,7 +77,7 @@ impl Usage {
     pub fn without(mut self, kind: Kind, len: u32) -> Self {
         let (account, charge) = self.charge(kind, len);
         *account -= charge;
-        self.blanks -= u64::from(kind.is_discarded(len));
+        self.blanks -= u64::from(is_blank(kind, len));
         self
     }
 
