@@ -117,10 +117,6 @@ impl Own {
         let kind = Kind::Copy(place.sequence);
         let made = store.own_copy(bucket, kind).map(|head| (Stamp::of(head), store.is_whole(head)));
         let is_discarded = EXPIRED.contains(cx.disk, &place);
-        let others = store.copies_from(bucket).take_while(|it| is_discarded && it.bucket == bucket);
-        for name in Vec::from_iter(others.copied()) {
-            store.follow_discard(cx.disk, name);
-        }
         require(made.is_some() || is_scarce)?;
         let bank = &cx.identity.roster.cards()[cx.me].name;
         let without =

@@ -470,6 +470,10 @@ impl Own {
         let bucket = Bucket::of(place.roster, name);
         let is_discarded = EXPIRED.contains(cx.disk, place);
         if is_discarded {
+            let copies = store.copies_from(bucket).take_while(|it| it.bucket == bucket);
+            for name in Vec::from_iter(copies.copied()) {
+                store.follow_discard(cx.disk, name);
+            }
             // A lost disk's books have only their records.
             for input in store.own_in(bucket).filter_map(|head| head.name.kind.input()) {
                 if OPENINGS.contains(cx.disk, &input) {
