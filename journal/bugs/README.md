@@ -443,6 +443,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [answers-same-figures-are-a-late-correction](answers-same-figures-are-a-late-correction.md) | The book that counted was said to lack a late correction |
 | [audit-early-ending-had-no-line](audit-early-ending-had-no-line.md) | An ending that came before the node had caught up had no audit line |
 | [audit-pending-decision-had-no-subject](audit-pending-decision-had-no-subject.md) | The audit log did not say what a pending decision was |
+| [backups-and-discards](backups-and-discards.md) | A backup and a discard disagreed |
 | [bad-sector-stopped-every-start](bad-sector-stopped-every-start.md) | One bad sector stopped the node at every start |
 | [books-key-is-in-the-process-list](books-key-is-in-the-process-list.md) | A book's key could be given only where every user reads it |
 | [cancelled-nights-records-stayed](cancelled-nights-records-stayed.md) | A night that was cancelled in a bank's absence kept its records |
@@ -556,7 +557,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [night-opens-on-erased-terms](night-opens-on-erased-terms.md) | A night opened on terms that every member had erased |
 | [old-job-undoes-a-forgotten-ending](old-job-undoes-a-forgotten-ending.md) | After 1,024 later endings, an old job revived a cleared order |
 | [old-report-got-another-night-before](old-report-got-another-night-before.md) | After a lost disk, an old report was compared with another night |
-| [open-backups-and-discards](open-backups-and-discards.md) | A backup and a discard disagree |
 | [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk was dead lost its old results |
 | [open-consent-apart-from-its-approval](open-consent-apart-from-its-approval.md) | The consent to forget does not go with its approval |
 | [open-filer-blames-a-listener](open-filer-blames-a-listener.md) | A filer with a receipt of 0.4.0 can exit 6 after the switch |

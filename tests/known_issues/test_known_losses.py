@@ -7,7 +7,6 @@ from consortium import (
 from expected import expect, racy_issue
 from steps import (
     REFUSED,
-    restore,
 )
 from test_holders import return_after_leaving
 from test_readers import admit, fetch, listen
@@ -54,31 +53,6 @@ def test_a_reader_is_refused_after_all_have_discarded_and_one_was_restored(
     alder.ok("recover", "--key", key_of(alder))
     done = reader.run(*fetch(consortium, "monday", via), "--wait", "--timeout", 10)
     expect(done.returncode == REFUSED, done.stderr)
-
-
-@racy_issue("no record is made again over the blank of a discard")
-def test_a_night_that_a_backup_gave_back_gets_records_again(consortium: Consortium) -> None:
-    alder, *_ = nodes = consortium.found()
-    consortium.night("monday", nodes)
-    alder.back_up()
-    discard_all(alder, "monday")
-    restore(alder)
-    alder.ok("recover", "--reseal")
-    expect("proof" in alder.json("recover", "--key", key_of(alder))["recovered"], "it has none")
-
-
-@racy_issue("a disk that has a night's opening heeds no record of its discard")
-def test_a_backup_from_an_open_night_undoes_no_discard(consortium: Consortium) -> None:
-    alder, *others = nodes = consortium.found()
-    consortium.open("monday", nodes)
-    consortium.file("monday", [alder])
-    alder.back_up()
-    alder.start()
-    consortium.file("monday", others)
-    consortium.finish("monday", nodes)
-    discard_all(alder, "monday")
-    restore(alder)
-    expect(soon(lambda: alder.run("result", "monday").returncode == REFUSED, 10), "it is served")
 
 
 @racy_issue("a leaver that lacks a night's result refuses every question about that night")

@@ -4,6 +4,7 @@
 // it count those of files without a name, which no kill can leave behind: a probe's scratch copy is one.
 // Or, while the symbolic link HUNG exists, it holds up the syncs of paths that contain its target.
 // Or, while the file UNREADABLE exists, it fails the reads of the archive's packs.
+// Or it kills the node once the archive has committed a key that contains KILL_AFTER.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -24,6 +25,24 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }
 
+// How many syncs of the archive's index the marked commit still needs.
+static __thread int syncs_left;
+
+static int has_path(int descriptor, const char *folder, const char *name) {
+    char link[32], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", descriptor);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, folder) && strstr(path, name);
+}
+
+ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off64_t offset) {
+    static ssize_t (*real)(int, const void *, size_t, off64_t);
+    if (!real) real = dlsym(RTLD_NEXT, "pwrite64");
+    const char *key = getenv("KILL_AFTER");
+    if (key && !syncs_left && memmem(buffer, length, key, strlen(key)) && has_path(descriptor, "/archive/", "/index"))
+        syncs_left = 2;
+    return real(descriptor, buffer, length, offset);
+}
+
 static int count(const char *call, int descriptor) {
     char link[32], path[4096] = "";
     sprintf(link, "/proc/self/fd/%d", descriptor);
@@ -39,7 +58,9 @@ static int count(const char *call, int descriptor) {
         if (ftell(syncs) >= atol(getenv("KILL_AT"))) raise(SIGKILL);
         fclose(syncs);
     }
-    return ((int (*)(int))dlsym(RTLD_NEXT, call))(descriptor);
+    int result = ((int (*)(int))dlsym(RTLD_NEXT, call))(descriptor);
+    if (syncs_left && !--syncs_left) raise(SIGKILL);
+    return result;
 }
 
 int fsync(int descriptor) { return count("fsync", descriptor); }
@@ -48,11 +69,7 @@ int fdatasync(int descriptor) { return count("fdatasync", descriptor); }
 ssize_t read(int descriptor, void *buffer, size_t length) {
     static ssize_t (*real)(int, void *, size_t);
     if (!real) real = dlsym(RTLD_NEXT, "read");
-    if (getenv("UNREADABLE") && !access(getenv("UNREADABLE"), F_OK)) {
-        char link[32], path[4096] = "";
-        sprintf(link, "/proc/self/fd/%d", descriptor);
-        if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/archive/") && strstr(path, ".pack"))
-            return errno = EIO, -1;
-    }
+    if (getenv("UNREADABLE") && !access(getenv("UNREADABLE"), F_OK) && has_path(descriptor, "/archive/", ".pack"))
+        return errno = EIO, -1;
     return real(descriptor, buffer, length);
 }

@@ -78,11 +78,14 @@ async fn tend(hub: &Arc<Hub>, view: &View, settled: &mut BTreeSet<u64>) -> Resul
     for session in &view.engine.sessions {
         seal_notes(hub, &session.name).await?;
     }
+    // Only then does the engine know which blanks are due again.
+    let is_final = service.query(|engine, _| engine.has_made_records()).await?;
     // The newest come first, as their books are about to be erased.
     for result in view.results.iter().rev() {
         if !settled.contains(&result.index)
             && seal_notes(hub, &result.name).await.is_ok()
             && seal_positions(hub, service, result).await.is_ok()
+            && is_final
         {
             settled.insert(result.index);
         }
@@ -262,13 +265,15 @@ pub(crate) async fn reseal(
     service.query(|engine, _| engine.records().check_key()).await??;
     // If this request is broken off, the node goes on by itself.
     hub.recent.has_new_positions.store(true, Relaxed);
+    let end = Instant::now() + wait;
+    let is_final = holds_within(service, wait, Engine::has_made_records).await?;
     tend(hub, &hub.view(), &mut BTreeSet::new()).await?;
     orders::discard_forgotten(hub).await?;
     let is_done = |engine: &Engine| engine.has_made_records() && engine.records().are_all_kept();
     let cause = "a quorum has yet to store the records under the new keys, so keep the old key. This \
                  node goes on trying; repeat the request to be sure of it";
-    holds_within(service, wait, is_done)
-        .await?
+    let wait = end.saturating_duration_since(Instant::now());
+    (is_final && holds_within(service, wait, is_done).await?)
         .then_some(())
         .ok_or(Problem::new(Code::Pending, cause))
 }

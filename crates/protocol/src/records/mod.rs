@@ -17,6 +17,7 @@
 //! | `store`, `usage`, `room` | Keeps every bank's pieces, up to its caps |
 //! | `wire`, `serve`, `follow` | The exchange |
 //! | `own` | Makes this bank's records, and blanks those that it no longer needs |
+//! | `discards` | Records each discard, and repeats it after a lost disk |
 //! | `floor` | Signs them again, and has all that is older dropped |
 //! | `parting` | Says what members take from a bank that has left |
 //! | `results` | Seals whole results, and puts them back |
@@ -37,6 +38,7 @@
 mod content;
 mod copied;
 mod copies;
+mod discards;
 mod floor;
 mod follow;
 mod own;

@@ -12,6 +12,7 @@
 
 use super::{
     content::{Content, Sealer},
+    discards::Discards,
     parting,
     piece::{Bucket, CHOICE, Head, Kind, Piece, Tagged},
     serve::Lanes,
@@ -69,10 +70,9 @@ pub(super) struct Own {
     pub lacks_room_for_copies: bool,
     /// The results that were copied without an annex that may yet come.
     pub unannexed: BTreeSet<Place>,
-    /// The results that a lost disk had discarded, and that this one has fetched again.
-    pub revived: BTreeSet<Place>,
-    /// How many results the disk had at the start.
-    pub listed_at_start: usize,
+    pub discards: Discards,
+    /// The nights whose results were on the disk when they were last looked over.
+    kept: BTreeSet<Bucket>,
     /// The listed results before this one have been looked over.
     next: usize,
     /// The inputs of open sessions whose records are in the lane of books.
@@ -84,7 +84,7 @@ pub(super) struct Own {
 }
 
 impl Own {
-    pub fn new(lanes: Lanes) -> Self {
+    pub fn load(disk: &mut dyn Disk, lanes: Lanes) -> Self {
         let (offered, unsigned) = Default::default();
         Self {
             sealer: None,
@@ -98,8 +98,8 @@ impl Own {
             last_keys: BTreeMap::new(),
             lacks_room_for_copies: false,
             unannexed: BTreeSet::new(),
-            revived: BTreeSet::new(),
-            listed_at_start: 0,
+            discards: Discards::load(disk),
+            kept: BTreeSet::new(),
             next: 0,
             offered,
             swept: None,
@@ -183,11 +183,13 @@ impl Own {
         self.review();
     }
 
-    /// Whether a record with this tag should be made. What the bank has discarded of its secrets stays so.
+    /// Whether a record with this tag should be made. What the bank has discarded of its secrets stays so,
+    /// unless a backup has given their result back.
     pub fn is_due(&self, store: &Store, (bucket, kind, tag): Tagged) -> bool {
         store.own(bucket, kind).is_none_or(|head| match (head.len, kind) {
             (0, Kind::Order(_) | Kind::Receipt(_) | Kind::Terms(_)) => true,
-            (0, _) | (_, Kind::LastCells(_)) => false,
+            (_, Kind::LastCells(_)) => false,
+            (0, _) => self.kept.contains(&bucket),
             (_, Kind::Receipt(input)) => head.stamp == input || !store.is_whole(head),
             _ => !Self::has_tag(head, tag) || self.has_other_key(head) || !store.is_whole(head),
         })
@@ -393,6 +395,7 @@ impl Own {
                 break;
             }
         }
+        self.discards.pass(cx, self.next as u64);
         if self.next < listing.len() {
             cx.again();
         } else if !std::mem::replace(&mut self.has_seen_the_rest, true) && !cx.io.has_left() {
@@ -489,17 +492,10 @@ impl Own {
             }
         }
         let sealed = verdict.inputs.get(epoch.me).copied().flatten();
-        let is_noted =
-            store.own(bucket, Kind::Discard).is_some_and(|it| it.stamp == verdict.digest());
-        if is_noted && !is_discarded {
-            // Neither damage nor a thief of the bank's key may erase what this disk has had all along.
-            let was_fetched = self.next > self.listed_at_start
-                && sealed.is_none_or(|input| !OPENINGS.contains(cx.disk, &input));
-            if was_fetched {
-                self.revived.insert(*place);
-                cx.again();
-                return None;
-            }
+        let index = self.next as u64 - 1;
+        self.kept.remove(&bucket);
+        if self.follow_discard(cx, store, (index, *place, bucket), (verdict.digest(), sealed)) {
+            return None;
         }
         if cx.io.has_left() {
             // Members take no blank from a leaver, but this disk then gives none of these back.
@@ -513,10 +509,10 @@ impl Own {
             self.blank(cx, store, bucket, is_over);
             return None;
         }
-        if is_discarded && !is_noted {
-            self.write(cx, store, (bucket, Kind::Discard, verdict.digest()), Bytes::new());
-        }
         let is_over = *abandoned || is_discarded;
+        if !is_over && !archive::is_absent(cx.disk, *place) {
+            self.kept.insert(bucket);
+        }
         let counted = sealed.filter(|_| !is_over);
         let has_cells =
             counted.is_some_and(|input| store.own(bucket, Kind::Cells(input)).is_some());

@@ -3,6 +3,7 @@
 use super::{
     content::{Content, Sealer, own_rows},
     copies::Unopened,
+    discards,
     floor::Raising,
     follow::Following,
     own::Own,
@@ -17,7 +18,7 @@ use super::{
 };
 use crate::{
     Limits, Refusal, Resources,
-    archive::{EXPIRED, LISTING, OPENINGS, OWN_ROWS, POSTED, REGAINED},
+    archive::{EXPIRED, OPENINGS, OWN_ROWS, POSTED, REGAINED},
     context::{
         cx::{Cx, Timer, one},
         serving::Serve,
@@ -194,7 +195,7 @@ impl Records {
             signer: (bank, identity.roster.cards()[identity.me].signing_key),
             raising: Raising::default(),
             following: Following::new(identity.committee().n),
-            own: Own::new(Lanes::new(u64::from_le_bytes([a, b, c, d, e, f, g, 0]))),
+            own: Own::load(disk, Lanes::new(u64::from_le_bytes([a, b, c, d, e, f, g, 0]))),
             restorer: Restorer::default(),
             is_current: false,
             givers: PartySet::default(),
@@ -202,7 +203,6 @@ impl Records {
             pause: Timer::default(),
             scrub: Default::default(),
         };
-        records.own.listed_at_start = LISTING.keys(disk).len();
         records.set_signers(std::slice::from_ref(&identity.roster));
         records
     }
@@ -286,12 +286,12 @@ impl Records {
         results: &mut Results,
         proposals: &mut Proposals,
     ) {
-        if self.own.has_looked_over(results) && !self.own.revived.is_empty() {
-            for place in std::mem::take(&mut self.own.revived) {
+        if self.own.has_looked_over(results) && !self.own.discards.revived.is_empty() {
+            for place in std::mem::take(&mut self.own.discards.revived) {
                 results.expire(cx.disk, cx.ledger, proposals, place);
                 match EXPIRED.contains(cx.disk, &place) {
                     true => self.review(),
-                    false => _ = self.own.revived.insert(place),
+                    false => _ = self.own.discards.revived.insert(place),
                 }
             }
         }
@@ -319,7 +319,7 @@ impl Records {
 
     /// Whether this bank has discarded a result, on this disk or a lost one.
     pub(crate) fn has_discarded(&self, (roster, session): (Digest, &String)) -> bool {
-        self.store.own(Bucket::of(roster, session), Kind::Discard).is_some()
+        self.store.own(Bucket::of(roster, session), Kind::Discard).is_some_and(discards::stands)
     }
 
     pub(crate) fn key(&self) -> Option<Digest> {

@@ -299,7 +299,7 @@ fn a_new_record_is_above_a_floor_that_has_yet_to_come_back() {
     let bench = crate::bench::Bench::among(4, crate::Limits::tiny(), Default::default());
     let mut station = crate::bench::Station::new(&bench, 0);
     let (mut store, mut own) =
-        (load(&mut station.disk, 1 << 20), own::Own::new(serve::Lanes::new(0)));
+        (load(&mut station.disk, 1 << 20), own::Own::load(&mut station.disk, serve::Lanes::new(0)));
     own.serials = (0, u64::MAX);
     // The lost disk's clock was ahead.
     let (floor, at) = (Name { bucket: Bucket::ORDERS, kind: piece::FLOOR, ..name(0, 0) }, 1 << 47);

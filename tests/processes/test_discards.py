@@ -1,0 +1,64 @@
+"""A bank's discards, beside its backups and lost disks."""
+
+import shutil
+import signal
+
+import pytest
+from consortium import PATIENCE, Consortium, Node, soon, start
+from releases import shim
+from steps import REFUSED, restore, warnings
+from test_recovery import BREACH, key_of, positions, proves, wipe
+from test_restores import discard_all
+
+
+def is_discarded(node: Node, night: str) -> bool:
+    done = node.run("result", night)
+    return done.returncode == REFUSED and "only its certificate is" in done.stderr
+
+
+def test_a_night_that_a_backup_gave_back_gets_records_again(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes, book=(book := consortium.write("book.csv", BREACH)))
+    before = positions(alder, "monday")
+    alder.back_up()
+    discard_all(alder, "monday")
+    restore(alder)
+    alder.ok("recover", "--reseal")
+    assert "proof" in alder.json("recover", "--key", key_of(alder))["recovered"]
+
+    shutil.rmtree(alder.folder.with_suffix(".backup"))
+    wipe(alder)
+    alder.ok("recover", "--key", key_of(alder))
+    assert (positions(alder, "monday"), warnings(alder, "monday")) == (before, [])
+    assert proves(alder, "monday", book)
+
+
+def test_a_backup_from_an_open_night_undoes_no_discard(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", [alder])
+    alder.back_up()
+    alder.start()
+    consortium.file("monday", others)
+    consortium.finish("monday", nodes)
+    discard_all(alder, "monday")
+    restore(alder)
+    assert soon(lambda: is_discarded(alder, "monday"), PATIENCE / 3)
+
+
+def test_a_restart_while_a_node_catches_up_undoes_no_discard(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    discard_all(alder, "monday")
+    alder.lose_disk()
+    alder.log.write_text("")
+    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
+    with monkeypatch.context() as patch:
+        patch.setenv("KILL_AFTER", "archive/listing")
+        alder.start()
+    assert alder.process and alder.process.wait(PATIENCE) == -signal.SIGKILL
+    start([alder])
+    assert soon(lambda: is_discarded(alder, "monday"), PATIENCE / 3)
+    assert alder.log.read_text().count("delivered a certified result") == 1
