@@ -537,6 +537,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [leaver-shows-its-status-to-a-revoked-token](leaver-shows-its-status-to-a-revoked-token.md) | A backup's token saw the status of a bank that had left |
 | [leaver-waited-for-later-leavers](leaver-waited-for-later-leavers.md) | A leaver's `recover` waited for members that had left too |
 | [leavers-book-waited-for-a-quorum](leavers-book-waited-for-a-quorum.md) | A leaver needed a quorum to open a book on its own disk |
+| [leavers-discard-left-copies](leavers-discard-left-copies.md) | A leaver's discard left the copies that its key opens |
 | [leavers-last-positions](leavers-last-positions.md) | A leaver made no record of its last positions, and discarded none |
 | [link-keys-went-with-the-disk](link-keys-went-with-the-disk.md) | After a rotation and a lost disk, a member never served a leaver again |
 | [linked-key-is-not-erased](linked-key-is-not-erased.md) | A retired key behind a link was not erased |

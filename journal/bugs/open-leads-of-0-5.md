@@ -32,4 +32,4 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - A full disk just after a book is saved loses its note and its positions, which are two more commits. This was shown. The report should now warn, and the same book brings them back.
 - The clients' loop that sends a lost book again ignores `--timeout`.
 - One held query may put an untimed change off for good, as it starts the timer that frees the timed nights too.
-- A leaver's discard leaves its copies of others' results until a restart. `noted.rs` replaces notes that only could not be read.
+- `noted.rs` replaces notes that only could not be read.

@@ -1,12 +1,14 @@
 """A bank's discards, beside its backups and lost disks."""
 
+import json
 import shutil
 import signal
+from contextlib import suppress
 
 import pytest
-from consortium import PATIENCE, Consortium, Node, soon, start
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, soon, start
 from releases import shim
-from steps import REFUSED, restore, warnings
+from steps import REFUSED, await_leaving, restore, warnings
 from test_recovery import BREACH, key_of, positions, proves, wipe
 from test_restores import discard_all
 
@@ -62,3 +64,27 @@ def test_a_restart_while_a_node_catches_up_undoes_no_discard(
     start([alder])
     assert soon(lambda: is_discarded(alder, "monday"), PATIENCE / 3)
     assert alder.log.read_text().count("delivered a certified result") == 1
+
+
+def test_a_leavers_discard_erases_the_copies_that_its_key_opens(consortium: Consortium) -> None:
+    alder, birch, cedar, _ = members = consortium.found()
+    cells = "".join(f"acme/cell-{number},acme,1.00\n" for number in range(4000))
+    job = ["--catalogue", consortium.write("long.csv", CATALOGUE + cells), *consortium.currency]
+    consortium.night("monday", members, job)
+    for leaver, name in [(birch, "elm"), (cedar, "fir"), (alder, "ginkgo")]:
+        members = consortium.replace(leaver, name, members)
+    await_leaving(alder)
+    key = bytes.fromhex(json.loads(alder.card.read_text())["exchange_key"])
+
+    def has_copies() -> bool:
+        packs = (alder.folder / "data" / "archive").rglob("*.pack")
+        with suppress(FileNotFoundError):
+            return any(key in path.read_bytes() for path in packs)
+        return True
+
+    alder.kill()
+    assert has_copies()
+    alder.configure(keep_results='"1s"')
+    alder.start()
+    assert soon(lambda: is_discarded(alder, "monday"), PATIENCE)
+    assert soon(lambda: not has_copies(), PATIENCE / 3)

@@ -355,7 +355,7 @@ fn years_of_blanks_are_cleared_away() -> Outcome {
         }
     }
     world.run_for(seconds(200))?;
-    // The order that stands, and the floor.
-    assert_eq!([0, 1, 2, 3].map(|party| heads(&mut world, party)), [before + 2; 4]);
+    // The order that stands, and the two floors.
+    assert_eq!([0, 1, 2, 3].map(|party| heads(&mut world, party)), [before + 3; 4]);
     world.finish().map(drop)
 }
