@@ -3,16 +3,11 @@
 //! A result that the disk has fetched anew is discarded again. One that it has had all along, as a backup has, stays,
 //! and the record is taken back. So neither damage nor a thief of the bank's key erases that.
 
-use super::{
-    own::Own,
-    piece::{Bucket, Head, Kind},
-    store::Store,
-};
+use super::piece::Head;
 use crate::{
-    archive::{self, EXPIRED, LISTING, OPENINGS, Place},
+    archive::{LISTING, OPENINGS, Place},
     context::cx::Cx,
 };
-use bytes::Bytes;
 use std::collections::BTreeSet;
 use tidewater_base::{Digest, Disk, Table};
 
@@ -36,6 +31,23 @@ impl Discards {
         Self { checked, revived: BTreeSet::new() }
     }
 
+    /// Holds the result with this index against the record of its discard. `proof` is the input whose opening that
+    /// record may not erase. Says whether the result is to be discarded again.
+    pub fn heed(
+        &mut self,
+        cx: &mut Cx,
+        (index, place): (u64, Place),
+        proof: Option<Digest>,
+    ) -> bool {
+        let is_heeded =
+            index >= self.checked && proof.is_none_or(|input| !OPENINGS.contains(cx.disk, &input));
+        if is_heeded {
+            self.revived.insert(place);
+            cx.again();
+        }
+        is_heeded
+    }
+
     /// Takes note that so many results have been looked over.
     pub fn pass(&mut self, cx: &mut Cx, count: u64) {
         if count > self.checked && cx.io.has_records && self.revived.is_empty() {
@@ -48,41 +60,6 @@ impl Discards {
 /// Whether the record of a discard has not been taken back.
 pub(super) fn stands(head: &Head) -> bool {
     head.stamp != Digest::default()
-}
-
-impl Own {
-    /// Makes the disk and the record agree on the result with this index and verdict, which names this `input` of
-    /// the bank's. Says whether it is to be discarded again.
-    pub(super) fn follow_discard(
-        &mut self,
-        cx: &mut Cx,
-        store: &mut Store,
-        (index, place, bucket): (u64, Place, Bucket),
-        (verdict, input): (Digest, Option<Digest>),
-    ) -> bool {
-        let record = store.own(bucket, Kind::Discard).filter(|it| it.stamp == verdict);
-        let stamp = match (record, EXPIRED.contains(cx.disk, &place)) {
-            (None, true) => verdict,
-            (Some(head), false) => {
-                // Only the bank's present key may take the proof of a book with it.
-                let may_erase = head.version.serial >= self.serials.0
-                    || input.is_none_or(|input| !OPENINGS.contains(cx.disk, &input));
-                if index >= self.discards.checked && may_erase {
-                    self.discards.revived.insert(place);
-                    cx.again();
-                    return true;
-                } else if archive::is_absent(cx.disk, place) {
-                    return false;
-                }
-                Digest::default()
-            }
-            _ => return false,
-        };
-        if !cx.io.has_left() {
-            self.write(cx, store, (bucket, Kind::Discard, stamp), Bytes::new());
-        }
-        false
-    }
 }
 
 #[cfg(test)]

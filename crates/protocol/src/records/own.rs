@@ -492,10 +492,15 @@ impl Own {
             }
         }
         let sealed = verdict.inputs.get(epoch.me).copied().flatten();
-        let index = self.next as u64 - 1;
         self.kept.remove(&bucket);
-        if self.follow_discard(cx, store, (index, *place, bucket), (verdict.digest(), sealed)) {
-            return None;
+        let noted =
+            store.own(bucket, Kind::Discard).copied().filter(|it| it.stamp == verdict.digest());
+        if let Some(head) = noted.filter(|_| !is_discarded) {
+            // No retired key takes the proof of a book away.
+            let proof = sealed.filter(|_| head.version.serial < self.serials.0);
+            if self.discards.heed(cx, (self.next as u64 - 1, *place), proof) {
+                return None;
+            }
         }
         if cx.io.has_left() {
             // Members take no blank from a leaver, but this disk then gives none of these back.
@@ -509,8 +514,14 @@ impl Own {
             self.blank(cx, store, bucket, is_over);
             return None;
         }
+        let is_here = !archive::is_absent(cx.disk, *place);
+        if is_discarded && noted.is_none() {
+            self.write(cx, store, (bucket, Kind::Discard, verdict.digest()), Bytes::new());
+        } else if is_here && noted.is_some() {
+            self.write(cx, store, (bucket, Kind::Discard, Digest::default()), Bytes::new());
+        }
         let is_over = *abandoned || is_discarded;
-        if !is_over && !archive::is_absent(cx.disk, *place) {
+        if is_here && !is_over {
             self.kept.insert(bucket);
         }
         let counted = sealed.filter(|_| !is_over);
