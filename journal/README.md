@@ -100,6 +100,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [log-fates](log-fates.md) | A skip is voted on and certified like a block. | With a forker and two deaths, a seal takes 1.3 s in place of 4.0 (simulated). | Holds |
 | [log-encoding](log-encoding.md) | A block names its parents by their lags and one hash. | An empty block has under 300 bytes, where its parents' digests would take 3,200. | Holds |
 | [log-founding](log-founding.md) | A throwaway log makes the coin's key. | Founding needs only a quorum, and no dealer. | In part |
+| [coin-in-the-lasting-state](coin-in-the-lasting-state.md) | The old ledger fixes the key of the next log's coin. | No night waits for a founding after a change. | Holds |
 | [log-private-chains](log-private-chains.md) | Blocks are small, and long votes travel in parcels. A party avoids blocks with a late history. | Under that attack a vote takes 1.6 s in place of 805 (simulated). | Holds |
 | [log-patient-liars](log-patient-liars.md) | Each author has a ration of bytes, and a laggard fetches from many peers at once. | A liar adds 5 KiB to a round in place of 160 kB. Far laggards catch up. | Holds |
 | [fences](fences.md) | A start voids its lost blocks with a fence, and fetches results meanwhile. | A restarted bank has its result in 2 s in place of 11, among 16. | Holds |

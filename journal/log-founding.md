@@ -1,6 +1,6 @@
 # Founding the coin key
 
-> **Since then.** Before a change of roster the founding is [only a rehearsal](bugs/rosters-two-charters.md). Nights wait for a second one after the switch.
+> **Since then.** Before a change of roster the founding is only a rehearsal, and [the old ledger takes its key](coin-in-the-lasting-state.md).
 
 The founding before a change of roster is now [only a rehearsal](bugs/rosters-two-charters.md).
 

@@ -1,6 +1,6 @@
 # A network that works against a founding can hold it up
 
-**Still open.** The README lists it, and `no_scheduler_stops_the_log_of_a_founding` is expected to fail.
+**Still open** for the switch from 0.4.0, whose ledger leaves no key: `no_scheduler_stops_the_log_of_a_founding` is expected to fail. It is fixed for every later change of roster or release.
 
 **Found by** the design itself: see [the founding](../log-founding.md). A model wrote the test.
 
@@ -19,4 +19,7 @@ The founding ends once the schedule does, and never gives two keys.
 | Each party's own random choice | That is another kind of agreement, whose expected time is exponential in n when t is near n/3. |
 | An asynchronous key generation | It would work. It is a second consensus protocol with its own sharing, and too large to build and check as a bug fix. |
 
-**Built, and never run.** Commit 3e913965 has the old ledger take the first whole rehearsed charter, so that no founding follows the switch. It is in the history but not in the tree. A second model read its design. It compiles, but no test has run, and its golden files are not recorded.
+**Fix.** [The old ledger takes the key](../coin-in-the-lasting-state.md), so no founding runs while nights wait.
+
+**Tests.** `no_scheduler_of_a_founding_holds_up_the_nights_after_a_change_of_roster` drops every message of a founding after the first. `tests/processes/test_next_coin.py` loses disks and kills nodes around the rehearsal.
+The simulator's epochs split the members between two charters, with liars that vouch for junk.

@@ -1,5 +1,7 @@
 # Restores in turn gave a pending roster two charters
 
+> **Since then.** [The old ledger takes one rehearsed key](../coin-in-the-lasting-state.md), and no second founding follows.
+
 **Found by** a model acting as a tester, on real processes.
 
 **How it showed.** Three banks founded the next roster, and a night held the change up. Two of them lost their disks, one after the other. When the roster was approved again, it was

@@ -44,6 +44,7 @@ from releases import (
     version,
     wait,
 )
+from test_next_coin import HEIR
 
 INVALID, REFUSED, UNSOUND, OUTDATED = 2, 4, 6, 7
 
@@ -114,6 +115,7 @@ def test_seven_banks_stage_in_their_own_time_and_miss_no_night(
     night(names[3], nodes)
     for node in [alder, ginkgo]:
         verify_chain(consortium, node, names)
+        assert HEIR in node.log.read_text()
         assert not (node.folder / f"data/archive/release-{OWN}").exists()
     # Now there is no way back.
     ginkgo.kill()

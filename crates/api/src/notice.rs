@@ -17,7 +17,7 @@ pub struct Notice {
     epochs: Vec<Entry>,
     /// What is to come, on this member's word alone.
     pub planned: Option<Planned>,
-    /// For a member whose roster an upgrade has just ended: the lasting state that the transfer names, in hex.
+    /// For a member whose roster an upgrade has just ended: the lasting state that the transfer names, abridged, in hex.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub state: Option<String>,
 }

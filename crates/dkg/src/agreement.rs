@@ -200,7 +200,7 @@ impl Agreement {
             }
         }
         if !good.is_empty() {
-            votes.push(Vote::Ack(good));
+            votes.push(self.tally.ack_of(good));
         }
         votes
     }

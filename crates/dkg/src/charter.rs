@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Digest, Party, Roster, Signature};
+use tidewater_log::coin::Outline;
 
 /// What a founding is for. Nothing of a founding for one purpose counts in one for the other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -10,7 +11,7 @@ pub enum Purpose {
     /// It makes the key of the roster's log.
     #[default]
     Service,
-    /// It only shows that a roster which does not serve yet could be founded.
+    /// It makes a key for a roster that does not serve yet, which counts only if the old ledger takes it.
     ///
     /// A node that loses its disk meanwhile catches up under the old roster, and knows nothing of this
     /// one. So any number of members can forget a rehearsal, and there may be several charters of one.
@@ -30,6 +31,11 @@ impl Charter {
     /// What the members sign. It is also the name of the roster's log.
     pub(crate) fn digest(&self) -> Digest {
         Digest::of("tidewater 1 charter", &(self.purpose, &self.dealings))
+    }
+
+    /// What names its dealings, if it is of the roster with this fingerprint.
+    pub fn outline(&self, roster: Digest) -> Outline {
+        Outline { roster, dealings: self.dealings.values().copied().collect() }
     }
 
     /// Whether a quorum of `roster` signed it.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewater_base::{Disk, Identity, Party, PartySet};
 use tidewater_log::{
     Config, Effects, Input,
-    coin::Coin,
+    coin::{Coin, Dealt},
     others,
     quota::{Alarm, Throttle},
 };
@@ -52,6 +52,21 @@ impl Founding {
             ),
         };
         Self { identity, purpose, phase, throttle, ungreeted, out: Outbox::default() }
+    }
+
+    /// Starts from the key that the last epoch has left, and so agrees on nothing.
+    pub(crate) fn heir(
+        identity: Identity,
+        config: &Config,
+        dealt: &Dealt,
+        disk: &mut dyn Disk,
+    ) -> Self {
+        let (throttle, ungreeted) = (Throttle::new(&identity, config), others(&identity));
+        let (holder, mut out) = (CharterHolder::heir(&identity, dealt, disk), Outbox::default());
+        // Peers then repeat their complaints.
+        out.multicast(ungreeted, &Message::Charter(holder.charter.clone()));
+        let phase = FoundingPhase::Holding(holder.into());
+        Self { identity, purpose: Purpose::Service, phase, throttle, ungreeted, out }
     }
 
     /// Takes a message or a link that came up. Other inputs, and a log's messages, mean nothing.
@@ -134,6 +149,14 @@ impl Founding {
         match &self.phase {
             FoundingPhase::Agreeing(_) => None,
             FoundingPhase::Holding(holder) => Some(&holder.charter),
+        }
+    }
+
+    /// The dealings of that.
+    pub fn dealt(&self) -> Option<Dealt> {
+        match &self.phase {
+            FoundingPhase::Agreeing(_) => None,
+            FoundingPhase::Holding(holder) => Some(holder.dealt()),
         }
     }
 

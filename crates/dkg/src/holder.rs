@@ -9,9 +9,9 @@ use crate::{
 use blstrs::{G2Projective, Scalar};
 use group::Group;
 use std::collections::BTreeMap;
-use tidewater_base::{Digest, Disk, Identity, Party, PartySet, Table};
+use tidewater_base::{Digest, Disk, Identity, Party, PartySet, Table, codec};
 use tidewater_log::{
-    coin::{Coin, lagrange, point},
+    coin::{Coin, Dealt, lagrange, point},
     quota::CHECK_COST,
 };
 
@@ -37,6 +37,8 @@ enum Share {
 pub struct CharterHolder {
     identity: Identity,
     pub charter: Charter,
+    /// The name of the roster's log.
+    log: Digest,
     dealings: BTreeMap<Party, Dealing>,
     mended: BTreeMap<Party, [u8; 32]>,
     share: Share,
@@ -46,7 +48,31 @@ impl CharterHolder {
     pub fn load(identity: &Identity, purpose: Purpose, disk: &mut dyn Disk) -> Option<Self> {
         let name = log_name(&identity.roster, purpose);
         let (charter, dealings) = CHARTER.get(disk, &name)?;
+        Some(Self::new(identity, charter.digest(), charter, dealings, disk))
+    }
+
+    /// Holds the dealings that the last epoch has left. A quorum has signed for those, so their charter needs no
+    /// signatures. They may have served before, so the log is named after the roster too.
+    pub fn heir(identity: &Identity, dealt: &Dealt, disk: &mut dyn Disk) -> Self {
+        let read = |bytes| codec::decode(bytes).expect("an honest member has vouched for it");
+        let mut dealings: Vec<Dealing> = dealt.dealings.iter().map(|it| read(it)).collect();
+        dealings.iter_mut().for_each(|it| it.made_for = Some(dealt.roster));
+        let digests = dealings.iter().map(|it| (it.dealer, it.digest())).collect();
+        let charter = Charter { dealings: digests, ..Charter::default() };
+        let log = Digest::of("tidewater 1 heir's log", &(identity.roster.id(), charter.digest()));
+        Self::new(identity, log, charter, dealings, disk)
+    }
+
+    fn new(
+        identity: &Identity,
+        log: Digest,
+        charter: Charter,
+        dealings: Vec<Dealing>,
+        disk: &mut dyn Disk,
+    ) -> Self {
+        let name = log_name(&identity.roster, charter.purpose);
         let mut holder = Self {
+            log,
             identity: identity.clone(),
             charter,
             dealings: dealings.into_iter().map(|dealing| (dealing.dealer, dealing)).collect(),
@@ -54,7 +80,13 @@ impl CharterHolder {
             share: Share::Mending(BTreeMap::new()),
         };
         holder.share = holder.open();
-        Some(holder)
+        holder
+    }
+
+    pub fn dealt(&self) -> Dealt {
+        let made_for = self.dealings.values().find_map(|it| it.made_for);
+        let dealings = self.dealings.values().map(|it| codec::encode(it).into()).collect();
+        Dealt { roster: made_for.unwrap_or(self.identity.roster.id()), dealings }
     }
 
     pub fn coin(&self) -> Option<&Coin> {
@@ -86,7 +118,7 @@ impl CharterHolder {
             sum.iter_mut().zip(points).for_each(|(sum, point)| *sum += point);
         }
         let share = self.dealings.values().map(|dealing| self.own_share(dealing)).sum();
-        if let Some(coin) = Coin::new(committee, self.charter.digest(), identity.me, share, sum) {
+        if let Some(coin) = Coin::new(committee, self.log, identity.me, share, sum) {
             return Share::Held(coin.into());
         }
         let wrong = self.dealings.values().filter(|d| !d.is_share(identity.me, self.own_share(d)));

@@ -19,7 +19,8 @@
 //!    Diffie-Hellman value, the others send it their shares of that cheat's dealing, and it
 //!    interpolates its own. At least t+1 honest members acked, so enough are right.
 //!
-//! A roster that does not serve yet is founded only as a [rehearsal](Purpose::Rehearsal).
+//! A roster that does not serve yet is founded only as a [rehearsal](Purpose::Rehearsal). The old ledger
+//! takes one such key, and the new log [starts from that](FoundedLog::heir).
 //!
 //! Nothing here does I/O. [`Founding`] and [`FoundedLog`] are driven as a [`Log`] is.
 //!
@@ -37,12 +38,13 @@ mod tests;
 mod wire;
 
 pub use charter::{Charter, Purpose};
+pub use dealing::least_key_bytes;
 pub use founding::Founding;
 
 use bytes::Bytes;
 use std::time::Duration;
 use tidewater_base::{Digest, Disk, Identity};
-use tidewater_log::{Config, Effects, Input, Leaders, Log, Status};
+use tidewater_log::{Config, Effects, Input, Leaders, Log, Status, coin::Dealt};
 
 enum LogPhase {
     /// With the votes that wait for the coin.
@@ -74,6 +76,28 @@ impl FoundedLog {
         disk: &mut dyn Disk,
     ) -> Self {
         let founding = Founding::new(identity.clone(), purpose, config.clone(), entropy, disk);
+        Self::of(founding, identity, config, entropy, disk)
+    }
+
+    /// As [`Self::new`], with the key that the last epoch has left. Every member must be given the same.
+    pub fn heir(
+        identity: Identity,
+        dealt: &Dealt,
+        config: Config,
+        entropy: [u8; 32],
+        disk: &mut dyn Disk,
+    ) -> Self {
+        let founding = Founding::heir(identity.clone(), &config, dealt, disk);
+        Self::of(founding, identity, config, entropy, disk)
+    }
+
+    fn of(
+        founding: Founding,
+        identity: Identity,
+        config: Config,
+        entropy: [u8; 32],
+        disk: &mut dyn Disk,
+    ) -> Self {
         let entropy = Digest::of("tidewater 1 founded log", &entropy).0;
         let mut log =
             Self { identity, config, entropy, founding, phase: LogPhase::Founding(vec![]) };
@@ -138,6 +162,11 @@ impl FoundedLog {
     /// in which it does, its node must not be able to catch up under another roster.
     pub fn is_bound(&self) -> bool {
         self.founding.purpose() == Purpose::Service && self.founding.is_bound()
+    }
+
+    /// As [`Founding::dealt`].
+    pub fn dealt(&self) -> Option<Dealt> {
+        self.founding.dealt()
     }
 
     /// As [`Log::slack`].

@@ -3,13 +3,14 @@
 use crate::{Charter, Purpose, dealing::Dealing};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewater_base::{Committee, Party, PartySet, Roster, Signature};
+use tidewater_base::{Committee, Digest, Party, PartySet, Roster, Signature};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
     Deal(Dealing),
-    /// The author's shares from these dealers are right.
-    Ack(PartySet),
+    /// The author's shares from these dealers are right. It names their dealings, since the log of a rehearsal
+    /// may fork, and a key with a dealing that nobody has checked could never be mended.
+    Ack(PartySet, Digest),
     /// The author's signature on the charter.
     Sign(Signature),
 }
@@ -25,6 +26,8 @@ pub enum Rejected {
     Malformed,
     #[error("the signature is not on the chosen dealings")]
     WrongSignature,
+    #[error("the ack is of other dealings")]
+    OtherDealings,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -51,12 +54,20 @@ impl Tally {
                 self.posted.insert(author, (dealing, PartySet::default()));
                 Ok(())
             }
-            Vote::Ack(dealers) => {
+            Vote::Ack(dealers, _) if vote != self.ack_of(dealers) => Err(Rejected::OtherDealings),
+            Vote::Ack(dealers, _) => {
                 self.ack(committee, author, dealers);
                 Ok(())
             }
             Vote::Sign(signature) => self.sign(roster, author, signature),
         }
+    }
+
+    /// The vote that acks what these dealers have posted.
+    pub fn ack_of(&self, dealers: PartySet) -> Vote {
+        let digest = |dealer| self.posted.get(&dealer).map(|(dealing, _)| dealing.digest());
+        let digests = Vec::from_iter(dealers.iter().map(digest));
+        Vote::Ack(dealers, Digest::of("tidewater 1 acked coin dealings", &digests))
     }
 
     pub fn wants_dealing(&self, committee: Committee, dealer: Party) -> bool {

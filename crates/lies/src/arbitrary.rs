@@ -70,6 +70,17 @@ impl<'a> Arbitrary<'a> {
                 }
                 (subject, decision) => Vote::decide(subject, decision),
             },
+            None if let Some(own) = self.ledger.handovers.of(self.identity.me)
+                && self.flip() =>
+            {
+                use membership::CoinVote::{Dealing, Vouch};
+                let (roster, junk) = (own.change.successor, Bytes::from(vec![0; self.below(2)]));
+                let key = tidewater_log::coin::Dealt { roster, dealings: vec![junk.clone()] };
+                Vote::Coin(
+                    roster,
+                    if self.flip() { Vouch(vec![key.outline()]) } else { Dealing(junk) },
+                )
+            }
             None if let Some(run) = &self.ledger.test_run
                 && self.flip() =>
             {

@@ -4,12 +4,45 @@
 
 use crate::block::CoinShare;
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar, pairing};
+use bytes::Bytes;
 use ff::{BatchInvert, Field};
 use group::Group;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Committee, Digest, Party, PartySet};
 
 const DOMAIN: &[u8] = b"tidewater 1 coin BLS12381G1_XMD:SHA-256_SSWU_RO_";
+
+/// The public dealings that add up to a coin's key. Only `tidewater-dkg` reads them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dealt {
+    /// The fingerprint of the roster that they were made for. They serve any with the same cards.
+    pub roster: Digest,
+    /// Each, encoded.
+    pub dealings: Vec<Bytes>,
+}
+
+/// The same, with only their digests.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Outline {
+    /// The roster's fingerprint.
+    pub roster: Digest,
+    /// The digests.
+    pub dealings: Vec<Digest>,
+}
+
+impl Dealt {
+    /// The digest of an encoded dealing.
+    pub fn digest_of(dealing: &[u8]) -> Digest {
+        Digest::of_bytes("tidewater 1 coin dealing", dealing)
+    }
+
+    /// What names them.
+    pub fn outline(&self) -> Outline {
+        let dealings = self.dealings.iter().map(|it| Self::digest_of(it)).collect();
+        Outline { roster: self.roster, dealings }
+    }
+}
 
 /// How a log elects its leaders. It never changes within one log, because anchors look ahead.
 pub enum Leaders {

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Party, codec};
 use tidewater_dkg::Charter;
+use tidewater_log::coin::Dealt;
 use tidewater_net::{Lane, MAX_MESSAGE, Network, Permit};
 use tokio::sync::mpsc;
 
@@ -69,7 +70,7 @@ impl Notice {
 pub(crate) enum RosterNews {
     Up(Party),
     Notice(Party, Bytes, Permit),
-    Founded(Charter),
+    Founded(Charter, Dealt),
     /// What some node has answered to a question for its [notice](crate::api::Notice).
     Answer(Bytes),
 }
@@ -90,8 +91,8 @@ impl RosterEar {
         self.tell(RosterNews::Notice(from, bytes, permit));
     }
 
-    pub fn founded(&self, charter: Charter) {
-        self.tell(RosterNews::Founded(charter));
+    pub fn founded(&self, charter: Charter, dealt: Dealt) {
+        self.tell(RosterNews::Founded(charter, dealt));
     }
 
     pub fn answer(&self, notice: Bytes) {

@@ -85,6 +85,8 @@ pub const MAX_SUBMISSIONS: u32 = 64;
 pub const OWNERS_SUBMISSIONS: u32 = 8;
 /// The largest encoded proposal or outcome.
 pub const MAX_DOCUMENT: usize = 256 << 20;
+/// The most keys for the next epoch's coin that one member vouches for at once.
+pub const MAX_COINS: usize = 4;
 /// The disk losses that one party may log in one session, and its repairs of one input.
 pub(crate) const RATION: u8 = 4;
 /// The ids after an attempt's own that name its checkpoints' blobs before they are in the ledger.
@@ -389,7 +391,7 @@ impl Limits {
 
     /// All that parties must agree on, for the [`rulebook`](crate::rulebook).
     pub(crate) fn rules(&self) -> impl Serialize {
-        let lengths = (MAX_NAME, MAX_TERMS, MAX_DOCUMENT);
+        let lengths = (MAX_NAME, MAX_TERMS, MAX_DOCUMENT, MAX_COINS);
         let caps = (
             MAX_APPROVALS,
             MAX_LISTED_APPROVALS,

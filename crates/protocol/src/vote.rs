@@ -34,6 +34,8 @@ pub enum Vote {
     MayForget(Revision),
     /// The author has submitted again for this night, after a switch dropped its book.
     Refiled(String),
+    /// On the coin of the successor with this fingerprint.
+    Coin(Digest, membership::CoinVote),
 }
 
 /// A vote within a session, by the protocol whose rules count it.

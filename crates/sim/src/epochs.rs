@@ -6,20 +6,26 @@
 
 use crate::{
     Breach, Dice, Fate, Machine, Mix, Night, Promise, Report, Scenario, Step, Tally, World,
-    founding::founded, handover::end_epoch, ms, network::up_to, set, upgraders::Upgraders,
+    founding::{founded, rehearsed},
+    handover::end_epoch,
+    ms,
+    network::up_to,
+    set,
+    upgraders::Upgraders,
 };
 use rand::{Rng, SeedableRng};
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 use tidewater_base::{
     Digest, Disk, Identity, Manifest, MemoryDisk, Party, PartySet, Revision, Roster, Upgrade,
 };
+use tidewater_log::coin::Dealt;
 use tidewater_protocol::{
     Command, Cutoff, EpochChange, Input, Ledger, PART_BYTES, PastEpoch, Proposal, RELEASE, Reply,
     Statement, archive,
     decisions::{self, Decision, Subject, UpgradeTerms, Value},
     kept,
     ledger::Lasting,
-    membership::{Change, HandoverPhase},
+    membership::{Change, HandoverPhase, Key},
 };
 
 /// What a world starts from.
@@ -28,6 +34,8 @@ pub(crate) struct Epoch {
     /// Each member's disk for its engine.
     pub disks: Vec<MemoryDisk>,
     pub ledger: Ledger,
+    /// The key that the last epoch has left for the log's coin.
+    pub coin: Option<Dealt>,
     /// Each earlier roster with its end, oldest first.
     pub past: Vec<(Arc<Roster>, EpochChange)>,
     /// The parties that lied under each of those, by its fingerprint.
@@ -44,6 +52,7 @@ impl Epoch {
             members,
             disks: vec![MemoryDisk::default(); n],
             ledger,
+            coin: None,
             past: Vec::new(),
             liars: BTreeMap::new(),
             kept: Default::default(),
@@ -61,8 +70,10 @@ impl Epoch {
         let lasting = Lasting::decode(&world.ledger().lasting().expect("it is closed").encode());
         let mut liars = old.liars.clone();
         liars.insert(roster.id(), world.scenario.corrupt);
+        let lasting = lasting.expect("it decodes");
         Self {
-            ledger: Ledger::starting_from(&members[0].roster, lasting.expect("it decodes")),
+            coin: lasting.coin.clone(),
+            ledger: Ledger::starting_from(&members[0].roster, lasting),
             members,
             disks,
             liars,
@@ -264,6 +275,18 @@ fn bank(world: &World, party: Party) -> String {
     world.identity(party).roster.cards()[party].name.clone()
 }
 
+/// Tells the engines what their drivers would, if restores in turn had split the successor between two charters.
+fn show_keys(world: &mut World, successor: &Roster, keys: &[Dealt; 2]) {
+    for party in world.scenario.committee.all().iter() {
+        if world.status(party).and_then(|it| it.handover).is_some_and(|it| !it.is_confirmed) {
+            let stays = successor.cards().iter().any(|card| card.name == bank(world, party));
+            let own = stays.then(|| Key::Rehearsed(keys[party % 2].clone()));
+            let shown = keys.iter().map(|key| Key::Shown(key.outline()));
+            shown.chain(own).for_each(|key| world.tell(party, Input::Key(key)));
+        }
+    }
+}
+
 /// Whether a decision is as late as another.
 fn reaches(now: Decision, before: Decision) -> bool {
     (now.revision, now.ended) >= (before.revision, before.ended)
@@ -319,7 +342,9 @@ impl Operators {
         });
         let approved = Change { successor: next.id(), at: at.or(upgrade.map(|_| 240)), upgrade };
         let mut upgraders = Upgraders::default();
+        let keys = upgrade.is_none().then(|| [0x40, 0x80].map(|salt| rehearsed(&members, salt)));
         let report = end_epoch(world, approved, &mut |world| {
+            keys.iter().for_each(|keys| show_keys(world, &next, keys));
             upgraders.look(world, approved, &mut self.dice, &mut self.tally);
             self.check(world)?;
             self.decide(world);
@@ -351,7 +376,11 @@ impl Operators {
         let stays = |bank: &String| next.cards().iter().any(|card| card.name == *bank);
         self.logged.retain(|(bank, _), _| stays(bank));
         self.ended.retain(|(bank, _), _| stays(bank));
-        Ok(Epoch::after(world, members, disks, change))
+        let epoch = Epoch::after(world, members, disks, change);
+        let is_sound = |coin| keys.as_ref().is_none_or(|keys| keys.contains(coin));
+        let unsound = || "the epoch has left no sound key for the next log".into();
+        Promise::Agreement.require(epoch.coin.as_ref().is_some_and(is_sound), unsound)?;
+        Ok(epoch)
     }
 
     /// Has each honest bank that is still in this epoch give its next commands.
@@ -589,6 +618,7 @@ mod tests {
             members,
             disks,
             ledger,
+            coin: None,
             liars: [(old.id(), liars)].into(),
             kept: Default::default(),
             past: vec![(old, end)],

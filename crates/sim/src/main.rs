@@ -32,7 +32,7 @@ enum Campaign {
         /// The largest consortium.
         #[arg(long, default_value_t = 13, value_parser = clap::value_parser!(u8).range(4..))]
         largest: u8,
-        /// Make each run four epochs, each with its own founding and faults.
+        /// Make each run four epochs, each with its own faults.
         #[arg(long)]
         handover: bool,
     },

@@ -13,7 +13,7 @@ use tidewater_lies::{How, Liar, LogFilter, Switch, log_filter};
 use tidewater_log::Config;
 use tidewater_protocol::{
     Clock, Command, Conduct, Effects, Engine, Halt, Input, Limits, Links, Refusal, Reply,
-    Resources, filers::Upload,
+    Resources, filers::Upload, membership::Key,
 };
 
 /// One of a party's two state machines. Each has its own disk.
@@ -48,6 +48,8 @@ pub enum Loss {
 /// All that a crash destroys.
 pub(crate) struct Process {
     pub log: FoundedLog,
+    /// Whether the engine has yet to be told of the log's key.
+    owes_key: bool,
     pub engine: Box<dyn Conduct>,
     filter: Option<LogFilter>,
     started: Duration,
@@ -155,7 +157,13 @@ impl Node {
         engine_inbox.extend(seal::preamble(scenario, own));
         engine_inbox.extend(self.spool.refill(self.spool.uploads()));
         self.process = Some(Process {
-            log: FoundedLog::new(own.clone(), Config::tiny(), entropy[1], log_disk),
+            log: match &epoch.coin {
+                Some(key) => {
+                    FoundedLog::heir(own.clone(), key, Config::tiny(), entropy[1], log_disk)
+                }
+                None => FoundedLog::new(own.clone(), Config::tiny(), entropy[1], log_disk),
+            },
+            owes_key: true,
             engine,
             filter: self.lie.map(|how| {
                 log_filter(own.clone(), &Config::tiny(), how, scenario.corrupt, self.switch.clone())
@@ -227,6 +235,12 @@ impl Node {
             process.log.handle(own_now, disk, input);
         }
         let mut effects = process.log.turn(own_now, disk);
+        if process.owes_key
+            && let Some(key) = process.log.dealt()
+        {
+            process.owes_key = false;
+            process.engine_inbox.push(Input::Key(Key::Present(key)));
+        }
         effects.wake = effects.wake.map(|wake| wake + process.started);
         if let Some(filter) = &mut process.filter {
             let sends: Vec<(PartySet, Bytes)> = std::mem::take(&mut effects.sends);

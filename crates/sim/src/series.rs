@@ -130,6 +130,7 @@ fn hand_over(world: &mut World) -> Result<Epoch, Breach> {
     let disks =
         all.iter().skip(1).map(|party| archive_of(world, party)).chain([Default::default()]);
     Ok(Epoch {
+        coin: None,
         kept: Default::default(),
         ledger: Ledger::starting_from(
             &members[0].roster,

@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeMap, time::Duration};
 use tidewater_base::{Disk, Identity, MemoryDisk, Party, PartySet, codec};
-use tidewater_log::{Config, Effects, Event, Input, Leaders, Log};
+use tidewater_log::{Config, Effects, Event, Input, Leaders, Log, coin::Dealt};
 
 enum Process {
     Honest(Box<FoundedLog>),
@@ -33,6 +33,8 @@ pub struct Cluster {
     pub rng: ChaCha8Rng,
     /// Every founding message but the throwaway log's, with its sender.
     pub seen: Vec<(Party, Message)>,
+    /// Whether any member has sent a message that is no founding's.
+    pub has_run_log: bool,
     now: Duration,
     hosts: Vec<Host>,
     flying: BTreeMap<(Duration, u64), (Party, Party, Bytes)>,
@@ -47,6 +49,7 @@ impl Cluster {
             members,
             rng,
             seen: Default::default(),
+            has_run_log: false,
             now: Duration::ZERO,
             hosts,
             flying: Default::default(),
@@ -63,6 +66,14 @@ impl Cluster {
             let disk = &mut self.hosts[party].disk;
             let log =
                 FoundedLog::for_purpose(identity, purpose, Config::tiny(), self.rng.random(), disk);
+            self.launch(party, Process::Honest(log.into()));
+        }
+    }
+
+    pub fn start_heirs(&mut self, dealt: &Dealt, parties: impl IntoIterator<Item = Party>) {
+        for party in parties {
+            let (identity, disk) = (self.members[party].clone(), &mut self.hosts[party].disk);
+            let log = FoundedLog::heir(identity, dealt, Config::tiny(), self.rng.random(), disk);
             self.launch(party, Process::Honest(log.into()));
         }
     }
@@ -127,6 +138,7 @@ impl Cluster {
             }
         }
         for (recipients, bytes) in effects.sends {
+            self.has_run_log |= !crate::wire::is_ours(&bytes);
             let message = Message::decode(&bytes).filter(|it| !matches!(it, Message::Log(_)));
             self.seen.extend(message.map(|message| (party, message)));
             for to in recipients.iter().filter(|to| self.hosts[*to].process.is_some()) {
@@ -209,7 +221,7 @@ fn cheat(
             let _ = tally.apply(&own.roster, author, vote);
         }
     }
-    let ack = (!dealers.is_empty()).then_some(Vote::Ack(dealers));
+    let ack = (!dealers.is_empty()).then(|| tally.ack_of(dealers));
     let sign = (!chosen && tally.has_chosen(own.committee()))
         .then(|| Vote::Sign(own.sign(tally.draft.digest())));
     cast.extend(ack.iter().chain(&sign).map(|vote| Input::Vote(codec::encode(vote).into())));

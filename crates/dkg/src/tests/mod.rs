@@ -108,10 +108,17 @@ fn members_that_hold_two_charters_of_rehearsals_serve_with_one_key() {
     };
     let first = rehearse(&mut cluster, &[0, 1, 2], &[]);
     assert_ne!(rehearse(&mut cluster, &[1, 2, 3], &[1, 2]), first);
+    let taken = cluster.log(3).dealt().unwrap();
     assert_eq!(rehearse(&mut cluster, &[0, 1], &[1]), first);
+    // Only a block of the roster's own log has a share of a coin.
+    assert!(!cluster.has_run_log);
     (0..4).for_each(|party| cluster.crash(party));
     cluster.start(0..4);
     cluster.assert_founded(&[0, 1, 2, 3]);
+    (0..4).for_each(|party| cluster.crash(party));
+    cluster.start_heirs(&taken, 0..4);
+    cluster.assert_founded(&[0, 1, 2, 3]);
+    assert!(cluster.has_run_log && cluster.log(0).dealt() == Some(taken));
 }
 
 #[test]
@@ -221,8 +228,59 @@ fn each_refused_vote_has_its_reason() {
     assert_eq!(tally.apply(roster, 0, early.clone()), Err(Rejected::WrongSignature));
     for author in [0, 0, 1, 2] {
         assert!(tally.draft.dealings.is_empty());
-        tally.apply(roster, author, Vote::Ack(roster.committee().all())).unwrap();
+        tally.apply(roster, author, tally.ack_of(roster.committee().all())).unwrap();
     }
     assert!(tally.draft.dealings.keys().eq(&[0, 1]));
     assert_eq!(tally.apply(roster, 0, early), Err(Rejected::WrongSignature));
+}
+
+#[test]
+fn an_ack_from_another_fork_of_a_rehearsal_counts_for_nothing() {
+    let members = Identity::for_tests(4, 8);
+    let roster = &members[0].roster;
+    let [sound, mut other] = [&[][..], &[1, 2, 3]].map(|victims| {
+        let mut tally = Tally::new(Purpose::Rehearsal);
+        tally.apply(roster, 0, Vote::Deal(rigged(&members[0], victims))).unwrap();
+        tally
+    });
+    let ack = sound.ack_of(PartySet::from_iter([0]));
+    assert_eq!(other.apply(roster, 1, ack), Err(Rejected::OtherDealings));
+}
+
+#[test]
+fn a_dealing_fits_a_vote_and_its_digest_saves_what_is_reckoned() {
+    for n in [4, 100, tidewater_base::MAX_PARTIES] {
+        let own = &Identity::for_tests(n, 0)[0];
+        let bytes = tidewater_base::codec::encode(&rigged(own, &[])).len();
+        let saved = (own.committee().t() + 1) * (bytes - 32);
+        assert!(bytes < tidewater_log::MAX_VOTE / 2);
+        assert!(saved >= crate::least_key_bytes(own.committee()));
+    }
+}
+
+#[test]
+fn heirs_mend_wrong_shares_and_order_votes_under_a_new_name_with_no_founding() {
+    let mut cluster = Cluster::new(7, 3);
+    for cheat in 0..2 {
+        cluster.start_cheat(rigged(&cluster.members[cheat], &[5, 6]));
+    }
+    cluster.start(2..5);
+    cluster.settle();
+    let mut dealt = cluster.log(2).dealt().unwrap();
+    assert_eq!(dealt.outline(), cluster.log(2).founding.charter().unwrap().outline(dealt.roster));
+    let share = |cluster: &Cluster| cluster.log(2).founding.coin().unwrap().share(1);
+    for from in [6, 7] {
+        let (before, step) = (share(&cluster), tidewater_base::Upgrade { from, to: from + 1 });
+        let roster = std::sync::Arc::new(cluster.members[0].roster.upgraded(step));
+        cluster = Cluster::new(7, 3);
+        for own in &mut cluster.members {
+            *own = Identity::new(roster.clone(), own.secrets.clone()).unwrap();
+        }
+        cluster.start_heirs(&dealt, [6, 5, 4, 3, 2]);
+        cluster.assert_founded(&[2, 3, 4, 5, 6]);
+        assert!(cluster.seen.iter().any(|(_, it)| matches!(it, Message::Complaints(_))));
+        assert!(cluster.seen.iter().all(|(_, it)| *it != Message::WantCharter));
+        assert!(share(&cluster) != before);
+        dealt = cluster.log(6).dealt().unwrap();
+    }
 }

@@ -98,8 +98,9 @@ fn drive(
         *view.waiting_for.lock().expect("the view's lock is not poisoned") = founding.waiting_for();
         if let Some(charter) = founding.charter()
             && let Some(ear) = ear.take()
+            && let Some(dealt) = founding.dealt()
         {
-            ear.founded(charter.clone());
+            ear.founded(charter.clone(), dealt);
         }
         wake = effects.wake;
     }

@@ -244,6 +244,7 @@ pub(super) fn drive(
     let mut spacing = Spacing::default();
     let mut nights = [0; 2];
     let mut measured = Instant::now();
+    let mut has_begun = false;
     loop {
         if measured.elapsed() >= MEASURING {
             measured = Instant::now();
@@ -262,6 +263,10 @@ pub(super) fn drive(
             seat.disk.drain()?;
             return Ok(seat);
         };
+        let engine = seat.conduct.engine();
+        if !engine.awaits_first_state() && !std::mem::replace(&mut has_begun, true) {
+            service.tell_log(crate::service::LogWork::Begin(engine.coin().cloned()));
+        }
         // A night makes stock whether this bank has approved it or not.
         let ledger = seat.conduct.engine().ledger();
         let before =

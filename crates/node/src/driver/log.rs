@@ -15,6 +15,7 @@ use tidewater_base::{Disk, DiskError, PartySet, fresh_entropy};
 use tidewater_dkg::{FoundedLog, Purpose};
 use tidewater_log::{Config, Input};
 use tidewater_net::{Lane, Network};
+use tidewater_protocol::membership::Key;
 
 /// Runs the log until it is stopped or its disk fails. Unless it `may_serve`, it only rehearses
 /// the founding, and so the engine stays inactive.
@@ -26,11 +27,23 @@ pub(super) fn drive(
     trial: &Trial,
     inbox: &Receiver<Work>,
 ) -> Result<(), DiskError> {
+    let coin = match may_serve.then(|| await_first_state(inbox)) {
+        None => None,
+        Some(Work::Begin(coin)) => coin,
+        Some(_) => return Ok(()),
+    };
     let start = Instant::now();
     let purpose = if may_serve { Purpose::Service } else { Purpose::Rehearsal };
     let identity = service.identity.clone();
-    let mut log =
-        FoundedLog::for_purpose(identity, purpose, Config::default(), fresh_entropy(), &mut disk);
+    let (config, entropy) = (Config::default(), fresh_entropy());
+    let mut log = match coin {
+        Some(dealt) => {
+            tracing::info!("the last epoch has left this log its coin, so it needs no founding");
+            FoundedLog::heir(identity, &dealt, config, entropy, &mut disk)
+        }
+        None => FoundedLog::for_purpose(identity, purpose, config, entropy, &mut disk),
+    };
+    let mut owes_key = may_serve;
     let mut wake = Some(Duration::ZERO);
     loop {
         std::thread::sleep(log.slack().min(time_until(start, wake)));
@@ -38,7 +51,11 @@ pub(super) fn drive(
         let began = Instant::now();
         let mut heard = Vec::new();
         for work in works {
-            let Work::Input(input, _permit) = work else { return Ok(()) };
+            let (input, _permit) = match work {
+                Work::Input(input, permit) => (input, permit),
+                Work::Begin(_) => continue,
+                Work::Stop => return Ok(()),
+            };
             if filter.is_some() {
                 heard.extend(input.message());
             }
@@ -59,6 +76,10 @@ pub(super) fn drive(
             None => effects.sends,
         };
         send_all(&service.network, sends);
+        if owes_key && let Some(dealt) = log.dealt() {
+            owes_key = false;
+            service.tell(tidewater_protocol::Input::Key(Key::Present(dealt)));
+        }
         // Before the events, so that an active engine is never seen beside an unfounded log.
         let status = log.status();
         service.log_view().advance(status);
@@ -67,6 +88,11 @@ pub(super) fn drive(
         }
         wake = effects.wake;
     }
+}
+
+/// Drops the inputs until then, as a log asks its peers to repeat themselves when it starts.
+fn await_first_state(inbox: &Receiver<Work>) -> Work {
+    inbox.iter().find(|work| !matches!(work, Work::Input(..))).unwrap_or(Work::Stop)
 }
 
 /// Sends each of a log's messages to its recipients.

@@ -3,13 +3,13 @@
 //! `staged.json` may be a backup's, and a node that starts after the switch finds no old ledger to catch up with.
 //! The lasting state has the bank's last word, and a quorum has signed its digest.
 
-use super::notices::MAX_STATE;
+use super::notices::has_state;
 use crate::{
     api::{Epoch, Notice, verify_lineage},
     hub::{Hub, View},
     staging::{self, Staged},
 };
-use tidewater_base::DiskError;
+use tidewater_base::{Committee, DiskError};
 use tidewater_protocol::{
     AnyTransfer, EpochChange,
     decisions::{Decision, Subject},
@@ -42,15 +42,16 @@ impl Consent {
         };
         let state =
             hub.archive.transact(|disk| STATES.salvage_bytes(disk, &(old, change.successor)))?;
+        let committee = Committee { n: upgrade.roster.members.len() };
         let otherwise =
-            if change.state_bytes > MAX_STATE as u64 { Self::Unknowable } else { Self::Awaited };
+            if has_state(committee, change.state_bytes) { Self::Awaited } else { Self::Unknowable };
+        let state = state.map(|state| Lasting::abridge(&state));
         Ok(state.and_then(|state| Self::read(upgrade, &state, bank)).unwrap_or(otherwise))
     }
 
-    fn read(upgrade: &Epoch, state: &[u8], bank: &str) -> Option<Self> {
-        let is_signed = Lasting::digest_of(state) == change_into(upgrade)?.state;
-        let lasting = is_signed.then(|| Lasting::decode(state))??;
-        Some(Self::Read(lasting.decisions.get(bank, &Subject::Staging)))
+    fn read(upgrade: &Epoch, abridged: &[u8], bank: &str) -> Option<Self> {
+        let decisions = Lasting::decisions_in(abridged, change_into(upgrade)?.state)?;
+        Some(Self::Read(decisions.get(bank, &Subject::Staging)))
     }
 
     /// Takes the state from an untrusted notice, or the proof that members have gone on and erased it.

@@ -11,17 +11,22 @@ use std::{
     sync::{Arc, mpsc},
     time::Duration,
 };
-use tidewater_base::{Digest, DiskError, Identity, Roster, fresh_entropy};
+use tidewater_base::{Committee, Digest, DiskError, Identity, Roster, fresh_entropy};
 use tidewater_net::{NoticeBoard, Port};
-use tidewater_protocol::membership::STATES;
+use tidewater_protocol::{ledger::Lasting, membership::STATES};
 
 /// How often a node asks one of the members that it has no link to.
 pub(super) const PERIOD: Duration = Duration::from_secs(1);
 /// How often a node that cannot start without a notice asks, before it leaves that to its next start.
 const QUESTIONS: usize = 15;
 
-/// The longest lasting state that fits a notice beside its rosters.
-pub(super) const MAX_STATE: usize = 768 << 10;
+/// The longest abridged state that fits a notice beside its rosters.
+const MAX_STATE: usize = 768 << 10;
+
+/// Whether notices have a state of this length, which this release has left.
+pub(super) fn has_state(committee: Committee, state_bytes: u64) -> bool {
+    state_bytes <= (MAX_STATE + tidewater_dkg::least_key_bytes(committee)) as u64
+}
 
 /// Gives a node's epochs to every member of any of their rosters.
 pub(super) fn board(hub: &Hub, own: &Identity) -> Result<NoticeBoard, DiskError> {
@@ -30,7 +35,8 @@ pub(super) fn board(hub: &Hub, own: &Identity) -> Result<NoticeBoard, DiskError>
     let signed = upgrade.and_then(|it| it.succession.as_ref());
     let state = hub.archive.transact(|disk| {
         let between = signed.map(|it| (it.roster, it.statement.successor()))?;
-        Some((between.0, STATES.salvage_bytes(disk, &between).filter(|it| it.len() <= MAX_STATE)?))
+        let state = Lasting::abridge(&STATES.salvage_bytes(disk, &between)?);
+        (state.len() <= MAX_STATE).then(|| (between.0, state.into()))
     })?;
     Ok(board_of(own, epochs, state))
 }

@@ -29,7 +29,7 @@ use tidewater_log::{
 };
 use tidewater_protocol::{
     KeptPhase,
-    membership::{Command, Copies, Handover, HandoverPhase},
+    membership::{Command, Copies, Handover, HandoverPhase, Key},
 };
 use tokio::{sync::mpsc, task::JoinHandle};
 
@@ -357,9 +357,7 @@ impl ServingRoster {
         self.service().tell(tidewater_protocol::Input::Successor(roster.clone()));
         let start = |own| CandidateRoster::start(&node.hub, &node.host, own, node.ear(roster.id()));
         let candidate = node.hub.folder.identity_in(roster.clone())?.map(start).transpose()?;
-        if candidate.is_none() {
-            self.tell_all(&Notice::WantCharter(roster.id()));
-        }
+        self.tell_all(&Notice::WantCharter(roster.id()));
         self.approved = Some((roster.id(), candidate));
         Ok(())
     }
@@ -403,7 +401,8 @@ impl ServingRoster {
         news: RosterNews,
     ) -> Result<Option<Vec<Epoch>>, Error> {
         match news {
-            RosterNews::Founded(charter) => {
+            RosterNews::Founded(charter, dealt) => {
+                self.service().tell(tidewater_protocol::Input::Key(Key::Rehearsed(dealt)));
                 tracing::info!(successor = %roster, "the next roster is founded");
                 self.tell_all(&Notice::Charter(roster, charter.clone()));
                 self.charter = Some((roster, charter));
@@ -458,7 +457,7 @@ impl ServingRoster {
         let notice = match (&self.next, &self.approved) {
             (Some(next), _) if next.is_told => Notice::Successor(next.epoch.clone()),
             (Some(_), _) => return,
-            (None, Some((successor, None))) => Notice::WantCharter(*successor),
+            (None, Some((successor, _))) => Notice::WantCharter(*successor),
             (None, _) => return,
         };
         notice.send(&self.service().network, [peer]);
@@ -486,11 +485,16 @@ impl ServingRoster {
         let current = self.lineage.current().clone();
         match notice {
             Notice::Charter(successor, charter) => {
-                let is_new = self.charter.as_ref().is_none_or(|(held, _)| *held != successor);
-                let view = node.hub.view();
+                let (view, outline) = (node.hub.view(), charter.outline(successor));
+                let is_new =
+                    self.charter.as_ref().is_none_or(|(of, it)| it.outline(*of) != outline);
                 if is_new && view.approved(successor).is_some_and(|it| charter.is_valid(&it.roster))
                 {
-                    self.charter = Some((successor, charter));
+                    self.service().tell(tidewater_protocol::Input::Key(Key::Shown(outline)));
+                    // One that stays waits for the dealings too, or nights could wait for a key that nobody has.
+                    if matches!(self.approved, Some((approved, None)) if approved == successor) {
+                        self.charter = Some((successor, charter));
+                    }
                 }
             }
             Notice::Successor(epoch) if proven(&current, &epoch).is_ok() => {

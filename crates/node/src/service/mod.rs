@@ -33,6 +33,8 @@ pub(crate) enum EngineWork {
 
 /// What the log's thread is asked to do.
 pub(crate) enum LogWork {
+    /// The epoch's first state is here, with this key for the coin or with none.
+    Begin(Option<tidewater_log::coin::Dealt>),
     Input(tidewater_log::Input, Option<Permit>),
     Stop,
 }

@@ -3,7 +3,12 @@
 use crate::harness::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::{fs, thread::sleep, time::Duration};
+use std::{
+    fs,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    thread::sleep,
+    time::Duration,
+};
 use tidewater_base::{Card, Revision, Roster};
 use tidewater_node::{Exit, api::*};
 
@@ -817,4 +822,65 @@ fn a_member_that_is_wiped_and_misses_the_next_handover_gets_the_results_of_all_r
     consortium.await_switch(&consortium.roster.clone());
     assert_eq!(results(&consortium.banks[3]), ["first", "second", "third"]);
     assert_eq!(consortium.banks[3].client().rosters().unwrap().len(), 3);
+}
+
+/// The network delivers no message of a founding once a later roster serves, which is the worst that it could do.
+#[test]
+fn no_scheduler_of_a_founding_holds_up_the_nights_after_a_change_of_roster() {
+    const FOUNDING: u8 = 0x41;
+    let start = |bank: &mut Bank| {
+        let filter = |own: &tidewater_base::Identity| -> tidewater_node::LogFilter {
+            let is_first = own.roster.predecessor().is_none();
+            Box::new(move |_, mut sends| {
+                sends.retain(|(_, bytes)| is_first || bytes[0] != FOUNDING);
+                sends
+            })
+        };
+        let log_filter = Some(Box::new(filter) as _);
+        bank.start_with(tidewater_node::Hooks { log_filter, ..Default::default() });
+    };
+    let mut consortium = Consortium::create(4);
+    consortium.banks.iter_mut().for_each(start);
+    consortium.running().for_each(Bank::ready);
+    consortium.rotate(0);
+    consortium.replace(3, "bank-003b");
+    consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
+    for bank in &mut consortium.banks {
+        bank.stop();
+        std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+        start(bank);
+        bank.ready();
+    }
+    consortium.night(&clearing("second", CATALOGUE), "acme-fx,1\n");
+}
+
+/// A newcomer damages its messages, gives them only to some and passes off those of others, in the new log too.
+#[test]
+fn a_liar_in_the_rehearsal_leaves_the_others_one_key() {
+    const REHEARSAL: u8 = 0x42;
+    static LIES: AtomicUsize = AtomicUsize::new(0);
+    let filter = |own: &tidewater_base::Identity| -> tidewater_node::LogFilter {
+        let (mut dice, me) = (ChaCha8Rng::seed_from_u64(2), own.me);
+        let others = (0..own.committee().n).filter(|it| *it != me).collect();
+        Box::new(move |heard, mut sends| {
+            sends.extend(heard.iter().take(1).map(|(_, bytes)| (others, bytes.clone())));
+            for (to, bytes) in &mut sends {
+                LIES.fetch_add((bytes[0] == REHEARSAL).into(), Relaxed);
+                to.remove(dice.random_range(0..4));
+                let mut damaged = bytes.to_vec();
+                damaged[dice.random_range(0..bytes.len())] ^= u8::from(dice.random_ratio(1, 4));
+                *bytes = damaged.into();
+            }
+            sends
+        })
+    };
+    let mut consortium = Consortium::found(4);
+    let new = consortium.admit(consortium.roster.cards().to_vec());
+    let log_filter = Some(Box::new(filter) as _);
+    consortium.banks[4].start_with(tidewater_node::Hooks { log_filter, ..Default::default() });
+    let _liar = consortium.banks.pop();
+    (0..4).for_each(|bank| consortium.approve_at(bank, &new));
+    consortium.await_switch(&new);
+    consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
+    assert!(LIES.load(Relaxed) > 0);
 }

@@ -101,6 +101,8 @@ pub struct Engine {
     serving: Serving,
     /// Until the state that the epoch starts from is here.
     start: Option<Start>,
+    /// The key that this state has for the log's coin.
+    coin: Option<tidewater_log::coin::Dealt>,
     review: Review,
     snapshots: Vec<(u64, Bytes)>,
     /// By author, the votes that the ledger has ignored since this party started.
@@ -190,6 +192,7 @@ impl Engine {
             },
             serving: Serving::new(committee.n),
             start,
+            coin: None,
             review: Review::default(),
             snapshots: Vec::new(),
             rejected: vec![BTreeMap::new(); committee.n],
@@ -439,6 +442,7 @@ impl Engine {
 
     fn start_from(&mut self, clock: Clock, disk: &mut dyn Disk, ledger: Ledger) {
         self.shared.ledger = ledger;
+        self.coin = self.start.as_mut().and_then(|start| start.coin.take());
         for event in self.start.take().into_iter().flat_map(|start| start.backlog) {
             self.handle(clock, disk, Input::Log(event));
         }
@@ -476,8 +480,13 @@ impl Engine {
     }
 
     /// Whether it still lacks the state that its epoch starts from.
-    pub(crate) fn awaits_first_state(&self) -> bool {
+    pub fn awaits_first_state(&self) -> bool {
         self.start.is_some()
+    }
+
+    /// The key that this state has for the log's coin. Without one, the log must be founded.
+    pub fn coin(&self) -> Option<&tidewater_log::coin::Dealt> {
+        self.coin.as_ref()
     }
 
     /// The whole turn of a party that has left.
@@ -581,6 +590,7 @@ impl Conduct for Engine {
                 self.tasks.records.reseal(&mut self.shared.cx(clock, disk, &Links::default()))
             }
             Input::Successor(roster) => self.tasks.records.set_successor(roster),
+            Input::Key(key) => self.tasks.membership.add_key(key),
             Input::Sealer(sealer) => self.tasks.records.set_sealer(sealer),
             Input::Keep(record, content) => {
                 let links = Links::default();

@@ -19,6 +19,7 @@ use std::{
     sync::Arc,
 };
 use tidewater_base::{Digest, Roster, codec};
+use tidewater_log::coin::Dealt;
 
 /// The version of the encoding. A later release reads this one's. So once this one is out, any change
 /// of a type within needs a higher version, and a reader for the old one.
@@ -27,6 +28,8 @@ const FORMAT: u32 = 2;
 /// All that one epoch's ledger leaves to the next.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Lasting {
+    /// The key of the next log's coin. Without one, its members found that first. It must stay the first field.
+    pub coin: Option<Dealt>,
     /// Every name that a session has used, with what became of it.
     pub names: EarlierNames,
     /// Each bank's decisions, by its name.
@@ -67,7 +70,21 @@ impl Lasting {
 
     /// The digest of an encoded state.
     pub fn digest_of(encoded: &[u8]) -> Digest {
-        Digest::of_bytes(Self::DOMAIN, encoded)
+        Digest::of_bytes(Self::DOMAIN, &Self::abridge(encoded))
+    }
+
+    /// An encoded state with only the digests of its key's dealings, which take megabytes among many members.
+    pub fn abridge(encoded: &[u8]) -> Vec<u8> {
+        let head = codec::decode_prefix::<(u32, Option<Dealt>)>(encoded);
+        let Some(((FORMAT, Some(mut coin)), rest)) = head else { return encoded.to_vec() };
+        coin.dealings.iter_mut().for_each(|it| *it = Dealt::digest_of(it).0.to_vec().into());
+        [&codec::encode(&(FORMAT, Some(coin))), rest].concat()
+    }
+
+    /// The decisions in an abridged state, if it is that of the state with this digest.
+    pub fn decisions_in(abridged: &[u8], state: Digest) -> Option<Decisions> {
+        crate::require(Digest::of_bytes(Self::DOMAIN, abridged) == state)?;
+        Some(Self::decode(abridged)?.decisions)
     }
 }
 
@@ -80,6 +97,7 @@ impl From<released::Lasting> for Lasting {
             annexes: old.annexes.into_iter().map(place).collect(),
             kept: old.kept.into(),
             extended: BTreeMap::new(),
+            coin: None,
             series: old
                 .series
                 .into_iter()
@@ -117,6 +135,7 @@ impl Ledger {
             kept: self.kept.clone(),
             series: self.series.clone(),
             extended: self.extended.clone(),
+            coin: self.successor.and_then(|it| self.next_coin.of(it)).cloned(),
             is_released: false,
         }
     }
@@ -124,6 +143,7 @@ impl Ledger {
     /// The ledger of an empty log, in the epoch of `roster`.
     pub fn starting_from(roster: &Roster, lasting: Lasting) -> Self {
         let Lasting {
+            coin: _,
             names,
             mut decisions,
             seats_roots,

@@ -59,6 +59,8 @@ pub struct Ledger {
     pub handovers: membership::Approvals,
     /// The last upgrade that a quorum has approved, and how its test run has gone.
     pub test_run: Option<membership::TestRun>,
+    /// The key of the next epoch's coin, as far as it has come.
+    pub next_coin: membership::NextCoin,
     /// The successor that a quorum chose. No session opens after that.
     pub successor: Option<Digest>,
     /// What the members brought with them, if the roster is an upgrade.
@@ -85,6 +87,7 @@ impl Ledger {
             record: Record { dealers: committee.n, ..Record::default() },
             handovers: Default::default(),
             test_run: None,
+            next_coin: Default::default(),
             successor: None,
             heritage: Heritage::default(),
         }

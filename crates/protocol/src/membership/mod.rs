@@ -18,8 +18,10 @@
 //! It then fetches the results that it lacks from those that stay, with no log, since the
 //! transfer names the last verdict.
 
+mod coin;
 mod endings;
 mod holding;
+mod keys;
 mod library;
 mod rules;
 mod start;
@@ -30,6 +32,7 @@ mod tests;
 mod upgrades;
 
 pub use crate::limits::LAPSE;
+pub use coin::{CoinVote, NextCoin};
 pub(crate) use endings::Endings;
 pub use holding::{CLEARANCE_S, PATIENCE_S};
 pub use library::{Library, Readers};
@@ -44,6 +47,7 @@ pub use upgrades::{UpgradeProgress, Upgrades};
 use crate::{Attested, EpochChange};
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, PartySet, Revision};
+use tidewater_log::coin::{Dealt, Outline};
 
 /// Something that a party can ask for in a change of roster.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,6 +70,16 @@ pub enum Command {
     MayForget(Revision),
     /// How the node's test run went, under the approval with this digest.
     Tested(Digest, Finding),
+}
+
+/// A key that the driver knows to be sound. It tells of each again after a start.
+pub enum Key {
+    /// That of this roster's log.
+    Present(Dealt),
+    /// That of the rehearsal which this member holds.
+    Rehearsed(Dealt),
+    /// That of a charter which a peer has shown.
+    Shown(Outline),
 }
 
 /// A change of roster, as one party sees it.

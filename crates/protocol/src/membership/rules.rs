@@ -136,6 +136,7 @@ impl Ledger {
 
     pub(crate) fn settle_membership(&mut self, roster: &Roster) {
         if self.successor.is_none() {
+            self.follow_coin(roster.committee());
             self.note_putting_off(roster.committee());
             let has_passed = self.settle_test_run(roster);
             self.choose(roster.committee(), has_passed);

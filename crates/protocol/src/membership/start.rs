@@ -12,7 +12,7 @@ use crate::{
 };
 use bytes::Bytes;
 use tidewater_base::{Digest, Disk, Raw, Roster, Table};
-use tidewater_log::Event;
+use tidewater_log::{Event, coin::Dealt};
 
 /// Encoded states, by the fingerprints of the epochs that each lies between.
 pub const STATES: Table<(Digest, Digest), Raw> = Table::public("archive/lasting", 1);
@@ -23,6 +23,8 @@ pub(crate) struct Start {
     /// What names the state, once the driver has told it.
     change: Option<EpochChange>,
     pursuit: Pursuit,
+    /// The key that the state has for this epoch's log.
+    pub coin: Option<Dealt>,
     /// What the log has said meanwhile. It stops when the engine is far behind, which bounds this.
     pub backlog: Vec<Event>,
 }
@@ -53,18 +55,24 @@ impl Start {
             }
         }
         let change = self.change.insert(change);
-        first_ledger(roster, change, &Self::serve(disk, roster)?)
+        let lasting = read(change, &Self::serve(disk, roster)?)?;
+        Some(self.first_ledger(roster, lasting))
+    }
+
+    fn first_ledger(&mut self, roster: &Roster, mut lasting: Lasting) -> Ledger {
+        self.coin = lasting.coin.take();
+        Ledger::starting_from(roster, lasting)
     }
 
     /// Asks the other members for the state. Returns the first ledger once it is here.
     pub fn fetch(&mut self, cx: &mut Cx) -> Option<Ledger> {
         let (roster, change) = (&cx.identity.roster, self.change.as_ref()?);
-        let check = |bytes: Bytes| Some((first_ledger(roster, change, &bytes)?, bytes));
+        let check = |bytes: Bytes| Some((read(change, &bytes)?, bytes));
         let (holders, len) = (cx.committee.all(), change.state_bytes as usize);
-        let (ledger, bytes) = self.pursuit.answer(cx, Request::State, holders, len, check)?;
+        let (lasting, bytes) = self.pursuit.answer(cx, Request::State, holders, len, check)?;
         STATES.put_bytes(cx.disk, &key(roster)?, bytes);
         tracing::info!(bytes = len, "fetched the state that this epoch starts from");
-        Some(ledger)
+        Some(self.first_ledger(roster, lasting))
     }
 
     /// The encoded state that this roster starts from, if it is here.
@@ -73,12 +81,11 @@ impl Start {
     }
 }
 
-fn first_ledger(roster: &Roster, change: &EpochChange, state: &[u8]) -> Option<Ledger> {
+fn read(change: &EpochChange, state: &[u8]) -> Option<Lasting> {
     (Lasting::digest_of(state) == change.state).then(|| {
-        let lasting = Lasting::decode(state).expect(
+        Lasting::decode(state).expect(
             "an honest member signed for the state, so only a newer release can have made it unreadable",
-        );
-        Ledger::starting_from(roster, lasting)
+        )
     })
 }
 

@@ -2,9 +2,10 @@
 //! signatures on that.
 
 use super::{
-    Approval, Change, Command, Copies, Endings, Finding, Handover, HandoverPhase, Request, STATES,
-    Stage, Vote,
+    Approval, Change, Command, Copies, Endings, Finding, Handover, HandoverPhase, Key, Request,
+    STATES, Stage, Vote,
     holding::{PATIENCE_S, Patience},
+    keys::Keys,
 };
 use crate::{
     Attested, EpochChange, Ledger,
@@ -35,6 +36,7 @@ pub(crate) struct Membership {
     /// The revision of the approval that may end the kept nights, until the ledger has that.
     may_forget: Option<Revision>,
     patience: Patience,
+    keys: Keys,
     /// What this party signs. It is set only with the saving of the state that it names.
     pub change: Option<EpochChange>,
     /// Runs while the approval's time is over, by a clock that peers agree with.
@@ -52,12 +54,17 @@ impl Membership {
             tested: None,
             may_forget: None,
             patience: Patience::default(),
+            keys: Keys::default(),
             change: None,
             over: Timer::default(),
             signatures: Signatures::default(),
             endings: Endings::default(),
             certified,
         }
+    }
+
+    pub fn add_key(&mut self, key: Key) {
+        self.keys.add(key);
     }
 
     pub fn command(&mut self, command: Command) {
@@ -103,6 +110,7 @@ impl Membership {
         // What the driver said of an earlier approval is no word on the next.
         self.told.take_if(|_| own.is_none() && cx.decisions().pending(&Subject::Roster).is_none());
         if let Some(own) = own.filter(|_| cx.decisions().pending(&Subject::Roster).is_none()) {
+            self.keys.advance(cx, own.change);
             self.follow(cx, own);
         }
     }
@@ -158,6 +166,9 @@ impl Membership {
     /// Whether only the members' word that the successor runs is missing. It is given no sooner, and never from
     /// memory, as it could be hours old by the choice. An upgrade has its test run instead.
     fn is_due(&self, cx: &Cx, own: Approval) -> bool {
+        if self.keys.are_awaited(cx.ledger, own.change) {
+            return false;
+        }
         let is_sure = self.is_confirmed(own.change) || own.stage == Stage::Ready;
         own.change.upgrade.is_some()
             || is_sure

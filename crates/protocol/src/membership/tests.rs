@@ -1,5 +1,6 @@
 //! The rules and the task, on a [`Bench`] of seven parties: t is 2 and a quorum is 5.
 
+mod coin;
 mod upgrades;
 
 use super::{Change, Command, LAPSE, LEAD_S, Membership, PATIENCE_S, STATES, Stage, Start, Vote};
