@@ -1,4 +1,4 @@
-//! A bank's figures leave its node's memory with the night.
+//! A bank's figures leave its node's memory with the night, and its key with a rotation.
 //!
 //! A node forbids other processes to read its memory, so this one runs in the test's own process,
 //! which has the command line's allocator. Only other processes ever see the book's file.
@@ -11,6 +11,7 @@ mod desk;
 use desk::{BANKS, Desk};
 use std::{
     fs::{self, File},
+    hint::black_box,
     os::unix::fs::FileExt,
     process::Command,
     thread,
@@ -44,9 +45,14 @@ fn figure_at(bytes: &[u8; 12]) -> Option<usize> {
 
 /// How many of the figures are anywhere in this process's writable memory.
 fn figures_in_memory() -> usize {
+    let mut found = vec![false; CELLS as usize];
+    scan(|page| page.array_windows().filter_map(figure_at).for_each(|cell| found[cell] = true));
+    found.into_iter().filter(|found| *found).count()
+}
+
+fn scan(mut look: impl FnMut(&[u8])) {
     const PAGE: usize = 4096;
     let memory = File::open("/proc/self/mem").unwrap();
-    let mut found = vec![false; CELLS as usize];
     let mut chunk = vec![0; 256 * PAGE];
     for line in fs::read_to_string("/proc/self/maps").unwrap().lines() {
         let Some((span, _)) = line.split_once(" rw") else { continue };
@@ -56,22 +62,68 @@ fn figures_in_memory() -> usize {
             let length = chunk.len().min((high - at) as usize);
             // A thread's stack may have gone since the list was read.
             let length = memory.read_at(&mut chunk[..length], at).unwrap_or(0);
-            for page in chunk[..length].chunks(PAGE).filter(|page| **page != [0; PAGE]) {
-                page.array_windows().filter_map(figure_at).for_each(|cell| found[cell] = true);
-            }
+            chunk[..length].chunks(PAGE).filter(|page| **page != [0; PAGE]).for_each(&mut look);
         }
     }
-    found.into_iter().filter(|found| *found).count()
+}
+
+/// A consortium whose first bank's node is in this process.
+fn consortium() -> (Desk, Node) {
+    let mut desk = Desk::with_cards();
+    let fingerprint = desk.ok("roster fingerprint roster.json");
+    desk.ok(&format!("-C a join roster.json --fingerprint {fingerprint}"));
+    let node = Node::start(&Folder::at(desk.path("a"))).unwrap();
+    BANKS[1..].iter().for_each(|bank| desk.start(bank, "roster.json"));
+    desk.each("status --wait --timeout 60");
+    (desk, node)
+}
+
+#[test]
+fn no_secret_of_a_rotated_key_stays_in_memory() {
+    let (desk, _node) = consortium();
+    // Inverted, so that the scan does not find the test's own copies.
+    let sought = tidewater_base::wiping_stack(|| {
+        let old = Folder::at(desk.path("a")).identity().unwrap().secrets;
+        let signing = old.derive("tidewater 1 signing key", &());
+        let all = [*old.seed(), signing, old.with_exchange_secret(|it| it.to_bytes())];
+        all.map(|secret| secret.map(|byte| !byte))
+    });
+    let found = || {
+        let mut found = [false; 3];
+        scan(|page| {
+            for (found, secret) in found.iter_mut().zip(&sought) {
+                let is_it =
+                    |bytes: &[u8]| bytes.iter().zip(secret).all(|(a, b)| black_box(a ^ b) == 255);
+                *found |= page.windows(32).any(is_it);
+            }
+        });
+        found
+    };
+    desk.write("one.csv", "cell,group,limit\nc,g,1.00\n");
+    desk.write("nil.csv", "cell,amount\n");
+    desk.each("approve night --catalogue one.csv --yes");
+    desk.each("submit night nil.csv --timeout 60");
+    desk.vote("cutoff night");
+    desk.each("result night --wait --timeout 60");
+    assert_eq!(found(), [true, true, false], "only the seed and the signing key are kept");
+
+    desk.ok("-C a rotate-key");
+    desk.ok("-C a roster change --replace a/card.json --out next.json");
+    let fingerprint = desk.ok("roster fingerprint next.json");
+    for bank in &BANKS[..3] {
+        desk.ok(&format!("-C {bank} roster approve next.json --fingerprint {fingerprint}"));
+    }
+    desk.each("roster wait next.json");
+    let began = Instant::now();
+    while found() != [false; 3] {
+        assert!(began.elapsed() < Duration::from_secs(120), "{:?}", found());
+        thread::sleep(Duration::from_secs(1));
+    }
 }
 
 #[test]
 fn a_banks_figures_leave_its_memory_with_the_night() {
-    let mut desk = Desk::with_cards();
-    let fingerprint = desk.ok("roster fingerprint roster.json");
-    desk.ok(&format!("-C a join roster.json --fingerprint {fingerprint}"));
-    let _node = Node::start(&Folder::at(desk.path("a"))).unwrap();
-    BANKS[1..].iter().for_each(|bank| desk.start(bank, "roster.json"));
-    desk.each("status --wait --timeout 60");
+    let (desk, _node) = consortium();
     // No limit is breached, as the report would keep the bank's position in such a cell.
     let rows = (0..CELLS).map(|cell| format!("c{cell},g{},9000000000.00\n", cell / 100));
     desk.write("wide.csv", &format!("cell,group,limit\n{}", rows.collect::<String>()));

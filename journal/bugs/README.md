@@ -570,7 +570,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-oldest-report-loses-its-changes](open-oldest-report-loses-its-changes.md) | The switch takes the changes out of the oldest night's report |
 | [open-reader-starves-its-night](open-reader-starves-its-night.md) | A waiting reader starves its extended night |
 | [open-restored-member-forgets-a-reader](open-restored-member-forgets-a-reader.md) | A restored member cannot tell a reader that its result is gone |
-| [open-rotated-key-in-memory](open-rotated-key-in-memory.md) | A rotated key stays in the node's memory |
+| [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |
 | [open-small-node-calls-a-result-lost](open-small-node-calls-a-result-lost.md) | A node with too little memory calls a result lost |
 | [open-switch-ends-until-agreed](open-switch-ends-until-agreed.md) | The switch from 0.4.0 ends a bank's `--until-agreed` |
 | [open-terms-hide-a-dropped-line](open-terms-hide-a-dropped-line.md) | `terms` leaves a dropped condition out of the differences |

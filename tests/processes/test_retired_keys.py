@@ -1,7 +1,11 @@
 """What a key can still do once its bank has replaced it."""
 
+import os
+import re
 import shutil
 import time
+from contextlib import suppress
+from pathlib import Path
 
 from consortium import PATIENCE, Consortium, Node, each, named, order, soon, start
 from steps import HOUR, await_leaving, change, everyone
@@ -64,3 +68,25 @@ def test_a_bank_that_cannot_open_its_records_signs_them_all_again(consortium: Co
     assert known() == before
     assert proves(alder, "monday", book)
     assert alder.json("status")["orders"]
+
+
+def test_a_rotated_key_leaves_the_nodes_memory(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    seed = bytes.fromhex(next((alder.folder / "keys").glob("*.key")).read_text().strip()[-64:])
+    assert alder.process
+    process = Path(f"/proc/{alder.process.pid}")
+
+    def is_in_memory() -> bool:
+        regions = re.findall(r"(?m)^(\w+)-(\w+) rw-p", (process / "maps").read_text())
+        with (process / "mem").open("rb", buffering=0) as memory:
+            for low, high in ((int(low, 16), int(high, 16)) for low, high in regions):
+                for at in range(low, high, 1 << 24):
+                    with suppress(OSError):
+                        if seed in os.pread(memory.fileno(), min((1 << 24) + 32, high - at), at):
+                            return True
+        return False
+
+    assert is_in_memory()
+    rotate_and_erase(consortium, alder, nodes)
+    consortium.night("monday", nodes)
+    assert soon(lambda: not is_in_memory(), 15, 5), "the seed is still there"

@@ -1,10 +1,13 @@
 //! A party's long-term secrets, all derived from one seed.
 
-use crate::{Card, Digest, codec, curve};
+use crate::{Card, Digest, codec, curve, wiping_stack};
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use ed25519_dalek::SigningKey;
 use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::{
+    fmt,
+    sync::{Arc, OnceLock},
+};
 use zeroize::Zeroizing;
 
 /// 32 bytes from the operating system's generator.
@@ -45,26 +48,33 @@ impl std::str::FromStr for PublicKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature(#[serde(with = "codec::hex_array")] pub [u8; 64]);
 
-/// A party's long-term secrets.
+/// A party's long-term secrets. They lie in one place, which is zeroed with the last clone, and no use of them
+/// leaves a copy on the stack. So a process that outlives a key keeps no trace of it.
 #[derive(Clone)]
-pub struct Secrets {
+pub struct Secrets(Arc<Vault>);
+
+struct Vault {
     seed: Zeroizing<[u8; 32]>,
+    signing_key: OnceLock<SigningKey>,
 }
 
 impl Secrets {
-    /// The secrets that follow from a seed, which must be uniformly random.
+    /// The secrets that follow from a seed, which must be uniformly random. Read that [`wiping_stack`].
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self { seed: Zeroizing::new(seed) }
+        Self(Arc::new(Vault { seed: Zeroizing::new(seed), signing_key: OnceLock::new() }))
     }
 
     /// The seed, for the key file.
     pub fn seed(&self) -> &[u8; 32] {
-        &self.seed
+        &self.0.seed
     }
 
     /// A secret for one purpose. It reveals nothing about the seed or any other such secret.
     pub fn derive<T: Serialize + ?Sized>(&self, domain: &'static str, context: &T) -> [u8; 32] {
-        Digest::hasher(domain).update(&*self.seed).update(&codec::encode(context)).finalize().into()
+        let context = codec::encode(context);
+        wiping_stack(|| {
+            Digest::hasher(domain).update(self.seed()).update(&context).finalize().into()
+        })
     }
 
     /// The key that authenticates TLS links, and nothing else.
@@ -72,29 +82,39 @@ impl Secrets {
         SigningKey::from_bytes(&self.derive("tidewater 1 link key", &()))
     }
 
-    /// The Diffie-Hellman secret that dealers encrypt shares to, and members their copies of results.
-    pub fn exchange_secret(&self) -> Scalar {
-        curve::hash_to_scalar("tidewater 1 exchange key", &*self.seed)
+    /// Lends the Diffie-Hellman secret that dealers encrypt shares to, and members their copies of results.
+    pub fn with_exchange_secret<T>(&self, work: impl FnOnce(&Scalar) -> T) -> T {
+        wiping_stack(|| work(&curve::hash_to_scalar("tidewater 1 exchange key", self.seed())))
+    }
+
+    /// The Diffie-Hellman value of that and another's public key.
+    pub fn shared_with(&self, other: RistrettoPoint) -> RistrettoPoint {
+        self.with_exchange_secret(|secret| other * secret)
     }
 
     /// Its public half.
     pub fn exchange_key(&self) -> PublicKey {
-        curve::compress(RistrettoPoint::mul_base(&self.exchange_secret()))
+        curve::compress(self.with_exchange_secret(RistrettoPoint::mul_base))
     }
 
-    pub(crate) fn signing_key(&self) -> SigningKey {
-        SigningKey::from_bytes(&self.derive("tidewater 1 signing key", &()))
+    fn with_signing_key<T>(&self, work: impl FnOnce(&SigningKey) -> T) -> T {
+        let derive = || SigningKey::from_bytes(&self.derive("tidewater 1 signing key", &()));
+        wiping_stack(|| work(self.0.signing_key.get_or_init(derive)))
+    }
+
+    pub(crate) fn sign_bytes(&self, bytes: &[u8]) -> Signature {
+        self.with_signing_key(|key| Signature(ed25519_dalek::Signer::sign(key, bytes).to_bytes()))
     }
 
     /// The public half of the key that signs.
     pub fn public_key(&self) -> PublicKey {
-        PublicKey(self.signing_key().verifying_key().to_bytes())
+        self.with_signing_key(|key| PublicKey(key.verifying_key().to_bytes()))
     }
 
     /// Signs outside any roster, as a filer does. A member's signatures cover twice as many bytes,
     /// so neither kind can stand in for the other.
     pub fn sign(&self, digest: Digest) -> Signature {
-        Signature(ed25519_dalek::Signer::sign(&self.signing_key(), &digest.0).to_bytes())
+        self.sign_bytes(&digest.0)
     }
 
     /// The public card of these secrets.

@@ -5,7 +5,7 @@ use crate::{
     curve,
 };
 use curve25519_dalek::{RistrettoPoint, traits::IsIdentity};
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -169,7 +169,6 @@ pub struct Identity {
     pub me: Party,
     /// Its secrets.
     pub secrets: Secrets,
-    signing_key: SigningKey,
 }
 
 impl Identity {
@@ -178,7 +177,7 @@ impl Identity {
         let own = secrets.card("", "");
         let keys = |card: &Card| (card.signing_key, card.link_key, card.exchange_key);
         let me = roster.cards.iter().position(|card| keys(card) == keys(&own))?;
-        Some(Self { roster, me, signing_key: secrets.signing_key(), secrets })
+        Some(Self { roster, me, secrets })
     }
 
     /// A whole consortium whose keys follow from a public seed, so that it keeps no secret. It is for tests, and for the dealings that a node rehearses to check itself.
@@ -202,7 +201,7 @@ impl Identity {
 
     /// Signs a digest, whose domain says what it is, for this consortium only.
     pub fn sign(&self, digest: Digest) -> Signature {
-        Signature(self.signing_key.sign(&self.roster.bind(digest)).to_bytes())
+        self.secrets.sign_bytes(&self.roster.bind(digest))
     }
 }
 

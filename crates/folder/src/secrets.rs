@@ -65,9 +65,11 @@ fn is_private(mode: u32, owner: u32) -> bool {
 
 /// No error may quote the text, since any part of it may be secret.
 pub fn parse_key(text: &str) -> Option<Secrets> {
-    let mut seed = Zeroizing::new([0; 32]);
-    hex::decode_to_slice(text.trim().strip_prefix(KEY_PREFIX)?, &mut *seed).ok()?;
-    Some(Secrets::from_seed(*seed))
+    tidewater_base::wiping_stack(|| {
+        let mut seed = [0; 32];
+        hex::decode_to_slice(text.trim().strip_prefix(KEY_PREFIX)?, &mut seed).ok()?;
+        Some(Secrets::from_seed(seed))
+    })
 }
 
 /// Refuses a file that grants rights, if every user may change it, or if a stranger has put it there.

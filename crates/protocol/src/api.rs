@@ -71,6 +71,8 @@ pub enum Input {
     ChoreDone,
     /// The roster that the bank has approved to follow this one, or the newest if it has left.
     Successor(Arc<Roster>),
+    /// The keys that rotations have replaced are erased.
+    KeysErased,
     /// A key that the next epoch's coin could have.
     Key(crate::membership::Key),
     /// What seals the bank's records. It comes before any event from the log.

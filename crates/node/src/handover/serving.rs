@@ -267,6 +267,7 @@ impl ServingRoster {
         let is_crossing = view.engine.kept.iter().any(|night| night.phase == KeptPhase::Crossing);
         if self.is_tidy && !is_crossing && std::mem::take(&mut self.has_old_keys) {
             retired::erase_keys(&node.hub, &self.lineage, &self.service().identity)?;
+            self.service().tell(tidewater_protocol::Input::KeysErased);
         }
         Ok(None)
     }

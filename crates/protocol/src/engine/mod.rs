@@ -590,6 +590,7 @@ impl Conduct for Engine {
                 self.tasks.records.reseal(&mut self.shared.cx(clock, disk, &Links::default()))
             }
             Input::Successor(roster) => self.tasks.records.set_successor(roster),
+            Input::KeysErased => self.tasks.results.forget_old_keys(),
             Input::Key(key) => self.tasks.membership.add_key(key),
             Input::Sealer(sealer) => self.tasks.records.set_sealer(sealer),
             Input::Keep(record, content) => {

@@ -39,7 +39,7 @@ fn decrypt(key: [u8; 32], sealed: &[u8]) -> Option<Vec<u8>> {
 }
 
 fn shared_key(own: &Secrets, other: PublicKey) -> Option<[u8; 32]> {
-    let shared = curve::compress(curve::decompress(other)? * own.exchange_secret());
+    let shared = curve::compress(own.shared_with(curve::decompress(other)?));
     let both = BTreeSet::from([own.exchange_key(), other]);
     Some(Digest::of("tidewater 1 copy's wrap", &(both, shared)).0)
 }

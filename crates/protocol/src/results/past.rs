@@ -107,6 +107,14 @@ impl Results {
         self.past.iter().chain([&self.epoch]).filter_map(|epoch| epoch.secrets.as_ref())
     }
 
+    /// Keeps only the key in service, as the next start would.
+    pub fn forget_old_keys(&mut self) {
+        let present = self.epoch.secrets.as_ref().map(Secrets::seed);
+        for epoch in &mut self.past {
+            epoch.secrets.take_if(|old| Some(old.seed()) != present);
+        }
+    }
+
     /// Takes what it lacks of the result at a place from some bank's copy, if that is sound.
     pub fn take_copy(
         &mut self,

@@ -27,7 +27,7 @@ impl Key {
         let binding = shape.binding(&identity.roster, header.seeded);
         // Diffie-Hellman: the dealer gets the same point from its one-time secret and this party's
         // public key.
-        Self::derive(binding, identity.me, ephemeral * identity.secrets.exchange_secret())
+        Self::derive(binding, identity.me, identity.secrets.shared_with(ephemeral))
     }
 
     /// The key of `party`, if `reveal` proves it and the header is well formed.
@@ -178,11 +178,11 @@ impl Reveal {
     /// ephemeral key may be another dealer's.
     pub fn new(identity: &Identity, shape: &Shape, header: &Header) -> Self {
         let roster = &identity.roster;
-        let secret = identity.secrets.exchange_secret();
         let ephemeral = header.proven_ephemeral(roster, shape).unwrap_or_default();
-        let shared = ephemeral * secret;
+        let shared = identity.secrets.shared_with(ephemeral);
         let pairs = reveal_pairs(roster, identity.me, ephemeral, shared);
-        let proof = Proof::new(shape.binding(roster, header.seeded), &secret, &pairs);
+        let binding = shape.binding(roster, header.seeded);
+        let proof = identity.secrets.with_exchange_secret(|own| Proof::new(binding, own, &pairs));
         Self { shared: curve::compress(shared), proof }
     }
 }

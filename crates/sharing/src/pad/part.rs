@@ -94,10 +94,9 @@ impl Part {
 
     /// The key of each stream. With those, anybody can read this part, and no other.
     pub fn stream_keys(&self, secrets: &Secrets) -> Vec<Digest> {
-        let secret = secrets.exchange_secret();
         let keys = self.lots.iter().flat_map(|(lot, _)| &lot.dealers).map(|source| {
             let ephemeral = curve::decompress(source.ephemeral).unwrap_or_default();
-            stream_key(source.binding, self.reader, ephemeral * secret)
+            stream_key(source.binding, self.reader, secrets.shared_with(ephemeral))
         });
         keys.collect()
     }

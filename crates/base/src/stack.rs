@@ -1,0 +1,18 @@
+//! Wiping what a computation on secrets has left on the stack, which no `Zeroizing` reaches.
+
+use std::hint::black_box;
+
+/// More than signing and proving use.
+const DEPTH: usize = 32 << 10;
+
+/// Runs `work`, and then zeroes the stack that it has used. Its result must hold no secret by value.
+pub fn wiping_stack<T>(work: impl FnOnce() -> T) -> T {
+    let result = in_own_frame(work);
+    in_own_frame(|| _ = black_box(&mut [0u8; DEPTH]));
+    result
+}
+
+#[inline(never)]
+fn in_own_frame<T>(work: impl FnOnce() -> T) -> T {
+    work()
+}
