@@ -218,6 +218,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-fifth-loss-of-stock](open-fifth-loss-of-stock.md) | A fifth loss of stock or of filers' data in one night is not made good |
 | [open-file-token-cannot-repeat-its-book](open-file-token-cannot-repeat-its-book.md) | A `file` token's repeat of the book that counted was refused |
 | [open-filers-6-too-few-members-remain](open-filers-6-too-few-members-remain.md) | A filer gets no receipt from a member that has joined since, or once at most t of its night's members remain |
+| [open-filers-K55-stalled-folds](open-filers-K55-stalled-folds.md) | Stalled folds can cost a filer the cut-off |
 | [open-filers-K36-cheats-delay-filers](open-filers-K36-cheats-delay-filers.md) | Registered filers that cheat together delay an honest one at a listener |
 | [open-files-that-look-sound](open-files-that-look-sound.md) | Some faulty files are the same as sound ones |
 | [open-founding-needs-a-timely-network](open-founding-needs-a-timely-network.md) | A network that works against a founding can hold it up |

@@ -73,6 +73,24 @@ fn one_stalled_fold_shows_which_rung_has_enough_helpers() -> Outcome {
     Ok(())
 }
 
+/// Whether a book that comes 15 s before the cut-off counts, beside t members that withhold their rows.
+fn counts_beside_stalled_folds(packs: bool) -> bool {
+    let mut scenario = with_liars(Scenario { packs, ..packed(1) }, set(5..7), How::StalledFolds);
+    file_at(&mut scenario.nights[0].filers[0], &[85]);
+    scenario.nights[0].cutoff = Cutoff::At(100);
+    let mut world = World::new(scenario);
+    world.finish().unwrap();
+    world.delivery(0, 0).unwrap().certified.seats().unwrap().len() == 1
+}
+
+/// A known issue: a packed fold needs more than a quorum, and only a clock shows that they will not come.
+#[test]
+#[should_panic(expected = "the book has missed the cut-off")]
+fn t_faults_cost_no_filer_its_cut_off() {
+    assert!(counts_beside_stalled_folds(false), "the book is too late in any case");
+    assert!(counts_beside_stalled_folds(true), "the book has missed the cut-off");
+}
+
 /// A row without that book would differ from its true one by its share of the book.
 #[test]
 fn a_member_that_lacks_a_book_sends_no_row_until_it_has_that() -> Outcome {
