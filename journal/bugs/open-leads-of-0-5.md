@@ -19,7 +19,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 ## Of 0.5.0
 
 - A leaver's `upgrade wait` exits 4, and `token revoke --revision 1` ends revision 2. Each was seen once.
-- Of a name with two addresses, one never gets a patient dial.
 - An upgrade leaves out a value that the device fails to read just then, and later erases the old archive.
 - A clock that is briefly ahead lowers a node's word on a timed change, and so may let a night open that waited for it.
 - A bank still counts as a night's submitter after it has approved other terms or lost its disk, or if its book came just as the epoch closed. So that night may take the last room.

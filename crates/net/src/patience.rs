@@ -15,9 +15,10 @@ const SETUP: Duration = Duration::from_secs(20);
 pub(crate) struct Patience(pub u8);
 
 impl Patience {
-    /// That of the nth dial since a link was last up, from 1.
-    pub fn of_dial(nth: u32) -> Self {
-        Self(nth.max(1).trailing_zeros() as u8)
+    /// That of the nth dial since a link was last up, from 1. Dials go to so many addresses in turn, and are
+    /// counted for each, or of two addresses one would get all the odd ones.
+    pub fn of_dial(nth: u32, addresses: usize) -> Self {
+        Self(nth.div_ceil(addresses as u32).max(1).trailing_zeros() as u8)
     }
 
     /// The most that any of so many dials has had.
@@ -37,10 +38,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn each_address_of_a_name_gets_patient_dials() {
+        for addresses in 1..=4 {
+            for first in 1..=addresses as u32 {
+                let own = (first..).step_by(addresses).take(8);
+                assert_eq!(
+                    own.map(|nth| Patience::of_dial(nth, addresses)).max(),
+                    Some(Patience(3))
+                );
+            }
+        }
+    }
+
+    #[test]
     fn after_a_day_of_dials_few_are_alive_and_one_has_waited_for_hours() {
         let last = 21_600;
         let age = |nth| Duration::from_secs(4) * (last - nth);
-        let is_alive = |nth: &u32| !Patience::of_dial(*nth).is_over(age(*nth), age(*nth));
+        let is_alive = |nth: &u32| !Patience::of_dial(*nth, 1).is_over(age(*nth), age(*nth));
         let alive = Vec::from_iter((1..=last).filter(is_alive));
         assert!(alive.len() < 16 && age(alive[0]) > Duration::from_secs(4 * 3600), "{alive:?}");
     }

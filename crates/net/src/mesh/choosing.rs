@@ -72,7 +72,8 @@ impl Mesh {
             self.end(now, errand, twin::warning(), board);
         }
         let kept = self.link(party, board).map(|(_, link)| link.connection.remote_address());
-        self.peers[party].errand = kept.and_then(|at| self.call(now, party, at, board).ok());
+        self.peers[party].errand =
+            kept.and_then(|at| self.call(now, party, at, Default::default(), board).ok());
     }
 
     /// Greets the party on this connection, and ends the one before it and our other dials.

@@ -79,6 +79,8 @@ impl Mesh {
     ) -> Result<(), String> {
         let mut found = found.map_err(|error| error.to_string())?;
         found.retain(|address| self.ipv6 || address.is_ipv4());
+        // A resolver may rotate them too.
+        found.sort_unstable();
         let peer = &mut self.peers[party];
         let turn = peer.dials.checked_rem(found.len());
         let mut address = found[turn.ok_or("it has no IPv4 address, and we listen on IPv4")?];
@@ -90,7 +92,8 @@ impl Mesh {
         {
             address.set_ip(ip.to_ipv6_mapped().into());
         }
-        self.call(now, party, address, board).map(drop)
+        let patience = Patience::of_dial(peer.vain_dials, found.len());
+        self.call(now, party, address, patience, board).map(drop)
     }
 
     /// Returns the new connection's id.
@@ -99,9 +102,9 @@ impl Mesh {
         now: Instant,
         party: Party,
         address: SocketAddr,
+        patience: Patience,
         board: &mut Switchboard,
     ) -> Result<usize, String> {
-        let patience = Patience::of_dial(self.peers[party].vain_dials);
         let first_id =
             [&self.roster.0[..ROSTER_MARK], &[patience.0], &rand::random::<[u8; 9]>()].concat();
         let mut config = ClientConfig::new(self.tls.client(party));
