@@ -202,6 +202,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [leavers-upgrade-never-ended](leavers-upgrade-never-ended.md) | A removed bank that had missed two rosters kept its book and its shares after an upgrade |
 | [liars-1-filers-starved-by-stock](liars-1-filers-starved-by-stock.md) | After a large stock no filer got a receipt, and its book was left out |
 | [net-one-address-had-no-patient-dial](net-one-address-had-no-patient-dial.md) | Of a name with two addresses, one never got a patient dial |
+| [net-rate-tests-under-load](net-rate-tests-under-load.md) | The tests of rates failed on a busy machine |
 | [net-K39-narrow-uplink-overshot](net-K39-narrow-uplink-overshot.md) | A narrow uplink's budget sometimes stayed too high, or leapt far past it |
 | [net-K42-thin-night-lost-a-fifth](net-K42-thin-night-lost-a-fifth.md) | A night on 10 Mbit/s uplinks lost 22% of its packets |
 | [net-loose-frame-voids-a-transfer](net-loose-frame-voids-a-transfer.md) | One lost probe could make a whole urgent message be sent again |

@@ -39,6 +39,24 @@ const FULL_FRAME: usize = 1200;
 /// How long farewells may wait in the imitated network.
 const LINGER: Duration = Duration::from_secs(1);
 
+/// Where a driver reads the time.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Clock {
+    Real,
+    #[cfg(feature = "impairment")]
+    Standing(Instant),
+}
+
+impl Clock {
+    fn now(self) -> Instant {
+        match self {
+            Self::Real => Instant::now(),
+            #[cfg(feature = "impairment")]
+            Self::Standing(now) => now,
+        }
+    }
+}
+
 pub(crate) struct Driver {
     config: Config,
     board: Switchboard,
@@ -60,8 +78,8 @@ impl Driver {
         impairment: Option<Impairment>,
         udp: Udp,
         shared: Arc<PortState>,
+        now: Instant,
     ) -> Self {
-        let now = Instant::now();
         let budget = bytes_per_second(config.mbit_s);
         let socket = Socket::new(udp, impairment, now);
         Self {
@@ -84,34 +102,45 @@ impl Driver {
         let mut events = Events::with_capacity(64);
         let mut inbox = ReceiveBuffer::new();
         loop {
-            self.board.wire.socket.advance(Instant::now());
-            let until = Instant::now() + MAX_RECEIVING;
-            while self.board.wire.socket.udp.is_readable() && Instant::now() < until {
-                self.board.wire.socket.udp.receive(&mut inbox);
-                self.dispatch(&inbox);
-            }
-            let now = Instant::now();
-            self.board.wire.socket.advance(now);
-            let next = self.obey(now);
-            if next.is_break() {
-                return self.close(now);
-            }
-            let wake = self.turn(now);
-            let wake = if self.board.wire.socket.udp.is_readable() { now } else { wake };
+            let (now, wake) = self.step(Clock::Real, &mut inbox);
+            let Some(wake) = wake else { return self.close(now) };
             // The only error is an interruption, after which the loop simply looks again.
             self.rest.wait(now, wake, |timeout| drop(poll.poll(&mut events, Some(timeout))));
-            events.iter().for_each(|event| self.board.wire.socket.udp.notify(event.token()));
+            self.notify(&events);
         }
     }
 
+    pub fn notify(&mut self, events: &Events) {
+        events.iter().for_each(|event| self.board.wire.socket.udp.notify(event.token()));
+    }
+
+    /// Receives and takes a turn. Returns when that began, and when there is more to do, unless the port is closed.
+    pub fn step(&mut self, clock: Clock, inbox: &mut ReceiveBuffer) -> (Instant, Option<Instant>) {
+        self.board.wire.socket.advance(clock.now());
+        let until = clock.now() + MAX_RECEIVING;
+        while self.board.wire.socket.udp.is_readable() && clock.now() < until {
+            self.board.wire.socket.udp.receive(inbox);
+            self.dispatch(clock, inbox);
+        }
+        let now = clock.now();
+        self.board.wire.socket.advance(now);
+        let next = self.obey(now);
+        if next.is_break() {
+            return (now, None);
+        }
+        let wake = self.turn(clock, now);
+        (now, Some(if self.board.wire.socket.udp.is_readable() { now } else { wake }))
+    }
+
     /// Takes packets through the parity layer to their connections.
-    fn dispatch(&mut self, inbox: &ReceiveBuffer) {
-        let now = Instant::now();
+    fn dispatch(&mut self, clock: Clock, inbox: &ReceiveBuffer) {
+        let now = clock.now();
         let mut packets = Vec::new();
         for (route, datagrams) in inbox.bursts(now) {
             // A burst is nearly always one link's.
             let mut known = None;
             for (at, datagram) in datagrams {
+                let at = if clock == Clock::Real { at } else { now };
                 let Some(at) = self.board.wire.socket.admit(datagram.len(), at) else { continue };
                 self.board.wire.intake.count(now, datagram.len());
                 if datagram.len() >= FULL_FRAME {
@@ -306,7 +335,7 @@ impl Driver {
     }
 
     /// Serves timers and sends, and says when there is more to do.
-    fn turn(&mut self, now: Instant) -> Instant {
+    fn turn(&mut self, clock: Clock, now: Instant) -> Instant {
         if self.next_tick <= now {
             self.tick(now);
         }
@@ -323,7 +352,7 @@ impl Driver {
         }
         let sending = self.scheduler.run(now, &mut self.board.links, &mut self.board.wire);
         self.board.wire.socket.flush();
-        self.board.wire.socket.lateness.note(now, now, Instant::now());
+        self.board.wire.socket.lateness.note(now, now, clock.now());
         self.shared.bytes_sent.store(self.board.wire.socket.bytes_sent, Ordering::Relaxed);
         self.shared.packets_sent.store(self.board.wire.socket.packets_sent, Ordering::Relaxed);
         let timer = self.board.links.settle().map(|due| self.rest.align(due, self.next_tick));

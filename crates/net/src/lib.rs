@@ -53,6 +53,8 @@ mod lateness;
 mod layout;
 mod link;
 mod links;
+#[cfg(feature = "impairment")]
+mod lockstep;
 mod mesh;
 mod meter;
 mod network;
@@ -80,6 +82,8 @@ pub use ed25519_dalek::SigningKey;
 #[cfg(feature = "impairment")]
 pub use impairment::{Conditions, Impairment, Traffic};
 pub use layout::most_held_for_a_peer;
+#[cfg(feature = "impairment")]
+pub use lockstep::Lockstep;
 pub use meter::Permit;
 pub use network::{Network, Port};
 pub use tls::seed_tls;

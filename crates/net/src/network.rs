@@ -48,6 +48,13 @@ impl Drop for OpenPort {
     }
 }
 
+/// What is to serve a port.
+pub(crate) struct Unstarted {
+    pub driver: Driver,
+    pub poll: Poll,
+    alive: watch::Sender<()>,
+}
+
 impl Port {
     /// Opens the socket and starts the network's thread.
     pub fn open(config: Config) -> Result<Self, StartError> {
@@ -61,6 +68,20 @@ impl Port {
     }
 
     fn start(config: Config, impairment: Option<Impairment>) -> Result<Self, StartError> {
+        let (port, Unstarted { driver, poll, alive }) =
+            Self::bind(config, impairment, Instant::now())?;
+        thread::Builder::new().name("network".into()).spawn(move || {
+            driver.run(poll);
+            drop(alive);
+        })?;
+        Ok(port)
+    }
+
+    pub(crate) fn bind(
+        config: Config,
+        impairment: Option<Impairment>,
+        now: Instant,
+    ) -> Result<(Self, Unstarted), StartError> {
         if config.mbit_s == 0 {
             return Err(StartError::Config("the rate budget must be at least 1 Mbit/s"));
         } else if config.mtu.is_some_and(|mtu| mtu < MIN_MTU) {
@@ -73,13 +94,10 @@ impl Port {
         let waker = Waker::new(poll.registry(), WAKER)?;
         let shared = Arc::new(PortState::new(waker, bytes_per_second(config.mbit_s)));
         let ipv6 = config.listen.is_ipv6();
-        let driver = Driver::new(config, impairment, udp, shared.clone());
+        let driver = Driver::new(config, impairment, udp, shared.clone(), now);
         let (alive, running) = watch::channel(());
-        thread::Builder::new().name("network".into()).spawn(move || {
-            driver.run(poll);
-            drop(alive);
-        })?;
-        Ok(Self(Arc::new(OpenPort { shared, buffers, ipv6, joinings: AtomicU64::new(0), running })))
+        let open = OpenPort { shared, buffers, ipv6, joinings: AtomicU64::new(0), running };
+        Ok((Self(Arc::new(open)), Unstarted { driver, poll, alive }))
     }
 
     /// Starts to dial a roster's members and to answer them. This ends any earlier network of the

@@ -121,7 +121,7 @@ pub fn start(membership: Membership, config: Config, conditions: Conditions) -> 
     join(&port, membership, impairment)
 }
 
-fn join(port: &Port, membership: Membership, impairment: Impairment) -> Node {
+pub fn join(port: &Port, membership: Membership, impairment: Impairment) -> Node {
     let (sender, events) = channel();
     let network = port.join(membership, move |event| drop(sender.send(event))).unwrap();
     Node { network, events, impairment }

@@ -1,19 +1,49 @@
 //! Nodes find narrow uplinks and downlinks by themselves, and keep urgent messages prompt on them.
+//!
+//! These run in lockstep, since a thread that waits for a core looks just like a queue on the path.
 
-use crate::cluster::{Cluster, Node, eventually, pattern, start, wan};
+use crate::cluster::{Cluster, Node, PATIENCE, join, pattern, wan};
 use std::{
-    thread::sleep,
+    cell::RefCell,
     time::{Duration, Instant},
 };
-use tidewater_net::{Conditions, Config, Event, Lane};
+use tidewater_net::{Conditions, Config, Event, Impairment, Lane, Lockstep, Membership};
 
 const N: usize = 7;
+
+thread_local! {
+    static PORTS: RefCell<Lockstep> = RefCell::default();
+}
+
+fn now() -> Instant {
+    PORTS.with_borrow(Lockstep::now)
+}
+
+fn sleep(time: Duration) {
+    PORTS.with_borrow_mut(|ports| ports.run_for(time));
+}
+
+fn eventually(what: &str, holds: impl Fn() -> bool) {
+    let start = now();
+    while !holds() {
+        assert!(now() - start < PATIENCE, "never saw: {what}");
+        sleep(Duration::from_millis(10));
+    }
+}
+
+fn start(membership: Membership, config: Config, conditions: Conditions) -> Node {
+    let impairment = Impairment::new(conditions);
+    let port = PORTS.with_borrow_mut(|ports| ports.open(config, impairment.clone())).unwrap();
+    join(&port, membership, impairment)
+}
 
 /// Linked nodes, of which the first has these conditions.
 fn consortium(first: Conditions) -> Vec<Node> {
     let cluster = Cluster::of(N);
     let conditions = |party| if party == 0 { first } else { wan(20 + 5 * party as u64, 1.0) };
-    let nodes: Vec<_> = (0..N).map(|party| cluster.start(party, conditions(party))).collect();
+    let nodes: Vec<_> = (0..N)
+        .map(|party| start(cluster.member(party), cluster.config(party), conditions(party)))
+        .collect();
     for node in &nodes {
         let told = || node.network.peers().into_iter().filter_map(|peer| peer.incoming_mbit_s);
         eventually("a report on every link", || told().count() == N - 1);
@@ -23,10 +53,10 @@ fn consortium(first: Conditions) -> Vec<Node> {
 
 /// Keeps bulk queued on the flows, and returns the Mbit/s that arrive.
 fn saturate(nodes: &[Node], flows: &[(usize, usize)], seconds: u64) -> f64 {
-    let start = Instant::now();
+    let start = now();
     let message = pattern(50_000);
     let mut bytes = 0;
-    while start.elapsed().as_secs() < seconds {
+    while (now() - start).as_secs() < seconds {
         for &(from, to) in flows {
             let queued = nodes[from].network.backlog(to) / message.len();
             (queued..40).for_each(|_| nodes[from].send(to, Lane::Bulk, message.clone()));
@@ -91,12 +121,13 @@ fn urgent_messages_and_a_book_overtake_the_resends_of_bulk() {
     (0..3 * (N - 1)).for_each(|i| nodes[0].send(1 + i % (N - 1), Lane::Bulk, pattern(1_000_000)));
     eventually("a low budget", || nodes[0].network.uplink_mbit_s() < 12.0);
     for (lane, len) in [(Lane::Log, 500), (Lane::Prompt, 30_000), (Lane::Filing, 100_000)] {
-        let start = Instant::now();
+        let start = now();
         (1..N).for_each(|to| nodes[0].send(to, lane, pattern(len)));
         for node in &nodes[1..] {
-            while !matches!(node.event(), Event::Message { lane: got, .. } if got == lane) {}
+            let is_it = |event| matches!(event, Event::Message { lane: got, .. } if got == lane);
+            eventually("the message", || node.events.try_iter().any(is_it));
         }
-        assert!(start.elapsed() < Duration::from_millis(2500), "{lane:?}: {:?}", start.elapsed());
+        assert!(now() - start < Duration::from_millis(2500), "{lane:?}: {:?}", now() - start);
     }
 }
 
