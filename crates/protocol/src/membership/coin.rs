@@ -5,8 +5,7 @@
 //! each that they have checked, and the ledger takes the first whose dealings it has been given in full.
 //! An upgrade keeps the cards, and so the present key.
 
-use super::Stage;
-use crate::{Ledger, Rejected, limits::MAX_COINS};
+use crate::{Rejected, limits::MAX_COINS};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -50,46 +49,42 @@ impl NextCoin {
         let dealings = outline.dealings.iter().map(|digest| self.dealings.get(digest).cloned());
         Some(Dealt { roster: outline.roster, dealings: dealings.collect::<Option<_>>()? })
     }
-}
 
-impl Ledger {
-    pub(crate) fn apply_coin(
+    pub(super) fn apply(
         &mut self,
         committee: Committee,
         author: Party,
         successor: Digest,
         vote: CoinVote,
     ) -> Result<(), Rejected> {
-        let coin = &mut self.next_coin;
-        Rejected::WrongPhase.unless(self.successor.is_none() && coin.is_open(successor))?;
+        Rejected::WrongPhase.unless(self.is_open(successor))?;
         match vote {
             CoinVote::Vouch(all) => {
                 let are_short = all.iter().all(|it| it.dealings.len() <= MAX_PARTIES);
                 Rejected::Malformed.unless(all.len() <= MAX_COINS && are_short)?;
-                coin.vouched.values_mut().for_each(|by| by.remove(author));
+                self.vouched.values_mut().for_each(|by| by.remove(author));
                 all.into_iter()
-                    .for_each(|it| _ = coin.vouched.entry(it).or_default().insert(author));
-                coin.vouched.retain(|_, by| !by.is_empty());
+                    .for_each(|it| _ = self.vouched.entry(it).or_default().insert(author));
+                self.vouched.retain(|_, by| !by.is_empty());
             }
             CoinVote::Dealing(bytes) => {
                 let digest = Dealt::digest_of(&bytes);
-                let is_named = coin.sound(committee).any(|it| it.dealings.contains(&digest));
+                let is_named = self.sound(committee).any(|it| it.dealings.contains(&digest));
                 Rejected::WrongPhase.unless(is_named)?;
-                Rejected::Repeated.unless(coin.dealings.insert(digest, bytes).is_none())?;
+                Rejected::Repeated.unless(self.dealings.insert(digest, bytes).is_none())?;
             }
         }
-        let taken = coin.sound(committee).find_map(|it| coin.whole(it));
+        let taken = self.sound(committee).find_map(|it| self.whole(it));
         if taken.is_some() {
-            *coin = NextCoin { successor: Some(successor), taken, ..NextCoin::default() };
+            *self = NextCoin { successor: Some(successor), taken, ..NextCoin::default() };
         }
         Ok(())
     }
 
     /// Begins afresh once a quorum approves another successor. If a withdrawal did that, a liar's could.
-    pub(super) fn follow_coin(&mut self, committee: Committee) {
-        let successor = self.handovers.of_quorum(committee, Stage::Approved).map(|it| it.successor);
-        if successor.is_some() && successor != self.next_coin.successor {
-            self.next_coin = NextCoin { successor, ..NextCoin::default() };
+    pub(super) fn follow(&mut self, successor: Option<Digest>) {
+        if successor.is_some() && successor != self.successor {
+            *self = NextCoin { successor, ..NextCoin::default() };
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The choice of a successor roster or release in the ledger, and which sessions wait for it.
 
-use super::{Approval, Change, Finding, Stage, TestEnd, TestRun};
+use super::{Approval, Change, CoinVote, Finding, Stage, TestEnd, TestRun};
 use crate::{
     Ledger, Rejected,
     decisions::{Decision, Subject, Value},
@@ -98,6 +98,17 @@ impl Ledger {
         })
     }
 
+    pub(crate) fn apply_coin(
+        &mut self,
+        committee: Committee,
+        author: Party,
+        successor: Digest,
+        vote: CoinVote,
+    ) -> Result<(), Rejected> {
+        Rejected::WrongPhase.unless(self.successor.is_none())?;
+        self.next_coin.apply(committee, author, successor, vote)
+    }
+
     pub(crate) fn note_finding(
         &mut self,
         author: Party,
@@ -136,7 +147,8 @@ impl Ledger {
 
     pub(crate) fn settle_membership(&mut self, roster: &Roster) {
         if self.successor.is_none() {
-            self.follow_coin(roster.committee());
+            let approved = self.handovers.of_quorum(roster.committee(), Stage::Approved);
+            self.next_coin.follow(approved.map(|it| it.successor));
             self.note_putting_off(roster.committee());
             let has_passed = self.settle_test_run(roster);
             self.choose(roster.committee(), has_passed);
