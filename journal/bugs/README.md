@@ -143,7 +143,9 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [files-catalogue-with-a-log-was-refused](files-catalogue-with-a-log-was-refused.md) | `check` refused a catalogue with a log of changes, and its advice did not work |
 | [files-class-turned-off-sides](files-class-turned-off-sides.md) | A name with `class` and one third value turned off the check for sides |
 | [files-dated-sheet-taken-for-a-log](files-dated-sheet-taken-for-a-log.md) | A catalogue's further sheet was left out if its labels were dates |
+| [files-doubted-rows-were-dropped](files-doubted-rows-were-dropped.md) | `--where` and `--footer skip` dropped rows that may belong |
 | [files-false-flag-counts-as-long](files-false-flag-counts-as-long.md) | A book with `is_long` false in every row was added up as long |
+| [files-formats-and-control-lines-were-passed-over](files-formats-and-control-lines-were-passed-over.md) | A label's format, a misspelled control line and a text's encoding were misread |
 | [files-further-sheets-still-dropped](files-further-sheets-still-dropped.md) | A second sheet was left out if its cells were numbers or joined, or its amounts were formulas |
 | [files-grouped-number-set-aside](files-grouped-number-set-aside.md) | `--unknown set-aside` took `1,001` and `+1001` for new cells |
 | [files-id-hid-dates](files-id-hid-dates.md) | `id` in a date's name turned off the check for dates |
@@ -159,6 +161,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [files-respelled-number-set-aside](files-respelled-number-set-aside.md) | `--unknown set-aside` left out the known cell 1001 as `1001.0` |
 | [files-round-hid-subtotals](files-round-hid-subtotals.md) | With `--round`, a subtotal was added to its rows |
 | [files-sheet-with-a-group-column-was-dropped](files-sheet-with-a-group-column-was-dropped.md) | A further sheet was dropped if it had a column `group`, or began in column B |
+| [files-small-book-aborted-the-node](files-small-book-aborted-the-node.md) | A small book aborted the node |
 | [files-spacers-indexes-and-flags-refused](files-spacers-indexes-and-flags-refused.md) | A spacer column, an index of two columns and a sound flag were refused |
 | [files-split-check-refused-sound-books](files-split-check-refused-sound-books.md) | The check for split numbers refused sound books on some nights |
 | [files-split-number-fills-an-omitted-column](files-split-number-fills-an-omitted-column.md) | An unquoted 1,234.50 was read as 1 if its row left out a last column |
@@ -213,6 +216,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [old-report-keeps-a-wrong-cure](old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still called another series' breach cured |
 | [one-cut-off-a-day-goes-back-a-catalogue](one-cut-off-a-day-goes-back-a-catalogue.md) | When several cut-offs a day became one, the morning was last night |
 | [open-K16-lost-disk-loses-receipts](open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, the proofs of its books and its positions in past reports |
+| [python-rows-were-read-unlike-frames](python-rows-were-read-unlike-frames.md) | Python's rows were read unlike the same frame |
 | [rosters-absent-node-lengthens-a-held-night](rosters-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
 | [rosters-change-drops-very-many-nights](rosters-change-drops-very-many-nights.md) | A change of roster that dropped over 32 nights lost the oldest approvals and votes |
 | [change-waits-for-an-absent-member](change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |

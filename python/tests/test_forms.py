@@ -310,3 +310,18 @@ def test_a_stream_that_was_read_is_no_nil_return(node: Client) -> None:
 def test_a_whole_number_of_nineteen_digits_is_no_float() -> None:
     table = Table([Column("count", 0, [str(2**62 + 1)])])
     assert table.to_pandas(numbers="float")["count"].tolist() == [2**62 + 1]
+
+
+def test_rows_of_text_show_no_decimal_mark_by_their_separator(node: Client) -> None:
+    rows = list(csv.DictReader(io.StringIO("cell;amount\na;1,500\n"), delimiter=";"))
+    with pytest.raises(InvalidError, match="is ambiguous"):
+        node.check("forms", rows)
+    assert node.check("forms", rows, decimal="point")[0].net == 1500
+
+
+def test_a_float_in_a_row_loses_its_dust(node: Client) -> None:
+    rows = [("a", 1000000.1 - 1000000)]
+    assert node.check("forms", rows)[0].net == Decimal("0.10")
+    assert node.check("forms", rows, round="floor")[0].net == Decimal("0.10")
+    with pytest.raises(InvalidError, match="decimal places"):
+        node.check("forms", [("a", 1 / 3)])

@@ -49,7 +49,8 @@ impl TryFrom<TextFile> for Source {
     fn try_from(TextFile { name, text, base64, mut reading }: TextFile) -> Result<Self, Problem> {
         let bytes = match (text, base64) {
             (Some(text), None) => {
-                reading.encoding = None;
+                // Not none, which a layout would fill in.
+                reading.encoding = Some("utf-8".into());
                 Some(text.into_bytes())
             }
             (None, Some(base64)) => BASE64_STANDARD.decode(base64).ok(),
@@ -58,5 +59,22 @@ impl TryFrom<TextFile> for Source {
         let refuse =
             || Problem::invalid(format_args!("{name}: give either `text` or valid `base64`"));
         Ok(Self { bytes: bytes.ok_or_else(refuse)?, name, reading })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_program::{compile, library::Disclosure};
+    use tidewater_tables::{read_book, read_catalogue};
+
+    #[test]
+    fn text_is_not_decoded_again_by_its_layout() {
+        let catalogue = Source::new("catalogue", "cell,group,limit\nZ\u{fc}rich,g,5\n");
+        let job = read_catalogue(&catalogue, Disclosure::Cells).unwrap();
+        let mut book = TextFile::new("book", "cell,amount\nZ\u{fc}rich,20\n");
+        book.reading.layout = Some("gross = 1..99\nencoding = windows-1252\n".into());
+        let read = read_book(&compile(job.into(), 4).unwrap(), &[], &[book.try_into().unwrap()]);
+        assert_eq!(read.unwrap().totals[0].net, "20.00");
     }
 }

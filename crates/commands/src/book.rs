@@ -21,7 +21,7 @@ pub struct BookArgs {
     #[command(flatten)]
     pub format: BookFormat,
     /// Save the rows that are set aside in this CSV file
-    #[arg(long, value_name = "FILE", requires = "unknown", help_heading = READING)]
+    #[arg(long, value_name = "FILE", help_heading = READING)]
     rejects: Option<PathBuf>,
 }
 

@@ -163,16 +163,18 @@ fn mentions(text: &str, code: &str) -> Vec<String> {
         let last = word.split_at_checked(word.len().saturating_sub(3));
         let last =
             last.filter(|(rest, _)| amounts().any(|it| rest.trim_end_matches("in").ends_with(it)));
-        let unscaled = || named(without_unit(word).find(|it| text.contains(&it.to_uppercase()))?);
+        let unscaled = || without_unit(word, text);
         named(word).or_else(|| named(first?.0)).or_else(|| named(last?.1)).or_else(unscaled)
     });
     signs.chain(codes).collect()
 }
 
-fn without_unit(word: &str) -> impl Iterator<Item = &str> {
+/// The code in a word of small letters that has a multiple, if `text` has that code in capitals.
+fn without_unit(word: &str, text: &str) -> Option<String> {
     let rests = UNITS.iter().flat_map(|unit| [word.strip_prefix(unit), word.strip_suffix(unit)]);
     // With any code, `MARS` would be millions of pesos.
-    rests.flatten().filter(|rest| ["chf", "eur", "gbp", "jpy", "usd"].contains(rest))
+    let codes = rests.flatten().filter(|rest| ["chf", "eur", "gbp", "jpy", "usd"].contains(rest));
+    codes.map(str::to_uppercase).find(|code| text.contains(code))
 }
 
 /// Whether some words name this very currency, or else another. A bare `$` confirms none.
@@ -195,6 +197,9 @@ fn holds_it(column: &str, value: &str, code: &str) -> Option<bool> {
     if bare == "cur" || COLUMNS.iter().any(|it| column.replace("current", "").contains(it)) {
         let known = stands_for(value, code).or_else(|| names_it(value, code));
         return known.or(is_its_code.then(|| is_same_text(value, code)));
+    }
+    if let Some(own) = without_unit(&value.to_lowercase(), value) {
+        return Some(own == code);
     }
     // `Ron` may be a trader, and `FR` a country.
     let may_be_other = value.contains(char::is_lowercase)

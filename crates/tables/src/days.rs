@@ -311,6 +311,14 @@ pub(crate) fn may_be_that_day(wanted: &str, found: &str, order: Option<DateOrder
     Moment::of(wanted, order).zip(Moment::of(found, order)).is_none_or(are_near)
 }
 
+/// Whether a time is on the wanted one's day, in a zone that differs by more than summer time does.
+pub(crate) fn is_that_day_elsewhere(wanted: &str, found: &str, order: Option<DateOrder>) -> bool {
+    let midnight = |text| at(wanted, "00:00", Clock::of(text)?.zone, order);
+    let is_far = |(a, b): (jiff::Timestamp, _)| a.duration_since(b).abs().as_mins() > 60;
+    midnight(wanted).zip(midnight(found)).is_some_and(is_far)
+        && may_be_that_day(wanted, found, order)
+}
+
 fn instant(text: &str, order: Option<DateOrder>) -> Option<jiff::Timestamp> {
     Clock::of(text).and_then(|Clock { time, zone, .. }| at(text, time, zone, order))
 }

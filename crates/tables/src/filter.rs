@@ -3,8 +3,8 @@
 use crate::{
     DateOrder, Error, Source,
     days::{
-        Moment, are_a_day_apart, has_clock, is_same_day, is_same_moment, may_be_that_day,
-        without_time,
+        Moment, are_a_day_apart, has_clock, is_same_day, is_same_moment, is_that_day_elsewhere,
+        may_be_that_day, without_time,
     },
     lookalikes::look,
     words::{is_currency, is_missing, is_respelled, is_same_text},
@@ -65,8 +65,8 @@ pub(crate) struct Filter<'a> {
 }
 
 enum Kind<'a> {
-    /// The column holds identifiers, whose letter case matters.
-    Label,
+    /// The column holds identifiers, whose letter case matters. With how the value looks.
+    Label(String),
     Day(Moment<'a>),
     /// With how the value looks.
     Word(String),
@@ -102,7 +102,7 @@ impl<'a> Filter<'a> {
         drops_doubts: bool,
     ) -> Self {
         let kind = match Moment::of(value, order).filter(|day| !day.may_be_code) {
-            _ if is_read => Kind::Label,
+            _ if is_read => Kind::Label(look(value)),
             Some(moment) => Kind::Day(moment),
             None => Kind::Word(look(value)),
         };
@@ -113,14 +113,28 @@ impl<'a> Filter<'a> {
         self.judge(field) == Match::Keeps
     }
 
+    pub fn is_on_labels(&self) -> bool {
+        matches!(self.kind, Kind::Label(_))
+    }
+
+    /// As [`Filter::judge`]. A day alone names no zone, so it has that of a field that is `kept`.
+    pub fn judge_beside(&self, field: &str, kept: &str) -> Match {
+        let is_day = matches!(self.kind, Kind::Day(_)) && !self.has_clock && kept.contains(':');
+        match self.judge(field) {
+            Match::Drops if is_day && is_that_day_elsewhere(kept, field, self.order) => OTHER_ZONE,
+            own => own,
+        }
+    }
+
     /// A row is dropped only if its value is surely another one.
     pub fn judge(&self, field: &str) -> Match {
         match &self.kind {
             _ if field == self.value => Match::Keeps,
             _ if field.is_empty() => BLANK,
-            Kind::Label => Match::Drops,
-            _ if is_same_text(field, self.value) => Match::Keeps,
             _ if is_missing(field) && !is_missing(self.value) => NO_VALUE,
+            Kind::Label(wanted) if looks_like(field, wanted) => MISSPELLED,
+            Kind::Label(_) => Match::Drops,
+            _ if is_same_text(field, self.value) => Match::Keeps,
             _ if self.has_clock && is_same_moment(self.value, field, self.order) => Match::Keeps,
             _ if self.has_clock
                 && may_be_that_day(self.value, field, self.order)
@@ -165,21 +179,24 @@ impl<'a> Filter<'a> {
 
     /// Whether a field may be the value in another spelling. `wanted` is how the value looks.
     fn may_be_meant(&self, field: &str, wanted: &str) -> bool {
-        let looks_alike = match field.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
-            true => field.eq_ignore_ascii_case(wanted),
-            false => look(field) == wanted,
-        };
         let is_code = field.len() == 3 && field.bytes().all(|byte| byte.is_ascii_alphabetic());
         let is_day = || {
             Moment::of(field, self.order).is_some() || field.split('.').next() == Some(self.value)
         };
         let day = |text| Moment::of(text, self.order).map(|moment| moment.day);
-        looks_alike
+        looks_like(field, wanted)
             || day(self.value)
                 .is_some_and(|own| day(field).is_some_and(|day| own.is(day) != Some(false)))
             || is_respelled(self.value, field)
             || (is_currency(self.value) && !is_code)
             || (is_serial(self.value) && is_day())
+    }
+}
+
+fn looks_like(field: &str, wanted: &str) -> bool {
+    match field.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+        true => field.eq_ignore_ascii_case(wanted),
+        false => look(field) == wanted,
     }
 }
 

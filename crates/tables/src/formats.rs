@@ -11,8 +11,8 @@ pub(crate) enum NumberFormat {
     #[default]
     Plain,
     Percent,
-    /// Zeros in front make up this many digits, as in the identifier `007`.
-    Padded(usize),
+    /// Zeros make up so many digits before the point and after it, as in the identifiers `007` and `1.10`.
+    Padded([u8; 2]),
     /// It has the [`Marks`] in this place.
     Marked(u8),
 }
@@ -36,10 +36,14 @@ impl NumberFormat {
         if code.split('"').step_by(2).any(scales) {
             return Self::Percent;
         }
-        if code.len() > 1 && code.bytes().all(|byte| byte == b'0') {
-            return Self::Padded(code.len());
+        let (own, digits) = Marks::of(code);
+        if own == Marks::default() && digits.chars().all(|c| "0#.".contains(c)) {
+            let zeros = |part: &str| part.matches('0').count().try_into().unwrap_or(u8::MAX);
+            let (whole, places) = digits.split_once('.').unwrap_or((&digits, ""));
+            if zeros(whole).max(zeros(places)) > 1 {
+                return Self::Padded([whole, places].map(zeros));
+            }
         }
-        let own = Marks::of(code);
         let place = marks.iter().position(|known| *known == own).unwrap_or(marks.len());
         marks.extend((place == marks.len() && place <= u8::MAX.into()).then_some(own));
         if place == 0 { Self::Plain } else { Self::Marked(place.try_into().unwrap_or(u8::MAX)) }
@@ -47,8 +51,9 @@ impl NumberFormat {
 }
 
 impl Marks {
-    fn of(code: &str) -> Self {
-        let (mut currency, mut printed) = (String::new(), String::new());
+    /// Also gives the pattern of the number itself.
+    fn of(code: &str) -> (Self, String) {
+        let [mut currency, mut printed, mut digits]: [String; 3] = Default::default();
         let mut rest = code.chars().take(MAX_CODE);
         while let Some(next) = rest.next() {
             match next {
@@ -62,7 +67,10 @@ impl Marks {
                     let inner: String = rest.by_ref().take_while(|c| *c != ']').collect();
                     currency.extend(inner.strip_prefix('$').and_then(|it| it.split('-').next()));
                 }
-                _ => printed.extend(Some(next).filter(|c| !c.is_ascii_alphanumeric())),
+                _ => {
+                    printed.extend(Some(next).filter(|c| !c.is_ascii_alphanumeric()));
+                    digits.push(next);
+                }
             }
         }
         currency.extend(printed.chars().filter(|c| is_currency_sign(*c)));
@@ -71,6 +79,6 @@ impl Marks {
         if is_currency(&sign) {
             currency += &std::mem::take(&mut sign);
         }
-        Self { currency, sign }
+        (Self { currency, sign }, digits.trim().into())
     }
 }

@@ -166,13 +166,15 @@ impl<'a> Numbers<'a> {
 
     fn read_part(&self, rows: &Rows, part: usize) -> Result<Unrounded, String> {
         let text = &*rows.number_at(self.places[part]);
+        let stored = || self.read_stored(text).map_err(|flaw| self.explain(flaw, text));
         let value = match rows.kind_at(self.places[part]) {
+            FieldKind::Text if rows.was_float(self.places[part]) => stored(),
             FieldKind::Text if rows.has_own_mark(self.places[part]) && decimal::is_twofold(text) => {
                 Err("is text whose point or comma may group thousands; give it as a number, or give \
                      decimal=\"point\"".into())
             }
             FieldKind::Text | FieldKind::Failed => self.read_text(text),
-            FieldKind::Number(_) => self.read_stored(text).map_err(|flaw| self.explain(flaw, text)),
+            FieldKind::Number(_) => stored(),
             FieldKind::Exact => self.parse(text, DecimalMark::Point).map_err(|flaw| self.explain(flaw, text)),
             FieldKind::Percent => Err("is formatted as a percentage, so it is stored as a hundredth of \
                                   what is shown; write the number that is meant, without that format"

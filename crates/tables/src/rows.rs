@@ -17,7 +17,7 @@ use crate::{
 use csv::{ReaderBuilder, StringRecord};
 use std::{
     borrow::Cow,
-    cell::Cell,
+    cell::{Cell, OnceCell},
     io::{Read, Take},
     ops::Range,
 };
@@ -68,6 +68,7 @@ pub(crate) struct Rows<'a> {
     pub notices: u64,
     /// The width that all rows must have if any is padded, and the row that set it.
     first_width: Option<(usize, usize)>,
+    first_kept: OnceCell<StringRecord>,
     /// No footer begins before this offset.
     row_ahead: Cell<usize>,
     /// Nothing below this row can be told apart.
@@ -94,6 +95,7 @@ impl<'a> Rows<'a> {
             offset: 0,
             left_out: 0,
             first_width: None,
+            first_kept: OnceCell::new(),
             row_ahead: Cell::new(0),
             lost: false,
         }

@@ -16,7 +16,7 @@ use crate::{
     source::{line_at, line_ends},
     words::may_be_amount,
 };
-use std::{borrow::Cow, ops::Range, sync::Arc};
+use std::{borrow::Cow, collections::BTreeSet, ops::Range, sync::Arc};
 
 /// How far down the header may be.
 const MAX_HEADER_LINE: usize = 50;
@@ -72,7 +72,8 @@ impl Text<'_> {
         let start = rows.rfind(['\n', '\r']).map_or(0, |end| end + 1);
         let lines = || rows[..start].split(['\n', '\r']).filter(|line| !line.trim().is_empty());
         let outer = lines().take(MAX_HEADER_LINE).chain(lines().rev().take(MAX_FOOTER_LINES));
-        self.other_controls = outer.filter_map(|line| Control::parse(line)?.ok()).collect();
+        let others: Result<_, _> = outer.filter_map(Control::parse).collect();
+        self.other_controls = others.map_err(|cause| self.refusal(cause))?;
         let Some(control) = Control::parse(&rows[start..]) else { return Ok(()) };
         self.control = Some(control.map_err(|cause| self.error(start, cause))?);
         self.content.to_mut().truncate(start);
@@ -193,6 +194,10 @@ impl Text<'_> {
             parts.iter().filter_map(|part| place(&header, part).transpose()).collect()
         };
         let places: Vec<Vec<usize>> = wanted.iter().map(parts).collect::<Result<_, _>>()?;
+        // So no label is longer than its row.
+        if places.iter().any(|parts| BTreeSet::from_iter(parts).len() < parts.len()) {
+            return Err(self.refusal("--column joins one column twice"));
+        }
         if self.sheet.is_some() {
             self.extend_header(&mut header, &places);
         }

@@ -67,7 +67,8 @@ pub(crate) fn is_respelled(a: &str, b: &str) -> bool {
     let number = |text: &str| {
         let is_among = |all: [&str; 3]| all.iter().any(|it| it.eq_ignore_ascii_case(text));
         let flag = [["false", "no", "n"], ["true", "yes", "y"]].into_iter().position(is_among);
-        decimal::parse(flag.map_or(text, |flag| ["0", "1"][flag]), DecimalMark::Point, 9).ok()
+        let mark = DecimalMark::shown_by(text).unwrap_or(DecimalMark::Point);
+        decimal::parse(flag.map_or(text, |flag| ["0", "1"][flag]), mark, 9).ok()
     };
     let time = |text: &str| {
         let forms = ["%H:%M", "%H:%M:%S%.f", "%I:%M %p", "%I:%M:%S%.f %p"];

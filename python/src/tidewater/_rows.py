@@ -32,8 +32,9 @@ def encode_rows(data: Any, decimal: str | None) -> tuple[bytes, str | None]:
     names, columns = _from_mapping(data) if isinstance(data, Mapping) else _from_rows(list(data))
     texts, decimal = spell_columns(columns, decimal)
     out = io.StringIO()
-    # Quotes show that 1 and 234.50 in two columns are no 1,234.50.
-    writer = csv.writer(out, quoting=csv.QUOTE_ALL)
+    # In a file of commas, or one that shows no separator, the node takes 1,500 for thousands.
+    end = ";\n" if len(names) == 1 else "\n"
+    writer = csv.writer(out, delimiter=";", lineterminator=end, quoting=csv.QUOTE_ALL)
     writer.writerow(map(spell_name, names))
     writer.writerows(zip(*texts, strict=True))
     # Its byte-order mark overrides any encoding in a layout. The node refuses a lone surrogate.

@@ -25,6 +25,8 @@ _DIGITS, _LONG = 15, 1e13
 _TWOFOLD = re.compile(r"\d[.,]\d{3}(?!\d)")
 # A space, which tells the node that the stated decimal mark does not hold for the text before it.
 _OWN_MARK = "\u1680"
+# Another, which tells it to take the dust off a float with more than so many places.
+_FLOAT, _PLACES = "\u2000", 6
 
 
 def is_a(value: object, module: str, kind: str) -> bool:
@@ -120,7 +122,8 @@ def _spell_float(value: float) -> str:
     if value.is_integer():
         return str(int(value))
     text = f"{value:.{_DIGITS}g}" if size < _LONG else repr(value)
-    return f"{Decimal(text):f}" if "e" in text else text
+    text = f"{Decimal(text):f}" if "e" in text else text
+    return text + _FLOAT if len(text.partition(".")[2]) > _PLACES else text
 
 
 def _spell_coarse(value: float) -> str:

@@ -1,6 +1,6 @@
 //! The lines below a header that are not read: rows that a filter leaves out, and notices.
 
-use super::{IsLabel, Rows};
+use super::{IsLabel, Rows, unquote};
 use crate::{
     Error, Footer,
     decimal::is_number,
@@ -23,9 +23,12 @@ impl Rows<'_> {
     pub(super) fn check_left_out(&self, is_label: IsLabel) -> Result<(), Error> {
         self.check_second_header(false)?;
         let mut doubt = None;
+        let is_known = || is_label.is_some_and(|is| self.labels().all(is));
         for filter in &self.sheet.filters {
-            match filter.judge(self.at(filter.place)) {
+            let field = self.at(filter.place);
+            match filter.judge_beside(field, self.first_kept(filter.place)) {
                 Match::Keeps => {}
+                _ if filter.is_on_labels() && !field.is_empty() && is_known() => return Ok(()),
                 own @ Match::Doubts(what, cure) if !filter.drops_doubts || own == UNORDERED => {
                     doubt.get_or_insert((filter.place, what, cure));
                 }
@@ -45,11 +48,35 @@ impl Rows<'_> {
         Err(self.error(cause))
     }
 
+    /// A field of the first row that the filters keep.
+    fn first_kept(&self, place: usize) -> &str {
+        let record = self.first_kept.get_or_init(|| {
+            let mut rows = self.sheet.rows();
+            if rows.advance() == Ok(true) { rows.record } else { Default::default() }
+        });
+        unquote(record.get(place).unwrap_or(""))
+    }
+
+    fn labels(&self) -> impl Iterator<Item = &str> {
+        (0..self.sheet.places.len() - 1).map(|column| self.field(column))
+    }
+
+    /// Whether there is a number where the amount is, or where further separators have moved it to.
+    fn has_amount(&self) -> bool {
+        let shift = self.width().saturating_sub(self.sheet.fields.len());
+        let ends_prose = |at| self.record[at].strip_prefix(' ').is_some_and(is_year);
+        let is_moved = |at| !self.sheet.text.is_typed && self.is_amount(at) && !ends_prose(at);
+        let mut places = self.sheet.places.last().into_iter().flatten();
+        places.any(|place| self.is_amount(*place) || (place + 1..=place + shift).any(is_moved))
+    }
+
     /// Tells a row from a heading or a total, also if its fields are out of place.
     fn may_be_data(&self, is_label: IsLabel) -> bool {
-        let mut fields = (0..self.sheet.places.len()).map(|column| self.field(column));
-        let has_value = fields.next_back().is_some_and(|value| !value.is_empty());
-        let has_labels = fields.all(|field| is_label.map_or(!field.is_empty(), |is| is(field)));
+        if self.has_amount() && !self.record.iter().flat_map(str::split_whitespace).any(is_total) {
+            return true;
+        }
+        let has_value = !self.field(self.sheet.places.len() - 1).is_empty();
+        let has_labels = self.labels().all(|it| is_label.map_or(!it.is_empty(), |is| is(it)));
         let pieces = self.record.iter().flat_map(|field| field.split(SEPARATORS)).map(bare);
         let is_named = |piece: &str| !is_number(piece) && is_label.is_some_and(|is| is(piece));
         (has_value && has_labels) || (pieces.clone().any(is_number) && pieces.clone().any(is_named))
@@ -89,16 +116,14 @@ impl Rows<'_> {
     /// Whether a line may be a row, even a faulty one or one with an unknown label. To pass over
     /// that would lose it, and new cells are often the last.
     fn may_be_row(&self, is_label: IsLabel) -> bool {
-        let (amounts, keys) = self.sheet.places.split_last().expect("a table has a column");
         let pieces = self.record.iter().flat_map(|field| field.split(SEPARATORS)).map(bare);
         let has_number = || pieces.clone().any(is_number) && !self.is_prose();
         let Some(is_label) = is_label else {
             return self.sheet.named == 1 || self.only_field().is_none() || has_number();
         };
-        let labels =
-            || (0..keys.len()).map(|column| self.field(column)).filter(|it| !it.is_empty());
-        let is_named = keys.is_empty() || labels().any(|label| !is_total(label));
-        (is_named && amounts.iter().any(|place| self.is_amount(*place)))
+        let labels = || self.labels().filter(|it| !it.is_empty());
+        let is_named = self.sheet.places.len() == 1 || labels().any(|label| !is_total(label));
+        (is_named && self.has_amount())
             || labels().any(is_label)
             || (has_number()
                 && pieces.clone().any(|it| !it.is_empty() && !is_number(it) && is_label(it)))

@@ -102,7 +102,8 @@ impl Rows<'_> {
         if fields.len() < self.sheet.named.max(2) {
             return false;
         }
-        let number = |place: usize| is_number(fields[place].trim().trim_matches('"'));
+        let number =
+            |at: usize| fields.get(at).is_some_and(|it| is_number(it.trim().trim_matches('"')));
         let numeric = |place: &usize| is_number(self.at(*place));
         let mut wanted = self.sheet.places.iter().flatten().copied().filter(numeric).peekable();
         let mut all = (0..self.sheet.named).filter(numeric).peekable();

@@ -52,6 +52,11 @@ impl Rows<'_> {
         self.record.get(place).is_some_and(|field| field.ends_with(unreadable::OWN_MARK))
     }
 
+    /// Whether this text is a float that the Python client has spelled.
+    pub fn was_float(&self, place: usize) -> bool {
+        self.record.get(place).is_some_and(|field| field.ends_with(unreadable::FLOAT))
+    }
+
     pub fn day_in_own_zone(&self, place: usize) -> Option<String> {
         Some(self.in_own_zone(place)?.date().to_string())
     }

@@ -5,6 +5,7 @@ mod books;
 mod columns;
 mod currencies;
 mod dates;
+mod doubts;
 mod layouts;
 mod lines;
 mod lookalikes;
