@@ -110,7 +110,7 @@ impl Findings {
 
     fn folder(&mut self, folder: &Folder) -> Result<()> {
         let config = folder.config()?;
-        let identity = folder.last_identity()?;
+        let identity = folder.identity().or_else(|error| folder.former_identity()?.ok_or(error))?;
         folder.token_if_any()?;
         let bank = &identity.roster.cards()[identity.me].name;
         let roster = identity.roster.id();

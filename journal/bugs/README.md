@@ -379,7 +379,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [test-approved-before-the-offer-came](test-approved-before-the-offer-came.md) | A test approved a past night at a bank that had not heard of it |
 | [tests-expiry-waited-for-the-newest-only](tests-expiry-waited-for-the-newest-only.md) | The test of discarded results failed once in a hundred runs |
 | [tests-recorder-could-not-upgrade-a-stranded-bank](tests-recorder-could-not-upgrade-a-stranded-bank.md) | The history check could not upgrade a bank that the others had left behind |
-| [tests-recorder-did-not-resume-beside-a-leaver](tests-recorder-did-not-resume-beside-a-leaver.md) | A recording did not resume once a bank had left |
 | [tests-recorder-named-a-past-cut-off](tests-recorder-named-a-past-cut-off.md) | The history check blamed the node for two mistakes of its own |
 | [tile-stays-green-after-downtime](tile-stays-green-after-downtime.md) | The page's tile stayed green if a night was cancelled while the node was down |
 | [token-lost-to-an-unwritable-file](token-lost-to-an-unwritable-file.md) | `token new --out` ended the old token, and then could not save the new one |

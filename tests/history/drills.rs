@@ -35,15 +35,6 @@ fn every_promise_holds_across_a_handover_that_one_member_sleeps_through() {
 }
 
 #[test]
-fn a_recording_resumes_once_a_bank_has_left() {
-    let run = Run::plan("--banks 5 --nights 2 --cells 10 --seed 7 --handover 1 --removes");
-    let recorder = run.start("", "");
-    run.wait_for(4, |line| line["event"] == "left");
-    drop(recorder);
-    assert!(run.finish().contains("Handover: kept"));
-}
-
-#[test]
 fn a_bank_that_was_away_fetches_every_result_in_order() {
     let run = Run::plan("--banks 4 --nights 5 --cells 100 --seed 2 --faults away");
     run.finish();

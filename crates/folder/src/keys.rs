@@ -49,13 +49,8 @@ impl Folder {
         Error::file(self.roster_path(), "no card in it matches a key in this bank's folder")
     }
 
-    /// Its place in the roster in service, or its last one if it has left.
-    pub fn last_identity(&self) -> Result<Identity, Error> {
-        self.identity().or_else(|error| self.former_identity()?.ok_or(error))
-    }
-
     /// This bank's last place in the history, if it has left. One that the roster still names has not.
-    fn former_identity(&self) -> Result<Option<Identity>, Error> {
+    pub fn former_identity(&self) -> Result<Option<Identity>, Error> {
         let current = self.roster()?;
         for roster in self.history()?.iter().rev().filter_map(|epoch| epoch.roster.roster().ok()) {
             if let Some(last) = self.identity_in(roster.into())? {

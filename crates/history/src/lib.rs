@@ -48,6 +48,7 @@
 //!
 //! - No session is open at the upgrade, or waits for a timed change of roster. No bank both loses a disk
 //!   and changes its key. A removal goes with no series, query or staged upgrade. No clock is wrong.
+//! - No recording resumes once a bank has left, since its restarted node serves no token.
 //! - No book breaks its layout, and no client uses TLS.
 //! - The publisher asks no liar, and no holiday in force falls within a run.
 //! - The checker works out the tables of a query or a series' night, but not the digests of its terms

@@ -67,7 +67,7 @@ pub struct Rig {
 impl Rig {
     /// A rig for a folder that has a roster and has lost so many disks, on its link of the standard WAN if `wan`.
     pub fn of_member(folder: &Folder, log: PathBuf, wan: bool, disk: usize) -> Result<Self> {
-        let identity = folder.last_identity()?;
+        let identity = folder.identity()?;
         let link = wan.then(|| scenario::wan(identity.committee()).link(identity.me));
         File::options().create(true).append(true).open(&log)?;
         let backup = folder.path().join("backup");

@@ -76,7 +76,7 @@ pub(super) fn successor_in(notice: &[u8], roster: &Roster) -> Option<Epoch> {
 /// Asks a roster's members what has followed it, for a node that does not run yet.
 pub(crate) fn ask_around(folder: &Folder, roster: &Roster) -> Option<Epoch> {
     let config = folder.config().ok()?;
-    let own = folder.last_identity().ok()?;
+    let own = folder.identity().ok().or_else(|| folder.former_identity().ok()?)?;
     let runtime = tokio::runtime::Builder::new_current_thread().build().ok()?;
     let port = Port::open(port_settings(&config, 1)).ok()?;
     port.post(board_of(&own, Arc::default(), None));
