@@ -575,7 +575,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-misread-tables-cross-the-switch](open-misread-tables-cross-the-switch.md) | Tables that name other declarations stop a series at the switch |
 | [open-new-breach-continues-after-a-restore](open-new-breach-continues-after-a-restore.md) | New breach continues after a restore |
 | [open-oldest-report-loses-its-changes](open-oldest-report-loses-its-changes.md) | The switch takes the changes out of the oldest night's report |
-| [open-reader-starves-its-night](open-reader-starves-its-night.md) | A waiting reader starves its extended night |
 | [open-restored-member-forgets-a-reader](open-restored-member-forgets-a-reader.md) | A restored member cannot tell a reader that its result is gone |
 | [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |
 | [open-small-node-calls-a-result-lost](open-small-node-calls-a-result-lost.md) | A node with too little memory calls a result lost |
@@ -610,6 +609,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [read-error-erased-sound-data](read-error-erased-sound-data.md) | Two seconds of read errors erased sound data |
 | [read-token-read-whole-books](read-token-read-whole-books.md) | A `read` token read the bank's whole books |
 | [readable-token-file-passes](readable-token-file-passes.md) | `--token-file` took a token that all users could read |
+| [reader-starves-its-night](reader-starves-its-night.md) | A waiting reader starved its extended night |
 | [readers-backup-was-of-no-use](readers-backup-was-of-no-use.md) | No command used a reader's backed-up key |
 | [readers-part-goes-with-its-members](readers-part-goes-with-its-members.md) | A reader's part went with its night's members |
 | [readers-wait-for-a-night-passed-over](readers-wait-for-a-night-passed-over.md) | A reader waited for ever for a night that all had passed over |
