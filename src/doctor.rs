@@ -232,7 +232,7 @@ impl Findings {
             self.add(Severity::Problem, "roster", advice);
         }
         if status.handover.as_ref().is_some_and(|next| next.stage == HandoverStage::NeedsConsent) {
-            let advice = "the next one would now end kept nights; to agree, repeat `tidewater roster approve` with --forget-kept";
+            let advice = "the next one would now end kept nights; to agree, repeat `tidewater roster approve` with --forget-kept and a higher --revision";
             self.add(Severity::Problem, "roster", advice);
         }
         if let Some(next) =

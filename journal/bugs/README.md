@@ -456,6 +456,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [cancelled-nights-records-stayed](cancelled-nights-records-stayed.md) | A night that was cancelled in a bank's absence kept its records |
 | [caught-up-without-the-terms](caught-up-without-the-terms.md) | A restored node had caught up before it had a night's terms |
 | [change-of-members-ends-kept-nights-unasked](change-of-members-ends-kept-nights-unasked.md) | A change of members ended kept nights without consent |
+| [consent-apart-from-its-approval](consent-apart-from-its-approval.md) | The consent to forget did not go with its approval |
 | [copies-for-a-lost-key](copies-for-a-lost-key.md) | A bank with a new key could open no copy |
 | [copies-outlast-a-discard](copies-outlast-a-discard.md) | Copies outlasted a discard |
 | [copies-pass-their-cap](copies-pass-their-cap.md) | A change of members went on without the copies that did not fit |
@@ -566,7 +567,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [old-job-undoes-a-forgotten-ending](old-job-undoes-a-forgotten-ending.md) | After 1,024 later endings, an old job revived a cleared order |
 | [old-report-got-another-night-before](old-report-got-another-night-before.md) | After a lost disk, an old report was compared with another night |
 | [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk was dead lost its old results |
-| [open-consent-apart-from-its-approval](open-consent-apart-from-its-approval.md) | The consent to forget does not go with its approval |
 | [open-filer-blames-a-listener](open-filer-blames-a-listener.md) | A filer with a receipt of 0.4.0 can exit 6 after the switch |
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
 | [open-lagging-order-fails-the-test-run](open-lagging-order-fails-the-test-run.md) | Lagging order fails the test run |

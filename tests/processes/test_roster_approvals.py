@@ -2,8 +2,8 @@
 
 import time
 
-from consortium import PATIENCE, Consortium, each, soon, switch, utc
-from steps import DAY, everyone, restore
+from consortium import PATIENCE, Consortium, Node, each, soon, start, switch, utc
+from steps import DAY, REFUSED, everyone, propose, restore, running
 from test_carried_nights import kept_night
 
 
@@ -16,6 +16,30 @@ def test_the_consent_to_forget_outlasts_a_lost_disk(consortium: Consortium) -> N
     elm.ok("join", *roster)
     elm.start()
     switch([*roster, "--forget-kept"], [cedar], [alder, elm])
+
+
+def test_the_consent_to_forget_outlasts_an_outage_with_its_approval(consortium: Consortium) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    kept_night(consortium, "monday", nodes)
+    roster, (elm,) = propose(consortium, alder, [], ["elm"])
+    each(Node.kill, [cedar, dogwood])
+    with running(alder, "roster", "approve", *roster, "--forget-kept"):
+        assert soon(lambda: alder.json("status")["handover"], PATIENCE)
+    alder.kill()
+    start([alder, cedar, dogwood])
+    switch([*roster, "--forget-kept"], [birch, cedar], [alder, elm])
+
+
+def test_no_approval_without_the_consent_succeeds_while_that_stands(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    roster = consortium.propose(alder, "--add", consortium.add("elm").card)
+    alder.ok("roster", "approve", *roster, "--forget-kept")
+    refused = alder.answer("roster", "approve", *roster)
+    assert refused.returncode == REFUSED and "--revision 2" in refused.stderr, refused
+    alder.ok("roster", "approve", *roster, "--revision", 2)
+    assert alder.answer("roster", "approve", *roster, "--forget-kept").returncode == REFUSED
+    kept_night(consortium, "monday", nodes)
+    assert alder.json("status")["handover"]["stage"] == "needs-consent"
 
 
 def test_banks_that_approve_different_times_are_told_so(consortium: Consortium) -> None:

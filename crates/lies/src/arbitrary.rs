@@ -98,7 +98,8 @@ impl<'a> Arbitrary<'a> {
                     Vote::Offer(if self.flip() { 0 } else { u64::MAX })
                 }
                 _ if self.identity.roster.predecessor().is_some() && self.flip() => {
-                    Vote::MayForget(Default::default())
+                    let value = Value::ForgettingRoster { successor: Digest::default(), at: None };
+                    Vote::decide(Subject::Roster, Decision::start(Revision::FIRST, value))
                 }
                 _ => Vote::Membership(membership::Vote {
                     revision: Default::default(),

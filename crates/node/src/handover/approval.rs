@@ -15,8 +15,8 @@ use std::{sync::Arc, time::Duration};
 use tidewater_base::{Card, Digest, PartySet, Revision, Roster};
 use tidewater_protocol::{
     Refusal,
-    decisions::{self, Subject},
-    membership::{self, Change, Command, Copies, Handover, HandoverPhase, PATIENCE_S},
+    decisions::{self, Subject, Value},
+    membership::{self, Change, Copies, Handover, HandoverPhase, PATIENCE_S},
 };
 
 /// Far longer than a node takes to save an epoch.
@@ -90,17 +90,17 @@ pub(crate) async fn approve(
             change.forgets.join(", ")
         )));
     }
-    let start =
-        decisions::Command::Start(Subject::Roster, how.revision, Change::to(successor, at).into());
+    let value = match how.forget_kept {
+        true => Value::ForgettingRoster { successor, at },
+        false => Change::to(successor, at).into(),
+    };
+    let start = decisions::Command::Start(Subject::Roster, how.revision, value);
     // The file is kept only for an approval that stands, or a stale one would displace it.
     let posted = service.command(start.clone().into()).await;
     let decided = match posted {
         Ok(_) => {
             keep(hub, approved.clone()).await?;
-            match decide(hub, serving, start, how.wait).await {
-                Ok(()) if how.forget_kept => consent(hub, service, &how).await,
-                decided => decided,
-            }
+            decide(hub, serving, start, how.wait).await
         }
         Err(problem) => Err(problem),
     };
@@ -113,16 +113,6 @@ pub(crate) async fn approve(
         hub.view().engine.handover.clone().map(|own| own.sessions).unwrap_or_default();
     tracing::info!(%successor, "roster approved");
     Ok(change)
-}
-
-/// Waits for the ledger to take the bank's word that its approval may end the kept nights.
-async fn consent(hub: &Hub, service: &Service, how: &Approving) -> Result<(), Problem> {
-    service.command(Command::MayForget(how.revision).into()).await?;
-    let is_taken = |view: &View| view.engine.handover.as_ref().is_some_and(|it| it.may_forget);
-    let is_over =
-        |view: &View| is_taken(view) || chosen(view, service.identity.roster.id()).is_some();
-    let pending = || Problem::new(Code::Pending, "no quorum has this consent yet");
-    is_taken(&hub.view_when(how.wait, is_over).await).then_some(()).ok_or_else(pending)
 }
 
 /// Saves the next roster's file, from which the node founds it.

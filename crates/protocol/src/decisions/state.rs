@@ -64,6 +64,13 @@ pub enum Value {
     Release(Manifest),
     /// A standing order.
     Order(Order),
+    /// The next roster, with the bank's consent that it ends the kept nights.
+    ForgettingRoster {
+        /// Its fingerprint.
+        successor: Digest,
+        /// As for any roster.
+        at: Option<u64>,
+    },
 }
 
 /// What banks approve of an upgrade, beside its time.
@@ -166,7 +173,9 @@ impl Value {
         match self {
             Self::Nothing | Self::Release(_) => None,
             Self::Order(order) => Some(order.document),
-            Self::Digest(digest) | Self::Roster { successor: digest, .. } => Some(digest),
+            Self::Digest(digest)
+            | Self::Roster { successor: digest, .. }
+            | Self::ForgettingRoster { successor: digest, .. } => Some(digest),
         }
     }
 }

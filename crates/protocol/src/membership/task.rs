@@ -13,13 +13,13 @@ use crate::{
         cx::{Cx, Timer},
         waits::Wait,
     },
-    decisions::{self, OwnDecisions, Subject},
+    decisions::{self, OwnDecisions, Subject, Value},
     ledger::Lasting,
     results::{Results, Signatures},
     this_manifest,
 };
 use std::time::Duration;
-use tidewater_base::{Committee, Digest, Disk, Manifest, Party, Revision, Table};
+use tidewater_base::{Committee, Digest, Disk, Manifest, Party, Table};
 
 /// The certified end of this epoch, until the driver has switched.
 const CERTIFIED: Table<(), Attested<EpochChange>> = Table::public("membership", 2);
@@ -33,8 +33,6 @@ pub(crate) struct Membership {
     told: Option<(Digest, bool)>,
     /// What it last said of a test run, with the digest of that approval.
     tested: Option<(Digest, Finding)>,
-    /// The revision of the approval that may end the kept nights, until the ledger has that.
-    may_forget: Option<Revision>,
     patience: Patience,
     keys: Keys,
     /// What this party signs. It is set only with the saving of the state that it names.
@@ -52,7 +50,6 @@ impl Membership {
         Self {
             told: None,
             tested: None,
-            may_forget: None,
             patience: Patience::default(),
             keys: Keys::default(),
             change: None,
@@ -71,7 +68,6 @@ impl Membership {
         match command {
             Command::Founded(roster) => self.told = Some((roster, true)),
             Command::Unready(roster) => self.told = Some((roster, false)),
-            Command::MayForget(revision) => self.may_forget = Some(revision),
             Command::Tested(approval, finding) => self.tested = Some((approval, finding)),
         }
     }
@@ -103,9 +99,6 @@ impl Membership {
             && run.change.at.is_some_and(|at| cx.clock.unix.as_secs() < at.saturating_add(PATIENCE_S))
         {
             cx.vote(crate::Vote::Tested(approval, finding));
-        }
-        if let Some(own) = own.filter(|it| !it.may_forget && self.may_forget == Some(it.revision)) {
-            cx.vote(crate::Vote::MayForget(own.revision));
         }
         // What the driver said of an earlier approval is no word on the next.
         self.told.take_if(|_| own.is_none() && cx.decisions().pending(&Subject::Roster).is_none());
@@ -257,9 +250,7 @@ impl Membership {
                 .filter(|(_, it)| it.successor == change.successor && it.at != change.at)
                 .map(|(party, _)| party)
                 .collect(),
-            may_forget: logged.is_some_and(|it| {
-                it.may_forget && latest.is_some_and(|latest| latest.revision == it.revision)
-            }),
+            may_forget: latest.is_some_and(|it| matches!(it.value, Value::ForgettingRoster { .. })),
             copies: copies(change.successor),
             sessions: ledger.sessions_awaited(committee).map(|it| it.terms.name.clone()).collect(),
         })

@@ -222,13 +222,21 @@ fn a_night_that_never_ends_holds_later_ones_back_once_and_for_a_bounded_time() {
 #[test]
 fn a_consent_to_forget_counts_only_for_its_own_approval() {
     let mut bench = Bench::open(0);
-    let consent = || [(0, crate::Vote::MayForget(Revision::FIRST))];
-    bench.approve_change(0..1, 1, UNTIMED);
-    assert_eq!(bench.commit(consent()), []);
-    assert!(bench.ledger.handovers.of(0).unwrap().may_forget);
-    bench.approve_change(0..1, 2, UNTIMED);
-    assert_eq!(bench.commit(consent()), [Rejected::WrongPhase]);
-    assert!(!bench.ledger.handovers.of(0).unwrap().may_forget);
+    let may_forget = |bench: &Bench| {
+        let Member(station, task, _) = Member::start(bench, 0);
+        let own = station.io.outbox.own(&bench.ledger);
+        let status = task.status(&bench.ledger, bench.committee, 0, &own, |_| super::Copies::Kept);
+        status.unwrap().may_forget
+    };
+    agree(&mut bench, 0..5, TIMED, Stage::Near);
+    bench.approve_until("later", Cutoff::At(AT + 7200), 0..5);
+    let value = Value::ForgettingRoster { successor: SUCCESSOR, at: Some(AT) };
+    let consent = Decision::start(Revision::SECOND, value);
+    assert_eq!(decide(&mut bench, 0..1, Subject::Roster, consent), []);
+    assert!(may_forget(&bench) && !is_open(&bench, "later"));
+    bench.approve_change(0..1, 3, TIMED);
+    assert_eq!(decide(&mut bench, 0..1, Subject::Roster, consent), [Rejected::Repeated]);
+    assert!(!may_forget(&bench));
 }
 
 /// Each night gets a receipt as soon as it opens, and its other books only after the next is approved.
