@@ -603,6 +603,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [pythons-review-names-no-terms](pythons-review-names-no-terms.md) | Python's review names no terms |
 | [query-opens-rows-to-an-absent-bank](query-opens-rows-to-an-absent-bank.md) | A query opened private rows to a bank that had not counted |
 | [query-outlives-its-nights-description](query-outlives-its-nights-description.md) | A query of an open night was blank after a switch |
+| [query-puts-a-change-off](query-puts-a-change-off.md) | A query put a change off that names no time |
 | [query-reopens-before-its-night](query-reopens-before-its-night.md) | A query that reopened before its night was blank for good |
 | [query-waits-behind-an-empty-night](query-waits-behind-an-empty-night.md) | A query waited behind tomorrow's empty night |
 | [rations-kept-a-restored-node-waiting](rations-kept-a-restored-node-waiting.md) | Rations kept a restored node from catching up |
@@ -770,3 +771,4 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [was-counted-picks-a-bank-unwarned](was-counted-picks-a-bank-unwarned.md) | `was_counted` picked out one bank with no warning |
 | [withdrawal-under-the-next-roster](withdrawal-under-the-next-roster.md) | A withdrawal that ran again under the next roster ended a later approval |
 | [withdrawn-book-has-no-audit-line](withdrawn-book-has-no-audit-line.md) | The withdrawal of a book had no line in the audit log |
+| [wrong-clock-lets-a-night-pass-a-timed-change](wrong-clock-lets-a-night-pass-a-timed-change.md) | A clock that was briefly wrong let a night pass a timed change |

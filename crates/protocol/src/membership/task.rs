@@ -39,6 +39,8 @@ pub(crate) struct Membership {
     pub change: Option<EpochChange>,
     /// Runs while the approval's time is over, by a clock that peers agree with.
     over: Timer,
+    /// Run while the clock would let sessions open that wait: one while peers agree with it, and one in any case.
+    releasing: [Timer; 2],
     signatures: Signatures,
     endings: Endings,
     pub certified: Option<Attested<EpochChange>>,
@@ -54,6 +56,7 @@ impl Membership {
             keys: Keys::default(),
             change: None,
             over: Timer::default(),
+            releasing: Default::default(),
             signatures: Signatures::default(),
             endings: Endings::default(),
             certified,
@@ -151,9 +154,27 @@ impl Membership {
             _ if !self.is_due(cx, own) => Stage::Near,
             Some(_) | None => Stage::Ready,
         };
+        let stage = self.steadied(cx, own, stage);
         if stage != own.stage {
             cx.vote(Vote { revision: own.revision, serial: own.serial, stage });
         }
+    }
+
+    /// A night that opens stays in the way of a timed change. So a clock lets one open only once peers have agreed
+    /// with it, or it has said so for as long as a night may have to wait.
+    fn steadied(&mut self, cx: &mut Cx, own: Approval, stage: Stage) -> Stage {
+        let holding = own.stage.min(Stage::Near);
+        if own.change.at.is_none() || stage >= holding {
+            self.releasing = Default::default();
+            return stage;
+        }
+        let [agreed, alone] = &mut self.releasing;
+        if cx.links.is_clock_doubted {
+            *agreed = Timer::default();
+        }
+        let is_sure = cx.after(alone, Duration::from_secs(PATIENCE_S))
+            || !cx.links.is_clock_doubted && cx.after(agreed, cx.wait(Wait::Clocks));
+        if is_sure { stage } else { holding }
     }
 
     /// Whether only the members' word that the successor runs is missing. It is given no sooner, and never from
