@@ -521,6 +521,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [files-stand-ins-were-compared](files-stand-ins-were-compared.md) | Stand-ins for values were compared as values |
 | [files-whole-amount-above-the-header](files-whole-amount-above-the-header.md) | A row above the header passed as a title |
 | [files-workbook-asks-for-endless-work](files-workbook-asks-for-endless-work.md) | A small workbook could take hours, or gigabytes |
+| [gone-book-takes-the-last-room](gone-book-takes-the-last-room.md) | A book that had gone let a short night take the last room |
 | [held-night-is-read-as-yesterday](held-night-is-read-as-yesterday.md) | A series read yesterday's night while a change held today's back |
 | [history-stall-went-unseen](history-stall-went-unseen.md) | The recorder saw a stall too late to check it |
 | [holidays-stop-later-nights](holidays-stop-later-nights.md) | Two nights without books stopped all later ones |

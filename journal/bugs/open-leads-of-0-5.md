@@ -20,7 +20,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 
 - A leaver's `upgrade wait` exits 4, and `token revoke --revision 1` ends revision 2. Each was seen once.
 - An upgrade leaves out a value that the device fails to read just then, and later erases the old archive.
-- A bank still counts as a night's submitter after it has approved other terms or lost its disk, or if its book came just as the epoch closed. So that night may take the last room.
 - A bank that has discarded a result counts among its holders, so the only true one may make no copy. One that is added again gets no wrap in existing copies.
 - A night that a quorum cancels between the choice of a roster and the switch has no signed ending for its filers.
 - A leaver's `doctor` says "save its results, and stop it" while `status` still awaits some.

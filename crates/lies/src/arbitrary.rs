@@ -322,6 +322,9 @@ impl<'a> Arbitrary<'a> {
             20 => Motion::Preprocessing(preprocessing::Motion::Blame(self.party())),
             _ if self.flip() => Motion::Session(session::Motion::Computed(self.digest())),
             _ if self.flip() => Motion::Session(session::Motion::MakeWay),
+            _ if !session.waiting.is_empty() && self.flip() => {
+                Motion::Session(session::Motion::HasBook(self.flip()))
+            }
             _ => Motion::Session(session::Motion::Done),
         })
     }

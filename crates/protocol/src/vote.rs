@@ -30,8 +30,6 @@ pub enum Vote {
     Offer(u64),
     /// On the series of this prefix.
     Series(String, series::Vote),
-    /// The author has submitted again for this night, after a switch dropped its book.
-    Refiled(String),
     /// On the coin of the successor with this fingerprint.
     Coin(Digest, membership::CoinVote),
 }

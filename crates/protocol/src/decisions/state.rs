@@ -302,12 +302,6 @@ impl Decisions {
         self.0.iter().map(|(bank, row)| (&**bank, &**row))
     }
 
-    /// How many banks have submitted a book for a night, whether or not it has been dealt.
-    pub(crate) fn submitters(&self, night: &str) -> usize {
-        let subject = Subject::Book(night.into());
-        self.rows().filter(|(_, row)| row.get(&subject).is_some_and(|it| !it.ended)).count()
-    }
-
     pub(super) fn row_mut(&mut self, bank: &str) -> &mut Row {
         Arc::make_mut(self.0.entry(bank.to_owned()).or_default())
     }

@@ -38,6 +38,11 @@ impl Session {
         self.is_sealed() || filed.count() >= committee.quorum()
     }
 
+    /// Whether it will run without any further word of a bank's.
+    pub(super) fn is_wanted(&self, committee: Committee) -> bool {
+        self.terms.kept.is_query || self.submitters().len() >= committee.quorum()
+    }
+
     fn has_filers(&self) -> bool {
         !self.filers.seats.is_empty() || !self.filers.books.is_empty()
     }
@@ -104,16 +109,11 @@ impl Ledger {
         total(self.deserted(committee).map(|session| session.held(committee)))
     }
 
-    /// Whether a session will run without any further word of a bank's.
-    pub(super) fn is_wanted(&self, committee: Committee, session: &Session) -> bool {
-        session.terms.kept.is_query || self.submitters(&session.terms.name) >= committee.quorum()
-    }
-
     /// Whether the budget lets a session take another book now.
     pub fn has_disk_for_book(&self, committee: Committee, session: &Session) -> bool {
         session.is_filled(committee)
             || self.fits_with_books(committee, session)
-                && (self.leaves_a_night(committee, session) || self.is_wanted(committee, session))
+                && (self.leaves_a_night(committee, session) || session.is_wanted(committee))
     }
 
     /// Whether the whole of a session fits. Until its own cut-off, any night that it reads may still be extended or
