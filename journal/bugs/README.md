@@ -542,6 +542,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [leaver-gives-copies-up](leaver-gives-copies-up.md) | A leaver called a result lost although a member had its copies |
 | [leaver-kept-discarded-results](leaver-kept-discarded-results.md) | A leaver audited a discard, and kept the result |
 | [leaver-kept-recovered-positions](leaver-kept-recovered-positions.md) | A leaver kept the positions that it had recovered |
+| [leaver-outlasts-its-last-roster](leaver-outlasts-its-last-roster.md) | A leaver got nothing once the members of its last roster had gone |
 | [leaver-refuses-its-counted-book](leaver-refuses-its-counted-book.md) | A restored leaver refused the repeat of its counted book |
 | [leaver-shows-its-status-to-a-revoked-token](leaver-shows-its-status-to-a-revoked-token.md) | A backup's token saw the status of a bank that had left |
 | [leaver-waited-for-later-leavers](leaver-waited-for-later-leavers.md) | A leaver's `recover` waited for members that had left too |

@@ -22,7 +22,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - An upgrade leaves out a value that the device fails to read just then, and later erases the old archive.
 - A bank that has discarded a result counts among its holders, so the only true one may make no copy. One that is added again gets no wrap in existing copies.
 - A night that a quorum cancels between the choice of a roster and the switch has no signed ending for its filers.
-- A leaver's `doctor` says "save its results, and stop it" while `status` still awaits some.
 - A node with little memory counts as a holder of a copy that it will not give to readers.
 - Members that have discarded a result erase its last holder's copy, so an absent bank may lose it when that holder leaves.
 - `night` exited 4 for the book that was certified, in one of 66 nights. Its node was restored while it waited for a correction.

@@ -1,6 +1,6 @@
 //! What an operator says about the next roster, and is told of it.
 
-use super::state::NodeState;
+use super::{later, state::NodeState};
 use crate::{
     Error,
     api::{
@@ -70,7 +70,9 @@ pub(crate) async fn approve(
             .await;
     }
     let shared = hub.clone();
-    let current = service.identity.roster.clone();
+    let before = next.roster.predecessor.filter(|_| next.succession.is_some());
+    let current = before.and_then(|id| later::roster(&view, id));
+    let current = current.unwrap_or_else(|| service.identity.roster.clone());
     let epoch = next.clone();
     let (roster, mut change) = blocking(move || examine(&shared, &current, &epoch)).await?;
     let (serving, successor) = (service.identity.roster.id(), change.successor);
@@ -79,7 +81,14 @@ pub(crate) async fn approve(
         return Ok(change);
     }
     let approved = Arc::new(Approved { roster, epoch: next });
-    if approved.epoch.succession.is_some() || chosen(&view, serving) == Some(successor) {
+    if before.is_some() {
+        let proven = approved.clone();
+        hub.with_archive(move |hub| later::add(hub, proven)).await?;
+        if before != Some(serving) {
+            return Ok(change);
+        }
+    }
+    if before.is_some() || chosen(&view, serving) == Some(successor) {
         return keep(hub, approved).await.map(|()| change);
     }
     at.map_or(Ok(()), |at| check_time(&view, at, how.force))?;

@@ -214,10 +214,9 @@ impl ServingRoster {
             };
             Some(Epoch { roster, succession: Some((**signed).clone().into()) })
         });
-        let approved = view.successor.as_ref().map(|approved| &approved.epoch);
+        let mut known = view.successor.iter().chain(view.later.first()).map(|it| &it.epoch);
         let current = Some(self.lineage.current().id());
-        let brought = approved
-            .filter(|epoch| epoch.succession.is_some() && epoch.roster.predecessor == current);
+        let brought = known.find(|it| it.succession.is_some() && it.roster.predecessor == current);
         if let Some(next) = certified.as_ref().or(brought) {
             self.learn(node, next)?;
         }
@@ -275,7 +274,7 @@ impl ServingRoster {
     fn ask_for_notice(&mut self, node: &NodeState) {
         if self.asked.elapsed() >= notices::PERIOD {
             self.asked = Instant::now();
-            node.ask_for_notice(self.service(), self.lineage.last_certain().id());
+            node.ask_for_notice(self.service(), self.lineage.last_certain());
         }
     }
 
