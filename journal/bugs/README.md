@@ -561,6 +561,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [metrics-query-passes-for-a-night](metrics-query-passes-for-a-night.md) | A query raised a false alert, and ended a true one |
 | [minority-cancel-drops-a-nights-reads](minority-cancel-drops-a-nights-reads.md) | Too few votes to cancel, and a new key, blanked open queries |
 | [missed-query-gives-an-empty-private-table](missed-query-gives-an-empty-private-table.md) | A bank that was down during a query got an empty private table |
+| [missing-key-passes-for-a-removal](missing-key-passes-for-a-removal.md) | A node whose key file had gone took a change for its own removal |
 | [missing-night-empties-private-tables](missing-night-empties-private-tables.md) | A missing night gave private tables with no rows |
 | [months-read-as-milliseconds](months-read-as-milliseconds.md) | `keep_results = "3ms"` discarded every result at once |
 | [new-member-voids-a-quorums-votes](new-member-voids-a-quorums-votes.md) | A change of members voided a quorum's cancellation, and its extension |

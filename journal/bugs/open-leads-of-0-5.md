@@ -14,7 +14,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - A public column in a private table is checked only against the bank's own signature if the pads do not fit.
 - `filer report --out` and `terms --out` leave another night's files.
 - No command changes a filer's pinned level or program. A hand edit would fail `filer verify --book` of its old nights.
-- A running node whose key file has gone takes a change that removes others for its own removal (`identity_in`).
 
 ## Of 0.5.0
 

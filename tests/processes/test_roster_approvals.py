@@ -1,6 +1,7 @@
 """What an approval of a roster says beyond its fingerprint."""
 
 import time
+from pathlib import Path
 
 from consortium import PATIENCE, Consortium, Node, each, soon, start, switch, utc
 from steps import DAY, REFUSED, everyone, propose, restore, running
@@ -54,3 +55,28 @@ def test_banks_that_approve_different_times_are_told_so(consortium: Consortium) 
     assert soon(lambda: told in alder.ok("status"), PATIENCE)
     assert told in alder.run("doctor").stdout
     switch([*roster, "--revision", 2], [alder], nodes)
+
+
+def test_a_node_whose_key_file_has_gone_does_not_take_itself_for_removed(
+    consortium: Consortium,
+) -> None:
+    alder, *others = nodes = consortium.found()
+    (old,) = (keys := alder.folder / "keys").glob("*.key")
+    roster = consortium.propose(alder, "--add", consortium.add("elm").card)
+    away = old.rename(consortium.root / "away")
+    refused = alder.answer("roster", "approve", *roster)
+    assert refused.returncode and "restore it" in refused.stderr, refused
+    away.rename(old)
+    Path(str(roster[0])).unlink()
+
+    alder.ok("rotate-key")
+    (new,) = set(keys.glob("*.key")) - {old}
+    roster = consortium.propose(alder, "--replace", alder.card)
+    new.rename(away)
+    switch(roster, others, others)
+    assert alder.process and alder.process.wait(PATIENCE)
+    assert "restore it" in alder.log.read_text()
+    away.rename(new)
+    alder.start()
+    alder.ok("roster", "wait", roster[0])
+    consortium.night("monday", nodes)

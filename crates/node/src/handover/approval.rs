@@ -287,6 +287,7 @@ fn examine(
     let names = |roster: &Roster, keep: &dyn Fn(&Card) -> bool| {
         roster.cards().iter().filter(|card| keep(card)).map(|card| card.name.clone()).collect()
     };
+    let own = hub.view().service()?.card().clone();
     let change = RosterChange {
         successor: roster.id(),
         added: names(&roster, &|card| find(current, card.name.clone()).is_none()),
@@ -296,15 +297,14 @@ fn examine(
         }),
         stays: hub
             .folder
-            .identity_in(roster.clone())
+            .next_identity(&own, roster.clone())
             .map_err(|it| folder_problem(it, Code::Invalid))?
             .is_some(),
         sessions: Vec::new(),
         forgets: ended_nights(&hub.view(), current, &roster),
     };
     // The others count this bank among those that stay, and a node in a new folder brings nothing.
-    let bank = hub.view().service()?.bank().to_owned();
-    if next.succession.is_none() && !change.stays && change.changed.contains(&bank) {
+    if next.succession.is_none() && !change.stays && change.changed.contains(&own.name) {
         return Err(Problem::invalid(
             "the new card with this bank's name has a key that is not in this folder. If the bank \
              moves to a new folder, the other members approve that without it; move one at a time",

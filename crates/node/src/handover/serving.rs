@@ -356,7 +356,8 @@ impl ServingRoster {
         let Some(roster) = roster else { return Ok(()) };
         self.service().tell(tidewater_protocol::Input::Successor(roster.clone()));
         let start = |own| CandidateRoster::start(&node.hub, &node.host, own, node.ear(roster.id()));
-        let candidate = node.hub.folder.identity_in(roster.clone())?.map(start).transpose()?;
+        let own = node.hub.folder.next_identity(self.service().card(), roster.clone())?;
+        let candidate = own.map(start).transpose()?;
         self.tell_all(&Notice::WantCharter(roster.id()));
         self.approved = Some((roster.id(), candidate));
         Ok(())
@@ -385,7 +386,7 @@ impl ServingRoster {
         self.next = Some(Next {
             epoch: epoch.clone(),
             stayers: stayers(self.lineage.current(), &roster) & others(&self.service().identity),
-            stays: node.hub.folder.identity_in(roster)?.is_some(),
+            stays: node.hub.folder.next_identity(self.service().card(), roster)?.is_some(),
             learnt: Instant::now(),
             is_told: false,
             informed: PartySet::default(),
