@@ -463,6 +463,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [copies-refuse-a-waiting-reader](copies-refuse-a-waiting-reader.md) | A newcomer refused a reader that waited for its first result there |
 | [damaged-notes-dropped-warnings](damaged-notes-dropped-warnings.md) | A damaged file silently took warnings or positions out of a report |
 | [damaged-record-held-recover-up](damaged-record-held-recover-up.md) | One damaged record held `recover` up |
+| [dealer-refuses-a-version-that-it-will-use](dealer-refuses-a-version-that-it-will-use.md) | A dealer refused for good a version that its retraction would free |
 | [different-times-wait-in-silence](different-times-wait-in-silence.md) | Banks that approved one roster for different times waited for each other in silence |
 | [discard-broke-later-records](discard-broke-later-records.md) | A discard destroyed the records of later results |
 | [discard-erased-the-receipts-record](discard-erased-the-receipts-record.md) | A discard erased the receipt's record |
