@@ -589,6 +589,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [outage-lets-a-night-pass-a-timed-change](outage-lets-a-night-pass-a-timed-change.md) | A short outage made a timed change of roster fail |
 | [page-hides-a-night-cancelled-by-hand](page-hides-a-night-cancelled-by-hand.md) | A new tab hid a cancelled night |
 | [parked-books-stop-later-nights](parked-books-stop-later-nights.md) | One bank's books in parked nights stopped all later ones |
+| [parked-query-breaks-an-invariant](parked-query-breaks-an-invariant.md) | A parked query's pads broke an invariant of the ledger |
 | [probe-held-every-result](probe-held-every-result.md) | The probe of an upgrade held every result in memory |
 | [proxy-cannot-open-the-socket](proxy-cannot-open-the-socket.md) | The documented proxy worked only as the bank's owner |
 | [python-arrow-dictionary-loses-its-zone](python-arrow-dictionary-loses-its-zone.md) | An Arrow dictionary of times was sent in UTC |

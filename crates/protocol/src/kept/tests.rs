@@ -479,3 +479,17 @@ fn a_reader_leaves_the_disk_to_its_night_until_it_would_be_sealed_without_that()
         }
     }
 }
+
+#[test]
+fn a_parked_query_takes_a_quorums_pads_and_is_sealed() {
+    let mut bench = Bench::keeping_one();
+    for night in 0..MAX_SESSIONS {
+        bench.approve_until(&format!("night-{night}"), Cutoff::At(10), 0..5);
+    }
+    let terms = bench.terms_with("q", query("a", Some(0)));
+    bench.approve_terms(0..7, &Terms { shared: keeps(0).keeps.unwrap().columns, ..terms });
+    bench.file("q", 0..5);
+    assert!(bench.ledger.session_named("q").unwrap().is_parked());
+    bench.cast_in("q", 0..5, Seal(Cutoff::Manual));
+    assert!(bench.ledger.session_named("q").unwrap().is_running());
+}
