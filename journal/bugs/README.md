@@ -573,6 +573,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk was dead lost its old results |
 | [open-filer-blames-a-listener](open-filer-blames-a-listener.md) | A filer with a receipt of 0.4.0 can exit 6 after the switch |
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
+| [open-kept-nights-fill-a-small-node](open-kept-nights-fill-a-small-node.md) | Kept nights fill a small node's disk |
 | [open-lagging-order-fails-the-test-run](open-lagging-order-fails-the-test-run.md) | Lagging order fails the test run |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
 | [open-lone-terms](open-lone-terms.md) | A lost disk loses terms that only its bank has approved |
@@ -580,6 +581,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-new-breach-continues-after-a-restore](open-new-breach-continues-after-a-restore.md) | New breach continues after a restore |
 | [open-oldest-report-loses-its-changes](open-oldest-report-loses-its-changes.md) | The switch takes the changes out of the oldest night's report |
 | [open-restored-member-forgets-a-reader](open-restored-member-forgets-a-reader.md) | A restored member cannot tell a reader that its result is gone |
+| [open-restored-node-stalls-beside-kept-nights](open-restored-node-stalls-beside-kept-nights.md) | A restored node never catches up beside kept nights |
 | [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |
 | [open-small-node-calls-a-result-lost](open-small-node-calls-a-result-lost.md) | A node with too little memory calls a result lost |
 | [open-switch-ends-until-agreed](open-switch-ends-until-agreed.md) | The switch from 0.4.0 ends a bank's `--until-agreed` |
