@@ -583,6 +583,10 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-restored-member-forgets-a-reader](open-restored-member-forgets-a-reader.md) | A restored member cannot tell a reader that its result is gone |
 | [open-restored-node-stalls-beside-kept-nights](open-restored-node-stalls-beside-kept-nights.md) | A restored node never catches up beside kept nights |
 | [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |
+| [moved-members-served-no-leaver](moved-members-served-no-leaver.md) | Members that had moved to new folders served no leaver |
+| [retired-key-came-back](retired-key-came-back.md) | A stale card could bring a retired key back |
+| [open-rejoiner-cannot-recover](open-rejoiner-cannot-recover.md) | `recover` fails at a bank that joined again with another recovery key |
+| [open-old-folder-is-told-it-has-left](open-old-folder-is-told-it-has-left.md) | A member that is restored with an old `roster.json` is told that it has left |
 | [open-small-node-calls-a-result-lost](open-small-node-calls-a-result-lost.md) | A node with too little memory calls a result lost |
 | [open-switch-ends-until-agreed](open-switch-ends-until-agreed.md) | The switch from 0.4.0 ends a bank's `--until-agreed` |
 | [open-terms-hide-a-dropped-line](open-terms-hide-a-dropped-line.md) | `terms` leaves a dropped condition out of the differences |

@@ -281,6 +281,7 @@ fn examine(
             ));
         } else {
             check_stayers(current, &roster).map_err(Problem::invalid)?;
+            check_retired(&hub.view().epochs, current, &roster)?;
         }
     }
     let find = |roster: &Roster, name| roster.cards().iter().find(|c| c.name == name).cloned();
@@ -311,6 +312,27 @@ fn examine(
         ));
     }
     Ok((roster, change))
+}
+
+/// Refuses to bring back a key that its bank has replaced, since that is erased, lost or stolen.
+fn check_retired(epochs: &[Epoch], current: &Roster, next: &Roster) -> Result<(), Problem> {
+    let has_key =
+        |cards: &[Card], of: &Card| cards.iter().any(|it| it.signing_key == of.signing_key);
+    let is_retired = |card: &&Card| {
+        !has_key(current.cards(), card)
+            && epochs.array_windows().any(|[before, after]| {
+                let (before, after) = (&before.roster.members, &after.roster.members);
+                has_key(before, card)
+                    && !has_key(after, card)
+                    && after.iter().any(|it| it.name == card.name)
+            })
+    };
+    next.cards().iter().find(is_retired).map_or(Ok(()), |card| {
+        Err(Problem::invalid(format_args!(
+            "the new card of {:?} has a key that an earlier change replaced; ask that bank for its present card",
+            card.name
+        )))
+    })
 }
 
 /// Checks that a quorum of `current` handed over to `next`.
