@@ -282,17 +282,11 @@ pub(crate) fn quote(text: &str, out: &mut String) {
 }
 
 fn spell_number(number: f64, format: NumberFormat, out: &mut String) -> FieldKind {
-    let start = out.len();
-    spell_float(number, out);
-    if let NumberFormat::Padded(zeros) = format
-        && !out[start..].contains(|c: char| c != '.' && !c.is_ascii_digit())
-    {
-        let ([digits, places], plain) = (zeros.map(usize::from), out.split_off(start));
-        match plain.split_once('.') {
-            Some((whole, part)) => append(out, format_args!("{whole:0>digits$}.{part:0<places$}")),
-            // A whole sheet often has the amounts' format.
-            None => append(out, format_args!("{plain:0>digits$}")),
+    match format {
+        NumberFormat::Padded(digits) if (0.0..SPARSE).contains(&number) && number % 1.0 == 0.0 => {
+            append(out, format_args!("{number:0digits$}"))
         }
+        _ => spell_float(number, out),
     }
     match format {
         NumberFormat::Percent => FieldKind::Percent,

@@ -11,8 +11,8 @@ pub(crate) enum NumberFormat {
     #[default]
     Plain,
     Percent,
-    /// Zeros make up so many digits before the point and after it, as in the identifiers `007` and `1.10`.
-    Padded([u8; 2]),
+    /// Zeros in front make up this many digits, as in the identifier `007`.
+    Padded(usize),
     /// It has the [`Marks`] in this place.
     Marked(u8),
 }
@@ -37,12 +37,9 @@ impl NumberFormat {
             return Self::Percent;
         }
         let (own, digits) = Marks::of(code);
-        if own == Marks::default() && digits.chars().all(|c| "0#.".contains(c)) {
-            let zeros = |part: &str| part.matches('0').count().try_into().unwrap_or(u8::MAX);
-            let (whole, places) = digits.split_once('.').unwrap_or((&digits, ""));
-            if zeros(whole).max(zeros(places)) > 1 {
-                return Self::Padded([whole, places].map(zeros));
-            }
+        let zeros = digits.trim_start_matches('#');
+        if own == Marks::default() && zeros.len() > 1 && zeros.bytes().all(|byte| byte == b'0') {
+            return Self::Padded(zeros.len());
         }
         let place = marks.iter().position(|known| *known == own).unwrap_or(marks.len());
         marks.extend((place == marks.len() && place <= u8::MAX.into()).then_some(own));

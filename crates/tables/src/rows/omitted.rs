@@ -72,7 +72,9 @@ impl Rows<'_> {
 
     /// Tells a row from a heading or a total, also if its fields are out of place.
     fn may_be_data(&self, is_label: IsLabel) -> bool {
-        if self.has_amount() && !self.record.iter().flat_map(str::split_whitespace).any(is_total) {
+        // A pivot table writes `FX Total`. A `Total Return Swap` is a trade.
+        let says_total = |field: &str| is_total(field) || field.trim_end().ends_with(" Total");
+        if self.has_amount() && !self.record.iter().any(says_total) {
             return true;
         }
         let has_value = !self.field(self.sheet.places.len() - 1).is_empty();

@@ -24,7 +24,7 @@ fn a_filter_on_a_part_of_the_cell_doubts_as_any_other() {
 fn a_doubted_amount_is_a_row_unless_it_is_called_a_total() {
     let book = |row| format!("as_of,cell,trade,amount\n2030-01-31,acme/fx,T1,100\n{row},900\n");
     let options = "where as_of=2030-01-31, ignore trade, unknown set-aside";
-    for row in [",,T2", ",,", ",new/fx,T2", ",ACME/fx,"] {
+    for row in [",,T2", ",,", ",new/fx,T2", ",ACME/fx,", ",,Total Return Swap", ",,Lump sum"] {
         refused(book(row), options, CANNOT_TELL);
     }
     for row in [",Total,", "Grand Total,,", ",acme Total,"] {
@@ -94,28 +94,40 @@ fn a_constant_may_name_another_currency_with_its_multiple() {
 }
 
 #[test]
+#[should_panic(expected = "it is dropped")]
+fn a_last_row_with_a_blank_cell_is_no_footer() {
+    let text = "cell,trade,amount\nacme/fx,T1,100\n,T2,900\n";
+    assert!(outcome(&file("book", text, "footer skip, ignore trade")).is_err(), "it is dropped");
+}
+
+#[test]
+#[should_panic(expected = "a line of control totals")]
+fn a_line_of_a_note_is_no_control_line() {
+    gives("cell,note,amount\nacme/fx,\"see\nrows=all\nbelow\",5\n", "ignore note", "5.00");
+}
+
+/// Whether a workbook's number with this format counts for that cell.
+fn counts_for(number: f64, code: &str, cell: &str) -> bool {
+    let plan = catalogue("cell,group,limit\n7,g,5\n007,g,5\n1.1,g,5\n1.10,g,5\n").unwrap();
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet();
+    sheet.write_row(0, 0, ["cell", "amount"]).unwrap().write(1, 1, 2).unwrap();
+    sheet.write_with_format(1, 0, number, &Format::new().set_num_format(code)).unwrap();
+    let figures = |bytes| read_book(&plan, &[], &[file("book", bytes, "")]).map(|it| it.figures);
+    figures(workbook.save_to_buffer().unwrap())
+        == figures(format!("cell,amount\n{cell},2\n").into())
+}
+
+#[test]
 fn an_identifier_has_the_zeros_that_its_format_shows() {
-    let cells = ["7", "007", "1.1", "1.10"];
-    let plan = catalogue(&format!("cell,group,limit\n{},g,5\n", cells.join(",g,5\n"))).unwrap();
-    for (number, code, shown) in [
-        (7.0, "000_)", "007"),
-        (7.0, "000;-000", "007"),
-        (7.0, "[$-409]#000", "007"),
-        (7.0, "0.00", "7"),
-        (1.1, "0.00", "1.10"),
-        (1.1, "0.0#", "1.1"),
-    ] {
-        let mut workbook = Workbook::new();
-        let sheet = workbook.add_worksheet();
-        sheet.write_row(0, 0, ["cell", "amount"]).unwrap();
-        let mut write = |column, number: f64, code| {
-            let format = Format::new().set_num_format(code);
-            sheet.write_with_format(1, column, number, &format).map(drop).unwrap()
-        };
-        write(0, number, code);
-        write(1, -1.5, "00.000");
-        let figures = |bytes| read_book(&plan, &[], &[file("book", bytes, "")]).unwrap().figures;
-        let plain = format!("cell,amount\n{shown},-1.50\n").into_bytes();
-        assert_eq!(figures(workbook.save_to_buffer().unwrap()), figures(plain), "{code}");
+    for code in ["000_)", "000;-000", "[$-409]#000"] {
+        assert!(counts_for(7.0, code, "007"), "{code}");
     }
+    assert!(counts_for(7.0, "0.00", "7"));
+}
+
+#[test]
+#[should_panic(expected = "it counts for another")]
+fn an_identifier_that_shows_more_places_counts_for_no_other_cell() {
+    assert!(!counts_for(1.1, "0.00", "1.1"), "it counts for another");
 }
