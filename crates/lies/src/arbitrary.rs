@@ -98,8 +98,7 @@ impl<'a> Arbitrary<'a> {
                     Vote::Offer(if self.flip() { 0 } else { u64::MAX })
                 }
                 _ if self.identity.roster.predecessor().is_some() && self.flip() => {
-                    let value = Value::ForgettingRoster { successor: Digest::default(), at: None };
-                    Vote::decide(Subject::Roster, Decision::start(Revision::FIRST, value))
+                    Vote::MayForget(Default::default())
                 }
                 _ => Vote::Membership(membership::Vote {
                     revision: Default::default(),
@@ -322,9 +321,6 @@ impl<'a> Arbitrary<'a> {
             20 => Motion::Preprocessing(preprocessing::Motion::Blame(self.party())),
             _ if self.flip() => Motion::Session(session::Motion::Computed(self.digest())),
             _ if self.flip() => Motion::Session(session::Motion::MakeWay),
-            _ if !session.waiting.is_empty() && self.flip() => {
-                Motion::Session(session::Motion::HasBook(self.flip()))
-            }
             _ => Motion::Session(session::Motion::Done),
         })
     }

@@ -10,7 +10,6 @@
 
 mod approval;
 mod consent;
-mod later;
 mod left;
 mod lineage;
 mod notices;

@@ -26,7 +26,6 @@ const SALVAGED: &[&str] = &[
     "inherited-breaches",
     "known-readers",
     "last-ended",
-    "later-terms",
     "night-layouts",
     "night-notes",
     "positions",
