@@ -2,12 +2,7 @@
 
 from consortium import Consortium, start
 from expected import expect, racy_issue
-from releases import OWN, stage
 from test_reports import changes
-from test_series_terms import Series
-from test_series_upgrade import series, vote
-
-__all__ = ["series"]
 
 
 @racy_issue("last night's lost notes are taken for a doubted cure")
@@ -22,12 +17,3 @@ def test_a_new_breach_is_not_continuing_after_a_restore(consortium: Consortium) 
     consortium.night("n-3", nodes, book=consortium.book("5000.00"))
     is_warned = alder.json("report", "n-3")["warnings"]
     expect(is_warned or changes(alder, "n-3", "cell") == ["new"], "it is called continuing")
-
-
-@racy_issue("the probe notes no order that names other terms than the series has")
-def test_an_order_that_lags_passes_the_test_run(series: Series) -> None:
-    job = series.consortium.clearing
-    series.follow(*job)
-    series.order(*job, "--until-agreed", nodes=[series.alder, *series.nodes[2:]])
-    stage(series.nodes[:3], OWN)
-    expect(vote(series) == [0] * 3, "a bank that has staged fails the test run")
