@@ -2,10 +2,6 @@
 
 Models acting as testers noted these, and had no time for them. Each could lose data, leak or answer wrongly. None has a test. They are of 0.4.0 unless a heading says otherwise, and a later fix may have closed some.
 
-## Seen once or twice
-
-- A leaver's listener tells a filer that a counted book "may still come to count".
-
 ## From reading
 
 - A crash between the commits of `cancel` or `approve --revision 2` may make `drop_outdated` take the disk for a backup, and drop a book with no receipt.
