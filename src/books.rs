@@ -345,7 +345,7 @@ impl ShowReceipt {
     pub fn run(self, context: &Context) -> Result<()> {
         let name = &self.session;
         let (own, counted) = loop {
-            let own = context.ask(|node| match node.own_book(name)? {
+            let own = context.ask(|node| match node.own_book_or_last(name)? {
                 own if own.awaits_receipt => {
                     let cause = "this node is fetching the book's receipt again; try again shortly";
                     Err(ClientError::Refused(Problem::new(Code::Unavailable, cause)))

@@ -55,7 +55,13 @@ pub fn run(context: &Context) -> Result<()> {
             Err(error) => found.add(Severity::Problem, "node", error),
             // It has no links, log or nights left to judge.
             Ok(status) if status.has_left() => {
-                let advice = "has left the roster; save its results, and stop it";
+                let advice = match status.awaited_rosters.is_empty() && status.damaged.is_empty() {
+                    true => "has left the roster; save its results, and stop it",
+                    false => {
+                        "has left the roster, and still awaits results; keep it running. If none come, give \
+                              a member's history to `tidewater roster follow`"
+                    }
+                };
                 found.add(Severity::Warning, "node", advice);
                 found.results(&status);
                 found.certificates(&status);
@@ -232,7 +238,7 @@ impl Findings {
             self.add(Severity::Problem, "roster", advice);
         }
         if status.handover.as_ref().is_some_and(|next| next.stage == HandoverStage::NeedsConsent) {
-            let advice = "the next one would now end kept nights; to agree, repeat `tidewater roster approve` with --forget-kept";
+            let advice = "the next one would now end kept nights; to agree, repeat `tidewater roster approve` with --forget-kept and a higher --revision";
             self.add(Severity::Problem, "roster", advice);
         }
         if let Some(next) =

@@ -154,12 +154,16 @@ impl RosterCommand {
                     None => context.ask(|node| node.status())?.roster,
                 };
                 let epochs = read_history(&history, own)?;
-                let next = epochs.iter().find(|epoch| epoch.roster.predecessor == Some(own));
-                let Some(next) = next else {
+                let mut later = epochs.iter().skip_while(|it| it.roster.predecessor != Some(own));
+                let Some(next) = later.next() else {
                     let text = "This node serves that history's last roster.";
                     return context.print(&json!({ "roster": own }), text);
                 };
-                describe(context, next, context.ask(|node| node.hand_over(next))?)
+                let change = context.ask(|node| node.hand_over(next))?;
+                for epoch in later {
+                    context.ask(|node| node.hand_over(epoch))?;
+                }
+                describe(context, next, change)
             }
         }
     }

@@ -456,12 +456,14 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [cancelled-nights-records-stayed](cancelled-nights-records-stayed.md) | A night that was cancelled in a bank's absence kept its records |
 | [caught-up-without-the-terms](caught-up-without-the-terms.md) | A restored node had caught up before it had a night's terms |
 | [change-of-members-ends-kept-nights-unasked](change-of-members-ends-kept-nights-unasked.md) | A change of members ended kept nights without consent |
+| [consent-apart-from-its-approval](consent-apart-from-its-approval.md) | The consent to forget did not go with its approval |
 | [copies-for-a-lost-key](copies-for-a-lost-key.md) | A bank with a new key could open no copy |
 | [copies-outlast-a-discard](copies-outlast-a-discard.md) | Copies outlasted a discard |
 | [copies-pass-their-cap](copies-pass-their-cap.md) | A change of members went on without the copies that did not fit |
 | [copies-refuse-a-waiting-reader](copies-refuse-a-waiting-reader.md) | A newcomer refused a reader that waited for its first result there |
 | [damaged-notes-dropped-warnings](damaged-notes-dropped-warnings.md) | A damaged file silently took warnings or positions out of a report |
 | [damaged-record-held-recover-up](damaged-record-held-recover-up.md) | One damaged record held `recover` up |
+| [dealer-refuses-a-version-that-it-will-use](dealer-refuses-a-version-that-it-will-use.md) | A dealer refused for good a version that its retraction would free |
 | [different-times-wait-in-silence](different-times-wait-in-silence.md) | Banks that approved one roster for different times waited for each other in silence |
 | [discard-broke-later-records](discard-broke-later-records.md) | A discard destroyed the records of later results |
 | [discard-erased-the-receipts-record](discard-erased-the-receipts-record.md) | A discard erased the receipt's record |
@@ -520,6 +522,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [files-stand-ins-were-compared](files-stand-ins-were-compared.md) | Stand-ins for values were compared as values |
 | [files-whole-amount-above-the-header](files-whole-amount-above-the-header.md) | A row above the header passed as a title |
 | [files-workbook-asks-for-endless-work](files-workbook-asks-for-endless-work.md) | A small workbook could take hours, or gigabytes |
+| [gone-book-takes-the-last-room](gone-book-takes-the-last-room.md) | A book that had gone let a short night take the last room |
 | [held-night-is-read-as-yesterday](held-night-is-read-as-yesterday.md) | A series read yesterday's night while a change held today's back |
 | [history-stall-went-unseen](history-stall-went-unseen.md) | The recorder saw a stall too late to check it |
 | [holidays-stop-later-nights](holidays-stop-later-nights.md) | Two nights without books stopped all later ones |
@@ -540,6 +543,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [leaver-gives-copies-up](leaver-gives-copies-up.md) | A leaver called a result lost although a member had its copies |
 | [leaver-kept-discarded-results](leaver-kept-discarded-results.md) | A leaver audited a discard, and kept the result |
 | [leaver-kept-recovered-positions](leaver-kept-recovered-positions.md) | A leaver kept the positions that it had recovered |
+| [leaver-outlasts-its-last-roster](leaver-outlasts-its-last-roster.md) | A leaver got nothing once the members of its last roster had gone |
 | [leaver-refuses-its-counted-book](leaver-refuses-its-counted-book.md) | A restored leaver refused the repeat of its counted book |
 | [leaver-shows-its-status-to-a-revoked-token](leaver-shows-its-status-to-a-revoked-token.md) | A backup's token saw the status of a bank that had left |
 | [leaver-waited-for-later-leavers](leaver-waited-for-later-leavers.md) | A leaver's `recover` waited for members that had left too |
@@ -558,6 +562,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [metrics-query-passes-for-a-night](metrics-query-passes-for-a-night.md) | A query raised a false alert, and ended a true one |
 | [minority-cancel-drops-a-nights-reads](minority-cancel-drops-a-nights-reads.md) | Too few votes to cancel, and a new key, blanked open queries |
 | [missed-query-gives-an-empty-private-table](missed-query-gives-an-empty-private-table.md) | A bank that was down during a query got an empty private table |
+| [missing-key-passes-for-a-removal](missing-key-passes-for-a-removal.md) | A node whose key file had gone took a change for its own removal |
 | [missing-night-empties-private-tables](missing-night-empties-private-tables.md) | A missing night gave private tables with no rows |
 | [months-read-as-milliseconds](months-read-as-milliseconds.md) | `keep_results = "3ms"` discarded every result at once |
 | [new-member-voids-a-quorums-votes](new-member-voids-a-quorums-votes.md) | A change of members voided a quorum's cancellation, and its extension |
@@ -566,18 +571,22 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [old-job-undoes-a-forgotten-ending](old-job-undoes-a-forgotten-ending.md) | After 1,024 later endings, an old job revived a cleared order |
 | [old-report-got-another-night-before](old-report-got-another-night-before.md) | After a lost disk, an old report was compared with another night |
 | [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk was dead lost its old results |
-| [open-consent-apart-from-its-approval](open-consent-apart-from-its-approval.md) | The consent to forget does not go with its approval |
 | [open-filer-blames-a-listener](open-filer-blames-a-listener.md) | A filer with a receipt of 0.4.0 can exit 6 after the switch |
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
+| [open-kept-nights-fill-a-small-node](open-kept-nights-fill-a-small-node.md) | Kept nights fill a small node's disk |
 | [open-lagging-order-fails-the-test-run](open-lagging-order-fails-the-test-run.md) | Lagging order fails the test run |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
 | [open-lone-terms](open-lone-terms.md) | A lost disk loses terms that only its bank has approved |
 | [open-misread-tables-cross-the-switch](open-misread-tables-cross-the-switch.md) | Tables that name other declarations stop a series at the switch |
 | [open-new-breach-continues-after-a-restore](open-new-breach-continues-after-a-restore.md) | New breach continues after a restore |
 | [open-oldest-report-loses-its-changes](open-oldest-report-loses-its-changes.md) | The switch takes the changes out of the oldest night's report |
-| [open-reader-starves-its-night](open-reader-starves-its-night.md) | A waiting reader starves its extended night |
 | [open-restored-member-forgets-a-reader](open-restored-member-forgets-a-reader.md) | A restored member cannot tell a reader that its result is gone |
+| [open-restored-node-stalls-beside-kept-nights](open-restored-node-stalls-beside-kept-nights.md) | A restored node never catches up beside kept nights |
 | [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |
+| [moved-members-served-no-leaver](moved-members-served-no-leaver.md) | Members that had moved to new folders served no leaver |
+| [retired-key-came-back](retired-key-came-back.md) | A stale card could bring a retired key back |
+| [open-rejoiner-cannot-recover](open-rejoiner-cannot-recover.md) | `recover` fails at a bank that joined again with another recovery key |
+| [open-old-folder-is-told-it-has-left](open-old-folder-is-told-it-has-left.md) | A member that is restored with an old `roster.json` is told that it has left |
 | [open-small-node-calls-a-result-lost](open-small-node-calls-a-result-lost.md) | A node with too little memory calls a result lost |
 | [open-switch-ends-until-agreed](open-switch-ends-until-agreed.md) | The switch from 0.4.0 ends a bank's `--until-agreed` |
 | [open-terms-hide-a-dropped-line](open-terms-hide-a-dropped-line.md) | `terms` leaves a dropped condition out of the differences |
@@ -586,6 +595,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [outage-lets-a-night-pass-a-timed-change](outage-lets-a-night-pass-a-timed-change.md) | A short outage made a timed change of roster fail |
 | [page-hides-a-night-cancelled-by-hand](page-hides-a-night-cancelled-by-hand.md) | A new tab hid a cancelled night |
 | [parked-books-stop-later-nights](parked-books-stop-later-nights.md) | One bank's books in parked nights stopped all later ones |
+| [parked-query-breaks-an-invariant](parked-query-breaks-an-invariant.md) | A parked query's pads broke an invariant of the ledger |
 | [probe-held-every-result](probe-held-every-result.md) | The probe of an upgrade held every result in memory |
 | [proxy-cannot-open-the-socket](proxy-cannot-open-the-socket.md) | The documented proxy worked only as the bank's owner |
 | [python-arrow-dictionary-loses-its-zone](python-arrow-dictionary-loses-its-zone.md) | An Arrow dictionary of times was sent in UTC |
@@ -604,12 +614,14 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [pythons-review-names-no-terms](pythons-review-names-no-terms.md) | Python's review names no terms |
 | [query-opens-rows-to-an-absent-bank](query-opens-rows-to-an-absent-bank.md) | A query opened private rows to a bank that had not counted |
 | [query-outlives-its-nights-description](query-outlives-its-nights-description.md) | A query of an open night was blank after a switch |
+| [query-puts-a-change-off](query-puts-a-change-off.md) | A query put a change off that names no time |
 | [query-reopens-before-its-night](query-reopens-before-its-night.md) | A query that reopened before its night was blank for good |
 | [query-waits-behind-an-empty-night](query-waits-behind-an-empty-night.md) | A query waited behind tomorrow's empty night |
 | [rations-kept-a-restored-node-waiting](rations-kept-a-restored-node-waiting.md) | Rations kept a restored node from catching up |
 | [read-error-erased-sound-data](read-error-erased-sound-data.md) | Two seconds of read errors erased sound data |
 | [read-token-read-whole-books](read-token-read-whole-books.md) | A `read` token read the bank's whole books |
 | [readable-token-file-passes](readable-token-file-passes.md) | `--token-file` took a token that all users could read |
+| [reader-starves-its-night](reader-starves-its-night.md) | A waiting reader starved its extended night |
 | [readers-backup-was-of-no-use](readers-backup-was-of-no-use.md) | No command used a reader's backed-up key |
 | [readers-part-goes-with-its-members](readers-part-goes-with-its-members.md) | A reader's part went with its night's members |
 | [readers-wait-for-a-night-passed-over](readers-wait-for-a-night-passed-over.md) | A reader waited for ever for a night that all had passed over |
@@ -770,3 +782,4 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [was-counted-picks-a-bank-unwarned](was-counted-picks-a-bank-unwarned.md) | `was_counted` picked out one bank with no warning |
 | [withdrawal-under-the-next-roster](withdrawal-under-the-next-roster.md) | A withdrawal that ran again under the next roster ended a later approval |
 | [withdrawn-book-has-no-audit-line](withdrawn-book-has-no-audit-line.md) | The withdrawal of a book had no line in the audit log |
+| [wrong-clock-lets-a-night-pass-a-timed-change](wrong-clock-lets-a-night-pass-a-timed-change.md) | A clock that was briefly wrong let a night pass a timed change |

@@ -10,25 +10,19 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 ## From reading
 
 - A crash between the commits of `cancel` or `approve --revision 2` may make `drop_outdated` take the disk for a backup, and drop a book with no receipt.
-- `undealt` answers `Never` by the dealer's own ledger, and nobody asks again. After a `Retract`, a slow restored dealer may get no acks.
 - A public column in a private table is checked only against the bank's own signature if the pads do not fit.
 - `filer report --out` and `terms --out` leave another night's files.
 - No command changes a filer's pinned level or program. A hand edit would fail `filer verify --book` of its old nights.
-- A running node whose key file has gone takes a change that removes others for its own removal (`identity_in`).
 
 ## Of 0.5.0
 
 - A leaver's `upgrade wait` exits 4, and `token revoke --revision 1` ends revision 2. Each was seen once.
 - An upgrade leaves out a value that the device fails to read just then, and later erases the old archive.
-- A clock that is briefly ahead lowers a node's word on a timed change, and so may let a night open that waited for it.
-- A bank still counts as a night's submitter after it has approved other terms or lost its disk, or if its book came just as the epoch closed. So that night may take the last room.
 - A bank that has discarded a result counts among its holders, so the only true one may make no copy. One that is added again gets no wrap in existing copies.
 - A night that a quorum cancels between the choice of a roster and the switch has no signed ending for its filers.
-- A leaver's `doctor` says "save its results, and stop it" while `status` still awaits some.
 - A node with little memory counts as a holder of a copy that it will not give to readers.
 - Members that have discarded a result erase its last holder's copy, so an absent bank may lose it when that holder leaves.
 - `night` exited 4 for the book that was certified, in one of 66 nights. Its node was restored while it waited for a correction.
 - A full disk just after a book is saved loses its note and its positions, which are two more commits. This was shown. The report should now warn, and the same book brings them back.
 - The clients' loop that sends a lost book again ignores `--timeout`.
-- One held query may put an untimed change off for good, as it starts the timer that frees the timed nights too.
 - `noted.rs` replaces notes that only could not be read.

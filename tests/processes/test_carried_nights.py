@@ -189,7 +189,7 @@ def test_a_change_of_members_ends_no_kept_night_without_consent(consortium: Cons
     assert alder.json("status")["handover"]["stage"] == "needs-consent"
     dogwood.kill()
     start([dogwood])
-    switch([*roster, "--forget-kept"], [alder, birch], [*nodes, elm])
+    switch([*roster, "--forget-kept", "--revision", 2], [alder, birch], [*nodes, elm])
     await_kept(nodes, [])
 
 

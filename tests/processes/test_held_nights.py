@@ -2,9 +2,11 @@
 
 import time
 from collections.abc import Sequence
+from pathlib import Path
 
+import pytest
 from consortium import PATIENCE, Consortium, Node, each, soon, start, utc
-from steps import HOUR, REFUSED, TIMEOUT, everyone, program
+from steps import HOUR, REFUSED, TIMEOUT, everyone, program, restore
 
 
 def choose(consortium: Consortium, nodes: Sequence[Node], roster: Sequence[object]) -> None:
@@ -43,10 +45,8 @@ def test_a_new_member_voids_no_cancellation_and_no_extension(consortium: Consort
     assert done.returncode == REFUSED and "a quorum cancelled it" in done.stderr, done
 
 
-def test_books_that_a_switch_dropped_let_no_short_night_take_the_last_room(
-    consortium: Consortium,
-) -> None:
-    alder, birch, *_ = nodes = consortium.found()
+def fill_the_disk(consortium: Consortium, nodes: list[Node]) -> tuple[list[object], Path]:
+    """Gives a job of which these nodes then hold only one night, and a book for it."""
     for node in nodes:
         node.kill()
         node.configure(disk_mib="4")
@@ -54,7 +54,39 @@ def test_books_that_a_switch_dropped_let_no_short_night_take_the_last_room(
     lanes = 24_000
     source = f"axis lane = {lanes}\ninput x[lane]: field\n"
     job = program(consortium, source + "output out.value[lane]: field = sum(x, bank)\n")
-    book = consortium.write("x.csv", "lane,x\n" + "".join(f"{i},{i}\n" for i in range(lanes)))
+    return job, consortium.write("x.csv", "lane,x\n" + "".join(f"{i},{i}\n" for i in range(lanes)))
+
+
+@pytest.mark.parametrize("cause", ["terms", "disk"])
+def test_a_book_that_has_gone_lets_no_short_night_take_the_last_room(
+    consortium: Consortium, cause: str
+) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    job, book = fill_the_disk(consortium, nodes)
+    if cause == "terms":
+        consortium.open("short", [cedar], [*job, "--cold"])
+        cedar.ok("submit", "short", book, "--no-wait")
+        consortium.open("short", [alder, birch, dogwood], job)
+    else:
+        consortium.open("short", nodes, job)
+        alder.ok("submit", "short", book)
+        cedar.ok("submit", "short", book, "--no-wait")
+        assert soon(lambda: "no further night" in cedar.ok("status"), PATIENCE)
+        restore(cedar)
+    # The ledger has the node's earlier votes once it has this decision.
+    cedar.token("read")
+    filed = each(lambda it: it.answer("submit", "short", book, "--timeout", 20), [alder, birch])
+    assert TIMEOUT in [done.returncode for done in filed], "two books took the last room"
+    consortium.night("later", nodes, job, book)
+    consortium.file("short", [alder, birch, dogwood], book)
+    consortium.finish("short", [alder, birch, dogwood])
+
+
+def test_books_that_a_switch_dropped_let_no_short_night_take_the_last_room(
+    consortium: Consortium,
+) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    job, book = fill_the_disk(consortium, nodes)
     consortium.open("short", nodes[:2], job)
     everyone(nodes[:2], "submit", "short", book, "--no-wait")
     # Terms of its own keep the night from opening.

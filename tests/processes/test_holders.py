@@ -12,6 +12,8 @@ from test_readers import admit, fetch, listen, nets
 from test_recovery import key_of, recover, rotate_and_erase, wipe
 from test_restores import discard_all
 
+import tidewater
+
 
 def test_a_readers_part_outlasts_changes_of_members_and_one_lost_disk(
     consortium: Consortium,
@@ -159,6 +161,56 @@ def test_a_bank_that_is_removed_while_away_gets_its_results_from_copies(
         members = consortium.replace(leaver, name, members)
         leaver.kill()
     return_after_leaving(consortium, alder, members[0])
+    assert rows(alder, "monday", "cells") == expected
+
+
+def outlive_the_absentee(consortium: Consortium) -> tuple[Node, list[Node], object]:
+    """Gives a bank that filed and was removed, members that it never met, and its night's cells."""
+    alder, *members = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes)
+    alder.kill()
+    consortium.finish("monday", members)
+    expected = rows(members[0], "monday", "cells")
+    for leaver, name in zip(nodes, ["elm", "fir", "ginkgo", "hazel"], strict=True):
+        if leaver is not alder:
+            # So its copies are signed with a key that is in no roster of the absentee's.
+            consortium.rotate(leaver, members)
+        members = consortium.replace(leaver, name, members)
+        leaver.kill()
+    return alder, members, expected
+
+
+def test_a_bank_that_is_removed_while_away_outlasts_its_last_roster(consortium: Consortium) -> None:
+    alder, members, expected = outlive_the_absentee(consortium)
+    return_after_leaving(consortium, alder, members[0])
+    assert soon(lambda: alder.run("result", "monday").returncode == 0, PATIENCE)
+    assert rows(alder, "monday", "cells") == expected
+    assert "is accepted" in alder.ok("receipt", "monday")
+    alder.lose_disk()
+    return_after_leaving(consortium, alder, members[0])
+    alder.ok("recover", "--key", key_of(alder))
+    assert soon(lambda: alder.run("receipt", "monday").returncode == 0, PATIENCE)
+
+
+def test_a_leaver_without_its_last_result_keeps_its_receipt(consortium: Consortium) -> None:
+    alder, members, expected = outlive_the_absentee(consortium)
+    members[0].ok("roster", "history", "--out", history := consortium.root / "history.json")
+    each(Node.kill, members)
+    alder.start()
+    alder.ok("roster", "follow", history)
+    await_leaving(alder)
+    proof = consortium.root / "proof.json"
+    assert "cannot tell" in alder.ok("receipt", "monday", "--proof", proof)
+    alder.ok("verify", proof, "--book", consortium.book("300.00"))
+    assert tidewater.Client.from_folder(alder.folder).receipt("monday")["statement"]
+    advice = alder.run("doctor").stdout
+    assert "keep it running" in advice and "stop it" not in advice
+    # It remembers where today's members are.
+    alder.kill()
+    alder.start()
+    start(members)
+    assert soon(lambda: alder.run("result", "monday").returncode == 0, PATIENCE)
     assert rows(alder, "monday", "cells") == expected
 
 

@@ -1,5 +1,6 @@
 """What a key can still do once its bank has replaced it."""
 
+import json
 import os
 import re
 import shutil
@@ -7,7 +8,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from consortium import PATIENCE, Consortium, Node, each, named, order, soon, start
+from consortium import PATIENCE, Consortium, Node, each, named, order, soon, start, switch
 from steps import HOUR, await_leaving, change, everyone
 from test_recovery import BREACH, key_of, positions, proves, rotate_and_erase, wipe
 
@@ -90,3 +91,38 @@ def test_a_rotated_key_leaves_the_nodes_memory(consortium: Consortium) -> None:
     rotate_and_erase(consortium, alder, nodes)
     consortium.night("monday", nodes)
     assert soon(lambda: not is_in_memory(), 15, 5), "the seed is still there"
+
+
+def test_no_roster_brings_a_retired_key_back(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    old_card = shutil.copy(alder.card, consortium.root)
+    consortium.rotate(alder, nodes)
+    done = birch.answer("roster", "approve", *consortium.propose(birch, "--replace", old_card))
+    assert done.returncode and "an earlier change replaced" in done.stderr, done
+
+
+def test_members_that_have_all_moved_serve_a_leaver(consortium: Consortium) -> None:
+    *_, dogwood = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    members = consortium.replace(dogwood, "elm", nodes)
+    await_leaving(dogwood)
+    for at, old in enumerate(members[:3]):
+        old.kill()
+        name, address = old.folder.name, json.loads(old.card.read_text())["address"]
+        members[at] = new = consortium.adopt(f"second-{name}")
+        places = ["--address", address, "--listen", address, "--api", address, "--plain"]
+        public = re.findall(r"age1\w+", (old.folder / "keys" / "recovery.pub").read_text())
+        new.ok("init", "--name", name, *places, "--recovery", public[0])
+        voters = [node for node in members if node is not new]
+        roster = consortium.propose(voters[0], "--replace", new.card)
+        new.ok("join", *roster)
+        new.start()
+        switch(roster, voters, members)
+        new.ok("recover", "--key", key_of(old))
+
+    key = key_of(dogwood)
+    dogwood.lose_disk()
+    dogwood.start()
+    dogwood.ok("recover", "--key", key)
+    dogwood.ok("result", "monday", "--wait")
+    dogwood.ok("receipt", "monday", "--proof", consortium.root / "proof.json")

@@ -9,8 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
+from clock import Clock
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
 from expected import expect
+from steps import HOUR, everyone
+from test_awaited_nights import at
 from test_kept import await_kept, held, table
 
 LARGE = """axis lane = 100000
@@ -207,3 +210,41 @@ def test_a_query_takes_the_disk_of_a_night_that_is_hours_away(consortium: Consor
     query = consortium.write("q.tw", source + "output over: integer = sum(abs(cell_net) > 100.00)")
     consortium.open("query", nodes, ["--program", query, "--read", "monday"])
     assert table(alder, "query", "over") == ["1"]
+
+
+@pytest.mark.parametrize("case", ["manual", "timed", "late"])
+def test_a_reader_leaves_the_disk_to_the_extended_night_that_it_reads(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, case: str
+) -> None:
+    clock = Clock(monkeypatch, consortium.root)
+    alder, *_ = nodes = consortium.found()
+    offer(7, nodes)
+    first, second, extended = (time.time() + HOUR * hours for hours in (1, 2, 3))
+    inputs = """axis lane = 60000
+        input x[lane]: integer in 0 .. 99999999
+        output out[lane]: integer = sum(x, bank)
+        """
+    keeps = "keep for 1 day\nkeep banks: integer = sum(counted, bank)"
+    reads = "kept banks: integer\noutput before: integer = banks"
+    night: list[object] = ["--program", consortium.write("night.tw", inputs + keeps)]
+    reader = ["--program", consortium.write("reader.tw", inputs + reads), "--read", "monday"]
+    book = consortium.write("book.csv", "lane,x\n0,1\n")
+    if case == "late":
+        holiday(consortium, "monday", nodes, night)
+    else:
+        consortium.open("monday", nodes, [*night, *at(first)])
+        everyone(nodes, "watch", "monday", "--until", "open")
+    consortium.open("reader", nodes, [*reader, *at(second)] if case == "timed" else reader)
+    everyone(nodes, "submit", "reader", book, "--no-wait")
+
+    def is_settled() -> bool:
+        return len(alder.session("reader")["filed"]) == 4 or "not hold it" in alder.ok("status")
+
+    assert soon(is_settled, PATIENCE)
+    everyone(nodes, "extend", "monday", "--to", at(extended)[1])
+    everyone(nodes, "submit", "monday", book, "--timeout", PATIENCE - 10)
+    clock.set(extended + 1, nodes)
+    everyone(nodes, "result", "monday", "--wait")
+    everyone(nodes, "submit", "reader", book)
+    consortium.finish("reader", nodes)
+    assert table(alder, "reader", "before") == ["4"]

@@ -151,7 +151,8 @@ pub struct OwnBook {
     pub counted: Option<Submission>,
     /// The last submission, if it has no receipt: it is being dealt, was late, or was interrupted.
     pub later: Option<Submission>,
-    /// The last book with a receipt, if an upgrade interrupted the session. It binds nobody.
+    /// The last book with a receipt, if an upgrade interrupted the session. It binds nobody. With `or_last`, it
+    /// may also be one of which a bank that has left cannot tell whether it counted.
     #[serde(default)]
     pub interrupted: Option<Submission>,
     /// Whether the node lacks the receipt of the book that counts, and may still get it from its peers.

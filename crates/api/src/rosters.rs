@@ -52,7 +52,7 @@ pub enum HandoverStage {
     Chosen,
     /// This node lacks the file of a roster that its bank has approved or a quorum has signed. Approve it here.
     NeedsRoster,
-    /// It would end nights that were not kept when this bank approved it. Approve it again, with `forget_kept`.
+    /// It would end nights that were not kept when this bank approved it. Approve it again, with `forget_kept` and a higher revision.
     NeedsConsent,
     /// Too few members have room for the copies of old results that it calls for. Give them disk, or discard those.
     NeedsRoom,

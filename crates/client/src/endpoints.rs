@@ -100,6 +100,11 @@ impl Client {
         self.get(&session(name, "/book"))
     }
 
+    /// The same, or else the last receipt of a bank that has left without the result.
+    pub fn own_book_or_last(&self, name: &str) -> Result<OwnBook> {
+        self.get(&session(name, "/book?or_last=true"))
+    }
+
     /// A submission, once it is no longer being dealt.
     pub fn wait_submission(&self, name: &str, version: u32, wait: Duration) -> Result<Submission> {
         self.poll(&session(name, format_args!("/submissions/{version}?")), wait)

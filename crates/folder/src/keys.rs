@@ -81,6 +81,20 @@ impl Folder {
         Ok(place(&keys))
     }
 
+    /// Its place in a roster that follows the one in which it has this card. If that roster has the card's key or the
+    /// folder's newest, the bank stays, and a missing key is an error.
+    pub fn next_identity(&self, own: &Card, next: Arc<Roster>) -> Result<Option<Identity>, Error> {
+        let keys = [Some(own.signing_key), self.card().ok().map(|it| it.signing_key)];
+        let stays = next.cards().iter().any(|card| keys.contains(&Some(card.signing_key)));
+        match self.identity_in(next)? {
+            None if stays => {
+                let cause = "this bank's key in the next roster is missing; restore it from backup";
+                Err(Error::file(self.keys_path(), cause))
+            }
+            place => Ok(place),
+        }
+    }
+
     /// The keys in `keys/`, each with its file.
     fn key_files(&self) -> Result<Vec<(PathBuf, Secrets)>, Error> {
         let unreadable = |cause| Error::io(self.keys_path(), cause);

@@ -98,7 +98,8 @@ impl<'a> Arbitrary<'a> {
                     Vote::Offer(if self.flip() { 0 } else { u64::MAX })
                 }
                 _ if self.identity.roster.predecessor().is_some() && self.flip() => {
-                    Vote::MayForget(Default::default())
+                    let value = Value::ForgettingRoster { successor: Digest::default(), at: None };
+                    Vote::decide(Subject::Roster, Decision::start(Revision::FIRST, value))
                 }
                 _ => Vote::Membership(membership::Vote {
                     revision: Default::default(),
@@ -321,6 +322,9 @@ impl<'a> Arbitrary<'a> {
             20 => Motion::Preprocessing(preprocessing::Motion::Blame(self.party())),
             _ if self.flip() => Motion::Session(session::Motion::Computed(self.digest())),
             _ if self.flip() => Motion::Session(session::Motion::MakeWay),
+            _ if !session.waiting.is_empty() && self.flip() => {
+                Motion::Session(session::Motion::HasBook(self.flip()))
+            }
             _ => Motion::Session(session::Motion::Done),
         })
     }

@@ -75,6 +75,16 @@ impl Membership {
     }
 }
 
+/// Another node that may answer this one's dials in a member's place.
+pub struct StandIn {
+    /// That member.
+    pub party: Party,
+    /// The key that it proves.
+    pub link_key: PublicKey,
+    /// Its `host:port`.
+    pub address: String,
+}
+
 /// What a port tells those who ask.
 pub struct NoticeBoard {
     /// This node's key, for its own questions too.

@@ -277,6 +277,7 @@ impl Driver {
                     self.scheduler.expect_transfers(now, mesh.committee(), &board.links);
                     self.review(now);
                 }
+                (MeshCommand::StandIns(all), Some(mesh)) => mesh.set_stand_ins(&all),
                 (MeshCommand::Retire, Some(mesh)) => {
                     mesh.retire(now, "the roster is retired", board)
                 }

@@ -76,7 +76,7 @@ mod udp;
 
 pub use api::{
     Config, Event, Lane, LinkError, MAX_MESSAGE, Membership, NoticeBoard, PeerStatus,
-    SocketBuffers, StartError,
+    SocketBuffers, StandIn, StartError,
 };
 pub use ed25519_dalek::SigningKey;
 #[cfg(feature = "impairment")]

@@ -248,6 +248,11 @@ impl Network {
         &self.0.port
     }
 
+    /// Dials these too while their parties have no link, in place of those that were given before.
+    pub fn set_stand_ins(&self, stand_ins: Vec<crate::StandIn>) {
+        self.command(MeshCommand::StandIns(stand_ins));
+    }
+
     /// Ends the roster's links and dials no more, but goes on answering members that call.
     pub fn retire(&self) {
         self.command(MeshCommand::Retire);

@@ -40,6 +40,7 @@ pub(crate) enum MeshCommand {
     Withdraw(Party, u64),
     Resolved(Party, io::Result<Vec<SocketAddr>>),
     ExpectTransfers,
+    StandIns(Vec<crate::StandIn>),
     Retire,
     Leave,
 }

@@ -74,14 +74,14 @@ impl Credentials {
         Arc::new(config.try_into().expect("the provider has QUIC's initial cipher"))
     }
 
-    /// Accepts only this key, or else any.
-    pub fn client(&self, allowed: Option<PublicKey>) -> Arc<QuicClientConfig> {
+    /// Accepts only these keys, or else any.
+    pub fn client(&self, allowed: Option<BTreeSet<PublicKey>>) -> Arc<QuicClientConfig> {
         let key = Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.key.clone()));
         let mut config = rustls::ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3")
             .dangerous()
-            .with_custom_certificate_verifier(self.verifier(allowed.map(|key| [key].into())))
+            .with_custom_certificate_verifier(self.verifier(allowed))
             .with_client_cert_resolver(key);
         config.alpn_protocols = vec![self.protocol.clone()];
         config.resumption = Resumption::disabled();
@@ -99,12 +99,19 @@ pub(crate) struct Tls {
     roster: Arc<Roster>,
     me: Party,
     own: Credentials,
+    /// The further keys that may answer a dial, each with its party.
+    pub stand_ins: Vec<(Party, PublicKey)>,
 }
 
 impl Tls {
     pub fn new(Membership { roster, me, link_key, rules, .. }: &Membership) -> Self {
         let protocol = [b"tidewater 3 ", &roster.id().0[..], &rules.0].concat();
-        Self { roster: roster.clone(), me: *me, own: Credentials::new(link_key, protocol) }
+        Self {
+            roster: roster.clone(),
+            me: *me,
+            own: Credentials::new(link_key, protocol),
+            stand_ins: Vec::new(),
+        }
     }
 
     /// Accepts any other member.
@@ -115,13 +122,18 @@ impl Tls {
 
     /// Accepts only `party`.
     pub fn client(&self, party: Party) -> Arc<QuicClientConfig> {
-        self.own.client(Some(self.roster.cards()[party].link_key))
+        self.own.client(Some(self.keys().filter(|it| it.0 == party).map(|it| it.1).collect()))
+    }
+
+    fn keys(&self) -> impl Iterator<Item = (Party, PublicKey)> {
+        let members = self.roster.cards().iter().map(|card| card.link_key).enumerate();
+        members.chain(self.stand_ins.iter().copied())
     }
 
     /// The member at the other end of a finished handshake.
     pub fn peer(&self, session: &dyn Session) -> Option<Party> {
         let key = peer_key(session)?;
-        self.roster.cards().iter().position(|card| card.link_key == key)
+        self.keys().find(|it| it.1 == key).map(|it| it.0)
     }
 }
 

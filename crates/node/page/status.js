@@ -23,7 +23,7 @@ const HANDOVER = {
   "chosen": "A quorum has chosen it. The sealed sessions finish first.",
   "needs-roster": "This node lacks that roster. Approve it here, so that this node can follow.",
   "needs-room": "Too few members have room for the copies of old results. Give them more disk, or discard old results.",
-  "needs-consent": "It would now end kept nights. To agree to that, approve it again with --forget-kept.",
+  "needs-consent": "It would now end kept nights. To agree to that, approve it again with --forget-kept and a higher --revision.",
   "certified": "A quorum has signed it. This node leaves the old roster once no member needs it there.",
   "left": "This bank is not in that roster. Its node only serves the results that it has.",
   "incoming": "This node waits for the old roster to hand over.",

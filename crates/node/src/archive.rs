@@ -21,6 +21,8 @@ use tidewater_store::{Owner, Store, StoreError, released};
 
 pub(crate) const EPOCHS: Table<(), Vec<Epoch>> = Table::public("terms", 4);
 pub(crate) const APPROVED: Table<(), Epoch> = Table::public("approved", 4);
+/// Proven epochs that came after those, in order. They stay here if the bank has left.
+const LATER: Table<(), Vec<Epoch>> = Table::public("later-terms", 1);
 /// This bank's place and link key in each earlier roster whose key has been erased.
 const LINK_KEYS: Table<Digest, (Party, [u8; 32])> = Table::secret("link-key", 1);
 /// When each listed result became durable here, in milliseconds since the Unix epoch.
@@ -87,6 +89,15 @@ impl Archive {
 
     pub fn set_approved_epoch(&self, epoch: &Epoch) -> Result<()> {
         self.set(APPROVED, (), Some(epoch))
+    }
+
+    /// The epochs that this node knows of and has not switched to. It may have done so since.
+    pub fn later_epochs(&self) -> Result<Vec<Epoch>> {
+        Ok(self.transact(|disk| LATER.salvage(disk, &()))?.unwrap_or_default())
+    }
+
+    pub fn set_later_epochs(&self, epochs: &[Epoch]) -> Result<()> {
+        self.set(LATER, (), Some(&epochs.to_vec()))
     }
 
     pub fn link_key(&self, roster: Digest) -> Result<Option<(Party, [u8; 32])>> {
@@ -212,6 +223,7 @@ fn has_stores(archive: &Path) -> std::result::Result<bool, Error> {
 tidewater_golden::pin!(
     table(EPOCHS),
     table(APPROVED),
+    table(LATER),
     table(LINK_KEYS),
     table(DELIVERED_AT),
     table(ACCUSATIONS),

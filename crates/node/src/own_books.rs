@@ -234,6 +234,21 @@ impl OwnBooks {
         self.receipted().or_else(|| self.take(self.counted.as_ref()?.version?))
     }
 
+    /// As [`Self::describe`]. But a bank that has left may never get the result, and then gives the last receipt that it has.
+    pub fn describe_or_last(&self, view: &View, name: &str) -> Result<OwnBook, Problem> {
+        self.describe(view, name).or_else(|doubt| {
+            let last = self.submissions.iter().rfind(|own| own.receipt.is_some()).cloned();
+            let is_unserved = view.has_left() && [doubt.code, view.behind().code] == [Code::Conflict; 2];
+            let own = self.receipted().or(last).filter(|_| is_unserved).ok_or(doubt)?;
+            let note = format!(
+                "{} of the book for {name} has a receipt. No member has given this node that result, \
+                 so it cannot tell whether the book counted",
+                own.title()
+            );
+            Ok(only_a_receipt(&own, note))
+        })
+    }
+
     /// Says which book counts. A session that has ended without a result has none.
     pub fn describe(&self, view: &View, name: &str) -> Result<OwnBook, Problem> {
         if view.result(name).is_some_and(|result| result.abandoned) {
@@ -243,17 +258,7 @@ impl OwnBooks {
             && let Some(own) = self.submissions.iter().rfind(|own| own.receipt.is_some())
         {
             let note = format!("{} has a receipt that binds nobody: {message}", own.title());
-            let interrupted = Some(own.clone());
-            return Ok(OwnBook {
-                counts: false,
-                revision: None,
-                is_unrecovered: false,
-                counted: None,
-                later: None,
-                interrupted,
-                awaits_receipt: false,
-                note,
-            });
+            return Ok(only_a_receipt(own, note));
         }
         // An interrupted session's receipt may yet come back with them.
         if !self.has_records && !view.has_left() && view.interruption(name).is_some() {
@@ -301,6 +306,20 @@ impl OwnBooks {
             awaits_receipt,
             note,
         })
+    }
+}
+
+/// The answer with a receipt whose book is not known to count.
+fn only_a_receipt(own: &Submission, note: String) -> OwnBook {
+    OwnBook {
+        counts: false,
+        revision: None,
+        is_unrecovered: false,
+        counted: None,
+        later: None,
+        interrupted: Some(own.clone()),
+        awaits_receipt: false,
+        note,
     }
 }
 

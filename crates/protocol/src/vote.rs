@@ -30,10 +30,6 @@ pub enum Vote {
     Offer(u64),
     /// On the series of this prefix.
     Series(String, series::Vote),
-    /// The author's approval of a roster, which has this revision, may end the kept nights.
-    MayForget(Revision),
-    /// The author has submitted again for this night, after a switch dropped its book.
-    Refiled(String),
     /// On the coin of the successor with this fingerprint.
     Coin(Digest, membership::CoinVote),
 }

@@ -460,7 +460,7 @@ class Client:
         If a lost disk and a change of roster took the receipt, this is the result's certificate.
         """
         while True:
-            own = self.own_book(session)
+            own = self._line.ask("GET", f"{_session(session)}/book?or_last=true")
             if (book := own["counted"] or own.get("interrupted")) is None:
                 return self._certificate_for(session, own, proof)
             receipt = dict(book["receipt"])

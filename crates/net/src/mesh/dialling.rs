@@ -2,7 +2,8 @@
 
 use super::Mesh;
 use crate::{
-    LinkError, link::Link, patience::Patience, shared::MeshCommand, switchboard::Switchboard,
+    LinkError, StandIn, link::Link, patience::Patience, shared::MeshCommand,
+    switchboard::Switchboard,
 };
 use quinn_proto::{ClientConfig, ConnectionHandle, ConnectionId, Incoming as Call, Transmit};
 use std::{
@@ -31,6 +32,14 @@ impl Mesh {
         }
     }
 
+    pub fn set_stand_ins(&mut self, all: &[StandIn]) {
+        self.tls.stand_ins = all.iter().map(|it| (it.party, it.link_key)).collect();
+        for (party, peer) in self.peers.iter_mut().enumerate() {
+            let own = all.iter().filter(|it| it.party == party && it.address != peer.address);
+            peer.stand_ins = own.map(|it| it.address.clone()).collect();
+        }
+    }
+
     fn lacks(&self, party: Party) -> bool {
         !self.retired && self.peers[party].link.is_none()
     }
@@ -38,10 +47,12 @@ impl Mesh {
     fn resolve(&mut self, now: Instant, party: Party, board: &mut Switchboard) {
         let peer = &mut self.peers[party];
         peer.next_dial = now + REDIAL;
-        if let Ok(address) = peer.address.parse() {
+        // By chance, so that each gets its share of the patient dials.
+        let turn = rand::random::<u32>() as usize % (peer.stand_ins.len() + 1);
+        let name = peer.stand_ins.get(turn).unwrap_or(&peer.address).clone();
+        if let Ok(address) = name.parse() {
             return self.dial(now, party, Ok(vec![address]), board);
         }
-        let name = peer.address.clone();
         let shared = self.shared.clone();
         let id = self.id;
         // The system's resolver blocks, at times for many seconds.

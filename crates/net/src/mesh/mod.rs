@@ -38,6 +38,8 @@ const MAX_BACKLOG: usize = 512 << 20;
 
 struct Contact {
     address: String,
+    /// The other addresses at which its stand-ins are.
+    stand_ins: Vec<String>,
     /// Where it was last dialled.
     ip: Option<IpAddr>,
     /// The connection that this end has chosen.
@@ -93,6 +95,7 @@ impl Mesh {
             .retry_token_lifetime(ADDRESS_PROOF);
         let peer = |address| Contact {
             address,
+            stand_ins: Vec::new(),
             ip: None,
             link: None,
             run: None,

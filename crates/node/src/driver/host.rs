@@ -2,7 +2,7 @@
 
 use crate::{Config, Error, Folder, hooks::Hooks, upgrade::Trial};
 use std::{sync::Arc, thread, time::Duration};
-use tidewater_base::{Digest, Identity, Party, Release, Roster};
+use tidewater_base::{Card, Digest, Identity, Party, Release, Roster};
 use tidewater_net::{Event, Membership, Network, Port, SigningKey};
 use tidewater_store::{Owner, Store};
 
@@ -42,6 +42,11 @@ impl Host {
         addresses(&self.config, roster)
     }
 
+    /// The same for one.
+    pub fn address(&self, card: &Card) -> String {
+        address(&self.config, card)
+    }
+
     /// Links up with a roster's members, as the party that has this link key.
     pub fn join(
         &self,
@@ -61,8 +66,11 @@ pub(crate) fn port_settings(config: &Config, members: usize) -> tidewater_net::C
 }
 
 pub(crate) fn addresses(config: &Config, roster: &Roster) -> Vec<String> {
-    let cards = roster.cards().iter();
-    cards.map(|card| config.addresses.get(&card.name).unwrap_or(&card.address)).cloned().collect()
+    roster.cards().iter().map(|card| address(config, card)).collect()
+}
+
+fn address(config: &Config, card: &Card) -> String {
+    config.addresses.get(&card.name).unwrap_or(&card.address).clone()
 }
 
 /// What the party with this link key needs to link up with a roster's members.

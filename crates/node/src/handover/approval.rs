@@ -1,6 +1,6 @@
 //! What an operator says about the next roster, and is told of it.
 
-use super::state::NodeState;
+use super::{later, state::NodeState};
 use crate::{
     Error,
     api::{
@@ -15,8 +15,8 @@ use std::{sync::Arc, time::Duration};
 use tidewater_base::{Card, Digest, PartySet, Revision, Roster};
 use tidewater_protocol::{
     Refusal,
-    decisions::{self, Subject},
-    membership::{self, Change, Command, Copies, Handover, HandoverPhase, PATIENCE_S},
+    decisions::{self, Subject, Value},
+    membership::{self, Change, Copies, Handover, HandoverPhase, PATIENCE_S},
 };
 
 /// Far longer than a node takes to save an epoch.
@@ -70,7 +70,9 @@ pub(crate) async fn approve(
             .await;
     }
     let shared = hub.clone();
-    let current = service.identity.roster.clone();
+    let before = next.roster.predecessor.filter(|_| next.succession.is_some());
+    let current = before.and_then(|id| later::roster(&view, id));
+    let current = current.unwrap_or_else(|| service.identity.roster.clone());
     let epoch = next.clone();
     let (roster, mut change) = blocking(move || examine(&shared, &current, &epoch)).await?;
     let (serving, successor) = (service.identity.roster.id(), change.successor);
@@ -79,7 +81,14 @@ pub(crate) async fn approve(
         return Ok(change);
     }
     let approved = Arc::new(Approved { roster, epoch: next });
-    if approved.epoch.succession.is_some() || chosen(&view, serving) == Some(successor) {
+    if before.is_some() {
+        let proven = approved.clone();
+        hub.with_archive(move |hub| later::add(hub, proven)).await?;
+        if before != Some(serving) {
+            return Ok(change);
+        }
+    }
+    if before.is_some() || chosen(&view, serving) == Some(successor) {
         return keep(hub, approved).await.map(|()| change);
     }
     at.map_or(Ok(()), |at| check_time(&view, at, how.force))?;
@@ -90,17 +99,17 @@ pub(crate) async fn approve(
             change.forgets.join(", ")
         )));
     }
-    let start =
-        decisions::Command::Start(Subject::Roster, how.revision, Change::to(successor, at).into());
+    let value = match how.forget_kept {
+        true => Value::ForgettingRoster { successor, at },
+        false => Change::to(successor, at).into(),
+    };
+    let start = decisions::Command::Start(Subject::Roster, how.revision, value);
     // The file is kept only for an approval that stands, or a stale one would displace it.
     let posted = service.command(start.clone().into()).await;
     let decided = match posted {
         Ok(_) => {
             keep(hub, approved.clone()).await?;
-            match decide(hub, serving, start, how.wait).await {
-                Ok(()) if how.forget_kept => consent(hub, service, &how).await,
-                decided => decided,
-            }
+            decide(hub, serving, start, how.wait).await
         }
         Err(problem) => Err(problem),
     };
@@ -113,16 +122,6 @@ pub(crate) async fn approve(
         hub.view().engine.handover.clone().map(|own| own.sessions).unwrap_or_default();
     tracing::info!(%successor, "roster approved");
     Ok(change)
-}
-
-/// Waits for the ledger to take the bank's word that its approval may end the kept nights.
-async fn consent(hub: &Hub, service: &Service, how: &Approving) -> Result<(), Problem> {
-    service.command(Command::MayForget(how.revision).into()).await?;
-    let is_taken = |view: &View| view.engine.handover.as_ref().is_some_and(|it| it.may_forget);
-    let is_over =
-        |view: &View| is_taken(view) || chosen(view, service.identity.roster.id()).is_some();
-    let pending = || Problem::new(Code::Pending, "no quorum has this consent yet");
-    is_taken(&hub.view_when(how.wait, is_over).await).then_some(()).ok_or_else(pending)
 }
 
 /// Saves the next roster's file, from which the node founds it.
@@ -282,12 +281,14 @@ fn examine(
             ));
         } else {
             check_stayers(current, &roster).map_err(Problem::invalid)?;
+            check_retired(&hub.view().epochs, current, &roster)?;
         }
     }
     let find = |roster: &Roster, name| roster.cards().iter().find(|c| c.name == name).cloned();
     let names = |roster: &Roster, keep: &dyn Fn(&Card) -> bool| {
         roster.cards().iter().filter(|card| keep(card)).map(|card| card.name.clone()).collect()
     };
+    let own = hub.view().service()?.card().clone();
     let change = RosterChange {
         successor: roster.id(),
         added: names(&roster, &|card| find(current, card.name.clone()).is_none()),
@@ -297,21 +298,41 @@ fn examine(
         }),
         stays: hub
             .folder
-            .identity_in(roster.clone())
+            .next_identity(&own, roster.clone())
             .map_err(|it| folder_problem(it, Code::Invalid))?
             .is_some(),
         sessions: Vec::new(),
         forgets: ended_nights(&hub.view(), current, &roster),
     };
     // The others count this bank among those that stay, and a node in a new folder brings nothing.
-    let bank = hub.view().service()?.bank().to_owned();
-    if next.succession.is_none() && !change.stays && change.changed.contains(&bank) {
+    if next.succession.is_none() && !change.stays && change.changed.contains(&own.name) {
         return Err(Problem::invalid(
             "the new card with this bank's name has a key that is not in this folder. If the bank \
              moves to a new folder, the other members approve that without it; move one at a time",
         ));
     }
     Ok((roster, change))
+}
+
+/// Refuses to bring back a key that its bank has replaced, since that is erased, lost or stolen.
+fn check_retired(epochs: &[Epoch], current: &Roster, next: &Roster) -> Result<(), Problem> {
+    let has_key =
+        |cards: &[Card], of: &Card| cards.iter().any(|it| it.signing_key == of.signing_key);
+    let is_retired = |card: &&Card| {
+        !has_key(current.cards(), card)
+            && epochs.array_windows().any(|[before, after]| {
+                let (before, after) = (&before.roster.members, &after.roster.members);
+                has_key(before, card)
+                    && !has_key(after, card)
+                    && after.iter().any(|it| it.name == card.name)
+            })
+    };
+    next.cards().iter().find(is_retired).map_or(Ok(()), |card| {
+        Err(Problem::invalid(format_args!(
+            "the new card of {:?} has a key that an earlier change replaced; ask that bank for its present card",
+            card.name
+        )))
+    })
 }
 
 /// Checks that a quorum of `current` handed over to `next`.

@@ -1,22 +1,37 @@
 //! A node whose bank has left the roster. It stays up, since the night that the change waited for
 //! ends only a moment before, and the bank must still be able to read its result. If it was away, it
-//! first fetches that from the members that stay. It keeps its links to them, as its disk may lose a result later.
+//! first fetches that from today's members. It keeps its links to them, as its disk may lose a result later.
 
-use super::{lineage::Lineage, notices, retired::Retired, settle::settle, state::NodeState};
+use super::{
+    later,
+    lineage::{Lineage, proven_epochs},
+    notices,
+    retired::Retired,
+    settle::settle,
+    state::NodeState,
+};
 use crate::{
     Error, Exit,
     driver::{Part, RunningRoster},
     folder::release,
+    hub::Approved,
     notice::RosterNews,
     staging::Tester,
 };
 use std::sync::Arc;
-use tidewater_base::{Digest, Identity, Roster};
-use tidewater_protocol::Input;
+use tidewater_base::{Card, Digest, Identity, Party, PartySet, Roster};
+use tidewater_net::StandIn;
+use tidewater_protocol::{Input, records::stand_ins};
 use tokio::sync::mpsc;
 
-/// Serves the archive under the bank's last roster, and takes no command. It has the newest roster that it knows of.
-pub(super) struct LeftRoster(RunningRoster, Arc<Roster>);
+/// Serves the archive under the bank's last roster, and takes no command.
+pub(super) struct LeftRoster {
+    running: RunningRoster,
+    /// The certain rosters of its lineage, and the later ones that it has followed.
+    rosters: Vec<Arc<Roster>>,
+    /// The places in which members answer it.
+    places: PartySet,
+}
 
 impl LeftRoster {
     pub fn start(node: &mut NodeState, lineage: &Lineage, last: Identity) -> Result<Self, Error> {
@@ -37,52 +52,95 @@ impl LeftRoster {
             settle(&node.hub, &node.host.trial)?;
         }
         node.host.trial.erase_converted()?;
+        let places = last.committee().all() - unhelpful;
         let (part, ear) = (Part::Left(unhelpful), node.ear(own));
         let running = RunningRoster::start(&node.hub, &mut node.host, last, part, ear)?;
         node.retired.insert(own, Retired::over(running.service.network.clone(), ended.news));
-        Ok(Self(running, lineage.last_certain().clone()))
+        let rosters = lineage.rosters[..proven_epochs(&lineage.epochs).len()].to_vec();
+        let mut left = Self { running, rosters, places };
+        left.follow(node);
+        left.turn_to_newest(node);
+        Ok(left)
+    }
+
+    fn newest(&self) -> &Arc<Roster> {
+        self.rosters.last().expect("there is an epoch")
+    }
+
+    /// Goes along the rosters that came after the bank, up to a later release. Says whether there was one.
+    fn follow(&mut self, node: &NodeState) -> bool {
+        let known = self.rosters.len();
+        for next in node.hub.view().later.iter() {
+            if next.roster.predecessor() == Some(self.newest().id())
+                && node.hub.view().release.needed.is_none()
+            {
+                self.rosters.push(next.roster.clone());
+                let release = next.epoch.new_release();
+                node.hub.update(|view| {
+                    view.release.needed = release.filter(|it| it.release > view.release.own)
+                });
+            }
+        }
+        self.rosters.len() > known
+    }
+
+    /// Has the links and the engine count on the members of the newest roster, and on their keys.
+    fn turn_to_newest(&self, node: &NodeState) {
+        let service = &self.running.service;
+        let stand_in = |(party, card): (Party, &Card)| StandIn {
+            party,
+            link_key: card.link_key,
+            address: node.host.address(card),
+        };
+        let all = stand_ins(&service.identity.roster, self.places, self.newest());
+        service.tell(Input::Lineage(self.rosters.clone()));
+        service.tell(Input::Successor(self.newest().clone()));
+        service.network.set_stand_ins(all.into_iter().map(stand_in).collect());
     }
 
     /// Tells members that call what came next, until the node is stopped or follows them to a later release.
     pub fn run(
-        self,
+        mut self,
         node: &NodeState,
         news: &mut mpsc::UnboundedReceiver<(Digest, RosterNews)>,
     ) -> Result<Exit, Error> {
-        let Self(running, mut newest) = self;
         let next = node.runtime.block_on(async {
             let mut ticks = tokio::time::interval(notices::PERIOD);
             ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
             loop {
-                running.service.tell(Input::Successor(newest.clone()));
+                if self.follow(node) {
+ self.turn_to_newest(node);
+}
                 let needed = node.hub.view().release.needed;
                 tokio::select! {
-                    () = node.hub.ended() => break None,
+                    () = node.hub.ended() => break Ok(None),
                     Some((roster, news)) = news.recv() => match news {
-                        RosterNews::Answer(notice) if needed.is_none() => follow(node, &mut newest, &notice),
+                        RosterNews::Answer(notice) if needed.is_none() => {
+                            if let Err(cause) = hear(node, self.newest(), &notice) {
+                                break Err(cause);
+                            }
+                        }
                         news => node.hear(roster, &news),
                     },
                     _ = ticks.tick() => match needed {
-                        Some(needed) if Tester::may_run(&node.hub.view(), needed) => break Some(needed.release),
+                        Some(needed) if Tester::may_run(&node.hub.view(), needed) => break Ok(Some(needed.release)),
                         Some(_) => {}
-                        None => node.ask_for_notice(&running.service, newest.id()),
+                        None => node.ask_for_notice(&self.running.service, self.newest()),
                     },
                 }
             }
         });
-        running.stop(&node.hub, &node.runtime);
+        self.running.stop(&node.hub, &node.runtime);
         node.hub.failure().map_or(Ok(()), Err)?;
-        let Some(next) = next else { return Ok(Exit::Removed) };
+        let Some(next) = next? else { return Ok(Exit::Removed) };
         release::set(node.hub.folder.path(), next)?;
         Ok(Exit::Upgraded(next))
     }
 }
 
-/// Takes one step along the rosters that came after the bank, to learn whether they lead to a later release.
-fn follow(node: &NodeState, newest: &mut Arc<Roster>, notice: &[u8]) {
-    let Some(next) = notices::successor_in(notice, newest) else { return };
-    *newest = next.roster.roster().expect("it is proven").into();
-    node.hub.update(|view| {
-        view.release.needed = next.new_release().filter(|it| it.release > view.release.own)
-    });
+/// Saves the epoch in an untrusted notice that follows the newest roster.
+fn hear(node: &NodeState, newest: &Roster, notice: &[u8]) -> Result<(), Error> {
+    let Some(epoch) = notices::successor_in(notice, newest) else { return Ok(()) };
+    let roster = epoch.roster.roster().expect("it is proven").into();
+    Ok(later::add(&node.hub, Approved { roster, epoch }.into())?)
 }

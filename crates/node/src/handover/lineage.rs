@@ -6,7 +6,7 @@ use crate::{
 };
 use std::sync::Arc;
 use tidewater_base::{Card, Digest, Identity, Party, Roster};
-use tidewater_protocol::{AnyTransfer, membership::Readers};
+use tidewater_protocol::{AnyTransfer, membership::Readers, records::stand_ins};
 
 /// Every roster that this node knows of, ending with the one in service.
 pub(super) struct Lineage {
@@ -94,6 +94,7 @@ impl Lineage {
             // The two that an uncertified upgrade may have been derived from, here or at the others.
             asks: self.inherits() && at + 3 >= self.rosters.len(),
             readers: self.leavers(at),
+            newest: self.current().clone(),
         };
         self.past().enumerate().map(retirement).collect()
     }
@@ -123,6 +124,22 @@ pub(super) struct Retirement {
     pub asks: bool,
     /// Those that may also fetch results, and of which rosters.
     pub readers: Readers,
+    /// The roster in service.
+    newest: Arc<Roster>,
+}
+
+impl Retirement {
+    /// The place in which this bank answers those readers with its present key, if it has any.
+    pub fn stand_in(&self, folder: &Folder) -> Result<Option<(Party, Identity)>, Error> {
+        if self.readers.is_empty() || self.asks {
+            return Ok(None);
+        }
+        let places = self.roster.committee().all() - self.readers.keys().copied().collect();
+        let all = stand_ins(&self.roster, places, &self.newest);
+        Ok(folder.identity_in(self.newest.clone())?.and_then(|own| {
+            Some((all.iter().find(|it| *it.1 == own.roster.cards()[own.me])?.0, own))
+        }))
+    }
 }
 
 /// The history of a bank that has left. It omits an upgrade that is not certified, as nobody will give it the proof.

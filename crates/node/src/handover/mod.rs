@@ -10,6 +10,7 @@
 
 mod approval;
 mod consent;
+mod later;
 mod left;
 mod lineage;
 mod notices;

@@ -23,6 +23,8 @@ pub(super) struct Retired {
     news: Option<Epoch>,
     asks: bool,
     readers: Readers,
+    /// Whether it answers with the bank's present key, as a stand-in.
+    stands_in: bool,
     _library: Option<RunningLibrary>,
 }
 
@@ -37,17 +39,21 @@ impl Drop for RunningLibrary {
 }
 
 impl Retired {
-    /// Starts to answer for a roster, if this bank was a member of it.
+    /// Starts to answer for a roster, if this bank was a member of it or stands in for one.
     pub fn answer(
         hub: &Arc<Hub>,
         host: &Host,
-        Retirement { roster, news, asks, readers }: Retirement,
+        retirement: Retirement,
         ear: RosterEar,
     ) -> Result<Option<Self>, Error> {
+        let stand_in =
+            retirement.stand_in(&hub.folder)?.map(|(me, own)| (me, own.secrets.link_key()));
+        let Retirement { roster, news, asks, readers, .. } = retirement;
         let whole = hub.folder.identity_in(roster.clone())?;
         let whole = whole.map(|own| (own.me, own.secrets.link_key()));
-        let kept = hub.archive.link_key(roster.id())?.map(|(me, key)| (me, key.into()));
-        let Some((me, link_key)) = whole.or(kept) else { return Ok(None) };
+        let own = whole.or(hub.archive.link_key(roster.id())?.map(|(me, key)| (me, key.into())));
+        let stands_in = own.is_none();
+        let Some((me, link_key)) = own.or(stand_in) else { return Ok(None) };
         let (library, calls) = mpsc::channel();
         let (to_library, leavers) = (library.clone(), readers.clone());
         let network = host.join(&roster, me, link_key, move |event| match event {
@@ -70,17 +76,27 @@ impl Retired {
         let start = || start_library(hub, network.clone(), roster.clone(), readers.clone(), calls);
         let thread = (!readers.is_empty()).then(start).transpose()?;
         let _library = thread.map(|thread| RunningLibrary(library, Some(thread)));
-        Ok(Some(Self { network, news, asks, readers, _library }))
+        Ok(Some(Self { network, news, asks, readers, stands_in, _library }))
     }
 
     /// Answers over the links of a bank that has left, under its last roster.
     pub fn over(network: Network, news: Option<Epoch>) -> Self {
-        Self { network, news, asks: false, readers: BTreeMap::new(), _library: None }
+        Self {
+            network,
+            news,
+            asks: false,
+            readers: BTreeMap::new(),
+            stands_in: false,
+            _library: None,
+        }
     }
 
-    /// Whether it does all that it should, and no more.
+    /// Whether it does all that it should, and no more. A stand-in may have another place by now, or its own key back.
     pub fn serves(&self, now: &Retirement) -> bool {
-        self.news == now.news && self.asks == now.asks && self.readers == now.readers
+        self.news == now.news
+            && self.asks == now.asks
+            && self.readers == now.readers
+            && !self.stands_in
     }
 
     pub fn greet(&self, caller: Party) {

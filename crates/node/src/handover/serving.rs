@@ -214,10 +214,9 @@ impl ServingRoster {
             };
             Some(Epoch { roster, succession: Some((**signed).clone().into()) })
         });
-        let approved = view.successor.as_ref().map(|approved| &approved.epoch);
+        let mut known = view.successor.iter().chain(view.later.first()).map(|it| &it.epoch);
         let current = Some(self.lineage.current().id());
-        let brought = approved
-            .filter(|epoch| epoch.succession.is_some() && epoch.roster.predecessor == current);
+        let brought = known.find(|it| it.succession.is_some() && it.roster.predecessor == current);
         if let Some(next) = certified.as_ref().or(brought) {
             self.learn(node, next)?;
         }
@@ -275,7 +274,7 @@ impl ServingRoster {
     fn ask_for_notice(&mut self, node: &NodeState) {
         if self.asked.elapsed() >= notices::PERIOD {
             self.asked = Instant::now();
-            node.ask_for_notice(self.service(), self.lineage.last_certain().id());
+            node.ask_for_notice(self.service(), self.lineage.last_certain());
         }
     }
 
@@ -357,7 +356,8 @@ impl ServingRoster {
         let Some(roster) = roster else { return Ok(()) };
         self.service().tell(tidewater_protocol::Input::Successor(roster.clone()));
         let start = |own| CandidateRoster::start(&node.hub, &node.host, own, node.ear(roster.id()));
-        let candidate = node.hub.folder.identity_in(roster.clone())?.map(start).transpose()?;
+        let own = node.hub.folder.next_identity(self.service().card(), roster.clone())?;
+        let candidate = own.map(start).transpose()?;
         self.tell_all(&Notice::WantCharter(roster.id()));
         self.approved = Some((roster.id(), candidate));
         Ok(())
@@ -386,7 +386,7 @@ impl ServingRoster {
         self.next = Some(Next {
             epoch: epoch.clone(),
             stayers: stayers(self.lineage.current(), &roster) & others(&self.service().identity),
-            stays: node.hub.folder.identity_in(roster)?.is_some(),
+            stays: node.hub.folder.next_identity(self.service().card(), roster)?.is_some(),
             learnt: Instant::now(),
             is_told: false,
             informed: PartySet::default(),

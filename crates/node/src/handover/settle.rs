@@ -4,6 +4,7 @@
 //! whatever follows it at every start.
 
 use super::{
+    later,
     lineage::{Lineage, proven_epochs},
     reconcile::{Found, Misfit, Reconciled},
 };
@@ -109,7 +110,10 @@ fn publish(hub: &Hub, lineage: &Lineage, next: Option<Epoch>) -> Result<(), Erro
             Some(AnyTransfer::Earlier(own)) => own.names.is_none(),
             end => end.is_none(),
         });
+    let _writing = hub.writing();
+    let later = later::load(hub, current)?;
     hub.update(|view| {
+        view.later = later.into();
         view.unlisted = Arc::new(unlisted.map(|(roster, _)| roster.id()).collect());
         view.successor = successor;
         view.epochs = lineage.epochs.clone().into();

@@ -9,7 +9,7 @@ use crate::{
     service::Service,
 };
 use std::{collections::BTreeMap, sync::Arc};
-use tidewater_base::Digest;
+use tidewater_base::{Digest, Roster};
 use tokio::{runtime::Handle, sync::mpsc};
 
 /// What outlives epochs.
@@ -50,15 +50,18 @@ impl NodeState {
 
     /// Asks a member that has no link, as it may have gone on to a later release. To wait until there is no
     /// quorum would not do, since liars could keep one up.
-    pub fn ask_for_notice(&self, service: &Service, since: Digest) {
+    pub fn ask_for_notice(&self, service: &Service, since: &Roster) {
         let (links, ear) = (service.network.peers(), self.ear(service.identity.roster.id()));
         let peers = tidewater_log::others(&service.identity);
         // A leaver's links tell it nothing of later rosters, which a member without a link may have left.
         let asks_all = service.has_left && peers.iter().any(|peer| !links[peer].up);
         let asked = peers.iter().filter(|peer| asks_all || !links[*peer].up);
-        let addresses = Vec::from_iter(asked.map(|peer| service.addresses[peer].clone()));
+        let mut addresses = Vec::from_iter(asked.map(|peer| service.addresses[peer].clone()));
+        if asks_all {
+            addresses.extend(self.host.addresses(since));
+        }
         if let Some(address) = notices::any(&addresses) {
-            self.host.port.ask(address, since, move |notice| ear.answer(notice));
+            self.host.port.ask(address, since.id(), move |notice| ear.answer(notice));
         }
     }
 

@@ -48,6 +48,8 @@ pub(crate) struct View {
     pub orders: OrdersView,
     /// The successor of the roster in service that this bank last approved.
     pub successor: Option<Arc<Approved>>,
+    /// The proven epochs after the last that this node has switched to.
+    pub later: Arc<Vec<Arc<Approved>>>,
     /// Its founding, while this node takes part in that.
     pub candidate: Option<Arc<CandidateView>>,
     /// Whether the roster in service lacks the proof that its predecessor handed over.

@@ -273,14 +273,25 @@ pub(super) async fn submission(
     }
 }
 
+/// What a caller takes in place of a refusal.
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct OrLast {
+    /// If the bank has left and no member gives it the result, give its last receipt as `interrupted`.
+    #[serde(default)]
+    or_last: bool,
+}
+
 /// Say which of this bank's books counts in a session, and give its receipt.
-#[utoipa::path(get, path = "/v1/sessions/{name}/book", params(("name" = String, Path)),
+#[utoipa::path(get, path = "/v1/sessions/{name}/book", params(("name" = String, Path), OrLast),
     responses((status = OK, body = OwnBook, description = "As the result has it, or else the log.")))]
 pub(super) async fn own_book(
     State(hub): State<Arc<Hub>>,
     Path(name): Path<String>,
+    Query(OrLast { or_last }): Query<OrLast>,
 ) -> Result<Json<OwnBook>, Problem> {
-    OwnBooks::of(&hub, &name).await?.describe(&hub.view(), &name).map(Json)
+    let describe = if or_last { OwnBooks::describe_or_last } else { OwnBooks::describe };
+    describe(&OwnBooks::of(&hub, &name).await?, &hub.view(), &name).map(Json)
 }
 
 /// Give what shows that the receipt and the certificate are for the book that counts.
@@ -290,7 +301,7 @@ pub(super) async fn proof(
     State(hub): State<Arc<Hub>>,
     Path(name): Path<String>,
 ) -> Result<Response, Problem> {
-    let own = OwnBooks::of(&hub, &name).await?.describe(&hub.view(), &name)?;
+    let own = OwnBooks::of(&hub, &name).await?.describe_or_last(&hub.view(), &name)?;
     let receipt = own.counted.or(own.interrupted).and_then(|counted| counted.receipt);
     blocking(move || {
         let result = hub.view().result(&name).cloned();

@@ -130,6 +130,11 @@ impl Service {
         agreeing > self.identity.committee().t()
     }
 
+    /// This bank's card.
+    pub fn card(&self) -> &tidewater_base::Card {
+        &self.identity.roster.cards()[self.identity.me]
+    }
+
     /// Has the engine fetch a damaged result again.
     pub fn mend(&self, session: &str, place: Place) {
         tracing::warn!(session, "a result is damaged on this disk, and is being fetched again");

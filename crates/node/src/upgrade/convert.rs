@@ -26,6 +26,7 @@ const SALVAGED: &[&str] = &[
     "inherited-breaches",
     "known-readers",
     "last-ended",
+    "later-terms",
     "night-layouts",
     "night-notes",
     "positions",

@@ -55,9 +55,6 @@ impl Ledger {
         let Some((name, decision)) = subject.night().zip(self.decisions.get(bank, subject)) else {
             return;
         };
-        if let Subject::Book(_) = subject {
-            _ = self.note_refiled(name, party);
-        }
         if let Subject::Forget(_) = subject {
             self.note_kept_forgetter(roster.committee(), name, party, !decision.ended);
         }

@@ -64,6 +64,13 @@ pub enum Value {
     Release(Manifest),
     /// A standing order.
     Order(Order),
+    /// The next roster, with the bank's consent that it ends the kept nights.
+    ForgettingRoster {
+        /// Its fingerprint.
+        successor: Digest,
+        /// As for any roster.
+        at: Option<u64>,
+    },
 }
 
 /// What banks approve of an upgrade, beside its time.
@@ -166,7 +173,9 @@ impl Value {
         match self {
             Self::Nothing | Self::Release(_) => None,
             Self::Order(order) => Some(order.document),
-            Self::Digest(digest) | Self::Roster { successor: digest, .. } => Some(digest),
+            Self::Digest(digest)
+            | Self::Roster { successor: digest, .. }
+            | Self::ForgettingRoster { successor: digest, .. } => Some(digest),
         }
     }
 }
@@ -291,12 +300,6 @@ impl Decisions {
     /// Every bank that has decided anything, with its row.
     pub fn rows(&self) -> impl Iterator<Item = (&str, &Row)> {
         self.0.iter().map(|(bank, row)| (&**bank, &**row))
-    }
-
-    /// How many banks have submitted a book for a night, whether or not it has been dealt.
-    pub(crate) fn submitters(&self, night: &str) -> usize {
-        let subject = Subject::Book(night.into());
-        self.rows().filter(|(_, row)| row.get(&subject).is_some_and(|it| !it.ended)).count()
     }
 
     pub(super) fn row_mut(&mut self, bank: &str) -> &mut Row {

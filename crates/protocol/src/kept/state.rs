@@ -149,7 +149,7 @@ impl ReadTerms {
         Digest::of("tidewater 1 night read", &(night, description))
     }
 
-    pub(super) fn names(&self, night: &str) -> bool {
+    pub(crate) fn names(&self, night: &str) -> bool {
         self.name == Self::tag(night, None)
     }
 }

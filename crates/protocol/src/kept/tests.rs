@@ -449,3 +449,47 @@ fn a_closed_epoch_keeps_its_nights_as_they_are_and_only_the_same_members_get_the
     bench.refold("a");
     assert_eq!(bench.night("a").readable().map(|base| base.epoch), Some(1));
 }
+
+/// The disk holds one of the two. The reader's banks are the quicker.
+#[test]
+fn a_reader_leaves_the_disk_to_its_night_until_it_would_be_sealed_without_that() {
+    use Cutoff::{At, Manual};
+    let takes_books = |bench: &Bench| {
+        let session = |name| bench.ledger.session_named(name).unwrap();
+        ["a", "reader"].map(|name| bench.ledger.has_disk_for_book(bench.committee, session(name)))
+    };
+    for (night, reader) in [(At(10), Manual), (At(10), At(20)), (Manual, Manual), (Manual, At(20))]
+    {
+        let mut bench = Bench::open(0);
+        bench.commit((0..7).map(|party| (party, Vote::Offer(3 << 40))));
+        assert!(bench.open_sized("a", night, 2 << 40, keeps(60)));
+        let reads = KeptTerms { is_query: false, ..query("a", None) };
+        bench.open_sized("reader", reader, 2 << 40, reads);
+        bench.cast_in("a", 0..5, Seal(night));
+        bench.submit("reader", 0..7);
+        bench.submit("a", 0..7);
+        assert_eq!(takes_books(&bench), [true, false]);
+        bench.cast_in("reader", 0..5, Seal(reader));
+        assert_eq!(takes_books(&bench), [true, true], "a late night stops no reader");
+        if night != Manual {
+            let terms = Value::Digest(bench.ledger.session_named("a").unwrap().terms.proposal);
+            let later = Decision::start(Revision::new(30).unwrap(), terms);
+            assert_eq!(bench.decide(0..5, Subject::Extension("a".into()), later), None);
+            assert_eq!(takes_books(&bench), [true, false]);
+        }
+    }
+}
+
+#[test]
+fn a_parked_query_takes_a_quorums_pads_and_is_sealed() {
+    let mut bench = Bench::keeping_one();
+    for night in 0..MAX_SESSIONS {
+        bench.approve_until(&format!("night-{night}"), Cutoff::At(10), 0..5);
+    }
+    let terms = bench.terms_with("q", query("a", Some(0)));
+    bench.approve_terms(0..7, &Terms { shared: keeps(0).keeps.unwrap().columns, ..terms });
+    bench.file("q", 0..5);
+    assert!(bench.ledger.session_named("q").unwrap().is_parked());
+    bench.cast_in("q", 0..5, Seal(Cutoff::Manual));
+    assert!(bench.ledger.session_named("q").unwrap().is_running());
+}

@@ -32,7 +32,7 @@ impl Ledger {
             ensure!(session.blobs.keys().all(|id| *id < self.record.next_id));
             ensure!(session.preprocessing.lots.keys().all(|id| *id < self.record.next_id));
             ensure!(self.names.ending(&session.terms.name).is_none());
-            ensure!(!session.is_parked() || session.accepted().count() < committee.quorum());
+            ensure!(!session.is_parked() || session.books() < committee.quorum());
             ensure!(session.is_sealed() || session.abandons.is_empty());
             ensure!(session.is_sealed() || session.computed.is_empty());
             ensure!(session.outcome.is_none() || session.abandons.is_empty());

@@ -168,7 +168,6 @@ impl Ledger {
             ..Self::new(roster.committee())
         };
         ledger.carry(roster.committee());
-        ledger.note_dropped_books(roster);
         ledger.cross(roster);
         ledger.begin_series(roster);
         ledger

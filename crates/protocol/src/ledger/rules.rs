@@ -69,8 +69,6 @@ impl Ledger {
             Vote::Decision(vote) => self.apply_decision(roster, author, vote),
             Vote::Membership(vote) => self.apply_membership(author, vote),
             Vote::Inherit(vote) => self.apply_inheritance(roster, limits, author, vote),
-            Vote::MayForget(revision) => self.note_consent(author, revision),
-            Vote::Refiled(name) => self.note_refiled(&name, author),
             Vote::Coin(successor, vote) => self.apply_coin(committee, author, successor, vote),
             Vote::KeptEnding(name) => self.note_kept_ending(committee, author, &name),
             Vote::Tested(approval, finding) => self.note_finding(author, approval, finding),

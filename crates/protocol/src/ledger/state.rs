@@ -43,8 +43,6 @@ pub struct Ledger {
     pub approvals: Vec<(Terms, PartySet)>,
     /// By name, those that a quorum stands by across a switch, until they open.
     pub carried: BTreeMap<String, Digest>,
-    /// By name, the banks whose books that switch dropped, until they submit again.
-    pub dropped_books: BTreeMap<String, PartySet>,
     /// The sessions that a quorum has neither delivered nor cancelled.
     pub sessions: BTreeMap<SessionId, Session>,
     /// Every session that has or will have a signed root over its filers' seats, with the signers' roster.
@@ -74,7 +72,6 @@ impl Ledger {
             approvals: Vec::new(),
             carried: BTreeMap::new(),
             extended: BTreeMap::new(),
-            dropped_books: BTreeMap::new(),
             decisions: Decisions::default(),
             series: BTreeMap::new(),
             names: Names::default(),

@@ -28,6 +28,8 @@ const NO_QUORUM: &str = "fewer than a quorum of members can be reached";
 const NO_BUDGET: &str = "the disk budget does not hold it beside the other sessions and kept nights; it \
                          goes on once they end or are cancelled or forgotten, or a quorum of \
                          members has more disk";
+const NIGHT_FIRST: &str = "the disk budget does not hold it beside a night that it reads, so its books \
+                           get their receipts once that night has ended, or its own cut-off has come";
 const NO_SPARE_NIGHT: &str = "the disk budget holds no further night beside it, so its books get their \
                               receipts only once a quorum of banks has submitted";
 
@@ -130,6 +132,9 @@ impl Outlook<'_> {
         let is_wanted = !session.is_parked() || self.desk.awaits_receipt(session);
         let abandoners = session.abandons;
         let (reason, parties) = match phase {
+            Phase::Open if is_wanted && ledger.yields_to_its_night(committee, session) => {
+                (NIGHT_FIRST, PartySet::default())
+            }
             Phase::Open if is_wanted && !ledger.has_disk_for_book(committee, session) => {
                 let fits = ledger.has_disk_to_open(committee, &session.terms);
                 // Until a book waits or is due, it is no fault that too few banks have submitted.

@@ -44,10 +44,12 @@ impl Ledger {
         })
     }
 
-    /// Whether a session on these terms could outlast those that are in the way.
+    /// Whether a session on these terms could outlast those that are in the way. One with a manual cut-off need not
+    /// wait hours for a timed one, and the end of its wait would free the timed nights too.
     fn comes_later(&self, committee: Committee, terms: &Terms) -> bool {
         self.sessions_awaited(committee).all(|it| match (it.closing.cutoff, terms.cutoff) {
             (Cutoff::At(awaited), Cutoff::At(own)) => awaited < own,
+            (Cutoff::At(_), Cutoff::Manual) => it.closing.seals.len() >= committee.quorum(),
             _ => true,
         })
     }
@@ -86,11 +88,9 @@ impl Patience {
         if !self.is_spent && !waiting.is_empty() && ledger.is_put_off(committee) {
             cx.wake_at(cx.now() + cx.wait(Wait::Clocks));
             let is_near = |it: &Cutoff| matches!(it, Cutoff::At(at) if *at <= now + CLEARANCE_S);
-            let awaited = ledger.sessions_awaited(committee).map(|it| it.closing.cutoff);
-            let mut awaited = awaited.peekable();
-            let has_aim = awaited.peek().is_some()
-                && (awaited.chain(waiting.iter().copied()))
-                    .all(|cutoff| matches!(cutoff, Cutoff::At(at) if at > now));
+            let is_ahead = |it: Cutoff| matches!(it, Cutoff::At(at) if at > now);
+            let has_aim = ledger.sessions_awaited(committee).any(|it| is_ahead(it.closing.cutoff))
+                && waiting.iter().copied().all(is_ahead);
             if has_aim {
                 self.aimless = Timer::default();
             }

@@ -46,7 +46,7 @@ pub use upgrades::{UpgradeProgress, Upgrades};
 
 use crate::{Attested, EpochChange};
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Digest, PartySet, Revision};
+use tidewater_base::{Digest, PartySet};
 use tidewater_log::coin::{Dealt, Outline};
 
 /// Something that a party can ask for in a change of roster.
@@ -66,8 +66,6 @@ pub enum Command {
     Founded(Digest),
     /// Fewer than a quorum of this roster run. The vote is taken back until it is `Founded` again.
     Unready(Digest),
-    /// The bank agrees that its approval with this revision ends the kept nights.
-    MayForget(Revision),
     /// How the node's test run went, under the approval with this digest.
     Tested(Digest, Finding),
 }
@@ -99,7 +97,7 @@ pub struct Handover {
     pub votes: PartySet,
     /// Those that approve the same roster for another time, or with none.
     pub other_times: PartySet,
-    /// Whether the ledger has the bank's word that it may end the kept nights.
+    /// Whether the bank's approval says that it may end the kept nights.
     pub may_forget: bool,
     /// How far this bank has come with the copies that it calls for.
     pub copies: Copies,

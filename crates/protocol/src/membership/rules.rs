@@ -28,6 +28,9 @@ impl Change {
             Value::Roster { successor, at, upgrade } if !decision.ended => {
                 Some(Self { successor, at, upgrade })
             }
+            Value::ForgettingRoster { successor, at } if !decision.ended => {
+                Some(Self::to(successor, at))
+            }
             _ => None,
         }
     }
@@ -53,35 +56,22 @@ impl Ledger {
         Ok(())
     }
 
-    pub(crate) fn note_consent(&mut self, author: Party, to: Revision) -> Result<(), Rejected> {
-        let own = self.handovers.0.get_mut(&author).filter(|own| own.revision == to);
-        let had_agreed = std::mem::replace(&mut own.ok_or(Rejected::WrongPhase)?.may_forget, true);
-        Rejected::Repeated.unless(!had_agreed)
-    }
-
-    /// Makes the approvals follow the banks' decisions. A new one starts at the first stage.
+    /// Makes the approvals follow the banks' decisions. A new one starts at the first stage, unless it is of the
+    /// same timed change. The nights that wait for that must not open in between.
     pub(crate) fn follow_roster_decisions(&mut self, roster: &Roster) {
         for (party, card) in roster.cards().iter().enumerate() {
             let decision = self.decisions.get(&card.name, &Subject::Roster);
             let decided = decision.and_then(|it| Some((it.revision, Change::of(it)?)));
             if decided != self.handovers.of(party).map(|own| (own.revision, own.change)) {
                 let until = self.record.sealed + LAPSE;
-                self.handovers.0.remove(&party);
+                let before = self.handovers.0.remove(&party);
                 self.handovers.0.extend(decided.map(|(revision, change)| {
-                    let (serial, near_since, is_put_off, may_forget) = Default::default();
-                    let stage = Stage::Approved;
+                    let (serial, near_since, is_put_off) = Default::default();
+                    let same = before.filter(|it| it.change == change && change.at.is_some());
+                    let stage = same.map_or(Stage::Approved, |it| it.stage.min(Stage::Near));
                     (
                         party,
-                        Approval {
-                            revision,
-                            change,
-                            until,
-                            stage,
-                            serial,
-                            near_since,
-                            is_put_off,
-                            may_forget,
-                        },
+                        Approval { revision, change, until, stage, serial, near_since, is_put_off },
                     )
                 }));
             }

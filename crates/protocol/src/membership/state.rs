@@ -109,8 +109,6 @@ pub struct Approval {
     pub near_since: IdMark,
     /// Whether such sessions alone have been in the way. Later ones then wait, although the change names no time.
     pub is_put_off: bool,
-    /// Whether the bank agrees that the change ends the kept nights.
-    pub may_forget: bool,
 }
 
 /// Each party's standing approval.

@@ -13,13 +13,13 @@ use crate::{
         cx::{Cx, Timer},
         waits::Wait,
     },
-    decisions::{self, OwnDecisions, Subject},
+    decisions::{self, OwnDecisions, Subject, Value},
     ledger::Lasting,
     results::{Results, Signatures},
     this_manifest,
 };
 use std::time::Duration;
-use tidewater_base::{Committee, Digest, Disk, Manifest, Party, Revision, Table};
+use tidewater_base::{Committee, Digest, Disk, Manifest, Party, Table};
 
 /// The certified end of this epoch, until the driver has switched.
 const CERTIFIED: Table<(), Attested<EpochChange>> = Table::public("membership", 2);
@@ -33,14 +33,14 @@ pub(crate) struct Membership {
     told: Option<(Digest, bool)>,
     /// What it last said of a test run, with the digest of that approval.
     tested: Option<(Digest, Finding)>,
-    /// The revision of the approval that may end the kept nights, until the ledger has that.
-    may_forget: Option<Revision>,
     patience: Patience,
     keys: Keys,
     /// What this party signs. It is set only with the saving of the state that it names.
     pub change: Option<EpochChange>,
     /// Runs while the approval's time is over, by a clock that peers agree with.
     over: Timer,
+    /// Run while the clock would let sessions open that wait: one while peers agree with it, and one in any case.
+    releasing: [Timer; 2],
     signatures: Signatures,
     endings: Endings,
     pub certified: Option<Attested<EpochChange>>,
@@ -52,11 +52,11 @@ impl Membership {
         Self {
             told: None,
             tested: None,
-            may_forget: None,
             patience: Patience::default(),
             keys: Keys::default(),
             change: None,
             over: Timer::default(),
+            releasing: Default::default(),
             signatures: Signatures::default(),
             endings: Endings::default(),
             certified,
@@ -71,7 +71,6 @@ impl Membership {
         match command {
             Command::Founded(roster) => self.told = Some((roster, true)),
             Command::Unready(roster) => self.told = Some((roster, false)),
-            Command::MayForget(revision) => self.may_forget = Some(revision),
             Command::Tested(approval, finding) => self.tested = Some((approval, finding)),
         }
     }
@@ -103,9 +102,6 @@ impl Membership {
             && run.change.at.is_some_and(|at| cx.clock.unix.as_secs() < at.saturating_add(PATIENCE_S))
         {
             cx.vote(crate::Vote::Tested(approval, finding));
-        }
-        if let Some(own) = own.filter(|it| !it.may_forget && self.may_forget == Some(it.revision)) {
-            cx.vote(crate::Vote::MayForget(own.revision));
         }
         // What the driver said of an earlier approval is no word on the next.
         self.told.take_if(|_| own.is_none() && cx.decisions().pending(&Subject::Roster).is_none());
@@ -158,9 +154,27 @@ impl Membership {
             _ if !self.is_due(cx, own) => Stage::Near,
             Some(_) | None => Stage::Ready,
         };
+        let stage = self.steadied(cx, own, stage);
         if stage != own.stage {
             cx.vote(Vote { revision: own.revision, serial: own.serial, stage });
         }
+    }
+
+    /// A night that opens stays in the way of a timed change. So a clock lets one open only once peers have agreed
+    /// with it, or it has said so for as long as a night may have to wait.
+    fn steadied(&mut self, cx: &mut Cx, own: Approval, stage: Stage) -> Stage {
+        let holding = own.stage.min(Stage::Near);
+        if own.change.at.is_none() || stage >= holding {
+            self.releasing = Default::default();
+            return stage;
+        }
+        let [agreed, alone] = &mut self.releasing;
+        if cx.links.is_clock_doubted {
+            *agreed = Timer::default();
+        }
+        let is_sure = cx.after(alone, Duration::from_secs(PATIENCE_S))
+            || !cx.links.is_clock_doubted && cx.after(agreed, cx.wait(Wait::Clocks));
+        if is_sure { stage } else { holding }
     }
 
     /// Whether only the members' word that the successor runs is missing. It is given no sooner, and never from
@@ -257,9 +271,7 @@ impl Membership {
                 .filter(|(_, it)| it.successor == change.successor && it.at != change.at)
                 .map(|(party, _)| party)
                 .collect(),
-            may_forget: logged.is_some_and(|it| {
-                it.may_forget && latest.is_some_and(|latest| latest.revision == it.revision)
-            }),
+            may_forget: latest.is_some_and(|it| matches!(it.value, Value::ForgettingRoster { .. })),
             copies: copies(change.successor),
             sessions: ledger.sessions_awaited(committee).map(|it| it.terms.name.clone()).collect(),
         })

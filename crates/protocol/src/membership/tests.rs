@@ -196,12 +196,32 @@ fn nights_that_overlap_by_hours_put_a_change_that_names_no_time_off_only_once() 
 }
 
 #[test]
+fn a_query_frees_no_night_that_waits_for_a_change_that_names_no_time() {
+    let (mut bench, mut members) = put_off(Cutoff::At(AT));
+    approve(&mut bench, "third", Cutoff::At(AT + 86_400));
+    approve(&mut bench, "query", Cutoff::Manual);
+    assert!(is_open(&bench, "query"));
+    let mut wait = |bench: &mut Bench, from: u64| {
+        (0..3).for_each(|step| take_turns(bench, &mut members, from + step * PATIENCE_S))
+    };
+    wait(&mut bench, AT - LEAD_S);
+    bench.file("query", 0..1);
+    wait(&mut bench, AT - LEAD_S / 2);
+    assert!(!is_open(&bench, "third"));
+    bench.cast_in("second", 0..5, Motion::Seal(Cutoff::At(AT)));
+    approve(&mut bench, "another", Cutoff::Manual);
+    assert!(!is_open(&bench, "another"));
+    wait(&mut bench, AT);
+    assert!(is_open(&bench, "third") && is_open(&bench, "another"));
+}
+
+#[test]
 fn a_night_that_never_ends_holds_later_ones_back_once_and_for_a_bounded_time() {
     let (start, tomorrow) = (AT - LEAD_S, Cutoff::At(AT + 86_400));
     for (second, third, end) in [
         (Cutoff::At(AT), tomorrow, AT + PATIENCE_S),
         (Cutoff::At(AT), Cutoff::At(AT + 60), AT + 60 - super::CLEARANCE_S),
-        (Cutoff::At(AT), Cutoff::Manual, start + PATIENCE_S),
+        (Cutoff::Manual, Cutoff::Manual, start + PATIENCE_S),
         (Cutoff::Manual, tomorrow, start + PATIENCE_S),
     ] {
         let (mut bench, mut members) = put_off(second);
@@ -222,13 +242,21 @@ fn a_night_that_never_ends_holds_later_ones_back_once_and_for_a_bounded_time() {
 #[test]
 fn a_consent_to_forget_counts_only_for_its_own_approval() {
     let mut bench = Bench::open(0);
-    let consent = || [(0, crate::Vote::MayForget(Revision::FIRST))];
-    bench.approve_change(0..1, 1, UNTIMED);
-    assert_eq!(bench.commit(consent()), []);
-    assert!(bench.ledger.handovers.of(0).unwrap().may_forget);
-    bench.approve_change(0..1, 2, UNTIMED);
-    assert_eq!(bench.commit(consent()), [Rejected::WrongPhase]);
-    assert!(!bench.ledger.handovers.of(0).unwrap().may_forget);
+    let may_forget = |bench: &Bench| {
+        let Member(station, task, _) = Member::start(bench, 0);
+        let own = station.io.outbox.own(&bench.ledger);
+        let status = task.status(&bench.ledger, bench.committee, 0, &own, |_| super::Copies::Kept);
+        status.unwrap().may_forget
+    };
+    agree(&mut bench, 0..5, TIMED, Stage::Near);
+    bench.approve_until("later", Cutoff::At(AT + 7200), 0..5);
+    let value = Value::ForgettingRoster { successor: SUCCESSOR, at: Some(AT) };
+    let consent = Decision::start(Revision::SECOND, value);
+    assert_eq!(decide(&mut bench, 0..1, Subject::Roster, consent), []);
+    assert!(may_forget(&bench) && !is_open(&bench, "later"));
+    bench.approve_change(0..1, 3, TIMED);
+    assert_eq!(decide(&mut bench, 0..1, Subject::Roster, consent), [Rejected::Repeated]);
+    assert!(!may_forget(&bench));
 }
 
 /// Each night gets a receipt as soon as it opens, and its other books only after the next is approved.
@@ -282,8 +310,9 @@ fn a_night_in_the_way_keeps_its_receipt_and_those_that_waited_open_half_an_hour_
     members.iter_mut().for_each(|member| member.turn(&mut bench, AT + PATIENCE_S - 1));
     assert!(!is_open(&bench, "later"));
     members.iter_mut().for_each(|member| member.turn(&mut bench, AT + PATIENCE_S));
-    assert!(is_open(&bench, "later") && bench.session().has_receipts());
+    assert_eq!(bench.ledger.handovers.voters(TIMED, Stage::Ready), set(3..7));
     members.iter_mut().for_each(|member| member.outwait(&mut bench));
+    assert!(is_open(&bench, "later") && bench.session().has_receipts());
     assert_eq!(bench.ledger.handovers.voters(TIMED, Stage::Approved), set(3..7));
     assert_eq!(bench.ledger.successor, None);
 }
@@ -311,9 +340,28 @@ fn a_clock_that_no_peer_agrees_with_only_lowers_the_stage() {
     let mut member = Member::start(&bench, 0);
     member.0.links.is_clock_doubted = true;
     member.outwait(&mut bench);
+    member.0.now += Duration::from_secs(PATIENCE_S);
+    member.turn(&mut bench, AT + 2 * PATIENCE_S);
     assert_eq!(bench.ledger.handovers.of(0).unwrap().stage, Stage::Approved);
     member.turn(&mut bench, AT);
     assert_eq!(bench.ledger.handovers.of(0).unwrap().stage, Stage::Near);
+}
+
+#[test]
+fn a_clock_that_is_wrong_for_a_while_lets_no_night_pass_a_timed_change() {
+    for wrong in [AT + 86_400, AT - 86_400] {
+        let mut bench = Bench::open(0);
+        agree(&mut bench, 0..5, TIMED, Stage::Near);
+        bench.approve_until("later", Cutoff::At(AT + 7200), 0..5);
+        bench.approve("manual", 0..5);
+        let mut member = Member::start(&bench, 0);
+        // The peers' clocks are compared only a moment after the jump.
+        member.turn(&mut bench, wrong);
+        member.0.links.is_clock_doubted = true;
+        member.0.now += Duration::from_secs(600);
+        member.turn(&mut bench, wrong);
+        assert!(!is_open(&bench, "later") && !is_open(&bench, "manual"));
+    }
 }
 
 /// The first member leaves, and the others' positions move.

@@ -48,6 +48,7 @@ mod results;
 mod room;
 mod serve;
 mod signers;
+mod stand_ins;
 mod store;
 mod task;
 #[cfg(test)]
@@ -61,6 +62,7 @@ pub(crate) use follow::max_len;
 pub use piece::{Bucket, Head, Kind, Name, Piece, Spot, Tagged, Version};
 pub use room::MAX_COPY;
 pub(crate) use serve::answer_from;
+pub use stand_ins::stand_ins;
 pub(crate) use store::{CopyIndex, Store};
 pub use store::{adopt_receipt, read_whole};
 pub use task::Records;

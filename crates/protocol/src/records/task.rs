@@ -365,14 +365,14 @@ impl Records {
             self.own.lanes.invite_all();
         }
         let (mut others, compared) = (cx.others(), self.following.compared());
-        // Those that have left since serve nobody.
+        // Nobody may be left to answer in some places.
         if let Some(newest) =
             self.own.successor.as_ref().filter(|_| cx.io.has_left() && !self.is_current)
         {
-            let stays = |peer: &Party| {
-                newest.cards().iter().any(|it| it.name == cx.identity.roster.cards()[*peer].name)
-            };
-            others = others.iter().filter(stays).collect();
+            others = super::stand_ins(&cx.identity.roster, others, newest)
+                .iter()
+                .map(|it| it.0)
+                .collect();
         }
         if !self.is_current && !compared.is_empty() && (others - compared).len() <= cx.committee.t()
         {

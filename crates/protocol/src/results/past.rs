@@ -81,8 +81,8 @@ impl Results {
         certificate: Certificate,
         documents: Option<(Bytes, Bytes)>,
     ) -> Option<()> {
-        // This roster's own chain follows the ledger, so a record only fills a gap in it.
-        if certificate.roster == self.epoch.roster.id() {
+        // This roster's own chain follows the ledger, so a record only fills a gap in it. A leaver's has ended.
+        if certificate.roster == self.epoch.roster.id() && !cx.io.has_left() {
             require(certificate.statement.sequence < self.chain.count())?;
             return self.chain.recover(cx, &self.epoch, proposals, certificate, documents);
         }

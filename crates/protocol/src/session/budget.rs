@@ -9,6 +9,9 @@
 //!
 //! A night that no quorum submits for may never end. So it takes a book only if all such nights then still
 //! leave the disk for a whole one. Those without any book [lapse](super::lapsing) when that needs their disk.
+//!
+//! A reader's seal may wait for a night that it reads. So it takes no disk that this night needs, for as long as the
+//! night may yet be waited for.
 
 use crate::{
     Cutoff, Ledger, Terms,
@@ -22,6 +25,12 @@ fn total(bytes: impl IntoIterator<Item = u64>) -> u64 {
     bytes.into_iter().fold(0, u64::saturating_add)
 }
 
+impl Terms {
+    fn reads(&self, night: &str) -> bool {
+        self.kept.reads.iter().any(|read| read.names(night))
+    }
+}
+
 impl Session {
     /// Whether a quorum's books are in the ledger. Pending ones count, as nothing more is asked before they complete.
     pub(crate) fn is_filled(&self, committee: Committee) -> bool {
@@ -29,8 +38,27 @@ impl Session {
         self.is_sealed() || filed.count() >= committee.quorum()
     }
 
+    /// Whether it will run without any further word of a bank's.
+    pub(super) fn is_wanted(&self, committee: Committee) -> bool {
+        self.terms.kept.is_query || self.submitters().len() >= committee.quorum()
+    }
+
     fn has_filers(&self) -> bool {
         !self.filers.seats.is_empty() || !self.filers.books.is_empty()
+    }
+
+    /// Whether a session on these terms reads what this one keeps.
+    fn is_read_by(&self, terms: &Terms) -> bool {
+        self.keeps().is_some() && !self.is_abandoned() && terms.reads(&self.terms.name)
+    }
+
+    /// Whether it has a cut-off to come, and is to run before a session on these terms. A night runs before its
+    /// readers, however far it is extended.
+    fn is_due_before(&self, committee: Committee, terms: &Terms, cutoff: Cutoff) -> bool {
+        let Cutoff::At(own) = self.closing.cutoff else { return false };
+        let is_earlier = matches!(cutoff, Cutoff::At(theirs) if own < theirs);
+        !self.is_overdue(committee)
+            && (self.is_read_by(terms) || is_earlier && !self.terms.reads(&terms.name))
     }
 
     /// The disk that it cannot be made to give back.
@@ -81,19 +109,32 @@ impl Ledger {
         total(self.deserted(committee).map(|session| session.held(committee)))
     }
 
-    /// Whether a session will run without any further word of a bank's.
-    pub(super) fn is_wanted(&self, committee: Committee, session: &Session) -> bool {
-        session.terms.kept.is_query || self.submitters(&session.terms.name) >= committee.quorum()
-    }
-
     /// Whether the budget lets a session take another book now.
     pub fn has_disk_for_book(&self, committee: Committee, session: &Session) -> bool {
         session.is_filled(committee)
-            || self.excess(committee, &session.terms, session.closing.cutoff) == 0
-                && (self.leaves_a_night(committee, session) || self.is_wanted(committee, session))
+            || self.fits_with_books(committee, session)
+                && (self.leaves_a_night(committee, session) || session.is_wanted(committee))
     }
 
-    /// Whether it lets a session open on these terms.
+    /// Whether the whole of a session fits. Until its own cut-off, any night that it reads may still be extended or
+    /// filed for. A query deals no pads while it waits.
+    fn fits_with_books(&self, committee: Committee, session: &Session) -> bool {
+        let (terms, cutoff) = (&session.terms, session.closing.cutoff);
+        let has_time = !terms.kept.is_query && !session.is_overdue(committee);
+        let goes_first = |other: &Session| {
+            other.is_due_before(committee, terms, cutoff) || has_time && other.is_read_by(terms)
+        };
+        self.excess_beside(committee, terms, goes_first) == 0
+    }
+
+    /// Whether only the disk that it leaves for such a night keeps a session from taking books.
+    pub(crate) fn yields_to_its_night(&self, committee: Committee, session: &Session) -> bool {
+        !session.is_filled(committee)
+            && !self.fits_with_books(committee, session)
+            && self.excess(committee, &session.terms, session.closing.cutoff) == 0
+    }
+
+    /// Whether the budget lets a session open on these terms.
     pub fn has_disk_to_open(&self, committee: Committee, terms: &Terms) -> bool {
         self.excess(committee, terms, terms.cutoff) <= self.held_by_deserted(committee)
     }
@@ -118,12 +159,19 @@ impl Ledger {
     /// By how much the whole of a session passes the budget beside the others. It leaves the disk for those that
     /// are due before it.
     pub(super) fn excess(&self, committee: Committee, terms: &Terms, cutoff: Cutoff) -> u64 {
+        self.excess_beside(committee, terms, |other| other.is_due_before(committee, terms, cutoff))
+    }
+
+    fn excess_beside(
+        &self,
+        committee: Committee,
+        terms: &Terms,
+        goes_first: impl Fn(&Session) -> bool,
+    ) -> u64 {
         let Some(budget) = self.budget.bytes(committee) else { return 0 };
         let (mut books, mut largest_run, mut sealed_runs) = (terms.disk.full, terms.disk.run, 0);
         for other in self.sessions.values().filter(|other| other.terms.name != terms.name) {
-            let is_due_first = !other.is_overdue(committee)
-                && matches!((other.closing.cutoff, cutoff), (Cutoff::At(theirs), Cutoff::At(own)) if theirs < own);
-            if (is_due_first || other.is_filled(committee)) && !other.is_abandoned() {
+            if (goes_first(other) || other.is_filled(committee)) && !other.is_abandoned() {
                 books = total([books, other.terms.disk.full]);
                 largest_run = largest_run.max(other.terms.disk.run);
             } else {

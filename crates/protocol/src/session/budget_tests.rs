@@ -133,8 +133,7 @@ fn a_night_whose_books_wait_for_the_disk_does_not_lapse() {
     for (day, banks) in (0..=MAX_SESSIONS).zip([3, 2].into_iter().cycle()) {
         let name = format!("day-{day}");
         assert!(opens(&mut bench, &name, NOON));
-        let filed = Decision::start(Revision::FIRST, Value::Nothing);
-        bench.decide(0..banks, Subject::Book(name.clone()), filed);
+        bench.submit(&name, 0..banks);
         bench.cast_in(&name, 0..5, Motion::Seal(NOON));
     }
     assert!(bench.ledger.names.ended().map(|(name, _)| name).eq(["day-1", "day-3"]));
@@ -151,10 +150,11 @@ fn the_books_that_a_switch_dropped_give_no_night_the_last_room() {
     bench.ledger = crate::Ledger::starting_from(&bench.members[0].roster, lasting);
     offer(&mut bench, 0..7, NEEDS.whole() + 5);
     bench.approve_terms(0..5, &Terms { name: "short".into(), ..terms });
-    let again = |banks: Range<Party>| banks.map(|bank| (bank, Vote::Refiled("short".into())));
-    assert_eq!(bench.commit(again(0..4)), []);
+    bench.submit("short", 0..4);
     assert!(!takes_a_book(&bench, "short"));
-    let corrected = Decision::start(Revision::SECOND, Value::Nothing);
-    bench.decide(4..5, Subject::Book("short".into()), corrected);
+    bench.cast_in("short", 0..1, Motion::HasBook(false));
+    bench.submit("short", 4..5);
+    assert!(!takes_a_book(&bench, "short"));
+    bench.submit("short", 5..6);
     assert!(takes_a_book(&bench, "short"));
 }

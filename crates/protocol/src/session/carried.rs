@@ -8,11 +8,11 @@
 //! leaves the cut-offs that it has moved in the lasting state.
 
 use crate::{
-    Cutoff, Ending, Ledger, Rejected, Terms,
+    Cutoff, Ending, Ledger, Terms,
     decisions::{Decisions, Subject},
 };
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Committee, Digest, Party, Roster};
+use tidewater_base::{Committee, Digest};
 
 impl Decisions {
     /// How many banks approve any terms under this name, and have not voted to cancel.
@@ -120,34 +120,6 @@ impl Ledger {
             }
             (own, _) => own,
         }
-    }
-
-    /// Notes the books that the switch has dropped. Their decisions stay, for their revisions.
-    pub(crate) fn note_dropped_books(&mut self, roster: &Roster) {
-        for (party, card) in roster.cards().iter().enumerate() {
-            for (subject, _) in self.decisions.of(&card.name).iter().filter(|(_, it)| !it.ended) {
-                if let Subject::Book(name) = subject {
-                    self.dropped_books.entry(name.clone()).or_default().insert(party);
-                }
-            }
-        }
-    }
-
-    /// Whether a bank has submitted for a night only before the switch.
-    pub(crate) fn has_dropped_book(&self, name: &str, bank: Party) -> bool {
-        self.dropped_books.get(name).is_some_and(|banks| banks.contains(bank))
-    }
-
-    pub(crate) fn note_refiled(&mut self, name: &str, bank: Party) -> Result<(), Rejected> {
-        Rejected::Repeated.unless(self.has_dropped_book(name, bank))?;
-        self.dropped_books.entry(name.to_owned()).or_default().remove(bank);
-        Ok(())
-    }
-
-    /// How many banks have submitted a book for a night in this epoch, whether or not it has been dealt.
-    pub(super) fn submitters(&self, name: &str) -> usize {
-        let dropped = self.dropped_books.get(name).map_or(0, |banks| banks.len());
-        self.decisions.submitters(name).saturating_sub(dropped)
     }
 
     fn carry_of(&mut self, committee: Committee, all: impl IntoIterator<Item = (String, Digest)>) {

@@ -15,7 +15,7 @@ impl Ledger {
         session.is_overdue(committee)
             && session.input_ids().next().is_none()
             && !session.has_receipts()
-            && !self.is_wanted(committee, session)
+            && !session.is_wanted(committee)
     }
 
     /// Those sessions, oldest first.
@@ -26,7 +26,7 @@ impl Ledger {
     /// Ends the oldest of them while there are too many sessions, or the budget lacks room for the newcomers' terms.
     pub(super) fn lapse_for_newcomers(&mut self, committee: Committee) {
         // Books may be waiting at their banks for the disk.
-        let is_empty = |it: &&Session| self.submitters(&it.terms.name) <= committee.t();
+        let is_empty = |it: &&Session| it.submitters().len() <= committee.t();
         let empty = self.deserted(committee).filter(is_empty).map(|session| session.id);
         let excess = self.sessions.len().saturating_sub(MAX_SESSIONS);
         Vec::from_iter(empty.take(excess)).into_iter().for_each(|id| self.lapse(id));
@@ -38,7 +38,7 @@ impl Ledger {
     pub(super) fn lapse_for_books(&mut self, committee: Committee) {
         let held = self.held_by_deserted(committee);
         let unfilled = self.sessions.values().filter(|it| held > 0 && !it.is_filled(committee));
-        let wanted = unfilled.filter(|session| self.is_wanted(committee, session));
+        let wanted = unfilled.filter(|session| session.is_wanted(committee));
         let lacks = wanted.map(|it| self.excess(committee, &it.terms, it.closing.cutoff));
         self.lapse_for(committee, lacks.filter(|bytes| *bytes <= held).max().unwrap_or(0));
     }

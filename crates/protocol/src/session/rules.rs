@@ -38,6 +38,8 @@ pub enum Motion {
     MakeWay,
     /// This timed cut-off comes within one trip through the log.
     Early(Cutoff),
+    /// Whether the author has a book on these terms that it has yet to deal.
+    HasBook(bool),
 }
 
 impl Session {
@@ -75,6 +77,8 @@ impl Session {
                 Rejected::WrongPhase.unless(self.is_undecided())?;
                 Rejected::Repeated.unless(self.preprocessing.wants_way.insert(author))?;
             }
+            Motion::HasBook(true) => Rejected::Repeated.unless(self.waiting.insert(author))?,
+            Motion::HasBook(false) => self.waiting.remove(author),
             Motion::Done => {
                 self.done.insert(author);
             }

@@ -61,6 +61,8 @@ pub struct Session {
     pub context: Digest,
     /// Each bank's inputs.
     pub filings: BTreeMap<Party, Filing>,
+    /// Who says that it has a book to deal.
+    pub waiting: PartySet,
     /// Its cut-off, and the votes on that.
     pub closing: Closing,
     /// With `parked` and `abandoned`, how a snapshot encodes its [`SessionPhase`].
@@ -128,6 +130,7 @@ impl Session {
             closing: Closing::new(terms.cutoff),
             terms,
             filings: BTreeMap::new(),
+            waiting: PartySet::default(),
             sequence: None,
             avss: Avss::default(),
             blobs: BTreeMap::new(),
@@ -202,6 +205,12 @@ impl Session {
     /// What a session of this id would have as its [`context`](Self::context).
     pub fn context_of(roster: &Roster, proposal: Digest, id: SessionId) -> Digest {
         Digest::of("tidewater 1 session", &(roster.id(), proposal, id))
+    }
+
+    /// The banks that have a book for it, whether or not that has been dealt.
+    pub(crate) fn submitters(&self) -> PartySet {
+        let dealt = self.filings.iter().filter(|(_, it)| it.accepted.or(it.pending).is_some());
+        self.waiting | dealt.map(|(bank, _)| *bank).collect()
     }
 
     /// Whether any bank or filer may hold a receipt for it.

@@ -197,8 +197,11 @@ impl Draft {
 
 /// The answer about a slot for which this party has no dealing.
 fn undealt(view: &View, session: &Session, slot: Slot) -> Serve {
+    let accepted = session.accepted_of(view.me).map_or(0, Dealing::version);
     match slot {
         Slot::Lot(lot) if !session.preprocessing.lots.contains_key(&lot) => view.absent(lot),
+        // The asker's ledger may be ahead, with a pending input retracted or the books open again.
+        Slot::Input(version) if version > accepted && !session.is_sealed() => Serve::Later,
         _ if session.takes_header(view.me, slot.purpose()) => Serve::Later,
         _ => Serve::Never,
     }

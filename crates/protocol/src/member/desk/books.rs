@@ -11,6 +11,7 @@ use crate::{
         proposals::Proposals,
     },
     results::Results,
+    session::Motion,
 };
 
 impl Desk {
@@ -105,6 +106,23 @@ impl Desk {
             {
                 cx.motion(session, avss::Motion::Retract(pending.id));
             }
+            self.announce_book(cx, session);
+        }
+    }
+
+    /// Tells the ledger of a book that waits for disk, or whose night could lapse. It takes that back if the book goes.
+    fn announce_book(&self, cx: &mut Cx, session: &Session) {
+        if session.terms.kept.is_query || session.inputs_of(cx.me).iter().any(Option::is_some) {
+            return;
+        }
+        let has_book = self.awaits_receipt(session) && self.approves(&session.terms);
+        if has_book != session.waiting.contains(cx.me)
+            && (!has_book
+                || self.times(&session.terms.name).due.is_some()
+                || session.is_overdue(cx.committee)
+                || !cx.ledger.has_disk_for_book(cx.committee, session))
+        {
+            cx.motion(session, Motion::HasBook(has_book));
         }
     }
 }

@@ -60,10 +60,6 @@ impl Filings {
                 self.conclude(cx.disk, end);
             }
         }
-        // A book under the same revision is no new decision.
-        if cx.ledger.has_dropped_book(&self.name, cx.me) && self.newest().is_some() {
-            cx.vote(crate::Vote::Refiled(self.name.clone()));
-        }
         // Figures serve only to deal a book that counts, or may come to. A backup's are of no more use.
         let accepted = session.and_then(|it| it.accepted_of(cx.me)).map(|input| input.digest);
         let is_outdated = |draft: &Draft| match self.saved.entries.last().map(|own| own.state) {
