@@ -143,3 +143,32 @@ Three show known issues 33, 36 and 41. The other five no longer fit:
 | An ending is dropped at a stop | Its `cancel` is bare, which is the limit above | It holds with a revision |
 | Two endpoints' rights | One half is fixed. For the other the manual changed, as its finder allowed: any token gets tonight's name, which the status shows too | `test_a_read_token_previews_an_order`, for the first half |
 | Receipts without records at the cap | It fills the cap with refused books, which now leave at most three notes a night. We stopped it after 16 minutes | `a_book_whose_records_find_no_room_…`, `a_bank_whose_results_fill_its_cap_…` and `an_order_whose_record_finds_no_room_…`. They are stricter in wanting no receipt, where a warning used to pass. But they lower the cap, so no test has real processes reach the true one |
+
+## A third reading
+
+A model that wrote none of them read the changed tests from `d019f933` to `0808ec19`, and ran none. It left out the golden files, the recorded exports, the recorder, and most tests that moved out of `tests/known_issues`, among them the two of a leaver that now wait longer than 40 s.
+
+| Test | Verdict |
+| --- | --- |
+| `test_a_night_near_its_cutoff_…` | **Weaker.** It excuses a late night whatever made it late, so a node that takes no book until the cut-off passes. Add a case with a moved clock, in which the night must not be late |
+| The history checker's series | Stricter on jobs, readers and queries. **Weaker in one place:** it no longer compares the counted banks with the certificate's inputs, unless a bank has a receipt |
+| `test_damage_that_the_last_release_bears_…` | Stricter on the report. **Less coverage:** it damages the positions in place of the book, and release 5 no longer starts on the damage |
+| `series/tests/doubts.rs` | **The product promises less.** Unmeasured limits were dropped at the switch, and now only stop the staging. Known issue 76 shows the gap. Known issue 29 became a limit, whose test shows only that the signed bytes are the same |
+| `nights_that_keep_lacking_books_…` | Sound. The old story needs a night to open that the fix holds back. The new one requires the switch, and that night's result |
+| The two of copies that do not fit | Stricter on who is waited for, and the absentee must get the result. No night runs during the wait any more |
+| The salt's erasure | Stricter. It first finds the salt, and then seeks three spellings in every folder, log and error |
+| The simulator's secret tables | As strict. The same four tables were allowed under `archive/` |
+| The flag day's helper | Sound. It takes the manual's step, and fails if the check never passes |
+| The second reader's three mends | Each is stricter, and none keeps an excuse |
+| The recorded history | Every forgery stays, and seven are new |
+| `absentees.sh` | Its kills now thin out until the change gets through, as the limit on such kills allows. It newly fails a victim that dies of anything else |
+| The tests of rates | The same bounds on a virtual clock, so they no longer cover real threads' timing |
+| The simulator's epochs and its count of floors, and the tests of consent, held nights and the last room | Sound. Each follows a changed rule, and keeps an exact check. A held night now opens 15 s later |
+| The `- 1` in `a_schedule_survives_a_restart_…` | **It may stay,** against the verdict above. [The promise](../docs/promises.md) allows a seal in the last second while no book is pending, which a client cannot see. `a_pending_book_holds_the_early_seal_off_…` checks the rest |
+
+| Row | Verdict |
+| --- | --- |
+| [Room for the copies](bugs/copies-pass-their-cap.md) | **A limit.** With finite disks a change must wait, or drop a result that nobody discarded. Smaller copies would only move the threshold |
+| [A night that has a receipt and never ends](bugs/late-nights-put-a-change-off.md) | **A limit** while there is no resharing, since only a quorum may void a receipt. **Its second sentence is a bug:** two hours is a chosen margin, and a timed change already holds such nights back. Members could agree on that time themselves |
+
+No row was added after `20107d1e`. One became known issue 54.
