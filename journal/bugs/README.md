@@ -452,6 +452,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [audit-pending-decision-had-no-subject](audit-pending-decision-had-no-subject.md) | The audit log did not say what a pending decision was |
 | [backups-and-discards](backups-and-discards.md) | A backup and a discard disagreed |
 | [bad-sector-stopped-every-start](bad-sector-stopped-every-start.md) | One bad sector stopped the node at every start |
+| [book-saved-without-its-note](book-saved-without-its-note.md) | A full disk or a crash left a book without its note and its positions |
 | [books-key-is-in-the-process-list](books-key-is-in-the-process-list.md) | A book's key could be given only where every user reads it |
 | [cancelled-nights-records-stayed](cancelled-nights-records-stayed.md) | A night that was cancelled in a bank's absence kept its records |
 | [caught-up-without-the-terms](caught-up-without-the-terms.md) | A restored node had caught up before it had a night's terms |
@@ -568,6 +569,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [new-member-voids-a-quorums-votes](new-member-voids-a-quorums-votes.md) | A change of members voided a quorum's cancellation, and its extension |
 | [new-volume-stopped-a-restore](new-volume-stopped-a-restore.md) | A node did not start on a new ext4 volume |
 | [night-opens-on-erased-terms](night-opens-on-erased-terms.md) | A night opened on terms that every member had erased |
+| [note-replaced-unread-notes](note-replaced-unread-notes.md) | A new note replaced those that the disk had only failed to read |
 | [old-job-undoes-a-forgotten-ending](old-job-undoes-a-forgotten-ending.md) | After 1,024 later endings, an old job revived a cleared order |
 | [old-report-got-another-night-before](old-report-got-another-night-before.md) | After a lost disk, an old report was compared with another night |
 | [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk was dead lost its old results |

@@ -23,6 +23,4 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - A node with little memory counts as a holder of a copy that it will not give to readers.
 - Members that have discarded a result erase its last holder's copy, so an absent bank may lose it when that holder leaves.
 - `night` exited 4 for the book that was certified, in one of 66 nights. Its node was restored while it waited for a correction.
-- A full disk just after a book is saved loses its note and its positions, which are two more commits. This was shown. The report should now warn, and the same book brings them back.
 - The clients' loop that sends a lost book again ignores `--timeout`.
-- `noted.rs` replaces notes that only could not be read.

@@ -4,7 +4,7 @@
 // it count those of files without a name, which no kill can leave behind: a probe's scratch copy is one.
 // Or, while the symbolic link HUNG exists, it holds up the syncs of paths that contain its target.
 // Or, while the file UNREADABLE exists, it fails the reads of the archive's packs.
-// Or it kills the node once the archive has committed a key that contains KILL_AFTER.
+// Or it kills the node once a store has committed a key that contains the target of the symbolic link KILL_AFTER.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -25,7 +25,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }
 
-// How many syncs of the archive's index the marked commit still needs.
+// How many syncs of its index the marked commit still needs.
 static __thread int syncs_left;
 
 static int has_path(int descriptor, const char *folder, const char *name) {
@@ -37,8 +37,9 @@ static int has_path(int descriptor, const char *folder, const char *name) {
 ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off64_t offset) {
     static ssize_t (*real)(int, const void *, size_t, off64_t);
     if (!real) real = dlsym(RTLD_NEXT, "pwrite64");
-    const char *key = getenv("KILL_AFTER");
-    if (key && !syncs_left && memmem(buffer, length, key, strlen(key)) && has_path(descriptor, "/archive/", "/index"))
+    char key[256] = "";
+    if (getenv("KILL_AFTER") && !syncs_left && readlink(getenv("KILL_AFTER"), key, sizeof key - 1) > 0
+        && memmem(buffer, length, key, strlen(key)) && has_path(descriptor, "/data/", "/index"))
         syncs_left = 2;
     return real(descriptor, buffer, length, offset);
 }

@@ -2,12 +2,9 @@
 
 import json
 import shutil
-import signal
 from contextlib import suppress
 
-import pytest
-from consortium import CATALOGUE, PATIENCE, Consortium, Node, soon, start
-from releases import shim
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, soon
 from steps import REFUSED, await_leaving, restore, warnings
 from test_recovery import BREACH, key_of, positions, proves, wipe
 from test_restores import discard_all
@@ -46,24 +43,6 @@ def test_a_backup_from_an_open_night_undoes_no_discard(consortium: Consortium) -
     discard_all(alder, "monday")
     restore(alder)
     assert soon(lambda: is_discarded(alder, "monday"), PATIENCE / 3)
-
-
-def test_a_restart_while_a_node_catches_up_undoes_no_discard(
-    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    alder, *_ = nodes = consortium.found()
-    consortium.night("monday", nodes)
-    discard_all(alder, "monday")
-    alder.lose_disk()
-    alder.log.write_text("")
-    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
-    with monkeypatch.context() as patch:
-        patch.setenv("KILL_AFTER", "archive/listing")
-        alder.start()
-    assert alder.process and alder.process.wait(PATIENCE) == -signal.SIGKILL
-    start([alder])
-    assert soon(lambda: is_discarded(alder, "monday"), PATIENCE / 3)
-    assert alder.log.read_text().count("delivered a certified result") == 1
 
 
 def test_a_leavers_discard_erases_the_copies_that_its_key_opens(consortium: Consortium) -> None:

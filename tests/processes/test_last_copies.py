@@ -3,7 +3,7 @@
 import pytest
 from consortium import PATIENCE, Consortium, Node, soon, start
 from releases import shim
-from steps import REFUSED
+from steps import REFUSED, warnings
 from test_recovery import key_of, positions, wipe
 from test_restores import discard_all
 
@@ -117,3 +117,27 @@ def test_a_book_can_be_repeated_after_a_read_error(
     fault.unlink()
     assert soon(lambda: "archive/submissions" in alder.log.read_text(), PATIENCE)
     consortium.file("monday", [alder])
+
+
+def test_a_new_note_replaces_none_that_could_not_be_read(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    alder, *others = nodes = consortium.found()
+    alder.kill()
+    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
+    monkeypatch.setenv("UNREADABLE", str(fault := consortium.root / "fault"))
+    start([alder])
+    consortium.open("monday", nodes)
+    book = consortium.write("own.csv", "cell,amount\nacme/fx,321.00\nodd,7.00\n")
+    alder.ok("submit", "monday", book, "--unknown", "set-aside")
+    fault.touch()
+    assert soon(lambda: "secret/night-note" in alder.log.read_text(), PATIENCE)
+    fault.unlink()
+    consortium.file("monday", others)
+    consortium.finish("monday", nodes)
+    late = alder.answer("submit", "monday", consortium.book("1.00"), "--revision", 2)
+    assert late.returncode == REFUSED, late
+    assert "damaged-notes" in warnings(alder, "monday")
+    alder.kill()
+    start([alder])
+    assert warnings(alder, "monday") == ["late-correction", "set-aside"]

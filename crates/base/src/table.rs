@@ -205,6 +205,11 @@ impl<A: Key, B: Key, V> Table<(A, B), V> {
     pub fn keys_under(&self, disk: &mut dyn Disk, head: &A) -> Vec<B> {
         self.list(disk, head)
     }
+
+    /// Erases the values at those keys, and any there that could not be read.
+    pub fn clear_under(&self, disk: &mut dyn Disk, head: &A) {
+        disk.remove_prefix(&(self.stem(head) + "/"));
+    }
 }
 
 impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {

@@ -4,30 +4,24 @@ use crate::{
     api::{Code, OwnBook, Problem, Right, Submission, SubmissionState, cutoff_unix_s},
     authorization,
     hub::{Hub, View, blocking, unix_ms},
-    results,
+    results::{self, Enclosures},
     service::Service,
 };
 use std::{sync::Arc, time::Duration};
+use tidewater_base::{Disk, DiskError};
 use tidewater_protocol::{
-    self as protocol, Command, CountedBook, Offer, OwnSubmission, Phase, Reply, Sender,
+    self as protocol, Command, CountedBook, Engine, Offer, OwnSubmission, Phase, Reply, Sender,
     decisions::Subject,
 };
-use tidewater_tables::is_clearing;
 
-/// Files a book or finds the one that it repeats, and keeps a copy for the report.
+/// Files a book or finds the one that it repeats, and keeps what goes with it.
 pub(crate) async fn submit(
     hub: &Arc<Hub>,
     session: &str,
     offer: Offer,
+    enclosures: Enclosures,
 ) -> Result<Submission, Problem> {
-    let view = hub.view();
-    let plan = view.plans.get(session);
-    let is_reported = plan.is_some_and(|(_, plan)| is_clearing(plan.declarations()));
-    // A repeat after the result gives a report the positions that a lost disk took.
-    let is_reported = is_reported || view.result(session).is_some();
-    let copy = (is_reported && hub.config.keep_positions).then(|| offer.figures.clone());
-    let (roster, revision) = (offer.roster, offer.revision);
-    let needed_key = offer.key.filter(|_| offer.sender == Sender::Blind);
+    let (view, revision) = (hub.view(), offer.revision);
     let service = view.service()?;
     let is_sealed = view.session(session).map_or(view.result(session).is_some(), |it| {
         !matches!(it.phase, Phase::Approving | Phase::Open)
@@ -36,10 +30,25 @@ pub(crate) async fn submit(
         true => compare_with_counted(hub, session, offer).await?,
         false => (offer, None),
     };
-    let reply = match same.as_ref().filter(|it| view.has_left() && it.revision == revision) {
+    let (own, name) = (hub.clone(), session.to_owned());
+    let reply = match same.clone().filter(|it| view.has_left() && it.revision == revision) {
         // A leaver's engine takes no command, and a repeat changes nothing.
-        Some(repeated) => Ok(Reply::Submitted(repeated.version)),
-        None => service.command(Command::Submit { session: session.to_owned(), offer }).await,
+        Some(repeated) => {
+            let reply = Reply::Submitted(repeated.version);
+            blocking(move || enclosures.save(&own, &name, &repeated)).await.map(|()| reply)
+        }
+        None => {
+            let command = Command::Submit { session: name.clone(), offer };
+            let enclose = move |reply: &Reply, engine: &Engine, disk: &mut dyn Disk| {
+                let mut saved = engine.books(disk, &name).submissions.into_iter();
+                let book =
+                    saved.find(|it| matches!(reply, Reply::Submitted(own) if *own == it.version));
+                if let Some(Err(cause)) = book.map(|it| enclosures.save(&own, &name, &it.into())) {
+                    disk.fail(DiskError(cause.message));
+                }
+            };
+            service.command_with(command, Box::new(enclose)).await
+        }
     };
     let version = match reply {
         Ok(Reply::Submitted(version)) => version,
@@ -63,16 +72,7 @@ pub(crate) async fn submit(
         Err(problem) => return Err(problem),
     };
     tracing::info!(session, %revision, version, "book submitted");
-    if let Some(copy) = copy {
-        let (hub, session) = (hub.clone(), session.to_owned());
-        blocking(move || results::keep_book(&hub, &session, roster, version, &copy)).await?;
-    }
-    let filed = OwnBooks::of(hub, session).await?.take(version).ok_or_else(Problem::interrupted)?;
-    if let Some(key) = needed_key {
-        let (hub, session, filed) = (hub.clone(), session.to_owned(), filed.clone());
-        blocking(move || results::note_key(&hub, &session, &filed, key)).await?;
-    }
-    Ok(filed)
+    OwnBooks::of(hub, session).await?.take(version).ok_or_else(Problem::interrupted)
 }
 
 /// Gives the offer for a sealed session back, with the submission that counts if that has the same figures.

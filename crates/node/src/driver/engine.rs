@@ -98,12 +98,15 @@ impl EngineSeat {
                     }
                 }
                 Work::Log(event) => self.handle(&mut held, Input::Log(event)),
-                Work::Command(command, answer) => {
+                Work::Command(command, rider, answer) => {
                     held.brings_transfers |= matches!(
                         command,
                         Command::Approve(..) | Command::ApproveByOrder(..) | Command::Submit { .. }
                     );
                     let reply = self.conduct.command(clock, &mut self.disk, command);
+                    if let Ok(reply) = &reply {
+                        rider(reply, self.conduct.engine(), &mut self.disk);
+                    }
                     held.replies.push((answer, reply));
                 }
                 Work::Query(query) => held.queries.push(query),

@@ -7,7 +7,7 @@ use super::{
     brief::{BRIEFS, READINGS},
     cutoffs::cutoff,
     member::{COMPARED_WITH, INHERITED, REPORTS, note_orphans},
-    noted::{DAMAGED_NOTES, LAYOUTS, NOTED},
+    noted,
     own::{POSITIONS, STAND_INS},
     read::is_discarded,
 };
@@ -95,9 +95,7 @@ impl Sweeper {
                 COMPARED_WITH.remove(disk, &summary.index);
                 POSITIONS.remove(disk, &summary.index);
                 STAND_INS.remove(disk, &summary.index);
-                NOTED.remove(disk, &name_digest(&summary.name));
-                DAMAGED_NOTES.remove(disk, &name_digest(&summary.name));
-                LAYOUTS.remove(disk, &name_digest(&summary.name));
+                noted::forget(disk, &name_digest(&summary.name));
                 LATE_STARTS.remove(disk, &summary.index);
             })?;
             self.discarded += 1;

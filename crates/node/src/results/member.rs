@@ -20,7 +20,6 @@ use std::{
 };
 use tidewater_base::Table;
 use tidewater_program::nets_plain_amounts;
-use tidewater_protocol::name_digest;
 use tidewater_report::{Before, Comparison, Sighting, sort_lines};
 
 /// By the result's index. A damaged one is made again.
@@ -242,7 +241,7 @@ fn compare(
     let before =
         before.map(|(previous, night)| Before { name: &previous.name, night, unconfirmed });
     let inherited = hub.transact(|disk| {
-        let noted = Noted::read(disk, &name_digest(&night.name)).and_then(|it| it.unconfirmed());
+        let noted = Noted::read(disk, &night.name).unconfirmed();
         noted.or_else(|| INHERITED.salvage(disk, &night.index))
     });
     let comparison = match inherited? {

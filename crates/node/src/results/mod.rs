@@ -3,6 +3,7 @@
 mod brief;
 mod counted;
 mod cutoffs;
+mod enclosures;
 mod expiry;
 mod member;
 mod noted;
@@ -19,13 +20,14 @@ pub(crate) use self::{
     brief::{brief, night_before},
     counted::Counted,
     cutoffs::cutoff,
+    enclosures::Enclosures,
     expiry::{CONFIRMED, discard_old},
     member::{COMPARED_WITH, INHERITED, recover_note},
     noted::{
-        came_with, edition, mark_lost_notes, note_edition, note_filed, note_key, note_layout,
-        note_refused, noted_layout, notes_to_seal,
+        came_with, edition, mark_lost_notes, note_edition, note_refused, noted_layout,
+        notes_to_seal, split_notes,
     },
-    own::{Own, POSITIONS, keep_book, mark_lost_positions},
+    own::{Own, POSITIONS, mark_lost_positions},
     read::{certificate, load},
     showing::choose,
     warnings::{publication, warnings},

@@ -15,12 +15,14 @@ use tidewater_protocol::name_digest;
 use tidewater_report::Sighting;
 use tidewater_tables::Totals;
 
-/// By the digest of the session's name.
-pub(super) const NOTED: Table<Digest, Noted> = Table::secret("night-notes", 1);
-/// The sessions whose notes the disk has damaged, until the bank's records give them back.
-pub(super) const DAMAGED_NOTES: Table<Digest, ()> = Table::public("damaged-notes", 1);
+/// By the digest of the session's name, and by serial. So none replaces one that cannot be read just now.
+const NOTES: Table<(Digest, u64), Sealed> = Table::secret("night-note", 1);
+/// Those that the disk has failed to give, until the bank's records give that night's back.
+const DAMAGED_NOTES: Table<(Digest, u64), ()> = Table::public("damaged-notes", 1);
+/// Earlier releases kept each night's in one value.
+const JOINED_NOTES: Table<Digest, (String, BTreeMap<u64, Note>)> = Table::secret("night-notes", 1);
 /// The text of the order's layout that read the session's last book. No record has it.
-pub(super) const LAYOUTS: Table<Digest, (BookName, String)> = Table::secret("night-layouts", 1);
+const LAYOUTS: Table<Digest, (BookName, String)> = Table::secret("night-layouts", 1);
 
 /// The digest of a book's terms, and its revision.
 type BookName = (Digest, Revision);
@@ -28,9 +30,10 @@ type BookName = (Digest, Revision);
 /// The most notes of refused books on one night. Any `file` token can send those, and each note is a record.
 const MAX_REFUSED: usize = 3;
 
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default)]
 pub(super) struct Noted {
-    session: String,
+    /// Whether the disk has lost some of them.
+    pub is_damaged: bool,
     /// By their serials, which are about the times at which they were made.
     notes: BTreeMap<u64, Note>,
 }
@@ -62,7 +65,7 @@ pub(super) struct SetAside {
     pub gross: String,
 }
 
-/// A note in a record.
+/// A note on the disk, or in a record.
 #[derive(Serialize, Deserialize)]
 struct Sealed {
     session: String,
@@ -83,13 +86,14 @@ impl Sealed {
 }
 
 impl Noted {
-    pub fn read(disk: &mut dyn Disk, key: &Digest) -> Option<Self> {
-        let was_saved = NOTED.contains(disk, key);
-        let noted = NOTED.salvage(disk, key);
-        if was_saved && noted.is_none() {
-            DAMAGED_NOTES.put(disk, key, &());
+    pub fn read(disk: &mut dyn Disk, session: &str) -> Self {
+        let (night, mut notes) = (name_digest(session), BTreeMap::new());
+        for serial in NOTES.keys_under(disk, &night) {
+            notes.extend(read_note(disk, (night, serial)).map(|it| (serial, it.note)));
         }
-        noted
+        let is_damaged =
+            DAMAGED_NOTES.keys_under(disk, &night).iter().any(|it| !notes.contains_key(it));
+        Self { is_damaged, notes }
     }
 
     /// The rows that were last set aside of a book. The same figures from a file without those rows
@@ -153,66 +157,56 @@ impl Noted {
             Note::Unconfirmed(_) => self.unconfirmed().is_none(),
         }
     }
-
-    /// Adds a note if it is news. One refused book too many takes the place of the last, whose serial it gives.
-    fn add(&mut self, note: Note, now_ms: u64) -> Option<u64> {
-        if !self.is_news(&note) {
-            return None;
-        }
-        let is_refusal = |note: &Note| matches!(note, Note::Refused(_));
-        let mut refusals = self.notes.iter().filter(|(_, it)| is_refusal(it) && is_refusal(&note));
-        let replaced = refusals.nth(MAX_REFUSED - 1).map(|(serial, _)| *serial);
-        let next = self.notes.keys().next_back().map_or(0, |last| last.saturating_add(1));
-        self.notes.insert(next.max(now_ms), note);
-        replaced.inspect(|serial| drop(self.notes.remove(serial)))
-    }
 }
 
 fn has_rows(tables: &[SetAside]) -> bool {
     tables.iter().any(|table| table.rows > 0)
 }
 
-fn edit<T>(hub: &Hub, session: &str, change: impl FnOnce(&mut Noted) -> T) -> Result<T, Problem> {
-    let key = name_digest(session);
-    hub.transact(|disk| {
-        let empty = || Noted { session: session.to_owned(), ..Noted::default() };
-        let saved = Noted::read(disk, &key).unwrap_or_else(empty);
-        let mut noted = saved.clone();
-        let answer = change(&mut noted);
-        if noted != saved {
-            NOTED.put(disk, &key, &noted);
-        }
-        answer
-    })
+fn read_note(disk: &mut dyn Disk, key: (Digest, u64)) -> Option<Sealed> {
+    let note = NOTES.salvage(disk, &key);
+    if note.is_none() {
+        DAMAGED_NOTES.put(disk, &key, &());
+    }
+    note
+}
+
+fn save(disk: &mut dyn Disk, session: &str, serial: u64, note: Note) {
+    NOTES.put(
+        disk,
+        &(name_digest(session), serial),
+        &Sealed { session: session.into(), serial, note },
+    );
+}
+
+/// Adds a note if it is news. One refused book too many takes the place of the last, whose serial it gives.
+fn add(disk: &mut dyn Disk, session: &str, note: Note) -> Option<u64> {
+    let Noted { notes, .. } = Some(Noted::read(disk, session)).filter(|it| it.is_news(&note))?;
+    let is_refusal = |note: &Note| matches!(note, Note::Refused(_));
+    let mut refusals = notes.iter().filter(|(_, it)| is_refusal(it) && is_refusal(&note));
+    let replaced = refusals.nth(MAX_REFUSED - 1).map(|(serial, _)| *serial);
+    let next = notes.keys().next_back().map_or(0, |last| last.saturating_add(1));
+    save(disk, session, next.max(unix_ms()), note);
+    replaced.inspect(|serial| NOTES.remove(disk, &(name_digest(session), *serial)))
 }
 
 fn note(hub: &Hub, session: &str, note: Note) -> Result<(), Problem> {
-    edit(hub, session, |noted| _ = noted.add(note, unix_ms()))
+    hub.transact(|disk| _ = add(disk, session, note))
 }
 
 /// Notes a book, and those of its rows that were set aside.
-pub(crate) fn note_filed(
-    hub: &Hub,
-    session: &str,
-    book: &Submission,
-    totals: &[Totals],
-) -> Result<(), Problem> {
+pub(super) fn note_filed(disk: &mut dyn Disk, session: &str, book: &Submission, totals: &[Totals]) {
     let set_aside = totals.iter().map(|totals| match &totals.set_aside {
         Some(it) if it.rows > 0 => SetAside { rows: it.rows, gross: it.gross.clone() },
         _ => SetAside::default(),
     });
     let (book, revision) = (book.id.clone(), book.revision);
-    note(hub, session, Note::Filed { book, revision, set_aside: set_aside.collect() })
+    add(disk, session, Note::Filed { book, revision, set_aside: set_aside.collect() });
 }
 
 /// Notes the layout that read a book, so that its job can run again whatever becomes of the order.
-pub(crate) fn note_layout(
-    hub: &Hub,
-    session: &str,
-    book: BookName,
-    text: String,
-) -> Result<(), Problem> {
-    hub.transact(|disk| LAYOUTS.put(disk, &name_digest(session), &(book, text)))
+pub(super) fn note_layout(disk: &mut dyn Disk, session: &str, book: BookName, text: String) {
+    LAYOUTS.put(disk, &name_digest(session), &(book, text));
 }
 
 /// Reads that note.
@@ -228,13 +222,8 @@ fn keyed(book: &Submission, key: [u8; 16]) -> Note {
 }
 
 /// Notes a book's key. Its label shows the same, but only until the bank's own key is erased.
-pub(crate) fn note_key(
-    hub: &Hub,
-    session: &str,
-    book: &Submission,
-    key: [u8; 16],
-) -> Result<(), Problem> {
-    note(hub, session, keyed(book, key))
+pub(super) fn note_key(disk: &mut dyn Disk, session: &str, book: &Submission, key: [u8; 16]) {
+    add(disk, session, keyed(book, key));
 }
 
 /// Whether a book came with this key, by that note.
@@ -244,8 +233,8 @@ pub(crate) fn came_with(
     book: &Submission,
     key: [u8; 16],
 ) -> Result<bool, Problem> {
-    let noted = hub.transact(|disk| Noted::read(disk, &name_digest(session)))?;
-    Ok(noted.is_some_and(|it| it.has(&keyed(book, key))))
+    let noted = hub.transact(|disk| Noted::read(disk, session))?;
+    Ok(noted.has(&keyed(book, key)))
 }
 
 /// Notes what a report leaves unconfirmed.
@@ -263,7 +252,7 @@ pub(crate) fn note_refused(
     session: &str,
     revision: Revision,
 ) -> Result<Option<u64>, Problem> {
-    edit(hub, session, |noted| noted.add(Note::Refused(revision), unix_ms()))
+    hub.transact(|disk| add(disk, session, Note::Refused(revision)))
 }
 
 /// Notes the publication that the session has if it runs on these terms.
@@ -278,8 +267,8 @@ pub(crate) fn note_edition(
 
 /// Reads that note. A bank whose order has not approved the night takes it from the ledger, which forgets it.
 pub(crate) fn edition(hub: &Hub, session: &str, terms: Digest) -> Result<Option<Edition>, Problem> {
-    let noted = hub.transact(|disk| Noted::read(disk, &name_digest(session)))?;
-    let noted = noted.and_then(|it| it.edition(terms));
+    let noted = hub.transact(|disk| Noted::read(disk, session))?;
+    let noted = noted.edition(terms);
     let view = hub.view();
     let mut fixed = view.engine.series.all.values().filter_map(|series| series.night(session));
     match fixed.find(|night| noted.is_none() && night.proposal == Some(terms)) {
@@ -290,9 +279,9 @@ pub(crate) fn edition(hub: &Hub, session: &str, terms: Digest) -> Result<Option<
 
 /// What the records of a session's notes hold, each with its serial.
 pub(crate) fn notes_to_seal(hub: &Hub, session: &str) -> Result<Vec<(u64, Vec<u8>)>, Problem> {
-    let noted = hub.transact(|disk| Noted::read(disk, &name_digest(session)))?;
+    let noted = hub.transact(|disk| Noted::read(disk, session))?;
     let seal = |(serial, note)| (serial, Sealed { session: session.into(), serial, note }.padded());
-    Ok(noted.unwrap_or_default().notes.into_iter().map(seal).collect())
+    Ok(noted.notes.into_iter().map(seal).collect())
 }
 
 /// Saves a note from a record.
@@ -302,18 +291,42 @@ pub(super) fn take_back(hub: &Hub, encoded: &[u8]) -> Result<Option<String>, Pro
     let (Sealed { session, serial, note }, _) =
         codec::decode_prefix(encoded).ok_or_else(refusal)?;
     let has_breaches = matches!(note, Note::Unconfirmed(_));
-    edit(hub, &session, |noted| noted.notes.insert(serial, note))?;
-    hub.transact(|disk| DAMAGED_NOTES.remove(disk, &name_digest(&session)))?;
+    hub.transact(|disk| {
+        save(disk, &session, serial, note);
+        DAMAGED_NOTES.clear_under(disk, &name_digest(&session));
+    })?;
     Ok(has_breaches.then_some(session))
 }
 
 /// Marks the notes that a copy of the archive has left out, as they were damaged.
 pub(crate) fn mark_lost_notes(original: &mut dyn Disk, copy: &mut dyn Disk) {
-    for key in NOTED.keys(original) {
-        if !NOTED.contains(copy, &key) {
-            DAMAGED_NOTES.put(copy, &key, &());
-        }
+    let saved = |disk: &mut dyn Disk| {
+        let joined = JOINED_NOTES.keys(disk).into_iter().map(|night| (night, 0));
+        BTreeSet::from_iter(joined.chain(NOTES.keys(disk)))
+    };
+    for key in &saved(original) - &saved(copy) {
+        DAMAGED_NOTES.put(copy, &key, &());
     }
+}
+
+/// Gives each of an earlier release's notes a key of its own.
+pub(crate) fn split_notes(disk: &mut dyn Disk) {
+    for night in JOINED_NOTES.keys(disk) {
+        match JOINED_NOTES.salvage(disk, &night) {
+            Some((session, notes)) => {
+                notes.into_iter().for_each(|it| save(disk, &session, it.0, it.1))
+            }
+            None => DAMAGED_NOTES.put(disk, &(night, 0), &()),
+        }
+        JOINED_NOTES.remove(disk, &night);
+    }
+}
+
+/// Erases all that is noted on the session with this digest.
+pub(super) fn forget(disk: &mut dyn Disk, night: &Digest) {
+    NOTES.clear_under(disk, night);
+    DAMAGED_NOTES.clear_under(disk, night);
+    LAYOUTS.remove(disk, night);
 }
 
 /// Erases the notes on sessions that have ended without a result.
@@ -321,10 +334,11 @@ pub(super) fn forget_ended(hub: &Hub) -> Result<(), Problem> {
     let view = hub.view();
     let delivered = BTreeSet::from_iter(view.results.iter().map(|it| name_digest(&it.name)));
     hub.transact(|disk| {
-        for key in NOTED.keys(disk).iter().filter(|key| !delivered.contains(key)) {
-            if Noted::read(disk, key).is_some_and(|it| view.ending(&it.session).is_some()) {
-                NOTED.remove(disk, key);
-                LAYOUTS.remove(disk, key);
+        for key @ (night, _) in BTreeMap::from_iter(NOTES.keys(disk)) {
+            if !delivered.contains(&night)
+                && read_note(disk, key).is_some_and(|it| view.ending(&it.session).is_some())
+            {
+                forget(disk, &night);
             }
         }
     })
@@ -332,7 +346,7 @@ pub(super) fn forget_ended(hub: &Hub) -> Result<(), Problem> {
 
 #[cfg(test)]
 tidewater_golden::pin!(
-    table(NOTED),
+    table(NOTES),
     table(DAMAGED_NOTES),
     table(LAYOUTS),
     format::<Sealed>("record-note")

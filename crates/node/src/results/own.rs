@@ -14,7 +14,6 @@ use crate::{
     hub::Hub,
 };
 use serde::{Deserialize, Serialize};
-use std::sync::atomic::Ordering::Relaxed;
 use tidewater_base::{Digest, Disk, Table};
 use tidewater_program::{Status, nets_plain_amounts};
 use tidewater_protocol::{archive::listing, name_digest};
@@ -33,27 +32,18 @@ pub(crate) struct Own {
     pub was_damaged: bool,
 }
 
-/// Keeps a submitted book. A repeat has its copy already.
-pub(crate) fn keep_book(
-    hub: &Hub,
+/// Keeps a submitted book. A crash may have left the copy of another, which never got that version.
+pub(super) fn keep_book(
+    disk: &mut dyn Disk,
     session: &str,
     roster: Digest,
     version: u32,
     figures: &Vec<i128>,
-) -> Result<(), Problem> {
-    // A node needs the most memory from here until the stock is made.
-    drop(hub.recent.result.try_lock().map(|mut last| last.take()));
+) {
     let Digest(submission) = Digest::of("tidewater 1 kept book", &(roster, version));
     let number = submission.first_chunk().expect("a digest is longer than a number");
     let key = (name_digest(session), u64::from_le_bytes(*number));
-    hub.transact(|disk| {
-        if !BOOKS.contains(disk, &key) {
-            BOOKS.put(disk, &key, figures);
-        }
-    })?;
-    // After a lost disk, the book may come again once its result is here.
-    hub.recent.has_new_positions.fetch_or(hub.view().result(session).is_some(), Relaxed);
-    Ok(())
+    BOOKS.put(disk, &key, figures);
 }
 
 /// Erases the books of sessions that have ended, once any positions are saved or the node `has_given_up`.

@@ -2,7 +2,7 @@
 
 use super::{
     brief::READINGS,
-    noted::{DAMAGED_NOTES, Noted, SetAside, edition},
+    noted::{Noted, SetAside, edition},
     read::certificate,
 };
 use crate::{
@@ -15,7 +15,6 @@ use crate::{
 };
 use std::sync::Arc;
 use tidewater_base::{Release, Revision};
-use tidewater_protocol::name_digest;
 use tokio::runtime::Handle;
 
 /// The worst first. It must run off the runtime's threads.
@@ -26,7 +25,7 @@ pub(crate) fn warnings(
 ) -> Result<Vec<Warning>, Problem> {
     let view = hub.view();
     let (bank, name) = (view.service()?.bank(), &summary.name);
-    let noted = hub.transact(|disk| Noted::read(disk, &name_digest(name)))?.unwrap_or_default();
+    let noted = hub.transact(|disk| Noted::read(disk, name))?;
     let mut warnings = Vec::new();
     let mut warn = |kind, text| warnings.push(Warning { kind, text });
     let why_not = match brief.own {
@@ -38,7 +37,7 @@ pub(crate) fn warnings(
     if reading.lacks_a_night {
         warn(WarningKind::MissingNight, crate::api::MISSING_NIGHT.into());
     }
-    let mut lacks_notes = hub.transact(|disk| DAMAGED_NOTES.contains(disk, &name_digest(name)))?;
+    let mut lacks_notes = noted.is_damaged;
     if reading.is_query {
         if why_not.is_some() && !reading.lacks_a_night {
             let text = format!("{bank} was NOT counted in every night that this query reads.");

@@ -199,24 +199,17 @@ pub(super) async fn submit(
     let may_repeat = named.iter().all(|(named, _)| named.is_none());
     let outdated = Problem::from(Refusal::OtherTerms(session.clone()));
     authorization::describe(format_args!("revision {revision}"));
-    let filed = own_books::submit(&hub, &session, offer).await.map_err(|problem| {
+    let enclosures = results::Enclosures::of(&hub, &session, &offer, found.totals.clone(), layout);
+    let filed = own_books::submit(&hub, &session, offer, enclosures).await.map_err(|problem| {
         let code = if may_repeat && problem == outdated { Code::NotYet } else { problem.code };
         Problem { code, ..problem }
     });
     if filed.as_ref().is_err_and(|problem| problem.code == Code::Closed) {
         crate::records::secure_notes(&hub, &session).await;
     }
-    let filed = filed?;
-    let Submission { revision, version, id, .. } = filed.clone();
-    let (own, name, totals) = (hub.clone(), session.clone(), found.totals.clone());
-    let noted = blocking(move || {
-        results::note_filed(&own, &name, &filed, &totals)?;
-        layout
-            .into_iter()
-            .try_for_each(|text| results::note_layout(&own, &name, (proposal, revision), text))?;
-        results::edition(&own, &name, proposal)
-    });
-    let publication = noted.await?;
+    let Submission { revision, version, id, .. } = filed?;
+    let (own, name) = (hub.clone(), session.clone());
+    let publication = blocking(move || results::edition(&own, &name, proposal)).await?;
     // The book is filed whatever comes of this, and the node tries again.
     drop(crate::records::seal_notes(&hub, &session).await);
     let submitted = Submitted { revision, version, id, book: found, publication };

@@ -21,12 +21,14 @@ use tokio::sync::oneshot;
 pub(crate) type Answer = oneshot::Sender<Result<Reply, Refusal>>;
 /// Reads the engine, and returns what answers once all that it may have read is durable.
 pub(crate) type Query = Box<dyn FnOnce(&Engine, &mut dyn Disk) -> Durable + Send>;
+/// Runs once the engine has taken a command, and before any of that is committed.
+pub(crate) type Rider = Box<dyn FnOnce(&Reply, &Engine, &mut dyn Disk) + Send>;
 
 /// What the engine's thread is asked to do.
 pub(crate) enum EngineWork {
     Input(Input, Option<Permit>),
     Log(tidewater_log::Event),
-    Command(Command, Answer),
+    Command(Command, Rider, Answer),
     Query(Query),
     Stop,
 }
@@ -109,10 +111,14 @@ impl Service {
 
     /// Gives the engine a command. The answer comes once its effect is on disk.
     pub async fn command(&self, command: Command) -> Result<Reply, Problem> {
+        self.command_with(command, Box::new(|_, _, _| ())).await
+    }
+
+    pub async fn command_with(&self, command: Command, rider: Rider) -> Result<Reply, Problem> {
         self.check_membership()?;
         authorization::exercise().await?;
         let ((answer, answered), is_ending) = (oneshot::channel(), command.ending().is_some());
-        self.tell_engine(EngineWork::Command(command, answer));
+        self.tell_engine(EngineWork::Command(command, rider, answer));
         let answer =
             answered.await.inspect_err(|_| authorization::note(authorization::UNCONFIRMED));
         if is_ending && matches!(answer, Ok(Err(Refusal::CatchingUp))) {

@@ -28,6 +28,7 @@ const SALVAGED: &[&str] = &[
     "last-ended",
     "later-terms",
     "night-layouts",
+    "night-note",
     "night-notes",
     "positions",
     "recovered-positions",

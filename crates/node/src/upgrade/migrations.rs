@@ -37,6 +37,7 @@ const MIGRATIONS: &[(RangeInclusive<u32>, Migration)] = &[
     (1..=4, super::orders::make_documents),
     (4..=4, |_, disk| super::copies::make_records(disk)),
     (5..=5, forget_comparisons),
+    (2..=5, split_notes),
 ];
 
 /// A fault of the disk needs no `Err`: it fails the disk, and so the upgrade.
@@ -52,6 +53,11 @@ pub(super) fn apply(folder: &Folder, release: u32, disk: &mut dyn Disk) -> Resul
 
 fn give_books_revision_zero(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
     super::submissions::migrate(disk);
+    Ok(())
+}
+
+fn split_notes(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
+    crate::results::split_notes(disk);
     Ok(())
 }
 
