@@ -462,6 +462,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [copies-outlast-a-discard](copies-outlast-a-discard.md) | Copies outlasted a discard |
 | [copies-pass-their-cap](copies-pass-their-cap.md) | A change of members went on without the copies that did not fit |
 | [copies-refuse-a-waiting-reader](copies-refuse-a-waiting-reader.md) | A newcomer refused a reader that waited for its first result there |
+| [crash-in-an-approval-drops-a-book](crash-in-an-approval-drops-a-book.md) | A crash in `approve` or `cancel` withdrew a book that had no receipt yet |
 | [damaged-notes-dropped-warnings](damaged-notes-dropped-warnings.md) | A damaged file silently took warnings or positions out of a report |
 | [damaged-record-held-recover-up](damaged-record-held-recover-up.md) | One damaged record held `recover` up |
 | [dealer-refuses-a-version-that-it-will-use](dealer-refuses-a-version-that-it-will-use.md) | A dealer refused for good a version that its retraction would free |

@@ -9,7 +9,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 
 ## From reading
 
-- A crash between the commits of `cancel` or `approve --revision 2` may make `drop_outdated` take the disk for a backup, and drop a book with no receipt.
 - A public column in a private table is checked only against the bank's own signature if the pads do not fit.
 - `filer report --out` and `terms --out` leave another night's files.
 - No command changes a filer's pinned level or program. A hand edit would fail `filer verify --book` of its old nights.

@@ -64,3 +64,19 @@ def test_a_saved_book_has_its_note_and_its_positions(consortium: Consortium) -> 
     consortium.finish("monday", nodes)
     assert warnings(alder, "monday") == ["set-aside"]
     assert ("acme", "acme/fx", "321.00") in positions(alder, "monday")
+
+
+def test_a_crash_in_an_approval_drops_no_book(consortium: Consortium) -> None:
+    alder, birch, *others = consortium.found()
+    restart_mortal(alder)
+    alder.ready()
+    consortium.open("monday", [birch, alder])
+    alder.ok("submit", "monday", consortium.book("111.00"), "--no-wait")
+    # No earlier decision is then on its way to the ledger.
+    alder.token("read")
+    approve = ["approve", "monday", *consortium.clearing, "--yes", "--revision"]
+    crash_in(alder, "archive/pending-decisions", *approve, 2)
+    assert alder.answer(*approve, 1).returncode == REFUSED
+    consortium.open("monday", others)
+    consortium.file("monday", others)
+    assert soon(lambda: "alder" in alder.session("monday")["filed"], PATIENCE / 3)

@@ -152,6 +152,16 @@ impl Desk {
     /// to be a backup, whose figures the bank may have withdrawn even if it has returned to those terms.
     pub(super) fn drop_outdated(&mut self, cx: &mut Cx) {
         let own = cx.decisions();
+        // The outbox is committed first, and what is still in it was decided on this disk.
+        let is_unnoted = |terms: &&Terms| {
+            let pending = own.pending(&Subject::Approval(terms.name.clone()));
+            pending.map(|it| (it.revision, it.serial)) > self.consent.seen.get(&terms.name).copied()
+                && pending == own.latest(&Subject::Approval(terms.name.clone()))
+        };
+        for name in Vec::from_iter(self.awake_terms().filter(is_unnoted).map(|it| it.name.clone()))
+        {
+            self.note_decision(cx, &name);
+        }
         let is_outdated = |terms: &&Terms| match own.latest(&Subject::Approval(terms.name.clone()))
         {
             Some(it) => {
