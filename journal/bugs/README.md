@@ -567,6 +567,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [missing-key-passes-for-a-removal](missing-key-passes-for-a-removal.md) | A node whose key file had gone took a change for its own removal |
 | [missing-night-empties-private-tables](missing-night-empties-private-tables.md) | A missing night gave private tables with no rows |
 | [months-read-as-milliseconds](months-read-as-milliseconds.md) | `keep_results = "3ms"` discarded every result at once |
+| [new-breach-continues-after-a-restore](new-breach-continues-after-a-restore.md) | After a restore, a new breach was called `continuing` |
 | [new-member-voids-a-quorums-votes](new-member-voids-a-quorums-votes.md) | A change of members voided a quorum's cancellation, and its extension |
 | [new-volume-stopped-a-restore](new-volume-stopped-a-restore.md) | A node did not start on a new ext4 volume |
 | [night-opens-on-erased-terms](night-opens-on-erased-terms.md) | A night opened on terms that every member had erased |
@@ -581,7 +582,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
 | [open-lone-terms](open-lone-terms.md) | A lost disk loses terms that only its bank has approved |
 | [open-misread-tables-cross-the-switch](open-misread-tables-cross-the-switch.md) | Tables that name other declarations stop a series at the switch |
-| [open-new-breach-continues-after-a-restore](open-new-breach-continues-after-a-restore.md) | New breach continues after a restore |
 | [open-oldest-report-loses-its-changes](open-oldest-report-loses-its-changes.md) | The switch takes the changes out of the oldest night's report |
 | [open-restored-member-forgets-a-reader](open-restored-member-forgets-a-reader.md) | A restored member cannot tell a reader that its result is gone |
 | [open-restored-node-stalls-beside-kept-nights](open-restored-node-stalls-beside-kept-nights.md) | A restored node never catches up beside kept nights |

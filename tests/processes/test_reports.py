@@ -27,6 +27,7 @@ from steps import (
     warnings,
 )
 from test_kept import await_kept, keep
+from test_recovery import recover, wipe
 from test_restores import discard_all
 
 from tidewater import Client
@@ -344,3 +345,16 @@ def test_a_drafts_note_in_a_backup_is_not_the_counted_books(consortium: Consorti
     consortium.finish("night-1", nodes)
     restore(alder)
     assert warnings(alder, "night-1") == ["damaged-notes"]
+
+
+def test_a_new_breach_is_not_continuing_after_a_restore(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("n-1", nodes, book=consortium.book("5000.00"))
+    alder.back_up()
+    start([alder])
+    consortium.night("n-2", nodes, book=consortium.book("1.00"))
+    wipe(alder)
+    consortium.night("n-3", nodes, book=consortium.book("5000.00"))
+    assert (changes(alder, "n-3", "cell"), warnings(alder, "n-3")) == (["new"], ["damaged-notes"])
+    recover(alder)
+    assert (changes(alder, "n-3", "cell"), warnings(alder, "n-3")) == (["new"], [])

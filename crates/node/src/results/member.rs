@@ -62,14 +62,14 @@ pub(crate) fn report(
 ) -> Result<WholeReport, Problem> {
     let brief = brief(hub, &summary)?;
     let bank = hub.view().service()?.bank().to_owned();
-    let warnings = warnings(hub, &summary, &brief)?;
+    let mut warnings = warnings(hub, &summary, &brief)?;
     let mut kept = if brief.is_clearing { kept(hub, &summary)? } else { Kept::default() };
     let has_positions = brief.is_clearing && !kept.is_converted;
     let own = if has_positions { own::positions(hub, &summary)? } else { Own::default() };
     if may_lack_rows(&warnings) {
         doubt_cures(hub, &summary, &mut kept)?;
     }
-    resume_doubted(hub, &summary, &mut kept)?;
+    warnings.extend(resume_doubted(hub, &summary, &mut kept)?);
     let lines = &mut kept.comparison.lines;
     lines.iter_mut().for_each(|line| own.positions.fill(line));
     sort_lines(lines);
@@ -81,27 +81,42 @@ fn may_lack_rows(warnings: &[Warning]) -> bool {
     warnings.iter().any(|it| matches!(it.kind, WarningKind::SetAside | WarningKind::DamagedNotes))
 }
 
-/// A breach is not new if the report before has doubted its cure.
-fn resume_doubted(hub: &Arc<Hub>, tonight: &ResultSummary, own: &mut Kept) -> Result<(), Problem> {
+/// A breach is not new if the report before has doubted its cure. It stays new, with a warning, if only
+/// that night's lost notes could tell.
+fn resume_doubted(
+    hub: &Arc<Hub>,
+    tonight: &ResultSummary,
+    own: &mut Kept,
+) -> Result<Option<Warning>, Problem> {
     let mut new =
         own.comparison.lines.iter_mut().filter(|it| it.change == Some(Change::New)).peekable();
     let Some(previous) = night_before(hub, tonight)?.filter(|_| new.peek().is_some()) else {
-        return Ok(());
+        return Ok(None);
     };
     let mut before = kept(hub, &previous)?;
-    if before.comparison.cures.is_empty()
-        || !may_lack_rows(&warnings(hub, &previous, &brief(hub, &previous)?)?)
-    {
-        return Ok(());
+    if before.comparison.cures.is_empty() {
+        return Ok(None);
+    }
+    let warned = warnings(hub, &previous, &brief(hub, &previous)?)?;
+    if !may_lack_rows(&warned) {
+        return Ok(None);
     }
     doubt_cures(hub, &previous, &mut before)?;
     let Comparison { lines, cures, .. } = &before.comparison;
     let cured = cures.iter().flat_map(|it| &it.1).map(|place| &lines[*place as usize]);
     let doubted = cured.filter(|it| it.change == Some(Change::Unconfirmed));
     let doubted = HashSet::<_>::from_iter(doubted.map(|it| (it.level(), it.label())));
-    new.filter(|it| doubted.contains(&(it.level(), it.label())))
-        .for_each(|it| it.change = Some(Change::Continuing));
-    Ok(())
+    let mut back = new.filter(|it| doubted.contains(&(it.level(), it.label())));
+    if warned.iter().any(|it| it.kind == WarningKind::SetAside) {
+        back.for_each(|it| it.change = Some(Change::Continuing));
+        return Ok(None);
+    }
+    let text = format!(
+        "This node's disk lacks its notes on {}, so a breach that is called new may only have been set \
+         aside then. `tidewater recover` brings them back.",
+        previous.name
+    );
+    Ok(back.next().map(|_| Warning { kind: WarningKind::DamagedNotes, text }))
 }
 
 /// A row that was set aside may be a position of the breach's night, under another name.
