@@ -583,7 +583,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-lone-terms](open-lone-terms.md) | A lost disk loses terms that only its bank has approved |
 | [open-misread-tables-cross-the-switch](open-misread-tables-cross-the-switch.md) | Tables that name other declarations stop a series at the switch |
 | [open-oldest-report-loses-its-changes](open-oldest-report-loses-its-changes.md) | The switch takes the changes out of the oldest night's report |
-| [open-restored-member-forgets-a-reader](open-restored-member-forgets-a-reader.md) | A restored member cannot tell a reader that its result is gone |
 | [open-restored-node-stalls-beside-kept-nights](open-restored-node-stalls-beside-kept-nights.md) | A restored node never catches up beside kept nights |
 | [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |
 | [moved-members-served-no-leaver](moved-members-served-no-leaver.md) | Members that had moved to new folders served no leaver |
@@ -654,6 +653,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [reseal-succeeded-with-one-copy](reseal-succeeded-with-one-copy.md) | A reseal succeeded while one disk had the only copy |
 | [reseal-without-a-restart](reseal-without-a-restart.md) | A reseal without a restart kept the old key |
 | [restore-ends-before-the-shares-are-back](restore-ends-before-the-shares-are-back.md) | The restore steps ended before the shares were back |
+| [restored-member-forgets-a-reader](restored-member-forgets-a-reader.md) | A restored member could not tell a reader that its result was gone |
 | [results-left-things-unsaid](results-left-things-unsaid.md) | Some forms of a result left things unsaid |
 | [retired-key-replaced-records](retired-key-replaced-records.md) | A retired key and one liar replaced a bank's records |
 | [retired-recovery-key-was-used-again](retired-recovery-key-was-used-again.md) | A retired recovery key was used again |

@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, soon
 from steps import REFUSED, await_leaving, restore, warnings
+from test_readers import admit, fetch, listen
 from test_recovery import BREACH, key_of, positions, proves, wipe
 from test_restores import discard_all
 
@@ -67,3 +68,18 @@ def test_a_leavers_discard_erases_the_copies_that_its_key_opens(consortium: Cons
     alder.start()
     assert soon(lambda: is_discarded(alder, "monday"), PATIENCE)
     assert soon(lambda: not has_copies(), PATIENCE / 3)
+
+
+def test_a_reader_is_refused_after_all_have_discarded_and_one_was_restored(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    (reader,), readers = admit(consortium, alder, supervisor="nets")
+    consortium.night("monday", nodes, [*consortium.clearing, *readers])
+    via = listen(consortium, alder)
+    for node in nodes:
+        discard_all(node, "monday")
+    wipe(alder)
+    alder.ok("recover", "--key", key_of(alder))
+    done = reader.run(*fetch(consortium, "monday", via), "--wait", "--timeout", 60)
+    assert done.returncode == REFUSED and "no longer keeps" in done.stderr, done

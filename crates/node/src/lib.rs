@@ -63,6 +63,7 @@ mod handover;
 mod hooks;
 mod hub;
 mod kept_store;
+mod known_readers;
 mod layouts;
 mod listener;
 mod loaded;

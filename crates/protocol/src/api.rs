@@ -81,6 +81,8 @@ pub enum Input {
     Keep(Tagged, Option<Box<Content>>),
     /// All of them are to be sealed to the present recovery key, as far as the disk has their contents.
     Reseal,
+    /// The bank may have discarded the terms that name the readers with these signing keys.
+    FormerReaders(std::collections::BTreeSet<tidewater_base::PublicKey>),
     /// One of them has been opened after a lost disk.
     Recovered(Box<Content>),
     /// What this party can spare for a session.

@@ -38,7 +38,7 @@ pub(super) async fn give(
 
 /// Those of the newest roster come first.
 async fn heads(guest: &Guest, name: String) -> Result<Vec<Head>, Problem> {
-    if !guest.desk.nights.borrow().copied_for.contains(&guest.key) {
+    if !guest.desk.nights.borrow().has_former_reader(guest.key) {
         return Ok(Vec::new());
     }
     let view = guest.desk.hub.view();

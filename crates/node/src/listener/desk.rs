@@ -6,12 +6,13 @@ use super::{
     nights::{Night, Nights, refresh},
     places::{Place, Places, Transfer},
     rations::{Costly, Rations, UNKNOWN_TERMS},
-    results::{KnownReaders, Readable},
+    results::Readable,
 };
 use crate::{
     accept::Caller,
     api::{Code, Problem},
     hub::Hub,
+    known_readers::KnownReaders,
 };
 use std::{
     sync::Arc,

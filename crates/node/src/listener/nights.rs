@@ -16,6 +16,7 @@ use tidewater_protocol::{
     Engine, Missing,
     filers::{Barred, Counter},
     ledger::Session,
+    records::reader_mark,
 };
 use tidewater_tables::Register;
 
@@ -31,8 +32,8 @@ pub(super) struct Nights {
     known_filers: Arc<BTreeSet<PublicKey>>,
     /// Whether that lacks none. A node that has lost its disk must first fetch their terms and roots.
     is_whole: bool,
-    /// The keys of the readers that some bank says it has left copies for.
-    pub copied_for: Arc<BTreeSet<PublicKey>>,
+    /// The marks of the readers whose results some bank says it has copied or discarded.
+    former_readers: Arc<BTreeSet<Digest>>,
 }
 
 #[derive(Clone, Default)]
@@ -80,6 +81,10 @@ impl Nights {
         self.known_filers.contains(key)
     }
 
+    pub fn has_former_reader(&self, key: PublicKey) -> bool {
+        self.former_readers.contains(&reader_mark(key))
+    }
+
     /// The disk that packets must leave free for those that are unfinished.
     pub fn disk(&self) -> u64 {
         self.all.values().filter_map(|night| Some(night.unfinished.as_ref()?.counter.disk)).sum()
@@ -102,11 +107,11 @@ pub(super) async fn refresh(hub: Arc<Hub>, known: Arc<Nights>) -> Result<Nights,
         return Ok(Nights { epochs: view.epochs, known_filers, is_whole, ..Nights::default() });
     }
     let lacks_results = view.engine.lacks.iter().any(|lack| lack.what == Missing::Results);
-    let (words, known_filers, copied_for) =
+    let (words, known_filers, former_readers) =
         service.query(|it, _| (words(it), it.known_filers(), it.records().readers())).await?;
     blocking(move || {
         let mut nights =
-            Nights { is_whole: !lacks_results, known_filers, copied_for, ..Nights::default() };
+            Nights { is_whole: !lacks_results, known_filers, former_readers, ..Nights::default() };
         if known.proven == Some(service.identity.roster.id()) {
             nights.epochs = known.epochs.clone();
             nights.proven = known.proven;

@@ -80,7 +80,7 @@ async fn grant(guest: &Guest, name: &str) -> Result<Granted, Problem> {
         )
     };
     let is_known = desk.readers.borrow().keys.contains(&guest.key);
-    if !is_known && !desk.nights.borrow().copied_for.contains(&guest.key) {
+    if !is_known && !desk.nights.borrow().has_former_reader(guest.key) {
         return Err(unnamed());
     }
     check_not_passed_over(&desk.hub, name).await?;

@@ -3,35 +3,24 @@
 use crate::{
     api::{Code, Problem},
     hub::{Hub, View, blocking},
+    known_readers::{KnownReaders, learn},
     own_books::cancellers,
     resources,
 };
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tidewater_base::{Disk, PublicKey, Table, codec};
+use std::{sync::Arc, time::Duration};
+use tidewater_base::{Disk, codec};
 use tidewater_program::{Reader, ReaderKey, declarations};
 use tidewater_protocol::{
-    Certificate, Delivery, Missing, Proposal, Refusal,
-    archive::{self, CERTIFICATES, EXPIRED, LISTING, PROPOSALS, Place},
+    Certificate, Delivery, Missing, Refusal,
+    archive::{self, LISTING, Place},
 };
 use tokio::sync::watch;
 
-const KNOWN_READERS: Table<(), KnownReaders> = Table::public("known-readers", 1);
 /// How often the terms that were missing are looked for again.
 const RETRY: Duration = Duration::from_secs(10);
 
-/// The readers of this member's results. Its listener answers no other.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct KnownReaders {
-    pub keys: BTreeSet<PublicKey>,
-    /// How many results have been looked at.
-    pub results: u64,
-    /// The indexes of those whose terms were not here, and may yet come.
-    missing: BTreeSet<u64>,
-}
-
-/// Keeps them current.
+/// Keeps the known readers current.
 pub(super) async fn learn_readers(hub: Arc<Hub>, known: watch::Sender<KnownReaders>) {
     loop {
         let own = hub.clone();
@@ -40,29 +29,6 @@ pub(super) async fn learn_readers(hub: Arc<Hub>, known: watch::Sender<KnownReade
         known.send_replace(learnt);
         hub.view_when(RETRY, |view| view.results.len() as u64 > seen).await;
     }
-}
-
-fn learn(hub: &Hub) -> Result<KnownReaders, Problem> {
-    let saved = hub.transact(|disk| KNOWN_READERS.salvage(disk, &()))?.unwrap_or_default();
-    let results = hub.view().results.len() as u64;
-    let mut known = KnownReaders { keys: saved.keys.clone(), results, missing: BTreeSet::new() };
-    for index in saved.missing.iter().copied().chain(saved.results..results) {
-        let terms = |disk: &mut dyn Disk| {
-            let place = LISTING.get(disk, &index)?.place;
-            let digest = CERTIFICATES.get(disk, &place)?.statement.proposal;
-            let terms = PROPOSALS.salvage_bytes(disk, &digest);
-            (terms.is_some() || EXPIRED.contains(disk, &place)).then_some(terms)
-        };
-        let terms = hub.transact(terms)?;
-        known.missing.extend(terms.is_none().then_some(index));
-        if let Some(proposal) = terms.flatten().and_then(|it| codec::decode::<Proposal>(&it)) {
-            known.keys.extend(Reader::all_of(&proposal.job).map(|reader| reader.key.signing));
-        }
-    }
-    if known != saved {
-        hub.transact(|disk| KNOWN_READERS.put(disk, &(), &known))?;
-    }
-    Ok(known)
 }
 
 /// A result as its readers get it.
@@ -148,6 +114,3 @@ pub(super) fn damaged(hub: &Hub, name: &str, place: Place) -> Problem {
     hub.view().service.inspect(|service| service.mend(name, place));
     Problem::new(Code::Unavailable, "this member is fetching that result again")
 }
-
-#[cfg(test)]
-tidewater_golden::pin!(table(KNOWN_READERS));

@@ -74,7 +74,7 @@ async fn gate(
     let key = caller_of(&desk, &request)?;
     let admitted = admit(&desk, key).await;
     let is_in_doubt = admitted.as_ref().is_err_and(|it| it.code != Code::Unauthorized);
-    if is_in_doubt || !desk.nights.borrow().copied_for.contains(&key) {
+    if is_in_doubt || !desk.nights.borrow().has_former_reader(key) {
         admitted.clone()?;
     }
     desk.rations.request(key, Instant::now())?;

@@ -9,6 +9,7 @@ pub(crate) use orders::{admit_order, secure_order};
 use crate::{
     api::{Code, Problem, ResultSummary},
     hub::{Hub, View, blocking},
+    known_readers,
     results::{self, positions, sealed_books},
     service::Service,
 };
@@ -75,6 +76,9 @@ async fn tend(hub: &Arc<Hub>, view: &View, settled: &mut BTreeSet<u64>) -> Resul
     orders::tend(hub).await?;
     terms::tend(hub).await?;
     seal_link_keys(hub, service).await?;
+    if let Some(keys) = hub.with_archive(|hub| hub.archive.transact(known_readers::former)).await? {
+        service.tell(Input::FormerReaders(keys));
+    }
     for session in &view.engine.sessions {
         seal_notes(hub, &session.name).await?;
     }

@@ -182,7 +182,8 @@ async fn audit(hub: &Hub, summary: &ResultSummary) {
 }
 
 fn have_discarded(hub: &Hub, summary: &ResultSummary) -> Result<(), Problem> {
-    // It is saved while the terms are still here.
+    // These are saved while the terms are still here.
+    crate::known_readers::learn(hub)?;
     cutoff(hub, summary)?;
     if let Some(listed) = hub.transact(|disk| LISTING.get(disk, &summary.index))? {
         hub.view().service()?.tell(Input::Expire(listed.place));

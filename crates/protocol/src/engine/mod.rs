@@ -585,6 +585,10 @@ impl Conduct for Engine {
             }
             Input::Expire(_) | Input::ChoreDone | Input::DamagedRecord => {}
             Input::Parting(pieces) => self.tasks.records.take_parting(disk, pieces),
+            Input::FormerReaders(keys) => {
+                let links = Links::default();
+                self.tasks.records.name_readers(&mut self.shared.cx(clock, disk, &links), keys)
+            }
             Input::Reseal => {
                 self.shared.io.rest.wake_all();
                 self.tasks.records.reseal(&mut self.shared.cx(clock, disk, &Links::default()))

@@ -7,7 +7,7 @@
 use super::{
     copied::Copied,
     own::Own,
-    piece::{Bucket, Head, Kind, Name},
+    piece::{Bucket, Head, Kind, Name, reader_mark},
     store::Store,
     usage::FULL_PERCENT,
 };
@@ -21,7 +21,7 @@ use crate::{
 };
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Digest, Disk, codec};
+use tidewater_base::{Digest, Disk, PublicKey, codec};
 use tidewater_program::{Reader, ReaderKey};
 
 /// How much of a result a copy has.
@@ -102,6 +102,20 @@ fn readers(copy: &Copied) -> Vec<ReaderKey> {
 }
 
 impl Own {
+    /// Has every member's listener answer these readers, although it may have no terms that name them.
+    pub(super) fn name_readers(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut Store,
+        keys: impl IntoIterator<Item = PublicKey>,
+    ) {
+        for kind in keys.into_iter().map(|key| Kind::Reader(reader_mark(key))) {
+            if store.own(Bucket::ORDERS, kind).is_none() {
+                self.write(cx, store, (Bucket::ORDERS, kind, Digest::default()), Bytes::new());
+            }
+        }
+    }
+
     /// Makes this bank's copy of a result agree with the disk, if it needs or has one. Says whether it has made it.
     pub(super) fn follow_copy(
         &mut self,
@@ -159,11 +173,7 @@ impl Own {
         });
         let extent = Extent::new(copy.documents.is_some(), copy.annex.is_some());
         if is_due(extent) {
-            for kind in readers.iter().map(|key| Kind::Reader(key.signing)) {
-                if store.own(Bucket::ORDERS, kind).is_none() {
-                    self.write(cx, store, (Bucket::ORDERS, kind, Digest::default()), Bytes::new());
-                }
-            }
+            self.name_readers(cx, store, readers.iter().map(|key| key.signing));
             self.write(cx, store, (bucket, kind, stamp(extent).digest()), sealed);
         }
         Some(())

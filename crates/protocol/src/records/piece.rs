@@ -57,8 +57,8 @@ pub enum Kind {
     LinkKey(Digest),
     /// The result with this place in its roster's order, as a [`Copied`](super::Copied).
     Copy(u64),
-    /// A blank, which says that some of those are for the reader with this signing key.
-    Reader(PublicKey),
+    /// A blank, which says that the bank has copied or discarded a result of the reader with this [mark](reader_mark).
+    Reader(Digest),
     /// What [`Self::Cells`] holds, from a bank that has left.
     LastCells(Digest),
     /// A blank, which says that the bank has discarded the result. Its stamp is the verdict's digest.
@@ -89,6 +89,11 @@ impl Kind {
             _ => None,
         }
     }
+}
+
+/// What stands for a reader's signing key, so that newcomers do not learn it.
+pub fn reader_mark(key: PublicKey) -> Digest {
+    Digest::of("tidewater 1 records' reader", &key)
 }
 
 /// One of a bank's own records, with a tag that stands for what is in it.

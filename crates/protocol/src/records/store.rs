@@ -15,7 +15,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use tidewater_base::{Digest, Disk, PublicKey, Table};
+use tidewater_base::{Digest, Disk, Table};
 
 /// By bank, record and index. A start reads these, and no bodies.
 const HEADS: Table<(Digest, (Digest, u64)), Head> = Table::public("archive/record-head", 1);
@@ -58,10 +58,10 @@ pub(crate) struct Store {
     copies: BTreeMap<Name, Head>,
     /// The ids of those that have only their heads here.
     hollow: BTreeSet<Digest>,
-    /// By bank, how many readers it says it has made copies for.
+    /// By bank, how many readers it has named.
     readers: BTreeMap<Digest, usize>,
-    /// Their keys.
-    pub reader_keys: Arc<BTreeSet<PublicKey>>,
+    /// Their marks.
+    pub reader_marks: Arc<BTreeSet<Digest>>,
     /// This bank's highest serial when a piece was last dropped as damaged.
     highest_damaged: u64,
     /// The pieces that a read has found damaged, until they are dropped.
@@ -123,7 +123,7 @@ impl Store {
         tuning: &Tuning,
         keys: Vec<(Digest, (Digest, u64))>,
     ) -> Self {
-        let (shelves, used, serials, own, copies, hollow, readers, reader_keys, damaged) =
+        let (shelves, used, serials, own, copies, hollow, readers, reader_marks, damaged) =
             Default::default();
         let mut store = Self {
             bank,
@@ -137,7 +137,7 @@ impl Store {
             copies,
             hollow,
             readers,
-            reader_keys,
+            reader_marks,
             highest_damaged: 0,
             damaged,
         };
@@ -342,9 +342,9 @@ impl Store {
             Kind::Copy(_) => _ = self.copies.remove(&head.name),
             Kind::Reader(key) => {
                 let named = self.readers.entry(bank).or_default();
-                if *named < MAX_READERS && !self.reader_keys.contains(&key) {
+                if *named < MAX_READERS && !self.reader_marks.contains(&key) {
                     *named += 1;
-                    Arc::make_mut(&mut self.reader_keys).insert(key);
+                    Arc::make_mut(&mut self.reader_marks).insert(key);
                 }
             }
             _ => {}

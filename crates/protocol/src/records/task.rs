@@ -164,9 +164,9 @@ impl Records {
         heads
     }
 
-    /// The signing keys of the readers that some bank says it has made copies for.
-    pub fn readers(&self) -> Arc<BTreeSet<PublicKey>> {
-        self.store.reader_keys.clone()
+    /// The marks of the readers whose results some bank says it has copied or discarded.
+    pub fn readers(&self) -> Arc<BTreeSet<Digest>> {
+        self.store.reader_marks.clone()
     }
 
     /// The bytes that a bank's records take of the fuller of its caps.
@@ -493,6 +493,10 @@ impl Records {
                 self.own.lanes.push(Lane::Rest, piece.head.spot());
             }
         }
+    }
+
+    pub(crate) fn name_readers(&mut self, cx: &mut Cx, keys: BTreeSet<PublicKey>) {
+        self.own.name_readers(cx, &mut self.store, keys);
     }
 
     /// Seals what the driver gives, or blanks the record if that is nothing.
