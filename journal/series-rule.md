@@ -25,11 +25,11 @@ Tables, reviews and banks' copies outlived the terms that they were given for, a
 
 ## What 0.4.0 leaves
 
-Its state does not say where reviewed tables came from, and it took publications that today's rules would not. Two designs judged that at the switch, and both stopped sound series or changed their tables. Now all is judged before the vote.
+Its state does not say where reviewed tables came from, and it took publications that today's rules would not. Two designs judged that at the switch, and both stopped sound series or changed their tables. Now a review is judged before the vote, and a publication both then and on the final state.
 
 1. `upgrade stage` refuses until the state proves that the review was given under the terms in force, and the version passes today's measure: see `series/doubts.rs`.
 2. A sound review stays so until the terms change, which takes a quorum's new orders. The probe notes the bank's orders, and any other fails its test run: see `upgrade/series.rs`.
-3. So a running series crosses with its version, and nothing is measured again.
+3. So a running series crosses with its review. No night takes its publication until a quorum has measured that. If it fails, nights wait for a review, a sound publication or t+1 new copies.
 4. One with no version or no quorum of orders has no nights to miss, and keeps its review only with proof. Terms that change after the test run are such, as 0.4.0 takes no version then.
 
 | Option | Why not |
@@ -48,7 +48,7 @@ Two cases equal a sound state.
 - Group limits that passed unmeasured under a share above 0% equal those that the publisher could have reached night by night.
 - A publisher whose copy of the program read 1000 as an integer signed the same bytes as one that read 10.00 as a decimal. No member has its file or its program, so any rule treats both alike: `release_5_signed_the_same_for_tables_at_a_wrong_scale_as_for_sound_ones`. To stop both would cost every sound series of that kind its nights. A review before staging would show the figures, but says nothing of the next day's publication. A model that did not write this argument has checked it.
 
-What 0.4.0 puts in force between the last staging and the switch has had only its own measure. This release sees the state next when the switch is final. That is a [known issue](../docs/known-issues.md).
+What 0.4.0 puts in force after the last staging [can only be waited on](bugs/series-late-publication-crosses-the-switch.md).
 
 ## The check
 

@@ -578,10 +578,8 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-filer-blames-a-listener](open-filer-blames-a-listener.md) | A filer with a receipt of 0.4.0 can exit 6 after the switch |
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
 | [open-kept-nights-fill-a-small-node](open-kept-nights-fill-a-small-node.md) | Kept nights fill a small node's disk |
-| [open-lagging-order-fails-the-test-run](open-lagging-order-fails-the-test-run.md) | Lagging order fails the test run |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
 | [open-lone-terms](open-lone-terms.md) | A lost disk loses terms that only its bank has approved |
-| [open-misread-tables-cross-the-switch](open-misread-tables-cross-the-switch.md) | Tables that name other declarations stop a series at the switch |
 | [open-oldest-report-loses-its-changes](open-oldest-report-loses-its-changes.md) | The switch takes the changes out of the oldest night's report |
 | [open-restored-node-stalls-beside-kept-nights](open-restored-node-stalls-beside-kept-nights.md) | A restored node never catches up beside kept nights |
 | [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |
@@ -590,7 +588,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-rejoiner-cannot-recover](open-rejoiner-cannot-recover.md) | `recover` fails at a bank that joined again with another recovery key |
 | [open-old-folder-is-told-it-has-left](open-old-folder-is-told-it-has-left.md) | A member that is restored with an old `roster.json` is told that it has left |
 | [open-small-node-calls-a-result-lost](open-small-node-calls-a-result-lost.md) | A node with too little memory calls a result lost |
-| [open-switch-ends-until-agreed](open-switch-ends-until-agreed.md) | The switch from 0.4.0 ends a bank's `--until-agreed` |
 | [open-terms-hide-a-dropped-line](open-terms-hide-a-dropped-line.md) | `terms` leaves a dropped condition out of the differences |
 | [outage-empties-a-querys-private-tables](outage-empties-a-querys-private-tables.md) | After a long outage, a query was certified with no private row for any bank |
 | [outage-hands-over-to-a-dead-roster](outage-hands-over-to-a-dead-roster.md) | After an outage, the banks handed over to a roster without a quorum |
@@ -683,6 +680,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [series-holidays-outlast-terms](series-holidays-outlast-terms.md) | Holidays outlasted the terms that allowed them |
 | [series-last-night-in-the-future](series-last-night-in-the-future.md) | A night that opened ahead of its date stayed a series' last |
 | [series-late-copies](series-late-copies.md) | Other tables counted only before the quorum |
+| [series-late-publication-crosses-the-switch](series-late-publication-crosses-the-switch.md) | A publication after the last staging crossed the switch unmeasured |
 | [series-layout-until-agreed](series-layout-until-agreed.md) | A new currency had books refused under the old terms |
 | [series-leavers-clear-waits](series-leavers-clear-waits.md) | A leaver's bare `schedule clear` waited |
 | [series-level-reset](series-level-reset.md) | An order that named no level widened it |
@@ -714,6 +712,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [series-summary-of-other-tables](series-summary-of-other-tables.md) | `schedule set` summed up other tables than it gave |
 | [series-summed-group-limits](series-summed-group-limits.md) | A moved cell stayed in its group, but its limit moved |
 | [series-switch-drops-the-publication](series-switch-drops-the-publication.md) | The switch from 0.4.0 dropped the publication in force |
+| [series-switch-misjudges-until-agreed](series-switch-misjudges-until-agreed.md) | The switch from 0.4.0 misjudged a bank's `--until-agreed` |
 | [series-table-along-bank](series-table-along-bank.md) | A table along `bank` blocked the night after a change of members |
 | [series-tables-change-scale](series-tables-change-scale.md) | Tables were read at another scale |
 | [series-token-uses-up-prefixes](series-token-uses-up-prefixes.md) | An `approve` token could use up the bank's prefixes |
@@ -741,6 +740,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [staging-follower-finds-its-pipe-empty](staging-follower-finds-its-pipe-empty.md) | A command that followed a release found its pipe empty |
 | [staging-join-keeps-an-earlier-release](staging-join-keeps-an-earlier-release.md) | A newcomer whose card was older than a staged upgrade joined on the old release |
 | [staging-killed-checks-end-it](staging-killed-checks-end-it.md) | Three checks that were killed ended a staging |
+| [staging-lagging-order-fails-the-test-run](staging-lagging-order-fails-the-test-run.md) | A bank whose order lagged failed the test run |
 | [staging-leavers-wait-is-refused](staging-leavers-wait-is-refused.md) | A leaver's `upgrade wait` exited 4 although its node followed |
 | [staging-new-filer-cannot-repeat](staging-new-filer-cannot-repeat.md) | A filer that 0.5.0 made could not repeat its book before the switch |
 | [staging-next-wheel-locks-a-filer-out](staging-next-wheel-locks-a-filer-out.md) | Under umask 002, installing the next wheel stopped every command of a filer |

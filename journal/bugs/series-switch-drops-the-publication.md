@@ -6,6 +6,6 @@
 
 **Cause.** Stricter rules measured it again after the switch, and nights fell back to the reviewed tables.
 
-**Fix.** `upgrade stage` measures it, and asks for a review if it fails. The switch [measures nothing](../series-rule.md#what-040-leaves), and a job keeps the published tables that 0.4.0 ran on.
+**Fix.** `upgrade stage` measures it, and asks for a review if it fails. After the switch, [no older tables stand in](../series-rule.md#what-040-leaves) for one that fails.
 
-**Test.** `test_a_publication_that_now_needs_reviews_stops_a_staging_and_no_night`, `what_comes_into_force_after_the_staging_keeps_its_tables`.
+**Test.** `test_a_publication_that_now_needs_reviews_stops_a_staging_and_waits_for_them`, `what_comes_into_force_after_the_staging_keeps_its_tables`.

@@ -1,9 +1,9 @@
 """A series of the last release neither stops at the switch, nor keeps tables that may be wrong."""
 
 import pytest
-from consortium import CATALOGUE, Consortium, each, utc
+from consortium import CATALOGUE, Consortium, Node, each, utc
 from releases import LAST_RELEASE, OWN, Package, built, is_outdated, stage, wait
-from test_series_terms import CUTOFF, TONIGHT, Series, is_open, state
+from test_series_terms import CUTOFF, TONIGHT, Series, is_open, scheduled, state
 
 CHECK_FAILED = 6
 
@@ -28,6 +28,11 @@ def vote(series: Series, revision: int = 1) -> list[int]:
 def switch(series: Series) -> None:
     stage(series.nodes[:3], OWN)
     assert vote(series) == [0] * 3
+
+
+def is_held(node: Node) -> bool:
+    assert not is_open(node)
+    return "in force at the switch" in (scheduled(node)["error"] or "")
 
 
 def test_no_bank_stages_while_a_series_may_have_tables_from_earlier_terms(series: Series) -> None:
@@ -79,7 +84,9 @@ def test_a_program_of_the_banks_own_keeps_its_tables(series: Series) -> None:
     assert not state(series.alder)["equivocation"]
 
 
-def test_a_publication_that_now_needs_reviews_stops_a_staging_and_no_night(series: Series) -> None:
+def test_a_publication_that_now_needs_reviews_stops_a_staging_and_waits_for_them(
+    series: Series,
+) -> None:
     def job(kind: str, limit: int) -> list[object]:
         lines = "axis kind\nparam limit[kind]: integer\nparam weight[kind]: integer"
         table = f"kind,limit,weight\n{kind},{limit},1\n"
@@ -95,10 +102,36 @@ def test_a_publication_that_now_needs_reviews_stops_a_staging_and_no_night(serie
     late.kill()
     assert vote(series) == [0] * 3
     series.become_due()
+    series.until(is_held)
+    assert series.alder.answer("publish", "n", "--revision", 2, *job("feb", 50)).returncode == 4
+    assert series.publish(*job("feb", 50)).returncode == 4
+    series.review()
     series.until(is_open)
     series.alder.ok("terms", TONIGHT, "--out", series.consortium.root / "terms")
     tables = [it.read_text() for it in (series.consortium.root / "terms").glob("*.csv")]
     assert "kind,limit,weight\nfeb,50,1\n" in tables
+
+
+def test_an_order_that_lags_passes_the_test_run(series: Series) -> None:
+    job = series.consortium.clearing
+    series.follow(*job)
+    series.order(*job, "--until-agreed", nodes=[series.alder, *series.nodes[2:]])
+    switch(series)
+
+
+def test_no_bank_stages_with_an_order_whose_wait_the_switch_would_end(series: Series) -> None:
+    job = [*series.consortium.clearing, "--disclose"]
+    series.order(*job, "cells")
+    series.order(*job, "groups")
+    series.order(*job, "alerts", "--until-agreed", nodes=[series.alder])
+    done = series.alder.answer("upgrade", "stage", OWN)
+    assert done.returncode == CHECK_FAILED and "cannot wait" in done.stderr, done
+    series.order(*job, "groups", nodes=[series.alder])
+    switch(series)
+    series.nodes.pop().kill()
+    series.order(*job, "alerts", "--until-agreed", nodes=[series.alder])
+    series.become_due()
+    series.until(is_open)
 
 
 def test_terms_that_change_after_the_staging_stop_the_vote(series: Series) -> None:

@@ -77,7 +77,7 @@ impl View {
         let first = series.awaits_reviews().map(Into::into);
         Ok(SeriesState {
             agreed: true,
-            in_force: series.version.as_ref().map(|it| it.publication.revision.get()),
+            in_force: series.in_force().map(|it| it.publication.revision.get()),
             reviewed: series.version.as_ref().map(|it| it.reviewed.revision.get()),
             holidays: spell(&series.holidays()),
             publications: series

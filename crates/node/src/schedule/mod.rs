@@ -89,7 +89,7 @@ type Progress = (Option<[u64; 2]>, bool);
 /// Logs each change of that.
 fn log_versions(view: &View, logged: &mut BTreeMap<String, Progress>) {
     for (prefix, series) in view.engine.series.all.iter().filter(|_| view.engine.active) {
-        let version = series.version.as_ref();
+        let version = series.in_force();
         let revisions =
             version.map(|it| [&it.publication, &it.reviewed].map(|it| it.revision.get()));
         let now @ (_, needs_reviews) =

@@ -227,7 +227,7 @@ impl DueSession {
 
     /// Tells the ledger that the night is due. At t+1 such words it fixes the night's version.
     async fn call(&mut self, view: &View, series: &Series, now_s: u64) -> Result<Remark, Problem> {
-        if series.version.is_none() {
+        if series.in_force().is_none() {
             return Ok(Remark::default());
         }
         let since_s = *self.since_s.get_or_insert(now_s);

@@ -71,16 +71,21 @@ impl Standing {
         }
         if let Some(series) = view.followed(self) {
             let objection = view.engine.series.objections.get(prefix);
-            return (series.terms.publisher.is_some() && series.version.is_none()).then(|| match (
-                &series.reviewed,
-                objection,
-            ) {
-                (Some(_), None) => Remark::note("the members are checking its tables".into()),
-                (None, _) => Remark::note(NO_TABLES.into()),
-                (_, Some(_)) => {
-                    Remark::error(format!("the reviewed tables do not fit, so {NO_TABLES}"))
-                }
-            });
+            if series.is_held() {
+                return Some(Remark::error(format!(
+                    "this release does not take the publication that was in force at the switch, so \
+                     {NO_TABLES}"
+                )));
+            }
+            return (series.terms.publisher.is_some() && series.in_force().is_none()).then(
+                || match (&series.reviewed, objection) {
+                    (Some(_), None) => Remark::note("the members are checking its tables".into()),
+                    (None, _) => Remark::note(NO_TABLES.into()),
+                    (_, Some(_)) => {
+                        Remark::error(format!("the reviewed tables do not fit, so {NO_TABLES}"))
+                    }
+                },
+            );
         }
         let others = view.camps(prefix, own)[1].join(", ");
         let differ = format!("the orders of {others} name other standing terms");

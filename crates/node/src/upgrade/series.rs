@@ -12,7 +12,10 @@ use crate::{
 use std::collections::BTreeSet;
 use tidewater_base::{Digest, Disk, Roster};
 use tidewater_protocol::{
-    ledger::Lasting, membership::PATIENCE_S, series::DOCUMENTS, this_release,
+    ledger::Lasting,
+    membership::PATIENCE_S,
+    series::{DOCUMENTS, TermsId},
+    this_release,
 };
 
 #[derive(Clone, Default, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -21,6 +24,16 @@ struct Noted {
     orders: BTreeSet<(Digest, Digest)>,
     /// Until then the last test run may lead to the switch. A node that unstaged would not follow its own vote.
     votes_until_unix_s: u64,
+}
+
+impl Noted {
+    /// Whether a probe has seen this order under its own terms, if those may be in force. The archive gets
+    /// their document only once they are, but may keep it for longer.
+    fn covers(&self, disk: &mut dyn Disk, order: Digest, terms: TermsId) -> bool {
+        terms.publisher.is_none()
+            || !DOCUMENTS.contains(disk, &terms.digest)
+            || self.orders.contains(&(order, terms.digest))
+    }
 }
 
 /// Without the file, every order is checked again.
@@ -48,11 +61,26 @@ pub(super) fn vouch(
         && exists(&folder.staged_path())?;
     for (digest, order) in store::all(disk) {
         let prefix = &order.timetable.prefix;
-        let Some(series) = state.series.get(prefix).filter(|it| it.terms.publisher.is_some())
-        else {
-            continue;
-        };
+        let Some(series) = state.series.get(prefix) else { continue };
         let was_proven = !sound.orders.insert((digest, series.terms.digest));
+        let own = order.named.terms;
+        if own != series.terms {
+            let orders = || state.decisions.orders(prefix);
+            // Its terms then come into force only by the new orders of over t banks.
+            if orders().filter(|it| it.2.terms == own).count() <= roster.committee().t() {
+                sound.orders.insert((digest, own.digest));
+            }
+            let is_shut_out = order.previous == Some(series.terms.digest)
+                && orders().any(|it| it.2.document == digest)
+                && series.may_have_returned(&state.decisions, prefix, roster.committee());
+            if !was_proven && (is_shut_out || !sound.covers(disk, digest, own)) {
+                return Err(Error::Start(format!(
+                    "this bank's order for {prefix} names terms that are not in force, and cannot wait \
+                     for them across the switch. Finish that change first, or set the order with the \
+                     terms in force until the switch. Then stage again"
+                )));
+            }
+        }
         if !(was_proven && is_voting) {
             let checked =
                 series.check_for_switch((&state.decisions, prefix), roster, disk, was_proven);
@@ -78,12 +106,7 @@ fn needs_review(prefix: &str, cause: &str) -> Error {
 pub(super) fn check_vouched(folder: &Folder, disk: &mut dyn Disk) -> Result<(), Error> {
     let mut sound = noted(folder);
     for (digest, order) in store::all(disk) {
-        // The archive gets the document of terms only once they are in force.
-        let terms = order.named.terms;
-        if terms.publisher.is_some()
-            && DOCUMENTS.contains(disk, &terms.digest)
-            && !sound.orders.contains(&(digest, terms.digest))
-        {
+        if !sound.covers(disk, digest, order.named.terms) {
             return Err(Error::Start(format!(
                 "the order or the terms of {} have changed since this release was staged; stage it again",
                 order.timetable.prefix

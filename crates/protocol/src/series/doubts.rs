@@ -1,18 +1,15 @@
 //! What a series from release 5 cannot be trusted with.
 //!
-//! That release let reviews and copies outlive their terms, and took publications that this one would not. A node
-//! stages this release only once it has no [doubt](Series::check_for_switch) of its series. So one that runs crosses
-//! the switch with its version. Nothing is judged again then, when a verdict could only stop it or change its tables.
+//! That release let reviews and copies outlive their terms, and took publications that this one would not. It takes
+//! them until just before the switch, so the one that crosses is [held](Hold) until a quorum has measured it. A
+//! [staging](Series::check_for_switch) makes the same measure, so that banks can mend a series before a night waits.
 
 use super::{
     day::Day,
     documents::Document,
-    state::{Order, Publication, Series, Signer},
+    state::{Hold, Order, Publication, Series, Signer},
 };
-use crate::{
-    Limits,
-    decisions::{Decisions, Subject},
-};
+use crate::{Limits, decisions::Decisions};
 use tidewater_base::{Committee, Disk, Revision, Roster};
 
 type Orders<'a> = [(&'a str, Revision, Order)];
@@ -67,13 +64,8 @@ impl Series {
         committee: Committee,
     ) {
         let (orders, terms) = (Vec::from_iter(decisions.orders(prefix)), self.terms);
-        // So few may be those that stayed when a quorum went back to earlier terms. The rest are a quorum.
-        let others = orders.iter().filter(|it| it.2.terms != terms);
-        // Two quorums share over t banks, and each of those has then replaced an order.
-        let subject = Subject::Order(prefix.to_owned());
-        let has_replaced = |bank| decisions.get(bank, &subject).is_some_and(|it| it.serial > 1);
-        let returners = orders.iter().filter(|it| it.2.terms == terms && has_replaced(it.0));
-        if others.clone().count() <= committee.t() && returners.count() > committee.t() {
+        if self.may_have_returned(decisions, prefix, committee) {
+            let others = orders.iter().filter(|it| it.2.terms != terms);
             self.had_quorum.extend(others.map(|(bank, revision, _)| (bank.to_string(), *revision)));
         }
         self.spend(decisions, prefix, |order| order.terms != terms);
@@ -84,6 +76,8 @@ impl Series {
                 (self.reviewed, self.carried, self.former) = (None, None, None);
             }
         }
+        let tables = self.version.as_ref().map(|it| it.tables());
+        self.hold = tables.filter(|[own, reviewed]| own != reviewed).map(|_| Hold::Unmeasured);
         for at in 0..self.publications.len() {
             let publication = &self.publications[at].publication;
             let is_sound = self.reviewed.as_ref() == Some(publication)
@@ -97,6 +91,15 @@ impl Series {
         }
         let last = self.last.as_ref().map(|night| &night.name);
         self.nights.retain(|night| Some(&night.name) <= last);
+    }
+
+    /// Whether the orders with other terms may be those that stayed, when a quorum came back to the ones in force.
+    pub fn may_have_returned(&self, all: &Decisions, prefix: &str, committee: Committee) -> bool {
+        let (alike, others): (Vec<_>, Vec<_>) =
+            all.orders(prefix).partition(|it| it.2.terms == self.terms);
+        // Two quorums share over t banks, and each of those has then replaced an order.
+        others.len() <= committee.t()
+            && alike.iter().filter(|it| it.1 > Revision::FIRST).count() > committee.t()
     }
 
     fn last_in_force(&self) -> Option<Publication> {

@@ -28,7 +28,7 @@ impl Decisions {
 impl Series {
     /// The night of this name, on the version in force.
     fn on_version(&self, name: &str) -> Option<Fixed> {
-        let version = self.version.as_ref()?;
+        let version = self.in_force()?;
         let Publication { revision, tables, .. } = version.publication;
         let last = self.last.as_ref().filter(|night| night.publication == (revision, tables));
         Some(Fixed {

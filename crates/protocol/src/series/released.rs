@@ -106,6 +106,7 @@ impl From<Series> for today::Series {
             had_quorum: BTreeMap::new(),
             spent: old.spent,
             version: old.version.map(Into::into),
+            hold: None,
             former: old.former.map(Into::into),
             granted: old.granted.into_iter().map(Day).collect(),
             checks: BTreeMap::new(),

@@ -2,7 +2,7 @@
 
 use super::{
     day::Day,
-    state::{Check, Listed, Order, Publication, Series, Signed, Signer, TermsId},
+    state::{Check, Hold, Listed, Order, Publication, Series, Signed, Signer, TermsId},
 };
 use crate::{
     Ledger, MAX_HOLIDAYS, MAX_PUBLICATIONS, Rejected,
@@ -145,7 +145,10 @@ impl Series {
         let takers = alike.clone().filter(|it| it.takes_publication).count();
         // No publication holds up a review. Liars alone can neither keep one beside it, nor drop one.
         if (if candidate.is_review { alike.count() } else { takers }) >= committee.quorum() {
+            let was_unmeasured = self.hold.take() == Some(Hold::Unmeasured);
             if takers <= committee.t() {
+                let [published, reviewed] = candidate.version.tables();
+                self.hold = (was_unmeasured && published != reviewed).then_some(Hold::Refused);
                 candidate.version.publication = candidate.version.reviewed.clone();
             }
             (self.version, self.granted) = (Some(candidate.version), granted);
@@ -167,7 +170,7 @@ impl Ledger {
         Rejected::WrongPhase.unless(self.takes_decisions())?;
         let (bank, committee) = (&roster.cards()[author].name, roster.committee());
         let series = Arc::make_mut(self.series.get_mut(prefix).ok_or(Rejected::WrongPhase)?);
-        let had_version = series.version.is_some();
+        let (had_version, was_held) = (series.in_force().is_some(), series.is_held());
         match vote {
             Vote::Publish(signed) => {
                 series.admit(roster, prefix, &signed)?;
@@ -192,6 +195,11 @@ impl Ledger {
                 let granted = Digest::of("tidewater 1 granted holidays", &days);
                 let check = Check { candidate, granted, takes_publication };
                 series.count_check((bank, committee), check, days)?;
+                if series.is_held() && !was_held {
+                    // Only copies that banks give from now on end the wait.
+                    let terms = series.terms;
+                    series.spend(&self.decisions, prefix, |order| order.terms == terms);
+                }
             }
             Vote::Holds(tables) => {
                 let all = series.publications.iter_mut();
@@ -206,7 +214,7 @@ impl Ledger {
         }
         series.mend_nights(committee.t(), |name| !self.names.contains(name));
         // Banks may have called a night when these terms were in force before.
-        if !had_version && series.version.is_some() {
+        if !had_version && series.in_force().is_some() {
             self.fix_called_nights(roster);
         }
         Ok(())

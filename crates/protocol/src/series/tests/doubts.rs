@@ -4,6 +4,8 @@ use super::*;
 use std::sync::Arc;
 use tidewater_base::MemoryDisk;
 
+const NIGHT: &str = "n-2030-01-10";
+
 /// What a node finds when it stages this release.
 fn stage(rig: &Rig) -> Result<(), String> {
     let disk = &mut MemoryDisk::default();
@@ -23,22 +25,24 @@ fn goes_on(rig: &mut Rig) -> bool {
     let (is_staged, version) = (stage(rig).is_ok(), rig.series().version.clone());
     if is_staged {
         switch(rig);
-        assert!(version.is_some() && rig.series().version == version);
+        assert!(version.is_some() && rig.series().in_force() == version.as_ref());
     }
     is_staged
 }
 
 /// Puts tables in force with no measure, as release 5 may have.
-fn force(rig: &mut Rig, job: &Job) {
+fn force(rig: &mut Rig, job: &Job) -> Publication {
     let publication = rig.publish(job, &[]);
     let series = Arc::make_mut(rig.bench.ledger.series.get_mut(PREFIX).unwrap());
-    series.version.as_mut().unwrap().publication = publication;
+    series.version.as_mut().unwrap().publication = publication.clone();
+    publication
 }
 
-/// Has each bank set its order again, in the knowledge of its first.
-fn replace_orders(rig: &mut Rig) {
-    let new = Decision::start(rig.next_revision(), rig.value(None));
-    assert_eq!(rig.bench.decide(0..7, Subject::Order(PREFIX.into()), new.after(Some(new))), None);
+/// The job of [`NIGHT`], if it has one.
+fn tonight(rig: &Rig) -> Option<Job> {
+    let night = rig.series().night(NIGHT)?;
+    assert_eq!(night.tables, rig.series().in_force().unwrap().tables());
+    Some(rig.job())
 }
 
 fn as_own(mut job: Job) -> Job {
@@ -134,6 +138,18 @@ fn unmeasured_limits_and_holidays_of_earlier_terms_stop_the_staging() {
 
 #[test]
 fn what_comes_into_force_after_the_staging_keeps_its_tables() {
+    let mut rig = Rig::usual("limits");
+    stage(&rig).unwrap();
+    force(&mut rig, &tables(USUAL, 2));
+    // One that awaits reviews must not keep it from its measure.
+    rig.publish(&tables(USUAL, 20), &[]);
+    rig.call(0..3, NIGHT);
+    switch(&mut rig);
+    assert_eq!(tonight(&rig), Some(tables(USUAL, 2)));
+}
+
+#[test]
+fn no_older_tables_stand_in_for_a_publication_that_now_needs_reviews() {
     let stated = |rows, zenith| {
         let mut job = tables(rows, 0);
         job.params.insert("group_limit".into(), vec![50, zenith, 50]);
@@ -141,16 +157,14 @@ fn what_comes_into_force_after_the_staging_keeps_its_tables() {
     };
     let mut rig = Rig::running(terms(Disclosure::Groups, "limits"), &stated(USUAL, 150));
     stage(&rig).unwrap();
-    force(&mut rig, &stated("swap house, fx zenith", 100));
+    let late = stated("swap house, fx zenith", 100);
+    let publication = force(&mut rig, &late);
     switch(&mut rig);
-    assert_eq!(rig.job(), stated(USUAL, 100));
-
-    let (first, renamed) = (tables(USUAL, 0), tables("swap house, bond zenith, fx zenith", 1));
-    let mut rig = Rig::running(terms_of(&as_own(first.clone()), "limit,cell"), &first);
-    stage(&rig).unwrap();
-    force(&mut rig, &renamed);
-    switch(&mut rig);
-    assert_eq!(rig.job(), as_own(renamed));
+    rig.call(0..3, NIGHT);
+    assert_eq!(tonight(&rig), None);
+    rig.review(0..3, &publication);
+    rig.check().unwrap();
+    assert_eq!(tonight(&rig), Some(late));
 }
 
 #[test]
@@ -189,7 +203,7 @@ fn reviews_from_before_a_night_may_be_from_earlier_terms() {
 #[test]
 fn orders_that_wait_for_two_new_terms_keep_the_series_its_quorum() {
     let mut rig = Rig::usual("limits");
-    replace_orders(&mut rig);
+    rig.order(0..7, None);
     for (banks, allow) in [(0..2, "cells"), (2..4, "holidays")] {
         rig.terms = terms(Disclosure::Groups, allow);
         rig.order(banks, None);
@@ -212,15 +226,21 @@ fn release_5_signed_the_same_for_tables_at_a_wrong_scale_as_for_sound_ones() {
     assert_eq!([misread[1], sound[1]], digests(&tables(USUAL, 0)));
 }
 
-/// Known issue 76.
 #[test]
-#[should_panic(expected = "they are in force")]
 fn limits_that_pass_unmeasured_after_the_staging_do_not_cross() {
     let mut rig = Rig::usual("limits");
     stage(&rig).unwrap();
+    // These wait for the publisher, and were given in no knowledge of the hold.
+    rig.order(0..3, Some(&tables(USUAL, 1)));
     force(&mut rig, &tables(USUAL, 20));
+    rig.call(0..3, NIGHT);
     switch(&mut rig);
-    assert!(rig.series().version.is_none() || rig.job() != tables(USUAL, 20), "they are in force");
+    rig.order(3..5, Some(&tables(USUAL, 0)));
+    assert!(rig.check().unwrap_err().contains("changes to last night's"));
+    assert_eq!(tonight(&rig), None);
+    rig.order(5..6, Some(&tables(USUAL, 0)));
+    _ = rig.check();
+    assert_eq!(tonight(&rig), Some(tables(USUAL, 0)));
 }
 
 /// Whether the first bank to name new terms still keeps to the old ones after the switch.
@@ -236,37 +256,40 @@ fn an_order_keeps_waiting_if_no_quorum_can_have_left_its_terms() {
     assert!(keeps_waiting(Rig::usual("limits")));
 }
 
-/// Known issue 80.
+/// So no rule can end the first bank's wait in the one, and let it go on in the other.
 #[test]
-#[should_panic(expected = "its wait has ended")]
-fn an_order_keeps_waiting_although_the_others_have_been_set_twice() {
-    let mut rig = Rig::usual("limits");
-    replace_orders(&mut rig);
-    assert!(keeps_waiting(rig), "its wait has ended");
+fn release_5_leaves_the_same_orders_whether_or_not_a_quorum_has_come_back() {
+    let orders = |has_come_back: bool| {
+        let mut rig = Rig::new(terms(Disclosure::Groups, "limits"));
+        let old = rig.value(None);
+        rig.terms.cold = true;
+        let (new, subject) = (rig.value(None), Subject::Order(PREFIX.into()));
+        let first = |value| Decision::start(Revision::FIRST, value);
+        let second =
+            |it| Decision::start(Revision::FIRST.next().unwrap(), it).after(Some(first(it)));
+        let theirs = first(if has_come_back { new } else { old });
+        for (banks, it) in
+            [(0..1, first(old)), (1..7, theirs), (0..1, second(new)), (1..7, second(old))]
+        {
+            assert_eq!(rig.bench.decide(banks, subject.clone(), it), None);
+        }
+        assert_eq!(rig.series().has_left("bank-000", second(new).revision), has_come_back);
+        Vec::from_iter(rig.bench.ledger.decisions.rows().map(|(_, row)| row.get(&subject)))
+    };
+    assert_eq!(orders(true), orders(false));
 }
 
-/// A series that has crossed the switch on tables which name another scale.
-fn crossed_on_misread_tables() -> Rig {
-    let own = as_own(tables(USUAL, 0));
+#[test]
+fn tables_with_other_declarations_give_no_night_and_keep_no_sound_ones_out() {
+    let (own, sound) = (as_own(tables(USUAL, 0)), as_own(tables(USUAL, 1)));
     let mut rig = Rig::running(terms_of(&own, "limit"), &own);
     let source = own.source.replacen("limit[cell]: decimal(2)", "limit[cell]: integer", 1);
     force(&mut rig, &Job { source, ..own });
     stage(&rig).unwrap_err();
     switch(&mut rig);
-    rig.call(0..3, "n-2030-01-10");
-    rig
-}
-
-#[test]
-fn tables_with_other_declarations_keep_no_sound_ones_out() {
-    let (mut rig, sound) = (crossed_on_misread_tables(), as_own(tables(USUAL, 1)));
+    rig.call(0..3, NIGHT);
+    assert!(rig.check().unwrap_err().contains("were read by a program without"));
+    assert_eq!(tonight(&rig), None);
     rig.offer(&sound, &[]).unwrap();
-    assert_eq!(rig.job(), sound);
-}
-
-/// Known issue 81.
-#[test]
-#[should_panic(expected = "were read by a program without")]
-fn tables_with_other_declarations_that_come_after_the_staging_stop_no_night() {
-    assert_eq!(crossed_on_misread_tables().job(), as_own(tables(USUAL, 0)));
+    assert_eq!(tonight(&rig), Some(sound));
 }
