@@ -5,6 +5,7 @@ use crate::{
     context::{Context, Patience, write_file, write_json},
     failure::Kind,
     job::{JobArgs, Members, READING},
+    results::code_of,
 };
 use anyhow::{Context as _, Result};
 use clap::Args;
@@ -151,25 +152,30 @@ impl Submit {
         // With a key, the command's own retries are known as repeats, whatever its token.
         let key = self.key.clone().filter(|key| parse_key(key).is_some());
         let key = key.unwrap_or_else(|| Digest(fresh_entropy()).to_string()[..32].to_owned());
-        let (submitted, submission) = loop {
-            let submitted = match self.send(context, files, revision, &key) {
-                Ok(submitted) => submitted,
-                Err(refusal) => {
-                    revision = self.ask_for_next(context, refusal)?;
-                    continue;
-                }
-            };
+        // A person's answer takes none of the time.
+        let mut start = Instant::now();
+        loop {
+            let submitted =
+                match self.send(context, files, revision, &key, &self.patience.since(start)) {
+                    Ok(submitted) => submitted,
+                    Err(refusal) => {
+                        (revision, start) = (self.ask_for_next(context, refusal)?, Instant::now());
+                        continue;
+                    }
+                };
             self.book.save_rejects(&submitted.book)?;
-            match self.follow(context, &submitted) {
+            match self.follow(context, &submitted, &self.patience.since(start)) {
                 // The node has lost it with its disk. Its revision makes it safe to send again.
-                Err(lost) if problem_of(&lost).is_some_and(|it| it.code == Code::NotFound) => {}
-                submission => break (submitted, submission?),
+                Err(lost) if code_of(&lost) == Some(Code::NotFound) => {}
+                // Only the answer to a repeat tells whether the other book is another, and stands.
+                Ok(own) if is_overtaken(&own) => {}
+                Err(withdrawn) if code_of(&withdrawn) == Some(Code::Closed) => {
+                    return Err(withdrawn);
+                }
+                own => return Ok((submitted, own.map_err(inconclusive)?)),
             }
-        };
-        if submission.state == SubmissionState::Replaced && !submission.withdrawn {
-            return Err(overtaken(context, &self.session, &submission));
+            self.patience.pause(start, "the receipt")?;
         }
-        Ok((submitted, submission))
     }
 
     fn send(
@@ -178,13 +184,14 @@ impl Submit {
         files: &[Source],
         revision: Revision,
         key: &str,
+        patience: &Patience,
     ) -> Result<Submitted> {
         let book = (!matches!(files, [file] if fits_a_query(file))).then(|| as_book(files));
         let bytes = files.iter().map(|file| file.bytes.len()).sum();
         let start = Instant::now();
-        let (early, pause) = (Cell::new(None), Cell::new(RESEND[0]));
+        let (early, pause) = (Cell::new(None::<(Problem, Instant)>), Cell::new(RESEND[0]));
         let send = |node: &Client| {
-            let limit = self.patience.for_sending(bytes).saturating_sub(start.elapsed());
+            let limit = patience.for_sending(bytes).saturating_sub(start.elapsed());
             let node = node.clone().within(limit).with_revision(revision);
             // The wait for a night or for `recover` may take hours, and a book is large.
             if let Some((refusal, due)) = early.take() {
@@ -194,7 +201,7 @@ impl Submit {
                     }
                     Err(error) => error.is_transient(),
                 };
-                if Instant::now() < due || is_early() {
+                if Instant::now() < due || refusal.code == Code::NotYet && is_early() {
                     early.set(Some((Problem::clone(&refusal), due)));
                     return Err(ClientError::Refused(refusal));
                 }
@@ -203,7 +210,9 @@ impl Submit {
                 Some(book) => node.submit(&self.session, book, Some(key)),
                 None => node.submit_csv(&self.session, &files[0], Some(key)),
             };
-            if let Err(ClientError::Refused(refusal @ Problem { code: Code::NotYet, .. })) = &sent {
+            if let Err(ClientError::Refused(refusal)) = &sent
+                && (refusal.code == Code::NotYet || refusal.may_count.is_some())
+            {
                 early.set(Some((refusal.clone(), Instant::now() + pause.get())));
                 pause.set(RESEND[1].min(2 * pause.get()));
             }
@@ -211,7 +220,7 @@ impl Submit {
         };
         let sent = match self.no_wait {
             true => context.ask(send),
-            false => context.insist(&self.patience, send),
+            false => context.insist(patience, send),
         };
         // It is not sure to have the book, however long the command has waited.
         sent.map_err(|cause| match Kind::of(&cause) {
@@ -220,12 +229,17 @@ impl Submit {
         })
     }
 
-    fn follow(&self, context: &Context, submitted: &Submitted) -> Result<Submission> {
+    fn follow(
+        &self,
+        context: &Context,
+        submitted: &Submitted,
+        patience: &Patience,
+    ) -> Result<Submission> {
         let name = &self.session;
         match self.no_wait {
             // A repeat names a submission whose fate may be known.
             true => context.ask(|node| node.wait_submitted(name, submitted, Duration::ZERO)),
-            false => context.wait(&self.patience, "the receipt", |node, wait| {
+            false => context.wait(patience, "the receipt", |node, wait| {
                 let submission = node.wait_submitted(name, submitted, wait)?;
                 Ok((submission.state != SubmissionState::Dealing).then_some(submission))
             }),
@@ -263,18 +277,20 @@ fn problem_of(error: &anyhow::Error) -> Option<&Problem> {
     }
 }
 
-/// The refusal of a book whose place another took while it was being dealt.
-pub fn overtaken(context: &Context, session: &str, own: &Submission) -> anyhow::Error {
-    let book = context.ask(|node| node.own_book(session)).ok();
-    let others = book.into_iter().flat_map(|book| [book.counted, book.later]).flatten();
-    let standing = others.map(|other| other.revision).fold(own.revision, Revision::max);
-    let message = format!(
-        "{} of the book for {session} has no receipt, as another book has taken its place, as \
-         revision {standing}; `tidewater receipt` shows which counts",
-        own.title()
-    );
-    let revision = Some(standing.get());
-    ClientError::Refused(Problem { revision, ..Problem::new(Code::Taken, message) }).into()
+/// Whether another book took its place while it was being dealt.
+fn is_overtaken(own: &Submission) -> bool {
+    match own.state {
+        SubmissionState::Replaced => !own.withdrawn || own.later.is_some(),
+        state => state == SubmissionState::Interrupted && own.later.is_some(),
+    }
+}
+
+/// Keeps a refusal that says nothing of the book, such as a token's, from passing for the book's.
+pub fn inconclusive(error: anyhow::Error) -> anyhow::Error {
+    match Kind::of(&error) {
+        Kind::Refused => Kind::Failed.because(format!("{error:#}")),
+        _ => error,
+    }
 }
 
 /// Whether a file has the receipt of a correction of this one's book.
@@ -309,12 +325,11 @@ pub fn conclude(session: &str, submission: &Submission) -> Result<String> {
             return Ok(format!("{subject} had its receipt, and a later one corrects it."));
         }
         (Dealing, _) => return Ok(format!("{subject} is saved, and not yet accepted.")),
-        (Replaced, None) => (
+        (Replaced, _) => (
             Code::NotYet,
             "was withdrawn, as the night no longer has the terms that it was read with; submit it again",
         ),
-        (Replaced | Interrupted, Some(_)) => (Code::Conflict, "was replaced by a later one"),
-        (Interrupted, None) => (
+        (Interrupted, _) => (
             Code::NotYet,
             "has no receipt, as its roster or its session ended first; submit it again, or if the \
              session has a result, `tidewater receipt` says whether it counted",

@@ -22,12 +22,9 @@ use std::{
     time::Instant,
 };
 use tidewater_base::{Digest, Revision, fresh_entropy};
-use tidewater_node::{
-    ClientError,
-    api::{
-        Code, Contribution, Phase, Problem, Progress, Report, Selection, Submission,
-        SubmissionState, Warning, WarningKind, parse_key,
-    },
+use tidewater_node::api::{
+    Code, Contribution, Phase, Progress, Report, Selection, Submission, SubmissionState, Warning,
+    WarningKind, parse_key,
 };
 use tidewater_protocol::Receipt;
 use tidewater_tables::{Readers, Source, Totals};
@@ -59,9 +56,7 @@ impl Night {
     pub fn run(self, context: &Context) -> Result<()> {
         self.attempt(context).map_err(|error| match code_of(&error) {
             // A token may end while the job waits, which says nothing of the book.
-            Some(Code::Unauthorized | Code::Forbidden) => {
-                Kind::Failed.because(format!("{error:#}"))
-            }
+            Some(Code::Unauthorized | Code::Forbidden) => books::inconclusive(error),
             _ => error,
         })
     }
@@ -88,7 +83,10 @@ impl Night {
             return outcome.map(drop);
         }
         let (totals, report) = match (outcome, job.save()) {
-            (Ok(totals), report) => (totals, report?),
+            (Ok(totals), report) => {
+                let counted = format!("revision {revision} of the book for {} counted", job.name);
+                (totals, report.context(counted).map_err(books::inconclusive)?)
+            }
             (Err(error), Ok(_)) => {
                 let out = job.out.display();
                 return Err(error.context(format!("the night's result is saved in {out}")));
@@ -125,7 +123,7 @@ struct Job<'a> {
     /// For the whole job.
     patience: Patience,
     start: Instant,
-    /// The one that it has saved.
+    /// That of the book, once it has counted.
     receipt: Option<Receipt>,
 }
 
@@ -137,16 +135,25 @@ impl Job<'_> {
     /// Files the book, and waits until the result counts it.
     fn count(&mut self) -> Result<Vec<Totals>> {
         let (totals, filed) = self.file()?;
-        ResultReader { context: self.context, patience: Some(&self.left()) }.find(&self.name)?;
-        let own = self.context.insist(&self.left(), |node| node.own_book(&self.name))?;
-        if filed.later.is_some() || own.counted.is_none_or(|counted| counted.id != filed.id) {
-            // Another book counts, or a restore has lost this one. Its repeat tells which.
-            let (_, again) = self.file()?;
-            if again.later.is_some() {
-                return Err(books::overtaken(self.context, &self.name, &again));
+        loop {
+            let patience = self.left();
+            let reader = ResultReader { context: self.context, patience: Some(&patience) };
+            let own = reader
+                .find(&self.name)
+                .and_then(|_| self.context.insist(&self.left(), |node| node.own_book(&self.name)));
+            // Whether it is another book that counts, or none, only the answer to a repeat tells.
+            match own.map(|own| own.counted) {
+                Ok(Some(counted)) if counted.id == filed.id => self.receipt = counted.receipt,
+                Ok(_) => self.receipt = self.file()?.1.receipt,
+                Err(error) if Kind::of(&error) != Kind::Refused => return Err(error),
+                Err(_) => {
+                    self.file()?;
+                    self.patience.pause(self.start, "the result")?;
+                    continue;
+                }
             }
+            return Ok(totals);
         }
-        Ok(totals)
     }
 
     /// Files the book until it has its receipt: again after a change of terms or of roster.
@@ -154,14 +161,7 @@ impl Job<'_> {
         let mut last = None;
         loop {
             self.submit.patience = self.left();
-            let (submitted, own) = match self.submit.file(self.context, &self.files, self.revision)
-            {
-                Err(refusal) if Kind::of(&refusal) == Kind::Refused => {
-                    self.await_comparison(refusal)?;
-                    continue;
-                }
-                filed => filed?,
-            };
+            let (submitted, own) = self.submit.file(self.context, &self.files, self.revision)?;
             let has_lapsed = own.withdrawn || own.state == SubmissionState::Interrupted;
             // The same submission again means that the node has taken no new one.
             if has_lapsed && last.replace((own.version, own.id.clone())) != last {
@@ -169,62 +169,13 @@ impl Job<'_> {
             }
             books::conclude(&self.name, &own)?;
             match (&own.receipt, own.later) {
-                (Some(receipt), None) => {
-                    write_json(&self.out.join(RECEIPT), receipt)?;
-                    self.receipt = Some(receipt.clone());
-                }
+                (Some(receipt), None) => write_json(&self.out.join(RECEIPT), receipt)?,
                 // The certificate stands for it.
                 (None, None) => result_folder::remove_earlier_receipt(&self.out, own.revision)?,
                 (_, Some(_)) => {}
             }
             return Ok((submitted.book.totals, own));
         }
-    }
-
-    /// Passes a refusal on only if the book is known not to count. If `recover` can tell, it waits for that.
-    fn await_comparison(&self, refusal: anyhow::Error) -> Result<()> {
-        let own = match self.context.insist(&self.left(), |node| node.own_book(&self.name)) {
-            Err(none) if Kind::of(&none) == Kind::Refused => return Err(refusal),
-            own => own?,
-        };
-        let standing = match refusal.downcast_ref() {
-            Some(ClientError::Refused(problem)) => problem.revision,
-            _ => None,
-        };
-        if standing > Some(self.revision.get()) && self.await_correction()? {
-            return Ok(());
-        }
-        let may_be_it = own.counts && own.revision.is_none_or(|it| it == self.revision);
-        let doubt = format!("{}. This node cannot tell whether it is this book", own.note);
-        match code_of(&refusal) {
-            _ if !may_be_it => Err(refusal),
-            Some(Code::Taken | Code::Closed) if own.is_unrecovered => {
-                let wait = Problem::new(Code::NotYet, doubt + "; run `tidewater recover`");
-                self.context.insist(&self.left(), |node| match node.own_book(&self.name)? {
-                    own if own.is_unrecovered => Err(ClientError::Refused(wait.clone())),
-                    _ => Ok(()),
-                })
-            }
-            Some(Code::Taken) => Err(refusal),
-            _ => Err(Kind::Failed.because(format!("{doubt}: {refusal:#}"))),
-        }
-    }
-
-    /// Waits while a correction may yet fail, and leave this book to count. Says whether it has.
-    fn await_correction(&self) -> Result<bool> {
-        let wait = "a correction has no receipt yet, so this book may still count";
-        self.context.insist(&self.left(), |node| {
-            let (progress, own) = (node.session(&self.name)?, node.own_book(&self.name)?);
-            // A night that has yet to open may never end.
-            let is_open = matches!(progress, Progress::Running(it) if it.phase == Phase::Open)
-                || own.later.is_some_and(|it| it.state == SubmissionState::Dealing);
-            match own.revision {
-                counted if is_open && counted <= Some(self.revision) => {
-                    Err(ClientError::Refused(Problem::new(Code::NotYet, wait)))
-                }
-                counted => Ok(counted == Some(self.revision)),
-            }
-        })
     }
 
     /// Whether the night takes no more books, and so has its result soon.

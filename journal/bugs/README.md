@@ -454,6 +454,8 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [bad-sector-stopped-every-start](bad-sector-stopped-every-start.md) | One bad sector stopped the node at every start |
 | [book-saved-without-its-note](book-saved-without-its-note.md) | A full disk or a crash left a book without its note and its positions |
 | [books-key-is-in-the-process-list](books-key-is-in-the-process-list.md) | A book's key could be given only where every user reads it |
+| [books-refusal-passed-for-a-verdict](books-refusal-passed-for-a-verdict.md) | `night` and `submit` exited 4 for a book that counted |
+| [books-resending-ignored-the-timeout](books-resending-ignored-the-timeout.md) | The loop that sends a lost book again ignored `--timeout` |
 | [cancelled-nights-records-stayed](cancelled-nights-records-stayed.md) | A night that was cancelled in a bank's absence kept its records |
 | [caught-up-without-the-terms](caught-up-without-the-terms.md) | A restored node had caught up before it had a night's terms |
 | [change-of-members-ends-kept-nights-unasked](change-of-members-ends-kept-nights-unasked.md) | A change of members ended kept nights without consent |
@@ -603,6 +605,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [python-leaves-the-table-of-nights](python-leaves-the-table-of-nights.md) | Python left another session's `nights.csv` in the folder |
 | [python-named-rows-taken-for-pairs](python-named-rows-taken-for-pairs.md) | Rows with two named columns were taken for cells and amounts |
 | [python-narrow-floats-lose-cents](python-narrow-floats-lose-cents.md) | NumPy's narrow floats were filed without their cents |
+| [python-night-saved-the-certificate-as-a-receipt](python-night-saved-the-certificate-as-a-receipt.md) | Python's `night` saved the certificate as `receipt.json`, which `verify` refused |
 | [python-overruns-at-a-busy-node](python-overruns-at-a-busy-node.md) | Python overran its timeout by 20 s at a node that was catching up |
 | [python-spent-stream-and-nan](python-spent-stream-and-nan.md) | Python filed a spent stream as a nil return, and NaN as zero |
 | [python-submit-gives-up-at-a-restart](python-submit-gives-up-at-a-restart.md) | Python's `submit` stopped waiting for its night when the node restarted |

@@ -4,7 +4,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 
 ## Seen once or twice
 
-- `night` and `submit` exit 4 for a book that counted, once its result is discarded.
 - A leaver's listener tells a filer that a counted book "may still come to count".
 
 ## From reading
@@ -21,5 +20,3 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - A night that a quorum cancels between the choice of a roster and the switch has no signed ending for its filers.
 - A node with little memory counts as a holder of a copy that it will not give to readers.
 - Members that have discarded a result erase its last holder's copy, so an absent bank may lose it when that holder leaves.
-- `night` exited 4 for the book that was certified, in one of 66 nights. Its node was restored while it waited for a correction.
-- The clients' loop that sends a lost book again ignores `--timeout`.

@@ -1,9 +1,14 @@
 """What a bank's daily job is told, and what it saves."""
 
+import http.client
+import http.server
+import json
 import shutil
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
 
 import pytest
 from clock import Clock
@@ -33,6 +38,7 @@ from steps import (
     everyone,
     rows,
     running,
+    secret_of,
 )
 from test_recovery import key_of, recover, rotate_and_erase, wipe
 
@@ -112,6 +118,9 @@ def test_a_counted_books_job_succeeds_after_a_crash_and_a_new_key(consortium: Co
             "night", book, out=out, session="monday"
         )
         assert "outcome" in filed.submission.receipt["statement"]
+        assert not (out / "receipt.json").exists()
+        alder.ok("receipt", "monday", "--out", out / "receipt.json")
+        alder.ok("verify", out)
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
@@ -261,6 +270,113 @@ def test_a_leaver_repeats_its_counted_book_after_a_lost_disk(consortium: Consort
     alder.lose_disk()
     alder.start()
     await_leaving(alder)
+    recover(alder)
+    alder.ok("submit", "monday", book)
+    assert alder.answer("submit", "monday", consortium.book("301.00")).returncode == REFUSED
+
+
+def test_no_job_denies_a_counted_book_once_its_result_is_discarded(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes, book=(book := consortium.book("300.00")))
+    alder.kill()
+    alder.configure(keep_results='"1s"')
+    start([alder])
+    assert soon(lambda: "no longer kept" in alder.run("result", "monday").stderr, PATIENCE)
+    for job in (["submit", "monday", book], daily_job(consortium, "--session", "monday")):
+        done = alder.answer(*job)
+        assert (done.returncode, "may count" in done.stderr) == (1, True), done
+        assert alder.answer(*job, "--revision", 2).returncode == REFUSED
+    client = tidewater.Client.from_folder(alder.folder)
+    with pytest.raises(tidewater.TidewaterError) as doubt:
+        client.night("night", book, out=consortium.root / "out", session="monday")
+    assert doubt.type is tidewater.TidewaterError
+
+
+@contextmanager
+def proxy(node: Node, before: Callable[[str, str], object]) -> Iterator[str]:
+    """Gives an address of the node's. It passes each request on that `before` does not refuse."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if refusal := before(self.command, self.path):
+                status, kind, content = 404, "application/json", json.dumps(refusal).encode()
+            else:
+                with closing(http.client.HTTPConnection(*node.endpoint())) as line:
+                    line.request(self.command, self.path, body, dict(self.headers))
+                    reply = line.getresponse()
+                    status, kind, content = (
+                        reply.status,
+                        reply.headers["Content-Type"],
+                        reply.read(),
+                    )
+            self.send_response(status)
+            self.send_header("Content-Type", kind)
+            self.send_header("Content-Length", str(len(content)))
+            self.end_headers()
+            self.wfile.write(content)
+
+        def do_GET(self) -> None:
+            self.do_POST()
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_a_book_that_is_lost_again_and_again_keeps_its_timeout(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    book, lost = consortium.book("300.00"), {"code": "not-found", "message": "submit again"}
+    with proxy(alder, lambda _, path: "/submissions/" in path and lost) as url:
+        assert (
+            alder.run("submit", "monday", book, "--url", url, "--timeout", 2).returncode == TIMEOUT
+        )
+        with pytest.raises(TimeoutError):
+            tidewater.Client(url, secret_of(alder)).submit("monday", book, timeout=2)
+
+
+def test_a_job_that_awaits_a_correction_heeds_no_refusal_but_its_books(
+    consortium: Consortium,
+) -> None:
+    """A node that has just been restored may not know the session for a moment."""
+    alder, *others = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes, book := consortium.book("300.00"))
+    alder.back_up()
+    start([alder])
+    each(Node.kill, others)
+    alder.ok("correct", "monday", consortium.book("400.00"), "--no-wait")
+    asked: list[str] = []
+    refusals = [{"code": "not-found", "message": "there is no such session"}]
+
+    def before(_: str, path: str) -> object:
+        asked.append(path)
+        return path.partition("?")[0] == "/v1/sessions/monday" and refusals and refusals.pop()
+
+    with (
+        proxy(alder, before) as url,
+        running(alder, *daily_job(consortium, "--session", "monday", "--url", url)) as job,
+    ):
+        assert soon(lambda: len(asked) > 1, PATIENCE)
+        repeat = alder.run("submit", "monday", book, "--no-wait")
+        alder.lose_disk()
+        start(others)
+        consortium.finish("monday", others)
+        alder.start()
+        assert job.wait(PATIENCE) == 0 and not refusals
+    assert repeat.returncode == UNAVAILABLE, repeat
+
+
+def test_submit_denies_no_counted_book_after_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes, book=(book := consortium.book("300.00")))
+    wipe(alder)
+    alder.ok("result", "monday", "--wait")
+    assert alder.run("submit", "monday", book, "--timeout", 2).returncode == UNAVAILABLE
     recover(alder)
     alder.ok("submit", "monday", book)
     assert alder.answer("submit", "monday", consortium.book("301.00")).returncode == REFUSED

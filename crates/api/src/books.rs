@@ -144,9 +144,6 @@ pub struct OwnBook {
     #[serde(default)]
     #[schema(value_type = Option<u64>)]
     pub revision: Option<Revision>,
-    /// Whether one counts that this node cannot tell from another book, as after a lost disk until `recover`.
-    #[serde(default)]
-    pub is_unrecovered: bool,
     /// That book, with its receipt. It is null if this node lacks the receipt, as after a restore.
     pub counted: Option<Submission>,
     /// The last submission, if it has no receipt: it is being dealt, was late, or was interrupted.

@@ -37,6 +37,19 @@ pub struct Problem {
     /// The release that the owner must stage before an `unavailable` node can answer this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub release: Option<u32>,
+    /// Set if a book is refused that may have been filed before, and may count.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub may_count: Option<Doubt>,
+}
+
+/// For how long a node cannot tell whether a book counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Doubt {
+    /// Until a correction is settled, or `recover` has run. Send the book again later.
+    Passing,
+    /// For good, as when the result is discarded.
+    Lasting,
 }
 
 /// The kinds of refusal.
@@ -80,6 +93,7 @@ impl Problem {
             revision: None,
             receipt: None,
             release: None,
+            may_count: None,
         }
     }
 
@@ -119,7 +133,6 @@ impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
             Refusal::CatchingUp => Code::Unavailable,
-            Refusal::Unrecovered(_) => Code::NotYet,
             Refusal::Unknown(_) => Code::NotFound,
             Refusal::Closed(_) | Refusal::Ended(..) => Code::Closed,
             Refusal::Conflict(_) | Refusal::OtherTerms(_) => Code::Conflict,

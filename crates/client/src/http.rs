@@ -63,6 +63,7 @@ impl ClientError {
     /// Whether the same request may succeed if it is sent again later.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unreachable { .. })
+            || matches!(self, Self::Refused(it) if it.may_count == Some(tidewater_api::Doubt::Passing))
             || matches!(self.code(), Some(Code::Unavailable | Code::Pending | Code::NotYet))
     }
 }

@@ -72,6 +72,15 @@ impl Patience {
         Self { timeout: self.timeout.map(|all| all.saturating_sub(spent)) }
     }
 
+    /// Pauses before a command that began at `start` takes its steps again, or fails if its time is up.
+    pub fn pause(&self, start: Instant, goal: &str) -> Result<()> {
+        if start.elapsed() >= self.duration() {
+            return Err(Kind::Timeout.because(format!("still waiting for {goal}")));
+        }
+        thread::sleep(RETRY_PAUSE);
+        Ok(())
+    }
+
     /// A command's arguments, with this in place of their timeout.
     pub fn put_into(&self, mut arguments: impl Iterator<Item = OsString>) -> Vec<OsString> {
         let mut kept = Vec::new();

@@ -54,6 +54,9 @@ impl Kind {
         } else if let Some(error) = error.downcast_ref::<ClientError>() {
             match error.code() {
                 _ if error.is_transient() => Self::Unavailable,
+                _ if matches!(error, ClientError::Refused(it) if it.may_count.is_some()) => {
+                    Self::Failed
+                }
                 Some(Code::Invalid | Code::TooLarge) => Self::Invalid,
                 Some(Code::CheckFailed) => Self::Unsound,
                 Some(_) => Self::Refused,
@@ -81,7 +84,11 @@ pub fn report_as(error: &anyhow::Error, is_json: bool) -> ExitCode {
     let message = format!("{error:#}");
     let line = if is_json {
         let taken = match error.downcast_ref() {
-            Some(ClientError::Refused(problem)) if problem.code == Code::Taken => Some(problem),
+            Some(ClientError::Refused(problem))
+                if problem.code == Code::Taken && kind == Kind::Refused =>
+            {
+                Some(problem)
+            }
             _ => None,
         };
         let (file, line) = match (error.downcast_ref(), error.downcast_ref()) {

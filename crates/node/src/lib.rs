@@ -56,6 +56,7 @@ mod accept;
 mod archive;
 mod audit;
 mod authorization;
+mod book_doubts;
 mod driver;
 mod error;
 mod fates;

@@ -63,7 +63,7 @@ pub(crate) async fn submit(
                 let mut notes = hub.recent.replaced_notes.lock().expect("the lock is not poisoned");
                 notes.entry(session.to_owned()).or_default().push(replaced);
             }
-            return Err(OwnBooks::of(hub, session).await?.explain(closed));
+            return Err(closed);
         }
         // The night has opened on other terms than the bank's.
         Err(unknown) if unknown.code == Code::NotFound => {
@@ -174,31 +174,26 @@ impl OwnBooks {
         let (protocol::OwnBooks { submissions, counted, is_sure }, may_regain_receipt, has_records) =
             asked.await?;
         let is_sure = is_sure && is_known(&hub.view(), name);
-        Ok(Self {
+        let mut books = Self {
             submissions: submissions.into_iter().map(Into::into).collect(),
             counted,
             is_sure,
             may_regain_receipt,
             has_records,
-        })
-    }
-
-    /// A lost disk leaves only the receipt of the book that counts.
-    pub fn take(&self, version: u32) -> Option<Submission> {
-        self.saved(version).or_else(|| self.receipted().filter(|own| own.version == version))
-    }
-
-    fn saved(&self, version: u32) -> Option<Submission> {
-        self.submissions.iter().find(|own| own.version == version).cloned()
-    }
-
-    /// Adds to the refusal of a book that it may be the one that counts.
-    fn explain(&self, mut closed: Problem) -> Problem {
-        if self.counted.as_ref().is_some_and(|counted| counted.revision.is_none()) {
-            closed.message += ". A book of this bank's counts in it, which this node's disk has \
-                               lost, so the node cannot tell whether it is this one";
+        };
+        // A repeat lists the book that a disk has lost again, but a leaver's engine takes none.
+        if let Some(counted) = books.receipted().filter(|_| hub.view().has_left())
+            && !books.submissions.contains(&counted)
+        {
+            books.submissions.retain(|own| own.version != counted.version);
+            let at = books.submissions.partition_point(|own| own.revision <= counted.revision);
+            books.submissions.insert(at, counted);
         }
-        closed
+        Ok(books)
+    }
+
+    fn take(&self, version: u32) -> Option<Submission> {
+        self.submissions.iter().find(|own| own.version == version).cloned()
     }
 
     /// The submissions, unless a later book may have replaced one that a restored disk calls accepted.
@@ -222,7 +217,7 @@ impl OwnBooks {
     fn receipted(&self) -> Option<Submission> {
         let CountedBook { version, receipt, .. } = self.counted.clone()?;
         let receipt = receipt?;
-        version.and_then(|version| self.saved(version)).or_else(|| {
+        version.and_then(|version| self.take(version)).or_else(|| {
             let protocol::BookAcceptance { version, revision, label, .. } = receipt.statement;
             let state = protocol::Submission::Accepted { receipt };
             Some(OwnSubmission { version, revision, label, later: None, state }.into())
@@ -299,7 +294,6 @@ impl OwnBooks {
         Ok(OwnBook {
             counts,
             revision: self.counted.as_ref().and_then(|it| it.revision),
-            is_unrecovered: self.counted.as_ref().is_some_and(|it| !it.is_comparable),
             counted,
             later,
             interrupted: None,
@@ -314,7 +308,6 @@ fn only_a_receipt(own: &Submission, note: String) -> OwnBook {
     OwnBook {
         counts: false,
         revision: None,
-        is_unrecovered: false,
         counted: None,
         later: None,
         interrupted: Some(own.clone()),

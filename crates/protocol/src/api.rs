@@ -319,12 +319,6 @@ pub enum Refusal {
     /// A book's revision is not above the one that stands, and it is no repeat of that.
     #[error("{0}")]
     Taken(Box<Taken>),
-    /// A lost disk and a rotated key have taken all that tells a repeat of the book that counts.
-    #[error(
-        "a book of this bank's counts in {0:?}, and this disk cannot tell whether it is this one; \
-         run `tidewater recover`"
-    )]
-    Unrecovered(String),
     /// The request clashes with what is already recorded.
     #[error("{0}")]
     Conflict(String),

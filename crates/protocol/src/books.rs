@@ -87,6 +87,10 @@ pub struct OwnBooks {
 /// The book that counts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CountedBook {
+    /// The fingerprint of its session's roster.
+    pub roster: Digest,
+    /// The digest of its input.
+    pub input: Digest,
     /// The version of its submission, if this disk has that.
     pub version: Option<u32>,
     /// Its revision, unless only the certificate is left of it.

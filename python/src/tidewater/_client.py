@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import math
 import re
 import secrets
 import time
@@ -22,11 +23,11 @@ from ._errors import (
     InvalidError,
     NotYetError,
     RefusedError,
-    TakenError,
+    TidewaterError,
     UnavailableError,
 )
 from ._files import BookReading, Data, File, layout_text, load, load_book
-from ._http import Line, persist, safe_address, trusting
+from ._http import RETRY_S, Line, persist, safe_address, trusting
 from ._jobs import Job, describe_job
 from ._night import DailyJob
 from ._saving import Part, StrPath, replace_result, save
@@ -408,31 +409,33 @@ class Client:
                 early, due, pause = refusal, time.monotonic() + pause, min(2 * pause, 10)
                 raise
 
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+
+        def left() -> float:
+            return max(deadline - time.monotonic(), 0)
+
+        # Once the node has been there, it may have the book, and is waited for.
+        passing: type[UnavailableError] = NotYetError
         while True:
-            began = time.monotonic()
             try:
-                saved = persist(send, timeout, NotYetError)
+                saved = persist(send, left(), passing)
             except UnavailableError as error:
                 if not early and not isinstance(error.__cause__, ConnectionResetError):
                     raise
-                # The node was there, and may have the book, so it is waited for.
-                saved = persist(send, timeout and max(began + timeout - time.monotonic(), 0))
-            if answer := self._follow(path, saved, timeout):
+                saved = persist(send, left())
+            if answer := self._follow(path, saved, left()):
                 return saved, answer
+            if not left():
+                raise TimeoutError(f"still waiting for the receipt after {timeout} s")
+            passing = UnavailableError
+            time.sleep(RETRY_S)
 
     def _conclude(self, session: str, revision: int, saved: Json, answer: Json) -> Submission:
         state, subject = answer["state"], f"revision {revision} for {session!r}"
-        if state == "replaced" and not answer["withdrawn"]:
-            own = self.own_book(session)
-            others = [it["revision"] for it in (own["counted"], own["later"]) if it]
-            standing = max([revision, *others])
-            raise TakenError(
-                f"another book has replaced {subject}, as revision {standing}", standing
-            )
         if answer["withdrawn"]:
             cause = "the night no longer has the terms that it was read with"
             raise NotYetError(f"{subject} was withdrawn, as {cause}; submit it again")
-        if state == "interrupted" and answer["later"] is None:
+        if state == "interrupted":
             raise NotYetError(f"{subject} was interrupted by a change of roster; submit it again")
         if state != "accepted":
             raise RefusedError(state, f"{subject} {_fate(answer)}")
@@ -441,7 +444,7 @@ class Client:
         return Submission(saved["version"], totals, receipt, answer["later"], revision)
 
     def _follow(self, path: str, saved: Json, timeout: float | None) -> Json | None:
-        """What became of a submission, or nothing if the node has lost it with its disk."""
+        """What became of a submission, or nothing if only the answer to a repeat can tell."""
 
         def is_settled(answer: Json) -> bool:
             return bool(answer["id"] != saved["id"] or answer["state"] != "dealing")
@@ -449,10 +452,14 @@ class Client:
         try:
             answer = self._line.poll(f"{path}/{saved['version']}?", is_settled, timeout)
         except RefusedError as refusal:
-            if refusal.code != "not-found":
+            if refusal.code == "closed":
                 raise
+            if refusal.code != "not-found":
+                raise TidewaterError(f"the book is saved, and may count: {refusal}") from refusal
             return None
-        return dict(answer) if answer["id"] == saved["id"] else None
+        is_replaced = answer["state"] == "replaced" and not answer["withdrawn"]
+        is_followed = answer["state"] in ("replaced", "interrupted") and answer["later"] is not None
+        return None if answer["id"] != saved["id"] or is_replaced or is_followed else dict(answer)
 
     def receipt(self, session: str, *, proof: StrPath | None = None) -> Json:
         """The receipt of the book that counts. `proof` is a file for what ties it to that book.

@@ -33,7 +33,7 @@ _ANSWER_S = 120.0
 _POLL_S = 10.0
 # How long after a timeout an answer is still awaited.
 _LAST_ANSWER_S = 10.0
-_RETRY_S = 0.2
+RETRY_S = 0.2
 # How long one request bears with a node that is catching up, or with a proxy that has lost it.
 _CATCH_UP_S = 30.0
 # The longest path that fits a socket's address on every Unix.
@@ -113,7 +113,7 @@ class Line:
                 deadline = min(deadline, time.monotonic() + _CATCH_UP_S)
                 if time.monotonic() > deadline:
                     raise
-                time.sleep(_RETRY_S)
+                time.sleep(RETRY_S)
 
     def decide(
         self,
@@ -186,7 +186,7 @@ class Line:
                     raise
                 if time.monotonic() >= deadline:
                     raise TimeoutError(f"after {timeout} s: {error}") from error
-            time.sleep(_RETRY_S)
+            time.sleep(RETRY_S)
 
     def poll(self, path: str, done: Callable[[Any], bool], timeout: float | None) -> Any:
         """Repeats a long poll. `path` ends where a query parameter may start."""
@@ -218,7 +218,7 @@ class Line:
             except UnavailableError as error:
                 if time.monotonic() - began < left + _LAST_ANSWER_S:
                     raise
-                raise TimeoutError(f"the node has not answered within {timeout} s") from error
+                raise TimeoutError("the node has not answered within the timeout") from error
 
         return persist(timed, timeout)
 
@@ -298,10 +298,10 @@ def persist(
         except passing:
             if not left or time.monotonic() > deadline + _LAST_ANSWER_S / 2:
                 raise
-            time.sleep(_RETRY_S)
+            time.sleep(RETRY_S)
             continue
         if not left:
-            raise TimeoutError(f"still waiting after {timeout} s; status() says why")
+            raise TimeoutError("still waiting at the timeout; status() says why")
 
 
 def _refusal(status: int, content: bytes) -> TidewaterError:
@@ -319,8 +319,10 @@ def _refusal(status: int, content: bytes) -> TidewaterError:
         return TidewaterError(f"the answer, HTTP {status}, is not a Tidewater node's")
     if code in ("invalid", "too-large"):
         return InvalidError(message)
-    if code == "not-yet":
+    if code == "not-yet" or problem.get("may_count") == "passing":
         return NotYetError(message)
+    if problem.get("may_count"):
+        return TidewaterError(message)
     if code == "taken":
         return TakenError(message, problem["revision"])
     return _Busy(message) if code in ("unavailable", "pending") else RefusedError(code, message)

@@ -10,13 +10,14 @@ import uuid
 from collections.abc import Callable
 from contextlib import suppress
 from copy import copy
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote
 
-from ._errors import NotYetError, RefusedError, TakenError, TidewaterError
+from ._errors import RefusedError, TidewaterError
 from ._files import File
-from ._http import Line, persist
+from ._http import RETRY_S, Line, persist
 from ._saving import StrPath, replace_result, save
 from ._values import Night, Report, Submission, read_report
 
@@ -52,17 +53,24 @@ class DailyJob:
             replace_result(self.out, name, [])
         key = _key(self.out)
         try:
-            submission = self.count(name, key)
+            submission, receipt = self.count(name, key)
         except RefusedError as refusal:
+            # A token may end while the job waits, which says nothing of the book.
+            if refusal.code in ("unauthorized", "forbidden"):
+                raise TidewaterError(str(refusal)) from refusal
             with suppress(RefusedError, TimeoutError, ConnectionError):
                 if self.phase(name) not in ("approving", "open"):
                     self.save(name)
                     refusal.add_note(f"The night's result is saved in {self.out}.")
             raise
-        report = self.save(name)
+        try:
+            report = self.save(name)
+        except RefusedError as refusal:
+            counted = f"revision {self.revision} of the book for {name} counted"
+            raise TidewaterError(f"{counted}: {refusal}") from refusal
         # Another night's job may have taken it away meanwhile.
-        if submission.receipt is not None and submission.later is None:
-            save(self.out / "receipt.json", _pretty(submission.receipt), private=False)
+        if receipt is not None:
+            save(self.out / "receipt.json", _pretty(receipt), private=False)
         if report.contribution != "counted":
             raise RefusedError(report.contribution, f"{name}: {report.notes[0]}")
         return Night(name, submission, report)
@@ -90,32 +98,35 @@ class DailyJob:
         """Takes a step, again and again while the node is away."""
         return persist(lambda _: [step()], self.left())[0]
 
-    def count(self, name: str, key: str) -> Submission:
-        """Files the book, and waits until the result counts it."""
+    def count(self, name: str, key: str) -> tuple[Submission, object]:
+        """Files the book, and waits until the result counts it. Gives any receipt too."""
         submission, filed = self.file(name, key)
-        self.node._delivered(name, self.left())
-        counted = self.get(f"/v1/sessions/{quote(name, safe='')}/book")["counted"]
-        if submission.later is not None or not counted or counted["id"] != filed["id"]:
-            # Another book counts, or a restore has lost this one. Its repeat tells which.
-            submission, _ = self.file(name, key)
-            if counted and submission.later is not None:
-                standing = counted["revision"]
-                raise TakenError(f"revision {standing} counts in {name!r}", standing)
-        return submission
+
+        def settle(_: float) -> tuple[Submission, object] | None:
+            # Whether it is another book that counts, or none, only the answer to a repeat tells.
+            try:
+                self.node._delivered(name, self.left())
+                counted = self.get(f"/v1/sessions/{quote(name, safe='')}/book")["counted"]
+            except RefusedError as refusal:
+                if refusal.code == "abandoned":
+                    raise
+                self.file(name, key)
+                time.sleep(RETRY_S)
+                return None
+            if counted and counted["id"] == filed["id"]:
+                return replace(submission, later=None), counted["receipt"]
+            repeated, own = self.file(name, key)
+            return replace(repeated, later=None), own["receipt"]
+
+        return persist(settle, self.left())
 
     def file(self, name: str, key: str) -> tuple[Submission, dict[str, Any]]:
         """Files the book until it has its receipt: again after a change of terms or of roster."""
         node, last = self.node, None
         while True:
-            try:
-                saved, own = self.insist(
-                    lambda: node._file(
-                        name, self.files, self.revision, key, self.left(), self.rejects
-                    )
-                )
-            except RefusedError as refusal:
-                self.await_comparison(name, refusal)
-                continue
+            saved, own = self.insist(
+                lambda: node._file(name, self.files, self.revision, key, self.left(), self.rejects)
+            )
             has_lapsed = own["withdrawn"] or own["state"] == "interrupted"
             # The same submission again means that the node has taken no new one.
             if not has_lapsed or last == _identity(own):
@@ -131,40 +142,6 @@ class DailyJob:
         elif submission.later is None:
             save(path, _pretty(submission.receipt), private=False)
         return submission, own
-
-    def await_comparison(self, name: str, refusal: RefusedError) -> None:
-        """Passes a refusal on only if the book is known not to count, or waits for `recover`."""
-        path = f"/v1/sessions/{quote(name, safe='')}/book"
-        try:
-            own = self.get(path)
-        except RefusedError:
-            raise refusal from None
-
-        def has_correction_failed() -> bool:
-            phase, book = self.phase(name), self.get(path)
-            # A night that has yet to open may never end.
-            is_open = phase == "open" or (book.get("later") or {}).get("state") == "dealing"
-            if (counted := book.get("revision") or 0) <= self.revision and is_open:
-                raise NotYetError("a correction has no receipt yet, so this book may still count")
-            return counted == self.revision
-
-        is_corrected = isinstance(refusal, TakenError) and refusal.revision > self.revision
-        if is_corrected and self.insist(has_correction_failed):
-            return
-        if not own["counts"] or own.get("revision", 0) not in (None, self.revision):
-            raise refusal
-        doubt = f"{own['note']}. This node cannot tell whether it is this book"
-
-        def check_recovered() -> None:
-            if self.get(path)["is_unrecovered"]:
-                raise NotYetError(f"{doubt}; run `tidewater recover`")
-
-        if refusal.code in ("taken", "closed") and own["is_unrecovered"]:
-            self.insist(check_recovered)
-        elif refusal.code in ("closed", "conflict", "not-found"):
-            raise TidewaterError(f"{doubt}: {refusal}") from refusal
-        else:
-            raise refusal
 
     def phase(self, name: str) -> str | None:
         running = self.get(f"/v1/sessions/{quote(name, safe='')}").get("running")

@@ -385,8 +385,15 @@ impl FileJudge<'_> {
                         && self.signers(&receipt).is_ok()
                 })
             };
+            // `receipt --out` saves the certificate for a receipt that is lost.
+            let stands_for_one = || {
+                let copy = read_if_there::<Certificate>(folder, &name).ok().flatten();
+                copy.is_some_and(|it| {
+                    it.statement == certificate.statement && self.signers(&it).is_ok()
+                })
+            };
             let is_known = name == CERTIFICATE || name == EVIDENCE;
-            if is_known || (name.ends_with(".json") && is_receipt()) {
+            if is_known || (name.ends_with(".json") && (is_receipt() || stands_for_one())) {
                 files.checked.push(name);
             } else {
                 files.unchecked.push(name);

@@ -8,6 +8,7 @@ use super::{
 use crate::{
     api::*,
     authorization,
+    book_doubts::Evidence,
     hub::{Hub, blocking, parsing},
     layouts,
     own_books::{self, OwnBooks},
@@ -171,7 +172,11 @@ pub(super) async fn submit(
     options.retain(|(option, _)| !matches!(&**option, "revision" | "proposal" | "roster"));
     let revision = numbered.revision()?;
     let key = headers.get("idempotency-key").and_then(|key| parse_key(key.to_str().ok()?));
-    let terms = reading_terms(&hub, &session).await?;
+    let evidence = Evidence::of(&hub, &session, revision).await?;
+    let terms = match reading_terms(&hub, &session).await {
+        Ok(terms) => terms,
+        Err(refusal) => return Err(evidence.weigh(&hub, refusal, false).await),
+    };
     let ReadingTerms { roster, proposal, .. } = terms;
     let named = [(meant.roster, roster), (meant.proposal, proposal)];
     if named.iter().any(|(named, present)| named.is_some_and(|named| named != *present)) {
@@ -207,7 +212,10 @@ pub(super) async fn submit(
     if filed.as_ref().is_err_and(|problem| problem.code == Code::Closed) {
         crate::records::secure_notes(&hub, &session).await;
     }
-    let Submission { revision, version, id, .. } = filed?;
+    let Submission { revision, version, id, .. } = match filed {
+        Ok(filed) => filed,
+        Err(refusal) => return Err(evidence.weigh(&hub, refusal, true).await),
+    };
     let (own, name) = (hub.clone(), session.clone());
     let publication = blocking(move || results::edition(&own, &name, proposal)).await?;
     // The book is filed whatever comes of this, and the node tries again.
@@ -239,11 +247,6 @@ pub(super) async fn submission(
     let mut views = hub.watch();
     loop {
         let found = list(&hub, &name).await?.into_iter().find(|found| found.version == version);
-        let found = match found {
-            // A leaver takes no book in again.
-            None if hub.view().has_left() => OwnBooks::of(&hub, &name).await?.take(version),
-            found => found,
-        };
         let found = found.ok_or_else(|| {
             Problem::new(
                 Code::NotFound,
@@ -441,12 +444,12 @@ struct ReadingTerms {
 async fn reading_terms(hub: &Arc<Hub>, name: &str) -> Result<ReadingTerms, Problem> {
     let view = hub.view();
     match (view.plans.get(name).cloned(), view.result(name)) {
+        (_, Some(result)) if result.abandoned => Err(own_books::abandoned(name)),
         (Some((proposal, plan)), _) => {
             let service = view.service()?;
             let roster = service.identity.roster.id();
             Ok(ReadingTerms { roster, proposal, plan, banks: service.banks() })
         }
-        (None, Some(result)) if result.abandoned => Err(own_books::abandoned(name)),
         // A client that lost its answer may repeat a submission after the session has finished.
         (None, Some(_)) => {
             results::with(hub, name, |hub, summary| {

@@ -303,6 +303,18 @@ impl Engine {
         Filings::load(disk, session).report(identity, ledger, &self.tasks.results, *active, disk)
     }
 
+    /// The revision of this bank's input to a session that the ledger has yet to accept, whichever disk dealt it.
+    pub fn pending_revision(&self, session: &str) -> Option<tidewater_base::Revision> {
+        let open = self.ledger().session_named(session).filter(|it| !it.is_sealed())?;
+        open.pending_of(self.shared.identity.me)?.revision()
+    }
+
+    /// Whether `recover` may bring back what tells a session's counted book from others.
+    pub fn may_recover(&self, session: &str, book: &crate::CountedBook) -> bool {
+        let records = &self.tasks.records;
+        !records.is_current() || records.has_opening(book.roster, session, book.input)
+    }
+
     /// Whether the book that counts in a session has an offer's figures, under any revision.
     /// They are compared only for a sender that could repeat that book.
     pub fn counted_with(&self, disk: &mut dyn Disk, session: &str, offer: &Offer) -> bool {

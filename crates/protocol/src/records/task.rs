@@ -317,6 +317,13 @@ impl Records {
         !self.is_settled(results) || self.own.is_gathering_receipt(session)
     }
 
+    /// Whether `recover` would bring back what opens the label of this input, of a roster's session.
+    pub(crate) fn has_opening(&self, roster: Digest, session: &str, input: Digest) -> bool {
+        self.store
+            .own(Bucket::of(roster, session), Kind::Opening(input))
+            .is_some_and(Head::is_sealed)
+    }
+
     /// Whether this bank has discarded a result, on this disk or a lost one.
     pub(crate) fn has_discarded(&self, (roster, session): (Digest, &String)) -> bool {
         self.store.own(Bucket::of(roster, session), Kind::Discard).is_some_and(discards::stands)
@@ -567,11 +574,5 @@ impl OwnRecords for Records {
         self.check_key()?;
         let is_full = self.store.own_usage().percent_of_books() >= FULL_PERCENT;
         if is_full { Err(no_room()) } else { Ok(()) }
-    }
-
-    fn has_opening(&self, roster: Digest, session: &str, input: Digest) -> bool {
-        self.store
-            .own(Bucket::of(roster, session), Kind::Opening(input))
-            .is_some_and(Head::is_sealed)
     }
 }

@@ -27,9 +27,10 @@ impl Desk {
     ) -> Result<u32, Refusal> {
         if let Some(closure) = self.closure(cx, &name) {
             return match self.filings.get_mut(&name) {
-                Some(filings) => filings.repeat_when_closed(cx, results, records, &offer, closure),
-                None => Filings::load(cx.disk, &name)
-                    .repeat_when_closed(cx, results, records, &offer, closure),
+                Some(filings) => filings.repeat_when_closed(cx, results, &offer, closure),
+                None => {
+                    Filings::load(cx.disk, &name).repeat_when_closed(cx, results, &offer, closure)
+                }
             };
         }
         let session = cx.ledger.session_named(&name);

@@ -88,6 +88,8 @@ impl Filings {
             submissions.sort_by_key(|own| own.version);
         }
         let counted = counted.map(|counted| CountedBook {
+            roster: counted.roster,
+            input: counted.input,
             version: counting.map(|at| self.saved.entries[at].number),
             revision: counted.revision,
             is_comparable: self.commitment_to(disk, &counted).is_some(),

@@ -16,19 +16,12 @@ use tidewater_base::{Digest, Disk, Identity, Precedence, Revision, Secrets};
 pub(crate) trait OwnRecords {
     /// Refuses a new book whose records `recover` could not bring back.
     fn admit_book(&self) -> Result<(), Refusal>;
-
-    /// Whether `recover` would bring back what opens the label of this input, of a roster's session.
-    fn has_opening(&self, roster: Digest, session: &str, input: Digest) -> bool;
 }
 
 #[cfg(test)]
 impl OwnRecords for () {
     fn admit_book(&self) -> Result<(), Refusal> {
         Ok(())
-    }
-
-    fn has_opening(&self, _: Digest, _: &str, _: Digest) -> bool {
-        false
     }
 }
 
@@ -69,7 +62,6 @@ impl Filings {
         &mut self,
         cx: &mut Cx,
         results: &Results,
-        records: &impl OwnRecords,
         offer: &Offer,
         closure: Refusal,
     ) -> Result<u32, Refusal> {
@@ -82,20 +74,6 @@ impl Filings {
         };
         if let Some(version) = self.repeat_of_counted(cx, results, offer, &counted) {
             return Ok(version);
-        }
-        // It may be the book that counts, so it is not called another while its record can still tell.
-        let has_secret = results.epoch(counted.roster).is_some_and(|it| it.secrets.is_some());
-        if !has_secret
-            && offer.sender >= Sender::Reader
-            && counted.fits(offer)
-            && self.commitment_to(cx.disk, &counted).is_none()
-        {
-            if records.has_opening(counted.roster, &self.name, counted.input) {
-                return Err(Refusal::Unrecovered(self.name.clone()));
-            }
-            if !cx.io.has_records {
-                return Err(Refusal::CatchingUp);
-            }
         }
         Err(match counted.revision {
             Some(standing) if offer.revision <= standing => {

@@ -1,0 +1,109 @@
+//! Whether a book that the node has refused may count all the same.
+//!
+//! A refusal only says that nothing was filed. The same book may have been filed before, so a job takes
+//! one as final only if this finds no [`Doubt`]. No answer here depends on the figures.
+
+use crate::{
+    api::{Code, Doubt, Problem},
+    hub::{Hub, View},
+};
+use tidewater_base::Revision;
+use tidewater_protocol::{CountedBook, OwnBooks, Submission, decisions::Subject};
+
+/// What the engine knows, at one moment, of a session's books of one revision.
+pub(crate) struct Evidence {
+    session: String,
+    revision: Revision,
+    /// The book that counts, if it may have that revision.
+    counted: Option<CountedBook>,
+    /// Whether `recover` may yet bring back what tells that one from others.
+    may_recover: bool,
+    /// Whether this disk has filed one.
+    was_filed: bool,
+    /// Whether one would come to count if its correction failed.
+    is_undecided: bool,
+}
+
+impl Evidence {
+    pub async fn of(hub: &Hub, session: &str, revision: Revision) -> Result<Self, Problem> {
+        let (service, session) = (hub.view().service()?.clone(), session.to_owned());
+        let asked = service.query(move |engine, disk| {
+            let OwnBooks { mut submissions, counted, .. } = engine.books(disk, &session);
+            submissions.retain(|own| own.revision == revision);
+            let is_beaten = counted.as_ref().is_some_and(|it| it.revision > Some(revision));
+            // Until the ledger has the correction, a backup would deal its draft.
+            let is_unlogged = engine.decisions().pending(&Subject::Book(session.clone())).is_some();
+            let is_on_its_way = engine.pending_revision(&session) == Some(revision)
+                || submissions.iter().any(|own| is_unlogged || own.state == Submission::Dealing);
+            let fits = |it| [revision, Revision::IMPORTED].contains(&it);
+            let counted = counted.filter(|it| it.revision.is_none_or(fits));
+            Self {
+                may_recover: counted.as_ref().is_some_and(|it| engine.may_recover(&session, it)),
+                counted,
+                was_filed: !submissions.is_empty(),
+                is_undecided: is_on_its_way && !is_beaten,
+                session,
+                revision,
+            }
+        });
+        asked.await
+    }
+
+    /// Adds any doubt to a refusal that has come since this was read. Unless the book `was_read`, nothing has
+    /// compared it.
+    pub async fn weigh(&self, hub: &Hub, mut refusal: Problem, was_read: bool) -> Problem {
+        if !matches!(refusal.code, Code::Taken | Code::Closed | Code::Conflict | Code::NotFound) {
+            return refusal;
+        }
+        let now = match Self::of(hub, &self.session, self.revision).await {
+            Ok(now) => now,
+            Err(failure) => return failure,
+        };
+        let view = hub.view();
+        // The refusal is of some moment between the two, and `recover` may have ended since.
+        let found = [&now, self].iter().find_map(|it| it.doubt(&view, &refusal, was_read));
+        if let Some((doubt, cause)) = found {
+            refusal.message = format!("this book may count, as {cause}. ({})", refusal.message);
+            refusal.may_count = Some(doubt);
+        }
+        refusal
+    }
+
+    fn doubt(
+        &self,
+        view: &View,
+        refusal: &Problem,
+        was_read: bool,
+    ) -> Option<(Doubt, &'static str)> {
+        let (name, result) = (&self.session, view.result(&self.session));
+        if view.ending(name).is_some() || result.is_some_and(|it| it.abandoned) {
+            return None;
+        }
+        if refusal.revision > Some(self.revision.get()) {
+            return (self.counted.is_some() || self.is_undecided)
+                .then_some((Doubt::Passing, "its correction has no receipt yet"));
+        }
+        let Some(counted) = &self.counted else {
+            let is_lacking = self.was_filed && view.ran_earlier(name) || *refusal == view.behind();
+            return (result.is_none() && is_lacking)
+                .then_some((Doubt::Lasting, "this node lacks the result"));
+        };
+        if !was_read || refusal.code == Code::NotFound {
+            Some((
+                Doubt::Lasting,
+                "one of this bank's does, and this node lacks the terms to read it",
+            ))
+        } else if counted.is_comparable {
+            None
+        } else if self.may_recover {
+            let cause =
+                "one of this bank's does, which this disk has lost; run `tidewater recover`";
+            Some((Doubt::Passing, cause))
+        } else {
+            Some((
+                Doubt::Lasting,
+                "one of this bank's does, and this node can no longer compare them",
+            ))
+        }
+    }
+}
