@@ -557,6 +557,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [link-keys-went-with-the-disk](link-keys-went-with-the-disk.md) | After a rotation and a lost disk, a member never served a leaver again |
 | [linked-key-is-not-erased](linked-key-is-not-erased.md) | A retired key behind a link was not erased |
 | [listener-without-a-part-hides-copies](listener-without-a-part-hides-copies.md) | A listener that lacked a reader's part hid the copies that had it |
+| [lone-terms-went-with-the-disk](lone-terms-went-with-the-disk.md) | A lost disk lost terms that only its bank had approved |
 | [lost-disk-loses-the-consent-to-forget](lost-disk-loses-the-consent-to-forget.md) | A lost disk lost a bank's `--forget-kept` |
 | [lost-disk-silences-a-rosters-approval](lost-disk-silences-a-rosters-approval.md) | A lost disk silenced a confirmed `roster approve` |
 | [lost-disk-undid-discards](lost-disk-undid-discards.md) | A lost disk undid the bank's discards |
@@ -581,7 +582,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
 | [open-kept-nights-fill-a-small-node](open-kept-nights-fill-a-small-node.md) | Kept nights fill a small node's disk |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
-| [open-lone-terms](open-lone-terms.md) | A lost disk loses terms that only its bank has approved |
 | [open-oldest-report-loses-its-changes](open-oldest-report-loses-its-changes.md) | The switch takes the changes out of the oldest night's report |
 | [open-restored-node-stalls-beside-kept-nights](open-restored-node-stalls-beside-kept-nights.md) | A restored node never catches up beside kept nights |
 | [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |

@@ -107,6 +107,16 @@ def test_a_book_that_waited_for_its_night_has_its_warning_kept(consortium: Conso
     assert "set-aside" in warnings(alder, "monday")
 
 
+def test_terms_that_only_this_bank_approved_come_back_after_a_lost_disk(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = consortium.found()
+    consortium.open("monday", [alder])
+    wipe(alder)
+    assert "terms" in alder.json("recover", "--key", key_of(alder))["recovered"]
+    assert soon(lambda: alder.session("monday").get("approved"), PATIENCE)
+
+
 def test_terms_that_wait_for_other_banks_come_back_and_then_go(consortium: Consortium) -> None:
     alder, *others = consortium.found()
 

@@ -68,8 +68,6 @@ pub(crate) struct Recent {
     pub has_new_positions: AtomicBool,
     /// By session, the serials of the notes whose records are yet to be discarded.
     pub replaced_notes: Mutex<BTreeMap<String, Vec<u64>>>,
-    /// Since when only this bank has approved these terms.
-    pub lone_terms: Mutex<BTreeMap<tidewater_base::Digest, std::time::Instant>>,
     /// Held while the orders' records are made.
     pub sealing_orders: tokio::sync::Mutex<()>,
 }

@@ -5,6 +5,7 @@ mod terms;
 
 use orders::{PAUSE, POLL};
 pub(crate) use orders::{admit_order, secure_order};
+pub(crate) use terms::secure_terms;
 
 use crate::{
     api::{Code, Problem, ResultSummary},

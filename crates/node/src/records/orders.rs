@@ -137,7 +137,7 @@ pub(crate) async fn admit_order(hub: &Hub, order: &Standing) -> Result<(), Probl
 }
 
 /// At least what so many bytes take once they are sealed, to as many keys as a bank can have.
-fn sealed_len(len: usize) -> usize {
+pub(super) fn sealed_len(len: usize) -> usize {
     len + len / 1024 + (64 << 10)
 }
 

@@ -1,20 +1,76 @@
 //! The records of terms that only this bank has approved, by hand. The ledger has only their digest.
 
-use crate::{api::Problem, hub::Hub, series::is_night_of};
+use super::orders::{POLL, sealed_len};
+use crate::{
+    api::{Code, Problem},
+    hub::Hub,
+};
 use std::time::{Duration, Instant};
-use tidewater_base::{Digest, PartySet};
+use tidewater_base::{Digest, Revision};
 use tidewater_protocol::{
-    Input,
+    Engine, Input, Refusal,
     archive::PROPOSALS,
     decisions::Subject,
     records::{Bucket, Content, Kind, Tagged},
 };
 
-/// Banks mostly approve together, and each would otherwise send its catalogue to all.
-const ALONE_FOR: Duration = Duration::from_secs(10);
-
 fn record(terms: Digest) -> Tagged {
     (Bucket::ORDERS, Kind::Terms(terms), terms)
+}
+
+/// Those terms. Of banks that approve together, only the first in the log ever has any.
+fn lone(engine: &Engine) -> Vec<Digest> {
+    let (ledger, own) = (engine.ledger(), engine.decisions());
+    let is_lone = |(name, terms): &(&str, Digest)| {
+        let subject = Subject::Approval((*name).into());
+        let all = ledger.decisions.rows().filter_map(|(_, row)| row.get(&subject));
+        let mut alike = all.filter(|it| it.value.digest() == Some(*terms));
+        // An order gives its nights' terms again.
+        alike
+            .next()
+            .is_some_and(|it| Some(it) == own.logged(&subject) && it.revision != Revision::IMPORTED)
+            && alike.next().is_none()
+            && ledger.session_named(name).is_none()
+    };
+    own.approvals().filter(is_lone).map(|(_, terms)| terms).collect()
+}
+
+/// Waits until terms that the bank has approved would outlast its disk.
+pub(crate) async fn secure_terms(hub: &Hub, terms: Digest, wait: Duration) -> Result<(), Problem> {
+    let start = Instant::now();
+    // A change of roster fails a query, and the next engine has the answer.
+    while is_secure(hub, terms).await != Ok(true) {
+        hub.view().check_membership()?;
+        if start.elapsed() >= wait || hub.has_ended() {
+            let cause = "the approval stands, but a quorum has yet to store its terms, so a lost disk \
+                         would lose them. This node goes on trying; repeat the request to be sure of it";
+            return Err(Problem::new(Code::Pending, cause));
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(())
+}
+
+async fn is_secure(hub: &Hub, terms: Digest) -> Result<bool, Problem> {
+    let view = hub.view();
+    let asked = view.service()?.query(move |engine, disk| {
+        let (own, tagged) = (engine.records(), record(terms));
+        if !lone(engine).contains(&terms) || own.is_kept(tagged) {
+            return (true, false);
+        }
+        if !own.is_current() || !own.is_due(tagged) {
+            return (false, false);
+        }
+        // A bank that can make no record files no book either, and is told so then. Others may need its approval.
+        let len = PROPOSALS.salvage_bytes(disk, &terms).map_or(0, |it| it.len());
+        let checked = own.check_key().and_then(|()| own.check_room(tagged.1, sealed_len(len)));
+        (matches!(checked, Err(Refusal::Conflict(_))), checked.is_ok())
+    });
+    let (is_secure, is_due) = asked.await?;
+    if is_due {
+        tend(hub).await?;
+    }
+    Ok(is_secure && view.engine.active)
 }
 
 /// Makes those records, and discards them once the session has opened or the approval has ended.
@@ -23,29 +79,12 @@ pub(super) async fn tend(hub: &Hub) -> Result<(), Problem> {
     if !view.engine.active {
         return Ok(());
     }
-    let (service, decisions) = (view.service()?, &view.engine.decisions);
-    let only_own = PartySet::from_iter([service.identity.me]);
+    let service = view.service()?;
     let asked = service.query(move |engine, _| {
-        let ledger = engine.ledger();
-        let lone = ledger.approvals.iter().filter(|(_, by)| *by == only_own);
-        let open = ledger.sessions.values().map(|session| session.terms.proposal);
-        let lone = lone.map(|(terms, _)| (terms.name.clone(), terms.proposal));
-        (Vec::from_iter(lone), Vec::from_iter(open), engine.records().sealed())
+        let open = engine.ledger().sessions.values().map(|session| session.terms.proposal);
+        (lone(engine), Vec::from_iter(open), engine.records().sealed(), engine.decisions())
     });
-    let (mut lone, open, sealed) = asked.await?;
-    // An order gives its nights' terms again.
-    lone.retain(|(name, _)| {
-        !decisions.all().any(|(subject, decision)| {
-            matches!(subject, Subject::Order(it) if is_night_of(name, it))
-                && decision.in_force().is_some()
-        })
-    });
-    let mut wanted = {
-        let mut since = hub.recent.lone_terms.lock().expect("the lock is not poisoned");
-        let began = |terms| since.get(&terms).copied().unwrap_or_else(Instant::now);
-        *since = lone.into_iter().map(|(_, terms)| (terms, began(terms))).collect();
-        Vec::from_iter(since.iter().filter(|it| it.1.elapsed() >= ALONE_FOR).map(|it| *it.0))
-    };
+    let (mut wanted, open, sealed, decisions) = asked.await?;
     for head in sealed {
         let Kind::Terms(terms) = head.name.kind else { continue };
         if open.contains(&terms) || decisions.approvals().all(|(_, it)| it != terms) {

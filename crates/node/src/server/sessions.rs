@@ -77,6 +77,7 @@ pub(super) async fn approve(
         "{name} on the terms {}, revision {revision}",
         preview.proposal
     ));
+    let began = std::time::Instant::now();
     let approved = match proposals::approve(&hub, proposal, revision, wait).await {
         Err(problem)
             if problem.code == Code::Closed
@@ -91,6 +92,8 @@ pub(super) async fn approve(
         interrupted::note_rerun(&hub, old, name.clone()).await?;
     }
     approved?;
+    crate::records::secure_terms(&hub, preview.proposal, wait.saturating_sub(began.elapsed()))
+        .await?;
     Ok(Json(preview))
 }
 
