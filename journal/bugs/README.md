@@ -766,6 +766,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [test-of-a-schedule-raced-its-cut-off](test-of-a-schedule-raced-its-cut-off.md) | A test of a standing order raced its own cut-off |
 | [tests-kills-starve-a-slow-machine](tests-kills-starve-a-slow-machine.md) | A test's kills starved the only quorum on a slow machine |
 | [tokens-digest-has-no-salt](tokens-digest-has-no-salt.md) | Members could test guesses at another bank's token |
+| [tokens-leavers-revoke-ended-a-later-token](tokens-leavers-revoke-ended-a-later-token.md) | A leaver's `token revoke --revision 1` ended revision 2 |
 | [trial-run-opens-private-tables](trial-run-opens-private-tables.md) | `program run` saved private tables for all users to read |
 | [unanswerable-requests-never-cease](unanswerable-requests-never-cease.md) | Requests for terms that nobody has never ceased |
 | [unread-opening-erased-the-book](unread-opening-erased-the-book.md) | A book was erased because its opening could not be read |

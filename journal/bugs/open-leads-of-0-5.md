@@ -14,7 +14,7 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 
 ## Of 0.5.0
 
-- A leaver's `upgrade wait` exits 4, and `token revoke --revision 1` ends revision 2. Each was seen once.
+- A leaver's `upgrade wait` exits 4. It was seen once.
 - An upgrade leaves out a value that the device fails to read just then, and later erases the old archive.
 - A bank that has discarded a result counts among its holders, so the only true one may make no copy. One that is added again gets no wrap in existing copies.
 - A night that a quorum cancels between the choice of a roster and the switch has no signed ending for its filers.

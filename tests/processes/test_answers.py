@@ -380,3 +380,16 @@ def test_submit_denies_no_counted_book_after_a_lost_disk(consortium: Consortium)
     recover(alder)
     alder.ok("submit", "monday", book)
     assert alder.answer("submit", "monday", consortium.book("301.00")).returncode == REFUSED
+
+
+def test_a_leavers_revoke_ends_no_later_token(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    alder.token("read").unlink()
+    alder.ok(*(revoke := ["token", "revoke", "weak", "--revision"]), 1)
+    read = ["results", "--token-file", alder.token("read", revision=2)]
+    consortium.replace(alder, "elm", nodes)
+    await_leaving(alder)
+    assert alder.answer(*revoke, 1).returncode == REFUSED
+    alder.ok(*read)
+    alder.ok(*revoke, 2)
+    assert alder.answer(*read).returncode == REFUSED

@@ -308,8 +308,12 @@ pub(crate) async fn revoke(
         let _alone = hub.changing_tokens.lock().await;
         let taken = async { hub.view().service()?.command(end.clone().into()).await }.await;
         // The file may hold a later revision than the one that is meant.
-        if meant.is_some_and(|meant| !is_listed_up_to(hub, name, meant)) && !has_left {
-            taken?;
+        match meant.map(|meant| (meant, listed_decision(hub, name))) {
+            Some((meant, Some(listed))) if listed.revision > meant => {
+                return Err(listed.is_not_meant(&subject).into());
+            }
+            Some((_, None)) if !has_left => drop(taken?),
+            _ => {}
         }
         // The ledger's half is the one that a backup cannot bring back, so it ends even if the file fails.
         let (folder, name) = (hub.folder.clone(), name.to_owned());
@@ -330,10 +334,12 @@ pub(crate) async fn revoke(
         .ok_or_else(|| Problem::new(Code::NotFound, format_args!("no token is named {name:?}")))
 }
 
-/// Whether the disk's token of this name was last seen in force, at this revision or an earlier one.
-fn is_listed_up_to(hub: &Hub, name: &str, most: Revision) -> bool {
-    let listed = list(hub).unwrap_or_default();
-    listed.iter().any(|it| it.name == name && it.revision.is_some_and(|own| own <= most.get()))
+/// The decision under which the token of this name on the disk is in force, if the node knows one.
+fn listed_decision(hub: &Hub, name: &str) -> Option<Decision> {
+    let decisions = hub.view().confirmed?;
+    let token = on_disk(&hub.folder).ok()?.into_iter().find(|it| it.grant.name == name)?;
+    let is_listed = matches!(token.listing(Some(&decisions)), Listing::InForce(_));
+    decisions.logged(&token.subject()).filter(|_| is_listed)
 }
 
 /// Removes the disk's half of a token, and says whether there was one.

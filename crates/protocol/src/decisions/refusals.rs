@@ -62,7 +62,7 @@ pub(super) fn answer(
 
 impl Decision {
     /// Why a word on another revision than this one, or on none, is refused.
-    pub(crate) fn is_not_meant(self, subject: &Subject) -> Refusal {
+    pub fn is_not_meant(self, subject: &Subject) -> Refusal {
         let revision = self.revision;
         Refusal::Conflict(format!(
             "this bank's {subject} is at revision {revision}, and this request may be about another, so \
