@@ -784,6 +784,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [verify-chain-hides-what-is-unchecked](verify-chain-hides-what-is-unchecked.md) | `verify --chain` hid what it had not checked |
 | [verify-named-cancelled-folder](verify-named-cancelled-folder.md) | `verify --chain nights/*` failed on a cancelled night's folder |
 | [verify-named-discarded-folder](verify-named-discarded-folder.md) | `verify --chain` failed on a discarded night's own folder |
+| [verify-public-column-on-a-banks-word](verify-public-column-on-a-banks-word.md) | `verify` took a public column on one bank's word |
 | [waiting-querys-pads-hold-up-a-switch](waiting-querys-pads-hold-up-a-switch.md) | A waiting query's pads held up a new key |
 | [waiting-reader-takes-late-books](waiting-reader-takes-late-books.md) | A night that waited for a kept one took late books |
 | [was-counted-picks-a-bank-unwarned](was-counted-picks-a-bank-unwarned.md) | `was_counted` picked out one bank with no warning |

@@ -172,6 +172,35 @@ fn a_night_needs_consent_and_its_result_cannot_be_altered() {
 }
 
 #[test]
+fn a_banks_own_signature_changes_no_public_column() {
+    use tidewater_node::api::PrivateProof;
+    let desk = Desk::running();
+    let program = "input x: integer in 0 .. 99\noutput sums.all[bank]: integer = x + 700\n\
+                   private output sums.own[bank]: integer = sum(x, bank) - x\n";
+    desk.write("sums.tw", program);
+    desk.write("x.csv", "x\n5\n");
+    desk.each("approve night --program sums.tw --yes");
+    desk.each("submit night x.csv");
+    desk.vote("cutoff night");
+    desk.ok("-C a result night --wait --out out");
+    let folder = tidewater_node::Folder::at(desk.path("a"));
+    let identity = folder.identity().unwrap();
+    let certificate: tidewater_protocol::Certificate =
+        serde_json::from_str(&desk.read("out/certificate.json")).unwrap();
+    let sign = |text: String| {
+        let tables = [("sums".into(), PrivateProof::digest_of(text.as_bytes()))].into();
+        let proof = PrivateProof::sign(&identity, &certificate.statement, tables, None);
+        desk.write("out/private.json", &serde_json::to_string(&proof).unwrap());
+        desk.write("out/sums.csv", &text);
+    };
+    let verify = "verify out --roster roster.json";
+    sign(desk.read("out/sums.csv"));
+    assert_eq!(desk.json(verify)["vouched"], json!(["sums.csv"]));
+    sign(desk.read("out/sums.csv").replace("b,705", "b,706"));
+    desk.fails(verify, 6, "in a public column");
+}
+
+#[test]
 fn private_tables_are_kept_private_and_are_verified() {
     let desk = Desk::running();
     let program = "input x: integer in 0 .. 10_000_000_000_000\nlet all = sum(x, bank)\n\

@@ -139,6 +139,25 @@ impl Table<'_> {
         self.columns.iter().any(|it| !matches!(it, ResultColumn::Numbers(own) if own.private))
     }
 
+    /// Whether a CSV file has this table's public columns and their labels, whatever its private ones hold.
+    pub fn shares_public_columns(&self, csv: &[u8]) -> bool {
+        let is_private = |at: usize| {
+            let column = at.checked_sub(self.axes.len()).and_then(|at| self.columns.get(at));
+            matches!(column, Some(ResultColumn::Numbers(own)) if own.private)
+        };
+        let is_alike = |own: &csv::ByteRecord, other: &csv::ByteRecord| {
+            own.iter().zip(other).enumerate().all(|(at, (a, b))| a == b || is_private(at))
+        };
+        !self.has_public_column() || {
+            let own = self.to_csv();
+            let [mut own, mut other] = [&own, csv].map(csv::Reader::from_reader);
+            let has_header = own.byte_headers().ok() == other.byte_headers().ok();
+            let mut rows = other.byte_records();
+            let is_next = |own| matches!(rows.next(), Some(Ok(other)) if is_alike(&own, &other));
+            has_header && own.byte_records().flatten().all(is_next) && rows.next().is_none()
+        }
+    }
+
     /// The position of each row, in the order of the axes.
     pub fn positions(&self) -> impl Iterator<Item = usize> {
         let is_anothers = |column: &ResultColumn, at: usize| match column {

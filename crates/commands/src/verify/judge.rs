@@ -316,8 +316,14 @@ impl FileJudge<'_> {
                 Some(proof) => {
                     files.vouched.push(name.clone());
                     let signed = proof.tables.get(&table.name);
-                    let what = format!("what the node of {} signed", proof.bank);
-                    (signed == Some(&PrivateProof::digest_of(&saved())), what)
+                    let (what, saved) =
+                        (format!("what the node of {} signed", proof.bank), saved());
+                    match signed == Some(&PrivateProof::digest_of(&saved)) {
+                        true if !table.shares_public_columns(&saved) => {
+                            (false, "the certified result in a public column".into())
+                        }
+                        is_signed => (is_signed, what),
+                    }
                 }
                 // One that is there is named among the strays.
                 None if !self.partial
