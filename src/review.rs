@@ -2,14 +2,14 @@
 
 use crate::{
     approve::confirm,
-    context::{Context, Patience, listed, write_file},
+    context::{Context, Patience, listed},
+    result_folder::replace_terms,
     terms::list_differences,
 };
 use anyhow::Result;
 use clap::Args;
 use std::path::PathBuf;
 use tidewater_base::Revision;
-use tidewater_tables::Readers;
 
 /// The arguments of `schedule review`.
 #[derive(Args)]
@@ -38,12 +38,8 @@ impl Review {
         let Self { prefix, revision, out, patience, .. } = &self;
         let mut read = context
             .decide(patience, |node| node.publication(prefix, revision.get(), out.is_some()))?;
-        for (name, text) in std::mem::take(&mut read.files) {
-            write_file(
-                &out.clone().unwrap_or_default().join(name),
-                text.as_bytes(),
-                Readers::Usual,
-            )?;
+        if let Some(folder) = out {
+            replace_terms(folder, &std::mem::take(&mut read.files))?;
         }
         let by = listed(&read.publication.reviewed_by);
         let mut text = format!(

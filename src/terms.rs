@@ -2,15 +2,15 @@
 
 use crate::{
     approve::{describe, warn},
-    context::{Context, listed, write_file},
+    context::{Context, listed},
     job::{Format, JobArgs},
+    result_folder::replace_terms,
 };
 use anyhow::Result;
 use clap::Args;
 use std::path::PathBuf;
 use tidewater_base::Digest;
 use tidewater_node::api::{Difference, Terms, TermsRequest};
-use tidewater_tables::Readers;
 
 /// The arguments of `terms`.
 #[derive(Args)]
@@ -47,9 +47,8 @@ impl ShowTerms {
             files: self.out.is_some(),
         };
         let mut terms = context.ask(|node| node.terms(&self.session, &request))?;
-        for (name, text) in std::mem::take(&mut terms.files) {
-            let path = self.out.clone().unwrap_or_default().join(name);
-            write_file(&path, text.as_bytes(), Readers::Usual)?;
+        if let Some(folder) = &self.out {
+            replace_terms(folder, &std::mem::take(&mut terms.files))?;
         }
         warn(&terms.preview);
         context.print(&terms, describe(&terms.preview) + &describe_differences(&terms))

@@ -761,6 +761,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [status-forgot-an-absentee](status-forgot-an-absentee.md) | The status of a change forgot whom it waits for |
 | [switch-moves-an-open-nights-approvals](switch-moves-an-open-nights-approvals.md) | A switch made orders move an open night's approvals |
 | [switch-revives-a-lapsed-query](switch-revives-a-lapsed-query.md) | A new key revived a lapsed query, and lost an open one |
+| [terms-and-reports-left-other-nights-files](terms-and-reports-left-other-nights-files.md) | `terms --out` and `filer report --out` left another night's files |
 | [terms-deny-own-approval](terms-deny-own-approval.md) | `terms` denied the bank's own approval |
 | [terms-miss-a-repeated-line](terms-miss-a-repeated-line.md) | The differences of terms left a line out |
 | [test-of-a-schedule-raced-its-cut-off](test-of-a-schedule-raced-its-cut-off.md) | A test of a standing order raced its own cut-off |

@@ -8,7 +8,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 
 ## From reading
 
-- `filer report --out` and `terms --out` leave another night's files.
 - No command changes a filer's pinned level or program. A hand edit would fail `filer verify --book` of its old nights.
 
 ## Of 0.5.0

@@ -1,7 +1,10 @@
 """What filers and readers are told."""
 
+import os
 import re
 import time
+from collections.abc import Callable
+from pathlib import Path
 
 from consortium import (
     PATIENCE,
@@ -25,6 +28,8 @@ from steps import (
     running,
 )
 from test_readers import admit, fetch, listen
+
+import tidewater
 
 
 class Night:
@@ -172,3 +177,31 @@ def test_a_filers_damaged_copy_of_the_roster_is_replaced(consortium: Consortium)
     copy.write_text(whole[:500])
     fund.ok(*file, "--session", "night-1")
     assert copy.read_text() == whole
+
+
+def test_no_table_of_another_night_stays_with_terms_or_a_report(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    (fund,), register, file = consortium.admit_filers(1, alder)
+    client = tidewater.Client.from_folder(alder.folder)
+    for night, level in [("night-1", "totals"), ("night-2", "alerts")]:
+        consortium.open(night, nodes, [*consortium.clearing, *register, "--filer-report", level])
+        fund.ok(*file, "--session", night)
+        consortium.file(night, nodes)
+        consortium.finish(night, nodes)
+    consortium.open("plain", [alder])
+    savers: list[tuple[str, Callable[[str, Path], object]]] = [
+        ("plain", lambda night, out: alder.ok("terms", night, "--out", out)),
+        ("plain", lambda night, out: client.terms(night, out=out)),
+        (
+            "night-2",
+            lambda it, out: fund.ok("filer", "report", it, "--wait", "--out", out, *file[-2:]),
+        ),
+    ]
+    for number, (later, save) in enumerate(savers):
+        used, fresh = (consortium.root / f"{it}-{number}" for it in ("used", "fresh"))
+        save("night-1", used)
+        save(later, fresh)
+        assert set(os.listdir(used)) - set(os.listdir(fresh)), "both nights have the same files"
+        (used / "mine.csv").touch()
+        save(later, used)
+        assert set(os.listdir(used)) == {"mine.csv", *os.listdir(fresh)}

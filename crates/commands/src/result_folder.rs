@@ -1,9 +1,9 @@
-//! The folder that `result --out` fills. It holds one night's files, whatever it held before.
+//! A folder that `--out` fills. It holds one night's files, whatever it held before.
 
 use crate::context::{names, write_file};
 use anyhow::{Context as _, Result};
 use serde_json::Value;
-use std::{fs, io::ErrorKind, path::Path};
+use std::{collections::BTreeMap, fs, io::ErrorKind, path::Path};
 use tidewater_api::Evidence;
 use tidewater_base::Revision;
 use tidewater_program::{ArrayDeclaration, Output, declarations};
@@ -43,6 +43,27 @@ pub fn replace(folder: &Path, session: &str, parts: &[Part]) -> Result<()> {
         }
     }
     parts.iter().try_for_each(|it| write_file(&folder.join(&it.name), &it.bytes, it.readers))
+}
+
+/// Readies a folder for files that name no session, and removes those of that `kind` which they do not replace.
+/// A hidden file lists them, so that none of the user's own goes.
+pub fn make_way(folder: &Path, kind: &str, names: &[String], readers: Readers) -> Result<()> {
+    let list = folder.join(format!(".{kind}"));
+    let earlier = serde_json::from_slice::<Vec<String>>(&fs::read(&list).unwrap_or_default());
+    for name in earlier.unwrap_or_default() {
+        if !names.contains(&name) && !name.contains('/') {
+            remove(folder, &name)?;
+        }
+    }
+    write_file(&list, &serde_json::to_vec(names)?, readers)
+}
+
+/// Puts a program and its tables in a folder, in place of any others.
+pub fn replace_terms(folder: &Path, files: &BTreeMap<String, String>) -> Result<()> {
+    make_way(folder, "terms", &Vec::from_iter(files.keys().cloned()), Readers::Usual)?;
+    files.iter().try_for_each(|(name, text)| {
+        write_file(&folder.join(name), text.as_bytes(), Readers::Usual)
+    })
 }
 
 /// Removes a file, if it is there.

@@ -30,7 +30,7 @@ from ._files import BookReading, Data, File, layout_text, load, load_book
 from ._http import RETRY_S, Line, persist, safe_address, trusting
 from ._jobs import Job, describe_job
 from ._night import DailyJob
-from ._saving import Part, StrPath, replace_result, save
+from ._saving import Part, StrPath, replace_result, replace_terms, save
 from ._spelling import spell
 from ._values import Night, Report, Result, Submission, Totals, read_report, read_table, read_totals
 
@@ -131,8 +131,9 @@ class Client:
         if catalogue is not None or "program" in job:
             request["against"] = describe_job(catalogue, job)
         terms = dict(self._line.ask("POST", f"{_session(session)}/terms", request))
-        for name, text in terms.pop("files").items():
-            save(Path(out or ".", Path(name).name), text.encode(), private=False)
+        files = terms.pop("files")
+        if out is not None:
+            replace_terms(Path(out), files)
         return terms
 
     def set_schedule(
@@ -270,8 +271,9 @@ class Client:
         query = f"{revision:d}?files={json.dumps(out is not None)}"
         path = f"{_series(prefix)}/publications/{query}"
         read = dict(self._line.decide("GET", path, timeout=timeout))
-        for name, text in read.pop("files").items():
-            save(Path(out or ".", Path(name).name), text.encode(), private=False)
+        files = read.pop("files")
+        if out is not None:
+            replace_terms(Path(out), files)
         return read
 
     def review(self, prefix: str, revision: int, *, timeout: float | None = None) -> None:

@@ -80,6 +80,18 @@ def replace_result(folder: Path, session: str, parts: Sequence[Part]) -> None:
         save(folder / part.name, part.content, private=part.private)
 
 
+def replace_terms(folder: Path, files: dict[str, str]) -> None:
+    """Puts a program and its tables in a folder, in place of those that its hidden list names."""
+    files = {Path(name).name: text for name, text in files.items()}
+    with suppress(FileNotFoundError, ValueError, TypeError):
+        for name in json.loads((folder / ".terms").read_bytes()):
+            if name not in files and "/" not in name:
+                (folder / name).unlink(missing_ok=True)
+    save(folder / ".terms", json.dumps(list(files)).encode(), private=False)
+    for name, text in files.items():
+        save(folder / name, text.encode(), private=False)
+
+
 def _files_of_another(folder: Path, session: str) -> list[str]:
     """Another session's receipt, report and result, and none of the user's files."""
     files = []

@@ -112,6 +112,13 @@ impl Report {
                     return Err(Kind::Invalid.because(cause));
                 }
                 _ => {
+                    let files = Vec::from_iter(grids.iter().map(|it| format!("{}.csv", it.name())));
+                    crate::result_folder::make_way(
+                        path,
+                        "report",
+                        &files,
+                        if rows.is_some() { Readers::Owner } else { Readers::Usual },
+                    )?;
                     rows.iter()
                         .try_for_each(|rows| save(&path.join("report.csv"), &to_csv(rows)))?;
                     write_tables(path, &tables)
