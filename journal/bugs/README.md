@@ -499,6 +499,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [filers-stale-receipt-is-a-success](filers-stale-receipt-is-a-success.md) | A repeat in a cancelled night was told "accepted" |
 | [filers-taken-book-counts](filers-taken-book-counts.md) | `filer submit` said `taken` of the book that then counted |
 | [filers-terms-hide-an-extension](filers-terms-hide-an-extension.md) | `filer terms` gave the old cut-off after `extend` |
+| [filers-timeout-denied-a-receipt](filers-timeout-denied-a-receipt.md) | A filer whose listener had left was told that its counted book had no receipt |
 | [filers-wait-ends-before-its-timeout](filers-wait-ends-before-its-timeout.md) | A waiting filer gave up long before its timeout |
 | [filers-waiting-job-barred-its-correction](filers-waiting-job-barred-its-correction.md) | A filer's waiting job locked its own correction out |
 | [filers-waiting-job-locks-the-folder](filers-waiting-job-locks-the-folder.md) | A job that waited for the next night made a correction exit 2 |

@@ -2,10 +2,6 @@
 
 Models acting as testers noted these, and had no time for them. Each could lose data, leak or answer wrongly. None has a test. They are of 0.4.0 unless a heading says otherwise, and a later fix may have closed some.
 
-## Seen once or twice
-
-- A leaver's listener tells a filer that a counted book "may still come to count".
-
 ## From reading
 
 - No command changes a filer's pinned level or program. A hand edit would fail `filer verify --book` of its old nights.

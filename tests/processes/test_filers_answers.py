@@ -1,12 +1,12 @@
 """What filers and readers are told."""
 
-import os
 import re
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 from consortium import (
+    LAYOUT,
     PATIENCE,
     UNAVAILABLE,
     Consortium,
@@ -24,6 +24,7 @@ from steps import (
     await_leaving,
     everyone,
     paused,
+    program,
     rows,
     running,
 )
@@ -181,11 +182,25 @@ def test_a_filers_damaged_copy_of_the_roster_is_replaced(consortium: Consortium)
 
 def test_no_table_of_another_night_stays_with_terms_or_a_report(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
-    (fund,), register, file = consortium.admit_filers(1, alder)
+    via, funds = ["--via", listen(consortium, alder)], {}
     client = tidewater.Client.from_folder(alder.folder)
-    for night, level in [("night-1", "totals"), ("night-2", "alerts")]:
-        consortium.open(night, nodes, [*consortium.clearing, *register, "--filer-report", level])
-        fund.ok(*file, "--session", night)
+    source = """currency USD
+axis cell
+axis filer
+input amount[cell]: decimal(2) in 0 .. 1000
+input held[cell] from filer: decimal(2) in 0 .. 1000
+output {}[cell]: decimal(2) = sum(amount, bank) + sum(held, filer) to filers
+"""
+    cells = consortium.write("cells.csv", "cell\nacme/fx\n")
+    held = consortium.write("held.csv", "cell,held\nacme/fx,111.00\n")
+    pins = ["--roster", alder.json("status")["roster"], "--prefix", "night-", "--layout", LAYOUT]
+    for night, name in [("night-1", "first"), ("night-2", "second")]:
+        job, funds[night] = program(consortium, source.format(name)), consortium.adopt(name)
+        register = consortium.write(
+            "register.csv", funds[night].ok("filer", "init", name, *pins, *job)
+        )
+        consortium.open(night, nodes, [*job, "--table", cells, "--table", register])
+        funds[night].ok("filer", "submit", held, "--session", night, *via)
         consortium.file(night, nodes)
         consortium.finish(night, nodes)
     consortium.open("plain", [alder])
@@ -194,14 +209,35 @@ def test_no_table_of_another_night_stays_with_terms_or_a_report(consortium: Cons
         ("plain", lambda night, out: client.terms(night, out=out)),
         (
             "night-2",
-            lambda it, out: fund.ok("filer", "report", it, "--wait", "--out", out, *file[-2:]),
+            lambda it, out: funds[it].ok("filer", "report", it, "--wait", "--out", out, *via),
         ),
     ]
+
+    def names(folder: Path) -> set[str]:
+        return {path.name for path in folder.iterdir()}
+
     for number, (later, save) in enumerate(savers):
         used, fresh = (consortium.root / f"{it}-{number}" for it in ("used", "fresh"))
         save("night-1", used)
         save(later, fresh)
-        assert set(os.listdir(used)) - set(os.listdir(fresh)), "both nights have the same files"
+        assert names(used) - names(fresh), "both nights have the same files"
         (used / "mine.csv").touch()
         save(later, used)
-        assert set(os.listdir(used)) == {"mine.csv", *os.listdir(fresh)}
+        assert names(used) == {"mine.csv", *names(fresh)}
+
+
+def test_a_leaver_that_cannot_tell_denies_no_receipt(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    (fund,), register, file = consortium.admit_filers(1, alder)
+    via = listen(consortium, others[0])
+    consortium.open("night-0", nodes, job := [*consortium.clearing, *register])
+    consortium.file("night-0", nodes)
+    consortium.finish("night-0", nodes)
+    members = consortium.replace(alder, "elm", nodes)
+    await_leaving(alder)
+    consortium.open("night-1", members, job)
+    fund.ok(*file[:-2], "--session", "night-1", "--via", via)
+    consortium.file("night-1", members)
+    consortium.finish("night-1", members)
+    done = fund.run(*file, "--session", "night-1", "--timeout", 3)
+    assert done.returncode in (UNAVAILABLE, TIMEOUT) and "no receipt" not in done.stderr, done

@@ -110,7 +110,7 @@ pub enum FilingError {
     #[error("the listeners cannot say how this filer stands ({0}); run this again")]
     Unknown(String),
     /// The wait has ended, and a listener last said this.
-    #[error("there is no receipt yet ({0}). The book may still come to count: run this again")]
+    #[error("no listener has shown whether this book counts ({0}); run this again")]
     Timeout(String),
 }
 

@@ -50,7 +50,7 @@ pub fn held_back(
     let revision = Revision::new(revision).unwrap();
     let wishes = Wishes { revision, gives_up: Some(&|| has_it.load(Relaxed)), watches: None };
     let cause = filer.file(&night, &[swallows], &figures, wishes).unwrap_err().to_string();
-    assert!(cause.ends_with("may still come to count: run this again"), "{cause}");
+    assert!(cause.starts_with("no listener has shown whether this book counts"), "{cause}");
     let packet = |(docket, file)| Packet { docket, parts: Arc::new(file) };
     let book = PacketFile::open(&path, 0).unwrap();
     Upload { undo: PacketFile::open(&path, book.1.end()).map(packet), book: packet(book) }
