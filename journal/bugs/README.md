@@ -497,6 +497,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [filers-new-range-bars-an-old-proof](filers-new-range-bars-an-old-proof.md) | A filer got no proof once its layout's range had moved |
 | [filers-saved-report-lacks-its-warning](filers-saved-report-lacks-its-warning.md) | A filer's saved report lacked the warning of rows set aside |
 | [filers-stale-receipt-is-a-success](filers-stale-receipt-is-a-success.md) | A repeat in a cancelled night was told "accepted" |
+| [filers-stranger-after-a-cancelled-night](filers-stranger-after-a-cancelled-night.md) | A new or restored member told a filer to wait for a cancelled night |
 | [filers-taken-book-counts](filers-taken-book-counts.md) | `filer submit` said `taken` of the book that then counted |
 | [filers-terms-hide-an-extension](filers-terms-hide-an-extension.md) | `filer terms` gave the old cut-off after `extend` |
 | [filers-timeout-denied-a-receipt](filers-timeout-denied-a-receipt.md) | A filer whose listener had left was told that its counted book had no receipt |

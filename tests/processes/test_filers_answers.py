@@ -25,6 +25,7 @@ from steps import (
     everyone,
     paused,
     program,
+    restore,
     rows,
     running,
 )
@@ -241,3 +242,16 @@ def test_a_leaver_that_cannot_tell_denies_no_receipt(consortium: Consortium) -> 
     consortium.finish("night-1", members)
     done = fund.run(*file, "--session", "night-1", "--timeout", 3)
     assert done.returncode in (UNAVAILABLE, TIMEOUT) and "no receipt" not in done.stderr, done
+
+
+def test_a_member_that_lost_its_disk_tells_any_filer_of_a_cancelled_night(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    (fund,), register, file = consortium.admit_filers(1, alder)
+    consortium.open("night-1", nodes, [*consortium.clearing, *register])
+    everyone(nodes, "watch", "night-1", "--until", "open")
+    everyone(nodes[:3], "cancel", "night-1")
+    restore(alder)
+    done = fund.run(*file, "--session", "night-1", "--timeout", 100)
+    assert done.returncode == REFUSED, done.stderr

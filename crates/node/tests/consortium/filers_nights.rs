@@ -144,10 +144,8 @@ fn the_receipt_of_a_cancelled_night_is_no_success_with_one_honest_listener_among
     assert!(refusal.starts_with("a quorum cancelled night-1"), "{refusal}");
 }
 
-/// A known issue: a cancelled night's leaves have only the keys with a receipt, and a listener tells a
-/// stranger nothing.
+/// A cancelled night's leaves have only the keys with a receipt, and a listener tells a stranger nothing.
 #[test]
-#[should_panic(expected = "it is told to wait")]
 fn a_newcomer_tells_a_filer_without_a_receipt_that_its_night_is_cancelled() {
     let mut market = Market::open();
     submit(&market.filers[0], &market.via(0)).unwrap();
@@ -155,7 +153,7 @@ fn a_newcomer_tells_a_filer_without_a_receipt_that_its_night_is_cancelled() {
     market.admit(3, "newcomer");
     let refusal = submit(&market.filers[0], &market.via(3)).unwrap_err().to_string();
     assert!(refusal.starts_with("a quorum cancelled night-1"), "{refusal}");
-    let told = market.filers[1].find(&market.via(3), NIGHT).err();
+    let told = market.filers[1].await_night(&market.via(3), NIGHT, Default::default()).err();
     assert!(matches!(told, Some(FilingError::Refused(_))), "it is told to wait: {told:?}");
 }
 

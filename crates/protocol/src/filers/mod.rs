@@ -24,6 +24,7 @@
 //! | `unfinished` | Notes the sessions that an upgrade must not interrupt |
 
 pub(crate) mod carrier;
+mod census;
 mod confirmed;
 mod cutter;
 pub(crate) mod debts;

@@ -11,6 +11,7 @@
 
 use super::{
     Request,
+    census::Census,
     seats::{KNOWN_FILERS, Leaves, SEATS, Seats, key_of, report},
 };
 use crate::{
@@ -20,9 +21,10 @@ use crate::{
     member::proposals::Proposals,
     results::{Signatures, archive::PROPOSALS},
 };
+use bytes::Bytes;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 use tidewater_base::{Digest, Disk, Party, PublicKey, Roster, Signature, codec};
 use tidewater_evidence::{End, SeatsRoot};
@@ -37,6 +39,9 @@ pub(crate) struct Roots {
     /// The keys of those on the disk.
     kept: BTreeSet<Digest>,
     pub known_filers: Arc<BTreeSet<PublicKey>>,
+    /// Those as peers get them, with the digest of that.
+    encoded_filers: OnceLock<(Digest, Bytes)>,
+    census: Census,
     /// Every roster so far, by fingerprint.
     rosters: BTreeMap<Digest, Arc<Roster>>,
     /// For each session with filers in the ledger, once its proposal is here.
@@ -71,6 +76,8 @@ impl Roots {
         let mut roots = Self {
             kept: SEATS.keys(disk).into_iter().collect(),
             known_filers: Arc::new(known_filers.unwrap_or_default()),
+            encoded_filers: OnceLock::new(),
+            census: Census::default(),
             rosters: [(roster.id(), roster.clone())].into(),
             drafts: BTreeMap::new(),
             unchecked: BTreeMap::new(),
@@ -140,7 +147,7 @@ impl Roots {
         &mut self,
         session: &Session,
         outcome: Digest,
-        read: impl FnOnce() -> Option<bytes::Bytes>,
+        read: impl FnOnce() -> Option<Bytes>,
     ) {
         if let Some(draft) = self.drafts.get_mut(&session.id)
             && !draft.reported.is_empty()
@@ -183,6 +190,9 @@ impl Roots {
         self.follow_sessions(cx, proposals);
         self.sign_endings(cx);
         self.fetch_missing(cx);
+        let known = self.encoded_filers().0;
+        let witnessed = self.census.advance(cx, known);
+        self.learn(cx.disk, witnessed.into_iter());
     }
 
     fn follow_sessions(&mut self, cx: &mut Cx, proposals: &mut Proposals) {
@@ -272,8 +282,22 @@ impl Roots {
         let new = Vec::from_iter(keys.filter(|key| !self.known_filers.contains(key)));
         if !new.is_empty() {
             Arc::make_mut(&mut self.known_filers).extend(new);
+            self.encoded_filers.take();
             KNOWN_FILERS.put(disk, &(), &self.known_filers);
         }
+    }
+
+    fn encoded_filers(&self) -> &(Digest, Bytes) {
+        self.encoded_filers.get_or_init(|| {
+            let encoded = codec::encode(&*self.known_filers);
+            (Digest::of_bytes("tidewater 6 known filers", &encoded), encoded.into())
+        })
+    }
+
+    /// The filers' keys, or nothing if the asker's have the same digest.
+    pub fn serve_filers(&self, known: Digest) -> Serve {
+        let (digest, encoded) = self.encoded_filers();
+        Serve::Now(if *digest == known { Bytes::new() } else { encoded.clone() })
     }
 
     /// A session's root and leaves, or nothing if they are not here.

@@ -44,6 +44,7 @@ impl Results {
                 place.and_then(|place| CERTIFICATES.get_bytes(view.disk, &place)).into()
             }
             Request::Signature(sequence) => self.signature(view, sequence).into(),
+            Request::Filers(known) => self.roots.serve_filers(known),
             Request::Seats(session) => Roots::serve(view, session),
             Request::Witness(sequence) => Parts::sign(view, &self.chain, sequence),
             Request::Annex(place) | Request::Part(place, _)

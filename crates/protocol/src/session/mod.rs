@@ -87,6 +87,8 @@ pub enum Request {
     Part(Place, Digest),
     /// The description of a kept night that has this digest.
     Description(Digest),
+    /// The keys of all filers that the peer knows, or nothing if they have this digest.
+    Filers(Digest),
 }
 
 impl Request {
@@ -97,6 +99,7 @@ impl Request {
                 | Self::Outcome(_)
                 | Self::Results(_)
                 | Self::Seats(_)
+                | Self::Filers(_)
                 | Self::Part(..)
                 | Self::Description(_)
                 | Self::Stripe { .. }
