@@ -577,6 +577,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [new-volume-stopped-a-restore](new-volume-stopped-a-restore.md) | A node did not start on a new ext4 volume |
 | [night-opens-on-erased-terms](night-opens-on-erased-terms.md) | A night opened on terms that every member had erased |
 | [note-replaced-unread-notes](note-replaced-unread-notes.md) | A new note replaced those that the disk had only failed to read |
+| [night-wrong-clock-picks-another-day](night-wrong-clock-picks-another-day.md) | One wrong clock made `night` file today's book in tomorrow's night |
 | [old-job-undoes-a-forgotten-ending](old-job-undoes-a-forgotten-ending.md) | After 1,024 later endings, an old job revived a cleared order |
 | [old-report-got-another-night-before](old-report-got-another-night-before.md) | After a lost disk, an old report was compared with another night |
 | [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk was dead lost its old results |

@@ -393,3 +393,21 @@ def test_a_leavers_revoke_ends_no_later_token(consortium: Consortium) -> None:
     alder.ok(*read)
     alder.ok(*revoke, 2)
     assert alder.answer(*read).returncode == REFUSED
+
+
+@pytest.mark.parametrize("days", [-1, 1])
+def test_a_wrong_clock_gives_a_job_no_other_days_night(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, days: int
+) -> None:
+    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 2.5) * DAY
+    clock.move(noon - HOUR)
+    alder, *_ = nodes = consortium.found()
+    everyone(nodes, *order("night", noon, 120), *consortium.clearing)
+    everyone(nodes, "watch", night := utc("night-%F", noon), "--until", "open")
+    assert soon(lambda: alder.session(night).get("approved"), PATIENCE)
+    (own := consortium.root / "own-clock").mkdir()
+    Clock(monkeypatch, own).set(noon - HOUR + days * DAY, [alder])
+    receipt = consortium.root / "out" / "receipt.json"
+    with running(alder, *daily_job(consortium)) as job:
+        assert soon(lambda: receipt.exists() or job.poll() is not None, PATIENCE)
+    assert night in receipt.read_text()

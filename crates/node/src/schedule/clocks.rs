@@ -27,11 +27,16 @@ fn agree(span: Range<u64>, now_s: u64, skews_ms: &[i64], t: usize) -> bool {
 
 /// This node's time, unless fewer than t peers agree with it and t+1 agree on another.
 pub(super) fn common_unix_ms(view: &View) -> u64 {
-    let (mut skews, t) = skews_ms(view).unwrap_or_default();
+    agreed_unix_ms(view).unwrap_or_else(unix_ms)
+}
+
+/// A time on which t+1 clocks agree, and so a right one. It is this node's if it can be.
+pub(crate) fn agreed_unix_ms(view: &View) -> Option<u64> {
+    let (mut skews, t) = skews_ms(view)?;
     skews.insert(0, 0);
     let alike =
         |one: &i64| skews.iter().filter(|it| it.abs_diff(*one) <= TOLERATED_SKEW_MS).count();
-    unix_ms().saturating_add_signed(skews.iter().copied().find(|it| alike(it) > t).unwrap_or(0))
+    Some(unix_ms().saturating_add_signed(skews.iter().copied().find(|it| alike(it) > t)?))
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ mod sources;
 mod status;
 mod summary;
 
+pub(crate) use clocks::agreed_unix_ms;
 pub(crate) use orders::{save, set};
 pub(crate) use request::{counts_its_tables, read_order};
 pub(crate) use sources::{build, job_of, standing_terms, tables};

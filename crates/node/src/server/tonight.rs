@@ -3,6 +3,7 @@
 use crate::{
     api::{Code, Problem, Tonight},
     hub::{Hub, View, unix_ms},
+    schedule::agreed_unix_ms,
     series::{date_in, is_night_of},
 };
 use axum::{
@@ -30,11 +31,17 @@ pub(super) async fn tonight(
     Query(began): Query<Began>,
 ) -> Result<Json<Tonight>, Problem> {
     let view = hub.view();
-    let began_s = (unix_ms() / 1000).saturating_sub(began.ago_s.unwrap_or(0));
     // Until then the order may be a backup's.
     if !view.engine.active && !view.has_left() {
         return Err(Refusal::CatchingUp.into());
     }
+    // A wrong date would put the book into another day's night. A leaver files none, and may have no peers.
+    let now_ms = agreed_unix_ms(&view).or(view.has_left().then(unix_ms)).ok_or_else(|| {
+        let cause =
+            "too few peers' clocks confirm today's date; wait for them, or name the session";
+        Problem::new(Code::Unavailable, cause)
+    })?;
+    let began_s = (now_ms / 1000).saturating_sub(began.ago_s.unwrap_or(0));
     let order = view.newest_order(&prefix).ok_or_else(|| {
         if view.given_orders().get(&prefix).is_some_and(|order| view.is_pending(order)) {
             let cause = format!("the order {prefix:?} waits until more members have upgraded");
