@@ -658,6 +658,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [restore-ends-before-the-shares-are-back](restore-ends-before-the-shares-are-back.md) | The restore steps ended before the shares were back |
 | [restored-member-forgets-a-reader](restored-member-forgets-a-reader.md) | A restored member could not tell a reader that its result was gone |
 | [results-left-things-unsaid](results-left-things-unsaid.md) | Some forms of a result left things unsaid |
+| [results-name-at-roster-removed-its-own-files](results-name-at-roster-removed-its-own-files.md) | `result NAME@ROSTER --out` removed that night's own receipt and report |
 | [retired-key-replaced-records](retired-key-replaced-records.md) | A retired key and one liar replaced a bank's records |
 | [retired-recovery-key-was-used-again](retired-recovery-key-was-used-again.md) | A retired recovery key was used again |
 | [review-hangs-the-node](review-hangs-the-node.md) | A review could hang the node for good |

@@ -411,3 +411,15 @@ def test_a_wrong_clock_gives_a_job_no_other_days_night(
     with running(alder, *daily_job(consortium)) as job:
         assert soon(lambda: receipt.exists() or job.poll() is not None, PATIENCE)
     assert night in receipt.read_text()
+
+
+def test_a_name_with_its_roster_keeps_its_own_nights_files(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    alder.ok(*daily_job(consortium, "--session", "monday"))
+    name, out = f"monday@{alder.json('status')['roster'][:8]}", consortium.root / "out"
+    saved = set(out.iterdir())
+    alder.ok("result", name, "--out", out)
+    assert set(out.iterdir()) == saved
+    tidewater.Client.from_folder(alder.folder).save_result(name, out)
+    assert set(out.iterdir()) == saved

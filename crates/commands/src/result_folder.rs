@@ -88,20 +88,28 @@ pub fn remove_earlier_receipt(folder: &Path, revision: Revision) -> Result<()> {
 fn files_of_another(folder: &Path, session: &str) -> Vec<String> {
     let read = |name| fs::read(folder.join(name)).unwrap_or_default();
     let mut files = Vec::new();
-    for (pointer, names) in [
-        ("/statement/session", &[CERTIFICATE][..]),
-        ("/statement/session", &[RECEIPT]),
+    // The session may be named as NAME@ROSTER.
+    let is_meant = |name: &str, roster: &str| {
+        let digits = session.strip_prefix(name).and_then(|rest| rest.strip_prefix('@'));
+        name == session || digits.is_some_and(|digits| roster.starts_with(digits))
+    };
+    let signed = ["/statement/session", "/roster"];
+    for (pointers, names) in [
+        (signed, &[CERTIFICATE][..]),
+        (signed, &[RECEIPT]),
         // The file that names the session goes last.
-        ("/summary/name", &[REPORT_ROWS, REPORT]),
+        (["/summary/name", "/summary/roster"], &[REPORT_ROWS, REPORT]),
     ] {
-        let saved = serde_json::from_slice::<Value>(&read(names[names.len() - 1]));
-        if saved.is_ok_and(|saved| saved.pointer(pointer).is_some_and(|name| name != session)) {
+        let saved: Value =
+            serde_json::from_slice(&read(names[names.len() - 1])).unwrap_or_default();
+        let [name, roster] = pointers.map(|it| saved.pointer(it)?.as_str());
+        if name.is_some_and(|name| !is_meant(name, roster.unwrap_or_default())) {
             files.extend(names.iter().map(ToString::to_string));
         }
     }
     if let Ok(Evidence { roster, certificate, proposal, mut outcome, .. }) =
         serde_json::from_slice(&read(EVIDENCE))
-        && certificate.statement.session != session
+        && !is_meant(&certificate.statement.session, &certificate.roster.to_string())
     {
         let banks = roster.roster().map(|roster| names(&roster)).unwrap_or_default();
         // A reader's folder has tables of its own.

@@ -94,19 +94,23 @@ def replace_terms(folder: Path, files: dict[str, str]) -> None:
 
 def _files_of_another(folder: Path, session: str) -> list[str]:
     """Another session's receipt, report and result, and none of the user's files."""
+
+    def is_meant(saved: dict[str, Any]) -> bool:
+        """The session may be named as NAME@ROSTER."""
+        signed = saved.get("summary", saved)
+        name = signed["name"] if "summary" in saved else signed["statement"]["session"]
+        bare, _, digits = session.rpartition("@")
+        return bool(name == session or (name == bare and signed["roster"].startswith(digits)))
+
     files = []
-    for part, field, names in [
-        ("statement", "session", ["certificate.json"]),
-        ("statement", "session", ["receipt.json"]),
-        # The file that names the session goes last.
-        ("summary", "name", ["report.csv", "report.json"]),
-    ]:
+    # The file that names the session goes last.
+    for names in (["certificate.json"], ["receipt.json"], ["report.csv", "report.json"]):
         with suppress(OSError, ValueError, LookupError, TypeError):
-            if json.loads((folder / names[-1]).read_bytes())[part][field] != session:
+            if not is_meant(dict(json.loads((folder / names[-1]).read_bytes()))):
                 files += names
     with suppress(OSError, ValueError, LookupError, TypeError):
         evidence = json.loads((folder / "evidence.json").read_bytes())
-        if evidence["certificate"]["statement"]["session"] != session:
+        if not is_meant(dict(evidence["certificate"])):
             files += [f"{table}.csv" for table in _tables(evidence)]
             files += ["private.json", "evidence.json"]
     return files
