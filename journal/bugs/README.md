@@ -706,6 +706,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [series-publish-with-reader](series-publish-with-reader.md) | `publish` refused a program with a reader |
 | [series-publisher-named-again](series-publisher-named-again.md) | A publisher that was named again could go back to an old revision |
 | [series-python-currency](series-python-currency.md) | Python dropped a currency that came with no job |
+| [series-reading-order-is-not-weighed](series-reading-order-is-not-weighed.md) | `schedule set` took a reading job that no node could run |
 | [series-reads-ahead-of-the-timetable](series-reads-ahead-of-the-timetable.md) | A series read an older night than its timetable meant |
 | [series-repeat-passes-for-equivocation](series-repeat-passes-for-equivocation.md) | A publisher's repeat after the switch was recorded as signing twice |
 | [series-review-names-no-terms](series-review-names-no-terms.md) | A review counted under terms that its bank had not read it under |

@@ -320,3 +320,21 @@ def test_a_mistyped_clear_fails_also_when_it_is_repeated(consortium: Consortium)
             clearing = jobs.enter_context(running(alder, "schedule", "clear", "nihgt"))
             time.sleep(3)
         assert clearing.wait(PATIENCE) == 4
+
+
+def test_a_reading_order_is_weighed_with_the_nights_that_it_reads(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    rows = "".join(f"c{at},g{at // 100},1000.00\n" for at in range(20_000))
+    catalogue = consortium.write("large.csv", CATALOGUE + rows)
+    consortium.night("night-2020-01-01", nodes, ["--catalogue", catalogue, "--keep", "7d"])
+    alder.kill()
+    alder.configure(disk_mib="150")
+    start([alder])
+    source = """axis cell
+kept cell_net[night, cell]: decimal(2)
+let net = sum(cell_net, night)
+output over: integer = sum(net > 1.00) + sum(net > 2.00) + sum(net > 3.00) + sum(net * net > 4.00)
+"""
+    job = ["--program", consortium.write("job.tw", source), "--read-last", 1, "--of", "night"]
+    done = alder.answer(*order("rolling", time.time() + 3600, layout=None), *job)
+    assert (done.returncode, "cannot run the job" in done.stderr) == (2, True), done

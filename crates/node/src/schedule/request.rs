@@ -259,6 +259,8 @@ pub(crate) fn read_order(
     }
     if gives_tables || order.terms().publishing.is_none() {
         let night = order.proposal(&order.next(unix_ms() / 1000));
+        // The nights that it reads may give its axes their lengths.
+        let night = queries::resolved(hub, &view, night.clone()).unwrap_or(night);
         let resources = hub.resources(&service.identity.roster);
         proposals::check_resources(&night, &banks, &resources).map_err(blame)?;
     }
