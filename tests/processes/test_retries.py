@@ -223,7 +223,10 @@ def test_a_job_that_may_only_file_repeats_its_book_with_its_key_after_a_lost_dis
     expect_222_to_count(consortium, nodes)
     alder.lose_disk()
     start([alder])
-    assert alder.answer("correct", "night", consortium.book("222.00")).returncode == REFUSED
+    alder.ok("result", "night", "--wait")
+    keyless = ["correct", "night", consortium.book("222.00"), "--no-wait"]
+    assert soon(lambda: "run `tidewater recover`" in alder.run(*keyless).stderr, PATIENCE)
+    assert alder.run(*keyless).returncode == 3
     assert alder.json(*job)["receipt"]["statement"] == receipt
 
 
