@@ -172,3 +172,15 @@ A model that wrote none of them read the changed tests from `d019f933` to `0808e
 | [A night that has a receipt and never ends](bugs/late-nights-put-a-change-off.md) | **A limit** while there is no resharing, since only a quorum may void a receipt. **Its second sentence is a bug:** two hours is a chosen margin, and a timed change already holds such nights back. Members could agree on that time themselves |
 
 No row was added after `20107d1e`. One became known issue 54.
+
+## A fourth reading
+
+A model that wrote none of them read these.
+
+| | Verdict |
+| --- | --- |
+| [The wait for a publication that crosses the switch](bugs/series-late-publication-crosses-the-switch.md) | **A limit.** The released binary has confirmed it, and each way but waiting certifies on tables that someone did not mean |
+| [An `--until-agreed` that is set after the staging](bugs/series-switch-misjudges-until-agreed.md) | **A limit.** Its test shows two histories that need opposite answers and leave the same state |
+| `test_a_job_that_may_only_file_repeats_its_book_…` | Sound. It asked for exit 4 on a book that had counted, which was the bug |
+
+The three checks that the third reading found weaker are mended as it asked.

@@ -4,6 +4,7 @@ import time
 from collections.abc import Sequence
 
 import pytest
+from clock import Clock
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch, utc
 from test_kept import REFUSED, await_kept, keep, table
 
@@ -153,18 +154,25 @@ def test_too_few_votes_to_cancel_cost_a_dropped_night_no_read(consortium: Consor
     assert [table(alder, name, "total") for name in queries] == [["900.00"]] * 2
 
 
-def test_a_night_near_its_cutoff_reads_one_that_has_yet_to_cross(consortium: Consortium) -> None:
+@pytest.mark.parametrize("lead", [20, 900])
+def test_a_night_near_its_cutoff_reads_one_that_has_yet_to_cross(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, lead: int
+) -> None:
+    clock = Clock(monkeypatch, consortium.root)
     alder, *_ = nodes = consortium.found()
     kept_night(consortium, "monday", nodes)
     source = "input y: decimal(2) in 0 .. 1000\naxis cell\nkept cell_net[cell]: decimal(2)\n"
     source += "output change: decimal(2) = sum(y, bank) - sum(cell_net)"
     job = ["--program", consortium.write("change.tw", source), "--read", "monday"]
-    consortium.open("tuesday", nodes, [*job, *after(20)])
+    consortium.open("tuesday", nodes, [*job, *after(lead)])
     opened(nodes, "tuesday")
     consortium.rotate(nodes[3], nodes)
     consortium.file("tuesday", nodes[:3], consortium.write("y.csv", "y\n400\n"))
-    # On a slow machine the books come after the cut-off, and the night would wait five minutes.
-    if alder.session("tuesday").get("late"):
+    if lead > PATIENCE:
+        assert not alder.session("tuesday").get("late")
+        clock.move(time.time() + lead)
+    elif alder.session("tuesday").get("late"):
+        # On a slow machine the books come after the cut-off, and the night would wait five minutes.
         consortium.finish("tuesday", nodes)
     assert table(alder, "tuesday", "change") == ["200.00"]
 

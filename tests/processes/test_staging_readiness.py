@@ -8,7 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from consortium import PATIENCE, Consortium, Node, each, order, soon, switch, utc
+from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch, utc
 from releases import (
     LAST_RELEASE,
     NEXT,
@@ -164,9 +164,11 @@ def test_damage_that_the_last_release_bears_does_not_stop_the_switch(
 
     # Once its copy of the book is erased it has only the positions, between the cells' names.
     assert soon(lambda: not packs_with(figure * 100), PATIENCE)
+    alder.kill()
     (pack,) = packs_with(position := figure + b"\x06c20000")
     with pack.open("r+b") as file:
         os.pwrite(file.fileno(), b"\xf7", file.read().index(position))
+    start([alder])
     stage(nodes, OWN)
     approve(nodes, release=OWN)
     wait(nodes, OWN)

@@ -119,10 +119,15 @@ fn check_night(records: &Records, cutoff: u64, fates: &Fates, report: &mut Repor
     report.expect(Contributors, inputs.len() - contributors <= tolerated(inputs.len()), || {
         format!("{name} has {contributors} contributors")
     });
+    let book_of = |bank| counted.iter().find(|it| it.author == Author::Bank(bank));
+    for (bank, input) in inputs.iter().enumerate() {
+        report.expect(Contributors, input.is_some() == book_of(bank).is_some(), || {
+            format!("{name}: its tables and its certificate disagree on whether bank {bank} counts")
+        });
+    }
     check_copies(records, result, report);
     for bank in (0..inputs.len()).filter(|bank| !plan.is_liar(*bank)) {
-        let stands =
-            counted.iter().find(|it| it.author == Author::Bank(bank) && inputs[bank].is_some());
+        let stands = book_of(bank);
         let is_kept = records.events(bank).all(|event| match event {
             Event::SeriesFiled { session, revision } if session == name => {
                 stands.is_some_and(|it| it.revision >= *revision)
