@@ -347,6 +347,7 @@ pub(super) fn forget_ended(hub: &Hub) -> Result<(), Problem> {
 #[cfg(test)]
 tidewater_golden::pin!(
     table(NOTES),
+    table(JOINED_NOTES),
     table(DAMAGED_NOTES),
     table(LAYOUTS),
     format::<Sealed>("record-note")
