@@ -761,6 +761,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [staging-switch-forgets-unconfirmed-breaches](staging-switch-forgets-unconfirmed-breaches.md) | The switch forgot an unconfirmed breach whose night was discarded |
 | [staging-switch-without-room-for-the-copy](staging-switch-without-room-for-the-copy.md) | A node with no room for a copy of its archive passed, and died after the point of no return |
 | [staging-test-run-never-cuts-off](staging-test-run-never-cuts-off.md) | A test run never reached its cut-off if the banks' orders differed |
+| [staging-unserved-folder-cannot-start](staging-unserved-folder-cannot-start.md) | A folder of release 5 that never served could not start after the switch |
 | [staging-unstaged-nodes-vote-for-the-switch](staging-unstaged-nodes-vote-for-the-switch.md) | Nodes that unstaged during the test run still voted for the switch |
 | [staging-wait-hangs-if-not-staged](staging-wait-hangs-if-not-staged.md) | `upgrade wait` did not exit 4 at a bank that had not staged the release |
 | [status-forgot-an-absentee](status-forgot-an-absentee.md) | The status of a change forgot whom it waits for |

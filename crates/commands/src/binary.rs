@@ -40,11 +40,13 @@ pub fn choose() -> Result<()> {
     else {
         return Ok(());
     };
-    // The roster decides, and the `join` of 0.4.0 takes no later release from it.
+    // The roster decides. Release 5 takes no later release from it, in `join` or in a node that waits for that.
+    let bank = Folder::at(&folder);
+    let is_waiting = |word: &OsString| word == "node" && !bank.archive_path().exists();
     let is_joining = wanted < own
-        && arguments.iter().any(|word| word == "join")
-        && Folder::at(&folder).config_path().exists()
-        && !Folder::at(&folder).roster_path().exists();
+        && arguments.iter().any(|word| word == "join" || is_waiting(word))
+        && bank.config_path().exists()
+        && !bank.roster_path().exists();
     if is_joining
         || arguments.array_windows().any(is_for_any_folder)
         || !MARKS.iter().any(|mark| folder.join(mark).exists())

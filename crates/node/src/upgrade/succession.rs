@@ -7,16 +7,18 @@ use crate::{
     Error, Folder,
     api::{Epoch, verify_lineage},
     archive::{self, APPROVED, EPOCHS},
+    folder::release,
     results::{mark_lost_notes, mark_lost_positions},
 };
 use tidewater_base::{Disk, Release, Roster};
+use tidewater_protocol::archive::listing;
 use tidewater_store::released::{self, Borrowed};
 
 /// The epoch that a roster's members prove to follow it, if any does.
 type Ask<'a> = &'a dyn Fn(&Roster) -> Option<Epoch>;
 
 /// Converts the folder, if an earlier release that can stage owns it. Without a quorum's signatures on
-/// this very release, it fails and changes nothing.
+/// this very release, it fails and changes nothing, unless the folder never served.
 pub(crate) fn succeed(folder: &Folder, own: Release, ask: Ask) -> Result<(), Error> {
     let owner = || {
         Ok::<_, Error>(earlier_release(folder, own)?.filter(|it| *it >= Release::FIRST_TO_STAGE))
@@ -28,7 +30,7 @@ pub(crate) fn succeed(folder: &Folder, own: Release, ask: Ask) -> Result<(), Err
     let store = archive::patiently(|| Borrowed::lock(&path))?;
     // The process that held the lock may have converted it.
     let Some(from) = owner()? else { return Ok(()) };
-    let Some(epochs) = lineage_to(own, folder, &mut draft(folder, from)?, ask)? else {
+    let Some(epochs) = epochs_for(own, folder, &mut draft(folder, from)?, ask)? else {
         return Err(Error::Start(format!(
             "this folder is release {from}'s, and no member shows that a quorum has switched to release {} with \
              this binary's rulebook. Install release {from}, or the one in service, and write its number to the file `release`",
@@ -56,6 +58,25 @@ pub(super) fn draft(folder: &Folder, from: u32) -> Result<ScratchDisk, Error> {
     let mut draft =
         ScratchDisk::over(released::read(&folder.archive_path(), &archive::disk_name(from)));
     migrations::apply(folder, from, &mut draft).map(|()| draft)
+}
+
+/// The epochs that this release starts from, if it may take the archive.
+///
+/// One that never served binds the bank to no release, so `roster.json` decides, as it does for an empty disk.
+fn epochs_for(
+    own: Release,
+    folder: &Folder,
+    old: &mut dyn Disk,
+    ask: Ask,
+) -> Result<Option<Vec<Epoch>>, Error> {
+    let saved = EPOCHS.get(old, &()).unwrap_or_default();
+    let is_unproven = |it: &Epoch| it.roster.predecessor.is_some() && it.succession.is_none();
+    let never_served = saved.iter().all(is_unproven) && listing(old).is_empty();
+    old.failure().map_or(Ok(()), Err)?;
+    if never_served && release::of_roster(&folder.roster_path()) == Some(own.number) {
+        return Ok(Some(saved));
+    }
+    lineage_to(own, folder, old, ask)
 }
 
 /// The archive's epochs, and those that are proven to lead from there to this release.
