@@ -581,7 +581,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [old-job-undoes-a-forgotten-ending](old-job-undoes-a-forgotten-ending.md) | After 1,024 later endings, an old job revived a cleared order |
 | [old-report-got-another-night-before](old-report-got-another-night-before.md) | After a lost disk, an old report was compared with another night |
 | [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk was dead lost its old results |
-| [open-filer-blames-a-listener](open-filer-blames-a-listener.md) | A filer with a receipt of 0.4.0 can exit 6 after the switch |
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
 | [open-kept-nights-fill-a-small-node](open-kept-nights-fill-a-small-node.md) | Kept nights fill a small node's disk |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
@@ -752,6 +751,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [staging-leavers-wait-is-refused](staging-leavers-wait-is-refused.md) | A leaver's `upgrade wait` exited 4 although its node followed |
 | [staging-new-filer-cannot-repeat](staging-new-filer-cannot-repeat.md) | A filer that 0.5.0 made could not repeat its book before the switch |
 | [staging-next-wheel-locks-a-filer-out](staging-next-wheel-locks-a-filer-out.md) | Under umask 002, installing the next wheel stopped every command of a filer |
+| [staging-old-filer-blames-a-listener](staging-old-filer-blames-a-listener.md) | A filer with a receipt of 0.4.0 could exit 6 after the switch |
 | [staging-old-layout-refuses-early-days](staging-old-layout-refuses-early-days.md) | A layout of 0.4.0 refused its export on days 1 to 12 after the switch |
 | [staging-outdated-node-refuses-tokens](staging-outdated-node-refuses-tokens.md) | A restarted `outdated` node told tokens to try again shortly, for ever |
 | [staging-outsiders-stay-on-the-last-release](staging-outsiders-stay-on-the-last-release.md) | Filers, readers and publishers of 0.4.0 never got this version's fixes |

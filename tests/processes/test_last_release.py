@@ -5,13 +5,14 @@ their story.
 """
 
 import json
+import os
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
 from clock import Clock
-from consortium import PATIENCE, Consortium, Node, each, soon, start, utc
+from consortium import PATIENCE, UNAVAILABLE, Consortium, Node, each, soon, start, utc
 from releases import (
     LAST_OUTSIDER,
     LAST_RELEASE,
@@ -26,12 +27,13 @@ from releases import (
     version,
     wait,
 )
+from steps import running
 from test_kept import held, table
 from test_staging_faults import back_up, kills_at_syncs, restore
 
 pytestmark = pytest.mark.usefixtures("own_network")
 
-LAST, REFUSED, OUTDATED = OWN - 1, 4, 7
+LAST, REFUSED, TIMEOUT, OUTDATED = OWN - 1, 4, 5, 7
 NETS = ["acme/fx,1170.80", "acme/rates,0.00", "zen/fx,-8.00"]
 """Of the recorded books of the four banks and the filer."""
 
@@ -67,6 +69,7 @@ class Recorded:
         for name in clearing:
             node.ok("report", name, "--out", out / f"{name}.csv")
         seen = {str(path.relative_to(out)): path.read_text() for path in out.rglob("*.csv")}
+        seen["publication"] = node.json("report", self.nights[0])["publication"]["revision"]
         for name in filed:
             node.ok("receipt", name, "--out", receipt := out / f"{name}.json")
             node.ok("verify", receipt)
@@ -253,3 +256,25 @@ def test_a_filers_key_alone_gets_no_label_of_the_last_release(
         done = thief.answer("filer", *command, *old.via)
         assert done.returncode == 1 and "only to the folder" in done.stderr, done
     assert not list(thief.folder.rglob(proof.name))
+
+
+def test_the_last_releases_filer_blames_no_listener_that_withholds_its_label(
+    consortium: Consortium, package: Package, clock: Clock
+) -> None:
+    old = Recorded(consortium, package, clock, "fifth-settled")
+    alder, night = old.nodes[0], old.nights[0]
+    start(old.nodes)
+    stage(old.nodes, OWN)
+    old.approve(old.nodes)
+    wait(old.nodes, OWN)
+    alder.kill()
+    os.mkfifo(pipe := old.root / "pipe.csv")
+    submit = ["filer", "submit", pipe, "--session", night, "--timeout", 30, old.via[0]]
+    with running(old.fund, *submit) as job:
+        # It reads the book once it has stopped seeking the night, and so asking for the release.
+        with pipe.open("w") as book:
+            start([alder])
+            book.write((old.root / "fund.csv").read_text())
+        assert job.wait(PATIENCE) in (UNAVAILABLE, TIMEOUT)
+    assert release_of(old.fund) == LAST
+    assert f"counted in {night}" in old.file_for_the_fund(night)

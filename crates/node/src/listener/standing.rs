@@ -85,9 +85,26 @@ fn guarding_label(proof: SeatProof, known: Option<&str>) -> State {
     let book = proof.leaf.and_then(|leaf| leaf.seat).map(|seat| seat.book.to_string());
     match book.is_none_or(|book| known.unwrap_or_default().split('.').any(|it| it == book)) {
         true => State::Ended(proof.into()),
-        false if proof.book().and(known).is_some() => State::Withheld,
-        // Without a result, the root says all. A filer of that release must parse this to learn that it is outdated.
-        false => State::Ended(SeatProof { leaf: None, path: Vec::new(), ..proof }.into()),
+        // Without a result, the root says all.
+        false if proof.book().is_none() => {
+            State::Ended(SeatProof { leaf: None, path: Vec::new(), ..proof }.into())
+        }
+        false if known.is_some() => State::Withheld,
+        // A filer of that release must parse the answer to learn that it is outdated. It takes any other for a
+        // lie or a refusal.
+        false => without_a_seat(None),
+    }
+}
+
+/// A standing that shows no book, and asks for none.
+fn without_a_seat(barred: Option<Barred>) -> State {
+    State::Running {
+        receipt: None,
+        confirmation: None,
+        barred: barred.map(|cause| cause.to_string()),
+        is_held: false,
+        has_queue: false,
+        wanted: Wanted::default(),
     }
 }
 
@@ -150,15 +167,7 @@ async fn running(
     let new = || Problem::new(Code::Unavailable, "this member has yet to read that night's terms");
     let night = night.ok_or_else(new)?;
     let Some(&position) = night.seats.get(&key) else {
-        let barred = Some(Barred::NoSeat.to_string());
-        return Ok(State::Running {
-            receipt: None,
-            confirmation: None,
-            barred,
-            is_held: false,
-            has_queue: false,
-            wanted: Wanted::default(),
-        });
+        return Ok(without_a_seat(Some(Barred::NoSeat)));
     };
     // A packet goes only after its fold, so if it is gone here, the seat below shows that.
     let is_held = book.is_some_and(|book| service.spool.holds(book));
