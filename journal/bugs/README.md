@@ -584,7 +584,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
 | [open-kept-nights-fill-a-small-node](open-kept-nights-fill-a-small-node.md) | Kept nights fill a small node's disk |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
-| [open-oldest-report-loses-its-changes](open-oldest-report-loses-its-changes.md) | The switch takes the changes out of the oldest night's report |
 | [open-restored-node-stalls-beside-kept-nights](open-restored-node-stalls-beside-kept-nights.md) | A restored node never catches up beside kept nights |
 | [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |
 | [moved-members-served-no-leaver](moved-members-served-no-leaver.md) | Members that had moved to new folders served no leaver |
@@ -753,6 +752,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [staging-next-wheel-locks-a-filer-out](staging-next-wheel-locks-a-filer-out.md) | Under umask 002, installing the next wheel stopped every command of a filer |
 | [staging-old-filer-blames-a-listener](staging-old-filer-blames-a-listener.md) | A filer with a receipt of 0.4.0 could exit 6 after the switch |
 | [staging-old-layout-refuses-early-days](staging-old-layout-refuses-early-days.md) | A layout of 0.4.0 refused its export on days 1 to 12 after the switch |
+| [staging-oldest-report-loses-its-changes](staging-oldest-report-loses-its-changes.md) | The switch took the changes out of the oldest night's report |
 | [staging-outdated-node-refuses-tokens](staging-outdated-node-refuses-tokens.md) | A restarted `outdated` node told tokens to try again shortly, for ever |
 | [staging-outsiders-stay-on-the-last-release](staging-outsiders-stay-on-the-last-release.md) | Filers, readers and publishers of 0.4.0 never got this version's fixes |
 | [staging-package-ran-0-4-0-unchanged](staging-package-ran-0-4-0-unchanged.md) | The package ran version 0.4.0 unchanged until the switch |

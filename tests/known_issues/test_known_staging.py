@@ -1,18 +1,12 @@
 """What the last release does at the switch to this one."""
 
-import time
-
-import pytest
-from clock import Clock
 from consortium import PATIENCE, Consortium, soon
-from expected import expect, known_issue, racy_issue
+from expected import expect, racy_issue
 from relay import relayed
 from releases import OWN, PACKAGED, Package, approve, is_outdated, release_of, stage, wait
-from steps import DAY, paused
+from steps import paused
 from test_kept import await_kept, keep
-from test_packaged_release import switch_to_this_release
 from test_staging_readiness import found_on_the_last_release
-from test_switched_reports import discard_an_unconfirmed_breachs_night
 
 
 @racy_issue("release 5 leaves no dealing from which a late member could get its kept shares")
@@ -35,16 +29,3 @@ def test_a_kept_night_outlasts_the_switch_with_one_bank_slow_and_one_dead(
         stage([slow], OWN)
         wait([alder, birch, slow], OWN)
         expect(soon(lambda: alder.json("kept")[0]["state"] == "kept", 30), "it does not cross")
-
-
-@known_issue("the switch drops each saved report, and a discarded night cannot be compared again")
-def test_the_oldest_report_keeps_its_night_before_at_the_switch(
-    consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    clock = Clock(monkeypatch, consortium.root)
-    clock.move(time.time() - 10 * DAY)
-    alder, *_ = nodes = found_on_the_last_release(consortium, package)
-    discard_an_unconfirmed_breachs_night(consortium, nodes, clock)
-    assert alder.json("report", "night-2")["previous"] == "night-1"
-    switch_to_this_release(nodes)
-    expect(alder.json("report", "night-2")["previous"] == "night-1", "it has no night before")

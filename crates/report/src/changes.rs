@@ -64,15 +64,56 @@ pub struct Comparison {
     pub unconfirmed: Vec<Sighting>,
 }
 
+/// What is still known of the nights before one, once those are gone.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Recollection {
+    /// The night before, if it is known how the breaches have changed since.
+    pub previous: Option<String>,
+    /// Those changes, as an earlier release gave them.
+    pub(crate) changes: Vec<(Breach, Change)>,
+    pub(crate) absences: Vec<Absence>,
+    pub(crate) joined: Contributors,
+    /// What the night left unconfirmed.
+    pub unconfirmed: Vec<Sighting>,
+}
+
 impl Night<'_> {
     /// Its lines, each with its change.
     pub fn compare(&self, before: Option<&Before>) -> Comparison {
         self.compare_with(before, before.map_or(&[], |before| before.unconfirmed))
     }
 
-    /// The same once the night before is gone, and only these breaches are known of earlier ones.
-    pub fn recall(&self, unconfirmed: &[Sighting]) -> Comparison {
-        self.compare_with(None, unconfirmed)
+    /// The same once the night before is gone.
+    pub fn recall(&self, known: Recollection) -> Comparison {
+        let mut comparison = self.compare_with(None, &known.unconfirmed);
+        let Some(previous) = known.previous else { return comparison };
+        let mut lines = Vec::new();
+        for level in [Level::Group, Level::Cell] {
+            let of_level = known.changes.iter().filter(|(it, _)| it.level() == level);
+            let mut said: HashMap<_, _> = of_level.clone().map(|it| (it.0.label(), it.1)).collect();
+            let is_plain = self.is_plain(level);
+            for (at, label) in self.labels(level).iter().enumerate() {
+                let (said, alert) = (said.remove(&**label), self.alerts(level)[at]);
+                if level == Level::Cell && !is_raised(alert) && said.is_none() {
+                    continue;
+                }
+                // That release saw no alert above 1, and did not ask whether an adapted job had changed.
+                let change = said.map(|said| match (is_raised(alert), said) {
+                    (true, Change::New) => Change::New,
+                    (true, _) => Change::Continuing,
+                    (false, _) if is_plain => said,
+                    (false, _) => Change::Unconfirmed,
+                });
+                lines.push(Line { change, ..self.line(level, at) });
+            }
+            let gone = of_level.filter(|(it, _)| said.contains_key(it.label()));
+            let gone = gone.map(|(it, _)| it.removed());
+            lines.extend(gone.map(|it| Line { limit: it.limit.filter(|_| is_plain), ..it }));
+        }
+        let cured = (0..).zip(&lines).filter(|(_, it)| it.change == Some(Change::Cured));
+        let cured = Vec::from_iter(cured.map(|(place, _)| place));
+        comparison.cures = Vec::from_iter((!cured.is_empty()).then_some((previous, cured)));
+        Comparison { lines, absences: known.absences, joined: known.joined, ..comparison }
     }
 
     fn compare_with(&self, before: Option<&Before>, older: &[Sighting]) -> Comparison {
@@ -91,7 +132,7 @@ impl Night<'_> {
             let seen = || {
                 let all = sightings.iter().enumerate();
                 let all = all.flat_map(|(at, it)| it.breaches.iter().map(move |one| (at, one)));
-                all.filter(|(_, breach)| breach.cell.is_some() == (level == Level::Cell))
+                all.filter(|(_, breach)| breach.level() == level)
             };
             let mut old: HashMap<_, _> = seen().map(|seen| (seen.1.label(), seen)).collect();
             let unknown: HashSet<_> =
@@ -186,6 +227,10 @@ fn digest(cells: &[&str]) -> Digest {
 }
 
 impl Breach {
+    fn level(&self) -> Level {
+        if self.cell.is_some() { Level::Cell } else { Level::Group }
+    }
+
     fn label(&self) -> &str {
         self.cell.as_ref().unwrap_or(&self.group)
     }

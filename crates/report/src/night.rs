@@ -150,6 +150,13 @@ impl<'a> Night<'a> {
         [groups, cells].map(|how| how.filter(|_| is_plain).map_or_else(|| *job, plain))
     }
 
+    /// Whether this level's alerts hold the plain net against the limit.
+    pub(crate) fn is_plain(&self, level: Level) -> bool {
+        let limits =
+            if level == Level::Cell { self.cell_limits } else { self.group_limits.as_deref() };
+        limits.is_some() && nets_plain_amounts(&self.job.source)
+    }
+
     pub(crate) fn alerts(&self, level: Level) -> &'a [Option<i128>] {
         self.output(level, "alert").expect("a night has both kinds of alert")
     }

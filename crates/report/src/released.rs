@@ -1,8 +1,8 @@
 //! Reads the comparisons that release 5 saved. The layouts here are its own, and never change.
 
 use crate::{
-    Contributors,
-    changes::{Breach, Sighting},
+    Absence, Change, Contributors,
+    changes::{Breach, Recollection, Sighting},
 };
 use tidewater_base::{Digest, codec};
 
@@ -16,15 +16,33 @@ type Seen = (String, Who, Vec<(Place, i128, Option<Digest>)>);
 /// The night before, the lines, the absences, those that joined, and the unconfirmed breaches.
 type Head = (Option<String>, Vec<Line>, Vec<(String, Who)>, Who, Vec<Seen>);
 
-/// The breaches that such a comparison left unconfirmed. Their terms are unknown, so none is ever called cured.
-pub fn unconfirmed_in(saved: &[u8]) -> Option<Vec<Sighting>> {
-    let ((.., unconfirmed), _) = codec::decode_prefix::<Head>(saved)?;
+const CHANGES: [Change; 7] = {
+    use Change::*;
+    [New, Continuing, Cured, Unconfirmed, LimitRaised, Removed, Regrouped]
+};
+
+/// What such a comparison knew of earlier nights. The terms of its unconfirmed breaches are unknown, so none is
+/// ever called cured.
+pub fn recollect(saved: &[u8]) -> Option<Recollection> {
+    let ((previous, lines, absences, joined, unconfirmed), _) =
+        codec::decode_prefix::<Head>(saved)?;
+    let who = |(banks, filers)| Contributors { banks, filers };
+    let change = |((group, cell), _, _, change, limit, ..): Line| {
+        let breach = Breach { group, cell, limit: Some(limit), cells: None };
+        Some((breach, *CHANGES.get(change? as usize)?))
+    };
     let breach = |((group, cell), _, cells)| Breach { group, cell, limit: None, cells };
-    let today = |(night, (banks, filers), breaches): Seen| Sighting {
+    let sighting = |(night, counted, breaches): Seen| Sighting {
         night,
-        counted: Contributors { banks, filers },
+        counted: who(counted),
         terms: Default::default(),
         breaches: breaches.into_iter().map(breach).collect(),
     };
-    Some(unconfirmed.into_iter().map(today).collect())
+    Some(Recollection {
+        previous,
+        changes: lines.into_iter().filter_map(change).collect(),
+        absences: absences.into_iter().map(|(night, it)| Absence { night, who: who(it) }).collect(),
+        joined: who(joined),
+        unconfirmed: unconfirmed.into_iter().map(sighting).collect(),
+    })
 }

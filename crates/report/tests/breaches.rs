@@ -280,3 +280,25 @@ fn numbered_groups_have_no_report_whatever_labels_the_job_has() {
     let outcome = compile(job.clone().into(), 4).unwrap().evaluate(&[None, None, None, None]);
     assert!(Night::new(&job, &outcome, &banks()).is_none());
 }
+
+#[test]
+fn a_recalled_cure_stands_only_under_a_plain_program() {
+    // Release 5 saved that the cell was cured.
+    let place = ("g", Some("x"));
+    let line =
+        (place, false, None::<bool>, Some(2_u32), 1000_i128, None::<i128>, Ok::<_, u32>(0_i128));
+    let none = Vec::<()>::new;
+    let saved = (Some("before"), vec![line], none(), (none(), none()), none());
+    let recall = |(job, outcome): &Run| {
+        let known = released::recollect(&tidewater_base::codec::encode(&saved)).unwrap();
+        let recalled = Night::new(job, outcome, &banks()).unwrap().recall(known);
+        (recalled.lines[1].change.unwrap(), recalled.cures)
+    };
+    let mut run = night("cell,group,limit\nx,g,10\n", Disclosure::Alerts, [Some(&[0]); 4]);
+    assert_eq!(recall(&run), (Change::Cured, vec![("before".into(), vec![1])]));
+    run.0.source = run.0.source.replace("sum(amount, bank)", "sum(2 * amount, bank)");
+    assert_eq!(recall(&run), (Change::Unconfirmed, Vec::new()));
+    // That release took a graded alert for none.
+    run.1.outputs.iter_mut().find(|it| it.name == "cells.alert").unwrap().values[0] = Some(2);
+    assert_eq!(recall(&run), (Change::Continuing, Vec::new()));
+}

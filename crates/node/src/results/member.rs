@@ -18,16 +18,16 @@ use std::{
     collections::HashSet,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
-use tidewater_base::Table;
+use tidewater_base::{Disk, Table};
 use tidewater_program::nets_plain_amounts;
-use tidewater_report::{Before, Comparison, Sighting, sort_lines};
+use tidewater_report::{Before, Comparison, Recollection, sort_lines};
 
 /// By the result's index. A damaged one is made again.
 pub(super) const REPORTS: Table<u64, Kept> = Table::public("comparison", 2);
 /// The night that each was compared with, so that one which is made again says the same.
 pub(crate) const COMPARED_WITH: Table<u64, Option<String>> = Table::public("compared-with", 1);
-/// The unconfirmed breaches of each report that an upgrade has dropped. Their nights may be discarded.
-pub(crate) const INHERITED: Table<u64, Vec<Sighting>> = Table::public("inherited-breaches", 1);
+/// What each report that an upgrade has dropped knew of earlier nights, which may be discarded.
+pub(crate) const INHERITED: Table<u64, Recollection> = Table::public("inherited-breaches", 1);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Kept {
@@ -255,23 +255,30 @@ fn compare(
     let before = previous.as_ref().zip(earlier.as_ref());
     let before =
         before.map(|(previous, night)| Before { name: &previous.name, night, unconfirmed });
-    let inherited = hub.transact(|disk| {
-        let noted = Noted::read(disk, &night.name).unconfirmed();
-        noted.or_else(|| INHERITED.salvage(disk, &night.index))
-    });
-    let comparison = match inherited? {
-        Some(inherited) if before.is_none() => tonight.recall(&inherited),
-        _ => tonight.compare(before.as_ref()),
+    let (previous, comparison) = match before {
+        Some(before) => (Some(before.name.to_owned()), tonight.compare(Some(&before))),
+        None => {
+            let known = hub.transact(|disk| recollect(disk, night))?;
+            (previous.map(|it| it.name).or(known.previous.clone()), tonight.recall(known))
+        }
     };
     Ok(Kept {
         comparison,
-        previous: previous.map(|previous| previous.name),
+        previous,
         filers: tonight.invited().filers.len() as u64,
         counted_filers: tonight.counted().filers.len() as u64,
         suppressed_groups: tonight.suppressed(Level::Group).count() as u64,
         suppressed_cells: tonight.suppressed(Level::Cell).count() as u64,
         is_converted: !nets_plain_amounts(&loaded.record.proposal.job.source),
     })
+}
+
+fn recollect(disk: &mut dyn Disk, night: &ResultSummary) -> Recollection {
+    let mut known = INHERITED.salvage(disk, &night.index).unwrap_or_default();
+    if let Some(noted) = Noted::read(disk, &night.name).unconfirmed() {
+        known.unconfirmed = noted;
+    }
+    known
 }
 
 #[cfg(test)]

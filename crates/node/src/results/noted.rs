@@ -19,7 +19,7 @@ use tidewater_tables::Totals;
 const NOTES: Table<(Digest, u64), Sealed> = Table::secret("night-note", 1);
 /// Those that the disk has failed to give, until the bank's records give that night's back.
 const DAMAGED_NOTES: Table<(Digest, u64), ()> = Table::public("damaged-notes", 1);
-/// Earlier releases kept each night's in one value.
+/// Release 5 kept each night's in one value.
 const JOINED_NOTES: Table<Digest, (String, BTreeMap<u64, Note>)> = Table::secret("night-notes", 1);
 /// The text of the order's layout that read the session's last book. No record has it.
 const LAYOUTS: Table<Digest, (BookName, String)> = Table::secret("night-layouts", 1);

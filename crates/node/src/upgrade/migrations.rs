@@ -18,7 +18,7 @@ use tidewater_program::Filer;
 use tidewater_protocol::archive::{NEEDS_KEY, OUTCOMES, OWN_ROWS, PROPOSALS};
 use tidewater_protocol::filers::KNOWN_FILERS;
 use tidewater_protocol::{AnyTransfer, Attested, Bequest, Proposal, Succession};
-use tidewater_report::released::unconfirmed_in;
+use tidewater_report::released::recollect;
 use tidewater_upgrade::fourth::Logged;
 
 /// Each migration, with the releases whose folders need it. They run in this order, and before anything
@@ -37,7 +37,7 @@ const MIGRATIONS: &[(RangeInclusive<u32>, Migration)] = &[
     (1..=4, super::orders::make_documents),
     (4..=4, |_, disk| super::copies::make_records(disk)),
     (5..=5, forget_comparisons),
-    (2..=5, split_notes),
+    (5..=5, split_notes),
 ];
 
 /// A fault of the disk needs no `Err`: it fails the disk, and so the upgrade.
@@ -71,9 +71,8 @@ fn forget_briefs(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
 fn forget_comparisons(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
     const SAVED: Table<u64, ()> = Table::public("comparison", 1);
     for index in SAVED.keys(disk) {
-        let unconfirmed = SAVED.salvage_bytes(disk, &index).and_then(|it| unconfirmed_in(&it));
-        if let Some(unconfirmed) = unconfirmed.filter(|it| !it.is_empty()) {
-            INHERITED.put(disk, &index, &unconfirmed);
+        if let Some(known) = SAVED.salvage_bytes(disk, &index).and_then(|it| recollect(&it)) {
+            INHERITED.put(disk, &index, &known);
         }
     }
     SAVED.clear(disk);
