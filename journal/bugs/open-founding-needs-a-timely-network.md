@@ -23,3 +23,5 @@ The founding ends once the schedule does, and never gives two keys.
 
 **Tests.** `no_scheduler_of_a_founding_holds_up_the_nights_after_a_change_of_roster` drops every message of a founding after the first. `tests/processes/test_next_coin.py` loses disks and kills nodes around the rehearsal.
 The simulator's epochs split the members between two charters, with liars that vouch for junk.
+
+**What is left.** Release 5's ledger hears only whether each member passed its test run, so release 6 cannot have it choose a key. The old coin's shares end with the old epoch. Release 6 must therefore make a key with no log to agree in, and of the options above only the asynchronous key generation does that under every schedule. As that design exists, this is a known issue and no limit.

@@ -9,3 +9,5 @@
 **Test.** `test_after_a_restart_it_tells_a_token_which_release_it_needs`.
 
 **Cost.** Until it is staged, only the owner reads such a node's results.
+
+**Still open.** Nothing on the node's own disk can tell a restart from such a restore. Only a quorum of the new release could, by signing a fresh challenge with the revision of that bank's tokens. Notices are the one message that crosses releases, and they are neither fresh nor about the new ledger. Release 5 cannot learn another, so its nodes stay so. For release 6 it would be a new message that every later release must keep, and it was not built. `test_an_outdated_node_serves_its_results_to_a_token_after_a_restart` is expected to fail.
