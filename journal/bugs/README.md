@@ -756,6 +756,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [staging-outdated-node-refuses-tokens](staging-outdated-node-refuses-tokens.md) | A restarted `outdated` node told tokens to try again shortly, for ever |
 | [staging-outsiders-stay-on-the-last-release](staging-outsiders-stay-on-the-last-release.md) | Filers, readers and publishers of 0.4.0 never got this version's fixes |
 | [staging-package-ran-0-4-0-unchanged](staging-package-ran-0-4-0-unchanged.md) | The package ran version 0.4.0 unchanged until the switch |
+| [staging-read-error-loses-values](staging-read-error-loses-values.md) | A passing read error during an upgrade lost sound values |
 | [staging-restore-revives-staging](staging-restore-revives-staging.md) | A restore brought back a staging that the owner had ended, and the node ran that binary |
 | [staging-switch-drops-damaged-notes](staging-switch-drops-damaged-notes.md) | The switch dropped a night's damaged notes in silence |
 | [staging-switch-forgets-unconfirmed-breaches](staging-switch-forgets-unconfirmed-breaches.md) | The switch forgot an unconfirmed breach whose night was discarded |

@@ -1,14 +1,17 @@
 """What a report has said, it says after a switch from the last release, or a lost disk."""
 
 import csv
+import re
 import time
+from pathlib import Path
 
 import pytest
 from clock import Clock
 from consortium import PATIENCE, Consortium, Node, each, soon, start
-from releases import OWN, Package
-from steps import DAY
+from releases import OWN, Package, shim
+from steps import DAY, REFUSED, warnings
 from test_packaged_release import switch_to_this_release
+from test_recovery import positions
 from test_staging_readiness import found_on_the_last_release
 
 
@@ -23,22 +26,30 @@ def without_the_last_bank(consortium: Consortium, night: str, nodes: list[Node])
     consortium.finish(night, nodes)
 
 
+def let_ten_days_pass(nodes: list[Node], clock: Clock) -> None:
+    # A night's term begins at the next sweep. One comes every 5 s, and nothing shows it.
+    time.sleep(15)
+    clock.set(time.time(), nodes)
+
+
 def discard_an_unconfirmed_breachs_night(
     consortium: Consortium, nodes: list[Node], clock: Clock
 ) -> None:
     """The clock must have been set back by ten days."""
     consortium.night("night-1", nodes)
-    # Its term begins at the next sweep. One comes every 5 s, and nothing shows it.
-    time.sleep(15)
-    clock.set(time.time(), nodes)
+    let_ten_days_pass(nodes, clock)
     for night in ["night-2", "night-3"]:
         without_the_last_bank(consortium, night, nodes)
+    discard_the_first_night(nodes, clock)
+    assert changes(nodes[0], "night-3") == {"unconfirmed"}
+
+
+def discard_the_first_night(nodes: list[Node], clock: Clock) -> None:
     each(lambda node: node.configure(keep_results='"1s"'), nodes)
     clock.set(time.time() - 5 * DAY, nodes)
     assert soon(lambda: all(it.run("result", "night-1").returncode == 4 for it in nodes), PATIENCE)
     each(lambda node: node.configure(keep_results='"400d"'), nodes)
     clock.set(time.time(), nodes)
-    assert changes(nodes[0], "night-3") == {"unconfirmed"}
 
 
 def test_a_breach_stays_unconfirmed_although_its_night_is_discarded(
@@ -49,9 +60,108 @@ def test_a_breach_stays_unconfirmed_although_its_night_is_discarded(
     alder, *_ = nodes = found_on_the_last_release(consortium, package)
     discard_an_unconfirmed_breachs_night(consortium, nodes, clock)
     switch_to_this_release(nodes)
+    assert alder.json("report", "night-2")["previous"] == "night-1"
     without_the_last_bank(consortium, "night-4", nodes)
     for night in ["night-4", "night-3", "night-2"]:
         assert changes(alder, night) == {"unconfirmed"}
+
+
+def test_the_oldest_report_keeps_its_night_before_at_the_switch(
+    consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = Clock(monkeypatch, consortium.root)
+    clock.move(time.time() - 10 * DAY)
+    alder, birch, *_ = nodes = found_on_the_last_release(consortium, package)
+
+    def open_with(night: str, limits: dict[str, int], amounts: dict[str, int]) -> Path:
+        rows = "".join(f"{cell},{cell}s,{limit}\n" for cell, limit in limits.items())
+        catalogue = consortium.write("limits.csv", f"cell,group,limit\n{rows}")
+        consortium.open(night, nodes, ["--catalogue", catalogue])
+        rows = "".join(f"{cell},{amount}\n" for cell, amount in amounts.items())
+        return consortium.write("amounts.csv", f"cell,amount\n{rows}")
+
+    limits = dict.fromkeys(["new", "continuing", "cured", "limit-raised"], 10)
+    amounts = dict.fromkeys(limits, 5)
+    book = open_with("night-1", limits | {"removed": 10}, amounts | {"new": 1, "removed": 5})
+    consortium.file("night-1", nodes, book)
+    consortium.finish("night-1", nodes)
+    let_ten_days_pass(nodes, clock)
+    book = open_with("night-2", limits | {"limit-raised": 99}, amounts | {"cured": 1})
+    consortium.file("night-2", [node for node in nodes if node is not birch], book)
+    book.write_text(f"{book.read_text()}renamed,4\n")
+    birch.ok("submit", "night-2", book, "--unknown", "set-aside")
+    consortium.finish("night-2", nodes)
+    each(lambda node: node.ok("report", "night-2"), nodes)
+    discard_the_first_night(nodes, clock)
+
+    def said() -> object:
+        report = alder.json("report", "night-2", "--show", "all")
+        return report["previous"], report["rows"]
+
+    before = said()
+    assert changes(alder, "night-2") == {*limits, "removed"}
+    switch_to_this_release(nodes)
+    assert said() == before
+    # Release 5 called a breach cured whose row may only have been set aside.
+    assert changes(birch, "night-2") == {*limits, "removed", "unconfirmed"} - {"cured"}
+
+
+def test_a_read_error_during_the_switch_loses_nothing(
+    consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    alder, *others = nodes = found_on_the_last_release(consortium, package)
+    consortium.open("monday", nodes)
+    consortium.file("monday", others)
+    book = consortium.write("odd.csv", "cell,amount\nacme/new,345.67\nacme/fx,321.00\n")
+    alder.ok("submit", "monday", book, "--unknown", "set-aside")
+    consortium.finish("monday", nodes)
+    alder.ok("report", "monday")
+    alder.kill()
+    switch_to_this_release(others)
+    (alder.folder / "release").write_text(f"{OWN}\n")
+    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
+    monkeypatch.setenv("UNREADABLE", str(fault := consortium.write("fault", "")))
+    alder.log.write_text("")
+    alder.start()
+    assert soon(lambda: re.search("listening|cannot be read", alder.log.read_text()), PATIENCE)
+    alder.kill()
+    fault.unlink()
+    start([alder])
+    assert warnings(alder, "monday") == ["set-aside"]
+    assert ("acme", "acme/fx", "321.00") in positions(alder, "monday")
+
+
+def test_the_last_releases_notes_come_through_whole(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, *others = nodes = found_on_the_last_release(consortium, package)
+    grosses = {"monday": "345.67", "tuesday": "76.54"}
+    for night, gross in grosses.items():
+        consortium.open(night, nodes)
+        consortium.file(night, others)
+        for revision, amount in [(1, "1.00"), (2, gross)]:
+            rows = f"cell,amount\nacme/new,{amount}\nacme/fx,{revision}0.00\n"
+            book = consortium.write("odd.csv", rows)
+            alder.ok("submit", night, book, "--unknown", "set-aside", "--revision", revision)
+    consortium.finish("monday", nodes)
+    for revision in [7, 3]:
+        late = alder.answer("submit", "monday", consortium.book("1.00"), "--revision", revision)
+        assert late.returncode == REFUSED, late
+    assert warnings(alder, "monday") == ["late-correction", "set-aside"]
+    consortium.finish("tuesday", nodes)
+    switch_to_this_release(nodes)
+
+    def check() -> None:
+        assert warnings(alder, "monday") == ["late-correction", "set-aside"]
+        assert "Revision 7 of alder's" in alder.ok("report", "monday")
+        assert warnings(alder, "tuesday") == ["set-aside"]
+        for night, gross in grosses.items():
+            assert f"a gross of {gross}" in alder.ok("report", night)
+
+    check()
+    alder.kill()
+    start([alder])
+    check()
 
 
 def test_notes_that_were_damaged_before_the_switch_are_missed_aloud(
@@ -72,12 +182,9 @@ def test_notes_that_were_damaged_before_the_switch_are_missed_aloud(
             file.write(b"2")
     switch_to_this_release(nodes)
 
-    def warnings() -> list[str]:
-        return [warning["kind"] for warning in alder.json("report", "monday")["warnings"]]
-
-    assert warnings() == ["damaged-notes"]
+    assert warnings(alder, "monday") == ["damaged-notes"]
     alder.ok("recover", "--key", alder.folder / "keys/recovery.secret")
-    assert warnings() == ["set-aside"]
+    assert warnings(alder, "monday") == ["set-aside"]
 
 
 def test_a_breach_whose_night_is_discarded_stays_unconfirmed_after_a_lost_disk(

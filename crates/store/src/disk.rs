@@ -96,7 +96,8 @@ impl Disk for StoreDisk {
                 files.remove(key);
                 Ok(None)
             }
-            (Err(StoreError::Unreadable(pack)), _) => {
+            // A disk that is only read is being copied, and a later start would not find the value in the copy.
+            (Err(StoreError::Unreadable(pack)), _) if files.lock.is_some() => {
                 packs::note_damage(&pack, key);
                 files.index.set_aside(key);
                 Ok(None)

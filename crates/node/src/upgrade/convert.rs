@@ -74,7 +74,16 @@ pub(super) fn convert(
     }
     bequeath(folder, estate, Upgrade { from, to }, new)?;
     super::access::mend_files(folder)?;
-    new.failure().map_or(Ok(()), |cause| Err(cause.into()))
+    Ok(check_copy(new)?)
+}
+
+/// Refuses a copy that has not given the migrations all that was written to it. The next start makes another.
+pub(super) fn check_copy(new: &dyn Disk) -> Result<(), DiskError> {
+    let cause =
+        "the new copy of the archive cannot be read. Check the disk and start the node again";
+    new.failure()
+        .or_else(|| new.has_met_damage().then(|| DiskError(cause.into())))
+        .map_or(Ok(()), Err)
 }
 
 /// Notes whose data this is, by its newest roster's store. The archives of earlier releases did not say.

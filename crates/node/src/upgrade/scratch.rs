@@ -70,6 +70,10 @@ impl Disk for ScratchDisk {
         self.changes.get(key).cloned().unwrap_or_else(|| self.under.salvage(path))
     }
 
+    fn has_met_damage(&self) -> bool {
+        self.under.has_met_damage()
+    }
+
     fn keys(&mut self, prefix: &str) -> Vec<String> {
         let prefixes = [prefix].into_iter().chain(prefix.strip_prefix(SECRET_PREFIX));
         let under = prefixes.flat_map(|it| self.under.keys(it)).map(|key| path_today(&key));

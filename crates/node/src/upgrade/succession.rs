@@ -46,6 +46,7 @@ pub(crate) fn succeed(folder: &Folder, own: Release, ask: Ask) -> Result<(), Err
     mark_lost_notes(&mut old(), &mut new);
     mark_lost_positions(&mut old(), &mut new);
     migrations::apply(folder, from, &mut new)?;
+    convert::check_copy(&new)?;
     EPOCHS.put(&mut new, &(), &epochs);
     APPROVED.remove(&mut new, &());
     new.commit()?;
