@@ -69,7 +69,7 @@ impl Parts {
         for (named, part) in annex.statement.parts.iter().zip(parts) {
             PARTS.put_bytes(disk, &(place, named.digest), part);
         }
-        ANNEXES.put(disk, &place, &annex);
+        save(disk, place, &annex);
         self.missing.remove(&place);
     }
 
@@ -93,6 +93,8 @@ impl Parts {
         if self.seen.len() != cx.ledger.annexes.len() {
             for &place in cx.ledger.annexes.difference(&self.seen) {
                 let parts = archive::annex(cx.disk, place).map(|annex| annex.statement.parts);
+                // A copy may have brought the annex before this party's own attempt saved another.
+                parts.iter().for_each(|parts| archive::erase_parts(cx.disk, place, parts));
                 let is_here = |part: &NamedPart| PARTS.contains(cx.disk, &(place, part.digest));
                 if !parts.is_some_and(|parts| parts.iter().all(is_here)) {
                     self.missing.entry(place).or_default();
@@ -143,6 +145,12 @@ pub(super) fn has_result(chain: &Chain, place: Place) -> bool {
     place.sequence < chain.count() && !chain.gaps.lacks(place.sequence)
 }
 
+/// Saves an annex whose parts are here, and erases those of a forgotten or replaced attempt.
+fn save(disk: &mut dyn Disk, place: Place, annex: &Attested<Annexed>) {
+    ANNEXES.put(disk, &place, annex);
+    archive::erase_parts(disk, place, &annex.statement.parts);
+}
+
 fn session_at<'a>(ledger: &'a Ledger, roster: &Roster, place: Place) -> Option<&'a Session> {
     ledger.sessions.values().find(|session| place_of(roster, session) == Some(place))
 }
@@ -178,8 +186,7 @@ impl Missing {
                 PARTS.put_bytes(cx.disk, &(place, part.digest), bytes);
             }
         }
-        ANNEXES.put(cx.disk, &place, self.statement.as_ref()?);
-        archive::erase_parts(cx.disk, place, &parts);
+        save(cx.disk, place, self.statement.as_ref()?);
         tracing::info!(?place, parts = parts.len(), "saved the signed annex");
         Some(())
     }

@@ -348,3 +348,24 @@ fn a_readers_values_on_a_members_disk_are_caught() -> Outcome {
     assert_eq!(world.finish().unwrap_err().promise, Promise::Privacy);
     Ok(())
 }
+
+#[test]
+fn a_forgotten_part_goes_although_the_annex_comes_in_a_copy() -> Outcome {
+    // Under this seed the banks make copies of their results.
+    let mut world = opened_by(set([0]), Scenario { seed: 2, ..long_night(4, PRODUCTS, 20) })?;
+    assert_eq!(PARTS.keys(world.disk(0)).len(), 2);
+    // It gives the keys to which they are encrypted.
+    let lineage = vec![world.identity(0).roster.clone()];
+    (0..4).for_each(|party| world.tell(party, Input::Lineage(lineage.clone())));
+    world.set_snare(|it| match &it.answers {
+        Some(Request::Session(session::Request::Witness(_) | session::Request::Annex(_))) => {
+            it.to == 0
+        }
+        _ => ends_annex(it),
+    });
+    (1..4).for_each(|party| forget(&mut world, party).unwrap());
+    let place = first_place(&world);
+    world.run_until(|world| ANNEXES.contains(world.disk(0), &place))?;
+    assert_eq!(PARTS.keys(world.disk(0)), []);
+    finish_with(world, 0)
+}
