@@ -584,7 +584,8 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
 | [open-kept-nights-fill-a-small-node](open-kept-nights-fill-a-small-node.md) | Kept nights fill a small node's disk |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
-| [open-restored-node-stalls-beside-kept-nights](open-restored-node-stalls-beside-kept-nights.md) | A restored node never catches up beside kept nights |
+| [simulator-blamed-sound-runs](simulator-blamed-sound-runs.md) | The simulator blamed sound runs |
+| [forgotten-part-outlives-a-copied-annex](forgotten-part-outlives-a-copied-annex.md) | A forgotten part stayed if its annex came in a copy |
 | [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |
 | [moved-members-served-no-leaver](moved-members-served-no-leaver.md) | Members that had moved to new folders served no leaver |
 | [retired-key-came-back](retired-key-came-back.md) | A stale card could bring a retired key back |

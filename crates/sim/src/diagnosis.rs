@@ -20,6 +20,11 @@ pub(crate) fn diagnose(world: &mut World) -> String {
     lines.extend(scenario.plots.iter().map(|steps| format!("plot {steps:?}")));
     lines.extend(world.plots.iter().map(|plot| format!("steps to come {:?}", plot.steps)));
     lines.extend(world.ledger().all_sessions().flat_map(session));
+    lines.extend(world.ledger().kept.nights.iter().map(|night| {
+        let holders = world.ledger().keepers.get(&night.name).map(|it| it.holders);
+        let (name, epoch, base) = (&night.name, night.epoch, night.base);
+        format!("kept {name}: epoch {epoch}, base {base:?}, holders {holders:?}")
+    }));
     lines.extend((0..world.nodes.len()).map(|party| node(world, party)));
     lines.join("\n")
 }
@@ -120,12 +125,12 @@ fn node(world: &mut World, party: Party) -> String {
     let liars = status.liars.iter().map(|liar| (liar.party, liar.offence));
     let books = world.clients[party].diaries.iter().map(|diary| (diary.settled, diary.sent));
     format!(
-        "party {party}: round {}, log awaits {:?}, active {}, caught up {}, delivered {}, {:?}, \
+        "party {party}: round {}, log awaits {:?}, active {}, lacks {:?}, delivered {}, {:?}, \
          accuses {:?}, books (settled, sent) {:?}, {} secrets on disk",
         log.round,
         log.waiting_for,
         status.active,
-        status.caught_up,
+        status.lacks,
         status.delivered.len(),
         sessions.collect::<Vec<_>>(),
         liars.collect::<Vec<_>>(),

@@ -14,10 +14,15 @@ use crate::{
     upgraders::Upgraders,
 };
 use rand::{Rng, SeedableRng};
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 use tidewater_base::{
     Digest, Disk, Identity, Manifest, MemoryDisk, Party, PartySet, Revision, Roster, Upgrade,
 };
+use tidewater_lies::How;
 use tidewater_log::coin::Dealt;
 use tidewater_protocol::{
     Command, Cutoff, EpochChange, Input, Ledger, PART_BYTES, PastEpoch, Proposal, RELEASE, Reply,
@@ -40,6 +45,10 @@ pub(crate) struct Epoch {
     pub past: Vec<(Arc<Roster>, EpochChange)>,
     /// The parties that lied under each of those, by its fingerprint.
     pub liars: BTreeMap<Digest, PartySet>,
+    /// The banks that have flooded their peers with records under one of those. Their caps may still be full.
+    pub flooders: BTreeSet<String>,
+    /// The members that lost a disk under one of those, and come without some of their kept shares.
+    pub restored: PartySet,
     /// What the nights of those have kept, and opened of that.
     pub kept: crate::check::kept::Kept,
 }
@@ -55,6 +64,8 @@ impl Epoch {
             coin: None,
             past: Vec::new(),
             liars: BTreeMap::new(),
+            flooders: BTreeSet::new(),
+            restored: PartySet::default(),
             kept: Default::default(),
         }
     }
@@ -63,7 +74,7 @@ impl Epoch {
     fn after(
         world: &World,
         members: Vec<Identity>,
-        disks: Vec<MemoryDisk>,
+        mut disks: Vec<MemoryDisk>,
         end: EpochChange,
     ) -> Self {
         let (old, roster) = (&world.epoch, world.identity(0).roster.clone());
@@ -71,15 +82,28 @@ impl Epoch {
         let mut liars = old.liars.clone();
         liars.insert(roster.id(), world.scenario.corrupt);
         let lasting = lasting.expect("it decodes");
+        let coin = lasting.coin.clone();
+        let ledger = Ledger::starting_from(&members[0].roster, lasting);
+        let floods = world.scenario.lies.iter().filter(|(_, how)| *how == How::LyingKeeper);
+        let flooders = floods.map(|(liar, _)| bank(world, *liar)).chain(old.flooders.clone());
+        let lacks =
+            |it: &Party| ledger.kept.nights.iter().any(|night| lacks(&mut disks[*it], night));
         Self {
-            coin: lasting.coin.clone(),
-            ledger: Ledger::starting_from(&members[0].roster, lasting),
+            flooders: flooders.collect(),
+            restored: world.restored().iter().filter(lacks).collect(),
+            coin,
+            ledger,
             members,
             disks,
             liars,
             kept: world.checkers.kept.crossing(&world.scenario, world.under_lots()),
             past: [&old.past[..], &[(roster, end)]].concat(),
         }
+    }
+
+    /// Whether a member is among the `flooders`.
+    pub fn has_flooded(&self, party: Party) -> bool {
+        self.flooders.contains(&self.members[party].roster.cards()[party].name)
     }
 
     /// What a member's driver tells its engine of the earlier epochs, at each start.
@@ -144,10 +168,10 @@ pub fn run(
     let (given, logged, ended, archives, tally) = Default::default();
     let mut operators =
         Operators { dice, names, name_bytes, pace, given, logged, ended, archives, tally };
-    let (mut epoch, mut nights, mut lost) = (Epoch::first(n), Vec::new(), PartySet::default());
+    let (mut epoch, mut nights) = (Epoch::first(n), Vec::new());
     for (number, scenario) in scenarios.into_iter().enumerate() {
         let mut scenario = operators.after(scenario, &nights, number > 0);
-        let given_up = give_up_lost_nights(&mut scenario, &mut epoch, &mut lost);
+        let given_up = give_up_lost_nights(&mut scenario, &mut epoch);
         operators.tally.add("kept nights with a lost disk beside t faults", given_up.len() as u64);
         nights = scenario.nights.clone();
         let epoch_now = Arc::new(epoch);
@@ -163,7 +187,6 @@ pub fn run(
         let is_upgrade = upgrades && number == (replaces_at + 1) % (count - 1);
         let members = successors(&epoch_now.members, number == replaces_at, is_upgrade);
         epoch = operators.hand_over(&mut world, &epoch_now, members, &given_up)?;
-        lost = lost | (0..n).filter(|party| !world.keeps_disk(*party)).collect();
     }
     unreachable!("there is a last epoch")
 }
@@ -207,14 +230,15 @@ fn over(night: &Night) -> Night {
     }
 }
 
-/// A member whose disk was `lost` counts among the t until it has its kept shares again. Each epoch's faults are drawn
+/// Whether a disk lacks its shares of a night's base.
+fn lacks(disk: &mut MemoryDisk, night: &kept::KeptNight) -> bool {
+    night.base.is_some_and(|base| !kept::store::has_shares(disk, &night.name, base))
+}
+
+/// A member whose disk was lost counts among the t until it has its kept shares again. Each epoch's faults are drawn
 /// apart, so with this one's they may be more than t. The operators forget such a night after a while. Returns their names.
-fn give_up_lost_nights(
-    scenario: &mut Scenario,
-    epoch: &mut Epoch,
-    lost: &mut PartySet,
-) -> Vec<String> {
-    let (mut names, before) = (Vec::new(), std::mem::take(lost));
+fn give_up_lost_nights(scenario: &mut Scenario, epoch: &mut Epoch) -> Vec<String> {
+    let mut names = Vec::new();
     let mut faulty = scenario.committee.all() - scenario.honest();
     for plot in &scenario.plots {
         let mut down = PartySet::default();
@@ -231,10 +255,9 @@ fn give_up_lost_nights(
     }
     for night in 0..scenario.nights.len() {
         let name = Scenario::name(night);
-        let Some(base) = epoch.ledger.kept.named(&name).and_then(|it| it.base) else { continue };
-        let lacks = |it: &usize| !kept::store::has_shares(&mut epoch.disks[*it], &name, base);
-        let restored: PartySet = before.iter().filter(lacks).collect();
-        *lost = *lost | restored;
+        let Some(kept) = epoch.ledger.kept.named(&name) else { continue };
+        let lacks = |it: &Party| lacks(&mut epoch.disks[*it], kept);
+        let restored: PartySet = epoch.restored.iter().filter(lacks).collect();
         let sound = scenario.committee.all() - faulty - restored;
         if !restored.is_empty() && sound.len() < scenario.committee.quorum() {
             let forget = Step::Forget(night, scenario.committee.all());
@@ -618,10 +641,9 @@ mod tests {
             members,
             disks,
             ledger,
-            coin: None,
             liars: [(old.id(), liars)].into(),
-            kept: Default::default(),
             past: vec![(old, end)],
+            ..Epoch::first(7)
         };
         let again =
             burn(&mut World::starting(Scenario { founding: true, ..scenario }, next.into()));

@@ -9,10 +9,11 @@ use tidewater_protocol::{
 use tidewater_sharing::pad::Part;
 
 /// Each reader's lines. Their first outputs are close to each other, so a pad that served both would
-/// show. The second is a run of values that nothing else has. The third is under a secret condition.
+/// show. The second is a run of values that nothing else has. It rests on two secrets, as one time in 65,521 a
+/// member's share of one has its lowest digit. The third is under a secret condition.
 const SOURCE: &str = "reader r#
     output near#[lane]: integer = a * 1_000_000_000 + # to r#
-    output mark#[mark]: integer = (sum(a, lane) + 9001 + #) * (index(mark) * index(mark) + 77) to r#
+    output mark#[mark]: integer = (sum(a, lane) + 9001 + #) * (index(mark) * index(mark) + 77) + sum(tag, bank) * index(mark) to r#
     output some#[bank]: integer = sum(x, lane) when tag == 1 to r#\n";
 /// The entries of the second output.
 const MARKS: i128 = 12;
@@ -38,9 +39,10 @@ pub(crate) fn outputs(reader: usize, books: &[Vec<i128>]) -> Vec<Vec<Option<i128
     let a =
         Vec::from_iter((1..books[0].len()).map(|at| books.iter().map(|it| it[at]).sum::<i128>()));
     let (own, total) = (reader as i128, a.iter().sum::<i128>());
+    let tags: i128 = books.iter().map(|book| book[0]).sum();
     let all = [
         a.iter().map(|a| Some(a * 1_000_000_000 + own)).collect(),
-        (0..MARKS).map(|at| Some((total + 9001 + own) * (at * at + 77))).collect(),
+        (0..MARKS).map(|at| Some((total + 9001 + own) * (at * at + 77) + tags * at)).collect(),
         books.iter().map(|book| (book[0] == 1).then(|| book[1..].iter().sum())).collect(),
     ];
     all.into_iter().take(2 + reader).collect()

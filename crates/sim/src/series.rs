@@ -130,8 +130,6 @@ fn hand_over(world: &mut World) -> Result<Epoch, Breach> {
     let disks =
         all.iter().skip(1).map(|party| archive_of(world, party)).chain([Default::default()]);
     Ok(Epoch {
-        coin: None,
-        kept: Default::default(),
         ledger: Ledger::starting_from(
             &members[0].roster,
             world.ledger().lasting().expect("it is closed"),
@@ -139,7 +137,7 @@ fn hand_over(world: &mut World) -> Result<Epoch, Breach> {
         disks: disks.collect(),
         members,
         past: vec![(world.identity(0).roster.clone(), change)],
-        liars: BTreeMap::new(),
+        ..Epoch::first(all.len())
     })
 }
 

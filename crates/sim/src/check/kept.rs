@@ -147,14 +147,16 @@ impl Kept {
         all[..2 + usize::from(kept.is_query && program.private)].into()
     }
 
-    /// Looks at the honest parties that are `present` once they have nothing left to do, at this time.
+    /// Looks at the honest parties that are `present` once they have nothing left to do, at this time. Those that are
+    /// `behind` say that they lack shares, which the next epoch must give them.
     pub fn close(
         &self,
         (s, ledger, now): (&Scenario, &Ledger, u64),
         nodes: &mut [Node],
-        present: PartySet,
+        (present, behind): (PartySet, PartySet),
         tally: &mut Tally,
     ) -> Result<(), Breach> {
+        tally.add("kept shares left to the next epoch", behind.len() as u64);
         for is_whole in self.found.values() {
             tally.count(if *is_whole { "reads of kept nights" } else { "reads of missing nights" });
         }
@@ -182,7 +184,7 @@ impl Kept {
             Promise::Erasure.require(!(is_overdue && can_vote), || {
                 format!("{} outlives its time", night.name)
             })?;
-            self.check_shares(s, night, nodes, present)?;
+            self.check_shares(s, night, nodes, (present, behind))?;
         }
         Ok(())
     }
@@ -193,13 +195,16 @@ impl Kept {
         s: &Scenario,
         night: &KeptNight,
         nodes: &mut [Node],
-        present: PartySet,
+        (present, behind): (PartySet, PartySet),
     ) -> Result<(), Breach> {
         let Some(base) = night.readable() else { return Ok(()) };
         let mut held = Vec::new();
         for party in present.iter() {
             let shares =
                 store::shares(&mut nodes[party].disks[Machine::Engine as usize], night, base);
+            if shares.is_none() && behind.contains(party) {
+                continue;
+            }
             let why = format!("party {party} lacks its shares of {}", night.name);
             held.push((point(party), shares.ok_or(Promise::Completion.breach(why))?));
         }
@@ -235,7 +240,8 @@ mod tests {
             let mut kept = world.checkers.kept.clone();
             add(&mut kept.told, &Scenario::name(0), set(0..told));
             add(&mut kept.forgetters, &Scenario::name(0), set(0..voted));
-            let end = kept.close((&s, &without, 0), &mut [], set([]), &mut Tally::default());
+            let end =
+                kept.close((&s, &without, 0), &mut [], Default::default(), &mut Tally::default());
             assert_eq!(end.err().map(|it| it.promise), (!may_go).then_some(Promise::Acceptance));
         }
     }

@@ -162,15 +162,18 @@ impl Readers {
         if self.needles.is_empty() {
             return Ok(());
         }
-        let has_any = |bytes: &[u8]| bytes.windows(RUN).any(|run| self.needles.contains(run));
-        let is_public = opened().iter().any(|column| has_any(column.as_bytes()));
+        let find = |bytes: &[u8]| bytes.windows(RUN).position(|run| self.needles.contains(run));
+        let is_public = opened().iter().any(|column| find(column.as_bytes()).is_some());
         Promise::Privacy.require(!is_public, || "an evaluation opened a reader's values".into())?;
         let mut searched = BTreeSet::new();
         for (party, bytes) in self.haystack.iter().filter(|(_, bytes)| searched.insert(&bytes[..]))
         {
             tally.add("bytes searched for readers' values", bytes.len() as u64);
-            Promise::Privacy
-                .require(!has_any(bytes), || format!("party {party} has a reader's values"))?;
+            if let Some(at) = find(bytes) {
+                let (run, before) = (&bytes[at..at + RUN], &bytes[at.saturating_sub(2 * RUN)..at]);
+                let why = format!("party {party} has a reader's values: {run:?} after {before:?}");
+                return Err(Promise::Privacy.breach(why));
+            }
         }
         Ok(())
     }

@@ -27,14 +27,6 @@ fn is_at_cap<'a>(mut nodes: impl Iterator<Item = &'a Node>, bank: Digest) -> boo
     })
 }
 
-/// Whether a bank lied under an earlier roster.
-fn has_lied(epoch: &Epoch, bank: Digest) -> bool {
-    epoch.past.iter().any(|(roster, _)| {
-        let mut liars = epoch.liars[&roster.id()].iter();
-        liars.any(|liar| Name::of_bank(&roster.cards()[liar].name) == bank)
-    })
-}
-
 impl Checkers {
     /// An honest party that helps an honest input to its quorum of acks has that input's opening.
     pub fn voted_with(
@@ -74,11 +66,10 @@ pub(crate) fn close(
     tally: &mut Tally,
 ) -> Result<(), Breach> {
     for bank in present.iter() {
-        // It has flooded its peers in an earlier epoch.
         let own_name = Name::of_bank(&nodes[bank].identity.roster.cards()[bank].name);
         if is_at_cap(present.iter().map(|holder| &nodes[holder]), own_name) {
-            let why = || format!("bank {bank} is at its cap, and has never lied");
-            Promise::Records.require(has_lied(epoch, own_name), why)?;
+            let why = || format!("bank {bank} is at its cap, and has never flooded its peers");
+            Promise::Records.require(epoch.has_flooded(bank), why)?;
             tally.count("banks at their cap");
             continue;
         }

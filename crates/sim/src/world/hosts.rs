@@ -139,8 +139,13 @@ impl World {
             effects.votes.clear();
         }
         for (errand, reply) in replies {
-            let lacks_disk = reply.as_ref().is_err_and(|it| it.to_string().contains("no disk for"));
-            if lacks_disk && self.nodes[party].may_refuse_approvals {
+            let says = |words| reply.as_ref().is_err_and(|it| it.to_string().contains(words));
+            if says("no disk for") && self.nodes[party].may_refuse_approvals {
+                continue;
+            }
+            // Its client tries again, until the node has blanked that flood.
+            if says("no room for more of this bank's records") && self.epoch.has_flooded(party) {
+                self.checkers.tally.count("refusals after a bank's own flood");
                 continue;
             }
             let heard = self.clients[party].hear(&self.scenario, errand, reply);
@@ -221,8 +226,8 @@ impl World {
     /// Lets the checkers and the client look at a node.
     pub(super) fn poll(&mut self, party: Party) -> Result<(), Breach> {
         let Some(status) = self.status(party) else { return Ok(()) };
+        self.nodes[party].recovering &= !self.has_caught_up(party, &status);
         let node = &mut self.nodes[party];
-        node.recovering &= !status.caught_up;
         self.checkers.inspect(&self.scenario, node, &status)?;
         let process = node.process.as_mut().expect("it has a status");
         if status.active && process.commands.is_empty() {

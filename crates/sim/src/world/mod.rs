@@ -31,7 +31,7 @@ use crate::{
 use rand::SeedableRng;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tidewater_base::{Digest, Party, PartySet};
-use tidewater_protocol::{Ledger, Status};
+use tidewater_protocol::{Ledger, Missing, Status};
 
 /// How often clients look at their nodes.
 const POLL: Duration = ms(250);
@@ -223,10 +223,28 @@ impl World {
         (up.collect::<PartySet>() & self.scenario.honest()) - self.silent
     }
 
+    /// The parties that have lost a disk in this epoch, or have not made good an earlier loss.
+    pub(crate) fn restored(&self) -> PartySet {
+        let lost = (0..self.nodes.len()).filter(|party| self.nodes[*party].has_lost_disk);
+        self.epoch.restored | lost.collect()
+    }
+
+    /// A closed epoch folds nothing, so these get their kept shares in the next. The last one never closes.
+    fn awaiting_next_epoch(&self) -> PartySet {
+        if self.ledger().is_closed() { self.restored() } else { PartySet::default() }
+    }
+
+    /// Whether a party has all that this epoch can give it.
+    fn has_caught_up(&self, party: Party, status: &Status) -> bool {
+        status.caught_up
+            || self.awaiting_next_epoch().contains(party)
+                && status.lacks.iter().all(|lack| lack.what == Missing::KeptShares)
+    }
+
     fn is_finished(&self) -> bool {
         let has_all = |party: Party| {
             let status = self.status(party).expect("it is up");
-            let is_whole = status.caught_up && status.sessions.is_empty();
+            let is_whole = self.has_caught_up(party, &status) && status.sessions.is_empty();
             is_whole
                 && status.delivered == self.checkers.agreement.sealed
                 && self.clients[party].is_settled()
@@ -247,7 +265,8 @@ impl World {
             self.scenario.corrupt.iter().for_each(|party| self.crash(party));
         }
         let end = self.now + LAST_WORD;
-        while self.now < self.last_sent + SETTLING {
+        // The last fault may have held packets back for longer than that.
+        while self.now < self.last_sent.max(self.last_fault) + SETTLING {
             self.step()?;
             Promise::Quiet.require(self.now < end, || "messages never cease".into())?;
         }
@@ -262,11 +281,14 @@ impl World {
             )?;
         }
         let present = self.present();
+        let is_behind = |party: &Party| self.status(*party).is_some_and(|it| !it.caught_up);
+        let behind: PartySet =
+            (self.awaiting_next_epoch() & present).iter().filter(is_behind).collect();
         let Checkers { kept, agreement, tally, .. } = &mut self.checkers;
         kept.close(
             (&self.scenario, &agreement.ledger, self.now.as_secs()),
             &mut self.nodes,
-            present,
+            (present, behind),
             tally,
         )?;
         let (seals_results, tally) =

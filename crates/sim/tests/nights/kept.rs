@@ -604,3 +604,39 @@ fn kept_nights_cross_epochs_unless_more_than_t_members_fail() -> Outcome {
     let run = |seed| epochs::drawn(seed, tidewater_sim::Mix::Kept, 4..=4).map(drop);
     [2, 3, 22, 25].into_iter().try_for_each(run)
 }
+
+#[test]
+fn a_member_that_is_restored_as_the_epoch_closes_gets_its_shares_in_the_next() -> Outcome {
+    let mut world = World::new(keeping(DAY, long_night(7, SUMS, 10)));
+    world.reach(0, Milestone::Over)?;
+    // It cannot ask that dealer again, and the epoch closes before it may call for a fold.
+    let dealings = world.ledger().keepers["night-0"].session.avss.dealings.values();
+    let mut needed = dealings.filter(|it| it.dealer != 1 && !it.seeded.contains(1));
+    let dead = set([needed.next().unwrap().dealer]);
+    world.play([Step::Crash(dead)].into_iter().chain(replace(1, Loss::Empty)))?;
+    world.renew(everyone(7), |_| false)?;
+    world.play([Step::CaughtUp(1)])?;
+    assert_eq!(world.finish()?.tally.of("kept shares left to the next epoch"), 1);
+    assert_eq!(world.status(1).unwrap().lacks[0].what, Missing::KeptShares);
+
+    let mut next = long_night(7, SUMS, 200);
+    next.nights[0].kept.reads = vec![1];
+    next.plots.push(vec![Step::Crash(dead)]);
+    let mut world = world.renewed(next);
+    let tally = world.finish()?.tally;
+    assert!(world.status(1).unwrap().kept[0].is_held && tally.of("reads of kept nights") == 1);
+    assert_eq!(tally.of("kept shares left to the next epoch"), 0);
+    Ok(())
+}
+
+#[test]
+fn a_member_that_gets_no_shares_in_an_open_epoch_is_caught() -> Outcome {
+    let mut world = World::new(keeping(DAY, long_night(4, SUMS, 10)));
+    world.reach(0, Milestone::Over)?;
+    world.set_snare(|it| it.to == 1 && matches!(it.answers, Some(Request::In(..))));
+    world.play(replace(1, Loss::Empty))?;
+    assert_eq!(world.finish().unwrap_err().promise, Promise::Completion);
+    let lacks = world.status(1).unwrap().lacks;
+    assert!(lacks.iter().all(|lack| lack.what == Missing::KeptShares), "{lacks:?}");
+    Ok(())
+}

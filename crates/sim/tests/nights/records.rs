@@ -359,3 +359,32 @@ fn years_of_blanks_are_cleared_away() -> Outcome {
     assert_eq!([0, 1, 2, 3].map(|party| heads(&mut world, party)), [before + 3; 4]);
     world.finish().map(drop)
 }
+
+#[test]
+fn a_bank_that_has_flooded_its_own_cap_files_again_under_the_next_roster() -> Outcome {
+    let mut world = World::new(with_liars(long_night(4, SUMS, 20), set([3]), How::LyingKeeper));
+    world.reach(0, Milestone::Over)?;
+    // Its node gets the flood back from its peers, and cannot blank that until it has heard them again.
+    world.play([Step::Reset(set([3])), Step::Wait(seconds(60))])?;
+    world.renew(everyone(4), |_| false)?;
+    let mut world = world.renewed(long_night(4, SUMS, 200));
+    hold_back(&mut world, |_, to, _| to == 3);
+    world.run_for(seconds(30))?;
+    world.set_snare(|_| false);
+    let tally = world.finish()?.tally;
+    assert!(tally.of("refusals after a bank's own flood") > 0, "{tally:?}");
+    assert!(world.receipted(3, 1).is_some() && tally.of("banks at their cap") == 0);
+    Ok(())
+}
+
+#[test]
+fn records_that_the_last_fault_held_back_arrive_before_the_last_checks() -> Outcome {
+    // Under this seed the banks seal their results too.
+    let mut world = World::new(Scenario { seed: 2, ..long_night(4, SUMS, 20) });
+    world.reach(0, Milestone::Sealed)?;
+    world.play([Step::Gag(set([0]), Traffic::Documents), Step::Wait(seconds(100))])?;
+    let result = name(&world, 0, Kind::Result(0));
+    assert_eq!(holders(&world, &result), set([0]));
+    world.play([Step::Feed(set([0]))])?;
+    world.finish().map(drop)
+}
