@@ -690,6 +690,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [series-layout-until-agreed](series-layout-until-agreed.md) | A new currency had books refused under the old terms |
 | [series-leavers-clear-waits](series-leavers-clear-waits.md) | A leaver's bare `schedule clear` waited |
 | [series-level-reset](series-level-reset.md) | An order that named no level widened it |
+| [series-limits-in-another-currency](series-limits-in-another-currency.md) | `publish` took limits in another currency than the series has |
 | [series-listed-tables-lost](series-listed-tables-lost.md) | Restores in turn lost the tables that awaited reviews |
 | [series-lost-disk-drops-a-cleared-layout](series-lost-disk-drops-a-cleared-layout.md) | After a lost disk, a cleared order's night took any book |
 | [series-mistyped-clear-after-a-lost-disk](series-mistyped-clear-after-a-lost-disk.md) | A mistyped `schedule clear` exited 0 after a lost disk |

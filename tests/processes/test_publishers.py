@@ -250,3 +250,36 @@ def test_a_publisher_that_gives_up_is_told_that_only_a_quorums_check_is_missing(
     # On a slow machine the time can be up before the listener has answered.
     again = [*publish, "--revision", 2, "--timeout", 5]
     assert soon(lambda: "a quorum has yet to check it" in publisher.run(*again).stderr, PATIENCE)
+
+
+def test_a_series_takes_no_limits_in_another_currency(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    via = ["--via", listen(consortium, alder), "--via", listen(consortium, birch)]
+    publisher = consortium.adopt("secretariat")
+    card = publisher.ok("publisher", "init", "sec", "--roster", alder.json("status")["roster"])
+    far, card_file = time.time() + 40_000, consortium.write("sec.json", card)
+    for prefix, name in [("outside", str(card_file)), ("inside", "alder")]:
+        command = [*order(prefix, far), *consortium.currency, "--publisher", name]
+        each(lambda node: node.ok(*command), nodes)  # noqa: B023
+    alder.ok(*order("fixed", far), *consortium.currency, "--catalogue", consortium.catalogue)
+
+    def limits(sign: str) -> list[object]:
+        path = consortium.write("limits.csv", f"cell,group,limit\nacme/fx,acme,{sign}1500\n")
+        return ["--catalogue", path, "--symbol", sign]
+
+    program = consortium.write("own.tw", "currency EUR\nparam k: integer\noutput o: integer = k\n")
+    in_euros = ["--program", program, "--table", consortium.write("k.csv", "k\n1\n")]
+    for node, command in [
+        (publisher, ["publish", "outside", "--revision", 1, *via]),
+        (alder, ["publish", "inside", "--revision", 2]),
+    ]:
+        for job in (limits("¥"), in_euros):
+            refused = node.answer(*command, *job)
+            assert refused.returncode == 2 and "must be in USD" in refused.stderr, refused.stderr
+        assert "It needs reviews" in node.answer(*command, *limits("$")).stderr
+
+    # An order that names no currency keeps the series'.
+    again = ["schedule", "set", "fixed", "--cutoff", "17:00 UTC", "--revision", 2, "--yes"]
+    refused = alder.answer(*again, *limits("¥"))
+    assert refused.returncode == 2 and "must be in USD" in refused.stderr, refused.stderr
+    assert "All amounts are in USD" in alder.ok(*again, *limits("$"))

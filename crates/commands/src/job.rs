@@ -16,7 +16,8 @@ use tidewater_program::{
 };
 use tidewater_tables::{
     DateOrder, DecimalMark, Footer, Layout, Reading, Rounding, Source, Splits, Subtotals, Unknown,
-    clearing_with_readers, lookalikes, plan_with_readers, read_clearing, read_job,
+    check_program_currency, clearing_with_readers, lookalikes, plan_with_readers, read_clearing,
+    read_job,
 };
 
 /// The clearing job over a catalogue, or any program with its tables.
@@ -149,22 +150,28 @@ impl JobArgs {
         self.readers.as_deref().map(|path| format.for_another(None).open(path)).transpose()
     }
 
-    /// Reads the job's tables for these banks. A program that names readers is not compiled, as only the
-    /// banks have their keys.
-    pub fn tables(&self, banks: &[String], format: &Format) -> Result<Job> {
+    /// Reads the job's tables for these banks, and a series in this currency. A program that names readers
+    /// is not compiled, as only the banks have their keys.
+    pub fn tables(&self, banks: &[String], format: &Format, currency: Option<&str>) -> Result<Job> {
         let source = self
             .program
             .as_deref()
             .map(|path| Source::open(path)?.text().map(String::from))
             .transpose()?;
+        (source.iter().try_for_each(|it| check_program_currency(it, currency)))
+            .map_err(|cause| Kind::Invalid.because(cause))?;
         match source.filter(|it| declarations(it).is_ok_and(|it| !it.readers.is_empty())) {
             Some(source) => Ok(read_job(&source, banks, &format.open_all(&self.tables)?)?),
-            None => Ok(Job::clone(self.plan(banks, format)?.job())),
+            None => Ok(Job::clone(self.plan_in(currency, banks, format)?.job())),
         }
     }
 
     /// Reads the job's files, and compiles it for these banks.
     pub fn plan(&self, banks: &[String], format: &Format) -> Result<Plan> {
+        self.plan_in(self.currency.as_deref(), banks, format)
+    }
+
+    fn plan_in(&self, currency: Option<&str>, banks: &[String], format: &Format) -> Result<Plan> {
         let readers = self.readers(format)?;
         let plan = match (&self.catalogue, &self.program) {
             (Some(path), _) => {
@@ -172,7 +179,7 @@ impl JobArgs {
                     &format.open(path)?,
                     self.register(format)?.as_ref(),
                     self.disclose.unwrap_or_default(),
-                    self.currency.as_deref(),
+                    currency,
                 )?;
                 job.source = tidewater_program::library::with_window(&job.source, self.window);
                 let job =

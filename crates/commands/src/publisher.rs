@@ -18,6 +18,9 @@ use tidewater_filer::{FilingError, Publisher, Wishes};
 use tidewater_protocol::series::{Day, Document, Publication};
 use tidewater_tables::Source;
 
+/// ISO 4217's code for none, which the sign or name of any currency rules out.
+const NO_CURRENCY: &str = "XXX";
+
 /// The `publisher` commands. The folder is the publisher's own.
 #[derive(Subcommand)]
 pub enum Command {
@@ -176,7 +179,13 @@ impl Publish {
         } else {
             let publisher = Publisher::open(folder.path())?;
             self.via.ask(context, &publisher.0, true, |via, wishes| {
-                let made = self.make(&names(&publisher.roster(via, wishes)?), &holidays);
+                let banks = names(&publisher.roster(via, wishes)?);
+                let make = |currency: Option<&str>| self.make(&banks, &holidays, currency);
+                // Most tables show no currency, so they fit any, and nobody need be asked.
+                let made = match make(Some(NO_CURRENCY)) {
+                    Err(_) => make(publisher.currency(via, prefix, wishes.1)?.as_deref()),
+                    made => made,
+                };
                 made.map_or_else(
                     |it| Ok(Err(it)),
                     |it| publisher.publish(via, prefix, &it, wishes.1).map(Ok),
@@ -203,8 +212,13 @@ impl Publish {
         context.print(&state, text)
     }
 
-    fn make(&self, banks: &[String], holidays: &[String]) -> Result<(Publication, Document)> {
-        let job = self.job.tables(banks, &self.format)?;
+    fn make(
+        &self,
+        banks: &[String],
+        holidays: &[String],
+        currency: Option<&str>,
+    ) -> Result<(Publication, Document)> {
+        let job = self.job.tables(banks, &self.format, currency)?;
         Publication::of(self.revision, &job, holidays).map_err(|it| Kind::Invalid.because(it))
     }
 }

@@ -4,7 +4,7 @@
 //! unsigned, so the publisher goes by most of them.
 
 use super::{Carrier, FilingError, Outsider, Role, Wishes, setbacks::not_yet};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     path::Path,
     sync::{
@@ -95,15 +95,36 @@ impl Publisher {
     ) -> Vec<Result<SeriesState, FilingError>> {
         let query = session.map(|name| format!("?session={}", escape(name))).unwrap_or_default();
         let path = format!("/v1/series/{}{query}", escape(prefix));
-        let ask = move |it: &Carrier, own: &Secrets| match it.get(own, &path) {
-            // A publication may have had the last of this second's requests.
-            Err(cause) if cause.code() == Some(Code::Unavailable) => {
-                thread::sleep(SPACING);
-                parse(&it.get(own, &path)?)
+        self.ask_all(via, Wishes::default(), move |it, own| get(it, own, &path), |_| false)
+    }
+
+    /// The currency of a series' terms in force, if they name one, as most listeners have it.
+    pub fn currency(
+        &self,
+        via: &[Carrier],
+        prefix: &str,
+        wishes: Wishes,
+    ) -> Result<Option<String>, FilingError> {
+        let attempt = |roster: Roster| {
+            let path = format!("/v1/series/{}/currency", escape(prefix));
+            let ask = move |it: &Carrier, own: &Secrets| get::<Option<String>>(it, own, &path);
+            let is_enough =
+                |all: &[_]| usual(all).is_some_and(|(count, _)| count > roster.committee().t());
+            let all = self.ask_all(via, wishes, ask, is_enough);
+            match usual(&all) {
+                Some((count, code)) if 2 * count > all.iter().flatten().count() => {
+                    Ok(Ok(code.clone()))
+                }
+                Some(_) => {
+                    let cause =
+                        "the listeners differ on the series' currency, so add more to --via";
+                    Ok(Err(Problem::new(Code::Unavailable, cause)))
+                }
+                None => Err(first_failure(all)),
             }
-            answer => parse(&answer?),
         };
-        self.ask_all(via, Wishes::default(), ask, |_| false)
+        let said = self.0.seek(via, (true, wishes), |_, _| Ok(()), |it| attempt(it.roster))?;
+        Ok(said.map_err(ClientError::Refused)?)
     }
 
     /// Asks all listeners at once, and gives their answers in their order.
@@ -138,6 +159,27 @@ impl Publisher {
         }
         all
     }
+}
+
+fn get<T: DeserializeOwned>(
+    carrier: &Carrier,
+    secrets: &Secrets,
+    path: &str,
+) -> Result<T, ClientError> {
+    match carrier.get(secrets, path) {
+        // A publication may have had the last of this second's requests.
+        Err(cause) if cause.code() == Some(Code::Unavailable) => {
+            thread::sleep(SPACING);
+            parse(&carrier.get(secrets, path)?)
+        }
+        answer => parse(&answer?),
+    }
+}
+
+/// The answer that most listeners give, after their number.
+fn usual<T: Ord>(all: &[Result<T, FilingError>]) -> Option<(usize, &T)> {
+    let said = || all.iter().flatten();
+    said().map(|own| (said().filter(|it| *it == own).count(), own)).max()
 }
 
 /// Gives one listener a publication, and asks for a while what has come of it.
@@ -197,11 +239,15 @@ fn judge(
         _ if is_taken || all.iter().any(Result::is_ok) => {
             Err(FilingError::NotYet("a quorum has yet to check it".into()))
         }
-        _ => Err(match all.into_iter().find_map(Result::err).expect("there is a listener") {
-            FilingError::Carrier(cause) if cause.code() == Some(Code::NotYet) => {
-                FilingError::NotYet(cause.to_string())
-            }
-            cause => cause,
-        }),
+        _ => Err(first_failure(all)),
+    }
+}
+
+fn first_failure<T>(all: Vec<Result<T, FilingError>>) -> FilingError {
+    match all.into_iter().find_map(Result::err).expect("there is a listener") {
+        FilingError::Carrier(cause) if cause.code() == Some(Code::NotYet) => {
+            FilingError::NotYet(cause.to_string())
+        }
+        cause => cause,
     }
 }

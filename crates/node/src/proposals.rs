@@ -62,6 +62,20 @@ pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Proble
     Ok(Arc::new(job?))
 }
 
+/// The same for a series in this currency. A catalogue that names none is held to it, and its job names none.
+pub(crate) fn job_in(
+    series: Option<&str>,
+    mut program: Program,
+    banks: &[String],
+) -> Result<Arc<Job>, Problem> {
+    let Program::Clearing { currency: currency @ None, .. } = &mut program else {
+        return job(program, banks);
+    };
+    *currency = series.map(Into::into);
+    let job = Arc::unwrap_or_clone(job(program, banks)?);
+    Ok(Job { source: library::with_currency(&job.source, None), ..job }.into())
+}
+
 /// Gives a fault of the program the name of the file that it comes from.
 pub(crate) fn blame(program: &Program) -> impl Fn(Problem) -> Problem + use<> {
     let file = match program {

@@ -7,9 +7,13 @@ use crate::{
     schedule::{build, standing_terms, tables},
     service::names,
 };
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 use tidewater_base::{Digest, PublicKey, Revision};
-use tidewater_program::{Job, Status as Counting, library::level};
+use tidewater_program::{Job, Status as Counting, declarations, library::level};
 use tidewater_protocol::{
     Cutoff, MAX_HOLIDAYS, MAX_PUBLICATIONS, MAX_TABLES, Proposal, Refusal, Rejected,
     series::{Command, Day, Document, Listed, Series, Signed, Signer, TermsId, Vote},
@@ -134,6 +138,25 @@ pub(crate) async fn state(
         }
     };
     Ok(SeriesState { night: Some(SeriesNight { name, publication, approved, accepted }), ..state })
+}
+
+/// The currency that a series' tables must be in, if the terms in force name one.
+pub(crate) async fn currency(hub: &Arc<Hub>, prefix: &str) -> Result<Option<String>, Problem> {
+    let (terms, hub) = (hub.view().published(prefix)?.terms.digest, hub.clone());
+    let terms = blocking(move || standing_terms(&hub, terms)).await?;
+    Ok(declarations(&terms.job.source).ok().and_then(|it| it.currency))
+}
+
+/// The same, once this node has terms in force.
+pub(crate) async fn await_currency(
+    hub: &Arc<Hub>,
+    prefix: &str,
+    wait: Duration,
+) -> Result<Option<String>, Problem> {
+    let found = OnceLock::new();
+    let ask = || async { currency(hub, prefix).await.map(|it| _ = found.set(it)) };
+    insist(hub, prefix, wait, ask, |_| found.get().map(|_| Ok(()))).await?;
+    Ok(found.into_inner().flatten())
 }
 
 /// Keeps a publication's tables for the other members, and posts it. Its sender looks at what comes of it.

@@ -2,8 +2,8 @@
 
 use crate::{
     Error, Labels, Source, cells,
-    clearing::by_group,
-    currency::check_symbol,
+    clearing::{by_group, is_clearing},
+    currency::{check_columns, check_symbol},
     decimal::is_number,
     footing::Footing,
     keys::{Keys, new_label},
@@ -67,6 +67,17 @@ pub fn read_clearing(
     let Some(register) = register else { return Ok(job) };
     let register = register::read(&decode(slice::from_ref(register), &register::COLUMNS)?, true)?;
     Ok(library::with_filers(job, disclosure, &register))
+}
+
+/// Refuses a program that names another currency than the series which its tables are for.
+pub fn check_program_currency(program: &str, series: Option<&str>) -> Result<(), String> {
+    let own = declarations(program).ok().and_then(|it| it.currency);
+    match own.zip(series).filter(|(own, series)| own != series) {
+        Some((own, series)) => {
+            Err(format!("the series' tables must be in {series}, and these are in {own}"))
+        }
+        None => Ok(()),
+    }
 }
 
 /// Reads a program's public data from tables, each found by its columns in the first file that has
@@ -267,7 +278,9 @@ fn read_param(
     let name = &param.name;
     let column = param.axes.len();
     // Another program's parameters may be rates or prices in any currency.
-    let currency = labels.declared.currency.as_deref().filter(|_| purpose == Purpose::Catalogue);
+    let is_limit = is_clearing(labels.declared) && ["limit", GROUP_LIMIT].contains(&&**name);
+    let currency = labels.declared.currency.as_deref().filter(|_| is_limit);
+    currency.iter().try_for_each(|code| check_columns(&sheet, name, code))?;
     check_symbol(sheet.reading(), currency).map_err(|cause| sheet.text.refusal(cause))?;
     let numbers = Numbers::new(&sheet, column, name, param.scale).in_currency(currency);
     // A table of cells has a row for each cell of a group, and so repeats what the group has.

@@ -56,8 +56,8 @@ pub use folder::{InputFolder, bank_name, bank_names};
 pub use grid::{Field, Grid, to_csv, to_xlsx};
 pub use guard::is_decoding;
 pub use job::{
-    MAX_ENTRIES, THE_PROGRAM, plain_lines, plan_with_nights, plan_with_readers, read_catalogue,
-    read_clearing, read_job,
+    MAX_ENTRIES, THE_PROGRAM, check_program_currency, plain_lines, plan_with_nights,
+    plan_with_readers, read_catalogue, read_clearing, read_job,
 };
 pub use kept::{read_night, write_night};
 pub use layout::{Controls, Draft, Layout, MAX_LAYOUT_BYTES, draft_layout, plan_of_sample};

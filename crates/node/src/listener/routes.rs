@@ -45,6 +45,7 @@ pub(super) fn router(desk: Arc<Desk>) -> Router {
         .route("/v1/copies/{name}", get(copies::count))
         .route("/v1/copies/{name}/{nth}", get(copies::give))
         .route("/v1/series/{prefix}", get(series::state))
+        .route("/v1/series/{prefix}/currency", get(series::currency))
         .route("/v1/series/{prefix}/publication", put(series::take))
         .fallback(async || {
             Problem::new(

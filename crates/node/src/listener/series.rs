@@ -45,6 +45,14 @@ pub(super) async fn state(
     publications::state(&guest.desk.hub, &prefix, which.session).await.map(Json)
 }
 
+pub(super) async fn currency(
+    Extension(guest): Extension<Guest>,
+    Path(prefix): Path<String>,
+) -> Result<Json<Option<String>>, Problem> {
+    guest.check_series(&prefix)?;
+    publications::currency(&guest.desk.hub, &prefix).await.map(Json)
+}
+
 /// The body is an encoded [`Signed`], and then the tables.
 pub(super) async fn take(
     Extension(guest): Extension<Guest>,

@@ -12,7 +12,7 @@ use tidewater_base::{Digest, Precedence, Revision, fresh_entropy};
 use tidewater_program::{
     Job,
     kept::{Last, Read, unbound},
-    library::{Disclosure, level},
+    library::{Disclosure, level, split_currency},
 };
 use tidewater_protocol::{
     MAX_LASTING_NAMES, Refusal,
@@ -236,7 +236,12 @@ pub(crate) fn read_order(
         program if has_publisher && let Some(bare) = without_tables(&program, &banks) => {
             (bare.map_err(&blame)?.into(), false)
         }
-        program => (proposals::job(program, &banks).map_err(&blame)?, has_publisher),
+        program => {
+            // An order that names no currency keeps the one that it had.
+            let before = view.newest_order(&timetable.prefix).or(earlier.as_ref());
+            let had = before.and_then(|it| split_currency(&it.job.source).0);
+            (proposals::job_in(had, program, &banks).map_err(&blame)?, has_publisher)
+        }
     };
     // It would read the same nights for ever, and name no count of its own earlier reads.
     if Last::of(&job).is_none() && !Read::all_of(&job).is_empty() {

@@ -17,6 +17,8 @@ use serde::Deserialize;
 use std::sync::Arc;
 use tidewater_base::{Digest, Revision};
 use tidewater_protocol::series::Publication;
+use tidewater_tables::check_program_currency;
+use tokio::time::Instant;
 use utoipa::IntoParams;
 
 #[derive(Deserialize, IntoParams)]
@@ -50,9 +52,13 @@ pub(super) async fn publish(
 ) -> Result<Json<SeriesState>, Problem> {
     let (revision, wait, banks) =
         (numbered.revision()?, wait.duration()?, hub.view().service()?.banks());
+    let began = Instant::now();
+    let currency = publications::await_currency(&hub, &prefix, wait).await?;
+    let wait = wait.saturating_sub(began.elapsed());
     let made = parsing(move || {
         let PublishRequest { program, holidays } = parse(&body)?;
-        let job = proposals::job(program, &banks)?;
+        let job = proposals::job_in(currency.as_deref(), program, &banks)?;
+        check_program_currency(&job.source, currency.as_deref()).map_err(Problem::invalid)?;
         Publication::of(revision, &job, &holidays).map_err(Problem::invalid)
     });
     authorization::describe(format_args!("revision {revision} of {prefix}"));

@@ -3,6 +3,7 @@
 use crate::{
     columns::book,
     layouts::{USUAL, fails, night},
+    support::file,
 };
 use rust_xlsxwriter::{Format, Workbook};
 use tidewater_program::library::Disclosure;
@@ -115,4 +116,24 @@ fn another_currency_is_known_in_each_usual_spelling() {
     fails(night(USUAL, mixed, "column amount=long_usd-short_eur"), "must be in USD");
     let dollars = "cell,ccy,net $\nacme/fx,CAD,500\n";
     fails(night(USUAL, dollars, "constant ccy=CAD, column amount=net $"), "must be in USD");
+}
+
+#[test]
+fn a_catalogue_is_held_to_its_currency_as_a_book_is() {
+    let limits = |name: &str, options: &str| {
+        let text = format!("cell,group,ccy,{name}\nacme/fx,acme,EUR,500\n");
+        let catalogue = file("c", text, &format!("column limit={name}, {options}"));
+        let job = read_clearing(&catalogue, None, Disclosure::Cells, Some("USD"));
+        job.map(|it| it.source).map_err(|it| it.cause)
+    };
+    for (name, options) in [("limit_eur", "ignore ccy"), ("cap", "where ccy=EUR")] {
+        assert!(limits(name, options).unwrap_err().contains("must be in USD"), "{name}");
+    }
+    assert!(limits("limit_usd", "where ccy=EUR").is_ok());
+    let program = limits("cap", "where ccy=EUR, ignore ccy").unwrap();
+    let table = |format| [Source::new("c", formatted(&["cell", "group", "limit"], format))];
+    assert!(read_job(&program, &[], &table("[$$-409]0")).is_ok());
+    assert!(
+        read_job(&program, &[], &table("\u{a5}0")).is_err_and(|it| it.cause.contains("in USD"))
+    );
 }
