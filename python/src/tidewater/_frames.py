@@ -30,6 +30,11 @@ def encode_frame(data: Any, decimal: str | None) -> tuple[bytes, str | None]:
     """Also gives the decimal mark to read it with, if the text is not left to show that."""
     arrow, content = _arrow(), io.BytesIO()
     if is_a(data, "pandas", "Series"):
+        if data.index.names == [None] and data.index.inferred_type == "integer" and len(data):
+            raise InvalidError(
+                "the series' index has integers and no name, so it may only number the rows; give "
+                'the frame, or if they are cells, series.rename_axis("cell")'
+            )
         series = data.rename_axis(BOOK[0]) if data.index.names == [None] else data
         data = series.to_frame(BOOK[1] if series.name is None else series.name)
     try:
@@ -126,7 +131,9 @@ def _typed(column: Any) -> Any:
         floats = column.to_numpy(dtype=f"float{8 * held.itemsize}", na_value=math.nan)
         return arrow.array(floats, from_pandas=True)
     if hasattr(kind, "pyarrow_dtype"):
-        is_text = kind.kind in "SU" or arrow.types.is_dictionary(kind.pyarrow_dtype)
-        return None if is_text else arrow.array(column)
+        if arrow.types.is_dictionary(kind.pyarrow_dtype):
+            has_floats = arrow.types.is_floating(kind.pyarrow_dtype.value_type)
+            return arrow.array(column) if has_floats else None
+        return None if kind.kind in "SU" else arrow.array(column)
     is_plain = held is kind and kind.kind in "iubM" and not getattr(kind, "tz", None)
     return arrow.array(column) if is_plain else None

@@ -75,13 +75,25 @@ def _listed(column: Any) -> list[Any]:
         raise InvalidError("an array of narrow floats may have lost its cents; give one of doubles")
     own = values = list(column.to_pylist() if hasattr(column, "to_pylist") else column)
     # A series widens narrow floats as it gives them out, which hides that they lost their cents.
-    if hasattr(column, "to_numpy") and (numpy := sys.modules.get("numpy")):
-        array = numpy.asarray(column)
-        if array.dtype.kind == "f" and array.itemsize < 8:
-            values = list(array)
+    if narrow := _narrow_type(column):
+        values = [narrow(it) if isinstance(it, float) else it for it in own]
     if not _has_own_null(column):
         return values
     return [Decimal("NaN") if _is_nan(it) else value for it, value in zip(own, values, strict=True)]
+
+
+def _narrow_type(column: Any) -> Any:
+    """NumPy's type for a column's floats, if they are narrower than Python's."""
+    numpy = sys.modules.get("numpy")
+    if not (numpy and hasattr(column, "to_numpy")):
+        return None
+    in_pandas = getattr(getattr(column, "dtype", None), "pyarrow_dtype", None)
+    # NumPy would get an Arrow dictionary with nulls as objects.
+    if (kind := column.type if hasattr(column, "to_pylist") else in_pandas) is not None:
+        held = str(getattr(kind, "value_type", kind))
+        return {"float": numpy.float32, "halffloat": numpy.float16}.get(held)
+    kind = numpy.asarray(column).dtype
+    return kind.type if kind.kind == "f" and kind.itemsize < 8 else None
 
 
 def _has_own_null(column: Any) -> bool:
