@@ -509,19 +509,25 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [files-date-in-either-order](files-date-in-either-order.md) | `--date` took whichever order of day and month gave the night |
 | [files-date-went-unchecked](files-date-went-unchecked.md) | `--date` checked nothing if the session had no dashed date |
 | [files-draft-drops-the-time](files-draft-drops-the-time.md) | `layout new` dropped its filter's time |
+| [files-footer-took-a-blank-cell](files-footer-took-a-blank-cell.md) | `--footer skip` dropped a last row with a blank cell |
 | [files-ignore-beside-a-layouts-negate](files-ignore-beside-a-layouts-negate.md) | Following a refusal's advice under a layout turned shorts into longs |
 | [files-inputs-that-differ-in-case-add-up](files-inputs-that-differ-in-case-add-up.md) | Inputs named `d` and `D` each got the rows of both |
 | [files-joined-files-lose-a-part](files-joined-files-lose-a-part.md) | Of two joined Parquet files or workbooks, one was read |
 | [files-more-currencies-pass](files-more-currencies-pass.md) | More spellings of another currency passed a layout |
+| [files-more-values-misread](files-more-values-misread.md) | More values were misread in silence |
 | [files-nan-was-zero](files-nan-was-zero.md) | A Parquet NaN in a difference was certified as zero |
 | [files-nightly-filter-fails-early-in-the-month](files-nightly-filter-fails-early-in-the-month.md) | A layout refused its own export from the 1st to the 12th |
+| [files-note-passed-for-a-control-line](files-note-passed-for-a-control-line.md) | A line of a quoted note passed for control totals |
+| [files-number-shown-as-another-cell](files-number-shown-as-another-cell.md) | A number that showed as `1.10` counted for the cell `1.1` |
 | [files-other-currency-in-other-spellings](files-other-currency-in-other-spellings.md) | A book that named another currency still passed |
 | [files-other-currency-is-filed](files-other-currency-is-filed.md) | A book that said it was in euros was filed as dollars |
 | [files-parquet-aborts-the-node](files-parquet-aborts-the-node.md) | A small Parquet file aborted the node |
 | [files-parquet-checksum-ignored](files-parquet-checksum-ignored.md) | A Parquet page that failed its checksum was filed |
 | [files-parquet-midnight-loses-its-zone](files-parquet-midnight-loses-its-zone.md) | Midnight in UTC passed for midnight in any zone |
 | [files-parquet-zone-in-other-notes](files-parquet-zone-in-other-notes.md) | Parquet times still lost their zone |
+| [files-python-row-numbers-and-dictionaries](files-python-row-numbers-and-dictionaries.md) | Python took row numbers for cells, and misread Arrow's dictionaries |
 | [files-refusal-quotes-a-header-total](files-refusal-quotes-a-header-total.md) | A refusal quoted the total that stood beside the header |
+| [files-rejects-needed-unknown](files-rejects-needed-unknown.md) | `--rejects` was refused although the layout set rows aside |
 | [files-respelled-times-flags-and-pieces](files-respelled-times-flags-and-pieces.md) | Times, flags and pieces of amounts passed for other values |
 | [files-second-header-with-another-first-name](files-second-header-with-another-first-name.md) | A second header passed if only its first name differed |
 | [files-shown-faults-were-certified](files-shown-faults-were-certified.md) | Subtotals, signed shorts, split numbers and cut amounts were certified |

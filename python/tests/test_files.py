@@ -226,6 +226,40 @@ def test_a_narrow_float_that_is_exact_is_not_changed(node: Client, amount: str) 
     assert node.check("files", frame, round="half_even")[0].net == Decimal(amount)
 
 
+@pytest.mark.parametrize("shape", [pandas.DataFrame, dict])
+def test_a_dictionary_hides_no_narrow_float(node: Client, shape: Any) -> None:
+    amounts = pyarrow.array([20000000.37, None], "float32").dictionary_encode()
+    series = pandas.Series(pandas.arrays.ArrowExtensionArray(amounts))
+    book = shape({"cell": ["a", "b"], "amount": series})
+    with pytest.raises(InvalidError, match=r"exponent|too large"):
+        node.check("files", book, where={"cell": "a"})
+
+
+def test_a_null_in_a_dictionary_is_no_other_rows_amount(node: Client) -> None:
+    amounts = pyarrow.chunked_array([pyarrow.array([1.5, None], "float32").dictionary_encode()])
+    with pytest.raises(InvalidError, match="blank"):
+        node.check("files", {"cell": ["a", "b"], "amount": amounts})
+
+
+def test_a_series_row_numbers_are_no_cells(node: Client) -> None:
+    node.approve("numbered", b"cell,group,limit\n0,g,5\n1,g,5\n2,g,5\n")
+    frame = pandas.DataFrame({"cell": ["2", "1", "0"], "amount": [900, 0, 5]})
+    for series in (frame["amount"], frame[frame["amount"] > 0]["amount"]):
+        with pytest.raises(InvalidError, match="may only number the rows"):
+            node.check("numbered", series)
+    assert node.check("numbered", frame.set_index("cell")["amount"])[0].net == 905
+    assert node.check("numbered", pandas.Series({2: 9}).rename_axis("cell"))[0].net == 9
+
+
+def test_a_single_figure_of_none_is_no_zero(node: Client, tmp_path: Path) -> None:
+    program = tmp_path / "one.tw"
+    program.write_text("input x: integer in 0 .. 9\noutput o: integer = sum(x)\n")
+    node.approve("one", program=program)
+    for shape in (dict, pandas.DataFrame, pyarrow.table):
+        with pytest.raises(InvalidError, match="the x is blank"):
+            node.check("one", shape({"x": [None]}))
+
+
 def test_a_moment_finds_its_own_rows(node: Client) -> None:
     times = pandas.to_datetime(["2030-01-30 19:00", "2030-01-31 19:00"])
     times = times.tz_localize("America/New_York")

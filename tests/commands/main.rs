@@ -321,6 +321,9 @@ fn a_book_of_several_files_sets_rows_aside_and_meets_its_control_totals() {
     let totals = desk.json(&format!("{check} --rejects r.csv --expect-rows 3 --expect-net -3"));
     assert_eq!(totals["totals"][0]["net"], "-7.00");
     assert_eq!(desk.read("r.csv"), "cell,amount,file,line\nnew,4.00,a.csv,3\n");
+    desk.write("layout.txt", "currency = USD\ngross = 1..99\nunknown = set-aside\nignore = side\n");
+    desk.json("check a.csv --catalogue catalogue.csv --layout layout.txt --rejects by-layout.csv");
+    assert_eq!(desk.read("by-layout.csv"), desk.read("r.csv"));
     desk.fails(&format!("{check} --expect-net 3"), 2, "differ from --expect-net");
     desk.fails(&format!("{check} --rejects ./b.csv"), 2, "would overwrite");
 }

@@ -13,7 +13,7 @@ pub fn read_holidays(file: &Source) -> Result<Vec<String>, Error> {
         else {
             continue;
         };
-        if has_further_date(rest) {
+        if has_further_date(date, rest) {
             let cause = "it has more than one date, or a range; give each date a line of its own";
             return Err(Error::new(&file.name, Some(number), cause));
         }
@@ -25,14 +25,18 @@ pub fn read_holidays(file: &Source) -> Result<Vec<String>, Error> {
     Ok(dates)
 }
 
-/// Whether the words after a date hold another, or the end of a range such as `to 28`.
-fn has_further_date(words: &[&str]) -> bool {
+/// Whether the words after a date hold another, a later day of its month, or the end of a range such as `to 28`.
+fn has_further_date(date: &str, words: &[&str]) -> bool {
     let numbers =
         |word: &str| word.split(['-', '/', '.']).filter(|it| it.parse::<u16>().is_ok()).count();
     let is_link =
         |word: &str| ["-", "–", "..", "to", "through", "until", "and", "&"].contains(&word);
     let is_range = matches!(words, [link, end, ..] if is_link(link) && numbers(end) > 0);
-    is_range || words.iter().any(|word| numbers(word.trim_matches(['(', ')'])) >= 3)
+    let own = date.rsplit('-').next().and_then(|it| it.parse::<u8>().ok()).unwrap_or(31);
+    let is_later = |word: &&str| word.parse().is_ok_and(|day: u8| own < day && day <= 31);
+    is_range
+        || words.first().is_some_and(is_later)
+        || words.iter().any(|word| numbers(word.trim_matches(['(', ')'])) >= 3)
 }
 
 #[cfg(test)]
@@ -48,8 +52,15 @@ mod tests {
         let text = "# 2027\ndate,name\n\"2027-01-01\",New Year 2027\n2027-07-05 - 4th of July # or 2027-07-04\n";
         assert_eq!(read(text).unwrap(), ["2027-01-01", "2027-07-05"]);
         assert_eq!(read(&text.replace('\n', "\r")), read(text));
-        for rest in [",2027-01-08", " - 2027-01-08", " to 08", ";Feast;2027-01-08", " ..2027-01-08"]
-        {
+        for rest in [
+            ",2027-01-08",
+            " - 2027-01-08",
+            " to 08",
+            ";Feast;2027-01-08",
+            " ..2027-01-08",
+            ",08",
+            ", 8, Feast",
+        ] {
             let cause = read(&format!("2027-01-01\n2027-01-07{rest}\n")).unwrap_err();
             assert!(cause.contains("2: it has more than one date"), "{cause}");
         }

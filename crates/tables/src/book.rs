@@ -95,9 +95,9 @@ pub fn read_book_for(
 /// Decodes a book's files, and takes any control totals off their ends.
 pub(crate) fn decode_book<'a>(plan: &Plan, files: &'a [Source]) -> Result<Vec<Text<'a>>, Error> {
     let inputs = inputs_as_filed(plan);
-    let names: Vec<_> = inputs.iter().flat_map(|input| columns(&input.array)).collect();
-    let mut texts = decode_for(plan.declarations(), files, &names)?;
-    texts.iter_mut().try_for_each(Text::take_control)?;
+    let tables: Vec<_> = inputs.iter().map(|input| columns(&input.array)).collect();
+    let mut texts = decode_for(plan.declarations(), files, &tables.concat())?;
+    texts.iter_mut().try_for_each(|text| text.take_control(&tables))?;
     Ok(texts)
 }
 
@@ -192,6 +192,13 @@ fn read(
             }
             if read.rows == 0 {
                 check_nil_return(sheet, keys, read.notices)?;
+                // A blank row of a longer table is a gap, but this one would be all there is.
+                let below = sheet.text.content[sheet.header.end..].trim_start();
+                if axes == 0 && !below.is_empty() && !demands.was_filed {
+                    let name = &input.array.name;
+                    let cause = format!("the {name} is blank; write 0 if that is meant");
+                    return Err(sheet.text.error(sheet.text.content.len() - below.len(), cause));
+                }
             }
             passed_over += read.notices;
         }

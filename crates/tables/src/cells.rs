@@ -60,6 +60,8 @@ pub(crate) struct SheetCells {
     copied_len: usize,
     /// How many fields the rows have, each up to its last cell.
     places: usize,
+    /// As in [`FieldKinds`].
+    wide: Vec<(Coordinates, u32)>,
 }
 
 /// The type of each field of a sheet. It is empty for a CSV file.
@@ -68,6 +70,8 @@ pub(crate) struct FieldKinds {
     all: Vec<FieldKind>,
     /// Each row that has a cell, and where its fields are in `all`.
     rows: Vec<(u32, Range<u32>)>,
+    /// The numbers that are merged with cells to their right, in order, each with its last column.
+    wide: Vec<(Coordinates, u32)>,
     /// Whether each column has a cell.
     pub columns: Vec<bool>,
     /// What the workbook's formats print beside numbers.
@@ -80,6 +84,13 @@ impl FieldKinds {
     /// For a table whose rows are all alike.
     pub fn of_columns(all: Vec<FieldKind>) -> Self {
         Self { all, ..Self::default() }
+    }
+
+    /// Whether a number in one of these columns is merged with the other.
+    pub fn are_merged(&self, row: usize, one: usize, other: usize) -> bool {
+        let first = (row as u32, one.min(other) as u32);
+        let found = self.wide.binary_search_by_key(&first, |(start, _)| *start);
+        found.is_ok_and(|at| self.wide[at].1 as usize >= one.max(other))
     }
 
     pub fn of_row(&self, row: usize) -> &[FieldKind] {
@@ -153,6 +164,9 @@ impl SheetCells {
         for merge in merges {
             let found = self.cells[..sorted].binary_search_by_key(&merge.start, |c| c.position);
             let Ok(first) = found.map(|found| self.cells[found].clone()) else { continue };
+            if merge.end.1 > merge.start.1 && matches!(first.kind, FieldKind::Number(_)) {
+                self.wide.push((merge.start, merge.end.1));
+            }
             let kind = match first.kind {
                 FieldKind::Uncalculated => first.kind,
                 _ => FieldKind::Merged,
@@ -163,6 +177,7 @@ impl SheetCells {
                 self.cells.push(SheetCell { position, kind, field: first.field.clone() });
             }
         }
+        self.wide.sort_unstable();
         self.settle();
         Ok(())
     }
@@ -223,7 +238,7 @@ impl SheetCells {
             text.push('\n');
             lines = row as usize + 1;
         }
-        (text, kinds)
+        (text, FieldKinds { wide: self.wide, ..kinds })
     }
 }
 

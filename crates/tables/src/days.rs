@@ -66,6 +66,8 @@ pub(crate) struct Moment<'a> {
     date_in_time: Option<[usize; 2]>,
     /// Three short numbers, as in `10.1.20`, may as well be a code, and so may a row of digits.
     pub may_be_code: bool,
+    /// Its month is a word, so it needs no order unless its year comes first.
+    pub names_month: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -135,7 +137,8 @@ impl<'a> Moment<'a> {
         }
         let is_short = time.is_empty() && parts.iter().all(|part| matches!(part, Part::Short(_)));
         let may_be_code = is_short || text.bytes().all(|byte| byte.is_ascii_digit());
-        Some(Self { day: Day::of(parts, order)?, time, date_in_time, may_be_code })
+        let names_month = parts.iter().any(|part| matches!(part, Part::Month(_)));
+        Some(Self { day: Day::of(parts, order)?, time, date_in_time, may_be_code, names_month })
     }
 
     /// Whether a moment of the same day is at this one's time, if this one gives any. Programs write
@@ -196,6 +199,9 @@ impl Day {
     fn of(parts: [Part; 3], order: Option<DateOrder>) -> Option<Self> {
         use Part::*;
         let date = match parts {
+            [Short(year), Month(month), Short(day)] if order == Some(DateOrder::Ymd) => {
+                checked([year, month, day])?
+            }
             [Year(year), Short(month) | Month(month), Short(day)]
             | [Short(day), Month(month), Year(year) | Short(year)]
             | [Month(month), Short(day), Year(year) | Short(year)] => checked([year, month, day])?,

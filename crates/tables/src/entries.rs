@@ -79,6 +79,8 @@ pub(crate) struct Entries<'a, 'k> {
     unmarked: Option<Unmarked>,
     /// The one side that no option names.
     other_side: Option<String>,
+    /// The first sign and currency that a table's formats have shown.
+    first_marks: [Option<String>; 2],
     /// Gives each entry its weight in those digests.
     weights: RandomState,
     /// For each table so far, a weighted sum of what it adds to the entries.
@@ -113,6 +115,7 @@ impl<'a, 'k> Entries<'a, 'k> {
             stated_date: None,
             unmarked: Some(Unmarked::default()),
             other_side: None,
+            first_marks: Default::default(),
             weights: RandomState::default(),
             digests: Vec::new(),
         }
@@ -145,13 +148,13 @@ impl<'a, 'k> Entries<'a, 'k> {
         let (earlier, earlier_aside) = (self.rows, self.aside);
         let mut lines = LineCounter::new(&sheet.text.content);
         let mut rows = sheet.rows();
-        let (mut count, mut digest) = (0, 0i128);
+        let (mut count, mut digest, mut net) = (0, 0i128, Some(Unrounded::from(0)));
         rows.each_among(&|label| keys.has_label(label), |rows| {
             let is_shifted = || rows.may_have_shifted(&numbers, |it| keys.has_label(it));
             let position = match keys.find(rows) {
                 None if sets_aside && keys.is_new(rows) && (is_vouched || !is_shifted()) => None,
                 None => Some(keys.read(rows)?),
-                found => found,
+                found => keys.check_shown(rows).map(|()| found)?,
             };
             let mut amount = numbers.read_unrounded(rows)?;
             numbers.check_places(rows)?;
@@ -160,6 +163,7 @@ impl<'a, 'k> Entries<'a, 'k> {
             }
             self.constants.check(rows, night)?;
             count += 1;
+            net = net.and_then(|it| it.checked_add(amount));
             if let Some(position) = position {
                 marks.note(rows, position, amount);
                 rollups.note(rows, position, amount, self.entry(position));
@@ -179,6 +183,10 @@ impl<'a, 'k> Entries<'a, 'k> {
             }
         })?;
         self.left_out += rows.left_out;
+        if !is_vouched {
+            numbers.check_like_earlier(&mut self.first_marks)?;
+            rows.check_footer(&numbers, net)?;
+        }
         marks.check()?;
         rollups.check()?;
         if let Some(sides) = sheet.sides.as_ref().filter(|_| !is_vouched) {

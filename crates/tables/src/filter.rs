@@ -6,6 +6,7 @@ use crate::{
         Moment, are_a_day_apart, has_clock, is_same_day, is_same_moment, is_that_day_elsewhere,
         may_be_that_day, without_time,
     },
+    decimal::is_number,
     lookalikes::look,
     words::{is_currency, is_missing, is_respelled, is_same_text},
 };
@@ -132,7 +133,12 @@ impl<'a> Filter<'a> {
             _ if field == self.value => Match::Keeps,
             _ if field.is_empty() => BLANK,
             _ if is_missing(field) && !is_missing(self.value) => NO_VALUE,
+            // Among words, these may be a region or a kind of netting.
+            _ if ["NA", "None"].contains(&field) && is_number(self.value) => NO_VALUE,
             Kind::Label(wanted) if looks_like(field, wanted) => MISSPELLED,
+            Kind::Label(_) if is_number(self.value) && is_respelled(self.value, field) => {
+                MISSPELLED
+            }
             Kind::Label(_) => Match::Drops,
             _ if is_same_text(field, self.value) => Match::Keeps,
             _ if self.has_clock && is_same_moment(self.value, field, self.order) => Match::Keeps,

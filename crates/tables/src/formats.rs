@@ -24,6 +24,8 @@ pub(crate) struct Marks {
     pub currency: String,
     /// Any other letters, a bracket or a minus, as in `400.10 Cr`.
     pub sign: String,
+    /// The digits that zeros make up before and after the point, if it has any after.
+    pub zeros: Option<[usize; 2]>,
 }
 
 impl NumberFormat {
@@ -76,6 +78,17 @@ impl Marks {
         if is_currency(&sign) {
             currency += &std::mem::take(&mut sign);
         }
-        (Self { currency, sign }, digits.trim().into())
+        let zeros =
+            digits.split_once('.').map(|it| <[_; 2]>::from(it).map(|it| it.matches('0').count()));
+        let zeros = zeros.filter(|[_, places]| *places > 0);
+        (Self { currency, sign, zeros }, digits.trim().into())
+    }
+
+    /// A stored number with the zeros that it is shown with, if it has places.
+    pub fn pad(&self, number: &str) -> Option<String> {
+        let [width, places] = self.zeros?;
+        let (minus, size) = number.split_at(usize::from(number.starts_with('-')));
+        let (whole, fraction) = size.split_once('.').unwrap_or((size, ""));
+        Some(format!("{minus}{whole:0>width$}.{fraction:0<places$}"))
     }
 }

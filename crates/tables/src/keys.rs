@@ -40,7 +40,7 @@ struct Axis<'a> {
 enum Positions<'a> {
     /// An axis of fixed length, whose positions count from 0.
     Numbered(usize),
-    Labelled(Index<'a>),
+    Labelled(Box<Index<'a>>),
 }
 
 /// Finds labels. Most files follow the catalogue's order, and then it never builds its hash table,
@@ -55,6 +55,8 @@ struct Index<'a> {
     looks: OnceCell<HashMap<String, &'a str>>,
     /// The values of those that are numbers.
     numbers: OnceCell<HashSet<Value<'a>>>,
+    /// Those that are joined from parts, [without their zeros](without_zeros).
+    joined: OnceCell<HashSet<String>>,
 }
 
 impl Index<'_> {
@@ -86,7 +88,7 @@ impl Index<'_> {
         *self.composed.get_or_init(build).get(&label)?
     }
 
-    /// Whether this may be the same number as one of the labels.
+    /// Whether this may be the same number as one of the labels, or have the same among its parts.
     fn has_number(&self, label: &str) -> bool {
         let known = || {
             self.numbers.get_or_init(|| {
@@ -95,13 +97,30 @@ impl Index<'_> {
         };
         // A spreadsheet writes such an exponent after dropping digits.
         let is_cut = label.contains("E+") || label.contains("e+");
+        let joined = || self.labels.iter().filter_map(|own| without_zeros(own)).collect();
         values(label).any(|own| known().contains(&own) || (is_cut && !known().is_empty()))
+            || without_zeros(label).is_some_and(|it| self.joined.get_or_init(joined).contains(&it))
     }
 
     fn lookalike(&self, label: &str) -> Option<&str> {
         let build = || self.labels.iter().map(|label| (look(label), label.as_str())).collect();
         self.looks.get_or_init(build).get(&look(label)).copied()
     }
+}
+
+/// A label such as `usd/0.50`, without the zeros that a spreadsheet adds to or drops from its numbers.
+fn without_zeros(label: &str) -> Option<String> {
+    fn bare(part: &str) -> &str {
+        let (whole, fraction) = part.split_once('.').unwrap_or((part, ""));
+        if !whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit()) {
+            return part;
+        }
+        let number = if fraction.is_empty() { whole } else { part.trim_end_matches('0') };
+        let number = number.trim_end_matches('.').trim_start_matches('0');
+        if number.is_empty() && !part.is_empty() { "0" } else { number }
+    }
+    let has_numbers = label.contains('/') && label.contains(|c: char| c.is_ascii_digit());
+    has_numbers.then(|| Vec::from_iter(label.split('/').map(bare)).join("/"))
 }
 
 /// A label's number, or its digits without zeros in front if they are too many.
@@ -193,9 +212,10 @@ impl<'a> Keys<'a> {
         let axis = |name: &'a String| {
             let positions = match labels.fixed_len(name) {
                 Some(len) => Positions::Numbered(len),
-                None => {
-                    Positions::Labelled(Index { labels: labels.listed(name), ..Index::default() })
-                }
+                None => Positions::Labelled(Box::new(Index {
+                    labels: labels.listed(name),
+                    ..Index::default()
+                })),
             };
             Axis { name, positions }
         };
@@ -229,12 +249,28 @@ impl<'a> Keys<'a> {
     /// As [`Keys::find`], with the reason if there is none.
     pub fn read(&self, rows: &Rows) -> Result<usize, Error> {
         if let Some(position) = self.find(rows) {
-            return Ok(position);
+            return self.check_shown(rows).map(|()| position);
         }
         let (axis, column) =
             self.unknown(rows).next().unwrap_or((&self.axes[0], self.first_column));
         let is_in_place = decimal::is_number(rows.field(rows.sheet.places.len() - 1));
         Err(rows.error(axis.unknown(new_label(rows, column, axis.name)?, is_in_place)))
+    }
+
+    /// Refuses a workbook's number that is stored as one label, such as `1.1`, and shown as another.
+    pub fn check_shown(&self, rows: &Rows) -> Result<(), Error> {
+        for (axis, column) in self.axes.iter().zip(self.first_column..) {
+            let is_other =
+                |shown: String| shown != rows.field(column) && axis.find(&shown).is_some();
+            if rows.shown(column).is_some_and(is_other) {
+                return Err(rows.error(format!(
+                    "the {0} is a number whose format shows it as another {0}, with more zeros; \
+                     store the column as text",
+                    axis.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// The axes that lack the current row's label, each with its column.

@@ -51,7 +51,7 @@ impl<'a> Numbers<'a> {
 
     /// The same, but a format must not show another currency than this.
     pub fn in_currency(self, currency: Option<&'a str>) -> Self {
-        let is_foreign = |Marks { currency: own, sign }: &Marks| {
+        let is_foreign = |Marks { currency: own, sign, .. }: &Marks| {
             let printed = [own, sign, &format!("{sign}{own}")];
             currency.is_some_and(|code| printed.iter().any(|mark| rules_out(mark, code)))
         };
@@ -118,6 +118,9 @@ impl<'a> Numbers<'a> {
     pub fn read_unrounded(&self, rows: &Rows) -> Result<Unrounded, Error> {
         let value = match self.places {
             [_] => self.read_part(rows, 0),
+            [plus, minus] if self.sheet.subtracts && rows.are_merged(*plus, *minus) => {
+                Err("is merged across both its columns; put it in one".into())
+            }
             [plus, minus] if self.sheet.subtracts => {
                 // A trial balance leaves one of its two columns blank.
                 let is_blank = [plus, minus].map(|place| !rows.has_value(*place));
@@ -140,7 +143,7 @@ impl<'a> Numbers<'a> {
             FieldKind::Number(place) => place.into(),
             _ => 0,
         };
-        let Some(Marks { currency, sign }) = self.sheet.text.kinds.marks.get(place) else {
+        let Some(Marks { currency, sign, .. }) = self.sheet.text.kinds.marks.get(place) else {
             return Ok(());
         };
         if let Some(code) = self.currency.filter(|_| self.foreign.get(place) == Some(&true)) {
@@ -159,6 +162,28 @@ impl<'a> Numbers<'a> {
                      number is stored; give all amounts one format, one currency and their own signs",
                     self.sheet.text.line(*offset)
                 ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a table whose formats have shown another sign or currency than an earlier table's, as
+    /// `Cr` is to `Dr`. `first` has those.
+    pub fn check_like_earlier(&self, first: &mut [Option<String>; 2]) -> Result<(), Error> {
+        let sign = self.shown[0].get().filter(|_| !self.sheet.subtracts);
+        // Where the terms name it, `$` and `USD` have each been held to that.
+        let currency = self.shown[2].get().filter(|_| self.currency.is_none());
+        for ((what, own), first) in [("sign", sign), ("currency", currency)].into_iter().zip(first)
+        {
+            if let Some((own, offset)) = own.filter(|(own, _)| !own.is_empty())
+                && first.get_or_insert_with(|| own.to_string()) != own
+            {
+                let cause = format!(
+                    "the {} has a format that shows another {what} than an earlier file's; give all \
+                     amounts one format, one currency and their own signs",
+                    self.name
+                );
+                return Err(self.sheet.text.error(*offset, cause));
             }
         }
         Ok(())

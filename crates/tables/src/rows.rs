@@ -1,6 +1,7 @@
 //! Walks a table's rows.
 
 mod cut;
+mod footer;
 mod omitted;
 mod shape;
 mod split;
@@ -56,6 +57,8 @@ pub(crate) struct Rows<'a> {
     record: StringRecord,
     /// The types of the current row's fields, if it is in a workbook.
     kinds: &'a [FieldKind],
+    /// Its place there.
+    row: usize,
     /// The wanted columns that have several parts, joined.
     joined: Vec<String>,
     /// Where the current row starts.
@@ -89,6 +92,7 @@ impl<'a> Rows<'a> {
             offset_row: row,
             notices: 0,
             kinds: &[],
+            row,
             reader: reader(sheet.text.content[span].as_bytes().take(0), separator),
             record: StringRecord::new(),
             joined: vec![String::new(); sheet.places.len()],
@@ -189,8 +193,8 @@ impl<'a> Rows<'a> {
             }
             if self.sheet.text.is_typed {
                 // The reader is now on the next line, and counts from 1.
-                let row = self.first_row + self.reader.position().line() as usize - 2;
-                self.kinds = self.sheet.text.kinds.of_row(row);
+                self.row = self.first_row + self.reader.position().line() as usize - 2;
+                self.kinds = self.sheet.text.kinds.of_row(self.row);
             } else {
                 self.mend_quotes();
             }
@@ -238,6 +242,11 @@ impl<'a> Rows<'a> {
 
     pub fn kind_at(&self, place: usize) -> FieldKind {
         self.kinds.get(place).copied().unwrap_or_default()
+    }
+
+    /// Whether a workbook's number spans both these places.
+    pub fn are_merged(&self, one: usize, other: usize) -> bool {
+        self.sheet.text.kinds.are_merged(self.row, one, other)
     }
 
     /// How many fields the current row has.

@@ -16,7 +16,12 @@ use crate::{
     source::{line_at, line_ends},
     words::may_be_amount,
 };
-use std::{borrow::Cow, collections::BTreeSet, ops::Range, sync::Arc};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 /// How far down the header may be.
 const MAX_HEADER_LINE: usize = 50;
@@ -66,17 +71,35 @@ impl Text<'_> {
         if self.twins.contains(&folded) { name.trim().replace(SPACES, "_") } else { folded }
     }
 
-    /// Takes a line of control totals off the end, if there is one.
-    pub fn take_control(&mut self) -> Result<(), Error> {
+    /// Takes a line of control totals off the end, if there is one. `tables` has the columns of each
+    /// table that it may hold.
+    pub fn take_control(&mut self, tables: &[Vec<&str>]) -> Result<(), Error> {
         let rows = self.content.trim_end_matches(|c: char| c.is_whitespace() || ",;|".contains(c));
         let start = rows.rfind(['\n', '\r']).map_or(0, |end| end + 1);
         let lines = || rows[..start].split(['\n', '\r']).filter(|line| !line.trim().is_empty());
         let outer = lines().take(MAX_HEADER_LINE).chain(lines().rev().take(MAX_FOOTER_LINES));
-        let others: Result<_, _> = outer.filter_map(Control::parse).collect();
-        self.other_controls = others.map_err(|cause| self.refusal(cause))?;
-        let Some(control) = Control::parse(&rows[start..]) else { return Ok(()) };
-        self.control = Some(control.map_err(|cause| self.error(start, cause))?);
-        self.content.to_mut().truncate(start);
+        let offset = |line: &str| line.as_ptr().addr() - rows.as_ptr().addr();
+        let outer = outer.chain([&rows[start..]]);
+        let mut found =
+            BTreeMap::from_iter(outer.filter_map(|it| Some((offset(it), Control::parse(it)?))));
+        // The usual one spares a pass over the rows.
+        let is_usual = |(at, own): (&usize, &Result<_, _>)| {
+            *at == start && own.is_ok() && rows[start..].matches('"').count() % 2 == 0
+        };
+        if !found.iter().all(is_usual) {
+            for sheet in tables.iter().filter_map(|columns| self.find(columns).ok()?) {
+                sheet.rows().each_with_a_note(|row| found.retain(|at, _| !row.contains(at)));
+            }
+        }
+        for (at, control) in found {
+            let control = control.map_err(|cause| self.error(at, cause))?;
+            if at == start {
+                self.control = Some(control);
+                self.content.to_mut().truncate(start);
+            } else {
+                self.other_controls.push(control);
+            }
+        }
         Ok(())
     }
 

@@ -39,6 +39,7 @@ pub(crate) fn is_missing(field: &str) -> bool {
 /// Whether a field is what a spreadsheet shows for a formula that failed.
 pub(crate) fn is_error(field: &str) -> bool {
     field.starts_with('#') && (field.ends_with(['!', '?', '#']) || field == "#N/A")
+        || field.strip_prefix("Err:").is_some_and(|code| code.parse::<u16>().is_ok())
 }
 
 pub(crate) fn is_total(text: &str) -> bool {
@@ -65,10 +66,12 @@ pub(crate) fn is_same_word(a: &str, b: &str) -> bool {
 /// Whether they may be one number, flag or time of day in two spellings, as `1` and `true` are.
 pub(crate) fn is_respelled(a: &str, b: &str) -> bool {
     let number = |text: &str| {
+        // A spreadsheet marks a number as text so.
+        let text = text.trim_matches(['\'', '=', '"']);
         let is_among = |all: [&str; 3]| all.iter().any(|it| it.eq_ignore_ascii_case(text));
         let flag = [["false", "no", "n"], ["true", "yes", "y"]].into_iter().position(is_among);
         let mark = DecimalMark::shown_by(text).unwrap_or(DecimalMark::Point);
-        decimal::parse(flag.map_or(text, |flag| ["0", "1"][flag]), mark, 9).ok()
+        decimal::parse_unrounded(flag.map_or(text, |flag| ["0", "1"][flag]), mark, 9).ok()
     };
     let time = |text: &str| {
         let forms = ["%H:%M", "%H:%M:%S%.f", "%I:%M %p", "%I:%M:%S%.f %p"];

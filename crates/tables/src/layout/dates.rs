@@ -64,7 +64,8 @@ fn dates_in_each_order(sheet: &Sheet, place: usize) -> BTreeSet<[Option<Date>; 3
     let mut dates = BTreeSet::new();
     let mut rows = sheet.rows();
     while rows.next_record() == Ok(true) && dates.len() < MAX_DATES {
-        let own = DateOrder::ALL.map(|order| Moment::of(rows.at(place), Some(order))?.day.known());
+        let moment = |order| Moment::of(rows.at(place), Some(order)).filter(|it| !it.names_month);
+        let own = DateOrder::ALL.map(|order| moment(order)?.day.known());
         dates.extend(own.iter().any(|date| *date != own[0]).then_some(own));
     }
     dates

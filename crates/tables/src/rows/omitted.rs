@@ -70,11 +70,15 @@ impl Rows<'_> {
         places.any(|place| self.is_amount(*place) || (place + 1..=place + shift).any(is_moved))
     }
 
-    /// Tells a row from a heading or a total, also if its fields are out of place.
-    fn may_be_data(&self, is_label: IsLabel) -> bool {
+    pub(super) fn has_amount_and_no_total(&self) -> bool {
         // A pivot table writes `FX Total`. A `Total Return Swap` is a trade.
         let says_total = |field: &str| is_total(field) || field.trim_end().ends_with(" Total");
-        if self.has_amount() && !self.record.iter().any(says_total) {
+        self.has_amount() && !self.record.iter().any(says_total)
+    }
+
+    /// Tells a row from a heading or a total, also if its fields are out of place.
+    fn may_be_data(&self, is_label: IsLabel) -> bool {
+        if self.has_amount_and_no_total() {
             return true;
         }
         let has_value = !self.field(self.sheet.places.len() - 1).is_empty();
@@ -95,24 +99,29 @@ impl Rows<'_> {
         if self.offset < self.row_ahead.get() || self.may_be_row(is_label) {
             return None;
         }
-        let (mut start, mut count) = (self.offset, 0);
-        // Line by line, since a lone quote in a notice would hide the rows below it.
-        let lines = self.sheet.text.content[start..].split_inclusive(['\n', '\r']);
-        for (row, line) in (self.offset_row..).zip(lines) {
-            let span = start..start + line.len();
-            start = span.end;
-            if line.trim().is_empty() {
-                continue;
-            }
-            let mut rows = Rows::starting_at(self.sheet, span, self.sheet.separator, row);
+        let mut count = 0;
+        for (end, mut rows) in self.lines_left() {
             let read = rows.next_record();
             count += usize::from(read == Ok(true));
             if read.map_or(true, |it| it && rows.may_be_row(is_label)) || count > MAX_FOOTER_LINES {
-                self.row_ahead.set(start);
+                self.row_ahead.set(end);
                 return None;
             }
         }
         Some(count as u64)
+    }
+
+    /// Where each line from this one on ends, and a cursor over it alone. A lone quote in a notice
+    /// would hide the rows below it.
+    pub(super) fn lines_left(&self) -> impl Iterator<Item = (usize, Rows<'_>)> {
+        let mut end = self.offset;
+        let lines = self.sheet.text.content[end..].split_inclusive(['\n', '\r']);
+        (self.offset_row..).zip(lines).filter_map(move |(row, line)| {
+            let span = end..end + line.len();
+            end = span.end;
+            let rows = || Rows::starting_at(self.sheet, span, self.sheet.separator, row);
+            (!line.trim().is_empty()).then(|| (end, rows()))
+        })
     }
 
     /// Whether a line may be a row, even a faulty one or one with an unknown label. To pass over

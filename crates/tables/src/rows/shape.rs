@@ -7,7 +7,7 @@ use crate::{
     sheet::{Sheet, fold},
 };
 use csv::StringRecord;
-use std::io::Read;
+use std::{io::Read, ops::Range};
 
 /// Whether text ends within a field's quotes.
 pub(crate) fn ends_in_quotes(text: &str, separator: u8) -> bool {
@@ -94,6 +94,23 @@ impl Rows<'_> {
             ));
         }
         Ok(())
+    }
+
+    /// Visits where each sound row is that has a note in quotes, with which one of its lines begins.
+    pub fn each_with_a_note(&mut self, mut visit: impl FnMut(Range<usize>)) {
+        while self.next_record() == Ok(true) {
+            let line = self.line();
+            let begins_quoted = line.trim_start_matches(',').starts_with('"') && {
+                let first = (0..self.width()).find(|at| !self.at(*at).is_empty());
+                !self.sheet.used_places().any(|used| Some(used) == first)
+            };
+            if (begins_quoted || line.contains(['\n', '\r']))
+                && self.sheet.places.last().into_iter().flatten().any(|at| self.is_amount(*at))
+                && (self.sheet.text.is_typed || self.check_quotes().is_ok())
+            {
+                visit(self.offset..self.position());
+            }
+        }
     }
 
     /// Whether a line has the header's fields, and a number in a place where the current row has one.

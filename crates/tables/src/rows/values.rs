@@ -47,6 +47,20 @@ impl Rows<'_> {
         }
     }
 
+    /// The field in a wanted column as a workbook shows it, if a format gives a number in it places.
+    pub fn shown(&self, column: usize) -> Option<String> {
+        let padded = |place: &usize| match self.kind_at(*place) {
+            FieldKind::Number(at) => {
+                self.sheet.text.kinds.marks.get(usize::from(at))?.pad(self.at(*place))
+            }
+            _ => None,
+        };
+        let parts = &self.sheet.places[column];
+        parts.iter().find_map(padded)?;
+        let parts = parts.iter().map(|at| padded(at).unwrap_or_else(|| self.at(*at).into()));
+        Some(Vec::from_iter(parts).join("/"))
+    }
+
     /// Whether the decimal mark that the options state does not hold for this field.
     pub fn has_own_mark(&self, place: usize) -> bool {
         self.record.get(place).is_some_and(|field| field.ends_with(unreadable::OWN_MARK))

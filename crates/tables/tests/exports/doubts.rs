@@ -1,6 +1,6 @@
 //! Rows and lines that may be part of the book are never passed over in silence.
 
-use crate::support::*;
+use crate::{support::*, workbooks::written};
 use rust_xlsxwriter::{Format, Workbook};
 use tidewater_tables::read_book;
 
@@ -94,27 +94,130 @@ fn a_constant_may_name_another_currency_with_its_multiple() {
 }
 
 #[test]
-#[should_panic(expected = "it is dropped")]
 fn a_last_row_with_a_blank_cell_is_no_footer() {
-    let text = "cell,trade,amount\nacme/fx,T1,100\n,T2,900\n";
-    assert!(outcome(&file("book", text, "footer skip, ignore trade")).is_err(), "it is dropped");
+    let book = |last| format!("cell,trade,amount\nacme/fx,T1,100\nzenith/fx,T2,-7\n{last}\nEnd\n");
+    let options = "footer skip, ignore trade";
+    for last in [",T3,900", ",T3,93", ",1003,900", ",\"T\n3\",900", ",Total Return Swap,900"] {
+        refused(book(last), options, &["line 4", "is blank"]);
+        gives(book(last), &format!("{options}, expect_net 93"), "93.00");
+    }
+    refused(book("Total,,93\n,T3,900"), options, &["line 5", "is blank"]);
+    refused(written(&[&book(",T3,900")]), options, &["line 4", "is blank"]);
+    for last in [",,93", ",,107", ",Total,107", ",Net position,93", ",2,93.00", ",2 trades,93"] {
+        gives(book(last), options, "93.00");
+        gives(written(&[&book(last)]), options, "93.00");
+    }
 }
 
 #[test]
-#[should_panic(expected = "a line of control totals")]
+fn a_footers_sum_may_be_with_or_without_sides_and_filters() {
+    let book = |last| {
+        let rows = "acme/fx,a,Long,USD,100\nacme/rates,a,Short,USD,7\nzenith/fx,b,Long,USD,50";
+        format!("cell,desk,side,ccy,amount\n{rows}\n{last}\n")
+    };
+    let options = "footer skip, where desk=a, negate side=Short, constant ccy=USD";
+    for last in [",,,USD,157", ",a,,USD,107", ",a,,USD,93", ",b,Long,USD,900"] {
+        gives(book(last), options, "93.00");
+    }
+    refused(book(",a,Long,USD,900"), options, &["line 5", "is blank"]);
+}
+
+#[test]
 fn a_line_of_a_note_is_no_control_line() {
-    gives("cell,note,amount\nacme/fx,\"see\nrows=all\nbelow\",5\n", "ignore note", "5.00");
+    for note in ["see\nrows=all\nbelow", "see\r\nrows=9\r\nbelow", "see\nrows=9", "rows=all"] {
+        for rows in [
+            format!("cell,note,amount\nacme/fx,\"{note}\",5\n"),
+            format!("cell,amount,note\nacme/fx,5,\"{note}\"\n"),
+            format!("note,cell,amount\n\"{note}\",acme/fx,5\n"),
+        ] {
+            gives(&*rows, "ignore note", "5.00");
+            gives(format!("{rows}rows=1,net=5\n"), "ignore note", "5.00");
+            refused(format!("{rows}rows=2\n"), "ignore note", &["totals differ"]);
+            refused(format!("{rows}rows=2\nEnd\n"), "ignore note, footer skip", &["totals differ"]);
+        }
+    }
+    gives(written(&["note,cell,amount\nrows=all,acme/fx,5"]), "ignore note", "5.00");
+    let rows = "cell,amount\nacme/fx,5\n";
+    refused(format!("\"A title\nrows=2\n\n{rows}"), "", &["totals differ"]);
+    refused(format!("{rows}\"Totals\nrows=2\n\"\n"), "footer skip", &["totals differ"]);
+    refused(format!("{rows}\"rows=2\",7\n"), "unknown set-aside", &["line 3", "control totals"]);
+}
+
+#[test]
+fn a_filter_for_a_number_doubts_its_other_spellings() {
+    let book = |w| format!("cell,amount,w\nacme/fx,1,1001\nzenith/fx,900,{w}\n");
+    for w in ["None", "NA", "'1001", "\"=\"\"1001\"\"\"", "1.001E+03", "Err:502"] {
+        refused(book(w), "where w=1001", CANNOT_TELL);
+    }
+    for w in ["1002", "'1002", "1.002E+03", "HQ"] {
+        gives(book(w), "where w=1001", "1.00");
+    }
+    gives("cell,amount,region\nacme/fx,1,EU\nzenith/fx,900,NA\n", "where region=EU", "1.00");
+    let plan = catalogue("cell,group,limit\nusd/1,g,5\neur/1,g,5\neur/01,g,5\n").unwrap();
+    let net = |tenor: &str| {
+        let book = format!("ccy,tenor,amount\nusd,1,1\neur,{tenor},900\n");
+        totals(&plan, book, "column cell=ccy+tenor, where tenor=1").map(|it| it.net)
+    };
+    assert!(net("1.0").is_err_and(|it| it.cause.contains("cannot tell")));
+    assert!(["01", "10"].iter().all(|tenor| net(tenor).unwrap() == "1.00"));
+}
+
+#[test]
+fn a_single_figure_that_is_blank_is_no_zero() {
+    let plan = program("input x: integer in 0 .. 9\noutput o: integer = sum(x)\n", &[]).unwrap();
+    for blank in ["x\n\"\"\n", "\"x\";\n\"\";\n"] {
+        assert!(totals(&plan, blank, "").is_err_and(|it| it.cause.contains("is blank")));
+    }
+    for sound in ["x\n", "x\n\n", "x\nrows=0\n", "x\n0\n\"\"\n"] {
+        assert_eq!(totals(&plan, sound, "").unwrap().net, "0");
+    }
+}
+
+#[test]
+fn an_amount_that_is_merged_across_debit_and_credit_has_no_sign() {
+    let book = |last: u16| {
+        let mut workbook = Workbook::new();
+        let sheet = workbook.add_worksheet();
+        sheet.write_row(0, 0, ["cell", "debit", "", "credit"]).unwrap();
+        sheet.merge_range(1, 1, 1, last, "", &Format::new()).unwrap();
+        sheet.write(1, 0, "acme/fx").unwrap().write(1, 1, 900).unwrap();
+        workbook.save_to_buffer().unwrap()
+    };
+    refused(book(3), "column amount=debit-credit", &["merged across"]);
+    gives(book(2), "column amount=debit-credit", "900.00");
+}
+
+/// A workbook of one row, whose number in this place has this format.
+fn formatted(text: &str, (place, number): (u16, f64), code: &str) -> Vec<u8> {
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet();
+    for (row, line) in (0..).zip(text.lines()) {
+        sheet.write_row(row, 0, line.split(',')).unwrap();
+    }
+    sheet.write_with_format(1, place, number, &Format::new().set_num_format(code)).unwrap();
+    workbook.save_to_buffer().unwrap()
+}
+
+#[test]
+fn the_formats_of_several_files_show_one_sign_and_currency() {
+    let read = |codes: [&str; 2]| {
+        let books = [(codes[0], 5.0), (codes[1], 7.0)]
+            .map(|(code, it)| file("b", formatted("cell,amount\nacme/fx", (1, it), code), ""));
+        read_book(&catalogue(CATALOGUE).unwrap(), &[], &books).map(drop)
+    };
+    for codes in [["0 \"Dr\"", "0 \"Cr\""], ["$0", "\u{a3}0"]] {
+        assert!(read(codes).is_err_and(|it| it.cause.contains("an earlier file's")));
+    }
+    for codes in [["0 \"Dr\"", "0.00 \"Dr\""], ["$0", "0.00"]] {
+        assert_eq!(read(codes), Ok(()));
+    }
 }
 
 /// Whether a workbook's number with this format counts for that cell.
 fn counts_for(number: f64, code: &str, cell: &str) -> bool {
     let plan = catalogue("cell,group,limit\n7,g,5\n007,g,5\n1.1,g,5\n1.10,g,5\n").unwrap();
-    let mut workbook = Workbook::new();
-    let sheet = workbook.add_worksheet();
-    sheet.write_row(0, 0, ["cell", "amount"]).unwrap().write(1, 1, 2).unwrap();
-    sheet.write_with_format(1, 0, number, &Format::new().set_num_format(code)).unwrap();
     let figures = |bytes| read_book(&plan, &[], &[file("book", bytes, "")]).map(|it| it.figures);
-    figures(workbook.save_to_buffer().unwrap())
+    figures(formatted("cell,amount\n,2", (0, number), code))
         == figures(format!("cell,amount\n{cell},2\n").into())
 }
 
@@ -127,7 +230,33 @@ fn an_identifier_has_the_zeros_that_its_format_shows() {
 }
 
 #[test]
-#[should_panic(expected = "it counts for another")]
 fn an_identifier_that_shows_more_places_counts_for_no_other_cell() {
-    assert!(!counts_for(1.1, "0.00", "1.1"), "it counts for another");
+    for code in ["0.00", "#,##0.00_)", "0.00#"] {
+        assert!(!counts_for(1.1, code, "1.1") && !counts_for(1.1, code, "1.10"), "{code}");
+    }
+    for code in ["General", "0.0", "0.0#", "0.000"] {
+        assert!(counts_for(1.1, code, "1.1"), "{code}");
+    }
+}
+
+#[test]
+fn a_part_of_a_cell_with_other_zeros_is_neither_misread_nor_set_aside() {
+    let read = |cells: &[&str], book: Vec<u8>| {
+        let rows = String::from_iter(cells.iter().map(|cell| format!("{cell},g,5\n")));
+        let plan = catalogue(&format!("cell,group,limit\neur/x,g,5\n{rows}")).unwrap();
+        let totals = totals(&plan, book, "column cell=ccy+tenor, unknown set-aside");
+        totals.map(|it| it.net).map_err(|it| it.cause.contains("as text"))
+    };
+    let shown = || formatted("ccy,tenor,amount\nusd,,9\neur,x,0", (1, 2.5), "0.00");
+    assert_eq!(read(&["usd/2.5"], shown()), Ok("9.00".into()));
+    assert_eq!(read(&["usd/2.5", "usd/2.50"], shown()), Err(true));
+    assert_eq!(read(&["usd/2.50"], shown()), Err(true));
+    let text = |tenor| format!("ccy,tenor,amount\nusd,{tenor},9\neur,x,0\n").into();
+    let cells = ["usd/2.5", "usd/10", "usd/", "usd/007"];
+    for tenor in ["2.50", "10.0", "7"] {
+        assert_eq!(read(&cells, text(tenor)), Err(true), "{tenor}");
+    }
+    for tenor in ["2.05", "25", "1", "100", "0"] {
+        assert_eq!(read(&cells, text(tenor)), Ok("0.00".into()), "{tenor}");
+    }
 }
