@@ -88,7 +88,7 @@ pub use error::Error;
 pub use footprint::{DiskNeeds, Footprint};
 pub use job::{Cost, by_kind};
 pub use machine::{Machine, Outline, Pace, Sketch, Step, Take};
-pub use netting::{Threshold, alerts_on_limits, nets_plain_amounts};
+pub use netting::{Threshold, alerts_on_limits, nets_every_book, nets_plain_amounts};
 #[cfg(feature = "hooks")]
 pub use plan::compile_over;
 pub use plan::{Plan, compile, compile_within};

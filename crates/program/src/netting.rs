@@ -14,6 +14,8 @@ use std::collections::HashMap;
 struct Summed {
     banks: bool,
     groups: bool,
+    /// Whether the same sum of the filers' input has been added.
+    filers: bool,
 }
 
 /// What an expression is known to be.
@@ -30,11 +32,19 @@ enum Meaning {
 
 /// Whether the alerts and nets of cells and groups are those of the plain sums of `amount`.
 pub fn nets_plain_amounts(source: &str) -> bool {
-    const CELLS: Summed = Summed { banks: true, groups: false };
-    const GROUPS: Summed = Summed { banks: true, groups: true };
+    nets_plainly(source, true)
+}
+
+/// The same, and if it has filers, each of those sums includes their `held`.
+pub fn nets_every_book(source: &str) -> bool {
+    nets_plainly(source, false)
+}
+
+fn nets_plainly(source: &str, may_omit_filers: bool) -> bool {
     let Ok(statements) = parse(source) else { return false };
     let mut known = HashMap::from([("amount", Meaning::Sum(Summed::default()))]);
-    if !Declarations::of(&statements).filer_inputs.is_empty() {
+    let filer_inputs = Declarations::of(&statements).filer_inputs;
+    if filer_inputs.iter().any(|input| input.array.name == "held") {
         known.insert("held", Meaning::Held(Summed::default()));
     }
     for statement in &statements {
@@ -44,14 +54,16 @@ pub fn nets_plain_amounts(source: &str) -> bool {
         } else if let StatementKind::Output(output) = &statement.kind
             && output.readers.is_empty()
         {
-            let expected = match output.array.name.as_str() {
-                "cells.alert" => Meaning::Alert(CELLS),
-                "cells.net" => Meaning::Sum(CELLS),
-                "groups.alert" => Meaning::Alert(GROUPS),
-                "groups.net" => Meaning::Sum(GROUPS),
+            let (kind, groups): (fn(Summed) -> Meaning, _) = match output.array.name.as_str() {
+                "cells.alert" => (Meaning::Alert, false),
+                "cells.net" => (Meaning::Sum, false),
+                "groups.alert" => (Meaning::Alert, true),
+                "groups.net" => (Meaning::Sum, true),
                 _ => continue,
             };
-            if meaning(&output.value, &known) != Some(expected) {
+            let found = meaning(&output.value, &known);
+            let is = |filers| found == Some(kind(Summed { banks: true, groups, filers }));
+            if !(is(!filer_inputs.is_empty()) || may_omit_filers && is(false)) {
                 return false;
             }
         } else {
@@ -147,7 +159,7 @@ fn meaning(expression: &Expression, known: &HashMap<&str, Meaning>) -> Option<Me
         ExpressionKind::Binary(Operator::Add, sides) => {
             let Meaning::Sum(summed) = meaning(&sides[0], known)? else { return None };
             (summed.banks && meaning(&sides[1], known)? == Meaning::Held(summed))
-                .then_some(Meaning::Sum(summed))
+                .then_some(Meaning::Sum(Summed { filers: true, ..summed }))
         }
         ExpressionKind::Binary(Operator::Greater | Operator::AtLeast, sides) => {
             let Meaning::Size(summed) = meaning(&sides[0], known)? else { return None };
@@ -173,9 +185,11 @@ mod tests {
     #[test]
     fn every_level_of_the_clearing_job_is_plain() {
         for level in Disclosure::ALL {
-            assert!(nets_plain_amounts(&clearing_source(level, false)));
-            assert!(nets_plain_amounts(&clearing_source(level, true)));
-            assert!(nets_plain_amounts(&clearing_source_with_filers(level, false)));
+            for is_plain in [nets_plain_amounts, nets_every_book] {
+                assert!(is_plain(&clearing_source(level, false)));
+                assert!(is_plain(&clearing_source(level, true)));
+                assert!(is_plain(&clearing_source_with_filers(level, false)));
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use std::cell::LazyCell;
 use tidewater_base::Digest;
-use tidewater_program::{Job, Outcome, Status, alerts_on_limits, declarations, nets_plain_amounts};
+use tidewater_program::{Job, Outcome, Status, alerts_on_limits, declarations, nets_every_book};
 use tidewater_tables::{CENTS, Register, by_group, is_clearing};
 
 /// A result of the clearing job, or of a program that has kept its names.
@@ -141,9 +141,9 @@ impl<'a> Night<'a> {
     }
 
     /// For the groups and the cells, the digest of what an alert rests on beside the books and the
-    /// catalogue. Unless it holds the plain net against the limit, that may be anything in the job.
+    /// catalogue. Unless it holds the plain net of all books against the limit, that may be anything in the job.
     pub(crate) fn terms(&self) -> [Digest; 2] {
-        let is_plain = nets_plain_amounts(&self.job.source);
+        let is_plain = nets_every_book(&self.job.source);
         let job = LazyCell::new(|| Digest::of("tidewater 1 a report's job", self.job));
         let plain = |how| Digest::of("tidewater 1 a report's threshold", &(&self.currency, how));
         let [cells, groups] = alerts_on_limits(&self.job.source);
@@ -154,7 +154,7 @@ impl<'a> Night<'a> {
     pub(crate) fn is_plain(&self, level: Level) -> bool {
         let limits =
             if level == Level::Cell { self.cell_limits } else { self.group_limits.as_deref() };
-        limits.is_some() && nets_plain_amounts(&self.job.source)
+        limits.is_some() && nets_every_book(&self.job.source)
     }
 
     pub(crate) fn alerts(&self, level: Level) -> &'a [Option<i128>] {

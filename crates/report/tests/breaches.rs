@@ -252,6 +252,29 @@ fn a_breach_is_not_cured_by_a_filer_that_does_not_count() {
 }
 
 #[test]
+fn a_breach_is_not_cured_by_a_program_that_nets_the_filers_otherwise() {
+    const TERM: &str = " + sum(held, filer)";
+    // The alerts are those that this net would give, and the filer always counts.
+    let with = |term: &str, net: i128| {
+        let (job, mut outcome) = holding([0, 0, 0, net].map(Some));
+        let seat = Seat { book: Digest::default(), count: 1, status: Status::Counted };
+        outcome.list_seats([(0, seat)]);
+        let fund = Filer { name: "fund".into(), key: PublicKey([1; 32]) };
+        let mut job = with_filers(job, Disclosure::Alerts, &[fund]);
+        job.source = job.source.replace(TERM, term);
+        (job, outcome)
+    };
+    let twice = TERM.repeat(2);
+    for (before, tonight) in [(TERM, ""), ("", TERM), (&twice, TERM)] {
+        let marks = marks(&[&with(before, 500), &with(tonight, 0)]);
+        assert_eq!(marks, ["g unconfirmed", "x unconfirmed"], "{before:?} to {tonight:?}");
+    }
+    for term in [TERM, ""] {
+        assert_eq!(marks(&[&with(term, 500), &with(term, 0)]), ["g cured", "x cured"]);
+    }
+}
+
+#[test]
 fn a_suppressed_alert_is_neither_cured_nor_new() {
     let shown = || night("cell,group,limit\nx,g,1\n", Disclosure::Alerts, [Some(&[500]); 4]);
     let mut hidden = shown();

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use tidewater_api::{ReportRow, Warning, WarningKind};
 use tidewater_filer::Filer;
-use tidewater_program::{Outcome, Plan, nets_plain_amounts};
+use tidewater_program::{Outcome, Plan, nets_every_book};
 use tidewater_report::{Level, Line, Night, Positions, sort_lines};
 use tidewater_tables::{
     Book, CENTS, Field, Grid, Readers, tabulate, to_csv, to_json, to_json_columns, to_xlsx,
@@ -151,7 +151,7 @@ fn holds_cells(plan: &Plan) -> bool {
     let array = &input.array;
     (&*array.name, array.scale) == ("held", CENTS)
         && array.axes == ["cell"]
-        && nets_plain_amounts(&plan.job().source)
+        && nets_every_book(&plan.job().source)
 }
 
 /// Every breach, and every group and cell in which the book has a position. A file also has the
