@@ -4,7 +4,7 @@
 //! keeps only if that leaves the disk for the nights to come. Otherwise it runs, and keeps nothing.
 
 use super::state::KeptNight;
-use crate::{Cutoff, Ledger, Limits, MAX_ENDED, Terms, limits::DISK_PER_KEPT_BYTE};
+use crate::{Cutoff, Ledger, Limits, Terms, limits::DISK_PER_KEPT_BYTE};
 use tidewater_base::Committee;
 
 /// What is left for one more night to keep.
@@ -124,6 +124,5 @@ impl Ledger {
         }
         self.drop_night(name.clone());
         self.kept.denied.push_front(name);
-        self.kept.denied.truncate(MAX_ENDED);
     }
 }

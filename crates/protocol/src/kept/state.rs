@@ -81,7 +81,7 @@ pub struct Kept {
     pub(super) members: Digest,
     /// The last nights to go, for a bank whose vote to forget comes after a quorum's.
     pub(super) gone: VecDeque<String>,
-    /// The last sessions that had no room to keep, newest first.
+    /// Every session that had no room to keep, newest first. Nothing else records that, and its result warns of it.
     pub denied: VecDeque<String>,
 }
 

@@ -267,6 +267,18 @@ fn a_night_beyond_the_cap_runs_and_keeps_nothing() {
 }
 
 #[test]
+fn a_night_that_kept_nothing_is_known_after_any_number_of_others() {
+    let mut bench = Bench::open(0);
+    ["a", "b", "c", "d"].into_iter().for_each(|name| bench.keep(name, 60));
+    let names = Vec::from_iter((0..2 * crate::MAX_ENDED).map(|at| format!("night-{at}")));
+    for name in &names {
+        assert!(bench.open_with(name, keeps(60)));
+        bench.cancel(name, 0..5);
+    }
+    assert!(bench.ledger.lasting_so_far().kept.denied.iter().rev().eq(&names));
+}
+
+#[test]
 fn neither_a_larger_night_nor_a_falling_budget_erases_a_kept_one() {
     let (mut bench, each) = Bench::with_room_for(10);
     assert!(!bench.open_sized("vast", Cutoff::Manual, 10 * each, KeptTerms::default()));
