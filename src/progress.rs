@@ -138,6 +138,7 @@ fn describe_status(status: &Status) -> String {
     );
     facts.extend(lost_results(status).map(|lost| ("Lost", lost)));
     facts.extend(unserved_results(status).map(|lost| ("Lost", lost)));
+    facts.extend(unfetched_results(status).map(|advice| ("Too large", advice)));
     facts.extend(status.proposals.iter().map(|terms| {
         (
             "Proposed",
@@ -315,14 +316,26 @@ pub fn lost_results(status: &Status) -> Option<String> {
 
 /// What to do about results of which the members serve only the certificates.
 pub fn unserved_results(status: &Status) -> Option<String> {
-    let which = match &status.lost_results[..] {
-        [] => return None,
-        [only] => format!("result of {only}"),
-        all @ [first, .., last] => format!("{} results from {first} to {last}", all.len()),
-    };
+    let which = name_results(&status.lost_results)?;
     Some(format!(
         "no member serves the {which}; unless one that is down does, use a backup of data/"
     ))
+}
+
+/// What to do about results that the node has not had the memory for.
+pub fn unfetched_results(status: &Status) -> Option<String> {
+    let which = name_results(&status.too_large_results)?;
+    Some(format!(
+        "this node had too little memory for the {which}, which it fetches once it runs with more"
+    ))
+}
+
+fn name_results(names: &[String]) -> Option<String> {
+    match names {
+        [] => None,
+        [only] => Some(format!("result of {only}")),
+        all @ [first, .., last] => Some(format!("{} results from {first} to {last}", all.len())),
+    }
 }
 
 /// What to do about an order that stands, and that the node's disk lacks.

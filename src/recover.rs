@@ -3,7 +3,7 @@
 use crate::{
     context::{Context, Patience, listed},
     failure::Kind,
-    progress::{await_readiness, lost_results, unserved_results},
+    progress::{await_readiness, lost_results, unfetched_results, unserved_results},
 };
 use anyhow::Result;
 use clap::Args;
@@ -93,6 +93,7 @@ impl Recover {
             text += "The node has caught up. ";
         }
         let lost = lost_results(&status).or_else(|| unserved_results(&status));
+        let lost = lost.or_else(|| unfetched_results(&status));
         if let Some(lost) = lost.filter(|_| self.key.is_some()) {
             return Err(Kind::Refused.because(format!("{text}But {lost}")));
         }

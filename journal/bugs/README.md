@@ -598,7 +598,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [retired-key-came-back](retired-key-came-back.md) | A stale card could bring a retired key back |
 | [open-rejoiner-cannot-recover](open-rejoiner-cannot-recover.md) | `recover` fails at a bank that joined again with another recovery key |
 | [open-old-folder-is-told-it-has-left](open-old-folder-is-told-it-has-left.md) | A member that is restored with an old `roster.json` is told that it has left |
-| [open-small-node-calls-a-result-lost](open-small-node-calls-a-result-lost.md) | A node with too little memory calls a result lost |
 | [open-terms-hide-a-dropped-line](open-terms-hide-a-dropped-line.md) | `terms` leaves a dropped condition out of the differences |
 | [outage-empties-a-querys-private-tables](outage-empties-a-querys-private-tables.md) | After a long outage, a query was certified with no private row for any bank |
 | [outage-hands-over-to-a-dead-roster](outage-hands-over-to-a-dead-roster.md) | After an outage, the banks handed over to a roster without a quorum |
@@ -747,6 +746,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [slow-member-loses-a-kept-night](slow-member-loses-a-kept-night.md) | One slow bank and one dead one made a kept night unreadable |
 | [slow-path-never-links](slow-path-never-links.md) | No link came up over a round trip of more than 6 s |
 | [small-disk-drops-a-banks-copies](small-disk-drops-a-banks-copies.md) | A bank that was restored onto a small disk erased its copies at every holder |
+| [small-node-calls-a-result-lost](small-node-calls-a-result-lost.md) | A node with too little memory called a result lost |
 | [small-stock-outgrows-its-estimate](small-stock-outgrows-its-estimate.md) | A small stock of many kinds outgrew its estimate |
 | [staging-bank-that-cannot-dial-never-follows](staging-bank-that-cannot-dial-never-follows.md) | A bank that could only be dialled never heard of an upgrade or a change of roster that it missed |
 | [staging-borne-damage-kills-at-the-switch](staging-borne-damage-kills-at-the-switch.md) | One damaged bit that the old release bore killed the node at the switch |

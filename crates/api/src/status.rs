@@ -107,6 +107,9 @@ pub struct Status {
     /// The sessions whose results are neither here nor served by any member, and that the bank has not discarded.
     #[serde(default)]
     pub lost_results: Vec<String>,
+    /// The sessions whose results a member has offered, and that this node had too little memory to fetch.
+    #[serde(default)]
+    pub too_large_results: Vec<String>,
     /// What became of this bank's input to it.
     pub last_contribution: Option<super::Contribution>,
     /// The sessions that an upgrade interrupted, until this bank runs them again or cancels them.

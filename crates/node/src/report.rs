@@ -84,6 +84,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         lost_rosters: view.engine.lost_rosters.clone(),
         damaged: view.engine.damaged.clone(),
         lost_results: view.engine.lost_results.clone(),
+        too_large_results: view.engine.too_long.clone(),
         needs_key: view.engine.needs_key.clone(),
         last_contribution: view
             .last_brief()

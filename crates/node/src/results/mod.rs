@@ -161,24 +161,7 @@ pub(crate) async fn with_verdict<T: Send + 'static>(
     let summary = hub.view().delivered(name)?;
     let hub = hub.clone();
     blocking(move || {
-        if read::has_expired(&hub, &summary)? {
-            let name = &summary.name;
-            if hub.view().engine.too_long.contains(name) {
-                let cause =
-                    "this node has too little memory to fetch that result; start it with more";
-                return Err(Problem::new(Code::TooLarge, cause));
-            }
-            let message = match read::is_discarded(&hub, &summary)? {
-                true => {
-                    format!("the result of {name:?} is no longer kept; only its certificate is")
-                }
-                false => format!(
-                    "the result of {name:?} is no longer kept by any member that has answered; \
-                     this node has its certificate, and goes on asking"
-                ),
-            };
-            return Err(Problem::new(Code::NotFound, message));
-        }
+        read::check_is_here(&hub, &summary)?;
         work(&hub, summary)
     })
     .await

@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Instant};
 use tidewater_base::{Disk, Roster};
 use tidewater_protocol::{
     Certificate,
-    archive::{CERTIFICATES, EXPIRED, LISTING, Place, is_absent, weight},
+    archive::{CERTIFICATES, EXPIRED, LISTING, Place, TOO_LONG, is_absent, weight},
 };
 
 pub(crate) fn load(hub: &Hub, summary: &ResultSummary) -> Result<Arc<Loaded>, Problem> {
@@ -41,9 +41,7 @@ pub(super) fn read(hub: &Hub, summary: &ResultSummary) -> Result<Loaded, Problem
     let mut rosters =
         hub.archive.epochs().map_err(failed)?.into_iter().rev().map(|epoch| epoch.roster);
     let roster = rosters.find(|file| file.roster().is_ok_and(is_signer)).ok_or_else(lost)?;
-    if has_expired(hub, summary)? {
-        return Err(Problem::new(Code::NotFound, "that result is no longer kept"));
-    }
+    check_is_here(hub, summary)?;
     resources::check_result(hub.transact(|disk| {
         LISTING.get(disk, &summary.index).and_then(|own| weight(disk, own.place))
     })?)?;
@@ -73,6 +71,42 @@ fn holds_of_its_place(
     holds: impl FnOnce(&mut dyn Disk, Place) -> bool,
 ) -> Result<bool, Problem> {
     hub.transact(|disk| LISTING.get(disk, &summary.index).is_some_and(|own| holds(disk, own.place)))
+}
+
+/// Fails, and says why, if only a result's certificate is here.
+pub(super) fn check_is_here(hub: &Hub, summary: &ResultSummary) -> Result<(), Problem> {
+    let absence = hub.transact(|disk| {
+        let place = LISTING.get(disk, &summary.index)?.place;
+        is_absent(disk, place)
+            .then(|| (EXPIRED.contains(disk, &place), TOO_LONG.salvage(disk, &place)))
+    })?;
+    let name = &summary.name;
+    let (code, cause) = match absence {
+        None => return Ok(()),
+        Some((true, _)) => (
+            Code::NotFound,
+            format!("the result of {name:?} is no longer kept; only its certificate is"),
+        ),
+        Some((false, None)) => (
+            Code::NotFound,
+            format!(
+                "the result of {name:?} is no longer kept by any member that has answered; \
+                 this node has its certificate, and goes on asking"
+            ),
+        ),
+        Some((false, Some(longest))) => {
+            let resources = hub.resources(&hub.view().service()?.identity.roster);
+            let (code, cause) = match resources.longest_document() as u64 > longest {
+                true => (Code::Unavailable, "is fetching that result; try again shortly"),
+                false => (
+                    Code::TooLarge,
+                    "has too little memory to fetch that result; start it with more",
+                ),
+            };
+            (code, format!("this node {cause}"))
+        }
+    };
+    Err(Problem::new(code, cause))
 }
 
 /// The certificate of a result, which is all that is left once it has expired.

@@ -31,7 +31,7 @@ impl Resources {
     }
 
     /// The longest result or job that it fetches, seals or opens. That takes its length several times over.
-    pub(crate) fn longest_document(&self) -> usize {
+    pub fn longest_document(&self) -> usize {
         self.host_memory.map_or(usize::MAX, |memory| (memory / 8) as usize)
     }
 

@@ -31,6 +31,8 @@ pub const PARTS: Table<(Place, Digest), Raw> = Table::public("archive/part", 1);
 pub const EXPIRED: Table<Place, ()> = Table::public("archive/expired", 1);
 /// The results that no member served in time. They are still sought.
 pub const PASSED_OVER: Table<Place, ()> = Table::public("archive/passed-over", 1);
+/// Those of them that a peer has offered, each with the longest document that this node had the memory for.
+pub const TOO_LONG: Table<Place, u64> = Table::public("archive/too-long", 1);
 /// The results whose private outputs came when this bank's key of their day was gone.
 pub const NEEDS_KEY: Table<Place, ()> = Table::public("archive/needs-key", 1);
 /// The results in the order in which this bank's client sees them.
@@ -191,6 +193,7 @@ tidewater_golden::pin!(
     raw(PARTS),
     table(EXPIRED),
     table(PASSED_OVER),
+    table(TOO_LONG),
     table(NEEDS_KEY),
     table(LISTING),
     table(OPENINGS),

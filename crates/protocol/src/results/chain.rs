@@ -299,7 +299,7 @@ impl Chain {
             self.gaps.unpad(cx, epoch, proposals, &certificate.statement);
             tracing::info!(session = certificate.statement.session, "delivered a certified result");
         } else {
-            self.gaps.pass_over(cx.disk, place, &certificate.statement, is_too_long);
+            self.gaps.pass_over(cx, place, &certificate.statement, is_too_long);
         }
         self.push(certificate.statement);
         self.batch = Pursuit::default();

@@ -16,11 +16,11 @@ use crate::{
         waits::Wait,
     },
     member::proposals::Proposals,
-    results::archive::{EXPIRED, NEEDS_KEY, OUTCOMES, OWN_ROWS, PASSED_OVER, Place},
+    results::archive::{EXPIRED, NEEDS_KEY, OUTCOMES, OWN_ROWS, PASSED_OVER, Place, TOO_LONG},
     session::Request,
 };
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Digest, Disk, Table};
+use tidewater_base::{Digest, Disk};
 
 /// Why a result is sought.
 #[derive(Clone, Copy, PartialEq)]
@@ -62,15 +62,15 @@ impl Pass {
 
 impl Gaps {
     pub fn load(disk: &mut dyn Disk, roster: Digest) -> Self {
-        let mut places = |table: Table<Place, ()>| -> BTreeSet<u64> {
-            let own = table.keys(disk).into_iter().filter(|place| place.roster == roster);
-            own.map(|place| place.sequence).collect()
+        let places = |keys: Vec<Place>| -> BTreeSet<u64> {
+            keys.iter().filter(|place| place.roster == roster).map(|place| place.sequence).collect()
         };
-        let discarded = places(EXPIRED);
-        let passed_over = &places(PASSED_OVER) - &discarded;
+        let discarded = places(EXPIRED.keys(disk));
+        let passed_over = &places(PASSED_OVER.keys(disk)) - &discarded;
         Self {
+            too_long: &places(TOO_LONG.keys(disk)) & &passed_over,
             wanted: passed_over.into_iter().map(|at| (at, Want::PassedOver)).collect(),
-            padded: &places(NEEDS_KEY) - &discarded,
+            padded: &places(NEEDS_KEY.keys(disk)) - &discarded,
             discarded,
             ..Self::default()
         }
@@ -90,7 +90,7 @@ impl Gaps {
     }
 
     pub fn too_long(&self) -> impl Iterator<Item = u64> {
-        self.too_long.iter().copied().filter(|sequence| self.is_wanted(*sequence))
+        self.too_long.iter().copied()
     }
 
     pub fn wanted(&self) -> impl Iterator<Item = u64> {
@@ -101,8 +101,9 @@ impl Gaps {
         self.wanted.iter().filter(|(_, want)| **want == Want::Damaged).map(|(at, _)| *at)
     }
 
+    /// Those that no peer serves.
     pub fn passed_over(&self) -> impl Iterator<Item = u64> {
-        self.wanted.iter().filter(|(_, want)| **want == Want::PassedOver).map(|(at, _)| *at)
+        self.wanted().filter(|at| self.lacks(*at) && !self.too_long.contains(at))
     }
 
     pub fn padded(&self) -> impl Iterator<Item = u64> {
@@ -131,25 +132,30 @@ impl Gaps {
     }
 
     /// Goes on without a result's documents, until some peer serves them.
-    pub fn pass_over(
-        &mut self,
-        disk: &mut dyn Disk,
-        place: Place,
-        verdict: &Verdict,
-        is_too_long: bool,
-    ) {
+    pub fn pass_over(&mut self, cx: &mut Cx, place: Place, verdict: &Verdict, is_too_long: bool) {
+        let longest = cx.io.asking.longest_document as u64;
         if !is_too_long {
-            self.too_long.remove(&place.sequence);
-        } else if self.too_long.insert(place.sequence) {
+            self.forget_length(cx.disk, place);
+        } else if TOO_LONG.salvage(cx.disk, &place) != Some(longest) {
+            TOO_LONG.put(cx.disk, &place, &longest);
             tracing::error!(
                 session = verdict.session,
                 "this node has too little memory to fetch this result"
             );
         }
         if self.wanted.insert(place.sequence, Want::PassedOver) != Some(Want::PassedOver) {
-            tracing::warn!(session = verdict.session, "no member serves this result for now");
-            PASSED_OVER.put(disk, &place, &());
+            if !is_too_long {
+                tracing::warn!(session = verdict.session, "no member serves this result for now");
+            }
+            PASSED_OVER.put(cx.disk, &place, &());
             self.is_hopeless = false;
+        }
+        self.too_long.extend(is_too_long.then_some(place.sequence));
+    }
+
+    fn forget_length(&mut self, disk: &mut dyn Disk, place: Place) {
+        if self.too_long.remove(&place.sequence) {
+            TOO_LONG.remove(disk, &place);
         }
     }
 
@@ -157,6 +163,7 @@ impl Gaps {
         EXPIRED.put(disk, &place, &());
         PASSED_OVER.remove(disk, &place);
         NEEDS_KEY.remove(disk, &place);
+        self.forget_length(disk, place);
         self.wanted.remove(&place.sequence);
         self.padded.remove(&place.sequence);
         self.discarded.insert(place.sequence);
@@ -229,7 +236,7 @@ impl Gaps {
             if holders.is_empty() {
                 if horizons.is_gone(cx, place, members - horizons.lacking) {
                     let is_too_long = !horizons.too_long.is_empty();
-                    self.pass_over(cx.disk, place, verdict, is_too_long);
+                    self.pass_over(cx, place, verdict, is_too_long);
                 }
                 return true;
             }
@@ -262,6 +269,7 @@ impl Gaps {
             self.unpad(cx, epoch, proposals, verdict);
         }
         PASSED_OVER.remove(cx.disk, &place);
+        self.forget_length(cx.disk, place);
         self.wanted.remove(&place.sequence);
     }
 }
