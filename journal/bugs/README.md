@@ -595,6 +595,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |
 | [moved-members-served-no-leaver](moved-members-served-no-leaver.md) | Members that had moved to new folders served no leaver |
 | [not-kept-warning-vanishes](not-kept-warning-vanishes.md) | An old result lost its `not-kept` warning |
+| [old-folder-with-new-keys-has-left](old-folder-with-new-keys-has-left.md) | A member that put back an old folder with its latest keys said that it had left |
 | [retired-key-came-back](retired-key-came-back.md) | A stale card could bring a retired key back |
 | [open-rejoiner-cannot-recover](open-rejoiner-cannot-recover.md) | `recover` fails at a bank that joined again with another recovery key |
 | [open-old-folder-is-told-it-has-left](open-old-folder-is-told-it-has-left.md) | A member that is restored with an old `roster.json` is told that it has left |

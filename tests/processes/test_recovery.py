@@ -399,3 +399,39 @@ def test_records_under_two_keys_are_resealed_as_the_error_says(consortium: Conso
         assert "`tidewater recover --reseal` without --key" in refusal
     alder.ok("recover", "--reseal")
     assert soon(lambda: alder.run("recover", "--key", own).returncode == 0, 60)
+
+
+@pytest.mark.parametrize("is_stuck", [False, True], ids=["running", "at-its-start"])
+def test_a_whole_folder_from_before_several_rotations_serves_again(
+    consortium: Consortium, is_stuck: bool
+) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    key = key_of(alder)
+    alder.kill()
+    backup = consortium.root / "backup"
+    shutil.copytree(alder.folder, backup, ignore=shutil.ignore_patterns("*sock*"))
+    start([alder])
+    for _ in range(3):
+        rotate_and_erase(consortium, alder, nodes)
+    consortium.night("tuesday", nodes)
+
+    alder.kill()
+    keys = shutil.move(alder.folder / "keys", consortium.root / "keys")
+    shutil.rmtree(alder.folder)
+    backup.rename(alder.folder)
+    if is_stuck:
+        # With only the backup's key it ends up at the next roster, as a bank that has moved does.
+        alder.start()
+        assert soon(lambda: "only serves its results" in alder.log.read_text(), PATIENCE)
+        alder.kill()
+    shutil.copytree(keys, alder.folder / "keys", dirs_exist_ok=True)
+    said = len(alder.log.read_text())
+    alder.start()
+    alder.ok("result", "tuesday", "--wait")
+    assert "only serves its results" not in alder.log.read_text()[said:]
+    alder.ok("recover", "--key", key)
+    assert alder.json("status")["roster"] == others[0].json("status")["roster"]
+    assert all(proves(alder, it, consortium.book("300.00")) for it in ["monday", "tuesday"])
+    others[0].kill()
+    consortium.night("wednesday", [alder, *others[1:]])

@@ -95,6 +95,18 @@ impl Folder {
         }
     }
 
+    /// Whether it has a key that is in none of these rosters.
+    pub fn has_key_beyond(&self, rosters: &[Arc<Roster>]) -> Result<bool, Error> {
+        let cards = || rosters.iter().flat_map(|roster| roster.cards());
+        let is_beyond = |secrets: &Secrets| {
+            let key = secrets.card("", "").signing_key;
+            cards().all(|card| card.signing_key != key)
+        };
+        let files = self.key_files()?;
+        let fetched = self.fetched.0.lock().expect("the lock is not poisoned");
+        Ok(files.iter().map(|(_, key)| key).chain(fetched.iter().flatten()).any(is_beyond))
+    }
+
     /// The keys in `keys/`, each with its file.
     fn key_files(&self) -> Result<Vec<(PathBuf, Secrets)>, Error> {
         let unreadable = |cause| Error::io(self.keys_path(), cause);

@@ -38,6 +38,11 @@ impl Lineage {
         Ok(places.find_map(Result::transpose).transpose()?)
     }
 
+    /// Whether the roster in service names the bank that had this place.
+    pub fn names(&self, place: &Identity) -> bool {
+        self.current().cards().iter().any(|card| card.name == place.roster.cards()[place.me].name)
+    }
+
     /// The first roster, if it has a predecessor. Peers are then asked for the epochs before it.
     pub fn open_end(&self) -> Option<Digest> {
         self.rosters[0].predecessor().map(|_| self.rosters[0].id())

@@ -1,7 +1,7 @@
 //! The notice on the peers' port. Two releases get no link, so this is how a node hears of an upgrade that it missed.
 
 use crate::{
-    Folder,
+    Config, Folder,
     api::{Epoch, Notice, verify_lineage},
     driver::{addresses, port_settings},
     hub::Hub,
@@ -75,19 +75,28 @@ pub(super) fn successor_in(notice: &[u8], roster: &Roster) -> Option<Epoch> {
 
 /// Asks a roster's members what has followed it, for a node that does not run yet.
 pub(crate) fn ask_around(folder: &Folder, roster: &Roster) -> Option<Epoch> {
-    let config = folder.config().ok()?;
     let own = folder.identity().ok().or_else(|| folder.former_identity().ok()?)?;
+    ask_as(&own, &folder.config().ok()?, roster)
+}
+
+/// The same with this key.
+pub(super) fn ask_as(own: &Identity, config: &Config, roster: &Roster) -> Option<Epoch> {
     let runtime = tokio::runtime::Builder::new_current_thread().build().ok()?;
-    let port = Port::open(port_settings(&config, 1)).ok()?;
-    port.post(board_of(&own, Arc::default(), None));
-    let (addresses, (replies, notices)) = (addresses(&config, roster), mpsc::channel());
-    let next = (0..QUESTIONS).find_map(|_| {
+    let port = Port::open(port_settings(config, 1)).ok()?;
+    port.post(board_of(own, Arc::default(), None));
+    let next = ask_on(&port, config, roster);
+    runtime.block_on(port.close());
+    next
+}
+
+/// The same on a port that is open, and has a board.
+pub(super) fn ask_on(port: &Port, config: &Config, roster: &Roster) -> Option<Epoch> {
+    let (addresses, (replies, notices)) = (addresses(config, roster), mpsc::channel());
+    (0..QUESTIONS).find_map(|_| {
         let replies = replies.clone();
         port.ask(any(&addresses)?, roster.id(), move |notice| drop(replies.send(notice)));
         successor_in(&notices.recv_timeout(PERIOD).ok()?, roster)
-    });
-    runtime.block_on(port.close());
-    next
+    })
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use crate::{
     upgrade::Trial,
 };
 use std::{collections::BTreeSet, fs, sync::Arc};
-use tidewater_base::{Digest, Identity};
+use tidewater_base::{Digest, Identity, Roster};
 use tidewater_protocol::AnyTransfer;
 
 /// Returns the lineage, and this bank's place in the roster in service.
@@ -75,6 +75,32 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         hub.archive.transact(|disk| BANK.put(disk, &(), bank))?;
     }
     publish(hub, &lineage, next)?;
+    Ok((lineage, identity))
+}
+
+/// [`settle`] for a node that may have an old backup's history, and only its bank's latest keys. If the roster
+/// names the bank by a key that is gone, it fetches the history up to a roster that has one of those keys.
+/// `ask` gives the proven epoch that follows a roster, and may call as the bank's last place.
+pub(super) fn settle_at_own_key(
+    hub: &Hub,
+    trial: &Trial,
+    ask: impl Fn(&Identity, &Roster) -> Option<Epoch>,
+) -> Result<(Lineage, Option<Identity>), Error> {
+    let (folder, (lineage, identity)) = (&hub.folder, settle(hub, trial)?);
+    if identity.is_none()
+        && let Some(last) = lineage.last_place(folder)?.filter(|last| lineage.names(last))
+        && folder.has_key_beyond(&lineage.rosters)?
+    {
+        let (mut epochs, mut newest) = (lineage.epochs.clone(), lineage.current().clone());
+        while let Some(next) = ask(&last, &newest) {
+            newest = next.roster.roster().map_err(Error::Start)?.into();
+            epochs.push(next);
+            if folder.identity_in(newest.clone())?.is_some() {
+                folder.set_history(&epochs)?;
+                return settle(hub, trial);
+            }
+        }
+    }
     Ok((lineage, identity))
 }
 

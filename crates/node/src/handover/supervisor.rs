@@ -5,7 +5,7 @@ use super::{
     lineage::Lineage,
     notices,
     serving::{End, ServingRoster},
-    settle::{settle, switch},
+    settle::{settle_at_own_key, switch},
     state::NodeState,
 };
 use crate::{
@@ -48,16 +48,13 @@ impl Supervisor {
         trial: Trial,
         runtime: &Handle,
     ) -> Result<Self, Error> {
-        let (lineage, identity) = settle(hub, &trial)?;
+        let (lineage, identity) =
+            settle_at_own_key(hub, &trial, |own, roster| notices::ask_as(own, &config, roster))?;
         let identity = match identity {
             Some(identity) => identity,
             None => {
                 // A bank that the roster still names has not left, but lacks its key.
-                let members = lineage.current().cards();
-                let has_left = |last: &Identity| {
-                    members.iter().all(|card| card.name != last.roster.cards()[last.me].name)
-                };
-                let last = lineage.last_place(&hub.folder)?.filter(has_left);
+                let last = lineage.last_place(&hub.folder)?.filter(|last| !lineage.names(last));
                 last.map_or_else(|| hub.folder.identity(), Ok)?
             }
         };
@@ -116,7 +113,9 @@ impl Supervisor {
                     return Ok(Exit::Upgraded(next));
                 }
             }
-            let (lineage, _) = settle(&hub, &node.host.trial)?;
+            let Host { trial, port, config, .. } = &node.host;
+            let (lineage, _) =
+                settle_at_own_key(&hub, trial, |_, roster| notices::ask_on(port, config, roster))?;
             let place =
                 lineage.last_place(&hub.folder)?.map_or_else(|| hub.folder.identity(), Ok)?;
             // It is about links that are closed, and holds permits of theirs.

@@ -1,0 +1,7 @@
+# A member that put back an old folder with its latest keys said that it had left
+
+- **Found by** a model acting as tester, on real processes.
+- **How it showed.** The backup was from before three rotations, and `keys/` had only the first key and the last two. `status` said `has left`, and `recover` did not end.
+- **Cause.** The node followed the rosters up to the first whose key was erased, and stopped there, as the old folder of a bank that has moved must.
+- **Fix.** If that roster names the bank, and the folder has a key that no roster so far has had, the node asks the members' notices for the proven rosters that followed. If one has that key, it saves them as `history.json`, and goes on as it does when the operator brings that file. It tries at each start too, in case no member answered.
+- **Test.** `test_a_whole_folder_from_before_several_rotations_serves_again`.
