@@ -18,6 +18,8 @@ use tidewater_node::api::{Code, Readiness, RecordKind, SealedRecord, Status};
 /// How many nights and orders an error names.
 const NAMED: usize = 10;
 
+const GIVE_UP: &str = "If the old key is gone for good, `tidewater recover --reseal --give-up` discards those records";
+
 /// The arguments of `recover`.
 #[derive(Args)]
 pub struct Recover {
@@ -27,6 +29,9 @@ pub struct Recover {
     /// Seal all records to the keys in keys/recovery.pub, which have replaced the old ones
     #[arg(long)]
     reseal: bool,
+    /// Then discard for good the records that only a lost key opens, and whose contents this disk lacks
+    #[arg(long, requires = "reseal", conflicts_with = "key")]
+    give_up: bool,
     #[command(flatten)]
     patience: Patience,
 }
@@ -66,7 +71,7 @@ impl Recover {
             text = outcome.judge(key, &context.ask(|node| node.status())?)?;
         }
         if self.reseal {
-            context.decide(&self.patience, |node| node.reseal_records())?;
+            context.decide(&self.patience, |node| node.reseal_records(self.give_up))?;
         }
         let records = context.insist(&self.patience, |node| node.records())?;
         let status = context.insist(&self.patience, |node| node.status())?;
@@ -148,7 +153,7 @@ impl Outcome {
             format!(
                 "{} does not open {}. They are sealed to another recovery key, so run this again with \
                  that. Once each key has had its run, `tidewater recover --reseal` without --key seals \
-                 all to the present one",
+                 all to the present one. {GIVE_UP}",
                 key.display(),
                 name(&self.closed),
             )
@@ -176,15 +181,13 @@ impl Outcome {
 pub fn other_keys(status: &Status, records: &[SealedRecord]) -> Option<String> {
     let others = Vec::from_iter(records.iter().filter(|it| it.has_other_key).cloned());
     let advice = match status.doubts_recovery_key {
-        true => {
-            "If that file is not the bank's present one, put that back and restart the node. If it is, \
-             run `tidewater recover --reseal`, after a lost disk with the --key that opens them"
-        }
+        true => "If that file is not the bank's present one, put that back and restart the node. If it is, \
+             run `tidewater recover --reseal`, after a lost disk with the --key that opens them".into(),
         false if others.is_empty() => return None,
-        false => {
+        false => format!(
             "This disk lacks what they hold, so keep the old key until `tidewater recover --key OLD \
-             --reseal` has exited 0. New records are sealed to that file"
-        }
+             --reseal` has exited 0. New records are sealed to that file. {GIVE_UP}"
+        ),
     };
     let which = if others.is_empty() { "the bank's records".into() } else { name(&others) };
     Some(format!("{which} are sealed to other keys than keys/recovery.pub has. {advice}"))

@@ -597,7 +597,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [not-kept-warning-vanishes](not-kept-warning-vanishes.md) | An old result lost its `not-kept` warning |
 | [old-folder-with-new-keys-has-left](old-folder-with-new-keys-has-left.md) | A member that put back an old folder with its latest keys said that it had left |
 | [retired-key-came-back](retired-key-came-back.md) | A stale card could bring a retired key back |
-| [open-rejoiner-cannot-recover](open-rejoiner-cannot-recover.md) | `recover` fails at a bank that joined again with another recovery key |
 | [open-old-folder-is-told-it-has-left](open-old-folder-is-told-it-has-left.md) | A member that is restored with an old `roster.json` is told that it has left |
 | [open-terms-hide-a-dropped-line](open-terms-hide-a-dropped-line.md) | `terms` leaves a dropped condition out of the differences |
 | [outage-empties-a-querys-private-tables](outage-empties-a-querys-private-tables.md) | After a long outage, a query was certified with no private row for any bank |
@@ -644,6 +643,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [recover-hid-lost-results](recover-hid-lost-results.md) | `recover` succeeded although results were lost |
 | [recovery-key-open-to-all](recovery-key-open-to-all.md) | `recover` took a recovery key that all users could read |
 | [refused-books-filled-the-records](refused-books-filled-the-records.md) | A `file` token's refused books filled the bank's records |
+| [rejoiner-cannot-recover](rejoiner-cannot-recover.md) | `recover` failed for good at a bank that had joined again with another recovery key |
 | [repeat-spun-after-a-read-error](repeat-spun-after-a-read-error.md) | A repeated `submit` spun after a read error |
 | [report-before-recover-stayed-wrong](report-before-recover-stayed-wrong.md) | A report that was read before `recover` stayed wrong |
 | [report-doubted-breach-returns-as-new](report-doubted-breach-returns-as-new.md) | A breach that a set-aside row had left `unconfirmed` came back as `new` |

@@ -7,8 +7,9 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
-from consortium import PATIENCE, Consortium, Node, order, soon, start
+from consortium import PATIENCE, Consortium, Node, order, soon, start, switch
 from expected import expect
+from steps import REFUSED, change
 
 import tidewater
 
@@ -435,3 +436,34 @@ def test_a_whole_folder_from_before_several_rotations_serves_again(
     assert all(proves(alder, it, consortium.book("300.00")) for it in ["monday", "tuesday"])
     others[0].kill()
     consortium.night("wednesday", [alder, *others[1:]])
+
+
+def test_a_bank_that_joins_again_with_another_recovery_key_can_recover(
+    consortium: Consortium,
+) -> None:
+    *members, elm = nodes = consortium.found(["alder", "birch", "cedar", "dogwood", "elm"])
+    elm.ok(*order("later", time.time() + 20 * 3600), *consortium.clearing)
+    consortium.night("monday", nodes)
+    change(consortium, nodes, [elm], [])
+    elm.kill()
+    new, at = consortium.adopt("second-elm"), consortium.free_address()
+    new.ok("init", "--name", "elm", "--address", at, "--listen", at, "--api", at, "--plain")
+    roster = consortium.propose(members[0], "--add", new.card)
+    new.ok("join", *roster)
+    new.start()
+    switch(roster, members, [*members, new])
+
+    key = key_of(new)
+    refused = new.answer("recover", "--reseal")
+    assert refused.returncode == REFUSED and "--give-up" in refused.stderr, refused
+    consortium.night("tuesday", [*members, new])
+    new.lose_disk()
+    new.start()
+    # What the present key opens stays, although this disk lacks it too.
+    new.ok("recover", "--reseal", "--give-up")
+    new.ok("recover", "--key", key)
+    assert proves(new, "tuesday", consortium.book("300.00"))
+    new.lose_disk()
+    new.start()
+    new.ok("recover", "--key", key)
+    consortium.night("wednesday", [*members, new])

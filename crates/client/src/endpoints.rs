@@ -266,9 +266,10 @@ impl Client {
     }
 
     /// Has the node seal all its records to its present recovery keys, and waits for a quorum to store them.
-    pub fn reseal_records(&self) -> Result<()> {
-        self.send(self.decision(Method::POST, "/v1/records/reseal"), &[], Duration::ZERO, DONE)
-            .map(drop)
+    /// With `give_up` it discards those that it cannot.
+    pub fn reseal_records(&self, give_up: bool) -> Result<()> {
+        let path = if give_up { "/v1/records/reseal?give_up=true" } else { "/v1/records/reseal" };
+        self.send(self.decision(Method::POST, path), &[], Duration::ZERO, DONE).map(drop)
     }
 
     /// Hands the node what a record holds.

@@ -22,7 +22,7 @@ use std::{
 use tidewater_protocol::{
     Engine, Input, Phase,
     archive::{CERTIFICATES, EXPIRED, Place, is_absent},
-    records::{Bucket, Content, Kind, Tagged},
+    records::{Bucket, Content, Head, Kind, Tagged},
 };
 use tokio::time::{Instant, sleep};
 
@@ -281,6 +281,27 @@ pub(crate) async fn reseal(
     (is_final && holds_within(service, wait, is_done).await?)
         .then_some(())
         .ok_or(Problem::new(Code::Pending, cause))
+}
+
+/// Discards the records that are still sealed to other keys after a [`reseal`], and waits for a quorum to store that.
+pub(crate) async fn give_up(service: &Service, wait: Duration) -> Result<(), Problem> {
+    let names = service.query(|engine, _| {
+        let (own, all) = (engine.records(), engine.records().sealed());
+        let nights = all.iter().filter(|it| own.has_other_key(it)).map(|it| it.name.bucket);
+        let nights = BTreeSet::from_iter(nights);
+        // What a leaver has sealed does not show its key, which is that of its night's other records.
+        let is_closed = |it: &Head| match it.name.kind {
+            Kind::LastCells(_) => nights.contains(&it.name.bucket),
+            _ => own.has_other_key(it),
+        };
+        Vec::from_iter(all.into_iter().filter(is_closed).map(|it| it.name))
+    });
+    for name in names.await? {
+        service.tell(Input::Keep((name.bucket, name.kind, Default::default()), None));
+    }
+    let cause = "a quorum has yet to discard those records; repeat the request to be sure of it";
+    let is_done = holds_within(service, wait, |engine| engine.records().are_all_kept()).await?;
+    is_done.then_some(()).ok_or(Problem::new(Code::Pending, cause))
 }
 
 /// Succeeds if the result at a record's place is on this disk.

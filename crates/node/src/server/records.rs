@@ -15,7 +15,11 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tidewater_base::{Digest, codec};
 use tidewater_protocol::{
     Input,
@@ -156,11 +160,19 @@ pub(super) async fn restore(
     Ok(StatusCode::NO_CONTENT)
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Rest {
+    /// Then discards for good those that are still sealed to other keys.
+    give_up: Option<bool>,
+}
+
 /// Seal every record whose contents the node has to its present recovery keys.
-#[utoipa::path(post, path = "/v1/records/reseal", params(LedgerWait),
+#[utoipa::path(post, path = "/v1/records/reseal", params(Rest, LedgerWait),
     responses((status = NO_CONTENT, description = "A quorum has stored them. The list shows any that are left.")))]
 pub(super) async fn reseal(
     State(hub): State<Arc<Hub>>,
+    Query(Rest { give_up }): Query<Rest>,
     Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
     let wait = wait.duration()?;
@@ -170,6 +182,12 @@ pub(super) async fn reseal(
         return Err(not_yet());
     }
     authorization::exercise().await?;
+    let began = Instant::now();
     records::reseal(&hub, &service, wait).await?;
+    if give_up == Some(true) {
+        authorization::describe("giving up the records under other keys");
+        authorization::exercise().await?;
+        records::give_up(&service, wait.saturating_sub(began.elapsed())).await?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
