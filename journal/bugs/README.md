@@ -590,6 +590,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
 | [open-kept-nights-fill-a-small-node](open-kept-nights-fill-a-small-node.md) | Kept nights fill a small node's disk |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
+| [lost-charter-kept-a-member-from-the-next](lost-charter-kept-a-member-from-the-next.md) | A charter whose dealings were gone kept a member from the next |
 | [simulator-blamed-sound-runs](simulator-blamed-sound-runs.md) | The simulator blamed sound runs |
 | [forgotten-part-outlives-a-copied-annex](forgotten-part-outlives-a-copied-annex.md) | A forgotten part stayed if its annex came in a copy |
 | [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |

@@ -9,6 +9,5 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 ## Of 0.5.0
 
 - A leaver's `upgrade wait` exits 4. It was seen once.
-- A bank that has discarded a result counts among its holders, so the only true one may make no copy. One that is added again gets no wrap in existing copies.
+- A bank that is added again gets no wrap in existing copies.
 - A node with little memory counts as a holder of a copy that it will not give to readers.
-- Members that have discarded a result erase its last holder's copy, so an absent bank may lose it when that holder leaves.

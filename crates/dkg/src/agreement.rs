@@ -40,7 +40,8 @@ pub struct Agreement {
     dealt: bool,
     examined: PartySet,
     signed: bool,
-    download: Option<CharterDownload>,
+    /// By charter. A rehearsal can have several, and nobody may be left to give the dealings of one.
+    downloads: BTreeMap<Digest, CharterDownload>,
 }
 
 impl Agreement {
@@ -64,7 +65,7 @@ impl Agreement {
             dealt: false,
             examined: PartySet::default(),
             signed: false,
-            download: None,
+            downloads: BTreeMap::new(),
         }
     }
 
@@ -89,12 +90,14 @@ impl Agreement {
         from: Party,
         message: Message,
     ) -> usize {
-        match (message, &mut self.download) {
-            (Message::Log(bytes), _) => self.log.handle(now, disk, Input::Message { from, bytes }),
-            (Message::Charter(_), Some(download)) => {
-                download.unasked.insert(from);
-            }
-            (Message::Charter(charter), None) => {
+        match message {
+            Message::Log(bytes) => self.log.handle(now, disk, Input::Message { from, bytes }),
+            Message::Charter(charter) => {
+                let digest = charter.digest();
+                if let Some(download) = self.downloads.get_mut(&digest) {
+                    download.unasked.insert(from);
+                    return 0;
+                }
                 if charter.purpose != self.tally.draft.purpose
                     || !charter.is_valid(&self.identity.roster)
                 {
@@ -104,9 +107,12 @@ impl Agreement {
                 let unasked = PartySet::from_iter([from]);
                 // A log that has brought some dealings may well bring the rest.
                 let next_request = if self.tally.posted.is_empty() { now } else { now + PATIENCE };
-                self.download = Some(CharterDownload { charter, dealings, unasked, next_request });
+                let download = CharterDownload { charter, dealings, unasked, next_request };
+                self.downloads.insert(digest, download);
             }
-            (Message::Dealing(dealing), Some(download)) => download.take(&dealing),
+            Message::Dealing(dealing) => {
+                self.downloads.values_mut().for_each(|download| download.take(&dealing));
+            }
             _ => {}
         }
         0
@@ -127,13 +133,14 @@ impl Agreement {
             let dealings = charter.dealings.keys().map(|dealer| &self.tally.posted[dealer].0);
             return Some((charter.clone(), dealings.cloned().collect()));
         }
-        let download = self.download.as_mut()?;
-        for dealer in download.missing().iter() {
-            if let Some((dealing, _)) = self.tally.posted.get(&dealer) {
-                download.take(dealing);
+        self.downloads.values_mut().find_map(|download| {
+            for dealer in download.missing().iter() {
+                if let Some((dealing, _)) = self.tally.posted.get(&dealer) {
+                    download.take(dealing);
+                }
             }
-        }
-        download.advance(alarm, self.identity.me, out)
+            download.advance(alarm, self.identity.me, out)
+        })
     }
 
     /// Takes a turn of the log, and says whether that led to new inputs for it.

@@ -122,6 +122,25 @@ fn members_that_hold_two_charters_of_rehearsals_serve_with_one_key() {
 }
 
 #[test]
+fn a_charter_whose_dealings_are_gone_keeps_no_latecomer_from_the_next() {
+    let mut cluster = Cluster::new(4, 9);
+    let [gone, next] = [(); 2].map(|()| {
+        (0..3).for_each(|party| *cluster.disk(party) = MemoryDisk::default());
+        cluster.start_for(Purpose::Rehearsal, 0..3);
+        cluster.settle();
+        (0..3).for_each(|party| cluster.crash(party));
+        held(&mut cluster, Purpose::Rehearsal).0
+    });
+    assert_ne!(gone.digest(), next.digest());
+    cluster.start_for(Purpose::Rehearsal, [3]);
+    let bytes = Purpose::Rehearsal.wrap(Message::Charter(gone).encode());
+    cluster.feed(3, Some(Input::Message { from: 0, bytes }));
+    cluster.start_for(Purpose::Rehearsal, 1..3);
+    cluster.settle();
+    assert_eq!(cluster.log(3).founding.charter().map(Charter::digest), Some(next.digest()));
+}
+
+#[test]
 fn nothing_of_a_rehearsal_counts_for_service() {
     let mut cluster = Cluster::new(4, 10);
     cluster.start_for(Purpose::Rehearsal, 0..3);
