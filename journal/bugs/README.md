@@ -545,6 +545,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [kept-array-singles-a-bank-out-unwarned](kept-array-singles-a-bank-out-unwarned.md) | A query of a kept array gave one bank's figure with no warning |
 | [kept-manual-reader-of-an-extended-night](kept-manual-reader-of-an-extended-night.md) | A reader with a manual cut-off did not wait for an extended night |
 | [kept-night-is-evicted](kept-night-is-evicted.md) | A kept night was erased for a night that nobody filed for |
+| [kept-nights-fill-a-small-node](kept-nights-fill-a-small-node.md) | Kept nights filled a small node's disk |
 | [kept-outdated-node-keeps-shares](kept-outdated-node-keeps-shares.md) | An outdated node kept an expired night's shares |
 | [lapsed-night-blames-punctual-banks](lapsed-night-blames-punctual-banks.md) | Banks whose night had lapsed were told that they were late |
 | [lapsed-queries-fill-the-approvals](lapsed-queries-fill-the-approvals.md) | Lapsed approvals of queries stopped a standing order |
@@ -588,7 +589,6 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [old-report-got-another-night-before](old-report-got-another-night-before.md) | After a lost disk, an old report was compared with another night |
 | [open-change-during-a-lost-disk](open-change-during-a-lost-disk.md) | A change of members while a bank's disk was dead lost its old results |
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
-| [open-kept-nights-fill-a-small-node](open-kept-nights-fill-a-small-node.md) | Kept nights fill a small node's disk |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
 | [lost-charter-kept-a-member-from-the-next](lost-charter-kept-a-member-from-the-next.md) | A charter whose dealings were gone kept a member from the next |
 | [simulator-blamed-sound-runs](simulator-blamed-sound-runs.md) | The simulator blamed sound runs |

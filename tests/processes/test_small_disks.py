@@ -248,3 +248,26 @@ def test_a_reader_leaves_the_disk_to_the_extended_night_that_it_reads(
     everyone(nodes, "submit", "reader", book)
     consortium.finish("reader", nodes)
     assert table(alder, "reader", "before") == ["4"]
+
+
+def test_kept_nights_stay_within_a_small_nodes_disk(consortium: Consortium) -> None:
+    *others, dogwood = nodes = consortium.found()
+    dogwood.kill()
+    dogwood.configure(disk_mib="40")
+    start([dogwood])
+    job: list[object] = ["--program", consortium.write("bulky.tw", BULKY)]
+    for night in (nights := ["monday", "tuesday"]):
+        consortium.night(night, others, job, consortium.write("x.csv", "x\n7\n"))
+        await_kept(others, nights[: nights.index(night) + 1])
+        assert soon(lambda: held(dogwood).get("monday"), PATIENCE)
+    said = "no disk for a kept night"
+    assert soon(lambda: said in dogwood.log.read_text() or held(dogwood).get("tuesday"), PATIENCE)
+    dogwood.kill()
+    start([dogwood])
+    dogwood.ok("status", "--wait")
+    assert held(dogwood) == {"monday": True, "tuesday": False}
+    assert "dogwood" not in others[0].json("kept")[1]["holders"]
+
+    # It takes the other up once there is room.
+    each(lambda node: node.ok("forget", "monday"), others)
+    await_kept(nodes, ["tuesday"])

@@ -143,6 +143,9 @@ fn explain(missing: Missing) -> &'static str {
         Missing::KeptShares => {
             "its shares of the kept arrays; if too few members have theirs, only `forget` or their expiry ends that"
         }
+        Missing::DiskForKept => {
+            "the disk for its shares of the kept arrays; free some, or raise `disk_mib`"
+        }
         Missing::Records => "the records that members hold for each other, which it is fetching",
         Missing::Fragments => "fragments that it vouched for, which it is rebuilding",
     }

@@ -183,6 +183,8 @@ pub enum Missing {
     Records,
     /// Its shares of a kept night.
     KeptShares,
+    /// The disk for a kept night that it has vouched for.
+    DiskForKept,
     /// The standing terms and tables that a series' nights run on.
     Tables,
     /// The proposal of a session that has opened, or that this bank and more than t others have approved.

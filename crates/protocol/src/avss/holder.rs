@@ -10,6 +10,7 @@ use crate::{
     context::cx::Cx,
     dispersal::blobs::Blobs,
     ledger::{Dealing, Session},
+    member::room::LotRoom,
 };
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -27,8 +28,8 @@ pub(crate) struct Holder {
     asks: BTreeMap<(Slot, PartySet), (PartySet, usize)>,
     /// The losses that the ledger had logged at the last look.
     losses: usize,
-    /// Whether it keeps no fragments of stock, for want of [room](crate::member::room).
-    pub lacks_room: bool,
+    /// The lots that it keeps fragments of.
+    pub room: LotRoom,
     /// Whether it takes no books, as its disk is below the budget and full.
     pub lacks_disk: bool,
 }
@@ -70,7 +71,7 @@ impl Holder {
         }
         if cx.changed {
             let fits = |dealing: &&Dealing| match dealing.slot() {
-                Slot::Lot(lot) => !self.lacks_room || session.preprocessing.lots[&lot].is_masks(),
+                Slot::Lot(lot) => self.room.takes(&session.preprocessing.lots[&lot]),
                 Slot::Input(_) | Slot::Book(_) => !self.lacks_disk,
             };
             due = session.recent_dealings().filter(|it| !it.complete).filter(fits).collect();

@@ -1,6 +1,9 @@
 //! One party's work on the kept nights: it gets its shares of each base, folds, and votes on expiry.
 //!
 //! A night's work rests while it has its shares and nothing is under way, so a turn costs little however many are kept.
+//!
+//! A party takes a night up only if its own disk holds that, and then stays with it. Of any other it saves no share,
+//! vouches for nothing, and only votes on the expiry. It counts among the t for that night.
 
 use super::{
     former::{FormerWork, open_base},
@@ -25,7 +28,7 @@ use crate::{
         store::{self, DESCRIPTIONS, Shelves},
     },
     ledger::Session,
-    member::proposals::Proposals,
+    member::{desk::Desk, proposals::Proposals},
     preprocessing::{stock::Stockroom, tape::Tape},
     results::Results,
     session::Request,
@@ -43,6 +46,8 @@ type Bases = Vec<(String, Option<BaseId>)>;
 
 pub(crate) struct Keeping {
     works: BTreeMap<SessionId, KeptWork>,
+    /// The keepers that it has no work for, for want of disk.
+    left_out: BTreeSet<SessionId>,
     pub first_lots: FirstLots,
     /// The descriptions on the disk.
     described: BTreeSet<Digest>,
@@ -79,34 +84,47 @@ enum KeptWorkPhase {
 
 impl Keeping {
     pub fn load(disk: &mut dyn Disk) -> Self {
-        let (works, first_lots, pursuits, deference, swept) = Default::default();
+        let (works, left_out, first_lots, pursuits, deference, swept) = Default::default();
         let described = DESCRIPTIONS.keys(disk).into_iter().collect();
-        Self { works, first_lots, described, pursuits, deference, swept, is_outdated: false }
+        Self {
+            works,
+            left_out,
+            first_lots,
+            described,
+            pursuits,
+            deference,
+            swept,
+            is_outdated: false,
+        }
     }
 
-    pub fn advance(&mut self, cx: &mut Cx, proposals: &Proposals, results: &Results) {
+    pub fn advance(&mut self, cx: &mut Cx, desk: &Desk, proposals: &Proposals, results: &Results) {
         if self.is_outdated {
             return self.sweep(cx);
         }
         let ledger = cx.ledger;
         if cx.changed {
             self.works.retain(|id, _| ledger.keeper(*id).is_some());
+            self.left_out.retain(|id| ledger.keeper(*id).is_some());
             self.sweep(cx);
         }
         if cx.thorough {
             self.first_lots.sweep(cx);
         }
         self.describe(cx, proposals);
+        self.take_up(cx, desk);
         let may_begin = ledger.keepers.is_empty() || !self.defers(cx);
         let mut may_check = may_begin;
         for night in &ledger.kept.nights {
             let Some(keeper) = ledger.keepers.get(&night.name) else { continue };
-            let work = self.works.entry(keeper.session.id);
-            let work = work.or_insert_with(|| KeptWork::new(cx, night, keeper));
+            vote_on_expiry(cx, night, keeper);
+            let Some(work) = self.works.get_mut(&keeper.session.id) else {
+                follow_base(cx, keeper, false);
+                continue;
+            };
             if cx.thorough || work.held != night.base {
                 work.look_for_shares(cx.disk, night);
             }
-            vote_on_expiry(cx, night, keeper);
             work.follow_former(cx, night, keeper, results);
             // A check takes a tenth of a second, and only peers that lack something wait for it.
             let is_checked =
@@ -120,7 +138,36 @@ impl Keeping {
                 let is_awaited = || night.readable().is_none() && ledger.has_reader(&night.name);
                 work.advance(cx, night, keeper, may_begin || is_awaited());
             }
-            work.follow_base(cx, keeper);
+            follow_base(cx, keeper, work.held.is_some());
+        }
+    }
+
+    /// Starts the work on each night that it has begun to save, and on as many others as its disk holds.
+    fn take_up(&mut self, cx: &mut Cx, desk: &Desk) {
+        let ledger = cx.ledger;
+        if self.works.len() == ledger.keepers.len() {
+            return;
+        }
+        let nights = ledger.kept.nights.iter();
+        let nights = nights.filter_map(|night| Some((night, ledger.keepers.get(&night.name)?)));
+        let (begun, others): (Vec<_>, Vec<_>) = nights.partition(|(night, keeper)| {
+            let id = &keeper.session.id;
+            self.works.contains_key(id)
+                || !self.left_out.contains(id) && has_begun(cx, night, keeper)
+        });
+        let charges = begun.iter().map(|(night, _)| night.keeps.charge());
+        let mut room = charges.fold(desk.disk_for_kept(cx), u64::saturating_sub);
+        let fitting = others.into_iter().filter(|(night, keeper)| {
+            let left = room.checked_sub(night.keeps.charge());
+            if left.is_none() && self.left_out.insert(keeper.session.id) {
+                tracing::warn!(session = night.name, "this node has no disk for a kept night");
+            }
+            room = left.unwrap_or(room);
+            left.is_some()
+        });
+        for (night, keeper) in Vec::from_iter(begun.into_iter().chain(fitting)) {
+            self.left_out.remove(&keeper.session.id);
+            self.works.entry(keeper.session.id).or_insert_with(|| KeptWork::new(cx, night, keeper));
         }
     }
 
@@ -224,11 +271,18 @@ impl Keeping {
         held.is_some() && held == night.base && self.described.contains(&night.keeps.description)
     }
 
-    pub fn lacks(&self, ledger: &Ledger) -> impl Iterator<Item = Lack> {
+    /// Others count on a night that it has left out only if it had vouched for that, before it lost its disk.
+    pub fn lacks(&self, ledger: &Ledger, me: Party) -> impl Iterator<Item = Lack> {
         let nights =
             ledger.kept.nights.iter().filter(|night| night.base.is_some() && !night.is_forgotten);
-        nights.filter(|night| !self.holds(ledger, night)).map(|night| {
-            Lack::of(Missing::KeptShares, &ledger.keepers[&night.name].session, PartySet::default())
+        let lacked = nights.filter(|night| !self.holds(ledger, night));
+        lacked.filter_map(move |night| {
+            let keeper = &ledger.keepers[&night.name];
+            let what = match self.left_out.contains(&keeper.session.id) {
+                true => keeper.counts_on(me).then_some(Missing::DiskForKept)?,
+                false => Missing::KeptShares,
+            };
+            Some(Lack::of(what, &keeper.session, PartySet::default()))
         })
     }
 
@@ -256,6 +310,20 @@ impl Keeping {
             }
         };
         ledger.kept.nights.iter().filter(|night| !night.is_forgotten).map(status).collect()
+    }
+}
+
+/// Whether the disk has anything of a night that others may count on.
+fn has_begun(cx: &mut Cx, night: &KeptNight, keeper: &Keeper) -> bool {
+    store::is_noted(cx.disk, night)
+        || keeper.counts_on(cx.me) && first_lot::has_copy(cx.disk, &night.name)
+}
+
+/// Keeps the ledger told whether this party holds the base.
+fn follow_base(cx: &mut Cx, keeper: &Keeper, holds: bool) {
+    let Some(lot) = keeper.session.filers.base_lot() else { return };
+    if holds != keeper.holders.contains(cx.me) {
+        cx.motion(&keeper.session, Motion::Holds(lot, holds));
     }
 }
 
@@ -300,15 +368,6 @@ impl KeptWork {
         self.former = work.or_else(|| FormerWork::new(cx, night, session, results));
         if let Some(work) = &mut self.former {
             work.advance(cx, night, session, self.held.is_some());
-        }
-    }
-
-    /// Keeps the ledger told whether this party holds the base.
-    fn follow_base(&self, cx: &mut Cx, keeper: &Keeper) {
-        let Some(lot) = keeper.session.filers.base_lot() else { return };
-        let holds = self.held.is_some();
-        if holds != keeper.holders.contains(cx.me) {
-            cx.motion(&keeper.session, Motion::Holds(lot, holds));
         }
     }
 

@@ -18,7 +18,7 @@ impl Engine {
         let idle = idle.filter(|session| self.shared.active && self.has_lost_while_idle(session));
         lacks.extend(idle.map(|it| Lack::of(Missing::InputShares, it, PartySet::default())));
         lacks.extend(self.lacks_of_terms());
-        lacks.extend(tasks.keeping.lacks(self.ledger()));
+        lacks.extend(tasks.keeping.lacks(self.ledger(), self.shared.identity.me));
         let is_fetching = self.shared.active && tasks.results.is_fetching(self.ledger());
         if !tasks.results.is_current(self.ledger()) || is_fetching {
             lacks.push(Lack::general(Missing::Results));

@@ -22,7 +22,10 @@ use crate::{
         fold::{Folder, Sources, base_shares},
     },
     ledger::Session,
-    member::{filing::Filings, room::Space},
+    member::{
+        filing::Filings,
+        room::{LotRoom, Space},
+    },
     online::{evaluation::Evaluation, intake::Intake, opener::Subscription},
     preprocessing::{
         lots::Lots,
@@ -151,11 +154,8 @@ impl NightWork {
         space: Space,
     ) -> Option<Outcome> {
         let has_room = space >= Space::ForOneStock;
-        let has_two = session.preprocessing.refill.is_some();
-        let makes_lots = space >= if has_two { Space::ForTwoStocks } else { Space::ForOneStock };
-        self.dealer.lacks_room = !makes_lots;
-        self.holder.lacks_room = !makes_lots;
-        self.lots.lacks_room = !makes_lots;
+        let room = LotRoom::of(space, session);
+        (self.dealer.room, self.holder.room, self.lots.room) = (room, room, room);
         self.receiver.unwanted = match space {
             Space::Nothing => cx.committee.all(),
             Space::OwnBook => cx.others(),
@@ -181,7 +181,7 @@ impl NightWork {
         if has_room {
             tape.stock_up(cx, from, session, self.evaluation.spent(), self.evaluation.used());
         }
-        if makes_lots {
+        if room == LotRoom::All {
             tape.refill(cx, from, session);
         }
         if session.terms.filers.is_some() {

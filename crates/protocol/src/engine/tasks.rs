@@ -41,7 +41,7 @@ pub(crate) struct Tasks {
 impl Tasks {
     pub(super) fn advance(&mut self, cx: &mut Cx) {
         self.records.fetch(cx);
-        self.keeping.advance(cx, &self.proposals, &self.results);
+        self.keeping.advance(cx, &self.desk, &self.proposals, &self.results);
         self.desk.advance(cx, &mut self.proposals, &self.results);
         for session in cx.awake() {
             if self.may_work_on(session) {

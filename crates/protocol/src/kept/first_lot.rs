@@ -75,6 +75,11 @@ impl FirstLots {
     }
 }
 
+pub(crate) fn has_copy(disk: &mut dyn Disk, night: &str) -> bool {
+    let own = digest(night);
+    COPIES.keys(disk).iter().any(|((tag, _), _)| *tag == own)
+}
+
 /// Removes the copy of a lot, and gives what it has under the wanted ids, with the keys of another session.
 pub(crate) fn take(
     cx: &mut Cx,

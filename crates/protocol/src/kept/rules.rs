@@ -51,6 +51,14 @@ impl Keeper {
         [&self.session].into_iter().chain(self.former.as_ref().map(|it| &it.session))
     }
 
+    /// Whether a member has vouched for any part of a base, or of a fold.
+    pub(crate) fn counts_on(&self, member: Party) -> bool {
+        self.sessions().any(|session| {
+            session.avss.dealings.values().any(|dealing| dealing.acks.contains(member))
+                || session.blobs.values().any(|blob| blob.holders.contains(member))
+        })
+    }
+
     /// Whether no fold or complaint asks anything of a member that has its shares.
     pub fn is_quiet(&self) -> bool {
         let filers = &self.session.filers;

@@ -66,6 +66,12 @@ pub(crate) fn note(disk: &mut dyn Disk, night: &KeptNight, epoch: u64, me: Party
     }
 }
 
+/// Whether anything of a night is saved, in any of its epochs.
+pub(crate) fn is_noted(disk: &mut dyn Disk, night: &KeptNight) -> bool {
+    let own = digest(&night.name);
+    NIGHTS.keys(disk).iter().any(|((tag, _), _)| *tag == own)
+}
+
 pub(crate) fn save_shares(disk: &mut dyn Disk, night: &KeptNight, base: BaseId, shares: &[Column]) {
     SHARES.put_bytes(disk, &key(&night.name, base), ring::encode(shares).into());
 }

@@ -12,7 +12,7 @@ use crate::{
         cx::{Cx, Timer},
         waits::Wait,
     },
-    ledger::Session,
+    ledger::{Lot, LotUse, Session},
     session::Motion,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +33,35 @@ pub(crate) enum Space {
     ForOneStock,
     /// The old stock, and a refill beside it.
     ForTwoStocks,
+}
+
+/// The lots of a session that a party has the room to help with.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum LotRoom {
+    #[default]
+    All,
+    Masks,
+    /// Those that end with the session. To vouch for the masks of kept arrays is to take their night up.
+    PassingMasks,
+}
+
+impl LotRoom {
+    pub fn of(space: Space, session: &Session) -> Self {
+        match space {
+            Space::ForTwoStocks => Self::All,
+            Space::ForOneStock if session.preprocessing.refill.is_none() => Self::All,
+            Space::ForOneStock => Self::Masks,
+            _ => Self::PassingMasks,
+        }
+    }
+
+    pub fn takes(self, lot: &Lot) -> bool {
+        match self {
+            Self::All => true,
+            Self::Masks => lot.is_masks(),
+            Self::PassingMasks => lot.is_masks() && !matches!(lot.usage, LotUse::Keep),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -70,6 +99,18 @@ impl Room {
             (true, false) => Space::ForOneStock,
             (true, true) => Space::ForTwoStocks,
         }
+    }
+
+    /// What the sessions leave of this disk. From a party that has the budget, the ledger keeps them away.
+    pub fn left_for_kept(&self, cx: &Cx, disk: u64) -> u64 {
+        if cx.ledger.budget.bytes(cx.committee).is_some_and(|budget| budget <= disk) {
+            return disk;
+        }
+        let taken = cx.ledger.sessions.values().map(|session| {
+            let run = if self.has(session) { session.to_run(cx.committee) } else { 0 };
+            session.charge(cx.committee).saturating_add(run)
+        });
+        taken.fold(disk, u64::saturating_sub)
     }
 
     /// Gives room to the claims in the ledger's order, which all parties share, for as long as they fit.

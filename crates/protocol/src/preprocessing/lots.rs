@@ -19,6 +19,7 @@ use crate::{
     },
     dispersal::blobs::Blobs,
     ledger::Session,
+    member::room::LotRoom,
     online::opener::Subscription,
 };
 use bytes::Bytes;
@@ -46,14 +47,14 @@ pub(crate) struct Lots {
     /// What this party reduced as king, until the log has named it.
     drafts: Shelf<LotId>,
     audits: Audits,
-    /// Whether it helps only with masks, for want of [room](crate::member::room).
-    pub lacks_room: bool,
+    /// The lots that it helps with.
+    pub room: LotRoom,
 }
 
 impl Lots {
     pub fn open(disk: &mut dyn Disk, session: SessionId) -> Self {
         let drafts = Shelf::open(disk, PUBLIC, session, DRAFTS);
-        Self { in_flight: BTreeMap::new(), drafts, audits: Audits::default(), lacks_room: false }
+        Self { in_flight: BTreeMap::new(), drafts, audits: Audits::default(), room: LotRoom::All }
     }
 
     pub fn advance(
@@ -78,7 +79,7 @@ impl Lots {
         self.audits.advance(cx, session, from.holdings);
         // One burnt lot is enough to name the liars, and the king can then save its later slices.
         let mut awaits_audit = self.audits.is_under_way(cx);
-        let lots = session.recent_lots().filter(|lot| !self.lacks_room || lot.is_masks());
+        let lots = session.recent_lots().filter(|lot| self.room.takes(lot));
         for lot in lots.filter(|lot| lot.phase() != LotPhase::Decided) {
             if let Some(blob) = lot.product(cx.me)
                 && let Some(own) = self.drafts.get(cx.disk, lot.id)
@@ -122,7 +123,7 @@ impl Lots {
     ) {
         let is_dealing = session.lots_in_flight().any(|lot| lot.phase() == LotPhase::Dealing);
         let is_asking = self.in_flight.values().any(|work| work.king.is_asking());
-        if self.lacks_room || session.terms.cold || is_dealing || is_asking {
+        if self.room != LotRoom::All || session.terms.cold || is_dealing || is_asking {
             return;
         }
         for lot in session.lots_in_flight().filter(|lot| lot.phase() == LotPhase::Reducing) {

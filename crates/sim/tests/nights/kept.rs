@@ -640,3 +640,60 @@ fn a_member_that_gets_no_shares_in_an_open_epoch_is_caught() -> Outcome {
     assert!(lacks.iter().all(|lack| lack.what == Missing::KeptShares), "{lacks:?}");
     Ok(())
 }
+
+/// Three kept nights that the last member has missed, and the charge of one.
+fn three_nights_without_the_last() -> Result<(World, u64), tidewater_sim::Breach> {
+    let mut scenario = keeping(DAY, Scenario::calm(4, 1, &[Program { lanes: 2000, ..SUMS }; 3]));
+    for night in &mut scenario.nights {
+        (night.cutoff, night.banks[3].approves) = (Cutoff::At(20), None);
+    }
+    let mut world = World::new(scenario);
+    world.play([Step::Crash(set([3]))])?;
+    (0..3).try_for_each(|night| world.reach(night, Milestone::Over))?;
+    let charge = world.ledger().kept.nights[0].keeps.charge();
+    Ok((world, charge))
+}
+
+/// The nights that the last member holds, once the ledger says the same, and what it lacks.
+fn held_by_the_last(world: &mut World) -> Result<(usize, Vec<Missing>), tidewater_sim::Breach> {
+    world.run_for(seconds(120))?;
+    let status = world.status(3).unwrap();
+    assert!(status.kept.iter().all(|night| night.is_held == night.holders.contains(&3)));
+    let held = status.kept.iter().filter(|night| night.is_held).count();
+    Ok((held, status.lacks.iter().map(|lack| lack.what).collect()))
+}
+
+#[test]
+fn a_small_member_takes_up_only_the_nights_that_fit_and_gives_none_up() -> Outcome {
+    let (mut world, charge) = three_nights_without_the_last()?;
+    // A liar's offer makes the small disk the budget.
+    world.set_disk(3, 2 * charge + charge / 2);
+    world.cast(0, &Vote::Offer(0));
+    world.play([Step::Restart(set([3])), Step::Joined(3)])?;
+    assert_eq!(held_by_the_last(&mut world)?, (2, vec![]));
+    let keepers = world.ledger().keepers.values();
+    let dealings = keepers.map(|it| &it.session.avss.dealings);
+    assert!(dealings.filter(|all| all.values().any(|it| it.acks.contains(3))).count() <= 2);
+
+    world.set_disk(3, charge + charge / 2);
+    world.play([Step::Crash(set([3])), Step::Restart(set([3])), Step::Joined(3)])?;
+    assert_eq!(held_by_the_last(&mut world)?, (2, vec![]));
+    world.set_disk(3, 3 * charge);
+    assert_eq!(held_by_the_last(&mut world)?, (3, vec![]));
+    finish_with(world, 0)
+}
+
+#[test]
+fn a_member_that_is_restored_on_too_small_a_disk_has_not_caught_up() -> Outcome {
+    let mut world = World::new(keeping(DAY, long_night(4, Program { lanes: 2000, ..SUMS }, 20)));
+    world.reach(0, Milestone::Over)?;
+    assert_eq!(held_by_the_last(&mut world)?, (1, vec![]));
+    let charge = world.ledger().kept.nights[0].keeps.charge();
+    world.play([Step::Crash(set([3])), Step::Lose(3, Loss::Empty)])?;
+    world.set_disk(3, charge - 1);
+    world.play([Step::Restart(set([3])), Step::Joined(3)])?;
+    assert_eq!(held_by_the_last(&mut world)?, (0, vec![Missing::DiskForKept]));
+    world.set_disk(3, 2 * charge);
+    assert_eq!(held_by_the_last(&mut world)?, (1, vec![]));
+    finish_with(world, 0)
+}

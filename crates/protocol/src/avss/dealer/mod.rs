@@ -14,6 +14,7 @@ use crate::{
     context::{chores::Awaited, cx::Cx},
     ledger::Session,
     member::filing::Filings,
+    member::room::LotRoom,
     require,
 };
 use bytes::Bytes;
@@ -74,8 +75,8 @@ pub(crate) struct Dealer {
     /// Whether this party has had a turn in the session.
     has_begun: bool,
     pacing: Pacing,
-    /// Whether it deals no stock, for want of [room](crate::member::room).
-    pub lacks_room: bool,
+    /// The lots that it deals for.
+    pub room: LotRoom,
     /// Whether it deals no lot at all for now.
     pub is_paused: bool,
     /// What a faulty processor does to each dealing for a lot.
@@ -162,7 +163,7 @@ impl Dealer {
             is_open && !self.drafts.contains_key(&slot)
         };
         require(!self.is_paused)?;
-        let lots = session.recent_lots().filter(|lot| !self.lacks_room || lot.is_masks());
+        let lots = session.recent_lots().filter(|lot| self.room.takes(lot));
         let lot = lots.map(|lot| lot.id).find(is_due)?;
         // This bounds the dealer's memory when acks are slow.
         let most = cx.limits.lots_at_once as u64 * cx.limits.lot_bytes;

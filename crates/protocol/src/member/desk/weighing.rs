@@ -11,6 +11,11 @@ impl Desk {
         self.resources.disk
     }
 
+    /// The bytes of that which its kept nights may take.
+    pub fn disk_for_kept(&self, cx: &Cx) -> u64 {
+        self.resources.disk.map_or(u64::MAX, |disk| self.room.left_for_kept(cx, disk))
+    }
+
     /// Whether a session waits for room, and not for its plan.
     pub fn is_short_for(&self, session: &Session) -> bool {
         !self.room.has(session) && self.weights.contains_key(&session.id)
