@@ -12,7 +12,7 @@ import pytest
 from clock import Clock
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
 from expected import expect
-from steps import HOUR, everyone
+from steps import DAY, HOUR, everyone
 from test_awaited_nights import at
 from test_kept import await_kept, held, table
 
@@ -271,3 +271,32 @@ def test_kept_nights_stay_within_a_small_nodes_disk(consortium: Consortium) -> N
     # It takes the other up once there is room.
     each(lambda node: node.ok("forget", "monday"), others)
     await_kept(nodes, ["tuesday"])
+
+
+def test_an_order_approves_a_night_once_the_extended_one_has_left_the_disk(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = Clock(monkeypatch, consortium.root)
+    alder, *_ = nodes = consortium.found()
+    job = [*catalogue_of(consortium, 70_000), "--disclose", "cells", "--currency", "USD"]
+    preview = alder.ok("--json", "approve", "probe", "--preview", *job)
+    offer((int(re.findall(r'"disk\w*":(\d+)', preview)[0]) >> 20) + 1, nodes)
+    noon = (time.time() // DAY + 1) * DAY + 12 * HOUR
+    first, second = (utc("nightly-%F-%H%M", noon + hours * HOUR) for hours in (0, 1))
+    layout = consortium.write("own-layout.txt", "gross = 1..99\ncurrency = USD\n")
+    clock.set(noon - HOUR, nodes)
+    timetable = ["--cutoff", "12:00,13:00 UTC", "--lead-minutes", 120, "--layout", layout]
+    everyone(nodes, "schedule", "set", "nightly", *timetable, *job, "--yes")
+    everyone(nodes, "watch", first, "--until", "open")
+    everyone(nodes, "extend", first, "--to", at(noon + 2 * HOUR)[1])
+
+    clock.set(noon + 60, nodes)
+    for node in nodes:
+        assert soon(lambda it=node: "beside the sessions" in it.log.read_text(), PATIENCE)
+    # Each node's word has reached the ledger once a later decision has.
+    everyone(nodes, "extend", first, "--to", at(noon + 3 * HOUR)[1])
+    clock.set(noon + HOUR + 600, nodes)
+    everyone(nodes, "cancel", first)
+    assert soon(lambda: second in [it["name"] for it in alder.json("status")["sessions"]], 60)
+    consortium.file(second, nodes, consortium.write("book.csv", "cell,amount\nc0,5.00\n"))
+    consortium.finish(second, nodes)

@@ -25,7 +25,7 @@ use crate::{
     terms,
 };
 use clocks::{TOLERATED_SKEW_MS, is_within};
-use night::DueSession;
+use night::{DueSession, is_owed};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tidewater_base::Digest;
 use tidewater_protocol::{
@@ -146,7 +146,7 @@ async fn fault_of(
 }
 
 /// An order's sessions that may need this bank's word: the next one once it is due, and those whose
-/// cut-offs have passed and that others still wait with.
+/// cut-offs have passed and that others still wait with, or that it owes.
 fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
     // Until then the view may lack a cancellation.
     if !view.engine.active {
@@ -156,12 +156,15 @@ fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
     let open = view.engine.sessions.iter().filter(|session| session.phase == Phase::Open);
     let mut waiting: Vec<_> =
         unopened.map(|other| &other.name).chain(open.map(|session| &session.name)).collect();
-    let mut called = Vec::new();
+    let due = order.due_between(now_s.saturating_sub(LATEST_JOIN_S), now_s);
+    let due = due.iter().map(|night| &night.name);
     if let Some(series) = view.followed(order).filter(|it| it.terms.publisher.is_some()) {
-        called = order.due_between(now_s.saturating_sub(LATEST_JOIN_S), now_s);
-        called.retain(|night| view.engine.series.decisions.callers(&night.name, series.terms) > 0);
+        let is_called =
+            |name: &&String| view.engine.series.decisions.callers(name, series.terms) > 0;
+        waiting.extend(due.clone().filter(is_called));
     }
-    waiting.extend(called.iter().map(|night| &night.name));
+    // Each try compiles the job, so those that it owes take turns.
+    waiting.extend(due.filter(|name| is_owed(view, order, name) && !view.has_run(name)).take(1));
     // After a switch, nobody may have offered the terms of its own approval yet.
     let own = Vec::from_iter(view.engine.decisions.approvals().map(|it| it.0.to_owned()));
     waiting.extend(&own);

@@ -58,6 +58,13 @@ struct Wanted {
     digest: Digest,
 }
 
+/// Whether this order has tried to approve a night, and its node has so far refused.
+pub(super) fn is_owed(view: &View, order: &Standing, name: &str) -> bool {
+    let said = |subject| view.engine.decisions.latest(&subject);
+    said(Subject::Due(name.into())).and_then(Decision::in_force) == Some(order.digest)
+        && said(Subject::Approval(name.into())).is_none()
+}
+
 impl DueSession {
     pub fn new(order: Arc<Standing>, night: Scheduled) -> Self {
         Self {
@@ -137,6 +144,7 @@ impl DueSession {
         // honest one, or one liar could open a week of sessions that nobody meant to run.
         let needed = match self.night.cutoff_unix_s {
             cutoff_s if now_s < cutoff_s || approved.is_some() => 0,
+            _ if is_owed(&view, &self.order, &name) => 0,
             cutoff_s if self.order.since_unix_ms / 1000 < cutoff_s => 1,
             _ => committee.t() + 1,
         };
@@ -177,7 +185,14 @@ impl DueSession {
         }
         // An approval that only the log has is given again, or the node would take no book.
         if held != Some(wanted.digest) && callers.max(support(wanted.digest)) >= needed {
-            self.approve(hub, &wanted.proposal, wanted.digest, standing).await?;
+            let tried = self.approve(hub, &wanted.proposal, wanted.digest, standing).await;
+            // The cause may outlast the cut-off, and still pass. A publisher's night has been called already.
+            if tried.as_ref().is_err_and(|problem| problem.code == Code::Invalid)
+                && !matches!(wanted.source, Source::Series(_, Some(_)))
+            {
+                drop(self.say_due(&view, self.order.digest).await);
+            }
+            tried?;
         }
         Ok(Remark::default())
     }
@@ -236,8 +251,12 @@ impl DueSession {
         if series.has_candidate() && !is_refused && (since_s..until_s).contains(&now_s) {
             return Ok(Remark::note("the members are checking new tables".into()));
         }
-        let (subject, value) =
-            (Subject::Due(self.night.name.clone()), Value::Digest(series.terms.digest));
+        self.say_due(view, series.terms.digest).await?;
+        Ok(Remark::note("it waits until the night is due at more banks than can be faulty".into()))
+    }
+
+    async fn say_due(&self, view: &View, under: Digest) -> Result<(), Problem> {
+        let (subject, value) = (Subject::Due(self.night.name.clone()), Value::Digest(under));
         let command = match view.engine.decisions.latest(&subject) {
             Some(said) => (said.value != value).then_some(Command::Amend(subject, said, value)),
             None => Some(Command::Start(subject, Revision::FIRST, value)),
@@ -245,7 +264,7 @@ impl DueSession {
         if let Some(command) = command {
             view.service()?.command(command.into()).await?;
         }
-        Ok(Remark::note("it waits until the night is due at more banks than can be faulty".into()))
+        Ok(())
     }
 
     /// Approves the terms that a quorum has opened the session on, if they are the order's or the bank has

@@ -37,7 +37,8 @@ pub enum Subject {
     Staging,
     /// The vote to give up the annex of the sealed session of this name, and what it keeps.
     Forget(String),
-    /// That a series' night is due for approval, by the digest of the standing terms.
+    /// That a series' night is due for approval, by the digest of the standing terms. Without a publisher it is by
+    /// that of the bank's order, whose approval the node has refused for now.
     Due(String),
 }
 
