@@ -594,6 +594,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [simulator-blamed-sound-runs](simulator-blamed-sound-runs.md) | The simulator blamed sound runs |
 | [forgotten-part-outlives-a-copied-annex](forgotten-part-outlives-a-copied-annex.md) | A forgotten part stayed if its annex came in a copy |
 | [order-forgets-a-refused-night](order-forgets-a-refused-night.md) | An order forgot a night that its node had refused for want of disk |
+| [parked-query-waits-ten-minutes](parked-query-waits-ten-minutes.md) | A parked query waited ten minutes |
 | [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |
 | [moved-members-served-no-leaver](moved-members-served-no-leaver.md) | Members that had moved to new folders served no leaver |
 | [not-kept-warning-vanishes](not-kept-warning-vanishes.md) | An old result lost its `not-kept` warning |

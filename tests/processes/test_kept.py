@@ -541,3 +541,17 @@ def test_lapsed_approvals_of_queries_stop_no_standing_order(
     each(lambda node: node.ok(*order("night", cutoff, 120), *consortium.clearing), nodes)
     dogwood.ok("watch", utc("night-%F", cutoff), "--until", "open")
     assert bool(alder.session("current")) == (end == "read")
+
+
+def test_a_parked_query_is_answered_at_once(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes, [*consortium.clearing, "--keep", "1d"])
+    for hours in range(1, 9):
+        cutoff = ["--cutoff", utc("%FT%TZ", time.time() + 3600 * hours)]
+        consortium.open(f"night-{hours}", nodes, [*consortium.clearing, *cutoff])
+    alder.ok("watch", "night-8", "--until", "open")
+    source = "axis cell\nkept cell_net[cell]: decimal(2)\n"
+    query = consortium.write("q.tw", source + "output over: integer = sum(cell_net > 100.00)")
+    consortium.open("query", nodes, ["--program", query, "--read", "monday"])
+    # It used to wait ten minutes for stock, which only its seal could win it.
+    alder.ok("result", "query", "--wait", "--timeout", PATIENCE - 10)

@@ -21,7 +21,7 @@
 //!
 //! A member votes to seal a query once all of these hold.
 //!
-//! - Any timed cut-off has come, and the stock is full, unless only the seal would win it the disk for that.
+//! - Any timed cut-off has come, and the stock is full, unless only the seal would win it the disk or a place.
 //! - It has its shares of the nights. It waits up to ten minutes for them.
 //! - If there are private outputs, the members that are up have dealt their pads, or a quorum has
 //!   10 s ago. Each node deals its own, as a book of no figures.

@@ -66,8 +66,7 @@ impl QueryWaits {
     pub(super) fn are_over(&mut self, cx: &mut Cx, session: &Session) -> bool {
         let Some(is_overdue) = self.is_overdue(cx) else { return false };
         // Only its seal wins it the disk of a night that is still open, or a parked session its place.
-        let gets_none = if session.is_parked() { is_overdue } else { !session.is_running() };
-        let has_stock = session.is_stocked() || session.terms.cold || gets_none;
+        let has_stock = session.is_stocked() || session.terms.cold || !session.is_running();
         has_stock
             && (is_overdue || has_shares(cx, session))
             && self.has_pads(cx, session)
