@@ -541,6 +541,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [hung-disk-stays-ready](hung-disk-stays-ready.md) | A node whose disk hangs shows a frozen, green status |
 | [init-cannot-be-repeated](init-cannot-be-repeated.md) | A pod's `init` failed after a new address or recovery key |
 | [jobs-that-overlap-lose-the-receipt](jobs-that-overlap-lose-the-receipt.md) | Two nights' jobs in one folder left no receipt |
+| [keep-leaves-open-nights-no-books](keep-leaves-open-nights-no-books.md) | A night's room to keep left the open nights no disk for books |
 | [keep-positions-erased-nothing](keep-positions-erased-nothing.md) | `keep_positions = false` erased no book |
 | [kept-array-singles-a-bank-out-unwarned](kept-array-singles-a-bank-out-unwarned.md) | A query of a kept array gave one bank's figure with no warning |
 | [kept-manual-reader-of-an-extended-night](kept-manual-reader-of-an-extended-night.md) | A reader with a manual cut-off did not wait for an extended night |

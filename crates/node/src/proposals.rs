@@ -194,10 +194,10 @@ fn check_room_to_keep(view: &View, proposal: &Proposal) -> Result<(), Problem> {
     }
     let plan = admit(proposal, &banks)?;
     let from_s = crate::api::cutoff_unix_s(proposal.cutoff).unwrap_or(unix_ms() / 1000);
-    let (room, whole) = (&view.engine.kept_room, plan.disk_needs(proposal.cold).whole());
+    let (room, needs) = (&view.engine.kept_room, plan.disk_needs(proposal.cold));
     match plan.description(&banks) {
         Some(it)
-            if !room.holds(whole, it.bytes() as u64, Some(from_s.saturating_add(it.seconds))) =>
+            if !room.holds(needs, it.bytes() as u64, Some(from_s.saturating_add(it.seconds))) =>
         {
             Err(Problem::invalid(format_args!(
                 "there is no room to keep {name:?}: that would pass the caps on kept nights, or leave no \

@@ -4,8 +4,9 @@
 //! keeps only if that leaves the disk for the nights to come. Otherwise it runs, and keeps nothing.
 
 use super::state::KeptNight;
-use crate::{Cutoff, Ledger, Limits, Terms, limits::DISK_PER_KEPT_BYTE};
+use crate::{Cutoff, Ledger, Limits, Terms, ledger::Session, limits::DISK_PER_KEPT_BYTE};
 use tidewater_base::Committee;
+use tidewater_program::DiskNeeds;
 
 /// What is left for one more night to keep.
 #[derive(Clone, Debug, Default)]
@@ -17,16 +18,23 @@ pub struct KeptRoom {
     disk: u64,
     /// The whole disk of each night that should still run, with its cut-off.
     claims: Vec<(Cutoff, u64)>,
+    /// What those of them that are open hold already. None gives that back before one of them has run.
+    held: u64,
+    /// What each of those needs beyond its part of that.
+    rests: Vec<(Cutoff, u64)>,
 }
 
 impl KeptRoom {
-    /// Whether a session that takes `whole` bytes of disk may keep so many bytes of shares until this time. The
+    /// Whether a session with these needs may keep so many bytes of shares until this time. The
     /// ledger has no clock, so for a manual cut-off it names no time, and the approvers' nodes do.
-    pub fn holds(&self, whole: u64, bytes: u64, until: Option<u64>) -> bool {
+    pub fn holds(&self, needs: DiskNeeds, bytes: u64, until: Option<u64>) -> bool {
         let is_meanwhile =
             |cutoff: Cutoff| !matches!(cutoff, Cutoff::At(time) if Some(time) > until);
-        let claims = self.claims.iter().filter(|claim| is_meanwhile(claim.0));
-        let night = claims.map(|claim| claim.1).fold(whole, u64::max);
+        let largest = |claims: &[(Cutoff, u64)]| {
+            claims.iter().filter(|it| is_meanwhile(it.0)).map(|it| it.1).max().unwrap_or(0)
+        };
+        let first = needs.whole().max(largest(&self.rests).saturating_add(needs.empty));
+        let night = largest(&self.claims).max(first.saturating_add(self.held));
         let disk = bytes.saturating_mul(DISK_PER_KEPT_BYTE).saturating_add(night);
         self.nights > 0 && bytes <= self.bytes && disk <= self.disk
     }
@@ -78,7 +86,11 @@ impl Ledger {
         let to_come = open.iter().map(|it| &it.terms).chain(approved.map(|(terms, _)| terms));
         let claims = to_come.map(|terms| (terms.cutoff, terms.disk.whole()));
         let claims = claims.chain([(Cutoff::Manual, self.budget.usual_night(committee))]);
+        let runnable = open.iter().filter(|it| it.terms.disk.whole() <= budget);
+        let rest = |it: &Session| it.terms.disk.whole().saturating_sub(it.charge(committee));
         KeptRoom {
+            held: open.iter().map(|it| it.charge(committee)).fold(0, u64::saturating_add),
+            rests: runnable.map(|it| (it.terms.cutoff, rest(it))).collect(),
             nights: limits.kept.nights.saturating_sub(keeps.len()),
             bytes: keeps.iter().map(|it| it.bytes()).fold(limits.kept.bytes, u64::saturating_sub),
             disk: charges.fold(budget, u64::saturating_sub),
@@ -102,8 +114,7 @@ impl Ledger {
             None => {}
         }
         let Some(keeps) = &terms.kept.keeps else { return false };
-        let holds =
-            |room: KeptRoom| room.holds(terms.disk.whole(), keeps.bytes(), terms.kept_until());
+        let holds = |room: KeptRoom| room.holds(terms.disk, keeps.bytes(), terms.kept_until());
         if !holds(self.kept_room(committee, limits)) {
             self.deny(terms.name.clone());
             return true;

@@ -505,3 +505,20 @@ fn a_parked_query_takes_a_quorums_pads_and_is_sealed() {
     bench.cast_in("q", 0..5, Seal(Cutoff::Manual));
     assert!(bench.ledger.session_named("q").unwrap().is_running());
 }
+
+#[test]
+fn a_night_keeps_only_if_one_of_those_that_are_open_can_still_take_its_books() {
+    for (spare, denied) in [(0, &["second"][..]), (1, &[])] {
+        let (mut bench, each) = Bench::with_room_for(4);
+        let disk = DiskNeeds { empty: 1, full: 3, run: 2 * each - 3 - spare, ..Default::default() };
+        for (name, kept) in [("first", KeptTerms::default()), ("second", keeps(60))] {
+            let terms = Terms { disk, cutoff: Cutoff::At(10), ..bench.terms_with(name, kept) };
+            bench.approve_terms(0..7, &terms);
+        }
+        assert!(bench.ledger.names.contains("second"));
+        bench.submit("first", 0..5);
+        let first = bench.ledger.session_named("first").unwrap();
+        assert!(bench.ledger.has_disk_for_book(bench.committee, first));
+        assert_eq!(bench.ledger.kept.denied, denied);
+    }
+}
