@@ -594,6 +594,8 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [lost-charter-kept-a-member-from-the-next](lost-charter-kept-a-member-from-the-next.md) | A charter whose dealings were gone kept a member from the next |
 | [simulator-blamed-sound-runs](simulator-blamed-sound-runs.md) | The simulator blamed sound runs |
 | [forgotten-part-outlives-a-copied-annex](forgotten-part-outlives-a-copied-annex.md) | A forgotten part stayed if its annex came in a copy |
+| [open-reader-waits-for-a-cancelled-first-night](open-reader-waits-for-a-cancelled-first-night.md) | A reader whose first night is cancelled waits until its timeout |
+| [open-short-leads-put-a-change-off](open-short-leads-put-a-change-off.md) | Overlapping nights with short leads put off a change of roster that names no time |
 | [order-forgets-a-refused-night](order-forgets-a-refused-night.md) | An order forgot a night that its node had refused for want of disk |
 | [parked-query-waits-ten-minutes](parked-query-waits-ten-minutes.md) | A parked query waited ten minutes |
 | [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |

@@ -196,6 +196,15 @@ fn nights_that_overlap_by_hours_put_a_change_that_names_no_time_off_only_once() 
 }
 
 #[test]
+#[should_panic = "the change is put off again"]
+fn nights_with_a_short_lead_put_a_change_that_names_no_time_off_only_once() {
+    let (mut bench, mut members) = put_off(Cutoff::At(AT));
+    approve(&mut bench, "third", Cutoff::At(AT + 3600));
+    [AT - 60, AT].into_iter().for_each(|now| take_turns(&mut bench, &mut members, now));
+    assert!(!is_open(&bench, "third"), "the change is put off again");
+}
+
+#[test]
 fn a_query_frees_no_night_that_waits_for_a_change_that_names_no_time() {
     let (mut bench, mut members) = put_off(Cutoff::At(AT));
     approve(&mut bench, "third", Cutoff::At(AT + 86_400));
