@@ -216,7 +216,11 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [old-report-keeps-a-wrong-cure](old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still called another series' breach cured |
 | [one-cut-off-a-day-goes-back-a-catalogue](one-cut-off-a-day-goes-back-a-catalogue.md) | When several cut-offs a day became one, the morning was last night |
 | [open-K16-lost-disk-loses-receipts](open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, the proofs of its books and its positions in past reports |
+| [outage-used-up-a-readers-patience](outage-used-up-a-readers-patience.md) | An outage used up a reader's patience |
 | [python-rows-were-read-unlike-frames](python-rows-were-read-unlike-frames.md) | Python's rows were read unlike the same frame |
+| [query-read-nights-in-the-order-of-opening](query-read-nights-in-the-order-of-opening.md) | A query read nights in the order of their opening |
+| [reader-stopped-waiting-at-a-new-order](reader-stopped-waiting-at-a-new-order.md) | Setting an order again made its reader take the night before |
+| [reader-took-nights-by-their-names](reader-took-nights-by-their-names.md) | A reader took the morning's night, or tomorrow's |
 | [rosters-absent-node-lengthens-a-held-night](rosters-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
 | [rosters-change-drops-very-many-nights](rosters-change-drops-very-many-nights.md) | A change of roster that dropped over 32 nights lost the oldest approvals and votes |
 | [change-waits-for-an-absent-member](change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |

@@ -4,7 +4,7 @@ import time
 
 import pytest
 from clock import Clock
-from consortium import Consortium, each, order, utc
+from consortium import Consortium, each, order, start, utc
 from test_carried_nights import TOTAL, kept_night, opened, reads, total
 from test_kept import REFUSED, table
 
@@ -25,6 +25,79 @@ def test_a_series_waits_for_a_night_that_is_not_due_yet(consortium: Consortium) 
     each(lambda node: (node.ok(*nightly), node.ok(*rolling)), nodes)
     opened(nodes, reader := utc("rolling-%F", cutoff + 5))
     assert reads(alder) == {EARLIER: [], utc("nightly-%F", cutoff): [reader]}
+
+
+@pytest.mark.parametrize("is_cleared", [False, True])
+def test_a_series_waits_on_while_the_order_that_it_reads_is_set_again(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, is_cleared: bool
+) -> None:
+    clock, cutoff = Clock(monkeypatch, consortium.root), time.time() + 7200
+    alder, *_ = nodes = consortium.found()
+    consortium.night(EARLIER, nodes, [*consortium.clearing, "--keep", "7d"])
+    nightly = [*order("nightly", cutoff, 60), *consortium.clearing, "--keep", "1d"]
+    rolling = [*order("rolling", cutoff + 5, 180, None), *total(consortium), *LAST]
+    each(lambda node: (node.ok(*nightly), node.ok(*rolling)), nodes)
+    for node in nodes:
+        if is_cleared:
+            node.ok("schedule", "clear", "nightly")
+        node.ok(*nightly, "--revision", 3)
+    clock.set(cutoff - 3000, nodes)
+    opened(nodes, reader := utc("rolling-%F", cutoff + 5))
+    assert reads(alder) == {EARLIER: [], utc("nightly-%F", cutoff): [reader]}
+
+
+def test_an_outage_uses_up_no_readers_patience(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock, cutoff = Clock(monkeypatch, consortium.root), time.time() + 7200
+    nodes = consortium.found()
+    source = TOTAL.format(1) + "input y: integer in 0 .. 9\noutput ys: integer = sum(y)\n"
+    job = ["--program", consortium.write("reader.tw", source), *LAST]
+    nightly = [*order("nightly", cutoff, 60), *consortium.clearing, "--keep", "1d"]
+    each(lambda node: (node.ok(*nightly), node.ok(*order("rolling", cutoff + 5, 60), *job)), nodes)
+    for node in nodes[2:]:
+        node.kill()
+    clock.jump(cutoff - 3500, nodes[:2])
+    clock.jump(cutoff - 2500, nodes[:2])
+    start(nodes[2:])
+    opened(nodes, reader := utc("rolling-%F", cutoff + 5))
+    assert reads(nodes[0]) == {utc("nightly-%F", cutoff): [reader]}
+    # A quorum of approvals with the night missing would have opened it blank.
+    assert "its terms have changed" not in nodes[0].log.read_text()
+
+
+def test_a_series_newest_night_goes_by_its_time_and_is_never_tomorrows(
+    consortium: Consortium,
+) -> None:
+    nodes, now = consortium.found(), time.time()
+    job = [*consortium.clearing, "--keep", "1d"]
+    morning, evening, tomorrow = f"{EARLIER}-0900", EARLIER, "nightly-2020-01-02"
+    for name, cutoff in (morning, at(now + 3600)), (evening, at(now + 7200)), (tomorrow, []):
+        consortium.open(name, nodes, [*job, *cutoff])
+        opened(nodes, name)
+    reader = "rolling-2020-01-01"
+    consortium.open(reader, nodes, [*total(consortium), *LAST, *at(now + 9000)])
+    opened(nodes, reader)
+    assert reads(nodes[0]) == {morning: [], evening: [reader], tomorrow: []}
+
+
+def test_nights_with_manual_cutoffs_are_read_in_the_order_of_their_results(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    for name in "friday", "thursday":
+        consortium.open(name, nodes, [*consortium.clearing, "--keep", "1d"])
+        opened(nodes, name)
+    for name, amount in ("thursday", "100.00"), ("friday", "250.00"):
+        consortium.file(name, nodes, consortium.book(amount))
+        consortium.finish(name, nodes)
+        consortium.night(f"after-{name}", nodes)
+        time.sleep(1)  # Their times are whole seconds.
+    source = "axis cell\nkept cell_net[night, cell]: decimal(2)\n"
+    source += "output change: decimal(2) = sum(cell_net[night = 1]) - sum(cell_net[night = 0])"
+    job = ["--program", consortium.write("change.tw", source)]
+    consortium.open("query", nodes, [*job, "--read", "friday", "--read", "thursday"])
+    assert table(alder, "query", "change") == ["600.00"]
 
 
 def test_no_older_night_passes_for_one_that_an_outage_took(

@@ -1,6 +1,7 @@
 //! The names that standing orders give their sessions, and which sessions belong together by them.
 
 use jiff::{
+    Timestamp,
     civil::{Date, Time},
     tz::Offset,
 };
@@ -30,7 +31,18 @@ pub(crate) fn is_night_of(name: &str, prefix: &str) -> bool {
     night_in(name, prefix).is_some()
 }
 
-/// The same for a session with this cut-off. A time in its name must be that, in some time zone.
+/// Whether such a name has a time of day.
+pub(crate) fn has_time(name: &str, prefix: &str) -> bool {
+    night_in(name, prefix).is_some_and(|(_, time)| time.is_some())
+}
+
+/// A day as names spell it.
+pub(crate) fn utc_date(unix_s: u64) -> String {
+    let time = i64::try_from(unix_s).ok().and_then(|it| Timestamp::from_second(it).ok());
+    time.unwrap_or(Timestamp::MAX).strftime("%F").to_string()
+}
+
+/// Whether an order could have given it to a session with this cut-off. A time in its name must be that, in some time zone.
 pub(crate) fn was_night_of(name: &str, prefix: &str, cutoff_unix_s: Option<u64>) -> bool {
     let Some((date, time)) = night_in(name, prefix) else { return false };
     let Some(time) = time else { return true };

@@ -116,6 +116,8 @@ pub struct KeptStatus {
     pub proposal: Digest,
     /// The cut-off of its terms.
     pub cutoff: Cutoff,
+    /// That cut-off, or if it is manual the time of its result, in seconds since the Unix epoch.
+    pub time: Option<u64>,
     /// The digest of its [description](crate::kept::store::DESCRIPTIONS).
     pub description: Digest,
     /// The bytes of one member's shares.

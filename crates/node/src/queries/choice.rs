@@ -5,7 +5,7 @@ use crate::{
     api::{Code, Nights, Problem, Program, Scheduled, cutoff_unix_s},
     hub::{Hub, View, unix_ms},
     names::check_name,
-    series::is_night_of,
+    series::{Series, date_in, has_time, is_night_of, utc_date},
     standing::LOOK_BACK_S,
 };
 use std::{collections::BTreeSet, sync::Arc};
@@ -15,7 +15,7 @@ use tidewater_program::{
     kept::{Description, Last, Read, bind, stand_in},
     limits::MAX_NIGHTS,
 };
-use tidewater_protocol::{Ending, Proposal};
+use tidewater_protocol::{Cutoff, Ending, Proposal};
 
 /// Says that a program that names no series reads this one.
 pub(crate) fn name_series(program: &mut Program, prefix: &str) {
@@ -50,12 +50,11 @@ pub(crate) fn chosen(view: &View, proposal: &Proposal) -> Vec<(String, Option<Di
         Some(last) => newest(view, proposal, &last),
         None => {
             let mut names = named(proposal);
-            // Nights open in any order, so that decides only where their cut-offs do not.
-            let cutoff = |name: &str| cutoff_unix_s(view.kept(name)?.cutoff);
-            let is_timed = names.iter().all(|name| cutoff(name).is_some());
+            // Those that have no time yet come last, as they were named.
             names.sort_by_cached_key(|name| {
-                let opening = view.engine.kept.iter().position(|it| it.name == *name);
-                (cutoff(name).filter(|_| is_timed), opening)
+                let mut kept = view.engine.kept.iter().enumerate();
+                let night = kept.find(|(_, it)| it.name == *name);
+                night.and_then(|(at, it)| Some((it.time?, at))).unwrap_or((u64::MAX, 0))
             });
             names
         }
@@ -73,46 +72,79 @@ fn named(proposal: &Proposal) -> Vec<String> {
 fn newest(view: &View, proposal: &Proposal, last: &Last) -> Vec<String> {
     let t = view.service.as_ref().map_or(0, |it| it.identity.committee().t());
     let own_s = cutoff_unix_s(proposal.cutoff).unwrap_or_else(|| unix_ms() / 1000 + 1);
+    let scheduled = scheduled(view, &last.series, own_s);
     let cutoff_of = |name: &str| {
         let offered = view.engine.approvals.iter().find(|it| it.name == name && it.by.len() > t);
         let cutoff = view.kept(name).map(|it| it.cutoff).or(offered.map(|it| it.cutoff));
-        cutoff.or(view.session(name).map(|it| it.cutoff)).and_then(cutoff_unix_s)
+        cutoff.or(view.session(name).map(|it| it.cutoff))
     };
+    let own = &*proposal.name;
+    let own_date = Series::of(own).date.map_or_else(|| utc_date(own_s), Into::into);
     let is_earlier = |name: &str| match cutoff_of(name) {
-        Some(cutoff_s) => cutoff_s < own_s && name != proposal.name,
-        None => !is_night_of(&proposal.name, &last.series) || *name < *proposal.name,
+        Some(Cutoff::At(cutoff_s)) => cutoff_s < own_s,
+        // A name with no time may be its day's last.
+        _ if is_night_of(own, &last.series) => {
+            name < own || name.strip_prefix(own).is_some_and(|time| time.starts_with('-'))
+        }
+        Some(Cutoff::Manual) => Series::of(name).date <= Some(&own_date),
+        None => true,
     };
     let is_meant = |name: &&String| {
         is_night_of(name, &last.series)
+            && *name != own
             && is_earlier(name)
             && view.engine.names.ending(name) != Some(Ending::Cancelled)
     };
     let (used, kept) = (&view.engine.names, view.engine.kept.iter().map(|it| &it.name));
-    let listed = used.opened().chain(used.earlier().plain.keys()).chain(kept);
-    let mut listed = BTreeSet::from_iter(listed.filter(is_meant));
-    let latest = listed.last().copied();
-    let expected = view.engine.series.decisions.expected(t).filter(is_meant);
-    listed.extend(expected.filter(|name| Some(*name) > latest && cutoff_of(name).is_some()));
+    let opened = used.opened().chain(used.earlier().plain.keys()).chain(kept);
+    let opened = BTreeSet::from_iter(opened.filter(is_meant));
+    let expected = view.engine.series.decisions.expected(t);
+    let expected = expected.filter(|name| cutoff_of(name).and_then(cutoff_unix_s).is_some());
     let now_s = unix_ms() / 1000;
-    let scheduled = scheduled(view, &last.series, own_s);
     let due = scheduled.iter().filter(|it| it.approval_unix_s <= now_s).map(|it| &it.name);
-    listed.extend(due.filter(|name| Some(*name) > latest && is_meant(name)));
-
+    let to_come = BTreeSet::from_iter(expected.chain(due).filter(is_meant));
     // Only results tell of the nights whose names the ledger has as digests, and a newcomer may lack them.
-    let delivered = view.results.iter().map(|it| &it.name).filter(is_meant);
-    let mut nights = BTreeSet::from_iter(listed.iter().copied().chain(delivered)).into_iter().rev();
-    let night = |at| {
-        nights.next().filter(|it| listed.contains(it)).cloned().unwrap_or(Read::none(at).night)
+    let delivered = BTreeSet::from_iter(view.results.iter().map(|it| &it.name).filter(is_meant));
+
+    let time_of = |name: &str| {
+        let by_order = || scheduled.iter().find(|it| it.name == name).map(|it| it.cutoff_unix_s);
+        let kept = view.kept(name).and_then(|it| it.time);
+        kept.or_else(|| cutoff_of(name).map_or_else(by_order, cutoff_unix_s))
     };
+    let all = opened.iter().chain(&to_come).chain(&delivered).copied();
+    let mut nights = in_order(all, &last.series, time_of);
+    let past = nights.iter().rposition(|it| opened.contains(it)).map_or(0, |at| at + 1);
+    let later = nights.split_off(past).into_iter().map(|it| to_come.contains(it).then_some(it));
+    nights.retain(|it| opened.contains(it) || delivered.contains(it));
+    let nights = nights.into_iter().map(|it| opened.contains(it).then_some(it));
+    let mut nights = nights.chain(later).rev();
+    let night = |at| nights.next().flatten().cloned().unwrap_or(Read::none(at).night);
     let mut names = Vec::from_iter((0..last.count).rev().map(night));
     names.reverse();
     names
 }
 
+/// Sorts a series' nights by their days and times. Names decide in a day with a time that is not known, unless one of
+/// them has none. The night whose time is not known then comes last: it is not kept, and no other may pass for it.
+fn in_order<'a>(
+    nights: impl Iterator<Item = &'a String>,
+    prefix: &str,
+    time_of: impl Fn(&str) -> Option<u64>,
+) -> Vec<&'a String> {
+    let mut nights = Vec::from_iter(BTreeSet::from_iter(nights));
+    for day in nights.chunk_by_mut(|a, b| date_in(a, prefix) == date_in(b, prefix)) {
+        if !has_time(day[0], prefix) || day.iter().all(|it| time_of(it).is_some()) {
+            day.sort_by_cached_key(|it| time_of(it).unwrap_or(u64::MAX));
+        }
+    }
+    nights
+}
+
 /// The nights that this bank's order has had or will have before this time, but for those that too many banks have called off.
 /// The ledger knows none that is not due yet, that awaits its tables, or that an outage kept every bank from approving.
 pub(crate) fn scheduled(view: &View, prefix: &str, before_s: u64) -> Vec<Scheduled> {
-    let order = view.given_orders().remove(prefix).filter(|it| view.is_in_force(it));
+    // One whose change is on its way counts too, or a reader would not wait in that moment.
+    let order = view.given_orders().remove(prefix);
     let Some((order, service)) = order.zip(view.service.as_ref()) else { return Vec::new() };
     let since_s = (order.since_unix_ms / 1000).max(before_s.saturating_sub(LOOK_BACK_S));
     let mut nights = order.due_between(since_s, before_s);
@@ -207,4 +239,25 @@ fn reading(
         Vec::from_iter(nights.iter().rev().map(|(read, found)| (read.clone(), found.as_ref())));
     bind(Arc::make_mut(&mut proposal.job), &nights).map_err(Problem::invalid)?;
     Ok(proposal)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sorted(nights: &[(&str, Option<u64>)]) -> Vec<String> {
+        let names = Vec::from_iter(nights.iter().map(|it| format!("n-2030-01-{}", it.0)));
+        let time_of = |name: &str| nights[names.iter().position(|it| it == name)?].1;
+        in_order(names.iter(), "n", time_of).into_iter().map(|it| it[10..].into()).collect()
+    }
+
+    #[test]
+    fn a_days_nights_go_by_their_times_and_a_missing_one_is_never_passed_over() {
+        let known = [("30", None), ("31", Some(2)), ("31-0900", Some(1)), ("31-1700", Some(3))];
+        assert_eq!(sorted(&known), ["30", "31-0900", "31", "31-1700"]);
+        assert_eq!(sorted(&[("31-0900", Some(2)), ("31-1700", Some(1))]), ["31-1700", "31-0900"]);
+        assert_eq!(sorted(&[("31-0900", None), ("31-1700", Some(1))]), ["31-0900", "31-1700"]);
+        assert_eq!(sorted(&[("31", None), ("31-0900", Some(1))]), ["31-0900", "31"]);
+        assert_eq!(sorted(&[("31", Some(1)), ("31-0900", None)]), ["31", "31-0900"]);
+    }
 }

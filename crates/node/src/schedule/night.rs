@@ -171,6 +171,15 @@ impl DueSession {
             let same = offers.clone().filter(|it| it.proposal == digest);
             same.map(|it| it.by.len()).max().unwrap_or(0)
         };
+        if approved != Some(wanted.digest)
+            && support(wanted.digest) <= committee.t()
+            && let Some(Last { series, .. }) = Last::of(&wanted.proposal.job)
+            && !view.given_orders().contains_key(&series)
+            && view.engine.series.decisions.orders(&series).count() >= committee.quorum()
+        {
+            let note = format!("it waits for the banks that know the timetable of {series}");
+            return Ok(Remark::note(note));
+        }
         let held = view.session(&name).map(|own| own.proposal);
         if let Some(own) = approved.filter(|own| *own != wanted.digest) {
             // An order overrules no person, and leaves its own approval only for what a quorum has ordered.
@@ -217,6 +226,11 @@ impl DueSession {
         let names = names.filter(|name| expected.contains(&name)).chain(to_come);
         let other = names.filter(|name| !view.engine.names.contains(name)).max_by_key(approvers)?;
 
+        // In an outage the ledger shows nobody's word on that night, so the wait starts once it shows this bank's.
+        let words = [Subject::Approval(other.clone()), Subject::Due(other.clone())];
+        if words.iter().any(|it| view.engine.decisions.pending(it).is_some()) {
+            self.since_s = None;
+        }
         let since_s = due_s.max(*self.since_s.get_or_insert(now_s));
         // Banks need time to file, so a night with inputs does not wait long for one that may never open.
         let is_query = declarations(&wanted.proposal.job.source).is_ok_and(|it| it.is_query());

@@ -294,6 +294,12 @@ impl Keeping {
                 name: night.name.clone(),
                 proposal: night.proposal,
                 cutoff: night.cutoff,
+                time: match night.cutoff {
+                    crate::Cutoff::At(time) => Some(time),
+                    crate::Cutoff::Manual => {
+                        night.until.map(|it| it.saturating_sub(night.keeps.seconds))
+                    }
+                },
                 description: night.keeps.description,
                 bytes: night.keeps.bytes(),
                 until: night.until,
