@@ -182,5 +182,8 @@ A model that wrote none of them read these.
 | [The wait for a publication that crosses the switch](bugs/series-late-publication-crosses-the-switch.md) | **A limit.** The released binary has confirmed it, and each way but waiting certifies on tables that someone did not mean |
 | [An `--until-agreed` that is set after the staging](bugs/series-switch-misjudges-until-agreed.md) | **A limit.** Its test shows two histories that need opposite answers and leave the same state |
 | `test_a_job_that_may_only_file_repeats_its_book_…` | Sound. It asked for exit 4 on a book that had counted, which was the bug |
+| [The simulator's four changes](bugs/simulator-blamed-sound-runs.md) | Sound. The one new excuse holds only in a closed epoch, and the next must make it good. The excuse for a full cap is narrower than before |
+| The tests of the oldest report, of a bank that joins again and of several rotations | Sound. Each was an expected failure, and now checks more. The second gives a new option, as only the bank can say that a key is gone |
+| [A last line with nothing but an amount](bugs/files-footer-took-a-blank-cell.md) | **A limit.** Under `--footer skip` it equals a sound file with a hash total |
 
 The three checks that the third reading found weaker are mended as it asked.
