@@ -596,6 +596,8 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [open-grown-roster-loses-old-results](open-grown-roster-loses-old-results.md) | After a consortium had grown, t lost disks lost old results |
 | [open-leads-of-0-5](open-leads-of-0-5.md) | Open leads |
 | [lost-charter-kept-a-member-from-the-next](lost-charter-kept-a-member-from-the-next.md) | A charter whose dealings were gone kept a member from the next |
+| [query-passes-the-disk-budget](query-passes-the-disk-budget.md) | A query was sealed past the disk budget |
+| [reader-lapses-its-late-night](reader-lapses-its-late-night.md) | A reading series made the night that it reads lapse |
 | [simulator-blamed-sound-runs](simulator-blamed-sound-runs.md) | The simulator blamed sound runs |
 | [forgotten-part-outlives-a-copied-annex](forgotten-part-outlives-a-copied-annex.md) | A forgotten part stayed if its annex came in a copy |
 | [open-reader-waits-for-a-cancelled-first-night](open-reader-waits-for-a-cancelled-first-night.md) | A reader whose first night is cancelled waits until its timeout |

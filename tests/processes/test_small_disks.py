@@ -300,3 +300,21 @@ def test_an_order_approves_a_night_once_the_extended_one_has_left_the_disk(
     assert soon(lambda: second in [it["name"] for it in alder.json("status")["sessions"]], 60)
     consortium.file(second, nodes, consortium.write("book.csv", "cell,amount\nc0,5.00\n"))
     consortium.finish(second, nodes)
+
+
+@pytest.mark.parametrize("own", ["", "private output own[bank]: decimal(2) = sum(net) * counted"])
+def test_a_query_that_is_due_takes_the_disk_of_a_holiday(consortium: Consortium, own: str) -> None:
+    alder, *_ = nodes = consortium.found()
+    cells = "".join(f"c{number},g{number // 100},1000.00\n" for number in range(4000))
+    consortium.write("catalogue.csv", CATALOGUE + cells)
+    consortium.night("monday", nodes, [*consortium.clearing, "--keep", "1h"])
+    await_kept(nodes, ["monday"])
+    source = "axis cell\nkept cell_net[cell]: decimal(2) as net\noutput over: integer = "
+    source += " + ".join(f"sum(net > {limit}.00)" for limit in range(7))
+    query: list[object] = ["--program", consortium.write("q.tw", f"{source}\n{own}")]
+    query += ["--read", "monday"]
+    offer((alder.json("approve", "q", "--preview", *query)["cost"]["disk_bytes"] >> 20) + 2, nodes)
+    holiday(consortium, "sunday", nodes, [*catalogue_of(consortium, 70_000), "--disclose", "cells"])
+    consortium.open("query", nodes, query)
+    assert table(alder, "query", "over")
+    assert "lapsed" in alder.answer("result", "sunday").stderr

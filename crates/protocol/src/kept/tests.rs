@@ -522,3 +522,40 @@ fn a_night_keeps_only_if_one_of_those_that_are_open_can_still_take_its_books() {
         assert_eq!(bench.ledger.kept.denied, denied);
     }
 }
+
+#[test]
+fn a_query_is_sealed_only_once_the_budget_holds_it() {
+    let (mut bench, each) = Bench::with_room_for(10);
+    assert!(bench.open_sized("other", Cutoff::Manual, 5 * each, KeptTerms::default()));
+    let names = Vec::from_iter((0..MAX_SESSIONS).map(|number| format!("q{number}")));
+    for name in &names {
+        assert!(bench.open_sized(name, Cutoff::Manual, 5 * each, query("a", None)));
+    }
+    bench.submit("other", 0..5);
+    bench.file("other", 0..5);
+    names.iter().for_each(|name| bench.cast_in(name, 0..5, Seal(Cutoff::Manual)));
+    let sealed = |bench: &Bench| bench.ledger.sessions.values().filter(|it| it.is_sealed()).count();
+    assert_eq!(sealed(&bench), 0);
+    assert!(bench.open_with("later", KeptTerms::default()), "they keep no night out");
+    bench.cancel("other", 0..5);
+    assert_eq!(sealed(&bench), 1);
+}
+
+#[test]
+fn a_late_night_lapses_for_its_reader_only_once_that_is_due() {
+    for is_query in [true, false] {
+        let (mut bench, each) = Bench::with_room_for(10);
+        assert!(bench.open_sized("late", Cutoff::At(10), each, keeps(60)));
+        let reads = KeptTerms { is_query, ..query("late", None) };
+        assert!(!bench.open_sized("reader", Cutoff::At(20), 8 * each + 1, reads));
+        bench.cast_in("late", 0..5, Seal(Cutoff::At(10)));
+        assert!(bench.ledger.names.contains("reader"));
+        if !is_query {
+            bench.submit("reader", 0..5);
+        }
+        assert_eq!(bench.ledger.names.ending("late"), None);
+        bench.cast_in("reader", 0..5, Seal(Cutoff::At(20)));
+        assert_eq!(bench.ledger.names.ending("late"), Some(crate::Ending::Lapsed));
+        assert_eq!(bench.ledger.session_named("reader").unwrap().is_sealed(), is_query);
+    }
+}

@@ -37,11 +37,11 @@ impl Ledger {
         rejected
     }
 
-    /// A session's seal may wait for a night that it reads, so each sees what this commit has done to the older ones.
+    /// A session's seal may wait for a night that it reads, or for disk, so each sees what this commit has done to the older ones.
     fn settle_sessions(&mut self, committee: Committee, limits: &Limits) {
         let with_books = self.sessions.values().filter(|session| session.has_receipts()).count();
         for id in Vec::from_iter(self.sessions.keys().copied()) {
-            let may_seal = !self.awaits_a_night(committee, &self.sessions[&id]);
+            let may_seal = self.may_seal(committee, &self.sessions[&id]);
             let env = &mut Env { committee, limits, record: &mut self.record };
             self.sessions.get_mut(&id).expect("none ends here").settle(env, with_books, may_seal);
         }

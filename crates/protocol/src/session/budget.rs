@@ -7,6 +7,8 @@
 //! [given their stock up](super::places). And the last to take a book can take them all, so sessions that
 //! are filed for together never wait for each other in a circle.
 //!
+//! A query may have no book at all, so its seal waits as a book would.
+//!
 //! A night that no quorum submits for may never end. So it takes a book only if all such nights then still
 //! leave the disk for a whole one. Those without any book [lapse](super::lapsing) when that needs their disk.
 //!
@@ -50,6 +52,12 @@ impl Session {
     /// Whether a session on these terms reads what this one keeps.
     fn is_read_by(&self, terms: &Terms) -> bool {
         self.keeps().is_some() && !self.is_abandoned() && terms.reads(&self.terms.name)
+    }
+
+    /// Whether it reads that night, and has the time to wait for it. Until its own cut-off, the night may still be
+    /// extended or filed for. A query deals no pads while it waits.
+    pub(super) fn can_wait_for(&self, committee: Committee, night: &Session) -> bool {
+        !self.terms.kept.is_query && !self.is_overdue(committee) && night.is_read_by(&self.terms)
     }
 
     /// Whether it has a cut-off to come, and is to run before a session on these terms. A night runs before its
@@ -116,13 +124,17 @@ impl Ledger {
                 && (self.leaves_a_night(committee, session) || session.is_wanted(committee))
     }
 
-    /// Whether the whole of a session fits. Until its own cut-off, any night that it reads may still be extended or
-    /// filed for. A query deals no pads while it waits.
+    /// Whether a session may be sealed once that is due.
+    pub(crate) fn may_seal(&self, committee: Committee, session: &Session) -> bool {
+        !self.awaits_a_night(committee, session)
+            && (!session.terms.kept.is_query || self.has_disk_for_book(committee, session))
+    }
+
+    /// Whether the whole of a session fits.
     fn fits_with_books(&self, committee: Committee, session: &Session) -> bool {
         let (terms, cutoff) = (&session.terms, session.closing.cutoff);
-        let has_time = !terms.kept.is_query && !session.is_overdue(committee);
         let goes_first = |other: &Session| {
-            other.is_due_before(committee, terms, cutoff) || has_time && other.is_read_by(terms)
+            other.is_due_before(committee, terms, cutoff) || session.can_wait_for(committee, other)
         };
         self.excess_beside(committee, terms, goes_first) == 0
     }

@@ -31,27 +31,42 @@ impl Ledger {
         let excess = self.sessions.len().saturating_sub(MAX_SESSIONS);
         Vec::from_iter(empty.take(excess)).into_iter().for_each(|id| self.lapse(id));
         let budget = self.budget.bytes(committee).unwrap_or(u64::MAX);
-        self.lapse_for(committee, self.charges(committee).saturating_sub(budget));
+        let over = self.charges(committee).saturating_sub(budget);
+        let oldest = self.oldest_for(committee, over, |_| true).0;
+        oldest.into_iter().for_each(|id| self.lapse(id));
     }
 
-    /// Ends as many as keep a session from running for which a quorum has submitted.
+    /// Ends as many as keep a session from running for which a quorum has submitted, or a query that is due.
     pub(super) fn lapse_for_books(&mut self, committee: Committee) {
-        let held = self.held_by_deserted(committee);
-        let unfilled = self.sessions.values().filter(|it| held > 0 && !it.is_filled(committee));
-        let wanted = unfilled.filter(|session| session.is_wanted(committee));
-        let lacks = wanted.map(|it| self.excess(committee, &it.terms, it.closing.cutoff));
-        self.lapse_for(committee, lacks.filter(|bytes| *bytes <= held).max().unwrap_or(0));
+        while self.deserted(committee).next().is_some() {
+            let unfilled = self.sessions.values().filter(|it| !it.is_filled(committee));
+            let mut wanted = unfilled.filter(|it| {
+                it.submitters().len() >= committee.quorum() || it.has_books(committee)
+            });
+            let in_the_way = wanted.find_map(|it| {
+                let lacks = self.excess(committee, &it.terms, it.closing.cutoff);
+                let may_go = |night: &Session| !it.can_wait_for(committee, night);
+                let (oldest, is_enough) = self.oldest_for(committee, lacks, may_go);
+                (lacks > 0 && is_enough).then_some(oldest)
+            });
+            let Some(oldest) = in_the_way else { return };
+            oldest.into_iter().for_each(|id| self.lapse(id));
+        }
     }
 
-    fn lapse_for(&mut self, committee: Committee, mut bytes: u64) {
-        let oldest =
-            |ledger: &Self| ledger.deserted(committee).next().map(|it| (it.id, it.held(committee)));
-        while bytes > 0
-            && let Some((id, held)) = oldest(self)
-        {
-            bytes = bytes.saturating_sub(held);
-            self.lapse(id);
-        }
+    /// The oldest of those that may go, as many as hold so many bytes, and whether they do.
+    fn oldest_for(
+        &self,
+        committee: Committee,
+        mut bytes: u64,
+        may_go: impl Fn(&Session) -> bool,
+    ) -> (Vec<SessionId>, bool) {
+        let oldest = self.deserted(committee).filter(|it| may_go(it)).map_while(|it| {
+            crate::require(bytes > 0)?;
+            bytes = bytes.saturating_sub(it.held(committee));
+            Some(it.id)
+        });
+        (oldest.collect(), bytes == 0)
     }
 
     fn lapse(&mut self, id: SessionId) {

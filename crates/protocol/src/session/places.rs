@@ -93,10 +93,10 @@ impl Ledger {
         self.share_places(committee, self.record.next_id > first_new);
     }
 
-    /// Whether another session may open. Only those that have a quorum of books, and wait for no kept night, can keep it out.
+    /// Whether another session may open. Only those that have a quorum of books, and whose seal need not wait, can keep it out.
     pub fn has_place(&self, committee: Committee) -> bool {
         let filed = self.sessions.values().filter(|session| session.has_books(committee));
-        filed.filter(|session| !self.awaits_a_night(committee, session)).count() < MAX_SESSIONS
+        filed.filter(|session| self.may_seal(committee, session)).count() < MAX_SESSIONS
     }
 
     /// Shares the places out again, as this commit's books and seals may have changed the order.

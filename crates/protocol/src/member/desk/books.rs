@@ -111,12 +111,13 @@ impl Desk {
         }
     }
 
-    /// Tells the ledger of a book that waits for disk, or whose night could lapse. It takes that back if the book goes.
+    /// Tells the ledger of a book or pads that wait for disk, or whose night could lapse. It takes that back if the book goes.
     fn announce_book(&self, cx: &mut Cx, session: &Session) {
-        if session.terms.kept.is_query || session.inputs_of(cx.me).iter().any(Option::is_some) {
+        if session.inputs_of(cx.me).iter().any(Option::is_some) {
             return;
         }
-        let has_book = self.awaits_receipt(session) && self.approves(&session.terms);
+        let has_book = self.awaits_receipt(session)
+            && (self.approves(&session.terms) || session.terms.kept.is_query);
         if has_book != session.waiting.contains(cx.me)
             && (!has_book
                 || self.times(&session.terms.name).due.is_some()
