@@ -658,6 +658,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [rejoiner-cannot-recover](rejoiner-cannot-recover.md) | `recover` failed for good at a bank that had joined again with another recovery key |
 | [repeat-spun-after-a-read-error](repeat-spun-after-a-read-error.md) | A repeated `submit` spun after a read error |
 | [report-before-recover-stayed-wrong](report-before-recover-stayed-wrong.md) | A report that was read before `recover` stayed wrong |
+| [report-discard-outruns-its-note](report-discard-outruns-its-note.md) | A disk that was lost just after a discard took the unconfirmed breaches with it |
 | [report-doubted-breach-returns-as-new](report-doubted-breach-returns-as-new.md) | A breach that a set-aside row had left `unconfirmed` came back as `new` |
 | [report-drafts-note-passes](report-drafts-note-passes.md) | A draft's note in a backup passed for the counted book's |
 | [report-dropped-filers-cure-a-breach](report-dropped-filers-cure-a-breach.md) | A program that stopped netting the filers cured a breach |

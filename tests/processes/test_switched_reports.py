@@ -187,6 +187,26 @@ def test_notes_that_were_damaged_before_the_switch_are_missed_aloud(
     assert warnings(alder, "monday") == ["set-aside"]
 
 
+def test_a_breach_stays_unconfirmed_if_the_disk_is_lost_right_after_the_discard(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = Clock(monkeypatch, consortium.root)
+    clock.move(time.time() - 10 * DAY)
+    alder, *others = nodes = consortium.found()
+    consortium.night("night-1", nodes)
+    let_ten_days_pass(nodes, clock)
+    without_the_last_bank(consortium, "night-2", nodes)
+    assert changes(alder, "night-2") == {"unconfirmed"}
+    each(lambda node: node.configure(keep_results='"50s"'), nodes)
+    clock.set(time.time() - 5 * DAY, nodes)
+    assert soon(lambda: alder.run("result", "night-1").returncode == REFUSED, PATIENCE)
+    alder.lose_disk()
+    assert soon(lambda: all(it.run("result", "night-1").returncode for it in others), PATIENCE)
+    start([alder])
+    alder.ok("recover", "--key", alder.folder / "keys/recovery.secret")
+    assert changes(alder, "night-2") == {"unconfirmed"}
+
+
 def test_a_breach_whose_night_is_discarded_stays_unconfirmed_after_a_lost_disk(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch
 ) -> None:

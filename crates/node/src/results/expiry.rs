@@ -48,7 +48,9 @@ pub(crate) async fn discard_old(hub: Arc<Hub>) {
         let Ok((ripe, returned)) = swept else { return };
         sweeper = returned;
         // What fails now is tried again at the next turn.
-        for summary in ripe.unwrap_or_default() {
+        let ripe = ripe.unwrap_or_default();
+        secure_orphans(&hub, ripe.clone()).await;
+        for summary in ripe {
             if sweeper.audited <= summary.index {
                 audit(&hub, &summary).await;
                 sweeper.audited = summary.index + 1;
@@ -57,6 +59,17 @@ pub(crate) async fn discard_old(hub: Arc<Hub>) {
             drop(blocking(move || have_discarded(&own, &summary)).await);
         }
         tokio::time::sleep(pause).await;
+    }
+}
+
+/// Leaves with the peers what later reports will no longer find in these results. No discard waits long
+/// for that, since a bank whose records are full needs one to go on.
+async fn secure_orphans(hub: &Arc<Hub>, ripe: Vec<ResultSummary>) {
+    let Some(rest) = ripe.last().map(|last| last.index as usize + 1) else { return };
+    let own = hub.clone();
+    let orphans = blocking(move || note_orphans(&own, &ripe, &own.view().results[rest..])).await;
+    for night in orphans.unwrap_or_default() {
+        crate::records::secure_notes(hub, &night).await;
     }
 }
 

@@ -195,11 +195,13 @@ pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<Kept, Problem> 
 }
 
 /// Notes the unconfirmed breaches of each night that follows a discarded one, so that they outlast this disk.
+/// It names the nights that have any.
 pub(super) fn note_orphans(
     hub: &Hub,
     discarded: &[ResultSummary],
     rest: &[ResultSummary],
-) -> Result<(), Problem> {
+) -> Result<Vec<String>, Problem> {
+    let mut orphans = Vec::new();
     for night in rest {
         let before = hub.transact(|disk| COMPARED_WITH.salvage(disk, &night.index))?.flatten();
         if discarded.iter().any(|it| Some(&it.name) == before.as_ref()) && !has_expired(hub, night)?
@@ -208,10 +210,11 @@ pub(super) fn note_orphans(
             if !breaches.is_empty() {
                 note_unconfirmed(hub, &night.name, breaches)?;
                 hub.recent.has_new_positions.store(true, Relaxed);
+                orphans.push(night.name.clone());
             }
         }
     }
-    Ok(())
+    Ok(orphans)
 }
 
 /// Takes back a note from its record, and has the reports that lacked it made again.
