@@ -655,6 +655,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [recover-hid-lost-results](recover-hid-lost-results.md) | `recover` succeeded although results were lost |
 | [recovery-key-open-to-all](recovery-key-open-to-all.md) | `recover` took a recovery key that all users could read |
 | [refused-books-filled-the-records](refused-books-filled-the-records.md) | A `file` token's refused books filled the bank's records |
+| [refuted-unconfirmed-clear-loses-to-a-set](refuted-unconfirmed-clear-loses-to-a-set.md) | Not a bug: after a restart, an earlier `set` outlasts a `clear` that never exited 0 |
 | [rejoiner-cannot-recover](rejoiner-cannot-recover.md) | `recover` failed for good at a bank that had joined again with another recovery key |
 | [repeat-spun-after-a-read-error](repeat-spun-after-a-read-error.md) | A repeated `submit` spun after a read error |
 | [report-before-recover-stayed-wrong](report-before-recover-stayed-wrong.md) | A report that was read before `recover` stayed wrong |

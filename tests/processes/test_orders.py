@@ -272,6 +272,36 @@ def test_an_order_that_waits_for_its_node_to_catch_up_outlives_no_later_clear(
     assert bool(alder.json("status")["orders"]) == is_earlier
 
 
+@pytest.mark.parametrize("is_caught_up", [True, False], ids=["no quorum", "catching up"])
+def test_a_clear_whose_node_dies_still_ends_the_order_that_waited_before_it(
+    consortium: Consortium, is_caught_up: bool
+) -> None:
+    alder, _, *others = consortium.found()
+    terms = [*order("n", time.time() + 6 * 3600), *consortium.clearing]
+    alder.ok(*terms)
+    with ExitStack() as jobs:
+        with paused(*others):
+            if not is_caught_up:
+                alder.kill()
+                alder.start()
+            assert soon(lambda: alder.run("status").returncode == 0, PATIENCE)
+            changed = subprocess.Popen(
+                alder.command(*terms, "--revision", 2), stderr=subprocess.PIPE
+            )
+            jobs.callback(jobs.enter_context(changed).kill)
+            assert changed.stderr and any(b"still waiting" in line for line in changed.stderr)
+            clear = subprocess.Popen(alder.command("schedule", "clear", "n"))
+            jobs.callback(jobs.enter_context(clear).kill)
+            assert soon(lambda: not alder.json("status")["orders"], PATIENCE, 0.05)
+            # It has read that, so its disk has it.
+            alder.kill()
+            clear.kill()
+            alder.start()
+        assert changed.wait(PATIENCE) == 4
+    alder.ready()
+    assert not alder.json("status")["orders"]
+
+
 def test_a_leavers_clear_says_that_it_has_left(consortium: Consortium) -> None:
     *_, leaver = nodes = consortium.found()
     leaver.ok(*order("night", time.time() + 20 * 3600), *consortium.clearing)
