@@ -492,6 +492,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [endings-rerun-acted-on-a-later-decision](endings-rerun-acted-on-a-later-decision.md) | A cut-off or an ending that ran again acted on a later decision |
 | [extend-succeeds-on-closed-books](extend-succeeds-on-closed-books.md) | `extend` succeeded for a night whose books were closed |
 | [extension-blanks-the-reader](extension-blanks-the-reader.md) | Extending a night blanked its reader |
+| [far-clock-ends-the-job](far-clock-ends-the-job.md) | A clock that was over a week ahead made the daily job exit 4 before its night opened |
 | [fetched-result-kills-a-small-node](fetched-result-kills-a-small-node.md) | A node that had declined a job died of its result, and again at each start |
 | [filers-damaged-roster](filers-damaged-roster.md) | A damaged copy of a roster failed a filer's repeats |
 | [filers-key-tested-guesses](filers-key-tested-guesses.md) | A filer's key alone tested guesses at its past books |
@@ -600,6 +601,10 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [reader-lapses-its-late-night](reader-lapses-its-late-night.md) | A reading series made the night that it reads lapse |
 | [simulator-blamed-sound-runs](simulator-blamed-sound-runs.md) | The simulator blamed sound runs |
 | [forgotten-part-outlives-a-copied-annex](forgotten-part-outlives-a-copied-annex.md) | A forgotten part stayed if its annex came in a copy |
+| [job-denies-an-approval-whose-terms-are-lost](job-denies-an-approval-whose-terms-are-lost.md) | After a lost disk, the job of an approved night exited 4 |
+| [layouts-old-layout-reads-a-refiled-book](layouts-old-layout-reads-a-refiled-book.md) | A book that was filed again was read with the layout that the bank had replaced |
+| [layouts-repeat-after-a-lost-disk](layouts-repeat-after-a-lost-disk.md) | After a lost disk, a counted book's job was read without its layout |
+| [leavers-job-denies-its-last-night](leavers-job-denies-its-last-night.md) | A leaver's daily job exited 4 while its last result was still to come |
 | [open-reader-waits-for-a-cancelled-first-night](open-reader-waits-for-a-cancelled-first-night.md) | A reader whose first night is cancelled waits until its timeout |
 | [open-short-leads-put-a-change-off](open-short-leads-put-a-change-off.md) | Overlapping nights with short leads put off a change of roster that names no time |
 | [order-forgets-a-refused-night](order-forgets-a-refused-night.md) | An order forgot a night that its node had refused for want of disk |
@@ -798,6 +803,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [terms-miss-a-repeated-line](terms-miss-a-repeated-line.md) | The differences of terms left a line out |
 | [test-of-a-schedule-raced-its-cut-off](test-of-a-schedule-raced-its-cut-off.md) | A test of a standing order raced its own cut-off |
 | [tests-kills-starve-a-slow-machine](tests-kills-starve-a-slow-machine.md) | A test's kills starved the only quorum on a slow machine |
+| [three-refusals-deny-a-counted-book](three-refusals-deny-a-counted-book.md) | Three refusals passed for "this book did not count" |
 | [tokens-digest-has-no-salt](tokens-digest-has-no-salt.md) | Members could test guesses at another bank's token |
 | [tokens-leavers-revoke-ended-a-later-token](tokens-leavers-revoke-ended-a-later-token.md) | A leaver's `token revoke --revision 1` ended revision 2 |
 | [trial-run-opens-private-tables](trial-run-opens-private-tables.md) | `program run` saved private tables for all users to read |

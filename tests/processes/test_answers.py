@@ -413,6 +413,71 @@ def test_a_wrong_clock_gives_a_job_no_other_days_night(
     assert night in receipt.read_text()
 
 
+def test_a_clock_that_is_weeks_ahead_ends_no_job_before_its_night(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    alder, *_ = consortium.found()
+    alder.ok(*order("night", cutoff := time.time() + HOUR), *consortium.clearing)
+    Clock(monkeypatch, consortium.root).set(time.time() + 30 * DAY, [alder])
+    submit = ["submit", utc("night-%F", cutoff), consortium.book("300.00"), "--no-wait"]
+    assert soon(lambda: "approves it at" in alder.run(*submit).stderr, 60)
+    assert alder.run(*submit).returncode == UNAVAILABLE
+
+
+def test_a_job_waits_for_the_terms_that_a_lost_disk_had_approved(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.open("monday", [alder])
+    wipe(alder)
+    early = alder.run("submit", "monday", consortium.book("300.00"), "--no-wait")
+    assert early.returncode == UNAVAILABLE and "tidewater recover" in early.stderr, early
+    with running(alder, *daily_job(consortium, "--session", "monday")) as job:
+        recover(alder)
+        consortium.open("monday", others)
+        consortium.file("monday", others)
+        assert soon((consortium.root / "out" / "receipt.json").exists, PATIENCE)
+        consortium.finish("monday", nodes)
+        assert job.wait(PATIENCE) == 0
+
+
+def test_a_leaver_that_lacks_its_last_result_denies_no_night(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 1.5) * DAY
+    clock.move(noon - HOUR)
+    alder, *_ = nodes = consortium.found()
+    everyone(nodes, *order("night", noon, 120), *consortium.clearing)
+    consortium.file(night := utc("night-%F", noon), nodes)
+    clock.move(noon + 60)
+    alder.ok("result", night, "--wait")
+    members = consortium.replace(alder, "elm", nodes)
+    await_leaving(alder)
+    each(Node.kill, members)
+    alder.lose_disk()
+    alder.start()
+    done = alder.answer(*daily_job(consortium, "--timeout", 30))
+    assert done.returncode == INVALID and "name the session" in done.stderr, done
+
+
+def test_another_name_of_a_result_does_not_deny_the_book_that_counted(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    for name in [f"monday@{alder.json('status')['roster'][:8]}", "latest"]:
+        done = alder.answer(*daily_job(consortium, "--session", name))
+        assert done.returncode == INVALID and '"monday"' in done.stderr, done
+
+
+def test_pythons_job_takes_a_revoked_token_for_no_word_on_its_book(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    host, port = alder.endpoint()
+    client = tidewater.Client(f"http://{host}:{port}", alder.token("file").read_text())
+    alder.ok("token", "revoke", "weak")
+    with pytest.raises(tidewater.TidewaterError) as failure:
+        client.night("night", consortium.book("300.00"), out=consortium.root / "out", timeout=30)
+    assert type(failure.value) is tidewater.TidewaterError
+
+
 def test_a_name_with_its_roster_keeps_its_own_nights_files(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     consortium.night("monday", nodes)

@@ -58,8 +58,11 @@ def test_a_books_key_and_totals_can_be_kept_out_of_the_list_of_processes(
     alder.ok(*job)
     alder.ok(*job)
     assert key not in alder.ok("submit", "--help")
+    other = alder.answer(*job[:-1], consortium.write("other.csv", "cell,amount\nzen/fx,37.00\n"))
+    assert other.returncode == REFUSED, other
     monkeypatch.delenv("TIDEWATER_BOOK_KEY")
-    assert alder.answer(*job).returncode == REFUSED
+    keyless = alder.answer(*job)
+    assert keyless.returncode == 1 and "may count" in keyless.stderr, keyless
 
 
 def test_a_trial_run_saves_private_tables_for_their_owner_alone(consortium: Consortium) -> None:

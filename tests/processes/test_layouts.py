@@ -309,3 +309,56 @@ def test_a_new_layout_reads_a_correction_and_no_repeat(
     alder.ok("result", night, "--wait")
     assert alder.answer("submit", night, book, "--revision", 2).returncode == 4
     assert warnings(alder, night) == ["late-correction"]
+
+
+def test_a_book_that_came_to_nothing_is_filed_again_with_the_present_layout(
+    consortium: Consortium,
+) -> None:
+    alder, *others = consortium.found()
+    book = consortium.write("sides.csv", "cell,amount,side\nacme/fx,500.00,B\nacme/fx,200.00,S\n")
+    cutoff = time.time() + HOUR
+    wrong, mended = (
+        order("night", cutoff, 120, consortium.write(f"{short}.txt", f"{USUAL}{sides}"))
+        for short, long in ["BS", "SB"]
+        for sides in [f"negate = side={short}\nkeep-sign = side={long}\n"]
+    )
+    alder.ok(*wrong, *consortium.clearing)
+    night = utc("night-%F", cutoff)
+    assert "net -300.00" in alder.ok("submit", night, book, "--no-wait")
+    alder.ok("cancel", night)
+    alder.ok(*mended, *consortium.clearing, "--revision", 2)
+    everyone(others, *order("night", cutoff, 120), *consortium.clearing)
+    alder.ok("watch", night, "--until", "open")
+    alder.ok("approve", night, "--proposed-by", "birch", "--revision", 2, "--yes")
+    assert "net 300.00" in alder.ok("submit", night, book)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_repeat_after_a_lost_disk_waits_for_the_layout_that_read_it(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, is_replaced: bool
+) -> None:
+    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 1.5) * DAY
+    clock.move(noon - HOUR)
+    alder, *_ = nodes = consortium.found()
+    book = consortium.write(
+        "desks.csv", "cell,amount,desk\nacme/fx,300.00,paris\nacme/fx,500.00,rome\n"
+    )
+    first, second = (
+        order("night", noon, 120, consortium.write(f"{it}.txt", f"{USUAL}where = desk={it}\n"))
+        for it in ["paris", "rome"]
+    )
+    everyone(nodes, *first, *consortium.clearing)
+    consortium.file(night := utc("night-%F", noon), nodes, book)
+    if is_replaced:
+        alder.ok(*second, *consortium.clearing, "--revision", 2)
+    clock.move(noon + 60)
+    alder.ok("result", night, "--wait")
+    wipe(alder)
+    alder.ok("result", night, "--wait")
+    if not is_replaced:
+        early = alder.run("submit", night, book, "--no-wait")
+        assert early.returncode == NOT_YET and "tidewater recover" in early.stderr, early
+    recover(alder)
+    assert "net 300.00" in alder.ok("submit", night, book)
+    book.write_text(book.read_text().replace("300", "400"))
+    assert alder.answer("submit", night, book).returncode == 4

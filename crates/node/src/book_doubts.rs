@@ -5,8 +5,12 @@
 
 use crate::{
     api::{Code, Doubt, Problem},
-    hub::{Hub, View},
+    hub::{Hub, View, blocking},
+    own_books,
+    results::came_with,
+    series::Series,
 };
+use std::sync::Arc;
 use tidewater_base::Revision;
 use tidewater_protocol::{CountedBook, OwnBooks, Submission, decisions::Subject};
 
@@ -20,6 +24,8 @@ pub(crate) struct Evidence {
     may_recover: bool,
     /// Whether this disk has filed one.
     was_filed: bool,
+    /// Whether one is being dealt, or waits for its night to open.
+    is_dealing: bool,
     /// Whether one would come to count if its correction failed.
     is_undecided: bool,
 }
@@ -41,12 +47,30 @@ impl Evidence {
                 may_recover: counted.as_ref().is_some_and(|it| engine.may_recover(&session, it)),
                 counted,
                 was_filed: !submissions.is_empty(),
+                is_dealing: submissions.iter().any(|own| own.state == Submission::Dealing),
                 is_undecided: is_on_its_way && !is_beaten,
                 session,
                 revision,
             }
         });
         asked.await
+    }
+
+    /// Its revision, if a book of that stands. One that came to nothing is filed anew, and not repeated.
+    pub fn standing(&self) -> Option<Revision> {
+        (self.counted.is_some() || self.is_dealing).then_some(self.revision)
+    }
+
+    /// The refusal for a book that could not be read. That says nothing of the one that counts while
+    /// `recover` has yet to bring back the layout that read it.
+    pub fn weigh_unread(&self, refusal: Problem) -> Problem {
+        let is_lost = self.may_recover && self.counted.as_ref().is_some_and(|it| !it.is_comparable);
+        if refusal.code != Code::Invalid || !is_lost || Series::of(&self.session).date.is_none() {
+            return refusal;
+        }
+        let cause = "one of this bank's books counts, which this disk has lost with its layout; run \
+                     `tidewater recover`";
+        Problem::new(Code::NotYet, format_args!("{cause}. ({})", refusal.message))
     }
 
     /// Adds any doubt to a refusal that has come since this was read. Unless the book `was_read`, nothing has
@@ -67,6 +91,36 @@ impl Evidence {
             refusal.may_count = Some(doubt);
         }
         refusal
+    }
+
+    /// Adds the doubt that goes with `taken` for a sender who may not read the book that stands. Without that
+    /// book's key nothing has compared the two.
+    pub async fn weigh_blind(
+        &self,
+        hub: &Arc<Hub>,
+        mut refusal: Problem,
+        key: Option<[u8; 16]>,
+    ) -> Result<Problem, Problem> {
+        let standing = self.standing().map(Revision::get);
+        if refusal.code != Code::Taken
+            || refusal.may_count.is_some()
+            || refusal.revision != standing
+        {
+            return Ok(refusal);
+        }
+        let (view, own, name) = (hub.view(), hub.clone(), self.session.clone());
+        let books = own_books::OwnBooks::of(hub, &name).await?.list(&view, &name)?;
+        let book = books.into_iter().rfind(|it| it.revision == self.revision);
+        let was_compared = match book.zip(key) {
+            Some((book, key)) => blocking(move || came_with(&own, &name, &book, key)).await?,
+            None => false,
+        };
+        if !was_compared {
+            let cause = "only the right `read` or its first key has it compared";
+            refusal.message = format!("this book may count, as {cause}. ({})", refusal.message);
+            refusal.may_count = Some(Doubt::Lasting);
+        }
+        Ok(refusal)
     }
 
     fn doubt(

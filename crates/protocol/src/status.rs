@@ -42,6 +42,8 @@ pub struct Status {
     pub approvals: Vec<Unopened>,
     /// By name, those that a quorum had approved under the last roster, unless this node cannot run them.
     pub carried: BTreeMap<String, Digest>,
+    /// The names that this bank has approved terms for which this disk lacks.
+    pub lacked_terms: Vec<String>,
     /// This bank's decisions.
     #[serde(skip)]
     pub decisions: OwnDecisions,

@@ -46,6 +46,15 @@ class DailyJob:
 
     def run(self, prefix: str, session: str | None, load: Callable[[], list[File]]) -> Night:
         try:
+            return self.attempt(prefix, session, load)
+        except RefusedError as refusal:
+            # A token may end before or while the job waits, which says nothing of the book.
+            if refusal.code in ("unauthorized", "forbidden"):
+                raise TidewaterError(str(refusal)) from refusal
+            raise
+
+    def attempt(self, prefix: str, session: str | None, load: Callable[[], list[File]]) -> Night:
+        try:
             self.files = load()
         finally:
             # A book that has yet to arrive must not leave the last night in the folder.
@@ -55,9 +64,6 @@ class DailyJob:
         try:
             submission, receipt = self.count(name, key)
         except RefusedError as refusal:
-            # A token may end while the job waits, which says nothing of the book.
-            if refusal.code in ("unauthorized", "forbidden"):
-                raise TidewaterError(str(refusal)) from refusal
             with suppress(RefusedError, TimeoutError, ConnectionError):
                 if self.phase(name) not in ("approving", "open"):
                     self.save(name)

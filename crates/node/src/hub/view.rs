@@ -312,6 +312,16 @@ impl View {
         let is_lost = self.lost_orders().iter().any(|prefix| date_in(name, prefix).is_some());
         let lost = (is_lost && !self.has_cancelled(name))
             .then(|| ("is not on this disk; run `tidewater recover`".to_owned(), true));
+        if lost.is_none()
+            && self.engine.lacked_terms.iter().any(|own| own == name)
+            && !self.has_cancelled(name)
+        {
+            let message = format!(
+                "this bank has approved {name:?}, but this disk lacks those terms; unless a member gives \
+                 them, run `tidewater recover`, or approve them again"
+            );
+            return Problem::new(Code::NotYet, message);
+        }
         let Some((when, may_come)) = lost.or_else(|| self.awaited_approval(name)) else {
             return Refusal::Unknown(name.to_owned()).into();
         };

@@ -21,8 +21,6 @@ const NOTES: Table<(Digest, u64), Sealed> = Table::secret("night-note", 1);
 const DAMAGED_NOTES: Table<(Digest, u64), ()> = Table::public("damaged-notes", 1);
 /// Release 5 kept each night's in one value.
 const JOINED_NOTES: Table<Digest, (String, BTreeMap<u64, Note>)> = Table::secret("night-notes", 1);
-/// The text of the order's layout that read the session's last book. No record has it.
-const LAYOUTS: Table<Digest, (BookName, String)> = Table::secret("night-layouts", 1);
 
 /// The digest of a book's terms, and its revision.
 type BookName = (Digest, Revision);
@@ -57,6 +55,8 @@ enum Note {
     Keyed(Digest),
     /// The night before has been discarded, and this one's report leaves these breaches unconfirmed.
     Unconfirmed(Vec<Sighting>),
+    /// The text of the order's layout that read this book.
+    Layout(BookName, String),
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -142,6 +142,14 @@ impl Noted {
         })
     }
 
+    /// The layout that last read a book.
+    fn layout(&self) -> Option<(BookName, &str)> {
+        self.notes.values().rev().find_map(|note| match note {
+            Note::Layout(book, text) => Some((*book, &**text)),
+            _ => None,
+        })
+    }
+
     fn has(&self, note: &Note) -> bool {
         self.notes.values().any(|known| known == note)
     }
@@ -155,6 +163,7 @@ impl Noted {
             Note::Refused(revision) => Some(*revision) > self.refused(),
             Note::Edition(..) | Note::Keyed(_) => !self.has(note),
             Note::Unconfirmed(_) => self.unconfirmed().is_none(),
+            Note::Layout(book, text) => self.layout() != Some((*book, text)),
         }
     }
 }
@@ -206,7 +215,7 @@ pub(super) fn note_filed(disk: &mut dyn Disk, session: &str, book: &Submission, 
 
 /// Notes the layout that read a book, so that its job can run again whatever becomes of the order.
 pub(super) fn note_layout(disk: &mut dyn Disk, session: &str, book: BookName, text: String) {
-    LAYOUTS.put(disk, &name_digest(session), &(book, text));
+    add(disk, session, Note::Layout(book, text));
 }
 
 /// Reads that note.
@@ -214,7 +223,8 @@ pub(crate) fn noted_layout(
     hub: &Hub,
     session: &str,
 ) -> Result<Option<(BookName, String)>, Problem> {
-    hub.transact(|disk| LAYOUTS.salvage(disk, &name_digest(session)))
+    let noted = hub.transact(|disk| Noted::read(disk, session))?;
+    Ok(noted.layout().map(|(book, text)| (book, text.to_owned())))
 }
 
 fn keyed(book: &Submission, key: [u8; 16]) -> Note {
@@ -326,7 +336,6 @@ pub(crate) fn split_notes(disk: &mut dyn Disk) {
 pub(super) fn forget(disk: &mut dyn Disk, night: &Digest) {
     NOTES.clear_under(disk, night);
     DAMAGED_NOTES.clear_under(disk, night);
-    LAYOUTS.remove(disk, night);
 }
 
 /// Erases the notes on sessions that have ended without a result.
@@ -349,7 +358,6 @@ tidewater_golden::pin!(
     table(NOTES),
     table(JOINED_NOTES),
     table(DAMAGED_NOTES),
-    table(LAYOUTS),
     format::<Sealed>("record-note")
 );
 

@@ -3,7 +3,7 @@
 use crate::{
     api::{Code, EndedNight, MissingNight, ResultSummary, Right, Scheduled},
     authorization,
-    hub::{View, unix_ms},
+    hub::View,
     standing::{LATEST_JOIN_S, LOOK_BACK_S, Remark, Standing},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -205,7 +205,7 @@ impl View {
     /// When a standing order will approve the session of this name, to follow "its standing order",
     /// and whether waiting for that may help.
     pub fn awaited_approval(&self, name: &str) -> Option<(String, bool)> {
-        let now_s = unix_ms() / 1000;
+        let now_s = super::clocks::common_unix_ms(self) / 1000;
         let orders = self.given_orders();
         let (order, night) = orders.values().find_map(|it| Some((it, it.named(name)?)))?;
         let due = jiff::Timestamp::from_second(night.approval_unix_s as i64).ok()?;

@@ -183,8 +183,8 @@ pub(super) async fn submit(
         return Err(Refusal::OtherTerms(session).into());
     }
     let needs_roster = terms.plan.declarations().has_input_by_member();
-    let Read { book, is_bare, layout } =
-        read(&hub, (&session, Some(revision)), terms, options, &headers, body).await?;
+    let read = read(&hub, (&session, evidence.standing()), terms, options, &headers, body).await;
+    let Read { book, is_bare, layout } = read.map_err(|refusal| evidence.weigh_unread(refusal))?;
     // They go by position, and only their sender knows for which terms it put them in order.
     if is_bare && (meant.proposal.is_none() || needs_roster && meant.roster.is_none()) {
         let roster = if needs_roster { "&roster=FINGERPRINT" } else { "" };
@@ -214,7 +214,13 @@ pub(super) async fn submit(
     }
     let Submission { revision, version, id, .. } = match filed {
         Ok(filed) => filed,
-        Err(refusal) => return Err(evidence.weigh(&hub, refusal, true).await),
+        Err(refusal) => {
+            let refusal = evidence.weigh(&hub, refusal, true).await;
+            return Err(match sender {
+                Sender::Blind => evidence.weigh_blind(&hub, refusal, key).await?,
+                _ => refusal,
+            });
+        }
     };
     let (own, name) = (hub.clone(), session.clone());
     let publication = blocking(move || results::edition(&own, &name, proposal)).await?;
@@ -352,7 +358,7 @@ struct Read {
     layout: Option<String>,
 }
 
-/// Parses and checks a book, on a thread of its own.
+/// Parses and checks a book, on a thread of its own. `revision` is that of a standing one which it may repeat.
 async fn read(
     hub: &Arc<Hub>,
     (name, revision): (&str, Option<tidewater_base::Revision>),
@@ -463,7 +469,13 @@ async fn reading_terms(hub: &Arc<Hub>, name: &str) -> Result<ReadingTerms, Probl
             })
             .await
         }
-        (None, None) => Err(view.missing(name)),
+        (None, None) => Err(match view.result_or_latest(name) {
+            Ok(Some(result)) => Problem::invalid(format_args!(
+                "a book goes by its session's own name, which is {:?}",
+                result.name
+            )),
+            _ => view.missing(name),
+        }),
     }
 }
 

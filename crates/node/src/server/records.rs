@@ -73,8 +73,13 @@ pub(super) async fn records(
         let of_use = Vec::from_iter(books.filter(|book| book.session.is_some()));
         return if of_use.is_empty() { Err(not_yet()) } else { Ok(Json(of_use)) };
     };
-    // A job goes on as soon as its order is back, and must then find all of its report.
-    heads.sort_by_key(|(head, _)| matches!(head.name.kind, Kind::Order(_)));
+    // A job goes on as soon as its order is back, and must then find all of its report. Its book is
+    // compared as soon as the proof is, and must be read with the layout in the notes.
+    heads.sort_by_key(|(head, _)| match head.name.kind {
+        Kind::Note(_) => 0,
+        Kind::Order(_) => 2,
+        _ => 1,
+    });
     // The status lags behind the engine, and one that is read after this answer must agree with it.
     let agrees = |view: &View| {
         view.engine.doubts_recovery_key == doubts

@@ -53,11 +53,12 @@ pub(super) async fn tonight(
         }
         // Without the order its zone is unknown, and a guess could put a book into another day's night.
         let near = nights_near(&view, &prefix, began_s);
-        if !near.is_empty() {
+        if !near.is_empty() || may_lack_a_night(&view) {
+            let names = Vec::from_iter(near).join(" or ");
             return Problem::invalid(format_args!(
                 "this node has no standing order for {prefix:?}, so it cannot tell which night is \
-                 today's; name the session, such as {}",
-                Vec::from_iter(near).join(" or ")
+                 today's; name the session{}{names}",
+                if names.is_empty() { "" } else { ", such as " }
             ));
         }
         let cause = format!(
@@ -68,7 +69,9 @@ pub(super) async fn tonight(
     })?;
     let (date, is_listed, mut names) = view.with_holidays(order).today(began_s);
     // A day may have become a holiday after its night opened.
-    names.retain(|name| is_listed || view.session(name).is_some() || view.has_run(name));
+    let has_run = |name: &str| view.has_run(name) || view.ran_earlier(name);
+    let is_sure = !may_lack_a_night(&view);
+    names.retain(|name| is_listed || !is_sure || view.session(name).is_some() || has_run(name));
     match &names[..] {
         [name] => Ok(Json(Tonight { name: name.clone() })),
         [] => Err(Problem::new(
@@ -82,12 +85,21 @@ pub(super) async fn tonight(
     }
 }
 
+/// A bank that has left has no ledger to name the nights whose results are still to come.
+fn may_lack_a_night(view: &View) -> bool {
+    view.has_left() && !view.knows_the_latest()
+}
+
 /// The sessions and results with this prefix whose date it is at that time, in some zone.
 fn nights_near<'a>(view: &'a View, prefix: &str, unix_s: u64) -> BTreeSet<&'a str> {
     let now = Timestamp::from_second(unix_s as i64).unwrap_or_default();
     let [first, last] = [-12, 14].map(|hours| Some(offset(hours).to_datetime(now).date()));
     let sessions = view.engine.sessions.iter().map(|it| &*it.name);
-    let names = sessions.chain(view.results.iter().map(|it| &*it.name));
+    // After a restore, the ledger knows them before their results are here.
+    let earlier = view.engine.names.earlier().plain.keys().filter(|it| view.ran_earlier(it));
+    let opened = view.opened.iter().filter(|it| view.ending(it).is_none());
+    let results = view.results.iter().map(|it| &it.name).chain(earlier).chain(opened);
+    let names = sessions.chain(results.map(|it| &**it));
     names
         .filter(|it| is_night_of(it, prefix) && (first..=last).contains(&date_in(it, prefix)))
         .collect()

@@ -27,7 +27,6 @@ const SALVAGED: &[&str] = &[
     "known-readers",
     "last-ended",
     "later-terms",
-    "night-layouts",
     "night-note",
     "night-notes",
     "positions",

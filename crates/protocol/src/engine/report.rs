@@ -49,6 +49,7 @@ impl Engine {
             kept_room: ledger.kept_room(outlook.committee, &self.shared.limits),
             approvals: self.approvals(),
             carried: tasks.desk.carried(ledger),
+            lacked_terms: tasks.desk.lacked_terms(&self.decisions()),
             decisions: self.decisions(),
             series: tasks.editor.status(ledger),
             names: ledger.names.clone(),

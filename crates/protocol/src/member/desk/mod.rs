@@ -91,6 +91,14 @@ impl Desk {
         carried
     }
 
+    /// The names of the approvals that this node has yet to take up, as it lacks their terms.
+    pub fn lacked_terms(&self, own: &crate::decisions::OwnDecisions) -> Vec<String> {
+        let is_lacked = |(name, digest): &(&str, Digest)| {
+            !self.consent.approvals.contains_key(*name) && !self.unfit.contains(digest)
+        };
+        own.approvals().filter(is_lacked).map(|(name, _)| name.to_owned()).collect()
+    }
+
     /// The bank's submissions to a session. A bank deals figures only to a session that it approved.
     pub fn filings(&mut self, session: &Session) -> Option<&mut Filings> {
         let deals = self.approves(&session.terms) || session.terms.kept.is_query;
