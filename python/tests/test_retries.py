@@ -182,8 +182,14 @@ def test_a_job_that_does_not_wait_is_told_the_real_state(
     bank.approve("unopened", CATALOGUE, revision=2)
     assert submit(100, "submit") == (2, "dealing")
     assert submit(200, "correct") == (3, "dealing")
-    with pytest.raises(subprocess.CalledProcessError, match="exit status 4"):
-        submit(100, "submit")
+    # Until the ledger has the correction, a backup would deal the draft, and the answer is 3.
+    deadline = time.monotonic() + 60
+    while True:
+        with pytest.raises(subprocess.CalledProcessError) as refusal:
+            submit(100, "submit")
+        if refusal.value.returncode != 3 or time.monotonic() > deadline:
+            break
+    assert refusal.value.returncode == 4
     bank.cancel("unopened", revision=2)
 
 
