@@ -461,6 +461,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [books-refusal-passed-for-a-verdict](books-refusal-passed-for-a-verdict.md) | `night` and `submit` exited 4 for a book that counted |
 | [books-resending-ignored-the-timeout](books-resending-ignored-the-timeout.md) | The loop that sends a lost book again ignored `--timeout` |
 | [cancelled-nights-records-stayed](cancelled-nights-records-stayed.md) | A night that was cancelled in a bank's absence kept its records |
+| [carried-night-is-called-off](carried-night-is-called-off.md) | Two votes to cancel and a new key withdrew a book from a night that then ran |
 | [caught-up-without-the-terms](caught-up-without-the-terms.md) | A restored node had caught up before it had a night's terms |
 | [change-of-members-ends-kept-nights-unasked](change-of-members-ends-kept-nights-unasked.md) | A change of members ended kept nights without consent |
 | [consent-apart-from-its-approval](consent-apart-from-its-approval.md) | The consent to forget did not go with its approval |

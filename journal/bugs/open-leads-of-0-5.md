@@ -11,4 +11,3 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - A leaver's `upgrade wait` exits 4. It was seen once.
 - A bank that is added again gets no wrap in existing copies.
 - A node with little memory counts as a holder of a copy that it will not give to readers.
-- A night that t+1 banks have voted to cancel, and that a change of roster carries past its cut-off, is unopened for a moment. A job that files just then may withdraw its book, and exit 4.

@@ -424,6 +424,43 @@ def test_a_clock_that_is_weeks_ahead_ends_no_job_before_its_night(
     assert alder.run(*submit).returncode == UNAVAILABLE
 
 
+def test_votes_that_cancel_no_open_night_withdraw_no_book_at_a_change_of_roster(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock, cutoff = Clock(monkeypatch, consortium.root), time.time() + HOUR
+    alder, birch, *doubters = nodes = consortium.found()
+    nights = [f"night-{number}" for number in range(5)]
+    for night in nights:
+        consortium.open(night, nodes, [*consortium.clearing, "--cutoff", utc("%FT%TZ", cutoff)])
+        everyone(nodes, "watch", night, "--until", "open")
+        everyone(doubters, "cancel", night)
+    clock.set(cutoff + 60, nodes)
+    client, book = tidewater.Client.from_folder(birch.folder), consortium.book("300.00")
+
+    def files_at_a_change(night: str) -> None:
+        old, out = birch.json("status")["roster"], consortium.root / night
+
+        def is_near() -> bool:
+            try:
+                status = client.status()
+            except tidewater.UnavailableError:
+                return True
+            return (status["handover"] or {}).get("stage") == "proposed" or status["roster"] != old
+
+        with ThreadPoolExecutor() as pool:
+            change = pool.submit(consortium.rotate, alder, nodes)
+            assert soon(is_near, PATIENCE, 0.005)
+            with running(birch, "night", "n", book, "--session", night, "--out", out) as job:
+                assert soon(lambda: (out / "receipt.json").exists() or job.poll(), PATIENCE)
+                consortium.file(night, [alder, *doubters], book)
+                assert job.wait(PATIENCE) == 0
+            change.result()
+
+    # The night is unopened for only a moment.
+    for night in nights:
+        files_at_a_change(night)
+
+
 def test_a_job_waits_for_the_terms_that_a_lost_disk_had_approved(consortium: Consortium) -> None:
     alder, *others = nodes = consortium.found()
     consortium.open("monday", [alder])

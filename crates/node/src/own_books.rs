@@ -103,6 +103,8 @@ async fn compare_with_counted(
 pub(crate) async fn check_not_called_off(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
     let view = hub.view();
     let waiting = view.session(name).filter(|it| it.phase == Phase::Approving);
+    // One that a change of roster carries had opened, and opens again whatever those votes say.
+    let waiting = waiting.filter(|_| !view.engine.carried.contains_key(name));
     let cutoff_s = waiting.and_then(|it| cutoff_unix_s(it.cutoff));
     if !view.engine.active || cutoff_s.is_none_or(|cutoff_s| unix_ms() / 1000 < cutoff_s) {
         return Ok(());
