@@ -626,6 +626,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [probe-held-every-result](probe-held-every-result.md) | The probe of an upgrade held every result in memory |
 | [proxy-cannot-open-the-socket](proxy-cannot-open-the-socket.md) | The documented proxy worked only as the bank's owner |
 | [python-arrow-dictionary-loses-its-zone](python-arrow-dictionary-loses-its-zone.md) | An Arrow dictionary of times was sent in UTC |
+| [python-denies-a-receipt-on-its-way-back](python-denies-a-receipt-on-its-way-back.md) | Python's `receipt` denied a receipt that the node was fetching again |
 | [python-enum-is-respelled](python-enum-is-respelled.md) | A `(str, Enum)` was sent by its name |
 | [python-frame-overrides-the-decimal-mark](python-frame-overrides-the-decimal-mark.md) | A frame's text was read with a point, whatever its layout said |
 | [python-leaves-the-table-of-nights](python-leaves-the-table-of-nights.md) | Python left another session's `nights.csv` in the folder |

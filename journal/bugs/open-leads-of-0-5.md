@@ -11,3 +11,7 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - A leaver's `upgrade wait` exits 4. It was seen once.
 - A bank that is added again gets no wrap in existing copies.
 - A node with little memory counts as a holder of a copy that it will not give to readers.
+- After a lost disk, and until `recover`, Python's `schedule(prefix)` gives `None` for an order that stands.
+- By reading, a leaver notes no late correction, since its refusal is `conflict` and not `closed`.
+- By reading, once `keep_positions` is turned off, `night` keeps its saved report, and so misses a later `late-correction`.
+- By reading, two first jobs in one folder can each make a `.key`, and one is overwritten.

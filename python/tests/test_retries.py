@@ -14,7 +14,7 @@ import pandas
 import pytest
 from conftest import tidewater
 
-from tidewater import Client, RefusedError, TakenError, UnavailableError
+from tidewater import Client, NotYetError, RefusedError, TakenError, UnavailableError
 
 CATALOGUE = pandas.DataFrame({"cell": ["retried"], "group": ["g"], "limit": ["1"]})
 
@@ -191,6 +191,25 @@ def test_a_job_that_does_not_wait_is_told_the_real_state(
             break
     assert refusal.value.returncode == 4
     bank.cancel("unopened", revision=2)
+
+
+def test_a_receipt_that_is_on_its_way_back_is_not_denied() -> None:
+    own = {"counts": True, "counted": None, "later": None, "awaits_receipt": True, "note": "soon"}
+
+    class Restored(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            body = json.dumps(own if "/book" in self.path else []).encode()
+            self.send_response(200)
+            self.send_header("Content-Type", "application/json")
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Restored) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with pytest.raises(NotYetError):
+            Client(f"http://127.0.0.1:{server.server_port}", "token").receipt("night")
+        server.shutdown()
 
 
 def test_submit_keeps_its_timeout_while_the_node_catches_up(tmp_path: Path) -> None:

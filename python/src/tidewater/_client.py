@@ -482,7 +482,7 @@ class Client:
                 return receipt
 
     def _certificate_for(self, session: str, own: Json, proof: StrPath | None) -> Json:
-        if own["later"] and own["later"]["state"] == "dealing":
+        if own.get("awaits_receipt") or (own["later"] and own["later"]["state"] == "dealing"):
             raise NotYetError(own["note"])
         if not own["counts"] or all(it["name"] != session for it in self.results()):
             raise RefusedError("not-found", own["note"])
