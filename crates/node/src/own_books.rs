@@ -8,10 +8,10 @@ use crate::{
     service::Service,
 };
 use std::{sync::Arc, time::Duration};
-use tidewater_base::{Disk, DiskError};
+use tidewater_base::{Digest, Disk, DiskError};
 use tidewater_protocol::{
     self as protocol, Command, CountedBook, Engine, Offer, OwnSubmission, Phase, Reply, Sender,
-    decisions::Subject,
+    decisions::{Decision, Subject},
 };
 
 /// Files a book or finds the one that it repeats, and keeps what goes with it.
@@ -110,7 +110,7 @@ pub(crate) async fn check_not_called_off(hub: &Arc<Hub>, name: &str) -> Result<(
         return Ok(());
     }
     let service = view.service()?;
-    let cancelled = cancellers(service, name).await?;
+    let cancelled = cancellers(service, name, waiting.map(|it| it.proposal)).await?;
     if cancelled.len() <= service.identity.committee().t()
         || !authorization::has_any(&[Right::File])
         || !service.clock_agrees()
@@ -130,12 +130,19 @@ pub(crate) async fn check_not_called_off(hub: &Arc<Hub>, name: &str) -> Result<(
     Err(Problem::new(Code::Closed, message))
 }
 
-/// The banks whose last word on a night is `cancel`.
-pub(crate) async fn cancellers(service: &Service, name: &str) -> Result<Vec<String>, Problem> {
+/// The banks whose last word on a night is `cancel`, but for those that voted so while it was open on this proposal.
+/// They still stand by that, so after a change of roster they help it to open again.
+pub(crate) async fn cancellers(
+    service: &Service,
+    name: &str,
+    proposal: Option<Digest>,
+) -> Result<Vec<String>, Problem> {
     let subject = Subject::Approval(name.to_owned());
     let cancelled = service.query(move |engine, _| {
         let rows = engine.ledger().decisions.rows();
-        let ended = rows.filter(|(_, row)| row.get(&subject).is_some_and(|it| it.ended));
+        let counts =
+            |it: Decision| it.ended && (proposal.is_none() || it.value.digest() != proposal);
+        let ended = rows.filter(|(_, row)| row.get(&subject).is_some_and(counts));
         Vec::from_iter(ended.map(|(bank, _)| bank.to_owned()))
     });
     cancelled.await

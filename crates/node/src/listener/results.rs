@@ -73,7 +73,7 @@ pub(super) async fn check_not_passed_over(hub: &Hub, name: &str) -> Result<(), P
     if view.engine.active
         && !view.engine.names.contains(name)
         && let Some(service) = &view.service
-        && cancellers(service, name).await?.len() >= service.identity.committee().quorum()
+        && cancellers(service, name, None).await?.len() >= service.identity.committee().quorum()
     {
         let cause = format!("a quorum cancelled {name} before it opened");
         return Err(Problem::new(Code::Closed, cause));

@@ -1,6 +1,7 @@
 //! What crosses a change of roster: the used names, and each bank's words.
 
 use crate::{harness::*, upgrade};
+use std::time::Duration;
 use tempfile::TempDir;
 use tidewater_node::{Config, api::*};
 use tidewater_protocol::AnyTransfer;
@@ -97,6 +98,31 @@ fn assert_a_third_vote_stands(consortium: &Consortium, name: &str) {
     eventually("the cancellation", || {
         sessions(&consortium.banks[2]).iter().all(|own| own.name != name)
     });
+}
+
+/// One approver is away, so the night stays unopened under the new roster while the book waits.
+#[test]
+fn votes_to_cancel_an_open_night_withdraw_no_book_before_it_opens_again() {
+    let mut consortium = Consortium::found(4);
+    let request = timed("monday", 15);
+    for bank in [0, 1, 3] {
+        consortium.banks[bank].client().approve(&request).unwrap();
+    }
+    cast_two_votes(&consortium, "monday");
+    consortium.banks[1].stop();
+    consortium.rotate(0);
+    eventually("the cut-off", || Some(tidewater_clock::unix().as_secs()) > request.cutoff_unix_s);
+    let bank = &consortium.banks[3];
+    bank.ready();
+    let version =
+        bank.numbered(1).submit_csv("monday", &book("acme-fx,1\n"), None).unwrap().version;
+    let waiting = bank.client().wait_submission("monday", version, Duration::from_secs(3));
+    assert_eq!(waiting.unwrap().state, SubmissionState::Dealing);
+    assert_eq!(sessions(bank)[0].phase, Phase::Approving);
+
+    consortium.banks[1].start();
+    let filed = consortium.banks[3].client().wait_submission("monday", version, WAIT).unwrap();
+    assert_eq!(filed.state, SubmissionState::Accepted);
 }
 
 #[test]
