@@ -418,6 +418,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [verify-refuses-a-discarded-results-folder](verify-refuses-a-discarded-results-folder.md) | `verify` failed on the folder that `result --out` saves for a discarded result |
 | [what-if-hides-a-missing-night](what-if-hides-a-missing-night.md) | A what-if session hid that the order's night had no result |
 | [what-if-session-becomes-last-night](what-if-session-becomes-last-night.md) | A what-if run of the clearing job became every bank's catalogue |
+| [withdrawn-query-ran-after-a-switch](withdrawn-query-ran-after-a-switch.md) | A query ran on approvals that had been withdrawn |
 | [withdrawn-rerun-hides-the-saved-figures](withdrawn-rerun-hides-the-saved-figures.md) | After a withdrawn rerun, an interrupted night's figures stayed on disk and were not listed |
 | [words-backup-keeps-a-withdrawn-cutoff](words-backup-keeps-a-withdrawn-cutoff.md) | A backup without an approval cast a `cutoff` that the bank had withdrawn |
 | [words-backup-lacks-a-cancelled-night](words-backup-lacks-a-cancelled-night.md) | A bank's votes were lost if its node missed a change of roster and its backup lacked them |

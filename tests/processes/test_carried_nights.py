@@ -201,6 +201,33 @@ def test_a_change_of_members_ends_no_kept_night_without_consent(consortium: Cons
     await_kept(nodes, [])
 
 
+def test_a_query_that_never_opened_stays_withdrawn_after_a_new_key(consortium: Consortium) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    kept_night(consortium, "monday", nodes)
+    consortium.open("tuesday", nodes)
+    consortium.file("tuesday", nodes)
+
+    def hold(names: str) -> None:
+        for node in nodes:
+            node.kill()
+            node.configure(hold=names)
+        start(nodes)
+
+    hold('["tuesday"]')
+    dogwood.ok("rotate-key")
+    roster = consortium.propose(alder, "--replace", dogwood.card)
+    each(lambda node: (node.ok("roster", "approve", *roster), node.run("cutoff", "tuesday")), nodes)
+    assert soon(lambda: alder.json("status")["handover"]["stage"] == "chosen", PATIENCE)
+    consortium.open("q", [alder, birch, cedar], query := [*total(consortium), "--read", "monday"])
+    each(lambda node: node.ok("cancel", "q", "--revision", 1), [alder, birch])
+    hold("[]")
+    each(lambda node: (node.ok("roster", "wait", roster[0]), node.ready()), nodes)
+    consortium.night("wednesday", nodes)
+    assert reads(cedar) == {"monday": []}
+    each(lambda node: node.ok("approve", "q", *query, "--revision", 2, "--yes"), [alder, birch])
+    assert table(cedar, "q", "total") == ["1000.00"]
+
+
 def test_a_quorum_cancels_a_query_that_lapsed_at_a_change_of_members(
     consortium: Consortium,
 ) -> None:

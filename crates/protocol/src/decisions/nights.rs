@@ -64,9 +64,13 @@ impl Ledger {
             }
             (Subject::Approval(_), Some(session)) => session.cancels.remove(party),
             (Subject::Approval(_), None) => {
-                self.unlist(party, |it| {
-                    it.name == name && Some(it.proposal) != decision.value.digest()
-                });
+                let is_left = |it: &crate::Terms| {
+                    Some(it.proposal) != decision.value.digest()
+                        || decision.ended && self.is_unopened_query(it)
+                };
+                if self.listed_by(party).any(|it| it.name == name && is_left(it)) {
+                    self.unlist(party, |it| it.name == name);
+                }
                 // The bank has left the terms that these were on. They stay gone if it returns to them.
                 self.decisions.keep_timing(bank, name, decision.value);
             }

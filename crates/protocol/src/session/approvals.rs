@@ -43,6 +43,9 @@ impl Ledger {
     ) -> Result<Option<String>, Rejected> {
         Rejected::NameTaken.unless(!self.names.contains(&terms.name))?;
         Rejected::Repeated.unless(self.listed_by(party).all(|own| own != terms))?;
+        let decision = self.decisions.get(bank, &Subject::Approval(terms.name.clone()));
+        let has_ended = decision.is_some_and(|it| it.ended);
+        Rejected::WrongPhase.unless(!(has_ended && self.is_unopened_query(terms)))?;
         let others = self.listed_by(party).filter(|own| own.name != terms.name);
         let is_by_order = self.is_by_order(bank, &terms.name);
         let places = if is_by_order { MAX_LISTED_APPROVALS } else { MAX_APPROVALS };

@@ -96,6 +96,12 @@ impl Ledger {
         }
     }
 
+    /// Whether these terms are of a query that could open, and has not done so in any epoch. A quorum's books are a
+    /// night's last consent, but a query has none. So a bank that ends its approval is not listed, although it is carried.
+    pub(crate) fn is_unopened_query(&self, terms: &Terms) -> bool {
+        terms.kept.is_query && !self.has_counted(terms) && self.miscounted(terms).is_none()
+    }
+
     /// Notes for each the latest time that a quorum has asked for.
     fn note_extensions(&mut self, committee: Committee) {
         for (name, proposal) in &self.carried {
