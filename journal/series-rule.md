@@ -29,7 +29,7 @@ Its state does not say where reviewed tables came from, and it took publications
 
 1. `upgrade stage` refuses until the state proves that the review was given under the terms in force, and the version passes today's measure: see `series/doubts.rs`.
 2. A sound review stays so until the terms change, which takes a quorum's new orders. The probe notes the bank's orders, and any other fails its test run: see `upgrade/series.rs`.
-3. So a running series crosses with its review. No night takes its publication until a quorum has measured that. If it fails, nights wait for a review, a sound publication or t+1 new copies.
+3. So a running series crosses with its review. No night takes its publication until a quorum has measured that. If it fails, nights wait for a review, a sound publication or t+1 new copies. A night that was due [is built again](bugs/series-switch-keeps-a-due-nights-tables.md).
 4. One with no version or no quorum of orders has no nights to miss, and keeps its review only with proof. Terms that change after the test run are such, as 0.4.0 takes no version then.
 
 | Option | Why not |

@@ -750,7 +750,11 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [series-stated-limit-as-sum](series-stated-limit-as-sum.md) | A stated group limit was taken for a sum |
 | [series-summary-of-other-tables](series-summary-of-other-tables.md) | `schedule set` summed up other tables than it gave |
 | [series-summed-group-limits](series-summed-group-limits.md) | A moved cell stayed in its group, but its limit moved |
+| [series-staging-passes-an-old-publication](series-staging-passes-an-old-publication.md) | A publication from earlier terms passed the staging |
 | [series-switch-drops-the-publication](series-switch-drops-the-publication.md) | The switch from 0.4.0 dropped the publication in force |
+| [series-switch-drops-waiting-copies](series-switch-drops-waiting-copies.md) | The switch dropped the tables that banks had given with new terms |
+| [series-switch-keeps-a-due-nights-tables](series-switch-keeps-a-due-nights-tables.md) | A night that was due at the switch ran on tables that release 6 refuses |
+| [series-switch-revives-a-refused-publication](series-switch-revives-a-refused-publication.md) | A refused publication came back over the banks' own tables |
 | [series-switch-misjudges-until-agreed](series-switch-misjudges-until-agreed.md) | The switch from 0.4.0 misjudged a bank's `--until-agreed` |
 | [series-table-along-bank](series-table-along-bank.md) | A table along `bank` blocked the night after a change of members |
 | [series-tables-change-scale](series-tables-change-scale.md) | Tables were read at another scale |

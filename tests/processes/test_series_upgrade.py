@@ -3,9 +3,10 @@
 import pytest
 from consortium import CATALOGUE, Consortium, Node, each, utc
 from releases import LAST_RELEASE, OWN, Package, built, is_outdated, stage, wait
-from test_series_terms import CUTOFF, TONIGHT, Series, is_open, scheduled, state
+from test_series_terms import CUTOFF, DAY, TONIGHT, Series, is_open, scheduled, state
 
 CHECK_FAILED = 6
+GROUP_LIMITS = "cell,group,limit,group_limit\n"
 
 
 @pytest.fixture
@@ -110,6 +111,59 @@ def test_a_publication_that_now_needs_reviews_stops_a_staging_and_waits_for_them
     series.alder.ok("terms", TONIGHT, "--out", series.consortium.root / "terms")
     tables = [it.read_text() for it in (series.consortium.root / "terms").glob("*.csv")]
     assert "kind,limit,weight\nfeb,50,1\n" in tables
+
+
+@pytest.mark.parametrize("ends_by", ["review", "copies"])
+def test_a_night_that_was_open_waits_for_the_measure_too(series: Series, ends_by: str) -> None:
+    def catalogue(moved: str, limit: str) -> list[object]:
+        rows = f"a,g,10,{limit}\nb,g,10,{limit}\nc,h,10,15\n"
+        rows += f"d,{moved},10,{limit if moved == 'g' else 15}\n"
+        return ["--catalogue", series.consortium.write("c.csv", f"{GROUP_LIMITS}{rows}")]
+
+    terms = ["--follow", "alder", "--currency", "USD", "--max-change-percent", 100]
+    series.follow(*terms[2:], *catalogue("h", "15"))
+    # A restart would stage again, so the night becomes due by itself.
+    series.clock.set(CUTOFF - 3600 - 45, series.nodes)
+    stage(series.nodes, OWN)
+    assert series.publish(*catalogue("g", "")).returncode == 0
+    series.until(is_open)
+    assert vote(series) == [0] * 3
+    wait(series.nodes, OWN)
+    series.until(is_held)
+    if ends_by == "review":
+        series.review()
+    else:
+        series.order(*terms, *catalogue("g", "16"), nodes=series.nodes[1:])
+    limit = {"review": "30.00", "copies": "16.00"}[ends_by]
+    assert f"d,g,10.00,{limit}" in series.opened_on("catalogue.csv")
+
+
+@pytest.mark.parametrize("is_newer", [False, True], ids=["same", "newer"])
+def test_a_night_that_was_open_is_reported_on_the_tables_that_it_runs_on(
+    series: Series, is_newer: bool
+) -> None:
+    def publish(limit: str) -> None:
+        path = series.consortium.write("c.csv", CATALOGUE.replace("250.00", limit))
+        assert series.publish("--catalogue", path).returncode == 0
+
+    series.follow(*series.consortium.clearing, "--max-change-percent", 100)
+    publish("260.00")
+    series.become_due()
+    series.until(is_open)
+    if is_newer:
+        publish("270.00")
+    switch(series)
+    series.nodes.pop().kill()
+    assert ("270.00" if is_newer else "260.00") in series.opened_on("catalogue.csv")
+    series.consortium.file(TONIGHT, series.nodes)
+    series.clock.set(CUTOFF + 1, series.nodes)
+    said = series.alder.json("report", TONIGHT, "--wait")["publication"]
+    assert (said["revision"], said["age"]) == (series.revision, 0)
+    series.clock.set(CUTOFF + DAY - 3000, series.nodes)
+    series.until(lambda node: node.session("n-2030-01-02").get("phase") == "open")
+    series.consortium.file("n-2030-01-02", series.nodes)
+    series.clock.set(CUTOFF + DAY + 1, series.nodes)
+    assert series.alder.json("report", "n-2030-01-02", "--wait")["publication"]["age"] == 1
 
 
 def test_an_order_that_lags_passes_the_test_run(series: Series) -> None:

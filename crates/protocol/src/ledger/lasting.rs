@@ -155,7 +155,8 @@ impl Ledger {
         } = lasting;
         decisions.keep_members(roster);
         for (prefix, series) in series.iter_mut().filter(|_| is_released) {
-            Arc::make_mut(series).drop_doubts(&decisions, prefix, roster.committee());
+            let is_used = |name: &str| names.usage(name).is_some();
+            Arc::make_mut(series).drop_doubts(&decisions, prefix, roster.committee(), is_used);
         }
         let mut ledger = Self {
             names: Names::after(names),

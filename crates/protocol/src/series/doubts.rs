@@ -7,10 +7,10 @@
 use super::{
     day::Day,
     documents::Document,
-    state::{Hold, Order, Publication, Series, Signer},
+    state::{Hold, Order, Publication, Series, Signer, Version},
 };
-use crate::{Limits, decisions::Decisions};
-use tidewater_base::{Committee, Disk, Revision, Roster};
+use crate::{Ledger, Limits, decisions::Decisions};
+use tidewater_base::{Committee, Disk, Release, Revision, Roster};
 
 type Orders<'a> = [(&'a str, Revision, Order)];
 
@@ -26,10 +26,12 @@ impl Series {
     ) -> Result<(), String> {
         let afresh = Self { version: None, former: self.last_in_force(), ..self.clone() };
         let Some(candidate) = self.terms.publisher.and(afresh.candidate()) else { return Ok(()) };
-        if !was_proven
-            && self.is_in_doubt(&Vec::from_iter(decisions.orders(prefix)), roster.committee())
-        {
+        let (orders, committee) = (Vec::from_iter(decisions.orders(prefix)), roster.committee());
+        if !was_proven && self.is_in_doubt(&orders, committee) {
             return Err("its tables may have been reviewed under earlier terms".into());
+        }
+        if !was_proven && self.may_be_left_over(&candidate.version, &orders, committee) {
+            return Err("its tables may have been published under earlier terms".into());
         }
         let Some(version) = &self.version else { return Ok(()) };
         let loaded = candidate.documents().into_iter().filter_map(|it| Document::load(disk, it));
@@ -62,16 +64,17 @@ impl Series {
         decisions: &Decisions,
         prefix: &str,
         committee: Committee,
+        is_used: impl Fn(&str) -> bool,
     ) {
         let (orders, terms) = (Vec::from_iter(decisions.orders(prefix)), self.terms);
         if self.may_have_returned(decisions, prefix, committee) {
             let others = orders.iter().filter(|it| it.2.terms != terms);
             self.had_quorum.extend(others.map(|(bank, revision, _)| (bank.to_string(), *revision)));
         }
-        self.spend(decisions, prefix, |order| order.terms != terms);
         // Terms that came after the test run have no version, as none comes so close to a switch.
         if self.version.is_none() || orders.len() < committee.quorum() {
             (self.former, self.version) = (self.last_in_force(), None);
+            self.raise_floor();
             if terms.publisher.is_none() || self.is_in_doubt(&orders, committee) {
                 (self.reviewed, self.carried, self.former) = (None, None, None);
             }
@@ -90,7 +93,8 @@ impl Series {
             listed.signature = None;
         }
         let last = self.last.as_ref().map(|night| &night.name);
-        self.nights.retain(|night| Some(&night.name) <= last);
+        // The others are fixed again, and so are approved again.
+        self.nights.retain(|night| Some(&night.name) <= last && is_used(&night.name));
     }
 
     /// Whether the orders with other terms may be those that stayed, when a quorum came back to the ones in force.
@@ -113,6 +117,18 @@ impl Series {
             && !self.has_own_reviews(reviewed, orders, committee)
     }
 
+    /// Whether a publication may be older than the banks' copies that it lies over.
+    fn may_be_left_over(&self, version: &Version, orders: &Orders, committee: Committee) -> bool {
+        let Version { publication, reviewed } = version;
+        let has_published_them = |(bank, revision, order): &(&str, Revision, Order)| {
+            (order.terms, order.terms.publisher) == (self.terms, Some(Signer::member(bank)))
+                && (*revision, order.tables) == (reviewed.revision, Some(reviewed.tables))
+        };
+        publication.tables != reviewed.tables
+            && !orders.iter().any(has_published_them)
+            && ![reviewed, publication].iter().any(|it| self.has_own_reviews(it, orders, committee))
+    }
+
     /// Whether the reviews that a publication counts by were given under the terms in force.
     fn has_own_reviews(&self, it: &Publication, orders: &Orders, committee: Committee) -> bool {
         // The nights end with their terms. While it was unreviewed at one, it had t reviews at most.
@@ -129,5 +145,21 @@ impl Series {
         };
         let firsts = orders.iter().filter(|order| (order.1, order.2.terms) == (first, self.terms));
         follows_a_night || it.revision >= first && firsts.count() >= committee.quorum()
+    }
+}
+
+impl Ledger {
+    /// The series of a [carried](Self::carried) night, with its prefix, if orders may have built that night under
+    /// release 5. No quorum has measured those tables, so the orders build it again, on the version in force.
+    pub(crate) fn rebuilding(&self, roster: &Roster, night: &str) -> Option<(&String, &Series)> {
+        let has_crossed = roster.upgrade().is_some_and(|it| it.from == Release::FIRST_TO_STAGE)
+            && self.successor.is_none();
+        let mut all = self.series.iter().map(|(prefix, series)| (prefix, &**series));
+        all.find(|(prefix, series)| {
+            self.carried.contains_key(night)
+                && Day::of_night(prefix, night).is_some()
+                && series.terms.publisher.is_some()
+                && (has_crossed || series.hold.is_some())
+        })
     }
 }

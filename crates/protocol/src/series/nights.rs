@@ -35,7 +35,8 @@ impl Series {
             name: name.to_owned(),
             revision,
             tables: version.tables(),
-            age: last.map_or(0, |night| night.nights),
+            // A night that a change of epoch has dropped does not count itself.
+            age: last.map_or(0, |it| it.nights.saturating_sub((it.name == name).into())),
             outdated: self.newest().is_some_and(|it| it.revision > revision),
             refusers: [].into(),
             proposal: None,

@@ -96,6 +96,9 @@ impl Series {
         };
         // Banks have given these since the terms changed, so they are newer than what came across.
         let is_unpublished = new.revision == Revision::IMPORTED;
+        if is_unpublished && self.is_held() {
+            self.raise_floor();
+        }
         if is_unpublished || is_by_copy && Some(new.revision) <= self.floor() {
             self.publications.iter_mut().for_each(|listed| listed.reviewers.clear());
             (self.version, self.former, self.hold) = (None, None, None);

@@ -80,7 +80,7 @@ impl Series {
         self.had_quorum.extend(ended.map(|(bank, revision, _)| (bank.to_owned(), revision)));
         self.spend(decisions, prefix, |order| order.terms != terms);
         let carried = self.carried_to(terms, decisions, prefix, t);
-        self.floors.extend(self.terms.publisher.zip(self.highest_revision()));
+        self.raise_floor();
         let Self { floors, spent, had_quorum, last, .. } = self;
         let mut new = Self { terms, floors, spent, had_quorum, last, ..Self::default() };
         if terms.publisher.is_some() {
@@ -97,6 +97,11 @@ impl Series {
             new.forget_baseline();
         }
         new
+    }
+
+    /// Keeps all that has been published so far from coming into force without reviews.
+    pub(super) fn raise_floor(&mut self) {
+        self.floors.extend(self.terms.publisher.zip(self.highest_revision()));
     }
 
     pub(super) fn forget_baseline(&mut self) {

@@ -293,3 +293,47 @@ fn tables_with_other_declarations_give_no_night_and_keep_no_sound_ones_out() {
     rig.offer(&sound, &[]).unwrap();
     assert_eq!(tonight(&rig), Some(sound));
 }
+
+#[test]
+fn a_refused_publication_does_not_come_back_over_the_banks_copies() {
+    let mut rig = Rig::usual("limits");
+    force(&mut rig, &tables(USUAL, 20));
+    switch(&mut rig);
+    // It is within the publisher's limits of these.
+    rig.order(0..3, Some(&tables(USUAL, 19)));
+    rig.check().unwrap();
+    assert_eq!(rig.job(), tables(USUAL, 19));
+    rig.offer(&tables(USUAL, 18), &[]).unwrap();
+    assert_eq!(rig.job(), tables(USUAL, 18));
+}
+
+#[test]
+fn copies_that_wait_for_their_terms_cross() {
+    let mut rig = Rig::usual("limits");
+    rig.order(0..7, None);
+    rig.terms.cold = true;
+    rig.order(0..2, Some(&tables(USUAL, 9)));
+    switch(&mut rig);
+    rig.order(2..3, Some(&tables(USUAL, 9)));
+    rig.order(3..5, None);
+    rig.check().unwrap();
+    assert_eq!(rig.job(), tables(USUAL, 9));
+}
+
+#[test]
+fn a_publication_over_copies_crosses_only_if_it_has_followed_a_night() {
+    for is_later in [false, true] {
+        let mut rig = Rig::usual("limits");
+        rig.terms.cold = true;
+        rig.order(0..7, Some(&tables(USUAL, 9)));
+        rig.check().unwrap();
+        let series = Arc::make_mut(rig.bench.ledger.series.get_mut(PREFIX).unwrap());
+        series.publications.clear();
+        if is_later {
+            rig.night("2030-01-09");
+        }
+        force(&mut rig, &tables(USUAL, 10));
+        rig.night("2030-01-10");
+        assert_eq!(goes_on(&mut rig), is_later);
+    }
+}
