@@ -27,9 +27,9 @@ def test_a_series_waits_for_a_night_that_is_not_due_yet(consortium: Consortium) 
     assert reads(alder) == {EARLIER: [], utc("nightly-%F", cutoff): [reader]}
 
 
-@pytest.mark.parametrize("is_cleared", [False, True])
+@pytest.mark.parametrize(("is_cleared", "at_once"), [(False, 1), (True, 1), (True, 2)])
 def test_a_series_waits_on_while_the_order_that_it_reads_is_set_again(
-    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, is_cleared: bool
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, is_cleared: bool, at_once: int
 ) -> None:
     clock, cutoff = Clock(monkeypatch, consortium.root), time.time() + 7200
     alder, *_ = nodes = consortium.found()
@@ -37,10 +37,10 @@ def test_a_series_waits_on_while_the_order_that_it_reads_is_set_again(
     nightly = [*order("nightly", cutoff, 60), *consortium.clearing, "--keep", "1d"]
     rolling = [*order("rolling", cutoff + 5, 180, None), *total(consortium), *LAST]
     each(lambda node: (node.ok(*nightly), node.ok(*rolling)), nodes)
-    for node in nodes:
+    for some in (nodes[first : first + at_once] for first in range(0, len(nodes), at_once)):
         if is_cleared:
-            node.ok("schedule", "clear", "nightly")
-        node.ok(*nightly, "--revision", 3)
+            each(lambda node: node.ok("schedule", "clear", "nightly"), some)
+        each(lambda node: node.ok(*nightly, "--revision", 3), some)
     clock.set(cutoff - 3000, nodes)
     opened(nodes, reader := utc("rolling-%F", cutoff + 5))
     assert reads(alder) == {EARLIER: [], utc("nightly-%F", cutoff): [reader]}
@@ -71,14 +71,27 @@ def test_a_series_newest_night_goes_by_its_time_and_is_never_tomorrows(
 ) -> None:
     nodes, now = consortium.found(), time.time()
     job = [*consortium.clearing, "--keep", "1d"]
-    morning, evening, tomorrow = f"{EARLIER}-0900", EARLIER, "nightly-2020-01-02"
+    morning, evening, tomorrow = f"{EARLIER}-0900", EARLIER, utc("nightly-%F", now + 86_400)
     for name, cutoff in (morning, at(now + 3600)), (evening, at(now + 7200)), (tomorrow, []):
         consortium.open(name, nodes, [*job, *cutoff])
         opened(nodes, name)
-    reader = "rolling-2020-01-01"
+    reader = utc("rolling-%F", now)
     consortium.open(reader, nodes, [*total(consortium), *LAST, *at(now + 9000)])
     opened(nodes, reader)
-    assert reads(nodes[0]) == {morning: [], evening: [reader], tomorrow: []}
+    # The date in a query's name is not its day.
+    consortium.open(query := "stress-2008-09-15", nodes, [*total(consortium), *LAST])
+    opened(nodes, query)
+    assert reads(nodes[0]) == {morning: [], evening: [reader], tomorrow: [query]}
+
+
+def test_nights_are_read_as_named_while_one_has_no_time(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    for name, cutoff in ("friday", at(time.time() + 3600)), ("thursday", []):
+        consortium.open(name, nodes, [*consortium.clearing, "--keep", "1d", *cutoff])
+        opened(nodes, name)
+    job = [*total(consortium), "--read", "thursday", "--read", "friday", "--preview"]
+    summary = alder.ok("approve", "query", *job)
+    assert summary.index("thursday") < summary.index("friday")
 
 
 def test_nights_with_manual_cutoffs_are_read_in_the_order_of_their_results(

@@ -1,11 +1,14 @@
 //! Which nights a session reads. All of it comes from the ledger, so banks' terms agree.
 
-use super::nights::description;
+use super::{
+    nights::description,
+    sorting::{Facts, in_order},
+};
 use crate::{
     api::{Code, Nights, Problem, Program, Scheduled, cutoff_unix_s},
     hub::{Hub, View, unix_ms},
     names::check_name,
-    series::{Series, date_in, has_time, is_night_of, utc_date},
+    series::{Series, is_night_of, utc_date},
     standing::LOOK_BACK_S,
 };
 use std::{collections::BTreeSet, sync::Arc};
@@ -50,12 +53,14 @@ pub(crate) fn chosen(view: &View, proposal: &Proposal) -> Vec<(String, Option<Di
         Some(last) => newest(view, proposal, &last),
         None => {
             let mut names = named(proposal);
-            // Those that have no time yet come last, as they were named.
-            names.sort_by_cached_key(|name| {
-                let mut kept = view.engine.kept.iter().enumerate();
-                let night = kept.find(|(_, it)| it.name == *name);
-                night.and_then(|(at, it)| Some((it.time?, at))).unwrap_or((u64::MAX, 0))
-            });
+            let place = |name: &String| {
+                let at = view.engine.kept.iter().position(|it| it.name == *name)?;
+                Some((view.engine.kept[at].time?, at))
+            };
+            // Until each has a time, only the approver knows their order.
+            if names.iter().all(|name| place(name).is_some()) {
+                names.sort_by_cached_key(place);
+            }
             names
         }
     };
@@ -79,15 +84,21 @@ fn newest(view: &View, proposal: &Proposal, last: &Last) -> Vec<String> {
         cutoff.or(view.session(name).map(|it| it.cutoff))
     };
     let own = &*proposal.name;
-    let own_date = Series::of(own).date.map_or_else(|| utc_date(own_s), Into::into);
+    // An order's night has its own day in its name. Another name's date says nothing.
+    let own_date = Series::of(own).date.filter(|date| {
+        proposal.cutoff != Cutoff::Manual && **date >= *utc_date(own_s.saturating_sub(86_400))
+    });
+    let kept_time = |name: &str| view.kept(name)?.time;
     let is_earlier = |name: &str| match cutoff_of(name) {
         Some(Cutoff::At(cutoff_s)) => cutoff_s < own_s,
         // A name with no time may be its day's last.
         _ if is_night_of(own, &last.series) => {
             name < own || name.strip_prefix(own).is_some_and(|time| time.starts_with('-'))
         }
-        Some(Cutoff::Manual) => Series::of(name).date <= Some(&own_date),
-        None => true,
+        Some(Cutoff::Manual) if kept_time(name).is_none() => {
+            own_date.is_none_or(|date| Series::of(name).date <= Some(date))
+        }
+        _ => true,
     };
     let is_meant = |name: &&String| {
         is_night_of(name, &last.series)
@@ -106,13 +117,17 @@ fn newest(view: &View, proposal: &Proposal, last: &Last) -> Vec<String> {
     // Only results tell of the nights whose names the ledger has as digests, and a newcomer may lack them.
     let delivered = BTreeSet::from_iter(view.results.iter().map(|it| &it.name).filter(is_meant));
 
-    let time_of = |name: &str| {
+    let sealed = view.in_seal_order();
+    let facts = |name: &str| {
         let by_order = || scheduled.iter().find(|it| it.name == name).map(|it| it.cutoff_unix_s);
-        let kept = view.kept(name).and_then(|it| it.time);
-        kept.or_else(|| cutoff_of(name).map_or_else(by_order, cutoff_unix_s))
+        let cutoff_s = cutoff_of(name).map_or_else(by_order, cutoff_unix_s);
+        let is_ahead = view.session(name).is_some() || !used.contains(name);
+        let seal = sealed.iter().rposition(|it| it.name == name);
+        let seal = seal.or(is_ahead.then_some(usize::MAX));
+        Facts { cutoff_s, time_s: cutoff_s.or(kept_time(name)), seal }
     };
     let all = opened.iter().chain(&to_come).chain(&delivered).copied();
-    let mut nights = in_order(all, &last.series, time_of);
+    let mut nights = in_order(all, &last.series, facts);
     let past = nights.iter().rposition(|it| opened.contains(it)).map_or(0, |at| at + 1);
     let later = nights.split_off(past).into_iter().map(|it| to_come.contains(it).then_some(it));
     nights.retain(|it| opened.contains(it) || delivered.contains(it));
@@ -122,22 +137,6 @@ fn newest(view: &View, proposal: &Proposal, last: &Last) -> Vec<String> {
     let mut names = Vec::from_iter((0..last.count).rev().map(night));
     names.reverse();
     names
-}
-
-/// Sorts a series' nights by their days and times. Names decide in a day with a time that is not known, unless one of
-/// them has none. The night whose time is not known then comes last: it is not kept, and no other may pass for it.
-fn in_order<'a>(
-    nights: impl Iterator<Item = &'a String>,
-    prefix: &str,
-    time_of: impl Fn(&str) -> Option<u64>,
-) -> Vec<&'a String> {
-    let mut nights = Vec::from_iter(BTreeSet::from_iter(nights));
-    for day in nights.chunk_by_mut(|a, b| date_in(a, prefix) == date_in(b, prefix)) {
-        if !has_time(day[0], prefix) || day.iter().all(|it| time_of(it).is_some()) {
-            day.sort_by_cached_key(|it| time_of(it).unwrap_or(u64::MAX));
-        }
-    }
-    nights
 }
 
 /// The nights that this bank's order has had or will have before this time, but for those that too many banks have called off.
@@ -239,25 +238,4 @@ fn reading(
         Vec::from_iter(nights.iter().rev().map(|(read, found)| (read.clone(), found.as_ref())));
     bind(Arc::make_mut(&mut proposal.job), &nights).map_err(Problem::invalid)?;
     Ok(proposal)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn sorted(nights: &[(&str, Option<u64>)]) -> Vec<String> {
-        let names = Vec::from_iter(nights.iter().map(|it| format!("n-2030-01-{}", it.0)));
-        let time_of = |name: &str| nights[names.iter().position(|it| it == name)?].1;
-        in_order(names.iter(), "n", time_of).into_iter().map(|it| it[10..].into()).collect()
-    }
-
-    #[test]
-    fn a_days_nights_go_by_their_times_and_a_missing_one_is_never_passed_over() {
-        let known = [("30", None), ("31", Some(2)), ("31-0900", Some(1)), ("31-1700", Some(3))];
-        assert_eq!(sorted(&known), ["30", "31-0900", "31", "31-1700"]);
-        assert_eq!(sorted(&[("31-0900", Some(2)), ("31-1700", Some(1))]), ["31-1700", "31-0900"]);
-        assert_eq!(sorted(&[("31-0900", None), ("31-1700", Some(1))]), ["31-0900", "31-1700"]);
-        assert_eq!(sorted(&[("31", None), ("31-0900", Some(1))]), ["31-0900", "31"]);
-        assert_eq!(sorted(&[("31", Some(1)), ("31-0900", None)]), ["31", "31-0900"]);
-    }
 }

@@ -2,6 +2,7 @@
 
 mod choice;
 mod nights;
+mod sorting;
 mod summary;
 
 pub(crate) use choice::{

@@ -41,6 +41,10 @@ pub(super) struct DueSession {
     night: Scheduled,
     /// When the series first had a version to offer it.
     since_s: Option<u64>,
+    /// Whether it has waited for a night that it reads.
+    has_waited: bool,
+    /// Since when the bank has had no order for that night's series.
+    lacking_s: Option<u64>,
     wanted: Option<Arc<Wanted>>,
     /// The terms that the order has approved. The session may open on some that it has just left.
     approved: BTreeSet<Digest>,
@@ -71,6 +75,8 @@ impl DueSession {
             order,
             night,
             since_s: None,
+            has_waited: false,
+            lacking_s: None,
             wanted: None,
             approved: BTreeSet::new(),
             refusal: None,
@@ -164,6 +170,7 @@ impl DueSession {
         if approved != Some(wanted.digest)
             && let Some(other) = self.awaited(&view, &wanted, committee, now_s)
         {
+            (self.has_waited, self.lacking_s) = (true, None);
             return Ok(Remark::note(format!("it waits for {other} to open, which it reads")));
         }
         // A liar can name a digest in terms that differ in all else, so each entry counts by itself.
@@ -173,9 +180,7 @@ impl DueSession {
         };
         if approved != Some(wanted.digest)
             && support(wanted.digest) <= committee.t()
-            && let Some(Last { series, .. }) = Last::of(&wanted.proposal.job)
-            && !view.given_orders().contains_key(&series)
-            && view.engine.series.decisions.orders(&series).count() >= committee.quorum()
+            && let Some(series) = self.unknown_timetable(&view, &wanted, committee, now_s)
         {
             let note = format!("it waits for the banks that know the timetable of {series}");
             return Ok(Remark::note(note));
@@ -236,9 +241,32 @@ impl DueSession {
         let is_query = declarations(&wanted.proposal.job.source).is_ok_and(|it| it.is_query());
         let until_s = match is_query || approvers(&other) >= committee.quorum() {
             true => cutoff_s.saturating_sub(LAST_CALL_S).max(since_s.midpoint(cutoff_s)),
-            false => (since_s + READERS_PATIENCE_S).min(since_s.midpoint(cutoff_s)),
+            false => self.end_of_patience(since_s),
         };
         (now_s < until_s).then_some(other)
+    }
+
+    /// The series that this night reads, while the bank may only be between two orders for it, or other banks know
+    /// better which of its nights is to come.
+    fn unknown_timetable(
+        &mut self,
+        view: &View,
+        wanted: &Wanted,
+        committee: Committee,
+        now_s: u64,
+    ) -> Option<String> {
+        let since_s = self.lacking_s.take().unwrap_or(now_s);
+        let series = Last::of(&wanted.proposal.job)?.series;
+        let is_run = view.engine.series.decisions.orders(&series).count() > committee.t();
+        if view.given_orders().contains_key(&series) || !(is_run || self.has_waited) {
+            return None;
+        }
+        self.lacking_s = Some(since_s);
+        (now_s < self.end_of_patience(since_s)).then_some(series)
+    }
+
+    fn end_of_patience(&self, since_s: u64) -> u64 {
+        (since_s + READERS_PATIENCE_S).min(since_s.midpoint(self.night.cutoff_unix_s))
     }
 
     /// Where this night's job comes from, once that is known.
