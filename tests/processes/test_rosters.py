@@ -6,7 +6,7 @@ import pytest
 from clock import Clock
 from consortium import PATIENCE, Consortium, Node, each, soon, start, utc
 from expected import expect
-from steps import everyone, propose, restore
+from steps import await_caught_up, everyone, propose, restore
 
 
 def test_a_bank_that_was_removed_while_away_gets_its_last_result(consortium: Consortium) -> None:
@@ -99,8 +99,17 @@ def test_one_wrong_clock_ends_no_approval_of_a_timed_change(consortium: Consorti
     assert soon(votes, PATIENCE)
     with pytest.MonkeyPatch.context() as environment:
         Clock(environment, consortium.root).set(time.time() + 86_400, [alder])
-    assert soon(lambda: not votes(), PATIENCE)
-    assert not soon(lambda: alder.json("status")["handover"] is None, 30)
+
+    def is_off() -> bool:
+        return any(abs(it["clock_skew_ms"] or 0) > 80e6 for it in alder.json("status")["peers"])
+
+    def has_stepped_back() -> bool:
+        """That would let nights open which wait for the change."""
+        handover = birch.json("status")["handover"]
+        return handover["stage"] == "proposed" and "alder" in handover["waiting_for"]
+
+    assert soon(is_off, PATIENCE) and await_caught_up(alder)
+    assert not soon(lambda: alder.json("status")["handover"] is None or has_stepped_back(), 30)
     alder.kill()
     start([alder])
     assert soon(votes, PATIENCE)
