@@ -252,7 +252,19 @@ pub(super) async fn submission(
     let deadline = Instant::now() + wait.duration()?;
     let mut views = hub.watch();
     loop {
-        let found = list(&hub, &name).await?.into_iter().find(|found| found.version == version);
+        let all = match list(&hub, &name).await {
+            // A slow node says so too, from the end of a night until it has the result.
+            Err(behind) if behind == Refusal::CatchingUp.into() => {
+                if Instant::now() >= deadline
+                    || timeout_at(deadline, views.changed()).await.is_err()
+                {
+                    return Err(behind);
+                }
+                continue;
+            }
+            all => all?,
+        };
+        let found = all.into_iter().find(|found| found.version == version);
         let found = found.ok_or_else(|| {
             Problem::new(
                 Code::NotFound,

@@ -102,6 +102,22 @@ fn a_night_is_extended_and_then_late_and_counts_every_book() {
     assert_eq!(code(client.extend("night", extended + 60)), Code::Closed);
 }
 
+/// A slow node is as unsure of its book between the end of a night and its own delivery of the result.
+#[test]
+fn a_wait_for_a_receipt_lasts_while_the_node_catches_up() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("night", CATALOGUE));
+    let filed = consortium.banks[3].file("night", "acme-fx,1\n");
+    consortium.banks[1..].iter_mut().for_each(Bank::stop);
+    consortium.banks[3].start();
+    let client = consortium.banks[3].client();
+    let (began, wait) = (std::time::Instant::now(), std::time::Duration::from_secs(2));
+    assert_eq!(code(client.wait_submission("night", filed.version, wait)), Code::Unavailable);
+    assert!(began.elapsed() >= wait, "it did not wait");
+    consortium.banks[1].start();
+    assert_eq!(client.wait_submission("night", filed.version, WAIT).unwrap(), filed);
+}
+
 /// The last bank is away, and never sees the cancellations under the roster that made them.
 #[test]
 fn a_cancelled_session_stays_cancelled_under_later_rosters() {
