@@ -603,6 +603,9 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [reader-lapses-its-late-night](reader-lapses-its-late-night.md) | A reading series made the night that it reads lapse |
 | [cancel-votes-withdrew-a-carried-nights-book](cancel-votes-withdrew-a-carried-nights-book.md) | Votes to cancel withdrew a book from a night that then ran |
 | [wait-for-a-receipt-broke-off](wait-for-a-receipt-broke-off.md) | A wait for a receipt broke off at a slow node |
+| [open-oldest-report-after-a-lost-disk](open-oldest-report-after-a-lost-disk.md) | After a lost disk the oldest report loses its changes |
+| [report-compared-with-a-backups-night](report-compared-with-a-backups-night.md) | A backup's night stood in for a discarded one, and a breach was `cured` |
+| [report-lost-a-late-correction-unwarned](report-lost-a-late-correction-unwarned.md) | After a restore a report lost `late-correction`, with no `damaged-notes` |
 | [simulator-blamed-sound-runs](simulator-blamed-sound-runs.md) | The simulator blamed sound runs |
 | [forgotten-part-outlives-a-copied-annex](forgotten-part-outlives-a-copied-annex.md) | A forgotten part stayed if its annex came in a copy |
 | [job-denies-an-approval-whose-terms-are-lost](job-denies-an-approval-whose-terms-are-lost.md) | After a lost disk, the job of an approved night exited 4 |

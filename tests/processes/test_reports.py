@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import pytest
 from consortium import (
     PATIENCE,
     Consortium,
@@ -358,3 +359,28 @@ def test_a_new_breach_is_not_continuing_after_a_restore(consortium: Consortium) 
     assert (changes(alder, "n-3", "cell"), warnings(alder, "n-3")) == (["new"], ["damaged-notes"])
     recover(alder)
     assert (changes(alder, "n-3", "cell"), warnings(alder, "n-3")) == (["new"], [])
+
+
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_a_late_correction_is_not_lost_in_silence(consortium: Consortium, has_backup: bool) -> None:
+    alder, *others = nodes = consortium.found()
+    draft = ["submit", "monday", consortium.book("300.00"), "--key", "ab" * 16]
+    consortium.open("monday", nodes)
+    alder.ok(*draft)
+    consortium.file("monday", others)
+    if has_backup:
+        alder.back_up()
+        start([alder])
+    consortium.finish("monday", nodes)
+    assert alder.answer("correct", "monday", consortium.book("400.00")).returncode == REFUSED
+    assert warnings(alder, "monday") == ["late-correction"]
+    # Its answer waits only briefly for the note's record.
+    alder.ok("recover", "--reseal")
+    alder.lose_disk()
+    start([alder])
+    alder.ok("status", "--wait")
+    if not has_backup:
+        alder.ok(*draft)
+    assert warnings(alder, "monday") == ["damaged-notes"]
+    alder.ok("recover", "--key", alder.folder / "keys/recovery.secret")
+    assert warnings(alder, "monday") == ["late-correction"]

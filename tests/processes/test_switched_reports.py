@@ -20,9 +20,11 @@ def changes(node: Node, night: str) -> set[str]:
     return {row["change"] for row in csv.DictReader(saved.read_text().splitlines())} - {""}
 
 
-def without_the_last_bank(consortium: Consortium, night: str, nodes: list[Node]) -> None:
+def without_the_last_bank(
+    consortium: Consortium, night: str, nodes: list[Node], book: Path | None = None
+) -> None:
     consortium.open(night, nodes)
-    consortium.file(night, nodes[:-1])
+    consortium.file(night, nodes[:-1], book)
     consortium.finish(night, nodes)
 
 
@@ -220,3 +222,23 @@ def test_a_breach_whose_night_is_discarded_stays_unconfirmed_after_a_lost_disk(
     alder.ok("report", "night-4")
     alder.ok("recover", "--key", alder.folder / "keys/recovery.secret")
     assert changes(alder, "night-4") == {"unconfirmed"}
+
+
+def test_a_backups_night_does_not_stand_in_for_a_later_one_that_is_discarded(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = Clock(monkeypatch, consortium.root)
+    clock.move(time.time() - 10 * DAY)
+    alder, *_ = nodes = consortium.found()
+    without_the_last_bank(consortium, "night-0", nodes, consortium.book("400.00"))
+    # A reseal returns once the node has looked over its results, and its records are stored.
+    alder.ok("recover", "--reseal")
+    alder.back_up()
+    start([alder])
+    discard_an_unconfirmed_breachs_night(consortium, nodes, clock)
+    alder.ok("recover", "--reseal")
+    alder.lose_disk()
+    start([alder])
+    alder.ok("recover", "--key", alder.folder / "keys/recovery.secret")
+    assert [alder.answer("result", it).returncode for it in ("night-0", "night-1")] == [0, REFUSED]
+    assert changes(alder, "night-2") == changes(alder, "night-3") == {"unconfirmed"}

@@ -100,11 +100,11 @@ fn alerts<'a>(table: &'a Table) -> impl Iterator<Item = Alerts> + 'a {
 }
 
 /// The result of the last cut-off before this session's, among those with its prefix. Where the
-/// names have no dates, the seals give the order. `fits` looks at a result in brief.
+/// names have no dates, the seals give the order. `fits` looks at a result in brief, unless it is gone.
 pub(super) fn previous_cutoff(
     hub: &Hub,
     name: &str,
-    fits: impl Fn(&Brief) -> bool,
+    fits: impl Fn(Option<&Brief>) -> bool,
 ) -> Result<Option<ResultSummary>, Problem> {
     let view = hub.view();
     let (mut results, own) = (view.in_seal_order(), Series::of(name));
@@ -132,7 +132,8 @@ pub(crate) fn night_before(
     before: usize,
     fits: impl Fn(&Brief) -> bool,
 ) -> Result<Option<ResultSummary>, Problem> {
-    if let Some(previous) = previous_cutoff(hub, name, &fits)? {
+    let fits = |brief: Option<&Brief>| brief.is_some_and(&fits);
+    if let Some(previous) = previous_cutoff(hub, name, fits)? {
         return Ok(Some(previous));
     }
     let view = hub.view();
@@ -144,10 +145,11 @@ pub(crate) fn night_before(
 fn last_fitting(
     hub: &Hub,
     results: &[&ResultSummary],
-    fits: impl Fn(&Brief) -> bool,
+    fits: impl Fn(Option<&Brief>) -> bool,
 ) -> Result<Option<ResultSummary>, Problem> {
     for &result in results.iter().rev().filter(|result| !result.abandoned).take(LOOK_BACK) {
-        if !has_expired(hub, result)? && fits(&brief(hub, result)?) {
+        let own = (!has_expired(hub, result)?).then(|| brief(hub, result)).transpose()?;
+        if fits(own.as_ref()) {
             return Ok(Some(result.clone()));
         }
     }

@@ -235,10 +235,12 @@ fn forget_since(hub: &Hub, night: &str) -> Result<(), Problem> {
 }
 
 fn night_before(hub: &Hub, night: &ResultSummary) -> Result<Option<ResultSummary>, Problem> {
-    let Some(name) = hub.transact(|disk| COMPARED_WITH.salvage(disk, &night.index))? else {
-        return previous_cutoff(hub, &night.name, |it| it.is_clearing);
+    let previous = match hub.transact(|disk| COMPARED_WITH.salvage(disk, &night.index))? {
+        Some(name) => name.and_then(|name| hub.view().result(&name).cloned()),
+        // A backup may have older nights than one that is gone, and none of those stands in for it.
+        None => previous_cutoff(hub, &night.name, |it| it.is_none_or(|it| it.is_clearing))?,
     };
-    match name.and_then(|name| hub.view().result(&name).cloned()) {
+    match previous {
         Some(previous) if !has_expired(hub, &previous)? => Ok(Some(previous)),
         _ => Ok(None),
     }

@@ -111,6 +111,10 @@ impl Noted {
         self.notes.values().any(|note| matches!(note, Note::Filed { book, .. } if book == id))
     }
 
+    pub fn has_serial(&self, serial: u64) -> bool {
+        self.notes.contains_key(&serial)
+    }
+
     /// The highest revision that was filed.
     pub fn filed(&self) -> Option<Revision> {
         let filed = |note: &Note| match note {

@@ -15,6 +15,7 @@ use crate::{
 };
 use std::sync::Arc;
 use tidewater_base::{Release, Revision};
+use tidewater_protocol::records::{Bucket, Head, Kind};
 use tokio::runtime::Handle;
 
 /// The worst first. It must run off the runtime's threads.
@@ -25,6 +26,8 @@ pub(crate) fn warnings(
 ) -> Result<Vec<Warning>, Problem> {
     let view = hub.view();
     let (bank, name) = (view.service()?.bank(), &summary.name);
+    // These come first, since a note is on the disk before it has a record.
+    let recorded = Handle::current().block_on(recorded_notes(hub, summary))?;
     let noted = hub.transact(|disk| Noted::read(disk, name))?;
     let mut warnings = Vec::new();
     let mut warn = |kind, text| warnings.push(Warning { kind, text });
@@ -65,6 +68,7 @@ pub(crate) fn warnings(
         // Earlier releases did not note every book.
         lacks_notes |= (is_unnoted || noted.filed() < Some(counted))
             && view.release_of(summary.roster) >= Some(Release::FIRST_TO_STAGE);
+        lacks_notes |= !recorded.iter().all(|serial| noted.has_serial(*serial));
         let set_aside = own.counted.iter().flat_map(|own| noted.set_aside(&own.id));
         for SetAside { rows, gross } in set_aside.filter(|table| table.rows > 0) {
             let rows = if *rows == 1 { "1 row".into() } else { format!("{rows} rows") };
@@ -77,7 +81,7 @@ pub(crate) fn warnings(
     }
     if lacks_notes {
         let text = "This node's disk lacks its notes on this night, or has damaged them, so warnings may be missing. \
-                    `tidewater recover` brings them back, or else submit the same book again.";
+                    `tidewater recover` brings them back.";
         warn(WarningKind::DamagedNotes, text.into());
     }
     if let Some(edition) = publication(hub, summary)?.filter(|it| it.age > 0 || it.outdated) {
@@ -92,6 +96,18 @@ pub(crate) fn warnings(
         warn(WarningKind::NotKept, text.into());
     }
     Ok(warnings)
+}
+
+/// The serials of the notes on a result that have a record, whichever disk made them.
+async fn recorded_notes(hub: &Hub, result: &ResultSummary) -> Result<Vec<u64>, Problem> {
+    let bucket = Bucket::of(result.roster, &result.name);
+    let serial = move |head: Head| match head.name.kind {
+        Kind::Note(serial) if head.name.bucket == bucket => Some(serial),
+        _ => None,
+    };
+    let view = hub.view();
+    let all = view.service()?.query(|engine, _| engine.records().sealed()).await?;
+    Ok(all.into_iter().filter_map(serial).collect())
 }
 
 /// The publication that a night ran on, if orders approved it on one.
