@@ -318,3 +318,52 @@ def test_a_query_that_is_due_takes_the_disk_of_a_holiday(consortium: Consortium,
     consortium.open("query", nodes, query)
     assert table(alder, "query", "over")
     assert "lapsed" in alder.answer("result", "sunday").stderr
+
+
+def test_orders_that_split_the_banks_disks_both_run(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = Clock(monkeypatch, consortium.root)
+    alder, *_ = nodes = consortium.found()
+    job = [*catalogue_of(consortium, 70_000), "--disclose", "cells", "--currency", "USD"]
+    offer((alder.json("approve", "x", "--preview", *job)["cost"]["disk_bytes"] >> 20) + 1, nodes)
+    layout = consortium.write("own-layout.txt", "gross = 1..99\ncurrency = USD\n")
+    cutoffs = {"early": time.time() + HOUR, "late": time.time() + 2 * HOUR}
+    early, late = (utc(f"{prefix}-%F", cutoff) for prefix, cutoff in cutoffs.items())
+
+    def has(node: Node, night: str) -> bool:
+        return night in [it["name"] for it in node.json("status")["sessions"]]
+
+    for half, night, prefixes in [
+        (nodes[:2], early, "early late"),
+        (nodes[2:], late, "late early"),
+    ]:
+        for prefix in prefixes.split():
+            everyone(half, *order(prefix, cutoffs[prefix], 180, layout), *job)
+            assert all(soon(lambda it=it, name=night: has(it, name), PATIENCE) for it in half)
+    for node in nodes:
+        assert soon(lambda it=node: "beside the sessions" in it.log.read_text(), PATIENCE)
+
+    clock.set(cutoffs["early"] + 60, nodes)
+    assert all(soon(lambda it=it: has(it, late), 90) for it in nodes)
+    everyone(nodes, "watch", late, "--until", "open")
+    everyone(nodes, "cancel", late)
+    assert all(soon(lambda it=it: has(it, early), PATIENCE) for it in nodes)
+    everyone(nodes, "watch", early, "--until", "open")
+
+
+def test_a_session_that_a_small_node_leaves_out_holds_up_no_restore(consortium: Consortium) -> None:
+    *others, dogwood = nodes = consortium.found()
+    dogwood.kill()
+    dogwood.configure(disk_mib="12")
+    start([dogwood])
+    consortium.night("monday", nodes, [*consortium.clearing, "--keep", "1d"])
+    await_kept(nodes, ["monday"])
+    source = (
+        "axis i = 2000000\ninput x[i]: integer in 0 .. 99999999\noutput total: integer = sum(x)"
+    )
+    consortium.open("large", others, ["--program", consortium.write("large.tw", source)])
+    consortium.file("large", others, consortium.write("x.csv", "i,x\n0,1\n"))
+    dogwood.lose_disk()
+    start([dogwood])
+    assert soon(lambda: held(dogwood) == {"monday": True}, 90)

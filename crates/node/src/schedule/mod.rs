@@ -163,8 +163,12 @@ fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
             |name: &&String| view.engine.series.decisions.callers(name, series.terms) > 0;
         waiting.extend(due.clone().filter(is_called));
     }
-    // Each try compiles the job, so those that it owes take turns.
-    waiting.extend(due.filter(|name| is_owed(view, order, name) && !view.has_run(name)).take(1));
+    // Those that it owes take turns behind the next, which would take their disk. Each try compiles the job.
+    let next = order.upcoming(view, now_s);
+    if now_s < next.approval_unix_s || view.has_run(&next.name) {
+        let owed = due.filter(|name| is_owed(view, order, name) && !view.has_run(name));
+        waiting.extend(owed.take(1));
+    }
     // After a switch, nobody may have offered the terms of its own approval yet.
     let own = Vec::from_iter(view.engine.decisions.approvals().map(|it| it.0.to_owned()));
     waiting.extend(&own);
@@ -174,7 +178,6 @@ fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
         let late_s = now_s.checked_sub(night.cutoff_unix_s);
         late_s.is_some_and(|late_s| late_s <= LATEST_JOIN_S || view.opened.contains(&night.name))
     };
-    let next = order.upcoming(view, now_s);
     let grace_s = match waiting.contains(&&next.name) {
         true if view.opened.contains(&next.name) => u64::MAX,
         true => LATEST_JOIN_S,

@@ -62,11 +62,13 @@ struct Wanted {
     digest: Digest,
 }
 
-/// Whether this order has tried to approve a night, and its node has so far refused.
+/// Whether this order has tried to approve a night, and its node has refused that, or has dropped the approval.
 pub(super) fn is_owed(view: &View, order: &Standing, name: &str) -> bool {
     let said = |subject| view.engine.decisions.latest(&subject);
-    said(Subject::Due(name.into())).and_then(Decision::in_force) == Some(order.digest)
-        && said(Subject::Approval(name.into())).is_none()
+    let is_own = |due: Decision| !due.ended && due.in_force().is_none_or(|it| it == order.digest);
+    said(Subject::Due(name.into())).is_some_and(is_own)
+        && said(Subject::Approval(name.into()))
+            .is_none_or(|it| !it.ended && it.in_force().is_none())
 }
 
 impl DueSession {

@@ -38,7 +38,7 @@ pub enum Subject {
     /// The vote to give up the annex of the sealed session of this name, and what it keeps.
     Forget(String),
     /// That a series' night is due for approval, by the digest of the standing terms. Without a publisher it is by
-    /// that of the bank's order, whose approval the node has refused for now.
+    /// that of the bank's order, whose approval the node has refused for now, or by nothing if that has made way.
     Due(String),
 }
 

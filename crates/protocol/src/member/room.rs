@@ -12,7 +12,7 @@ use crate::{
         cx::{Cx, Timer},
         waits::Wait,
     },
-    ledger::{Lot, LotUse, Session},
+    ledger::{Dealing, Lot, LotUse, Session},
     session::Motion,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -106,7 +106,11 @@ impl Room {
         if cx.ledger.budget.bytes(cx.committee).is_some_and(|budget| budget <= disk) {
             return disk;
         }
-        let taken = cx.ledger.sessions.values().map(|session| {
+        // One that it leaves out takes none, unless it had stored some of its books by then.
+        let has_stored = |it: &Dealing| (it.acks - it.seeded).contains(cx.me);
+        let sessions = cx.ledger.sessions.values();
+        let own = sessions.filter(|it| self.has(it) || it.avss.dealings.values().any(has_stored));
+        let taken = own.map(|session| {
             let run = if self.has(session) { session.to_run(cx.committee) } else { 0 };
             session.charge(cx.committee).saturating_add(run)
         });

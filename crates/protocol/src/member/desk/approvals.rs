@@ -28,13 +28,23 @@ impl Desk {
     ) -> Result<Reply, Refusal> {
         let (terms, encoded) = self.check_approval(cx, proposal)?;
         check_counts(cx, &terms)?;
-        self.check_disk_to_wait(cx, &terms)?;
+        let displaced = self.displaced_by(cx, &terms)?;
         let command = decide(Subject::Approval(terms.name.clone()), Value::Digest(terms.proposal));
         let is_by_hand =
             matches!(command, decisions::Command::Start(_, it, _) if it > Revision::IMPORTED);
-        let in_the_way = self.in_the_way(cx, &terms.name, is_by_hand)?;
+        let in_the_way = match displaced.is_empty() {
+            true => Vec::from_iter(self.in_the_way(cx, &terms.name, is_by_hand)?),
+            false => displaced.clone(),
+        };
         let reply = cx.decide(command)?;
-        if let Some((oldest, standing)) = in_the_way {
+        // Their orders try them again, even if every bank has dropped them.
+        for name in displaced.iter().filter_map(|(subject, _)| subject.night()) {
+            let due = Subject::Due(name.to_owned());
+            if cx.decisions().latest(&due).is_none() {
+                drop(cx.decide(decisions::Command::Start(due, Revision::FIRST, Value::Nothing)));
+            }
+        }
+        for (oldest, standing) in in_the_way {
             tracing::warn!(%oldest, "dropped the approval of a session that never opened");
             // If it has changed meanwhile, the ledger's list makes room by itself.
             drop(cx.decide(decisions::Command::Amend(oldest, standing, Value::Nothing)));
@@ -94,10 +104,32 @@ impl Desk {
                 format!("{MAX_APPROVALS} approved sessions await a quorum already; cancel one");
             return if has_kept_place { Ok(None) } else { Err(Refusal::Invalid(full)) };
         };
-        let subject = Subject::Approval(oldest);
-        let own = cx.decisions();
-        let settled = own.logged(&subject).filter(|_| own.pending(&subject).is_none());
-        Ok(Some((subject, settled.ok_or(Refusal::CatchingUp)?)))
+        settled_approval(cx, oldest).map(Some)
+    }
+
+    /// The approvals that must go before these terms have the disk. Those are its orders' earlier nights that are past
+    /// their cut-offs with no quorum. Banks that had each approved one of two would otherwise wait for ever.
+    fn displaced_by(&self, cx: &Cx, terms: &Terms) -> Result<Vec<(Subject, Decision)>, Refusal> {
+        if self.check_disk_to_wait(cx, terms, &[]).is_ok() {
+            return Ok(Vec::new());
+        }
+        let (own, now) = (cx.decisions(), cx.clock.unix.as_secs());
+        let gives_way = |other: &&Terms| {
+            let (Cutoff::At(theirs), Cutoff::At(time)) = (other.cutoff, terms.cutoff) else {
+                return false;
+            };
+            let decision = own.latest(&Subject::Approval(other.name.clone()));
+            let mut listed = cx.ledger.approvals.iter();
+            theirs <= now
+                && (theirs, &other.name) < (time, &terms.name)
+                && decision.is_some_and(|it| it.revision == Revision::IMPORTED && !it.ended)
+                && !cx.ledger.names.contains(&other.name)
+                && !cx.ledger.carried.contains_key(&other.name)
+                && !listed.any(|(it, by)| it == *other && by.len() >= cx.committee.quorum())
+        };
+        let earlier = Vec::from_iter(self.consent.approvals.values().filter(gives_way));
+        self.check_disk_to_wait(cx, terms, &earlier)?;
+        earlier.into_iter().map(|it| settled_approval(cx, it.name.clone())).collect()
     }
 
     /// Takes books on these terms from now on, under the bank's latest decision on them.
@@ -241,6 +273,13 @@ impl Desk {
             }
         }
     }
+}
+
+/// The bank's approval of a session, once the ledger has its last word on that.
+fn settled_approval(cx: &Cx, name: String) -> Result<(Subject, Decision), Refusal> {
+    let (subject, own) = (Subject::Approval(name), cx.decisions());
+    let settled = own.logged(&subject).filter(|_| own.pending(&subject).is_none());
+    Ok((subject, settled.ok_or(Refusal::CatchingUp)?))
 }
 
 /// Whether an order chose these terms' nights under the last roster, and none has counted the read. The choice

@@ -45,14 +45,23 @@ impl Desk {
 
     /// The budget knows nothing of a session that has not opened, so its terms and the bank's figures must
     /// fit beside what the ledger has given out, and beside the first such session to run.
-    pub(super) fn check_disk_to_wait(&self, cx: &Cx, terms: &Terms) -> Result<(), Refusal> {
+    pub(super) fn check_disk_to_wait(
+        &self,
+        cx: &Cx,
+        terms: &Terms,
+        without: &[&Terms],
+    ) -> Result<(), Refusal> {
         let is_waiting = |it: &&Terms| !cx.ledger.names.contains(&it.name);
         let Some(disk) =
             self.resources.disk.filter(|_| is_waiting(&terms) && !self.approves(terms))
         else {
             return Ok(());
         };
-        let others = self.consent.approvals.values().filter(|it| it.name != terms.name);
+        let others = self
+            .consent
+            .approvals
+            .values()
+            .filter(|it| it.name != terms.name && !without.contains(it));
         let waiting = others.filter(is_waiting).chain([terms]).map(|it| it.disk);
         let in_use = waiting.clone().map(|it| it.whole() - it.empty);
         // A night that nobody has filed for gives up its stock to a newcomer, and lapses if that needs the rest.
