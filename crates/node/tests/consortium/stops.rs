@@ -23,6 +23,8 @@ struct Gates {
     inputs: Mutex<()>,
     after_book: Mutex<()>,
     has_book: AtomicBool,
+    /// Until then a stop may join the book's batch, and end it unanswered.
+    has_come_after_book: AtomicBool,
 }
 
 struct Gated(Engine, Arc<Gates>);
@@ -40,6 +42,7 @@ impl Conduct for Gated {
 
     fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
         if self.1.has_book.load(Ordering::SeqCst) {
+            self.1.has_come_after_book.store(true, Ordering::SeqCst);
             drop(self.1.after_book.lock());
         }
         self.0.turn(clock, disk, links)
@@ -91,7 +94,7 @@ fn a_book_that_is_filed_during_a_stop_or_a_crash_is_audited() {
     let paused = gates.after_book.lock();
     let client = bank.client();
     let filing = thread::spawn(move || client.submit_csv("night", &book("acme-fx,1\n"), None));
-    eventually("the engine has the book", || gates.has_book.load(Ordering::SeqCst));
+    eventually("the engine has the book", || gates.has_come_after_book.load(Ordering::SeqCst));
     let crashed = TempDir::new().unwrap();
     let archive = bank.folder.data_path().join("archive");
     copy_folder(&archive, &crashed.path().join("archive"));
