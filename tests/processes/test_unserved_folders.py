@@ -7,6 +7,7 @@ from consortium import PATIENCE, Consortium, Node, soon, start, switch
 from releases import OWN, PACKAGED, Package, logs, release_of
 from steps import propose
 from test_packaged_release import switch_to_this_release
+from test_recovery import rotate_and_erase
 from test_staging_readiness import found_on_the_last_release
 
 
@@ -74,6 +75,35 @@ def test_a_member_that_is_restored_with_its_old_release_file(
     (alder.folder / "release").write_text(f"{OWN}\n")
     start([alder])
     alder.ok("result", "monday", "--wait")
+
+
+def test_a_whole_folder_from_before_two_rotations_follows_the_switch(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, *_ = nodes = found_on_the_last_release(consortium, package, PACKAGED)
+    consortium.night("monday", nodes)
+    alder.kill()
+    backup = consortium.root / "backup"
+    shutil.copytree(alder.folder, backup, ignore=shutil.ignore_patterns("*sock*"))
+    start([alder])
+    for _ in range(2):
+        rotate_and_erase(consortium, alder, nodes)
+    switch_to_this_release(nodes)
+    consortium.night("tuesday", nodes)
+
+    alder.kill()
+    shutil.copytree(alder.folder / "keys", backup / "keys", dirs_exist_ok=True)
+    shutil.rmtree(alder.folder)
+    backup.rename(alder.folder)
+    said = len(alder.log.read_text())
+    alder.start()
+    # The last release stops at the roster whose key is erased.
+    assert soon(lambda: "only serves its results" in alder.log.read_text()[said:], PATIENCE)
+    alder.kill()
+    install_this_release(package)
+    (alder.folder / "release").write_text(f"{OWN}\n")
+    start([alder])
+    alder.ok("result", "tuesday", "--wait")
 
 
 def test_one_whose_roster_is_the_last_releases_stays_with_that(

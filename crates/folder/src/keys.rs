@@ -52,13 +52,16 @@ impl Folder {
     /// This bank's last place in the history, if it has left. One that the roster still names has not.
     pub fn former_identity(&self) -> Result<Option<Identity>, Error> {
         let current = self.roster()?;
-        for roster in self.history()?.iter().rev().filter_map(|epoch| epoch.roster.roster().ok()) {
-            if let Some(last) = self.identity_in(roster.into())? {
-                let name = &last.roster.cards()[last.me].name;
-                return Ok(current.cards().iter().all(|card| card.name != *name).then_some(last));
-            }
-        }
-        Ok(None)
+        Ok(self.last_identity()?.filter(|last| {
+            current.cards().iter().all(|card| card.name != last.roster.cards()[last.me].name)
+        }))
+    }
+
+    /// Its place in the history's last roster that it has a key of.
+    pub fn last_identity(&self) -> Result<Option<Identity>, Error> {
+        let history = self.history()?;
+        let rosters = history.iter().rev().filter_map(|epoch| epoch.roster.roster().ok());
+        rosters.map(|it| self.identity_in(it.into())).find_map(Result::transpose).transpose()
     }
 
     /// This bank's place in a roster, if one of its keys has one.

@@ -75,7 +75,7 @@ pub(super) fn successor_in(notice: &[u8], roster: &Roster) -> Option<Epoch> {
 
 /// Asks a roster's members what has followed it, for a node that does not run yet.
 pub(crate) fn ask_around(folder: &Folder, roster: &Roster) -> Option<Epoch> {
-    let own = folder.identity().ok().or_else(|| folder.former_identity().ok()?)?;
+    let own = folder.identity().ok().or_else(|| folder.last_identity().ok()?)?;
     ask_as(&own, &folder.config().ok()?, roster)
 }
 
