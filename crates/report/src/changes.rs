@@ -85,8 +85,10 @@ impl Night<'_> {
 
     /// The same once the night before is gone.
     pub fn recall(&self, known: Recollection) -> Comparison {
-        let mut comparison = self.compare_with(None, &known.unconfirmed);
-        let Some(previous) = known.previous else { return comparison };
+        let comparison = self.compare_with(None, &known.unconfirmed);
+        if known.previous.is_none() {
+            return comparison;
+        }
         let mut lines = Vec::new();
         for level in [Level::Group, Level::Cell] {
             let of_level = known.changes.iter().filter(|(it, _)| it.level() == level);
@@ -97,11 +99,11 @@ impl Night<'_> {
                 if level == Level::Cell && !is_raised(alert) && said.is_none() {
                     continue;
                 }
-                // That release saw no alert above 1, and did not ask whether an adapted job had changed.
+                // That release saw no alert above 1, and called a breach cured without asking whether the job had changed.
                 let change = said.map(|said| match (is_raised(alert), said) {
                     (true, Change::New) => Change::New,
                     (true, _) => Change::Continuing,
-                    (false, _) if is_plain => said,
+                    (false, _) if is_plain && said != Change::Cured => said,
                     (false, _) => Change::Unconfirmed,
                 });
                 lines.push(Line { change, ..self.line(level, at) });
@@ -110,9 +112,6 @@ impl Night<'_> {
             let gone = gone.map(|(it, _)| it.removed());
             lines.extend(gone.map(|it| Line { limit: it.limit.filter(|_| is_plain), ..it }));
         }
-        let cured = (0..).zip(&lines).filter(|(_, it)| it.change == Some(Change::Cured));
-        let cured = Vec::from_iter(cured.map(|(place, _)| place));
-        comparison.cures = Vec::from_iter((!cured.is_empty()).then_some((previous, cured)));
         Comparison { lines, absences: known.absences, joined: known.joined, ..comparison }
     }
 

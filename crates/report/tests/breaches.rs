@@ -305,7 +305,7 @@ fn numbered_groups_have_no_report_whatever_labels_the_job_has() {
 }
 
 #[test]
-fn a_recalled_cure_stands_only_under_a_plain_program() {
+fn no_cure_is_recalled_from_a_night_whose_job_is_gone() {
     // Release 5 saved that the cell was cured.
     let place = ("g", Some("x"));
     let line =
@@ -315,13 +315,11 @@ fn a_recalled_cure_stands_only_under_a_plain_program() {
     let recall = |(job, outcome): &Run| {
         let known = released::recollect(&tidewater_base::codec::encode(&saved)).unwrap();
         let recalled = Night::new(job, outcome, &banks()).unwrap().recall(known);
-        (recalled.lines[1].change.unwrap(), recalled.cures)
+        recalled.lines[1].change.unwrap()
     };
     let mut run = night("cell,group,limit\nx,g,10\n", Disclosure::Alerts, [Some(&[0]); 4]);
-    assert_eq!(recall(&run), (Change::Cured, vec![("before".into(), vec![1])]));
-    run.0.source = run.0.source.replace("sum(amount, bank)", "sum(2 * amount, bank)");
-    assert_eq!(recall(&run), (Change::Unconfirmed, Vec::new()));
+    assert_eq!(recall(&run), Change::Unconfirmed);
     // That release took a graded alert for none.
     run.1.outputs.iter_mut().find(|it| it.name == "cells.alert").unwrap().values[0] = Some(2);
-    assert_eq!(recall(&run), (Change::Continuing, Vec::new()));
+    assert_eq!(recall(&run), Change::Continuing);
 }
