@@ -269,17 +269,25 @@ def test_a_series_takes_no_limits_in_another_currency(consortium: Consortium) ->
 
     program = consortium.write("own.tw", "currency EUR\nparam k: integer\noutput o: integer = k\n")
     in_euros = ["--program", program, "--table", consortium.write("k.csv", "k\n1\n")]
+    clearing = consortium.write("clearing.tw", alder.ok("program", "example", "clearing"))
+    as_a_table = ["--program", clearing, "--table", *limits("¥")[1:]]
     for node, command in [
         (publisher, ["publish", "outside", "--revision", 1, *via]),
         (alder, ["publish", "inside", "--revision", 2]),
     ]:
-        for job in (limits("¥"), in_euros):
+        for job in (limits("¥"), in_euros, as_a_table):
             refused = node.answer(*command, *job)
             assert refused.returncode == 2 and "must be in USD" in refused.stderr, refused.stderr
         assert "It needs reviews" in node.answer(*command, *limits("$")).stderr
 
+    piped = ["publish", "outside", "--revision", 2, *via, "--catalogue", "-", "--symbol", "$"]
+    rows = "cell,group,limit\nacme/fx,acme,$9\n"
+    done = subprocess.run(publisher.command(*piped), input=rows, capture_output=True, text=True)
+    assert "It needs reviews" in done.stderr
+
     # An order that names no currency keeps the series'.
     again = ["schedule", "set", "fixed", "--cutoff", "17:00 UTC", "--revision", 2, "--yes"]
-    refused = alder.answer(*again, *limits("¥"))
-    assert refused.returncode == 2 and "must be in USD" in refused.stderr, refused.stderr
+    for job in (limits("¥"), as_a_table):
+        refused = alder.answer(*again, *job)
+        assert refused.returncode == 2 and "must be in USD" in refused.stderr, refused.stderr
     assert "All amounts are in USD" in alder.ok(*again, *limits("$"))

@@ -16,8 +16,8 @@ use tidewater_program::{
 };
 use tidewater_tables::{
     DateOrder, DecimalMark, Footer, Layout, Reading, Rounding, Source, Splits, Subtotals, Unknown,
-    check_program_currency, clearing_with_readers, lookalikes, plan_with_readers, read_clearing,
-    read_job,
+    check_limits_currency, check_program_currency, clearing_with_readers, lookalikes,
+    plan_with_readers, read_clearing, read_job,
 };
 
 /// The clearing job over a catalogue, or any program with its tables.
@@ -150,53 +150,61 @@ impl JobArgs {
         self.readers.as_deref().map(|path| format.for_another(None).open(path)).transpose()
     }
 
-    /// Reads the job's tables for these banks, and a series in this currency. A program that names readers
-    /// is not compiled, as only the banks have their keys.
-    pub fn tables(&self, banks: &[String], format: &Format, currency: Option<&str>) -> Result<Job> {
-        let source = self
-            .program
-            .as_deref()
-            .map(|path| Source::open(path)?.text().map(String::from))
-            .transpose()?;
-        (source.iter().try_for_each(|it| check_program_currency(it, currency)))
-            .map_err(|cause| Kind::Invalid.because(cause))?;
-        match source.filter(|it| declarations(it).is_ok_and(|it| !it.readers.is_empty())) {
-            Some(source) => Ok(read_job(&source, banks, &format.open_all(&self.tables)?)?),
-            None => Ok(Job::clone(self.plan_in(currency, banks, format)?.job())),
-        }
+    /// Loads the job's files. A pipe gives its content only once.
+    pub fn load(&self, format: &Format) -> Result<JobFiles<'_>> {
+        let main = match (&self.catalogue, &self.program) {
+            (Some(path), _) => format.open(path)?,
+            (None, Some(path)) => Source::open(path)?,
+            (None, None) => unreachable!("the argument group requires one"),
+        };
+        let (register, readers) = (self.register(format)?, self.readers(format)?);
+        Ok(JobFiles { args: self, main, tables: format.open_all(&self.tables)?, register, readers })
     }
 
     /// Reads the job's files, and compiles it for these banks.
     pub fn plan(&self, banks: &[String], format: &Format) -> Result<Plan> {
-        self.plan_in(self.currency.as_deref(), banks, format)
+        self.load(format)?.plan(banks, self.currency.as_deref())
+    }
+}
+
+/// The files that [`JobArgs`] name.
+pub struct JobFiles<'a> {
+    args: &'a JobArgs,
+    /// The catalogue, or else the program.
+    main: Source,
+    tables: Vec<Source>,
+    register: Option<Source>,
+    readers: Option<Source>,
+}
+
+impl JobFiles<'_> {
+    /// Reads the job's tables for these banks, and a series in this currency. A program that names readers
+    /// is not compiled, as only the banks have their keys.
+    pub fn tables(&self, banks: &[String], currency: Option<&str>) -> Result<Job> {
+        if self.args.catalogue.is_none() {
+            let source = self.main.text()?;
+            check_program_currency(&source, currency).map_err(|it| Kind::Invalid.because(it))?;
+            check_limits_currency(&source, banks, &self.tables, currency)?;
+            if declarations(&source).is_ok_and(|it| !it.readers.is_empty()) {
+                return Ok(read_job(&source, banks, &self.tables)?);
+            }
+        }
+        Ok(Job::clone(self.plan(banks, currency)?.job()))
     }
 
-    fn plan_in(&self, currency: Option<&str>, banks: &[String], format: &Format) -> Result<Plan> {
-        let readers = self.readers(format)?;
-        let plan = match (&self.catalogue, &self.program) {
-            (Some(path), _) => {
-                let mut job = read_clearing(
-                    &format.open(path)?,
-                    self.register(format)?.as_ref(),
-                    self.disclose.unwrap_or_default(),
-                    currency,
-                )?;
-                job.source = tidewater_program::library::with_window(&job.source, self.window);
-                let job =
-                    with_report(with_keep(job, self.keep), self.filer_report.unwrap_or_default());
-                let job = clearing_with_readers(job, readers.as_ref())?;
-                // The program is ours, so only the catalogue can be at fault.
-                admit(job.into(), banks, Allowance::default()).map_err(|error| {
-                    tidewater_tables::Error::new(path.display().to_string(), None, error.cause)
-                })?
-            }
-            (None, Some(path)) => plan_with_readers(
-                &Source::open(path)?,
-                banks,
-                &format.open_all(&self.tables)?,
-                readers.as_ref(),
-            )?,
-            (None, None) => unreachable!("the argument group requires one"),
+    fn plan(&self, banks: &[String], currency: Option<&str>) -> Result<Plan> {
+        let Self { args, main, tables, register, readers } = self;
+        let plan = if args.catalogue.is_some() {
+            let level = args.disclose.unwrap_or_default();
+            let mut job = read_clearing(main, register.as_ref(), level, currency)?;
+            job.source = tidewater_program::library::with_window(&job.source, args.window);
+            let job = with_report(with_keep(job, args.keep), args.filer_report.unwrap_or_default());
+            let job = clearing_with_readers(job, readers.as_ref())?;
+            // The program is ours, so only the catalogue can be at fault.
+            admit(job.into(), banks, Allowance::default())
+                .map_err(|error| tidewater_tables::Error::new(&main.name, None, error.cause))?
+        } else {
+            plan_with_readers(main, banks, tables, readers.as_ref())?
         };
         warn_of_lookalikes(&plan);
         Ok(plan)

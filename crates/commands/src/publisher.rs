@@ -15,11 +15,8 @@ use std::path::PathBuf;
 use tidewater_api::{PublishRequest, SeriesState};
 use tidewater_base::{Digest, Revision};
 use tidewater_filer::{FilingError, Publisher, Wishes};
-use tidewater_protocol::series::{Day, Document, Publication};
-use tidewater_tables::Source;
-
-/// ISO 4217's code for none, which the sign or name of any currency rules out.
-const NO_CURRENCY: &str = "XXX";
+use tidewater_protocol::series::{Day, Publication};
+use tidewater_tables::{NO_CURRENCY, Source};
 
 /// The `publisher` commands. The folder is the publisher's own.
 #[derive(Subcommand)]
@@ -178,9 +175,14 @@ impl Publish {
             })?
         } else {
             let publisher = Publisher::open(folder.path())?;
+            let files = self.job.load(&self.format)?;
             self.via.ask(context, &publisher.0, true, |via, wishes| {
                 let banks = names(&publisher.roster(via, wishes)?);
-                let make = |currency: Option<&str>| self.make(&banks, &holidays, currency);
+                let make = |currency: Option<&str>| {
+                    let job = files.tables(&banks, currency)?;
+                    Publication::of(revision, &job, &holidays)
+                        .map_err(|it| Kind::Invalid.because(it))
+                };
                 // Most tables show no currency, so they fit any, and nobody need be asked.
                 let made = match make(Some(NO_CURRENCY)) {
                     Err(_) => make(publisher.currency(via, prefix, wishes.1)?.as_deref()),
@@ -210,15 +212,5 @@ impl Publish {
             eprintln!("warning: these holidays count only after a review: {}", listed(&waiting));
         }
         context.print(&state, text)
-    }
-
-    fn make(
-        &self,
-        banks: &[String],
-        holidays: &[String],
-        currency: Option<&str>,
-    ) -> Result<(Publication, Document)> {
-        let job = self.job.tables(banks, &self.format, currency)?;
-        Publication::of(self.revision, &job, holidays).map_err(|it| Kind::Invalid.because(it))
     }
 }

@@ -14,8 +14,8 @@ use tidewater_protocol::{
     decisions::Decision,
 };
 use tidewater_tables::{
-    Error, Source, THE_PROGRAM, clearing_with_readers, lookalikes, plain_lines,
-    program_with_readers, read_clearing, read_job,
+    Error, Source, THE_PROGRAM, check_limits_currency, clearing_with_readers, lookalikes,
+    plain_lines, program_with_readers, read_clearing, read_job,
 };
 
 /// Reads a program's tables.
@@ -68,6 +68,11 @@ pub(crate) fn job_in(
     mut program: Program,
     banks: &[String],
 ) -> Result<Arc<Job>, Problem> {
+    if let Program::Custom { source, tables, .. } = &program {
+        let tables: Vec<_> =
+            tables.iter().cloned().map(Source::try_from).collect::<Result<_, _>>()?;
+        check_limits_currency(&Source::try_from(source.clone())?.text()?, banks, &tables, series)?;
+    }
     let Program::Clearing { currency: currency @ None, .. } = &mut program else {
         return job(program, banks);
     };

@@ -194,7 +194,8 @@ fn read(
                 check_nil_return(sheet, keys, read.notices)?;
                 // A blank row of a longer table is a gap, but this one would be all there is.
                 let below = sheet.text.content[sheet.header.end..].trim_start();
-                if axes == 0 && !below.is_empty() && !demands.was_filed {
+                let is_stated = sheet.text.control.is_some() || sheet.reading().has_totals();
+                if axes == 0 && !below.is_empty() && !is_stated && !demands.was_filed {
                     let name = &input.array.name;
                     let cause = format!("the {name} is blank; write 0 if that is meant");
                     return Err(sheet.text.error(sheet.text.content.len() - below.len(), cause));

@@ -6,6 +6,9 @@ use crate::{
     words::{is_currency, is_currency_sign, is_same_text, words},
 };
 
+/// ISO 4217's code for none, which the sign or name of any currency rules out.
+pub const NO_CURRENCY: &str = "XXX";
+
 /// Signs, and the currencies that each may stand for.
 const SIGNS: [(&str, &str); 33] = [
     (

@@ -158,6 +158,10 @@ impl<'a> Filter<'a> {
                 let Some(found) = Moment::of(field, self.order) else { return MISSPELLED };
                 match wanted.day.is(found.day) {
                     None => UNORDERED,
+                    // `09-Jan-27` usually has its day first, whatever the order of the others.
+                    Some(false) if found.names_month && is_same_day(field, self.value, None) => {
+                        MISSPELLED
+                    }
                     Some(false) => Match::Drops,
                     Some(true) if !wanted.covers(&found) => OTHER_TIME,
                     Some(true) => Match::Keeps,

@@ -80,6 +80,20 @@ pub fn check_program_currency(program: &str, series: Option<&str>) -> Result<(),
     }
 }
 
+/// Holds the limits of a clearing program that names no currency to its series'.
+pub fn check_limits_currency(
+    program: &str,
+    banks: &[String],
+    tables: &[Source],
+    series: Option<&str>,
+) -> Result<(), Error> {
+    let is_unnamed = |it: Declarations| it.currency.is_none() && is_clearing(&it);
+    if series.is_some() && declarations(program).is_ok_and(is_unnamed) {
+        read_job(&library::with_currency(program, series), banks, tables)?;
+    }
+    Ok(())
+}
+
 /// Reads a program's public data from tables, each found by its columns in the first file that has
 /// them. `banks` are the members' names, which label the axes `bank` and `peer`.
 ///

@@ -50,14 +50,15 @@ mod workbook;
 pub use self::parquet::parquet_as_csv;
 pub use book::{Book, Occasion, read_book, read_book_for};
 pub use clearing::{CENTS, by_group, is_clearing};
+pub use currency::NO_CURRENCY;
 pub use days::DateOrder;
 pub use decimal::{DecimalMark, format_decimal};
 pub use folder::{InputFolder, bank_name, bank_names};
 pub use grid::{Field, Grid, to_csv, to_xlsx};
 pub use guard::is_decoding;
 pub use job::{
-    MAX_ENTRIES, THE_PROGRAM, check_program_currency, plain_lines, plan_with_nights,
-    plan_with_readers, read_catalogue, read_clearing, read_job,
+    MAX_ENTRIES, THE_PROGRAM, check_limits_currency, check_program_currency, plain_lines,
+    plan_with_nights, plan_with_readers, read_catalogue, read_clearing, read_job,
 };
 pub use kept::{read_night, write_night};
 pub use layout::{Controls, Draft, Layout, MAX_LAYOUT_BYTES, draft_layout, plan_of_sample};

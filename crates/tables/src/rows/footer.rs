@@ -6,6 +6,7 @@ use crate::{
     filter::{Filter, Match},
     numbers::Numbers,
     rounding::Unrounded,
+    words::is_total,
 };
 use std::cell::LazyCell;
 
@@ -16,20 +17,29 @@ impl Rows<'_> {
         if self.notices == 0 {
             return Ok(());
         }
-        let units = |it: Option<Unrounded>| it?.round(Rounding::HalfEven);
-        let sums = LazyCell::new(|| self.sums_above(numbers));
+        let above = LazyCell::new(|| self.sums_above(numbers));
         let check = |line: &Rows| {
-            let is_sum = |own| sums.iter().chain([&net]).any(|sum| units(*sum) == Some(own));
-            let is_total = || {
-                !line.details().any(is_id)
-                    && units(numbers.read_unrounded(line).ok()).is_some_and(is_sum)
+            let is_sum = |own: Unrounded| {
+                let ways = [Rounding::HalfEven, Rounding::HalfUp].into_iter();
+                let mut ways = ways.chain(self.sheet.reading().round);
+                let sums = || above.iter().flat_map(|it| [it.net, it.gross]).chain([net]).flatten();
+                ways.any(|way| sums().any(|sum| sum.round(way) == own.round(way)))
             };
-            if !line.may_be_unlabelled_row() || is_total() {
+            let is_count = || {
+                let amount = line.field(self.sheet.places.len() - 1);
+                line.details().any(|(_, field)| field.split(' ').any(is_total))
+                    && above.iter().any(|it| amount.parse() == Ok(it.rows))
+            };
+            let is_footer = || {
+                !line.details().any(|(place, field)| is_next_id(field, self.first_kept(place)))
+                    && (numbers.read_unrounded(line).is_ok_and(is_sum) || is_count())
+            };
+            if !line.may_be_unlabelled_row() || is_footer() {
                 return Ok(());
             }
             Err(line.error(
                 "this line has an amount and more, as a row has, but its label is blank; fill that \
-                 in, or for a total write Total there or give --expect-net",
+                 in, or for a total make it Total or give --expect-net",
             ))
         };
         check(self)?;
@@ -50,28 +60,40 @@ impl Rows<'_> {
             && !self.sheet.filters.iter().any(is_out)
     }
 
-    /// What the row has outside the wanted columns.
-    fn details(&self) -> impl Iterator<Item = &str> {
+    /// What the row has outside the wanted columns, each with its place.
+    fn details(&self) -> impl Iterator<Item = (usize, &str)> {
         let is_other = |at: &usize| !self.sheet.places.iter().flatten().any(|place| place == at);
-        (0..self.width()).filter(is_other).map(|at| self.at(at)).filter(|it| !it.is_empty())
+        (0..self.width()).filter(is_other).map(|at| (at, self.at(at))).filter(|it| !it.1.is_empty())
     }
 
-    /// What the amounts above this row add up to: all, and those that the filters keep.
-    fn sums_above(&self, numbers: &Numbers) -> [Option<Unrounded>; 2] {
-        let (mut rows, mut sums) = (self.sheet.rows(), [Some(Unrounded::from(0)); 2]);
+    /// What the amounts above this row come to: all, and those that the filters keep.
+    fn sums_above(&self, numbers: &Numbers) -> [Above; 2] {
+        let zero = Some(Unrounded::from(0));
+        let (mut rows, mut all) =
+            (self.sheet.rows(), [Above { rows: 0, net: zero, gross: zero }; 2]);
         while rows.next_record() == Ok(true) && rows.offset < self.offset {
             let Ok(amount) = numbers.read_unrounded(&rows) else { continue };
-            for sum in &mut sums[..1 + usize::from(rows.is_kept())] {
-                *sum = sum.and_then(|it| it.checked_add(amount));
+            let size = if amount.units < 0 { amount.negated() } else { amount };
+            for own in &mut all[..1 + usize::from(rows.is_kept())] {
+                own.rows += 1;
+                own.net = own.net.and_then(|it| it.checked_add(amount));
+                own.gross = own.gross.and_then(|it| it.checked_add(size));
             }
         }
-        sums
+        all
     }
 }
 
-/// Whether a field is like `T2`, which no line of totals has.
-fn is_id(field: &str) -> bool {
-    field.starts_with(char::is_alphabetic)
-        && field.contains(char::is_numeric)
-        && !field.contains(char::is_whitespace)
+/// Some rows' count and sums, unless those are too large.
+#[derive(Clone, Copy)]
+struct Above {
+    rows: u64,
+    net: Option<Unrounded>,
+    gross: Option<Unrounded>,
+}
+
+/// Whether a field is another id like a row's, as `T3` is to `T1`. No line of totals has one.
+fn is_next_id(field: &str, row: &str) -> bool {
+    let [own, other] = [field, row].map(|it| Some(it.split_once(char::is_numeric)?.0));
+    field != row && own == other && own.is_some_and(|it| it.starts_with(char::is_alphabetic))
 }

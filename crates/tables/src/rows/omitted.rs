@@ -49,7 +49,7 @@ impl Rows<'_> {
     }
 
     /// A field of the first row that the filters keep.
-    fn first_kept(&self, place: usize) -> &str {
+    pub(super) fn first_kept(&self, place: usize) -> &str {
         let record = self.first_kept.get_or_init(|| {
             let mut rows = self.sheet.rows();
             if rows.advance() == Ok(true) { rows.record } else { Default::default() }

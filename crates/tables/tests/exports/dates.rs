@@ -102,9 +102,12 @@ fn control_totals_count_wherever_they_stand() {
 #[test]
 fn a_year_comes_before_a_months_name_if_the_order_says_so() {
     let days = book("as_of", "30-Jan-31:5|31-Jan-30:7");
-    for (order, net) in [("", "7.00"), ("date-order mdy", "7.00"), ("date-order ymd", "5.00")] {
-        gives(&*days, &format!("where as_of=2030-01-31, {order}"), net);
+    for order in ["", "date-order mdy"] {
+        gives(&*days, &format!("where as_of=2030-01-31, {order}"), "7.00");
     }
+    let options = "where as_of=2030-01-31, date-order ymd";
+    refused(days, options, &["line 3", "cannot tell"]);
+    gives(book("as_of", "30-Jan-31:5|30-Jan-30:7"), options, "5.00");
     gives(book("as_of", "31-Jan-2030:5"), "where as_of=2030-01-31, date-order ymd", "5.00");
     let drafted = draft(&book("as_of", "31-Jan-30:500"), "date as_of");
     assert!(drafted.sample.is_ok() && !drafted.text.contains("order ="));

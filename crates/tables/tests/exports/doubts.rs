@@ -97,13 +97,26 @@ fn a_constant_may_name_another_currency_with_its_multiple() {
 fn a_last_row_with_a_blank_cell_is_no_footer() {
     let book = |last| format!("cell,trade,amount\nacme/fx,T1,100\nzenith/fx,T2,-7\n{last}\nEnd\n");
     let options = "footer skip, ignore trade";
-    for last in [",T3,900", ",T3,93", ",1003,900", ",\"T\n3\",900", ",Total Return Swap,900"] {
+    for last in
+        [",T3,900", ",T3,93", ",1003,900", ",Smith,2", ",\"T\n3\",900", ",Total Return Swap,900"]
+    {
         refused(book(last), options, &["line 4", "is blank"]);
         gives(book(last), &format!("{options}, expect_net 93"), "93.00");
     }
     refused(book("Total,,93\n,T3,900"), options, &["line 5", "is blank"]);
     refused(written(&[&book(",T3,900")]), options, &["line 4", "is blank"]);
-    for last in [",,93", ",,107", ",Total,107", ",Net position,93", ",2,93.00", ",2 trades,93"] {
+    for last in [
+        ",,93",
+        ",,107",
+        ",Total,107",
+        ",Net position,93",
+        ",2,93.00",
+        ",2 trades,93",
+        ",T1,93",
+        ",Jan-27,93",
+        ",Total gross,107",
+        ",Total rows,2",
+    ] {
         gives(book(last), options, "93.00");
         gives(written(&[&book(last)]), options, "93.00");
     }
@@ -119,6 +132,8 @@ fn a_footers_sum_may_be_with_or_without_sides_and_filters() {
     for last in [",,,USD,157", ",a,,USD,107", ",a,,USD,93", ",b,Long,USD,900"] {
         gives(book(last), options, "93.00");
     }
+    let half = "cell,trade,amount\nacme/fx,T1,1.002\nacme/fx,T2,0.003\n,Net,1.01\n";
+    gives(half, "footer skip, ignore trade, round half_up", "1.01");
     refused(book(",a,Long,USD,900"), options, &["line 5", "is blank"]);
 }
 
@@ -168,6 +183,7 @@ fn a_single_figure_that_is_blank_is_no_zero() {
     for blank in ["x\n\"\"\n", "\"x\";\n\"\";\n"] {
         assert!(totals(&plan, blank, "").is_err_and(|it| it.cause.contains("is blank")));
     }
+    assert_eq!(totals(&plan, "x\n\"\"\n", "expect_rows 0").unwrap().net, "0");
     for sound in ["x\n", "x\n\n", "x\nrows=0\n", "x\n0\n\"\"\n"] {
         assert_eq!(totals(&plan, sound, "").unwrap().net, "0");
     }
@@ -208,7 +224,7 @@ fn the_formats_of_several_files_show_one_sign_and_currency() {
     for codes in [["0 \"Dr\"", "0 \"Cr\""], ["$0", "\u{a3}0"]] {
         assert!(read(codes).is_err_and(|it| it.cause.contains("an earlier file's")));
     }
-    for codes in [["0 \"Dr\"", "0.00 \"Dr\""], ["$0", "0.00"]] {
+    for codes in [["0 \"Dr\"", "0.00 \"Dr\""], ["$0", "0.00"], ["\"US$\"0", "0 \"dollars\""]] {
         assert_eq!(read(codes), Ok(()));
     }
 }
