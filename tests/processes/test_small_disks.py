@@ -268,6 +268,11 @@ def test_kept_nights_stay_within_a_small_nodes_disk(consortium: Consortium) -> N
     assert held(dogwood) == {"monday": True, "tuesday": False}
     assert "dogwood" not in others[0].json("kept")[1]["holders"]
 
+    # The night that it has left out takes none of its disk.
+    others[0].kill()
+    consortium.night("plain", nodes[1:])
+    start(others[:1])
+
     # It takes the other up once there is room.
     each(lambda node: node.ok("forget", "monday"), others)
     await_kept(nodes, ["tuesday"])

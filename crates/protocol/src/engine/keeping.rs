@@ -156,9 +156,11 @@ impl Keeping {
                 || !self.left_out.contains(id) && has_begun(cx, night, keeper)
         });
         let charges = begun.iter().map(|(night, _)| night.keeps.charge());
-        let mut room = charges.fold(desk.disk_for_kept(cx), u64::saturating_sub);
+        let (room, for_a_night) = desk.disk_for_kept(cx);
+        let mut room = charges.fold(room, u64::saturating_sub);
         let fitting = others.into_iter().filter(|(night, keeper)| {
             let left = room.checked_sub(night.keeps.charge());
+            let left = left.filter(|left| *left >= for_a_night || keeper.counts_on(cx.me));
             if left.is_none() && self.left_out.insert(keeper.session.id) {
                 tracing::warn!(session = night.name, "this node has no disk for a kept night");
             }
@@ -169,6 +171,14 @@ impl Keeping {
             self.left_out.remove(&keeper.session.id);
             self.works.entry(keeper.session.id).or_insert_with(|| KeptWork::new(cx, night, keeper));
         }
+    }
+
+    /// What the ledger charges for the nights that this party has left out.
+    pub fn charge_left_out(&self, ledger: &Ledger) -> u64 {
+        let keepers = self.left_out.iter().filter_map(|id| ledger.keeper(*id));
+        let nights = keepers.filter_map(|it| ledger.kept.named(&it.session.terms.name));
+        let charges = nights.filter(|it| !it.is_forgotten).map(|it| it.keeps.charge());
+        charges.fold(0, u64::saturating_add)
     }
 
     /// Whether work that can wait does so for a timed cut-off. Nights in quick succession hold it up only once.

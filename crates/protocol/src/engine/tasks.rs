@@ -42,6 +42,7 @@ impl Tasks {
     pub(super) fn advance(&mut self, cx: &mut Cx) {
         self.records.fetch(cx);
         self.keeping.advance(cx, &self.desk, &self.proposals, &self.results);
+        self.desk.room.left_out = self.keeping.charge_left_out(cx.ledger);
         self.desk.advance(cx, &mut self.proposals, &self.results);
         for session in cx.awake() {
             if self.may_work_on(session) {

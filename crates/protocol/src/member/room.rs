@@ -74,6 +74,8 @@ pub(crate) struct Room {
     cramped: Option<Space>,
     /// For each session, runs from the first vote to make way for it.
     pleas: BTreeMap<SessionId, Timer>,
+    /// The charges of the kept nights that this party has left out. They take none of its disk.
+    pub left_out: u64,
 }
 
 /// A running session that this party works for, or has stock of.
@@ -101,10 +103,11 @@ impl Room {
         }
     }
 
-    /// What the sessions leave of this disk. From a party that has the budget, the ledger keeps them away.
-    pub fn left_for_kept(&self, cx: &Cx, disk: u64) -> u64 {
+    /// What the sessions leave of this disk, and how much more of that a usual night would take. From a party
+    /// that has the budget, the ledger keeps them away.
+    pub fn left_for_kept(&self, cx: &Cx, disk: u64) -> (u64, u64) {
         if cx.ledger.budget.bytes(cx.committee).is_some_and(|budget| budget <= disk) {
-            return disk;
+            return (disk, 0);
         }
         // One that it leaves out takes none, unless it had stored some of its books by then.
         let has_stored = |it: &Dealing| (it.acks - it.seeded).contains(cx.me);
@@ -114,7 +117,9 @@ impl Room {
             let run = if self.has(session) { session.to_run(cx.committee) } else { 0 };
             session.charge(cx.committee).saturating_add(run)
         });
-        taken.fold(disk, u64::saturating_sub)
+        let left = taken.fold(disk, u64::saturating_sub);
+        let usual = Some(cx.ledger.budget.usual_night(cx.committee)).filter(|it| *it <= disk);
+        (left, usual.unwrap_or(0).saturating_sub(disk - left))
     }
 
     /// Gives room to the claims in the ledger's order, which all parties share, for as long as they fit.
@@ -129,7 +134,8 @@ impl Room {
             resources.disk.filter(|disk| *disk < budget).map(|disk| disk.max(approved));
         // Refills at most double what the ledger has given out, so a disk that holds that needs no look at each session.
         let small_disk = small_disk.filter(|disk| *disk < ledger.budget.used.saturating_mul(2));
-        let charges = small_disk.map_or(0, |_| ledger.charges(committee));
+        let charges =
+            small_disk.map_or(0, |_| ledger.charges(committee).saturating_sub(self.left_out));
         let fits = |holders: &[&Claim], refills: u64| {
             let rest = |it: &&Claim| it.session.terms.disk.whole() - it.session.charge(committee);
             small_disk.is_none_or(|disk| {

@@ -11,9 +11,9 @@ impl Desk {
         self.resources.disk
     }
 
-    /// The bytes of that which its kept nights may take.
-    pub fn disk_for_kept(&self, cx: &Cx) -> u64 {
-        self.resources.disk.map_or(u64::MAX, |disk| self.room.left_for_kept(cx, disk))
+    /// The bytes of that which its kept nights may take, and how many of those they should leave for a night.
+    pub fn disk_for_kept(&self, cx: &Cx) -> (u64, u64) {
+        self.resources.disk.map_or((u64::MAX, 0), |disk| self.room.left_for_kept(cx, disk))
     }
 
     /// Whether a session waits for room, and not for its plan.
@@ -74,8 +74,9 @@ impl Desk {
         let given_back = stock.fold(ledger.charges(committee) - charges, u64::saturating_add);
         let budget = ledger.budget.bytes(committee).unwrap_or(u64::MAX);
         let runs = open.iter().map(|it| charges.saturating_add(it.to_run(committee)));
-        let in_use = in_use.chain(runs.filter(|bytes| *bytes <= budget));
-        let in_use = in_use.fold(ledger.budget.used.saturating_sub(given_back), u64::max);
+        let runs = runs.filter(|bytes| *bytes <= budget);
+        let given = runs.fold(ledger.budget.used.saturating_sub(given_back), u64::max);
+        let in_use = in_use.fold(given.saturating_sub(self.room.left_out), u64::max);
         if waiting.map(|it| it.empty).fold(in_use, u64::saturating_add) <= disk {
             return Ok(());
         }
