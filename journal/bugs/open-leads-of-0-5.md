@@ -18,3 +18,7 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - By reading, a leaver notes no late correction, since its refusal is `conflict` and not `closed`.
 - By reading, once `keep_positions` is turned off, `night` keeps its saved report, and so misses a later `late-correction`.
 - By reading, two first jobs in one folder can each make a `.key`, and one is overwritten.
+- A night that is seconds late loses its room to keep, if another that keeps opens just then and both do not fit.
+- On a small disk, a night that is extended after its reader has a quorum's books may get no receipts until its new cut-off. The reader is then blank.
+- `schedule holidays` changes an order, which then tries no night again that its node had refused.
+- `doctor` says that there is room for a fault at a node that has left a kept night out.
