@@ -114,3 +114,13 @@ fn a_long_cold_night_on_slow_links_settles_in_time() {
         World::new(scenario).finish().unwrap_or_else(|breach| panic!("{breach}"));
     }
 }
+
+/// Known issue 145. It is the last epoch of a drawn run, with other dice for the network.
+#[test]
+#[should_panic(expected = "the run is too slow")]
+fn long_cold_nights_on_very_slow_links_end_in_time() {
+    let drawn = Scenario::draw(4 * 5_500_026 + 3, tidewater_sim::Mix::Kept, 5..=5);
+    for seed in [1, 3, 5, 7] {
+        World::new(Scenario { seed, ..drawn.clone() }).finish().unwrap();
+    }
+}
