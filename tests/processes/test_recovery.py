@@ -202,6 +202,8 @@ def test_every_node_is_wiped_in_turn_and_then_recovers(consortium: Consortium) -
 
     for node in nodes * 2:
         wipe(node)
+        # The manual's last step without the key. Until then the node counts among the t.
+        node.ok("status", "--wait")
     for node, book, own in zip(nodes, books, before, strict=True):
         recover(node)
         expect(positions(node, "monday") == own, "the positions are lost")
