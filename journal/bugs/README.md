@@ -558,6 +558,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [lapsed-night-blames-punctual-banks](lapsed-night-blames-punctual-banks.md) | Banks whose night had lapsed were told that they were late |
 | [lapsed-queries-fill-the-approvals](lapsed-queries-fill-the-approvals.md) | Lapsed approvals of queries stopped a standing order |
 | [lapsed-query-cannot-be-cancelled](lapsed-query-cannot-be-cancelled.md) | A query that lapsed at a change of members could not be cancelled |
+| [late-night-and-the-next-block-each-other](late-night-and-the-next-block-each-other.md) | On a disk for one night, a late night and the next block each other |
 | [late-result-had-no-positions](late-result-had-no-positions.md) | A result that came late had lost the bank's positions |
 | [late-revision-after-a-lost-disk](late-revision-after-a-lost-disk.md) | After a lost disk a report named the wrong late revision |
 | [leaver-gets-no-copies](leaver-gets-no-copies.md) | A bank that was removed while it was away got no copies |

@@ -1,0 +1,15 @@
+# On a disk for one night, a late night and the next block each other
+
+- **Found by** a model acting as tester, on real processes. It is known issue 157.
+- **How it showed.** A night takes 16.2 of 17 MiB. One is past its cut-off with no book, and the next opens. All banks submit for the late one, and then for the next. Neither takes a book, and a third cannot open. `status` says of both that the disk budget does not hold them. No receipt is given or lost.
+- **Cause.** `has_disk_to_open` lets the next night open on the disk of the deserted one, which lapses only once a quorum submits for the next. If a quorum submits for the late one first, it is no longer deserted. Each then needs its whole beside the other's terms, and neither can lapse. It takes a budget between one night and one night plus a night's terms.
+- **Fix.** None. Of these options, only the first was built.
+
+| Option | Why it lost |
+| --- | --- |
+| Lapse a late night with no receipt, though a quorum has submitted, if it and another such quorum's night block each other | On the ledger's bench it ends the wait. But one honest member with a tight disk then lets t liars lower the budget for one commit, and so end for good a night that every bank has submitted for. Today that night runs |
+| Lapse the late night as soon as the next opens on its disk | Late banks would lose a night before any bank wants the next |
+| Open the next night only if both fit | A holiday would stop every later night |
+
+- **What to do.** With 3 MiB more at a quorum, both nights ran. After a `cancel` of the late one, the next ran.
+- **Test.** `test_a_late_night_and_the_next_do_not_wait_for_each_other` is expected to fail. It passes with a budget of 3 MiB more.
