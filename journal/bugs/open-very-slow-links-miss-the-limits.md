@@ -6,6 +6,7 @@
 | --- | --- | --- | --- |
 | `kept --handover` 5500026 | 1,800 s after the last fault | 1,953 s | Two cold nights of 1,200 lanes are evaluated |
 | `disks --handover` 5500021 | The same | 1,959 s | Not traced |
+| `disks` 5550012, and 5600048 and 5600062 at `174a9845` | The same | Up to 2,269 s | Not traced |
 | `readers --handover` 5500023 | Quiet within 300 s | About 390 s | Members fetch a record of 43 pieces |
 | `restores` 5550057 | The same | About 905 s | Members compare many small records |
 

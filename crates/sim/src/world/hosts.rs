@@ -5,6 +5,7 @@ use crate::{Breach, Loss, Machine, Moment, Promise, ms, network::up_to};
 use rand::Rng;
 use std::time::Duration;
 use tidewater_base::Party;
+use tidewater_lies::How;
 use tidewater_protocol::{AttemptId, Input, Ledger, Message, Resources, kept::KeptTerms};
 
 /// The least time from a reason for a turn to the turn, so that time always advances.
@@ -250,8 +251,9 @@ impl World {
         let needs = self.disk_needs();
         let largest = needs.iter().max_by_key(|it| it.whole()).expect("a night");
         let others = needs.iter().map(|it| it.empty).sum::<u64>() - largest.empty;
-        // Earlier nights leave their results.
-        self.nodes[party].has_archive_apart = needs.len() > 1;
+        // Earlier nights leave their results, and a flood of records takes its bank's whole cap.
+        let floods = self.scenario.lies.iter().any(|(_, how)| *how == How::LyingKeeper);
+        self.nodes[party].has_archive_apart = needs.len() > 1 || floods;
         // The ledger charges a kept night apart.
         let last = self.scenario.proposal(needs.len() - 1);
         let plan =
