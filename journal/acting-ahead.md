@@ -17,7 +17,16 @@ The first [left a night without any verdict](bugs/verdicts-signed-night-could-no
 | `wan` | 2.13, 2.33, 2.48 | 2.94, 2.97, 3.14 | 0.6 |
 | `wan-killed`, which kills five at the cut-off | 2.96, 3.02, 3.06 | 3.74, 4.23, 4.46 | 1.2 |
 
-A first night never signed ahead, and took 3.0 to 3.1 s before and 3.0 to 3.4 s after. A night whose book stays pending was not measured, nor were the fixes after ed7a9ed0.
+A first night never signed ahead, and took 3.0 to 3.1 s before and 3.0 to 3.4 s after. A night whose book stays pending was not measured.
+
+The same runs near the release, on another such machine:
+
+| Scenario | 053f4322 | 206476d9 | The median rose by |
+| --- | --- | --- | --- |
+| `wan` | 2.05, 2.06, 2.23 | 3.04, 3.20, 3.53 | 1.1 |
+| `wan-killed` | 2.98, 3.10, 3.38 | 3.69, 4.02, 4.03 | 0.9 |
+
+First nights took 2.9 to 3.3 s before, and 3.0 to 3.3 s after. The bytes sent and the CPU differed by under 1%. The largest peak of memory was 807 MiB before, and 831 after.
 
 Three first nights each then compared 053f4322 with b2a8e1f0, on one busy host of 32 cores. These are the medians.
 

@@ -185,5 +185,10 @@ A model that wrote none of them read these.
 | [The simulator's four changes](bugs/simulator-blamed-sound-runs.md) | Sound. The one new excuse holds only in a closed epoch, and the next must make it good. The excuse for a full cap is narrower than before |
 | The tests of the oldest report, of a bank that joins again and of several rotations | Sound. Each was an expected failure, and now checks more. The second gives a new option, as only the bank can say that a key is gone |
 | [A last line with nothing but an amount](bugs/files-footer-took-a-blank-cell.md) | **A limit.** Under `--footer skip` it equals a sound file with a hash total |
+| A `file` token's keyless repeat, and Python's job that does not wait | Sound. Each asked for exit 4 while the book could still count. Each still ends with an exit 4 that is true |
+| `test_one_wrong_clock_ends_no_approval_…` | Stricter. Its sign of the fault was a step back that a fix has removed, and which it now forbids |
+| `test_every_node_is_wiped_in_turn_…` | Sound, although it adds a wait before a fault. That is the manual's last step of a restore. Without it all four disks were lost at once, for which nothing is promised |
+| `test_kept_nights_stay_within_a_small_nodes_disk` | Sound. It has room for one night in place of none, and a simulated test holds the bytes against the disk |
+| `a_book_that_is_filed_during_a_stop_…` | Sound, by another model's reading. No assertion changed. A stop in the book's own batch drops the reply, so "may have taken effect" was true |
 
 The three checks that the third reading found weaker are mended as it asked.

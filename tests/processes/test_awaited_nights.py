@@ -84,14 +84,15 @@ def test_a_series_newest_night_goes_by_its_time_and_is_never_tomorrows(
     assert reads(nodes[0]) == {morning: [], evening: [reader], tomorrow: [query]}
 
 
-def test_nights_are_read_as_named_while_one_has_no_time(consortium: Consortium) -> None:
+def test_a_night_with_no_time_yet_is_read_where_it_is_named(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
-    for name, cutoff in ("friday", at(time.time() + 3600)), ("thursday", []):
+    days = {"saturday": at(time.time() + 7200), "friday": at(time.time() + 3600), "thursday": []}
+    for name, cutoff in days.items():
         consortium.open(name, nodes, [*consortium.clearing, "--keep", "1d", *cutoff])
         opened(nodes, name)
-    job = [*total(consortium), "--read", "thursday", "--read", "friday", "--preview"]
-    summary = alder.ok("approve", "query", *job)
-    assert summary.index("thursday") < summary.index("friday")
+    job = [*total(consortium), "--read", "thursday", "--read", "saturday", "--read", "friday"]
+    summary = alder.ok("approve", "query", *job, "--preview")
+    assert sorted(days, key=summary.index) == ["thursday", "friday", "saturday"]
 
 
 def test_nights_with_manual_cutoffs_are_read_in_the_order_of_their_results(

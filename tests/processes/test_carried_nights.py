@@ -201,7 +201,10 @@ def test_a_change_of_members_ends_no_kept_night_without_consent(consortium: Cons
     await_kept(nodes, [])
 
 
-def test_a_query_that_never_opened_stays_withdrawn_after_a_new_key(consortium: Consortium) -> None:
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_query_that_never_opened_stays_withdrawn_after_a_new_key(
+    consortium: Consortium, is_cancelled: bool
+) -> None:
     alder, birch, cedar, dogwood = nodes = consortium.found()
     kept_night(consortium, "monday", nodes)
     consortium.open("tuesday", nodes)
@@ -224,6 +227,11 @@ def test_a_query_that_never_opened_stays_withdrawn_after_a_new_key(consortium: C
     each(lambda node: (node.ok("roster", "wait", roster[0]), node.ready()), nodes)
     consortium.night("wednesday", nodes)
     assert reads(cedar) == {"monday": []}
+    if is_cancelled:
+        cedar.ok("cancel", "q", "--revision", 1)
+        done = cedar.answer("result", "q", "--wait", "--timeout", 60)
+        assert done.returncode == REFUSED and "cancelled" in done.stderr, done
+        return
     each(lambda node: node.ok("approve", "q", *query, "--revision", 2, "--yes"), [alder, birch])
     assert table(cedar, "q", "total") == ["1000.00"]
 

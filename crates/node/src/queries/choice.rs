@@ -57,10 +57,11 @@ pub(crate) fn chosen(view: &View, proposal: &Proposal) -> Vec<(String, Option<Di
                 let at = view.engine.kept.iter().position(|it| it.name == *name)?;
                 Some((view.engine.kept[at].time?, at))
             };
-            // Until each has a time, only the approver knows their order.
-            if names.iter().all(|name| place(name).is_some()) {
-                names.sort_by_cached_key(place);
-            }
+            // One that has no time yet stays where the approver has named it.
+            let mut timed = Vec::from_iter(names.iter().filter(|it| place(it).is_some()).cloned());
+            timed.sort_by_cached_key(place);
+            let slots = names.iter_mut().filter(|it| place(it).is_some());
+            slots.zip(timed).for_each(|(slot, name)| *slot = name);
             names
         }
     };

@@ -75,17 +75,10 @@ impl Ledger {
         self.extended.retain(|name, (proposal, _)| self.decisions.standing_by(name, *proposal) > 0);
     }
 
-    /// Votes to cancel one count when it opens again. This counts them for one that cannot open in this epoch.
+    /// A quorum cancels one without its opening again, which it may never do.
     fn cancel_carried(&mut self, committee: Committee) {
-        let is_outdated = |proposal: &Digest| {
-            let mut listed = self.approvals.iter().filter(|(_, by)| by.len() > committee.t());
-            listed.any(|(terms, _)| terms.proposal == *proposal && self.miscounted(terms).is_some())
-        };
         let mut cancelled = self.carried.clone();
-        cancelled.retain(|name, proposal| {
-            self.decisions.refusers(name) >= committee.quorum()
-                && (self.successor.is_some() || is_outdated(proposal))
-        });
+        cancelled.retain(|name, _| self.decisions.refusers(name) >= committee.quorum());
         for (name, proposal) in cancelled {
             self.carried.remove(&name);
             self.approvals.retain(|(terms, _)| terms.name != name);
