@@ -190,5 +190,6 @@ A model that wrote none of them read these.
 | `test_every_node_is_wiped_in_turn_…` | Sound, although it adds a wait before a fault. That is the manual's last step of a restore. Without it all four disks were lost at once, for which nothing is promised |
 | `test_kept_nights_stay_within_a_small_nodes_disk` | Sound. It has room for one night in place of none, and a simulated test holds the bytes against the disk |
 | `a_book_that_is_filed_during_a_stop_…` | Sound, by another model's reading. No assertion changed. A stop in the book's own batch drops the reply, so "may have taken effect" was true |
+| The simulator's cramped disk beside a flood of records | **Narrower.** It no longer holds that liar's records against the disk. They were there before the disk was cut, which a real node's offer allows for |
 
 The three checks that the third reading found weaker are mended as it asked.

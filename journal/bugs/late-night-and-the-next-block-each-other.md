@@ -3,6 +3,7 @@
 - **Found by** a model acting as tester, on real processes. It is known issue 157.
 - **How it showed.** A night takes 16.2 of 17 MiB. One is past its cut-off with no book, and the next opens. All banks submit for the late one, and then for the next. Neither takes a book, and a third cannot open. `status` says of both that the disk budget does not hold them. No receipt is given or lost.
 - **Cause.** `has_disk_to_open` lets the next night open on the disk of the deserted one, which lapses only once a quorum submits for the next. If a quorum submits for the late one first, it is no longer deserted. Each then needs its whole beside the other's terms, and neither can lapse. It takes a budget between one night and one night plus a night's terms.
+- **A query that reads the late night** takes the next night's part, with a feed that is 20 s late. That used to lapse the night, which was worse.
 - **Fix.** None. Of these options, only the first was built.
 
 | Option | Why it lost |

@@ -5,7 +5,7 @@
 //! has. Until then it opens, and takes each book, only if the whole of it fits beside the others' charges,
 //! with the largest run. So whichever session seals first can run, once the others have
 //! [given their stock up](super::places). And the last to take a book can take them all, so sessions that
-//! are filed for together never wait for each other in a circle.
+//! are filed for together never wait for each other in a circle. Known issue 157 is the exception.
 //!
 //! A query may have no book at all, so its seal waits as a book would.
 //!
