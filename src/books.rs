@@ -104,13 +104,17 @@ pub struct Submit {
     no_wait: bool,
     #[command(flatten)]
     pub patience: Patience,
+    /// The revision as which the node has taken the book from this run.
+    #[arg(skip)]
+    taken: Cell<Option<Revision>>,
 }
 
 impl Submit {
     /// A submission that waits, and asks nobody for another revision.
     pub fn unattended(session: String, book: BookArgs, revision: Revision, key: String) -> Self {
         let (revision, key, patience) = (Some(revision), Some(key), Patience::default());
-        Self { session, book, revision, key, receipt: None, no_wait: false, patience }
+        let taken = Cell::default();
+        Self { session, book, revision, key, receipt: None, no_wait: false, patience, taken }
     }
 
     /// Hands the book to the node, and waits for its receipt.
@@ -163,6 +167,7 @@ impl Submit {
                         continue;
                     }
                 };
+            self.taken.set(Some(revision));
             self.book.save_rejects(&submitted.book)?;
             match self.follow(context, &submitted, &self.patience.since(start)) {
                 // The node has lost it with its disk. Its revision makes it safe to send again.
@@ -193,6 +198,7 @@ impl Submit {
         let send = |node: &Client| {
             let limit = patience.for_sending(bytes).saturating_sub(start.elapsed());
             let node = node.clone().within(limit).with_revision(revision);
+            let node = node.resending(self.taken.get() == Some(revision));
             // The wait for a night or for `recover` may take hours, and a book is large.
             if let Some((refusal, due)) = early.take() {
                 let is_early = || match node.session(&self.session) {

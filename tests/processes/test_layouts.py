@@ -1,12 +1,15 @@
 """In a series' night and for a filer, a book means what its layout says, or is refused."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clock import Clock
-from consortium import Consortium, Node, each, order, soon, start, utc
+from consortium import PATIENCE, Consortium, Node, each, order, soon, start, utc
 from steps import DAY, HOUR, everyone, warnings
 from test_recovery import recover, wipe
+
+import tidewater
 
 USUAL = "currency = USD\ngross = 100..9999\n"
 INVALID, NOT_YET = 2, 3
@@ -362,3 +365,42 @@ def test_a_repeat_after_a_lost_disk_waits_for_the_layout_that_read_it(
     assert "net 300.00" in alder.ok("submit", night, book)
     book.write_text(book.read_text().replace("300", "400"))
     assert alder.answer("submit", night, book).returncode == 4
+
+
+@pytest.mark.parametrize("is_python", [False, True])
+def test_a_job_that_sends_its_book_again_by_itself_keeps_its_layout(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, is_python: bool
+) -> None:
+    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 1.5) * DAY
+    clock.move(noon - HOUR)
+    alder, birch, *_ = nodes = consortium.found()
+    book = consortium.write("sides.csv", "cell,amount,side\nacme/fx,500.00,B\nacme/fx,200.00,S\n")
+    today, tomorrow = (
+        order("night", noon, 240, consortium.write(f"{short}.txt", f"{USUAL}{sides}"))
+        for short, long in ["SB", "BS"]
+        for sides in [f"negate = side={short}\nkeep-sign = side={long}\n"]
+    )
+    alder.ok(*today, *consortium.clearing)
+    night, out = utc("night-%F", noon), consortium.root / "out"
+
+    def job() -> object:
+        if is_python:
+            client = tidewater.Client.from_folder(alder.folder)
+            return (
+                client.night("night", book, out=out, timeout=2 * PATIENCE).submission.totals[0].net
+            )
+        return alder.json("night", "night", book, "--out", out, "--timeout", 2 * PATIENCE)[
+            "totals"
+        ][0]["net"]
+
+    with ThreadPoolExecutor() as pool:
+        net = pool.submit(job)
+        assert soon(lambda: "no receipt yet" in alder.run("receipt", night).stderr, PATIENCE)
+        alder.ok(*tomorrow, *consortium.clearing, "--revision", 2)
+        consortium.rotate(birch, nodes)
+        each(Node.ready, nodes)
+        everyone(nodes[1:], *today, *consortium.clearing)
+        consortium.file(night, nodes[1:], book)
+        assert soon((out / "receipt.json").exists, PATIENCE)
+        clock.set(noon + 60, nodes)
+        assert str(net.result()) == "300.00"

@@ -45,6 +45,7 @@ pub struct Client {
     token: Option<String>,
     limit: Duration,
     revision: Option<Revision>,
+    is_resending: bool,
     /// How long a decision waits for the ledger.
     ledger_wait: Duration,
 }
@@ -73,6 +74,7 @@ impl Client {
             token: None,
             limit,
             revision: None,
+            is_resending: false,
             ledger_wait: LEDGER_WAIT,
         }
     }
@@ -80,6 +82,11 @@ impl Client {
     /// The same client with another token.
     pub fn with_token(self, token: &str) -> Self {
         Self { token: Some(token.into()), ..self }
+    }
+
+    /// The same client, which says whether the node has taken its book before, in this same run of a job.
+    pub fn resending(self, is_resending: bool) -> Self {
+        Self { is_resending, ..self }
     }
 
     /// The same client, whose books and decisions have this revision.
@@ -137,7 +144,10 @@ impl Client {
     fn submission(&self, path: &str, key: Option<&str>) -> Builder {
         let join = if path.contains('?') { '&' } else { '?' };
         let revision = self.revision.map(|it| format!("{join}revision={it}")).unwrap_or_default();
-        let request = self.request(Method::POST, &format!("{path}{revision}"));
+        let mut request = self.request(Method::POST, &format!("{path}{revision}"));
+        if self.is_resending {
+            request = request.header("tidewater-resent", "true");
+        }
         key.into_iter().fold(request, |request, key| request.header("idempotency-key", key))
     }
 

@@ -26,6 +26,8 @@ pub(crate) struct Evidence {
     was_filed: bool,
     /// Whether one is being dealt, or waits for its night to open.
     is_dealing: bool,
+    /// Whether the bank has withdrawn the last.
+    is_withdrawn: bool,
     /// Whether one would come to count if its correction failed.
     is_undecided: bool,
 }
@@ -48,6 +50,9 @@ impl Evidence {
                 counted,
                 was_filed: !submissions.is_empty(),
                 is_dealing: submissions.iter().any(|own| own.state == Submission::Dealing),
+                is_withdrawn: submissions
+                    .last()
+                    .is_some_and(|own| own.state == Submission::Withdrawn),
                 is_undecided: is_on_its_way && !is_beaten,
                 session,
                 revision,
@@ -57,8 +62,14 @@ impl Evidence {
     }
 
     /// Its revision, if a book of that stands. One that came to nothing is filed anew, and not repeated.
-    pub fn standing(&self) -> Option<Revision> {
+    fn standing(&self) -> Option<Revision> {
         (self.counted.is_some() || self.is_dealing).then_some(self.revision)
+    }
+
+    /// Its revision, if a book is to be read as the last of that was. Nobody has decided on what a job
+    /// sends again by itself, so that means what it meant, unless the bank has withdrawn it.
+    pub fn repeated(&self, is_resent: bool) -> Option<Revision> {
+        self.standing().or((is_resent && !self.is_withdrawn).then_some(self.revision))
     }
 
     /// The refusal for a book that could not be read. That says nothing of the one that counts while

@@ -133,7 +133,7 @@ fn fits(layout: &str, declared: &Declarations) -> bool {
 }
 
 /// The layout for a session's book that comes with none. A session of no series needs none.
-/// `book` has the terms and the revision of one that stands, if this may repeat it. It then has the layout that read that.
+/// `book` has the terms and the revision of an earlier one, if this may repeat it. It then has the layout that read that.
 pub(crate) fn of_night(
     hub: &Hub,
     view: &View,

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import json
 import math
-import re
 import secrets
 import time
 import uuid
@@ -31,6 +30,7 @@ from ._http import RETRY_S, Line, persist, safe_address, trusting
 from ._jobs import Job, describe_job
 from ._night import DailyJob
 from ._saving import Part, StrPath, replace_result, replace_terms, save
+from ._sending import Sending
 from ._spelling import spell
 from ._values import Night, Report, Result, Submission, Totals, read_report, read_table, read_totals
 
@@ -352,7 +352,7 @@ class Client:
         its columns. `rejects` is a file for the rows that `unknown="set-aside"` leaves out.
         """
         files = load_book((book, *more), reading, rejects)
-        saved, answer = self._file(session, files, revision, key, timeout, rejects)
+        saved, answer = self._file(session, files, revision, Sending(key), timeout, rejects)
         return self._conclude(session, revision, saved, answer)
 
     def night(
@@ -381,16 +381,13 @@ class Client:
         session: str,
         files: list[File],
         revision: int,
-        key: str | uuid.UUID | None,
+        sending: Sending,
         timeout: float | None,
         rejects: StrPath | None,
     ) -> tuple[Json, Json]:
         """Sends a book until the node keeps it. Gives that answer, and what became of the book."""
         path = f"{_session(session)}/submissions"
         numbered = f"{path}?{urlencode({'revision': revision})}"
-        # With a key, this call's own retries are known as repeats, whatever its token.
-        is_key = re.fullmatch("[0-9a-fA-F]{32}", str(key).replace("-", ""))
-        headers = {"Idempotency-Key": str(key if is_key else uuid.uuid4())}
 
         early: NotYetError | None = None
         due, pause = 0.0, 0.1
@@ -406,7 +403,7 @@ class Client:
                     if running and not running["approved"] and running["phase"] in _UNSEALED:
                         raise early.with_traceback(None)
             try:
-                return self._send_book(numbered, files, rejects, headers, left)
+                return self._send_book(numbered, files, rejects, sending.headers, left)
             except NotYetError as refusal:
                 early, due, pause = refusal, time.monotonic() + pause, min(2 * pause, 10)
                 raise
@@ -425,6 +422,7 @@ class Client:
                 if not early and not isinstance(error.__cause__, ConnectionResetError):
                     raise
                 saved = persist(send, left())
+            sending.note_taken()
             if answer := self._follow(path, saved, left()):
                 return saved, answer
             if not left():

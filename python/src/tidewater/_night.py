@@ -19,6 +19,7 @@ from ._errors import RefusedError, TidewaterError
 from ._files import File
 from ._http import RETRY_S, Line, persist
 from ._saving import StrPath, replace_result, save
+from ._sending import Sending
 from ._values import Night, Report, Submission, read_report
 
 if TYPE_CHECKING:
@@ -60,9 +61,9 @@ class DailyJob:
             # A book that has yet to arrive must not leave the last night in the folder.
             name = session or self.tonight(prefix)
             replace_result(self.out, name, [])
-        key = _key(self.out)
+        sending = Sending(_key(self.out))
         try:
-            submission, receipt = self.count(name, key)
+            submission, receipt = self.count(name, sending)
         except RefusedError as refusal:
             with suppress(RefusedError, TimeoutError, ConnectionError):
                 if self.phase(name) not in ("approving", "open"):
@@ -104,9 +105,9 @@ class DailyJob:
         """Takes a step, again and again while the node is away."""
         return persist(lambda _: [step()], self.left())[0]
 
-    def count(self, name: str, key: str) -> tuple[Submission, object]:
+    def count(self, name: str, sending: Sending) -> tuple[Submission, object]:
         """Files the book, and waits until the result counts it. Gives any receipt too."""
-        submission, filed = self.file(name, key)
+        submission, filed = self.file(name, sending)
 
         def settle(_: float) -> tuple[Submission, object] | None:
             # Whether it is another book that counts, or none, only the answer to a repeat tells.
@@ -116,22 +117,24 @@ class DailyJob:
             except RefusedError as refusal:
                 if refusal.code == "abandoned":
                     raise
-                self.file(name, key)
+                self.file(name, sending)
                 time.sleep(RETRY_S)
                 return None
             if counted and counted["id"] == filed["id"]:
                 return replace(submission, later=None), counted["receipt"]
-            repeated, own = self.file(name, key)
+            repeated, own = self.file(name, sending)
             return replace(repeated, later=None), own["receipt"]
 
         return persist(settle, self.left())
 
-    def file(self, name: str, key: str) -> tuple[Submission, dict[str, Any]]:
+    def file(self, name: str, sending: Sending) -> tuple[Submission, dict[str, Any]]:
         """Files the book until it has its receipt: again after a change of terms or of roster."""
         node, last = self.node, None
         while True:
             saved, own = self.insist(
-                lambda: node._file(name, self.files, self.revision, key, self.left(), self.rejects)
+                lambda: node._file(
+                    name, self.files, self.revision, sending, self.left(), self.rejects
+                )
             )
             has_lapsed = own["withdrawn"] or own["state"] == "interrupted"
             # The same submission again means that the node has taken no new one.

@@ -157,7 +157,9 @@ pub(super) struct MeantFor {
 /// Submit or correct this bank's book. A bad one is refused before anything is shared.
 #[utoipa::path(post, path = "/v1/sessions/{name}/submissions",
     params(("name" = String, Path), Numbered, MeantFor, FileOptions, OptionsHeader, ("Idempotency-Key" = Option<String>, Header,
-        description = "A random UUID. With it a token that lacks the right `read` can repeat its book.")),
+        description = "A random UUID. With it a token that lacks the right `read` can repeat its book."),
+        ("Tidewater-Resent" = Option<String>, Header,
+        description = "`true` if a job sends again by itself a book that the node had taken. It keeps its layout.")),
     request_body(content((inline(FileBytes) = "application/octet-stream"), (Book = "application/json"))),
     responses((status = OK, body = Submitted, description = "It is on disk. Its receipt comes later.")))]
 pub(super) async fn submit(
@@ -183,7 +185,9 @@ pub(super) async fn submit(
         return Err(Refusal::OtherTerms(session).into());
     }
     let needs_roster = terms.plan.declarations().has_input_by_member();
-    let read = read(&hub, (&session, evidence.standing()), terms, options, &headers, body).await;
+    let is_resent = headers.get("tidewater-resent").is_some_and(|it| it == "true");
+    let read =
+        read(&hub, (&session, evidence.repeated(is_resent)), terms, options, &headers, body).await;
     let Read { book, is_bare, layout } = read.map_err(|refusal| evidence.weigh_unread(refusal))?;
     // They go by position, and only their sender knows for which terms it put them in order.
     if is_bare && (meant.proposal.is_none() || needs_roster && meant.roster.is_none()) {
@@ -370,7 +374,7 @@ struct Read {
     layout: Option<String>,
 }
 
-/// Parses and checks a book, on a thread of its own. `revision` is that of a standing one which it may repeat.
+/// Parses and checks a book, on a thread of its own. `revision` is that of one which it may repeat.
 async fn read(
     hub: &Arc<Hub>,
     (name, revision): (&str, Option<tidewater_base::Revision>),
