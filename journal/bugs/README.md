@@ -612,6 +612,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [forgotten-part-outlives-a-copied-annex](forgotten-part-outlives-a-copied-annex.md) | A forgotten part stayed if its annex came in a copy |
 | [job-denies-an-approval-whose-terms-are-lost](job-denies-an-approval-whose-terms-are-lost.md) | After a lost disk, the job of an approved night exited 4 |
 | [layouts-waiting-job-takes-tomorrows-layout](layouts-waiting-job-takes-tomorrows-layout.md) | A waiting job's book was read again with tomorrow's layout |
+| [layouts-late-correction-takes-the-layout](layouts-late-correction-takes-the-layout.md) | After a late correction under a new layout, the counted book's job exited 4 |
 | [layouts-old-layout-reads-a-refiled-book](layouts-old-layout-reads-a-refiled-book.md) | A book that was filed again was read with the layout that the bank had replaced |
 | [layouts-repeat-after-a-lost-disk](layouts-repeat-after-a-lost-disk.md) | After a lost disk, a counted book's job was read without its layout |
 | [leavers-job-denies-its-last-night](leavers-job-denies-its-last-night.md) | A leaver's daily job exited 4 while its last result was still to come |

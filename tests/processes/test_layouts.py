@@ -404,3 +404,30 @@ def test_a_job_that_sends_its_book_again_by_itself_keeps_its_layout(
         assert soon((out / "receipt.json").exists, PATIENCE)
         clock.set(noon + 60, nodes)
         assert str(net.result()) == "300.00"
+
+
+def test_a_late_correction_does_not_take_the_layout_of_the_book_that_counted(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 1.5) * DAY
+    clock.move(noon - HOUR)
+    alder, *others = nodes = consortium.found()
+    book = consortium.write(
+        "desks.csv", "cell,amount,desk\nacme/fx,300.00,paris\nacme/fx,500.00,rome\n"
+    )
+    first, second = (
+        order("night", noon, 120, consortium.write(f"{it}.txt", f"{USUAL}where = desk={it}\n"))
+        for it in ["paris", "rome"]
+    )
+    everyone(nodes, *first, *consortium.clearing)
+    consortium.file(night := utc("night-%F", noon), nodes, book)
+    alder.ok(*second, *consortium.clearing, "--revision", 2)
+    each(Node.kill, others)
+    assert "net 500.00" in alder.ok("correct", night, book, "--no-wait")
+    alder.kill()
+    start(others)
+    clock.move(noon + 60)
+    others[0].ok("result", night, "--wait")
+    start([alder])
+    alder.ok("result", night, "--wait")
+    assert "net 300.00" in alder.ok("submit", night, book)

@@ -140,7 +140,7 @@ pub(crate) fn of_night(
     session: &str,
     book: Option<(Digest, Revision)>,
 ) -> Result<Option<Layout>, Problem> {
-    let noted = results::noted_layout(hub, session)?;
+    let noted = results::noted_layout(hub, session, book)?;
     let is_repeat = noted.as_ref().is_some_and(|it| Some(it.0) == book);
     let noted = noted.map(|(_, text)| Layout::parse(NAME, &text)).transpose()?;
     match of_series(view, session) {

@@ -146,12 +146,13 @@ impl Noted {
         })
     }
 
-    /// The layout that last read a book.
-    fn layout(&self) -> Option<(BookName, &str)> {
-        self.notes.values().rev().find_map(|note| match note {
+    /// The layout that last read this book, or else any book.
+    fn layout(&self, of: Option<BookName>) -> Option<(BookName, &str)> {
+        let mut all = self.notes.values().filter_map(|note| match note {
             Note::Layout(book, text) => Some((*book, &**text)),
             _ => None,
-        })
+        });
+        all.clone().rfind(|it| Some(it.0) == of).or_else(|| all.next_back())
     }
 
     fn has(&self, note: &Note) -> bool {
@@ -167,7 +168,7 @@ impl Noted {
             Note::Refused(revision) => Some(*revision) > self.refused(),
             Note::Edition(..) | Note::Keyed(_) => !self.has(note),
             Note::Unconfirmed(_) => self.unconfirmed().is_none(),
-            Note::Layout(book, text) => self.layout() != Some((*book, text)),
+            Note::Layout(book, text) => self.layout(Some(*book)) != Some((*book, text)),
         }
     }
 }
@@ -222,13 +223,14 @@ pub(super) fn note_layout(disk: &mut dyn Disk, session: &str, book: BookName, te
     add(disk, session, Note::Layout(book, text));
 }
 
-/// Reads that note.
+/// Reads that note on this book, or else the last.
 pub(crate) fn noted_layout(
     hub: &Hub,
     session: &str,
+    book: Option<BookName>,
 ) -> Result<Option<(BookName, String)>, Problem> {
     let noted = hub.transact(|disk| Noted::read(disk, session))?;
-    Ok(noted.layout().map(|(book, text)| (book, text.to_owned())))
+    Ok(noted.layout(book).map(|(book, text)| (book, text.to_owned())))
 }
 
 fn keyed(book: &Submission, key: [u8; 16]) -> Note {
