@@ -680,6 +680,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [report-doubted-breach-returns-as-new](report-doubted-breach-returns-as-new.md) | A breach that a set-aside row had left `unconfirmed` came back as `new` |
 | [report-drafts-note-passes](report-drafts-note-passes.md) | A draft's note in a backup passed for the counted book's |
 | [report-dropped-filers-cure-a-breach](report-dropped-filers-cure-a-breach.md) | A program that stopped netting the filers cured a breach |
+| [report-early-outlasts-the-night-before](report-early-outlasts-the-night-before.md) | A report that was read before its night before was back stayed wrong |
 | [report-eased-left-side-is-cured](report-eased-left-side-is-cured.md) | A threshold that was eased on the left of `> limit` gave `cured` |
 | [report-graded-alert-is-cured](report-graded-alert-is-cured.md) | An alert of 2 was no breach |
 | [report-hedged-group-is-cured](report-hedged-group-is-cured.md) | A row that was set aside cured a group in which the bank was hedged |

@@ -239,3 +239,24 @@ def test_a_backups_night_does_not_stand_in_for_a_later_one_that_is_discarded(
     alder.ok("recover", "--key", alder.folder / "keys/recovery.secret")
     assert [alder.answer("result", it).returncode for it in ("night-0", "night-1")] == [0, REFUSED]
     assert changes(alder, "night-2") == changes(alder, "night-3") == {"unconfirmed"}
+
+
+def test_a_report_is_made_again_once_its_night_before_is_back(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = Clock(monkeypatch, consortium.root)
+    clock.move(time.time() - 10 * DAY)
+    alder, birch, *others = nodes = consortium.found()
+    consortium.night("night-1", nodes)
+    let_ten_days_pass(nodes, clock)
+    for night in ["night-2", "night-3"]:
+        without_the_last_bank(consortium, night, nodes)
+    discard_the_first_night(others, clock)
+    alder.lose_disk()
+    birch.kill()
+    start([alder])
+    alder.ok("result", "night-3", "--wait")
+    assert "unconfirmed" not in changes(alder, "night-3")
+    start([birch])
+    assert soon(lambda: alder.run("result", "night-1").returncode == 0, PATIENCE)
+    assert changes(alder, "night-3") == changes(alder, "night-2") == {"unconfirmed"}

@@ -5,7 +5,7 @@ use super::{
     brief::{brief, previous_cutoff},
     noted::{Noted, note_unconfirmed, take_back},
     own::{self, Own},
-    read::{has_expired, load, read},
+    read::{has_expired, is_discarded, load, read},
     warnings::{publication, warnings},
 };
 use crate::{
@@ -26,6 +26,8 @@ use tidewater_report::{Before, Comparison, Recollection, sort_lines};
 pub(super) const REPORTS: Table<u64, Kept> = Table::public("comparison", 2);
 /// The night that each was compared with, so that one which is made again says the same.
 pub(crate) const COMPARED_WITH: Table<u64, Option<String>> = Table::public("compared-with", 1);
+/// The reports that were made while no member served their night before, each with that night's index.
+const AWAITED: Table<u64, u64> = Table::public("awaited-night", 1);
 /// What each report that an upgrade has dropped knew of earlier nights, which may be discarded.
 pub(crate) const INHERITED: Table<u64, Recollection> = Table::public("inherited-breaches", 1);
 
@@ -150,6 +152,7 @@ fn doubt_cures(hub: &Hub, tonight: &ResultSummary, kept: &mut Kept) -> Result<()
 /// A night passes its unconfirmed breaches on to the next. So any earlier reports that this one rests
 /// on are made first, back to one that is saved or whose night has none to pass on.
 pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<Kept, Problem> {
+    forget_outdated(hub)?;
     let saved = |it: &ResultSummary| hub.transact(|disk| REPORTS.salvage(disk, &it.index));
     if let Some(kept) = saved(summary)? {
         return Ok(kept);
@@ -162,7 +165,15 @@ pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<Kept, Problem> 
     let mut due = Vec::new();
     let mut night = summary.clone();
     let mut last = loop {
-        let previous = night_before(hub, &night)?;
+        let previous = match cutoff_before(hub, &night)? {
+            Some(absent) if has_expired(hub, &absent)? => {
+                if !is_discarded(hub, &absent)? {
+                    hub.transact(|disk| AWAITED.put(disk, &night.index, &absent.index))?;
+                }
+                None
+            }
+            previous => previous,
+        };
         // Two rosters may have used one name, and the first must not come before itself.
         let is_due = |it: &ResultSummary| *it == night || due.iter().any(|(own, _)| own == it);
         let previous = previous.filter(|previous| !is_due(previous));
@@ -234,13 +245,39 @@ fn forget_since(hub: &Hub, night: &str) -> Result<(), Problem> {
     })
 }
 
-fn night_before(hub: &Hub, night: &ResultSummary) -> Result<Option<ResultSummary>, Problem> {
-    let previous = match hub.transact(|disk| COMPARED_WITH.salvage(disk, &night.index))? {
-        Some(name) => name.and_then(|name| hub.view().result(&name).cloned()),
+/// Has the reports from a night on made again, once the night before that its own lacked is back.
+fn forget_outdated(hub: &Hub) -> Result<(), Problem> {
+    for first in hub.transact(|disk| AWAITED.keys(disk))? {
+        let before = hub.transact(|disk| AWAITED.salvage(disk, &first))?;
+        let view = hub.view();
+        let at = |index| view.results.iter().find(|it| it.index == index);
+        let Some((night, before)) = at(first).zip(before.and_then(at)) else { continue };
+        if is_discarded(hub, night)? || is_discarded(hub, before)? {
+            hub.transact(|disk| AWAITED.remove(disk, &first))?;
+        } else if !has_expired(hub, before)? {
+            let _alone = hub.recent.reporting.lock().expect("the lock is not poisoned");
+            let end = hub.view().results.len() as u64;
+            hub.transact(|disk| {
+                (first..end).for_each(|index| REPORTS.remove(disk, &index));
+                COMPARED_WITH.remove(disk, &first);
+                AWAITED.remove(disk, &first);
+            })?;
+        }
+    }
+    Ok(())
+}
+
+/// The night before, whether or not its result is here.
+fn cutoff_before(hub: &Hub, night: &ResultSummary) -> Result<Option<ResultSummary>, Problem> {
+    match hub.transact(|disk| COMPARED_WITH.salvage(disk, &night.index))? {
+        Some(name) => Ok(name.and_then(|name| hub.view().result(&name).cloned())),
         // A backup may have older nights than one that is gone, and none of those stands in for it.
-        None => previous_cutoff(hub, &night.name, |it| it.is_none_or(|it| it.is_clearing))?,
-    };
-    match previous {
+        None => previous_cutoff(hub, &night.name, |it| it.is_none_or(|it| it.is_clearing)),
+    }
+}
+
+fn night_before(hub: &Hub, night: &ResultSummary) -> Result<Option<ResultSummary>, Problem> {
+    match cutoff_before(hub, night)? {
         Some(previous) if !has_expired(hub, &previous)? => Ok(Some(previous)),
         _ => Ok(None),
     }
@@ -287,4 +324,4 @@ fn recollect(disk: &mut dyn Disk, night: &ResultSummary) -> Recollection {
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(REPORTS), table(COMPARED_WITH), table(INHERITED));
+tidewater_golden::pin!(table(REPORTS), table(COMPARED_WITH), table(AWAITED), table(INHERITED));
