@@ -755,6 +755,9 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [series-set-before-recover](series-set-before-recover.md) | An order that was set before `recover` lost its layout and currency |
 | [series-set-outlives-clear-after-a-restart](series-set-outlives-clear-after-a-restart.md) | A `schedule set` that waited for its node to catch up outlived a later `clear` |
 | [series-set-outlives-clear](series-set-outlives-clear.md) | A waiting `schedule set` outlived a later `clear` |
+| [series-rebuilt-night-loses-its-extension](series-rebuilt-night-loses-its-extension.md) | A night that was built again at the switch lost its extension |
+| [series-rebuilt-night-vanishes](series-rebuilt-night-vanishes.md) | A night that was over a week late vanished at the switch |
+| [open-series-rebuilt-nights](open-series-rebuilt-nights.md) | A night that is built again at the switch loses single votes, and can count twice |
 | [series-stale-approvals](series-stale-approvals.md) | Stale approvals by hand stopped an order's nights |
 | [series-stated-limit-as-sum](series-stated-limit-as-sum.md) | A stated group limit was taken for a sum |
 | [series-summary-of-other-tables](series-summary-of-other-tables.md) | `schedule set` summed up other tables than it gave |

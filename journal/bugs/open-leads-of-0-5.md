@@ -11,6 +11,7 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - A folder that is restored with its old `release`, today's `roster.json` and no history runs release 5 if the roster has changed since the switch. It does not say why it hears no quorum.
 - A bank that was down for a night of 0.4.0 gets no `older-tables` warning for it after the switch.
 - Nodes that are short of disk just after the switch could refuse a sound publication, whose nights then wait for a review.
+- A standing query that has been open for over a week is in no `status` after the switch from 0.4.0. It was seen once.
 - A leaver's `upgrade wait` exits 4. It was seen once.
 - A bank that is added again gets no wrap in existing copies.
 - A node with little memory counts as a holder of a copy that it will not give to readers.

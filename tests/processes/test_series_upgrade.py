@@ -31,6 +31,11 @@ def switch(series: Series) -> None:
     assert vote(series) == [0] * 3
 
 
+def publish(series: Series, limit: str) -> None:
+    path = series.consortium.write("c.csv", CATALOGUE.replace("250.00", limit))
+    assert series.publish("--catalogue", path).returncode == 0
+
+
 def is_held(node: Node) -> bool:
     assert not is_open(node)
     return "in force at the switch" in (scheduled(node)["error"] or "")
@@ -142,16 +147,12 @@ def test_a_night_that_was_open_waits_for_the_measure_too(series: Series, ends_by
 def test_a_night_that_was_open_is_reported_on_the_tables_that_it_runs_on(
     series: Series, is_newer: bool
 ) -> None:
-    def publish(limit: str) -> None:
-        path = series.consortium.write("c.csv", CATALOGUE.replace("250.00", limit))
-        assert series.publish("--catalogue", path).returncode == 0
-
     series.follow(*series.consortium.clearing, "--max-change-percent", 100)
-    publish("260.00")
+    publish(series, "260.00")
     series.become_due()
     series.until(is_open)
     if is_newer:
-        publish("270.00")
+        publish(series, "270.00")
     switch(series)
     series.nodes.pop().kill()
     assert ("270.00" if is_newer else "260.00") in series.opened_on("catalogue.csv")
@@ -164,6 +165,43 @@ def test_a_night_that_was_open_is_reported_on_the_tables_that_it_runs_on(
     series.consortium.file("n-2030-01-02", series.nodes)
     series.clock.set(CUTOFF + DAY + 1, series.nodes)
     assert series.alder.json("report", "n-2030-01-02", "--wait")["publication"]["age"] == 1
+
+
+def extend(nodes: list[Node]) -> None:
+    each(lambda node: node.ok("extend", TONIGHT, "--to", utc("%FT%TZ", CUTOFF + 3600)), nodes)
+
+
+def extend_and_switch(series: Series, voters: list[Node]) -> None:
+    """The night then opens on newer tables than these banks have voted on."""
+    series.follow(*series.consortium.clearing, "--max-change-percent", 100)
+    publish(series, "260.00")
+    # An extended night that is open would hold the switch back, so this one waits for it.
+    stage(series.nodes, OWN)
+    at = ["--at", utc("%FT%TZ", CUTOFF - 1800), "--force"]
+    each(lambda node: node.ok("upgrade", "approve", OWN, *at), series.nodes)
+    series.become_due()
+    series.until(lambda node: node.session(TONIGHT).get("approved"))
+    extend(voters)
+    publish(series, "270.00")
+    series.clock.set(CUTOFF - 1800, series.nodes)
+    wait(series.nodes, OWN)
+    assert "270.00" in series.opened_on("catalogue.csv")
+
+
+def test_a_night_that_is_built_again_keeps_its_extension(series: Series) -> None:
+    extend_and_switch(series, series.nodes)
+    assert series.alder.session(TONIGHT)["cutoff_unix_s"] == CUTOFF + 3600
+
+
+def test_a_night_that_is_over_a_week_late_is_built_again(series: Series) -> None:
+    series.follow(*series.consortium.clearing, "--max-change-percent", 100)
+    series.become_due()
+    series.until(is_open)
+    series.clock.set(CUTOFF + 9 * DAY - 7200, series.nodes)
+    switch(series)
+    series.nodes.pop().kill()
+    series.until(is_open)
+    series.consortium.file(TONIGHT, series.nodes)
 
 
 def test_an_order_that_lags_passes_the_test_run(series: Series) -> None:

@@ -174,9 +174,18 @@ fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
     waiting.extend(&own);
     waiting.sort();
     waiting.dedup();
+    // A publisher's night that was open may have to be built again after a switch, however late it is.
+    let has_publisher = view.followed(order).is_some_and(|it| it.terms.publisher.is_some());
+    let quorum = view.service.as_ref().map_or(usize::MAX, |it| it.identity.committee().quorum());
+    let has_quorum = |name: &String| {
+        view.opened.contains(name)
+            || has_publisher
+                && own.contains(name)
+                && view.engine.series.decisions.approvers(name) >= quorum
+    };
     let is_awaited = |night: &Scheduled| {
         let late_s = now_s.checked_sub(night.cutoff_unix_s);
-        late_s.is_some_and(|late_s| late_s <= LATEST_JOIN_S || view.opened.contains(&night.name))
+        late_s.is_some_and(|late_s| late_s <= LATEST_JOIN_S || has_quorum(&night.name))
     };
     let grace_s = match waiting.contains(&&next.name) {
         true if view.opened.contains(&next.name) => u64::MAX,

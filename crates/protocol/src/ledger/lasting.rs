@@ -169,6 +169,9 @@ impl Ledger {
             ..Self::new(roster.committee())
         };
         ledger.carry(roster.committee());
+        if is_released {
+            ledger.extend_rebuilt(roster);
+        }
         ledger.cross(roster);
         ledger.begin_series(roster);
         ledger

@@ -12,7 +12,15 @@ use crate::{
     decisions::{Decisions, Subject},
 };
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Committee, Digest};
+use tidewater_base::{Committee, Digest, Roster};
+
+/// Stands for the proposal in the extension of a night that is [built again](Ledger::rebuilding), which may change it.
+const ANY_TERMS: Digest = Digest([0; 32]);
+
+/// Whether an extension that is noted for one proposal holds for this one.
+fn covers(noted: Digest, proposal: Digest) -> bool {
+    noted == proposal || noted == ANY_TERMS
+}
 
 impl Decisions {
     /// How many banks approve any terms under this name, and have not voted to cancel.
@@ -44,9 +52,13 @@ impl Decisions {
 
     /// How many stand by this proposal. A vote to cancel a session that was open leaves that.
     fn standing_by(&self, night: &str, proposal: Digest) -> usize {
+        self.named_for(night).filter(|it| *it == proposal).count()
+    }
+
+    /// The proposal in each bank's approval, ended or not.
+    fn named_for(&self, night: &str) -> impl Iterator<Item = Digest> {
         let subject = Subject::Approval(night.into());
-        let named = self.rows().filter_map(|(_, row)| row.get(&subject)?.value.digest());
-        named.filter(|it| *it == proposal).count()
+        self.rows().filter_map(move |(_, row)| row.get(&subject)?.value.digest())
     }
 }
 
@@ -72,7 +84,18 @@ impl Ledger {
             self.carry_of(committee, carried);
         }
         self.cancel_carried(committee);
-        self.extended.retain(|name, (proposal, _)| self.decisions.standing_by(name, *proposal) > 0);
+        self.extended
+            .retain(|name, (noted, _)| self.decisions.named_for(name).any(|it| covers(*noted, it)));
+    }
+
+    /// Notes what a quorum has extended under release 5, for the nights that are built again. Its votes name the old terms.
+    pub(crate) fn extend_rebuilt(&mut self, roster: &Roster) {
+        self.note_extensions(roster.committee());
+        for (name, (_, time)) in std::mem::take(&mut self.extended) {
+            if self.rebuilding(roster, &name).is_some() {
+                self.extended.insert(name, (ANY_TERMS, time));
+            }
+        }
     }
 
     /// A quorum cancels one without its opening again, which it may never do.
@@ -104,9 +127,9 @@ impl Ledger {
             let mut times = Vec::from_iter(asked.map(|it| it.revision.get()));
             times.sort_unstable();
             if let Some(time) = times.into_iter().nth_back(committee.quorum() - 1) {
-                let known = self.extended.get(name).filter(|it| it.0 == *proposal);
-                let time = known.map_or(time, |it| it.1.max(time));
-                self.extended.insert(name.clone(), (*proposal, time));
+                let known = self.extended.get(name).filter(|it| covers(it.0, *proposal));
+                let new = known.map_or((*proposal, time), |it| (it.0, it.1.max(time)));
+                self.extended.insert(name.clone(), new);
             }
         }
     }
@@ -114,7 +137,7 @@ impl Ledger {
     /// The cut-off with which a session opens.
     pub(super) fn first_cutoff(&self, terms: &Terms) -> Cutoff {
         match (terms.cutoff, self.extended.get(&terms.name)) {
-            (Cutoff::At(own), Some((proposal, time))) if *proposal == terms.proposal => {
+            (Cutoff::At(own), Some((noted, time))) if covers(*noted, terms.proposal) => {
                 Cutoff::At(own.max(*time))
             }
             (own, _) => own,
