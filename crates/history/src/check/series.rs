@@ -127,7 +127,7 @@ fn check_night(records: &Records, cutoff: u64, fates: &Fates, report: &mut Repor
     }
     check_copies(records, result, report);
     for bank in (0..inputs.len()).filter(|bank| !plan.is_liar(*bank)) {
-        let stands = book_of(bank);
+        let stands = book_of(bank).filter(|_| inputs[bank].is_some());
         let is_kept = records.events(bank).all(|event| match event {
             Event::SeriesFiled { session, revision } if session == name => {
                 stands.is_some_and(|it| it.revision >= *revision)
