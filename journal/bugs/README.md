@@ -150,6 +150,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [files-grouped-number-set-aside](files-grouped-number-set-aside.md) | `--unknown set-aside` took `1,001` and `+1001` for new cells |
 | [files-id-hid-dates](files-id-hid-dates.md) | `id` in a date's name turned off the check for dates |
 | [files-lakhs-zeros-and-long-ids](files-lakhs-zeros-and-long-ids.md) | A number in lakhs, a subtotal after a zero and a long id slipped past the new checks |
+| [files-lenient-totals-dropped-rows](files-lenient-totals-dropped-rows.md) | A fix for sound totals dropped a hedge, and added euros to dollars |
 | [files-merged-group-limit-lost](files-merged-group-limit-lost.md) | A group's limit was lost with a row that was left out, and a breach certified as none |
 | [files-more-flags-and-double-negation](files-more-flags-and-double-negation.md) | Shorts counted as longs under more names, and `--negate` could make both sides negative |
 | [files-narrowed-rules-let-wrong-sums-in](files-narrowed-rules-let-wrong-sums-in.md) | Rules that were narrowed to refuse less let shorts, two days and two currencies in again |
@@ -221,6 +222,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [query-read-nights-in-the-order-of-opening](query-read-nights-in-the-order-of-opening.md) | A query read nights in the order of their opening |
 | [reader-stopped-waiting-at-a-new-order](reader-stopped-waiting-at-a-new-order.md) | Setting an order again made its reader take the night before |
 | [reader-took-nights-by-their-names](reader-took-nights-by-their-names.md) | A reader took the morning's night, or tomorrow's |
+| [resent-book-lost-its-layout-with-new-terms](resent-book-lost-its-layout-with-new-terms.md) | A change of terms had a waiting job's book read with tomorrow's layout |
 | [rosters-absent-node-lengthens-a-held-night](rosters-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
 | [rosters-change-drops-very-many-nights](rosters-change-drops-very-many-nights.md) | A change of roster that dropped over 32 nights lost the oldest approvals and votes |
 | [change-waits-for-an-absent-member](change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clock import Clock
-from consortium import PATIENCE, Consortium, Node, each, order, soon, start, utc
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
 from steps import DAY, HOUR, everyone, warnings
 from test_recovery import recover, wipe
 
@@ -367,9 +367,11 @@ def test_a_repeat_after_a_lost_disk_waits_for_the_layout_that_read_it(
     assert alder.answer("submit", night, book).returncode == 4
 
 
-@pytest.mark.parametrize("is_python", [False, True])
+@pytest.mark.parametrize(
+    ("is_python", "change"), [(False, "roster"), (True, "roster"), (False, "terms")]
+)
 def test_a_job_that_sends_its_book_again_by_itself_keeps_its_layout(
-    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, is_python: bool
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, is_python: bool, change: str
 ) -> None:
     clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 1.5) * DAY
     clock.move(noon - HOUR)
@@ -397,8 +399,12 @@ def test_a_job_that_sends_its_book_again_by_itself_keeps_its_layout(
         net = pool.submit(job)
         assert soon(lambda: "no receipt yet" in alder.run("receipt", night).stderr, PATIENCE)
         alder.ok(*tomorrow, *consortium.clearing, "--revision", 2)
-        consortium.rotate(birch, nodes)
-        each(Node.ready, nodes)
+        if change == "roster":
+            consortium.rotate(birch, nodes)
+            each(Node.ready, nodes)
+        else:
+            consortium.write("catalogue.csv", f"{CATALOGUE}other,other,1.00\n")
+            alder.ok(*tomorrow, *consortium.clearing, "--revision", 3)
         everyone(nodes[1:], *today, *consortium.clearing)
         consortium.file(night, nodes[1:], book)
         assert soon((out / "receipt.json").exists, PATIENCE)

@@ -132,16 +132,29 @@ fn fits(layout: &str, declared: &Declarations) -> bool {
     Layout::parse(NAME, layout).is_ok_and(|it| it.check_terms(declared).is_ok())
 }
 
+/// What a book has to do with an earlier one, by that one's revision.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Earlier {
+    pub repeated: Option<Revision>,
+    /// Its job sends it again by itself.
+    pub resent: Option<Revision>,
+}
+
 /// The layout for a session's book that comes with none. A session of no series needs none.
-/// `book` has the terms and the revision of an earlier one, if this may repeat it. It then has the layout that read that.
+/// One that repeats an earlier one under these `terms` has the layout that read that. So has one that its job sends
+/// again because the terms have changed, if that layout fits them.
 pub(crate) fn of_night(
     hub: &Hub,
     view: &View,
     session: &str,
-    book: Option<(Digest, Revision)>,
+    (terms, declared): (Digest, &Declarations),
+    earlier: Earlier,
 ) -> Result<Option<Layout>, Problem> {
-    let noted = results::noted_layout(hub, session, book)?;
-    let is_repeat = noted.as_ref().is_some_and(|it| Some(it.0) == book);
+    let noted = results::noted_layout(hub, session, Some(terms).zip(earlier.repeated))?;
+    let is_repeat = noted.as_ref().is_some_and(|((own, revision), text)| match *own == terms {
+        true => earlier.repeated == Some(*revision),
+        false => earlier.resent == Some(*revision) && fits(text, declared),
+    });
     let noted = noted.map(|(_, text)| Layout::parse(NAME, &text)).transpose()?;
     match of_series(view, session) {
         _ if is_repeat => Ok(noted),

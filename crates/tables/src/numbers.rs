@@ -3,7 +3,7 @@
 use crate::{
     DecimalMark, Error,
     cells::{COARSE, FieldKind},
-    currency::{NO_CURRENCY, rules_out},
+    currency::rules_out,
     decimal::{self, Flaw},
     formats::Marks,
     rounding::Unrounded,
@@ -170,9 +170,7 @@ impl<'a> Numbers<'a> {
     /// Refuses a table whose formats have shown another sign or currency than an earlier table's, as
     /// `Cr` is to `Dr`. `first` has those.
     pub fn check_like_earlier(&self, first: &mut [Option<String>; 2]) -> Result<(), Error> {
-        // A currency's name, such as `dollars`, is no sign.
-        let sign =
-            self.shown[0].get().filter(|it| !self.sheet.subtracts && !rules_out(it.0, NO_CURRENCY));
+        let sign = self.shown[0].get().filter(|_| !self.sheet.subtracts);
         // Where the terms name it, `$` and `USD` have each been held to that.
         let currency = self.shown[2].get().filter(|_| self.currency.is_none());
         for ((what, own), first) in [("sign", sign), ("currency", currency)].into_iter().zip(first)

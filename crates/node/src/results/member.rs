@@ -12,6 +12,7 @@ use crate::{
     api::*,
     hub::Hub,
     loaded::{Brief, Loaded},
+    series::Series,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -256,9 +257,12 @@ fn forget_outdated(hub: &Hub) -> Result<(), Problem> {
             hub.transact(|disk| AWAITED.remove(disk, &first))?;
         } else if !has_expired(hub, before)? {
             let _alone = hub.recent.reporting.lock().expect("the lock is not poisoned");
-            let end = hub.view().results.len() as u64;
+            let (view, own) = (hub.view(), Series::of(&night.name));
+            let later = view.results.iter().filter(|it| it.index >= first);
+            // Another series' rest on none of these, and their own nights before may be gone.
+            let later = later.filter(|it| own.is_with(Series::of(&it.name)));
             hub.transact(|disk| {
-                (first..end).for_each(|index| REPORTS.remove(disk, &index));
+                later.for_each(|it| REPORTS.remove(disk, &it.index));
                 COMPARED_WITH.remove(disk, &first);
                 AWAITED.remove(disk, &first);
             })?;

@@ -138,7 +138,8 @@ pub(super) async fn check(
     body: Bytes,
 ) -> Result<Json<BookCheck>, Problem> {
     let terms = reading_terms(&hub, &name).await?;
-    let Read { book, .. } = read(&hub, (&name, None), terms, options, &headers, body).await?;
+    let Read { book, .. } =
+        read(&hub, (&name, layouts::Earlier::default()), terms, options, &headers, body).await?;
     Ok(Json(BookCheck::of(&book)))
 }
 
@@ -186,8 +187,16 @@ pub(super) async fn submit(
     }
     let needs_roster = terms.plan.declarations().has_input_by_member();
     let is_resent = headers.get("tidewater-resent").is_some_and(|it| it == "true");
-    let read =
-        read(&hub, (&session, evidence.repeated(is_resent)), terms, options, &headers, body).await;
+    let (repeated, resent) = (evidence.repeated(is_resent), is_resent.then_some(revision));
+    let read = read(
+        &hub,
+        (&session, layouts::Earlier { repeated, resent }),
+        terms,
+        options,
+        &headers,
+        body,
+    )
+    .await;
     let Read { book, is_bare, layout } = read.map_err(|refusal| evidence.weigh_unread(refusal))?;
     // They go by position, and only their sender knows for which terms it put them in order.
     if is_bare && (meant.proposal.is_none() || needs_roster && meant.roster.is_none()) {
@@ -374,10 +383,10 @@ struct Read {
     layout: Option<String>,
 }
 
-/// Parses and checks a book, on a thread of its own. `revision` is that of one which it may repeat.
+/// Parses and checks a book, on a thread of its own.
 async fn read(
     hub: &Arc<Hub>,
-    (name, revision): (&str, Option<tidewater_base::Revision>),
+    (name, earlier): (&str, layouts::Earlier),
     ReadingTerms { plan, banks, proposal, .. }: ReadingTerms,
     options: Pairs,
     headers: &HeaderMap,
@@ -403,7 +412,8 @@ async fn read(
             (Some(own), _) => (Some(own), false),
             (None, Given::Files(files)) if files.iter().all(is_laid_out) => (None, false),
             (None, _) => {
-                (layouts::of_night(&hub, &view, &session, Some(proposal).zip(revision))?, true)
+                let terms = (proposal, plan.declarations());
+                (layouts::of_night(&hub, &view, &session, terms, earlier)?, true)
             }
         };
         let book = match given {

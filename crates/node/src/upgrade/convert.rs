@@ -20,6 +20,7 @@ use tidewater_upgrade::{first::Released, fourth, holds_books, second, third};
 pub(super) const BOOKS: &[&str] = &["secret/interrupted-figures", "secret/report-book"];
 /// The node's own tables in which it passes over a damaged value.
 const SALVAGED: &[&str] = &[
+    "awaited-night",
     "begun-changes",
     "compared-with",
     "comparison",

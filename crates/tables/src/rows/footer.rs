@@ -19,16 +19,19 @@ impl Rows<'_> {
         }
         let above = LazyCell::new(|| self.sums_above(numbers));
         let check = |line: &Rows| {
+            // Any hedge has the gross of the row that it offsets, and any small amount may be a count.
+            let is_label = |it: &str| it.split(' ').count() <= 2 && it.split(' ').any(is_total);
+            let says_total = line.details().any(|(_, field)| is_label(field));
             let is_sum = |own: Unrounded| {
                 let ways = [Rounding::HalfEven, Rounding::HalfUp].into_iter();
                 let mut ways = ways.chain(self.sheet.reading().round);
-                let sums = || above.iter().flat_map(|it| [it.net, it.gross]).chain([net]).flatten();
+                let both = |it: &Above| [it.net, it.gross.filter(|_| says_total)];
+                let sums = || above.iter().flat_map(both).chain([net]).flatten();
                 ways.any(|way| sums().any(|sum| sum.round(way) == own.round(way)))
             };
             let is_count = || {
                 let amount = line.field(self.sheet.places.len() - 1);
-                line.details().any(|(_, field)| field.split(' ').any(is_total))
-                    && above.iter().any(|it| amount.parse() == Ok(it.rows))
+                says_total && above.iter().any(|it| amount.parse() == Ok(it.rows))
             };
             let is_footer = || {
                 !line.details().any(|(place, field)| is_next_id(field, self.first_kept(place)))
@@ -92,8 +95,11 @@ struct Above {
     gross: Option<Unrounded>,
 }
 
-/// Whether a field is another id like a row's, as `T3` is to `T1`. No line of totals has one.
+/// Whether a field is another id like a row's, as `T3` is to `T1`, or `IR-3` to `FX-1`. No line of totals has one.
 fn is_next_id(field: &str, row: &str) -> bool {
     let [own, other] = [field, row].map(|it| Some(it.split_once(char::is_numeric)?.0));
-    field != row && own == other && own.is_some_and(|it| it.starts_with(char::is_alphabetic))
+    let shape = |letters: &str| letters.replace(char::is_alphabetic, "a");
+    field != row
+        && own.map(shape) == other.map(shape)
+        && own.is_some_and(|it| it.starts_with(char::is_alphabetic))
 }

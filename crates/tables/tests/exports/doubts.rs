@@ -97,9 +97,18 @@ fn a_constant_may_name_another_currency_with_its_multiple() {
 fn a_last_row_with_a_blank_cell_is_no_footer() {
     let book = |last| format!("cell,trade,amount\nacme/fx,T1,100\nzenith/fx,T2,-7\n{last}\nEnd\n");
     let options = "footer skip, ignore trade";
-    for last in
-        [",T3,900", ",T3,93", ",1003,900", ",Smith,2", ",\"T\n3\",900", ",Total Return Swap,900"]
-    {
+    for last in [
+        ",T3,900",
+        ",T3,93",
+        ",R3,93",
+        ",T1,107",
+        ",1003,107",
+        ",1003,900",
+        ",Smith,2",
+        ",\"T\n3\",900",
+        ",Total Return Swap,900",
+        ",Total Return Swap,2",
+    ] {
         refused(book(last), options, &["line 4", "is blank"]);
         gives(book(last), &format!("{options}, expect_net 93"), "93.00");
     }
@@ -221,10 +230,10 @@ fn the_formats_of_several_files_show_one_sign_and_currency() {
             .map(|(code, it)| file("b", formatted("cell,amount\nacme/fx", (1, it), code), ""));
         read_book(&catalogue(CATALOGUE).unwrap(), &[], &books).map(drop)
     };
-    for codes in [["0 \"Dr\"", "0 \"Cr\""], ["$0", "\u{a3}0"]] {
+    for codes in [["0 \"Dr\"", "0 \"Cr\""], ["$0", "\u{a3}0"], ["0 \"dollars\"", "0 \"euros\""]] {
         assert!(read(codes).is_err_and(|it| it.cause.contains("an earlier file's")));
     }
-    for codes in [["0 \"Dr\"", "0.00 \"Dr\""], ["$0", "0.00"], ["\"US$\"0", "0 \"dollars\""]] {
+    for codes in [["0 \"Dr\"", "0.00 \"Dr\""], ["$0", "0.00"]] {
         assert_eq!(read(codes), Ok(()));
     }
 }
