@@ -191,5 +191,6 @@ A model that wrote none of them read these.
 | `test_kept_nights_stay_within_a_small_nodes_disk` | Sound. It has room for one night in place of none, and a simulated test holds the bytes against the disk |
 | `a_book_that_is_filed_during_a_stop_…` | Sound, by another model's reading. No assertion changed. A stop in the book's own batch drops the reply, so "may have taken effect" was true |
 | The simulator's cramped disk beside a flood of records | **Narrower.** It no longer holds that liar's records against the disk. They were there before the disk was cut, which a real node's offer allows for |
+| The time of the result in `a_schedule_survives_a_restart_…` | **A second wider,** and justified, by another model's reading. The promise allows a seal in the last second, and under load the result once came before the cut-off. By how much was not recorded, so another cause is not excluded |
 
 The three checks that the third reading found weaker are mended as it asked.

@@ -30,3 +30,5 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - By reading, a crash can give a false `damaged-notes`, and the note of a layout shows its length to peers.
 - Unconfirmed breaches can go with a lost disk, if all peers have discarded the night before while this bank has not.
 - `recover` exits 4 whenever peers have discarded a result first.
+- By reading, a job that is started again after its book was interrupted, or whose node has lost its disk, gets the order's present layout.
+- By reading, `recover` drops the saved reports of other series too. One whose night before is discarded would lose its changes, as in known issue 140.
