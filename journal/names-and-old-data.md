@@ -11,7 +11,7 @@ The rule that it proposed was: convert once, and keep no branch at run time. Tha
 | A program with no room for the whole proof of its gross | The certificate covers its text, and `verify` has only the user's `evidence.json`. So storing each result's layout in the node, as proposed, would not remove the second compilation | `program/src/released.rs` |
 | A filer's receipts and packets from before revisions | They are signed, and a filer's folder has no upgrade | `filer/src/released.rs` |
 | The first formats of the owner's file | They say which upgrade to run | `store/src/released.rs` |
-| Old pads, and terms that name no members | A member may fetch such a result after its upgrade | `upgrade`, and `node/src/upgrade/jobs.rs` |
+| Old pads, and terms that name no members | A member may fetch such a result after its upgrade | `upgrade`, and `node/src/handover/upgrade/jobs.rs` |
 | A change of roster that only some members had saved | Only peers can show it. We kept this, since without it those members would need a history file in the middle of an upgrade | `node/src/handover/upgrading.rs` |
 | Old transfers, roster formats and hashed names | Signatures and fingerprints cover them | The frozen types, and `protocol/src/session/names.rs` |
 | Bare numbers in evidence, `handover_grace_s`, and an imported book's `id` | The user holds them, perhaps read-only | A few lines each, where today's are read |

@@ -26,7 +26,7 @@ pub struct Night {
 
 /// What a filer keeps of a night beside its proposal, so that it can check a receipt offline.
 #[derive(Serialize, Deserialize)]
-struct Kept {
+struct SavedNight {
     roster: RosterFile,
     offered: Offered,
 }
@@ -146,7 +146,7 @@ impl Filer {
         }
         let path = path.with_file_name(OPENED);
         let Some(text) = read_if_there(&path)? else { return Ok(None) };
-        let Kept { roster, offered } =
+        let SavedNight { roster, offered } =
             serde_json::from_slice(&text).map_err(|cause| Error::file(&path, cause))?;
         let roster = roster.roster().map_err(FilingError::Untrusted)?;
         self.heir(&roster, pins.roster)?.ok_or_else(foreign)?;
@@ -168,7 +168,7 @@ impl Filer {
         let night = Night::opened(&self.pins()?, roster.clone(), offered, &proposal)?;
         night.check_release()?;
         night.form.seat_of(self.secrets().public_key())?;
-        let kept = Kept { roster: roster.into(), offered: offered.clone() };
+        let kept = SavedNight { roster: roster.into(), offered: offered.clone() };
         self.keep(&night, PROPOSAL, &encoded)?;
         self.keep(&night, OPENED, &serde_json::to_vec(&kept).expect("its keys are text"))?;
         Ok(night)

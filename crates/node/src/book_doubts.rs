@@ -5,7 +5,7 @@
 
 use crate::{
     api::{Code, Doubt, Problem},
-    hub::{Hub, View, blocking},
+    hub::{Hub, NodeView, blocking},
     own_books,
     results::came_with,
     series::Series,
@@ -136,7 +136,7 @@ impl Evidence {
 
     fn doubt(
         &self,
-        view: &View,
+        view: &NodeView,
         refusal: &Problem,
         was_read: bool,
     ) -> Option<(Doubt, &'static str)> {

@@ -5,7 +5,7 @@
 
 use crate::{
     api::{Code, Problem},
-    hub::{Hub, View},
+    hub::{Hub, NodeView},
     results,
     series::{Series, date_in},
     standing::{BETWEEN_LAYOUTS, Standing},
@@ -62,7 +62,7 @@ pub(crate) fn declare(
     mut order: Standing,
     revision: Revision,
     age: Age,
-    view: &View,
+    view: &NodeView,
 ) -> Result<Standing, Problem> {
     let prefix = &order.timetable.prefix;
     // An order that the ledger has replaced is a backup's. One that it never knew awaits confirmation.
@@ -145,7 +145,7 @@ pub(crate) struct Earlier {
 /// again because the terms have changed, if that layout fits them.
 pub(crate) fn of_night(
     hub: &Hub,
-    view: &View,
+    view: &NodeView,
     session: &str,
     (terms, declared): (Digest, &Declarations),
     earlier: Earlier,
@@ -163,7 +163,7 @@ pub(crate) fn of_night(
     }
 }
 
-fn of_series(view: &View, session: &str) -> Result<Option<Layout>, Problem> {
+fn of_series(view: &NodeView, session: &str) -> Result<Option<Layout>, Problem> {
     // A restored node's ledger may be as old as its orders.
     if !view.engine.active && Series::of(session).date.is_some() {
         return Err(Refusal::CatchingUp.into());

@@ -39,8 +39,8 @@
 //!   a disk.
 //! - `service/`: How the rest of the node reaches those threads.
 //! - `hub/`: What those threads, the schedule and the API share, and the wait for a decision.
-//! - `handover/`: Rehearses the next roster's founding beside the one in service, and switches.
-//! - `upgrade/`: Converts an earlier release's folder, once.
+//! - `handover/`: Changes of roster or release. Its `staging/` is the way to a later release, and its
+//!   `upgrade/` converts an earlier release's folder.
 //! - `standing/`, `schedule/`: The standing orders, and what approves each session from them.
 //! - `results/`, `records/`: Reads results, keeps the bank's reports, and makes the records of its
 //!   positions and orders.
@@ -70,14 +70,12 @@ mod listener;
 mod loaded;
 mod logs;
 mod node;
-mod notice;
 mod own_books;
 mod page;
 mod proposals;
 mod publications;
 mod queries;
 mod records;
-mod report;
 mod resources;
 mod results;
 mod schedule;
@@ -87,27 +85,26 @@ mod series;
 mod server;
 mod service;
 mod spool;
-mod staging;
 mod standing;
+mod status;
 mod terms;
 mod tls;
 mod tokens;
-mod upgrade;
 
 use api::{RosterFile, filing, names};
 use tidewater_client::{ciphers, socket};
 use tidewater_folder::{self as folder, config, files, secrets};
 
 pub use error::{Error, Exit};
+pub use handover::staging::{TestEvent, TestOrder};
+pub use handover::upgrade::{UpgradeCheck, check_upgrade, probe, test_run};
 #[cfg(feature = "hooks")]
 pub use hooks::{ConductFactory, Hooks, LogFilter, LogFilterFactory};
 pub use logs::{flush_logs, init_logs};
 pub use node::{Node, run};
 pub use page::Page;
 pub use resources::shared_memory;
-pub use staging::{TestEvent, TestOrder};
 pub use tokens::check_tokens;
-pub use upgrade::{UpgradeCheck, check_upgrade, probe, test_run};
 
 // What a program needs to embed a node and talk to it.
 pub use config::{Config, FilersConfig, Tls};

@@ -5,11 +5,12 @@ use crate::{
     files::exists,
     folder::private_folder,
     handover::Supervisor,
+    handover::staging,
+    handover::upgrade::{self, Trial},
     hooks::Hooks,
     hub::Hub,
     listener::Listener,
-    schedule, scrub, server, staging,
-    upgrade::{self, Trial},
+    schedule, scrub, server,
 };
 use std::{
     net::SocketAddr,

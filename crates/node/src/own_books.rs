@@ -3,7 +3,7 @@
 use crate::{
     api::{Code, OwnBook, Problem, Right, Submission, SubmissionState, cutoff_unix_s},
     authorization,
-    hub::{Hub, View, blocking, unix_ms},
+    hub::{Hub, NodeView, blocking, unix_ms},
     results::{self, Enclosures},
     service::Service,
 };
@@ -154,7 +154,7 @@ pub(crate) fn abandoned(name: &str) -> Problem {
 }
 
 /// Why the node cannot say which book counts in a session.
-fn doubt(view: &View, name: &str) -> Problem {
+fn doubt(view: &NodeView, name: &str) -> Problem {
     let has_ended = view.ending(name).is_some() || view.interruption(name).is_some();
     let may_come = view.session(name).is_some() || (!view.engine.caught_up && !has_ended);
     if may_come { view.behind() } else { view.missing(name) }
@@ -206,7 +206,7 @@ impl OwnBooks {
     }
 
     /// The submissions, unless a later book may have replaced one that a restored disk calls accepted.
-    pub fn list(self, view: &View, name: &str) -> Result<Vec<Submission>, Problem> {
+    pub fn list(self, view: &NodeView, name: &str) -> Result<Vec<Submission>, Problem> {
         let is_accepted = self.submissions.iter().any(|own| own.state == SubmissionState::Accepted);
         if is_accepted && !self.is_sure {
             let doubt = doubt(view, name);
@@ -239,7 +239,7 @@ impl OwnBooks {
     }
 
     /// As [`Self::describe`]. But a bank that has left may never get the result, and then gives the last receipt that it has.
-    pub fn describe_or_last(&self, view: &View, name: &str) -> Result<OwnBook, Problem> {
+    pub fn describe_or_last(&self, view: &NodeView, name: &str) -> Result<OwnBook, Problem> {
         self.describe(view, name).or_else(|doubt| {
             let last = self.submissions.iter().rfind(|own| own.receipt.is_some()).cloned();
             let is_unserved = view.has_left() && [doubt.code, view.behind().code] == [Code::Conflict; 2];
@@ -254,7 +254,7 @@ impl OwnBooks {
     }
 
     /// Says which book counts. A session that has ended without a result has none.
-    pub fn describe(&self, view: &View, name: &str) -> Result<OwnBook, Problem> {
+    pub fn describe(&self, view: &NodeView, name: &str) -> Result<OwnBook, Problem> {
         if view.result(name).is_some_and(|result| result.abandoned) {
             return Err(abandoned(name));
         }
@@ -325,6 +325,6 @@ fn only_a_receipt(own: &Submission, note: String) -> OwnBook {
     }
 }
 
-fn is_known(view: &View, name: &str) -> bool {
+fn is_known(view: &NodeView, name: &str) -> bool {
     view.session(name).is_some() || view.result(name).is_some()
 }

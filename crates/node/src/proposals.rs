@@ -2,7 +2,7 @@
 
 use crate::{
     api::{Code, Cost, Preview, Problem, Program},
-    hub::{Hub, View, blocking, unix_ms},
+    hub::{Hub, NodeView, blocking, unix_ms},
     names::check_name,
     queries::name_nights,
 };
@@ -189,7 +189,7 @@ pub(crate) async fn approve(
 }
 
 /// Refuses a new approval of a session that could not keep what it says. An order's night runs all the same.
-fn check_room_to_keep(view: &View, proposal: &Proposal) -> Result<(), Problem> {
+fn check_room_to_keep(view: &NodeView, proposal: &Proposal) -> Result<(), Problem> {
     let (name, banks) = (&proposal.name, view.service()?.banks());
     let keeps = declarations(&proposal.job.source).is_ok_and(|it| it.keep_seconds.is_some());
     let is_decided = view.engine.names.contains(name) || view.kept(name).is_some();
@@ -246,7 +246,7 @@ fn prepare(hub: &Hub, proposal: &Proposal) -> Result<(), Problem> {
 
 /// Whether a result of this name may be on its way from a roster whose transfer lists no names. Results
 /// that are long in coming hold up nothing, and neither is a session held up that another member has approved.
-fn may_be_used(view: &View, name: &str) -> bool {
+fn may_be_used(view: &NodeView, name: &str) -> bool {
     let engine = &view.engine;
     let is_fetching = engine.lacks.iter().any(|lack| lack.what == Missing::Results);
     let is_proposed = engine.approvals.iter().any(|terms| terms.name == name);

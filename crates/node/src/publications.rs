@@ -2,7 +2,7 @@
 
 use crate::{
     api::*,
-    hub::{Hub, View, blocking, parsing},
+    hub::{Hub, NodeView, blocking, parsing},
     proposals, results,
     schedule::{build, standing_terms, tables},
     service::names,
@@ -26,7 +26,7 @@ const RETRY: Duration = Duration::from_secs(1);
 /// How far this node may be behind the one that has told the publisher.
 const LAG: Duration = Duration::from_secs(10);
 
-impl View {
+impl NodeView {
     /// The prefixes that a key publishes for, by the terms in force or by this bank's own orders.
     pub fn published_by(&self, key: PublicKey) -> impl Iterator<Item = &String> {
         let in_force = self.engine.series.all.iter().map(|(prefix, it)| (prefix, it.terms));
@@ -205,7 +205,7 @@ async fn insist<F: Future<Output = Result<(), Problem>>>(
     outcome: impl Fn(&SeriesState) -> Option<Result<(), Problem>>,
 ) -> Result<(), Problem> {
     let deadline = Instant::now() + wait;
-    let outcome = |view: &View| outcome(&view.series_state(prefix).ok()?);
+    let outcome = |view: &NodeView| outcome(&view.series_state(prefix).ok()?);
     loop {
         let cause = match act().await {
             Ok(()) => "the ledger has yet to take it; repeat the request".into(),
@@ -279,7 +279,7 @@ pub(crate) async fn read(
     revision: Revision,
     with_files: bool,
 ) -> Result<Review, Problem> {
-    let has_come = |view: &View| {
+    let has_come = |view: &NodeView| {
         view.series(prefix).and_then(Series::newest).is_some_and(|it| it.revision >= revision)
     };
     let view = hub.view_when(LAG, has_come).await;

@@ -2,7 +2,7 @@
 
 use crate::{
     api::Problem,
-    hub::{Hub, View, blocking},
+    hub::{Hub, NodeView, blocking},
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_protocol::{Input, Phase, filers::SeatProver};
@@ -14,9 +14,10 @@ const PERIOD: Duration = Duration::from_secs(24 * 3600);
 const REST: u32 = 10;
 
 pub(crate) async fn keep(hub: Arc<Hub>) {
-    let roster = |view: &View| view.service.as_ref().map(|service| service.identity.roster.id());
-    let can_mend = |view: &View| view.engine.active || view.has_left();
-    let is_quiet = |view: &View| {
+    let roster =
+        |view: &NodeView| view.service.as_ref().map(|service| service.identity.roster.id());
+    let can_mend = |view: &NodeView| view.engine.active || view.has_left();
+    let is_quiet = |view: &NodeView| {
         can_mend(view) && view.engine.sessions.iter().all(|session| session.phase <= Phase::Open)
     };
     loop {

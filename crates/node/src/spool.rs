@@ -38,7 +38,7 @@ struct Contents {
 }
 
 /// One upload's file. Unless it is kept, it is erased once this is dropped.
-struct Room {
+struct UploadFile {
     spool: Arc<Spool>,
     number: u64,
     /// Its book's digest and its length, once it is whole.
@@ -49,7 +49,7 @@ struct Room {
 
 /// An upload that is being written. Unless it is finished, it leaves nothing behind.
 pub(crate) struct Incoming {
-    room: Room,
+    room: UploadFile,
     file: File,
 }
 
@@ -95,8 +95,8 @@ impl Spool {
         Ok(Incoming { room, file })
     }
 
-    fn room(self: &Arc<Self>, number: u64) -> Room {
-        Room { spool: self.clone(), number, whole: None, is_kept: false.into() }
+    fn room(self: &Arc<Self>, number: u64) -> UploadFile {
+        UploadFile { spool: self.clone(), number, whole: None, is_kept: false.into() }
     }
 
     fn contents(&self) -> MutexGuard<'_, Contents> {
@@ -127,7 +127,7 @@ impl Incoming {
     }
 }
 
-impl Room {
+impl UploadFile {
     fn path(&self) -> PathBuf {
         self.spool.folder.join(self.number.to_string())
     }
@@ -153,7 +153,7 @@ impl Room {
     }
 }
 
-impl Drop for Room {
+impl Drop for UploadFile {
     fn drop(&mut self) {
         if let Some((book, bytes)) = self.whole {
             let mut contents = self.spool.contents();
@@ -170,7 +170,7 @@ impl Drop for Room {
 
 struct Spooled {
     file: PacketFile,
-    room: Arc<Room>,
+    room: Arc<UploadFile>,
 }
 
 impl Parts for Spooled {

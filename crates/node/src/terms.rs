@@ -2,12 +2,12 @@
 
 use crate::{
     api::{cutoff_unix_s, *},
-    hub::{Hub, View, blocking, parsing},
+    handover::upgrade::as_it_ran,
+    hub::{Hub, NodeView, blocking, parsing},
     proposals::{self, stored},
     queries, results,
     series::Series,
     service::{Service, names},
-    upgrade::as_it_ran,
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::Digest;
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 /// How long one request waits for terms to arrive.
 const PATIENCE: Duration = Duration::from_secs(20);
 
-pub(crate) fn proposed(view: &View, service: &Service) -> Vec<Proposed> {
+pub(crate) fn proposed(view: &NodeView, service: &Service) -> Vec<Proposed> {
     let proposed = view.engine.approvals.iter().map(|approval| Proposed {
         name: approval.name.clone(),
         proposal: approval.proposal,
@@ -29,7 +29,7 @@ pub(crate) fn proposed(view: &View, service: &Service) -> Vec<Proposed> {
 }
 
 /// The digest of the terms that an unfinished session has opened on.
-pub(crate) fn opened(view: &View, name: &str) -> Option<Digest> {
+pub(crate) fn opened(view: &NodeView, name: &str) -> Option<Digest> {
     view.session(name).filter(|session| session.phase != Phase::Approving).map(|own| own.proposal)
 }
 
@@ -75,7 +75,7 @@ pub(crate) async fn fetch_patiently(
 /// The digest of the terms that a session has opened on, also once it has its result.
 pub(crate) async fn settled(
     hub: &Arc<Hub>,
-    view: &View,
+    view: &NodeView,
     name: &str,
 ) -> Result<Option<Digest>, Problem> {
     let hub = hub.clone();

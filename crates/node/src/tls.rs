@@ -6,7 +6,7 @@ use crate::{
     ciphers::{ciphers, validity},
     config::Tls,
     files,
-    hub::{Hub, View},
+    hub::{Hub, NodeView},
     secrets::read_secret,
 };
 use std::{
@@ -55,7 +55,7 @@ const RENEWAL_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) async fn watch_certificate(
     tls: Option<&Mutex<Certified>>,
     hub: &Hub,
-    field: fn(&mut View) -> &mut Option<ApiCertificate>,
+    field: fn(&mut NodeView) -> &mut Option<ApiCertificate>,
 ) {
     let Some(tls) = tls else { return };
     loop {

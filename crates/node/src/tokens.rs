@@ -11,7 +11,7 @@ use crate::{
     api::{Code, FOLDER_TOKEN, FORMAT, Grant, ListedToken, NewToken, Problem, Right},
     authorization::{self, TokenHolder},
     files::{self, Versioned},
-    hub::{Hub, View, blocking},
+    hub::{Hub, NodeView, blocking},
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
@@ -178,7 +178,7 @@ pub(crate) fn holder(hub: &Hub, secret: Option<&str>) -> Result<TokenHolder, Pro
 
 /// The moments at which the bank's decision on one token changes.
 pub(crate) struct TokenNews {
-    views: watch::Receiver<View>,
+    views: watch::Receiver<NodeView>,
     subject: Subject,
     seen: Option<Decision>,
 }
@@ -194,7 +194,7 @@ impl TokenNews {
 impl authorization::News for TokenNews {
     async fn next(&mut self) {
         let Self { views, subject, seen } = self;
-        let is_new = |view: &View| {
+        let is_new = |view: &NodeView| {
             let latest = view.engine.decisions.latest(subject);
             std::mem::replace(seen, latest) != latest
         };
@@ -218,7 +218,7 @@ fn find(folder: &Folder, offered: Digest) -> Result<Option<Token>, Error> {
 
 /// Gives the import a moment, which follows a founding or an upgrade as soon as the node has caught up.
 pub(crate) async fn await_import(hub: &Hub) {
-    let is_settled = |view: &View| !view.engine.active || view.engine.decisions.has_imported();
+    let is_settled = |view: &NodeView| !view.engine.active || view.engine.decisions.has_imported();
     hub.view_when(SETTLING, is_settled).await;
 }
 
@@ -272,7 +272,7 @@ pub(crate) async fn grant(
     await_changes(hub, &token.grant.name, deadline).await?;
     hub.decide(start, deadline.saturating_duration_since(Instant::now())).await?;
     let is_shown =
-        |view: &View| matches!(token.listing(view.confirmed.as_ref()), Listing::InForce(_));
+        |view: &NodeView| matches!(token.listing(view.confirmed.as_ref()), Listing::InForce(_));
     hub.view_when(SETTLING, is_shown).await;
     Ok(())
 }

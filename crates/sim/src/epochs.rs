@@ -50,7 +50,7 @@ pub(crate) struct Epoch {
     /// The members that lost a disk under one of those, and come without some of their kept shares.
     pub restored: PartySet,
     /// What the nights of those have kept, and opened of that.
-    pub kept: crate::check::kept::Kept,
+    pub kept: crate::check::kept::KeptCheck,
 }
 
 impl Epoch {

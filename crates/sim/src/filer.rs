@@ -97,7 +97,7 @@ pub(crate) fn outputs(banks: &[i128], books: &[&[i128]]) -> [Vec<Option<i128>>; 
 }
 
 /// What a filer deals with: its own, and what its carrier has told it.
-pub(crate) struct Desk<'a> {
+pub(crate) struct Materials<'a> {
     pub filer: &'a Filer,
     pub secrets: Secrets,
     pub form: &'a Form,
@@ -169,7 +169,7 @@ impl Command {
     }
 
     /// What its carrier gets now.
-    pub fn uploads(&mut self, desk: &Desk, now: Duration, dice: &mut Dice) -> Vec<Upload> {
+    pub fn uploads(&mut self, desk: &Materials, now: Duration, dice: &mut Dice) -> Vec<Upload> {
         let (filer, packing, began) = (desk.filer, desk.rungs[0], *self.began.get_or_insert(now));
         let is_new = |nth: &usize| self.seat().is_none_or(|it| it.revision < revision_of(*nth));
         let due = filer.books.iter().rposition(|(when, _)| began + *when <= now).filter(is_new);
@@ -194,8 +194,8 @@ impl Command {
     }
 
     /// One of its books, to follow the one that has its receipt. An earlier draft may have won.
-    fn upload(&mut self, nth: usize, packing: usize, desk: &Desk, dice: &mut Dice) -> Upload {
-        let Desk { filer, secrets, form, hint, .. } = desk;
+    fn upload(&mut self, nth: usize, packing: usize, desk: &Materials, dice: &mut Dice) -> Upload {
+        let Materials { filer, secrets, form, hint, .. } = desk;
         let replaces = self.seat().map(|seat| seat.book);
         let entry = form.entry(secrets.public_key(), revision_of(nth), replaces);
         let entry = entry.expect("it has a seat");
@@ -213,7 +213,7 @@ impl Command {
         Upload { book, undo: replaces.map(|old| self.undo(old, packing, desk)) }
     }
 
-    fn undo(&mut self, book: Digest, packing: usize, desk: &Desk) -> Packet {
+    fn undo(&mut self, book: Digest, packing: usize, desk: &Materials) -> Packet {
         let is_same = |it: &Packet| it.docket.digest() == book && it.docket.packing == packing;
         if let Some((_, same)) = self.packets.iter().find(|(_, it)| is_same(it)) {
             return same.clone();
@@ -223,7 +223,7 @@ impl Command {
     }
 }
 
-impl Desk<'_> {
+impl Materials<'_> {
     fn deal(&self, draft: &Draft, packing: usize, nth: usize) -> Packet {
         let Self { filer, secrets, form, .. } = self;
         let figures = &filer.books[nth].1;

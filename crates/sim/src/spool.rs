@@ -14,12 +14,12 @@ use tidewater_protocol::{
 #[derive(Default)]
 pub(crate) struct Spool(Vec<(Upload, Arc<AtomicBool>)>);
 
-struct Kept {
+struct Spooled {
     parts: Arc<dyn Parts>,
     is_erased: Arc<AtomicBool>,
 }
 
-impl Parts for Kept {
+impl Parts for Spooled {
     fn read(&self, part: PacketPart) -> Option<Bytes> {
         assert!(!self.is_erased.load(Ordering::Relaxed), "a discarded packet is read");
         self.parts.read(part)
@@ -35,7 +35,7 @@ impl Spool {
     pub fn keep(&mut self, upload: Upload) -> Input {
         let is_erased = Arc::new(AtomicBool::new(false));
         let lend = |packet: &Packet| {
-            let kept = Kept { parts: packet.parts.clone(), is_erased: is_erased.clone() };
+            let kept = Spooled { parts: packet.parts.clone(), is_erased: is_erased.clone() };
             Packet { docket: packet.docket.clone(), parts: Arc::new(kept) }
         };
         let lent = Upload { book: lend(&upload.book), undo: upload.undo.as_ref().map(lend) };

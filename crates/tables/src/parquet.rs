@@ -45,12 +45,12 @@ impl From<ParquetError> for Fault {
 
 /// What is left of a limit on bytes.
 #[derive(Clone, Copy)]
-struct Room {
+struct Allowance {
     limit: usize,
     used: usize,
 }
 
-impl Room {
+impl Allowance {
     fn take(&mut self, len: usize) -> Result<(), Fault> {
         self.used = self.used.saturating_add(len);
         if self.used > self.limit { Err(Fault::Over(self.limit >> 20, "MiB")) } else { Ok(()) }
@@ -63,7 +63,7 @@ pub fn parquet_as_csv(source: &Source, limit: usize) -> Result<String, Error> {
 }
 
 pub(crate) fn table(source: &Source, limit: usize) -> Result<(String, FieldKinds), Error> {
-    let decoded = guarded(|| decode(&source.bytes, Room { limit, used: 0 }));
+    let decoded = guarded(|| decode(&source.bytes, Allowance { limit, used: 0 }));
     decoded.unwrap_or(Err(Fault::Damaged)).map_err(|fault| match fault {
         Fault::Over(limit, what) => source.error(format!("is over the limit of {limit} {what}")),
         Fault::Damaged if !source.bytes.get(1..).is_some_and(footer::has_a_start) => source.error(
@@ -74,7 +74,7 @@ pub(crate) fn table(source: &Source, limit: usize) -> Result<(String, FieldKinds
     })
 }
 
-fn decode(file: &[u8], room: Room) -> Result<(String, FieldKinds), Fault> {
+fn decode(file: &[u8], room: Allowance) -> Result<(String, FieldKinds), Fault> {
     let metadata = footer::read(file)?;
     let columns = metadata.file_metadata().schema_descr().columns();
     let rows = usize::try_from(metadata.file_metadata().num_rows()).map_err(|_| Fault::Damaged)?;
@@ -110,14 +110,14 @@ struct Table {
     zones: Vec<Option<TimeZone>>,
     text: String,
     /// The room for all unpacked pages.
-    pages: Room,
+    pages: Allowance,
     /// The room for the text.
-    fields: Room,
+    fields: Allowance,
 }
 
 impl Table {
     /// `indexes` is the room for what the library holds beside the group's pages.
-    fn add(&mut self, group: &RowGroupMetaData, mut indexes: Room) -> Result<(), Fault> {
+    fn add(&mut self, group: &RowGroupMetaData, mut indexes: Allowance) -> Result<(), Fault> {
         let mut left = usize::try_from(group.num_rows()).map_err(|_| Fault::Damaged)?;
         let mut chunks = Vec::new();
         for chunk in group.columns() {

@@ -4,7 +4,7 @@ use super::{
     Bank, Run, TICK,
     api::{Session, Status},
     decisions::Reruns,
-    kept::{Kept, query},
+    kept::{KeptSeen, query},
     reader::{Reader, receipts},
     retries::Retries,
     series::Subscription,
@@ -40,7 +40,7 @@ pub(super) struct Client<'a> {
     pub waits: BTreeMap<(usize, Wait), Instant>,
     pub retries: Retries,
     pub reruns: Reruns,
-    pub kept: Kept,
+    pub kept: KeptSeen,
     pub subscription: Subscription,
     /// The last disk and time for which the node took an approval of the next release.
     pub approved_upgrade: Option<(usize, u64)>,
@@ -56,7 +56,7 @@ impl<'a> Client<'a> {
             waits: BTreeMap::new(),
             retries: Retries::default(),
             reruns: Reruns::default(),
-            kept: Kept::default(),
+            kept: KeptSeen::default(),
             subscription: Subscription::default(),
             approved_upgrade: None,
         };

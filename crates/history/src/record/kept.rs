@@ -13,7 +13,7 @@ use tidewater_lab::driver::{Driver, Line, code};
 use tidewater_node::api::{KeptNight, KeptState, Readiness};
 
 /// What was last recorded of each kept night: the node's life, the era, and whether it was listed.
-pub(super) type Kept = BTreeMap<usize, (usize, usize, bool)>;
+pub(super) type KeptSeen = BTreeMap<usize, (usize, usize, bool)>;
 
 pub(super) fn query(name: &str, nights: impl Iterator<Item = usize>) -> Value {
     let source = json!({"name": "query.tw", "text": QUERY});

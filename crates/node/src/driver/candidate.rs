@@ -8,8 +8,8 @@ use super::{
 };
 use crate::{
     Error,
+    handover::notice::RosterEar,
     hub::Hub,
-    notice::RosterEar,
     service::{CandidateView, LogWork as Work},
 };
 

@@ -168,7 +168,7 @@ impl EngineSeat {
         let mut status = engine.status(self.clock());
         let plan =
             |name: &String| Some((name.clone(), engine.approved(name).zip(engine.plan(name))?));
-        let crate::hub::View { engine: before, plans, opened: known, .. } = hub.view();
+        let crate::hub::NodeView { engine: before, plans, opened: known, .. } = hub.view();
         let is_alike = |(old, new): (&SessionStatus, &SessionStatus)| {
             (old.proposal, old.approved) == (new.proposal, new.approved)
                 && (new.approved || new.parked)

@@ -1,6 +1,6 @@
 //! What a node's rosters share: its settings, its release and its one UDP port.
 
-use crate::{Config, Error, Folder, hooks::Hooks, upgrade::Trial};
+use crate::{Config, Error, Folder, handover::upgrade::Trial, hooks::Hooks};
 use std::{sync::Arc, thread, time::Duration};
 use tidewater_base::{Card, Digest, Identity, Party, Release, Roster};
 use tidewater_net::{Event, Membership, Network, Port, SigningKey};

@@ -2,9 +2,9 @@
 
 use super::pace::{batch, time_until};
 use crate::{
+    handover::upgrade::Trial,
     hooks::LogFilter,
     service::{EngineWork, LogWork as Work, Service},
-    upgrade::Trial,
 };
 use bytes::Bytes;
 use std::{

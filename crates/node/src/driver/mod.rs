@@ -31,8 +31,8 @@ pub(crate) use self::{
 
 use crate::{
     Error,
+    handover::notice::{RosterEar, is_notice},
     hub::Hub,
-    notice::{RosterEar, is_notice},
     service::{EngineWork, LogWork, Service},
     spool::Spool,
 };

@@ -8,7 +8,7 @@ use crate::{
         check_stayers, upgrading, verify_lineage,
     },
     error::folder_problem,
-    hub::{Approved, Hub, View, blocking, unix_ms},
+    hub::{Approved, Hub, NodeView, blocking, unix_ms},
     service::Service,
 };
 use std::{sync::Arc, time::Duration};
@@ -40,14 +40,14 @@ pub(crate) struct Approving {
 }
 
 /// The kept nights that a change ends. Shares lie at the members' positions, so even a new order of them does.
-fn ended_nights(view: &View, current: &Roster, next: &Roster) -> Vec<String> {
+fn ended_nights(view: &NodeView, current: &Roster, next: &Roster) -> Vec<String> {
     let ends_them = current.names().ne(next.names());
     view.engine.kept.iter().filter(|_| ends_them).map(|night| night.name.clone()).collect()
 }
 
 impl Approved {
     /// Whether it would now end kept nights without the bank's word. They may have opened since its approval.
-    pub(super) fn lacks_consent(&self, view: &View, current: &Roster) -> bool {
+    pub(super) fn lacks_consent(&self, view: &NodeView, current: &Roster) -> bool {
         view.engine.handover.as_ref().is_none_or(|it| !it.may_forget)
             && !ended_nights(view, current, &self.roster).is_empty()
     }
@@ -169,7 +169,7 @@ pub(crate) async fn decide(
 }
 
 /// The roster that a quorum has chosen to follow this one, as far as this node knows.
-pub(crate) fn chosen(view: &View, serving: Digest) -> Option<Digest> {
+pub(crate) fn chosen(view: &NodeView, serving: Digest) -> Option<Digest> {
     let is_final =
         |own: &&Handover| matches!(own.stage, HandoverPhase::Chosen | HandoverPhase::Certified(_));
     let followed = view.rosters.iter().skip_while(|id| **id != serving).nth(1).copied();
@@ -183,7 +183,7 @@ fn too_late(chosen: Digest) -> Problem {
 }
 
 /// Refuses a time that is over, or that is near a cut-off of one of this bank's series.
-pub(crate) fn check_time(view: &View, at: u64, force: bool) -> Result<(), Problem> {
+pub(crate) fn check_time(view: &NodeView, at: u64, force: bool) -> Result<(), Problem> {
     if at.saturating_add(PATIENCE_S) <= unix_ms() / 1000 || at > LAST_TIME_S {
         return Err(Problem::invalid(
             "the time in this roster's file is over, or no date; make the file again with a new `--at`",
@@ -220,7 +220,7 @@ async fn follow_upgrade(
     let brought = Arc::new(Approved { roster, epoch: next });
     hub.update(|view| view.successor = Some(brought.clone()));
     let is_taken =
-        |view: &View| view.successor.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &brought));
+        |view: &NodeView| view.successor.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &brought));
     let mut views = hub.watch();
     match tokio::time::timeout(FOLLOWING, views.wait_for(is_taken)).await {
         Ok(_) => Ok(change),
@@ -341,7 +341,7 @@ pub(super) fn proven(current: &Roster, next: &Epoch) -> Result<(), String> {
 }
 
 /// The change that is under way, if any.
-pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
+pub(crate) fn status(view: &NodeView) -> Option<HandoverStatus> {
     let service = view.service.as_ref()?;
     let current = &service.identity.roster;
     let mut status = HandoverStatus {

@@ -6,8 +6,8 @@
 use super::notices::has_state;
 use crate::{
     api::{Epoch, Notice, verify_lineage},
-    hub::{Hub, View},
-    staging::{self, Staged},
+    handover::staging::{self, Staged},
+    hub::{Hub, NodeView},
 };
 use tidewater_base::{Committee, DiskError};
 use tidewater_protocol::{
@@ -73,7 +73,7 @@ impl Consent {
     }
 
     /// Whether the folder's staging is known to be its owner's last word. One that is not, or never will be, is ended.
-    pub fn is_given(self, hub: &Hub, view: &View) -> bool {
+    pub fn is_given(self, hub: &Hub, view: &NodeView) -> bool {
         if view.release.is_owners_word {
             return true;
         }

@@ -3,7 +3,7 @@
 
 use crate::{
     api::Epoch,
-    hub::{Approved, Hub, View},
+    hub::{Approved, Hub, NodeView},
 };
 use std::sync::Arc;
 use tidewater_base::{Digest, DiskError, Roster};
@@ -17,7 +17,7 @@ pub(super) fn load(hub: &Hub, last: Digest) -> Result<Vec<Arc<Approved>>, DiskEr
 }
 
 /// The roster of one of them, or of the lineage.
-pub(super) fn roster(view: &View, id: Digest) -> Option<Arc<Roster>> {
+pub(super) fn roster(view: &NodeView, id: Digest) -> Option<Arc<Roster>> {
     match view.rosters.iter().zip(&*view.epochs).find(|it| *it.0 == id) {
         Some((_, epoch)) => epoch.roster.roster().ok().map(Arc::new),
         None => view.later.iter().map(|it| it.roster.clone()).find(|it| it.id() == id),

@@ -14,9 +14,9 @@ use crate::{
     Error, Exit,
     driver::{Part, RunningRoster},
     folder::release,
+    handover::notice::RosterNews,
+    handover::staging::Tester,
     hub::Approved,
-    notice::RosterNews,
-    staging::Tester,
 };
 use std::sync::Arc;
 use tidewater_base::{Card, Digest, Identity, Party, PartySet, Roster};

@@ -13,13 +13,16 @@ mod consent;
 mod later;
 mod left;
 mod lineage;
+pub(crate) mod notice;
 mod notices;
 mod reconcile;
 mod retired;
 mod serving;
 mod settle;
+pub(crate) mod staging;
 mod state;
 mod supervisor;
+pub(crate) mod upgrade;
 mod upgrading;
 
 pub(crate) use approval::{Approving, approve, check_time, chosen, decide, status, withdraw};

@@ -6,8 +6,8 @@ use crate::{
     Error,
     api::Epoch,
     driver::{Call, Host, start_library},
+    handover::notice::{Notice, RosterEar, is_notice},
     hub::Hub,
-    notice::{Notice, RosterEar, is_notice},
 };
 use std::{
     collections::BTreeMap,

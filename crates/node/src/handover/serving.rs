@@ -12,10 +12,10 @@ use crate::{
     Error,
     api::{Epoch, stayers},
     driver::{CandidateRoster, Part, RunningRoster},
-    hub::{Approved, View},
-    notice::{Notice, RosterNews},
+    handover::notice::{Notice, RosterNews},
+    handover::staging::{TestOrder, Tester},
+    hub::{Approved, NodeView},
     service::Service,
-    staging::{TestOrder, Tester},
 };
 use std::{
     sync::Arc,
@@ -190,7 +190,7 @@ impl ServingRoster {
 
     /// The epochs that lead to an upgrade, once this node's engine has certified it, or its operator has
     /// brought what followed the upgraded roster.
-    fn inherited(&self, view: &View) -> Option<Vec<Epoch>> {
+    fn inherited(&self, view: &NodeView) -> Option<Vec<Epoch>> {
         let certified = view.engine.inherited.clone().map(|signed| Epoch {
             roster: (&**self.lineage.current()).into(),
             succession: Some(signed.into()),
@@ -203,7 +203,7 @@ impl ServingRoster {
     }
 
     /// Returns the epoch's end once it is time for that.
-    fn advance(&mut self, node: &NodeState, view: &View) -> Result<Option<End>, Error> {
+    fn advance(&mut self, node: &NodeState, view: &NodeView) -> Result<Option<End>, Error> {
         let handover = view.engine.handover.as_ref();
         let certified = handover.and_then(|Handover { successor, stage, .. }| {
             let HandoverPhase::Certified(signed) = stage else { return None };
@@ -283,7 +283,7 @@ impl ServingRoster {
     }
 
     /// Passes a proven successor on, and returns it once no member needs this node under the old roster.
-    fn time_to_switch(&mut self, view: &View) -> Option<Epoch> {
+    fn time_to_switch(&mut self, view: &NodeView) -> Option<Epoch> {
         let service = self.service().clone();
         let next = self.next.as_mut()?;
         let is_patient = view.engine.active && next.learnt.elapsed() < LEAVERS_PATIENCE;
@@ -311,7 +311,7 @@ impl ServingRoster {
     }
 
     /// Tells the engine whether the successor could serve, for as long as it believes otherwise.
-    fn tell_of_readiness(&mut self, node: &NodeState, view: &View) {
+    fn tell_of_readiness(&mut self, node: &NodeState, view: &NodeView) {
         let Some(own) = &view.engine.handover else { return };
         let is_founded = self.charter.as_ref().is_some_and(|(id, _)| *id == own.successor);
         // A bank that leaves has no link to the new roster. One that has lost the roster's file cannot tell.
@@ -464,7 +464,7 @@ impl ServingRoster {
         notice.send(&self.service().network, [peer]);
     }
 
-    fn answer(&self, view: &View, notice: &Notice) -> Option<Notice> {
+    fn answer(&self, view: &NodeView, notice: &Notice) -> Option<Notice> {
         match (notice, &self.charter) {
             (Notice::WantCharter(wanted), Some((held, charter))) if wanted == held => {
                 Some(Notice::Charter(*held, charter.clone()))

@@ -13,8 +13,8 @@ use crate::{
     api::Epoch,
     archive::{ACCUSATIONS, BANK},
     folder::release,
+    handover::upgrade::Trial,
     hub::{Approved, Hub},
-    upgrade::Trial,
 };
 use std::{collections::BTreeSet, fs, sync::Arc};
 use tidewater_base::{Digest, Identity, Roster};

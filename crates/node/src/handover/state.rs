@@ -4,8 +4,8 @@ use super::{lineage::Lineage, notices, retired::Retired};
 use crate::{
     Error,
     driver::Host,
+    handover::notice::{RosterEar, RosterNews},
     hub::Hub,
-    notice::{RosterEar, RosterNews},
     service::Service,
 };
 use std::{collections::BTreeMap, sync::Arc};

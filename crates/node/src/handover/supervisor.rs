@@ -9,8 +9,8 @@ use super::{
     state::NodeState,
 };
 use crate::{
-    Config, Error, Exit, driver::Host, folder::release, hooks::Hooks, hub::Hub, notice::RosterNews,
-    report, staging::Tester, upgrade::Trial,
+    Config, Error, Exit, driver::Host, folder::release, handover::notice::RosterNews,
+    handover::staging::Tester, handover::upgrade::Trial, hooks::Hooks, hub::Hub,
 };
 use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Digest, Identity};
@@ -90,7 +90,7 @@ impl Supervisor {
             let roster = epoch.lineage.current().id();
             epoch.approve(node, None)?;
             if let Ok(End::Test(..)) = end {
-                let last = report::status(&hub.view()).ok();
+                let last = crate::status::status(&hub.view()).ok();
                 hub.update(|view| view.release.testing = last.map(Arc::new));
             }
             let is_sound = epoch.running.stop(&hub, &node.runtime).is_some();

@@ -6,7 +6,7 @@ use crate::{
     Folder,
     api::{self, Epoch, ResultSummary},
     driver::{membership, port_settings},
-    notice::Notice,
+    handover::notice::Notice,
 };
 use std::{
     sync::{Arc, mpsc},

@@ -1,6 +1,6 @@
 //! Posts the bank's decisions, and waits for the ledger's answer.
 
-use super::{Hub, View};
+use super::{Hub, NodeView};
 use crate::api::{Code, Problem};
 use std::{sync::Arc, time::Duration};
 use tidewater_protocol::{
@@ -49,7 +49,7 @@ impl Hub {
         posted: Decision,
         deadline: Instant,
     ) -> Result<(), Problem> {
-        let is_settled = |view: &View| {
+        let is_settled = |view: &NodeView| {
             let is_pending = view.engine.decisions.pending(&subject) == Some(posted);
             view.has_left() || view.service.is_some() && view.engine.active && !is_pending
         };
@@ -89,7 +89,8 @@ impl Hub {
     /// Has the ledger list the orders and tokens that this folder had before it had decisions.
     pub async fn import(self: Arc<Self>) {
         loop {
-            let is_due = |view: &View| view.engine.active && !view.engine.decisions.has_imported();
+            let is_due =
+                |view: &NodeView| view.engine.active && !view.engine.decisions.has_imported();
             let view = self.view_when(Duration::MAX, is_due).await;
             let hub = self.clone();
             let tokens = super::blocking(move || crate::tokens::imports(&hub)).await;

@@ -5,7 +5,7 @@ pub(crate) mod lanes;
 mod view;
 
 pub(crate) use tidewater_clock::unix_ms;
-pub(crate) use view::{Approved, Stamp, View};
+pub(crate) use view::{Approved, NodeView, Stamp};
 
 use crate::{
     Config, Error, Folder,
@@ -44,7 +44,7 @@ pub(crate) struct Hub {
     pub staging: tokio::sync::Mutex<()>,
     sealer: Mutex<Arc<AgeSealer>>,
     writing: Mutex<()>,
-    view: watch::Sender<View>,
+    view: watch::Sender<NodeView>,
     /// Set once, when the node must stop.
     end: watch::Sender<Option<Result<(), Error>>>,
 }
@@ -66,7 +66,7 @@ impl Hub {
     }
 
     pub fn new(folder: Folder, archive: Archive) -> Result<Self, Error> {
-        let view = View {
+        let view = NodeView {
             results: archive.summaries(unix_ms())?.into(),
             orders: OrdersView {
                 documents: archive.transact(store::all)?.into(),
@@ -77,7 +77,7 @@ impl Hub {
                 ..OrdersView::default()
             },
             fates: archive.transact(fates)?.into(),
-            ..View::default()
+            ..NodeView::default()
         };
         let view = watch::Sender::new(view);
         let end = watch::Sender::new(None);
@@ -102,20 +102,24 @@ impl Hub {
         })
     }
 
-    pub fn view(&self) -> View {
+    pub fn view(&self) -> NodeView {
         self.view.borrow().clone()
     }
 
-    pub fn watch(&self) -> watch::Receiver<View> {
+    pub fn watch(&self) -> watch::Receiver<NodeView> {
         self.view.subscribe()
     }
 
-    pub fn update(&self, change: impl FnOnce(&mut View)) {
+    pub fn update(&self, change: impl FnOnce(&mut NodeView)) {
         self.view.send_modify(change);
     }
 
     /// The first view that satisfies `ready`, or the one at the end of the wait.
-    pub async fn view_when(&self, wait: Duration, ready: impl FnMut(&View) -> bool) -> View {
+    pub async fn view_when(
+        &self,
+        wait: Duration,
+        ready: impl FnMut(&NodeView) -> bool,
+    ) -> NodeView {
         let found = tokio::time::timeout(wait, first(self.watch(), ready)).await;
         found.ok().flatten().unwrap_or_else(|| self.view())
     }

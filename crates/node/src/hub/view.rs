@@ -24,7 +24,7 @@ const FROZEN: Duration = Duration::from_secs(20);
 
 /// The published state of the node. It holds only what is durable, and is cheap to clone.
 #[derive(Clone, Default)]
-pub(crate) struct View {
+pub(crate) struct NodeView {
     /// The roster in service, except during a switch.
     pub service: Option<Arc<Service>>,
     pub engine: Arc<Status>,
@@ -120,7 +120,7 @@ pub(crate) struct Approved {
     pub epoch: Epoch,
 }
 
-impl View {
+impl NodeView {
     /// The age of the engine's status, if that is too old to say how things stand.
     pub fn frozen_for(&self) -> Option<Duration> {
         self.published.map(|at| at.elapsed()).filter(|age| *age >= FROZEN)

@@ -1,9 +1,9 @@
 //! Gives a reader the copies that banks have left of a result. This member may be unable to open them.
 
 use super::{
-    desk::Guest,
     download::Download,
     rations::{Costly, UNKNOWN_TERMS},
+    reception::Guest,
 };
 use crate::api::{Code, Problem};
 use axum::{Extension, Json, body::Body, extract::Path};

@@ -1,6 +1,6 @@
 //! Gives a filer a night's terms and its report, which can be megabytes.
 
-use super::{desk::Guest, ended::EndedNight, places::Place, rations::Costly};
+use super::{ended::EndedNight, places::Place, rations::Costly, reception::Guest};
 use crate::api::{Code, Problem};
 use axum::{
     Extension,

@@ -22,19 +22,19 @@
 
 mod at_hand;
 mod copies;
-mod desk;
 mod download;
 mod ended;
 mod nights;
 mod places;
 mod rations;
 mod reading;
+mod reception;
 mod report;
 mod results;
 mod routes;
+mod seats;
 mod series;
 mod space;
-mod standing;
 mod upload;
 
 use crate::{
@@ -91,7 +91,7 @@ impl Listener {
         };
         let port = runtime.block_on(TcpListener::bind(config.listen)).map_err(refuse)?;
         let address = port.local_addr().map_err(refuse)?;
-        let desk = Arc::new(desk::Desk {
+        let desk = Arc::new(reception::Reception {
             hub: hub.clone(),
             address: config.address.clone().unwrap_or_else(|| address.to_string()),
             spool_bytes: config.spool_mib.saturating_mul(1 << 20),
@@ -106,7 +106,7 @@ impl Listener {
             copies: places::Places::new(PLACES / 8),
             waiters: tokio::sync::Semaphore::new(PLACES),
         });
-        runtime.spawn(desk::keep(desk.clone()));
+        runtime.spawn(reception::keep(desk.clone()));
         runtime.spawn(results::learn_readers(hub.clone(), desk.readers.clone()));
         let port = port.tap_io(|it| drop(it.set_nodelay(true)));
         let app = routes::router(desk);

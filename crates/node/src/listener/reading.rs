@@ -1,9 +1,9 @@
 //! Gives a reader a result whose terms name it, and its own part.
 
 use super::{
-    desk::Guest,
     download::download,
     rations::Costly,
+    reception::Guest,
     results::{Readable, check_not_passed_over, damaged, place},
 };
 use crate::{

@@ -2,7 +2,7 @@
 
 use crate::{
     api::{Code, Problem},
-    hub::{Hub, View, blocking},
+    hub::{Hub, NodeView, blocking},
     known_readers::{KnownReaders, learn},
     own_books::cancellers,
     resources,
@@ -81,7 +81,7 @@ pub(super) async fn check_not_passed_over(hub: &Hub, name: &str) -> Result<(), P
     Ok(())
 }
 
-fn no_result(view: &View, name: &str) -> Problem {
+fn no_result(view: &NodeView, name: &str) -> Problem {
     let engine = &view.engine;
     let lacks = |what| engine.lacks.iter().any(|lack| lack.what == what);
     let is_behind = !engine.active

@@ -1,11 +1,11 @@
 //! The listener's routes, their gate, and its offer of nights.
 
 use super::{
-    copies,
-    desk::{Desk, Guest},
-    download,
+    copies, download,
     nights::Night,
-    reading, series, standing, upload,
+    reading,
+    reception::{Guest, Reception},
+    seats, series, upload,
 };
 use crate::{
     accept::Caller,
@@ -31,13 +31,13 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// How long a stranger waits while a new result's readers are looked up.
 const LEARNING: Duration = Duration::from_secs(1);
 
-pub(super) fn router(desk: Arc<Desk>) -> Router {
+pub(super) fn router(desk: Arc<Reception>) -> Router {
     Router::new()
         .route("/v1/notice", get(notice))
         .route("/v1/nights", get(offer))
         .route("/v1/nights/{proposal}", get(download::give))
         .route("/v1/nights/{proposal}/books/{book}", put(upload::take))
-        .route("/v1/seats/{name}", get(standing::seat))
+        .route("/v1/seats/{name}", get(seats::seat))
         .route("/v1/seats/{name}/terms", get(download::give_ended))
         .route("/v1/seats/{name}/report", get(download::give_report))
         .route("/v1/results/{name}", get(reading::signed))
@@ -67,7 +67,7 @@ async fn close_after_refusal(mut response: Response) -> Response {
 }
 
 async fn gate(
-    State(desk): State<Arc<Desk>>,
+    State(desk): State<Arc<Reception>>,
     Extension(caller): Extension<Caller>,
     mut request: Request,
     next: Next,
@@ -88,7 +88,7 @@ async fn gate(
     Ok(next.run(request).await)
 }
 
-fn caller_of(desk: &Desk, request: &Request) -> Result<PublicKey, Problem> {
+fn caller_of(desk: &Reception, request: &Request) -> Result<PublicKey, Problem> {
     let header = request.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok());
     let unsigned = || {
         Problem::new(
@@ -113,7 +113,7 @@ fn caller_of(desk: &Desk, request: &Request) -> Result<PublicKey, Problem> {
 }
 
 /// The pass is checked first, so only the holder of a key learns whether that is known.
-async fn admit(desk: &Desk, key: PublicKey) -> Result<(), Problem> {
+async fn admit(desk: &Reception, key: PublicKey) -> Result<(), Problem> {
     if desk.admits(&key) {
         return Ok(());
     }
@@ -145,7 +145,7 @@ async fn notice(
     Query(Since { since }): Query<Since>,
 ) -> Json<Notice> {
     let view = guest.desk.hub.view();
-    Json(Notice::since(since, &view.epochs, crate::staging::planned(&view)))
+    Json(Notice::since(since, &view.epochs, crate::handover::staging::planned(&view)))
 }
 
 async fn offer(Extension(guest): Extension<Guest>) -> Json<Offer> {
@@ -162,6 +162,6 @@ async fn offer(Extension(guest): Extension<Guest>) -> Json<Offer> {
     let epochs =
         if nights.epochs.is_empty() { guest.desk.hub.view().epochs } else { nights.epochs.clone() };
     let offered = Vec::from_iter(nights.all.values().filter_map(offered));
-    let invitations = standing::invitations(&guest, &offered).await.unwrap_or_default();
+    let invitations = seats::invitations(&guest, &offered).await.unwrap_or_default();
     Json(Offer { epochs: epochs.to_vec(), nights: offered, invitations })
 }

@@ -1,6 +1,6 @@
 //! What a publisher may ask of the listener: the state of its own series, and to carry a publication.
 
-use super::desk::Guest;
+use super::reception::Guest;
 use crate::{
     api::{Code, Problem, SeriesState},
     publications,

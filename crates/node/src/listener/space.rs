@@ -1,7 +1,7 @@
 //! How much of the disk filers' packets may take. A node whose disk is full stops, and a filer that
 //! finds no room only waits, or turns to another member.
 
-use super::desk::Desk;
+use super::reception::Reception;
 use crate::service::Service;
 
 /// In bytes.
@@ -16,7 +16,7 @@ pub(super) struct Space {
 }
 
 impl Space {
-    pub fn measure(desk: &Desk, service: &Service) -> Self {
+    pub fn measure(desk: &Reception, service: &Service) -> Self {
         let disk = rustix::fs::statvfs(desk.hub.folder.data_path());
         let free = disk.map_or(u64::MAX, |fs| fs.f_bavail * fs.f_frsize);
         let held = crate::resources::stored(&desk.hub.folder, &service.identity.roster, "engine");

@@ -1,9 +1,9 @@
 //! Takes a packet. All that can be refused is refused before the body, and the rest as it is read.
 
 use super::{
-    desk::{Guest, refusal},
     places::Place,
     rations::Costly,
+    reception::{Guest, refusal},
     space::Space,
 };
 use crate::{

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     api::{Code, Nights, Problem, Program, Scheduled, cutoff_unix_s},
-    hub::{Hub, View, unix_ms},
+    hub::{Hub, NodeView, unix_ms},
     names::check_name,
     series::{Series, is_night_of, utc_date},
     standing::LOOK_BACK_S,
@@ -48,7 +48,7 @@ pub(crate) fn name_nights(mut job: Job, read: Option<Nights>) -> Result<Job, Pro
 }
 
 /// The nights that a session would read as things stand, oldest first, each with its description's digest.
-pub(crate) fn chosen(view: &View, proposal: &Proposal) -> Vec<(String, Option<Digest>)> {
+pub(crate) fn chosen(view: &NodeView, proposal: &Proposal) -> Vec<(String, Option<Digest>)> {
     let names = match Last::of(&proposal.job) {
         Some(last) => newest(view, proposal, &last),
         None => {
@@ -75,7 +75,7 @@ fn named(proposal: &Proposal) -> Vec<String> {
 
 /// A night that is forgotten keeps its place, and so does one that is still to open. An older one would otherwise
 /// pass for it.
-fn newest(view: &View, proposal: &Proposal, last: &Last) -> Vec<String> {
+fn newest(view: &NodeView, proposal: &Proposal, last: &Last) -> Vec<String> {
     let t = view.service.as_ref().map_or(0, |it| it.identity.committee().t());
     let own_s = cutoff_unix_s(proposal.cutoff).unwrap_or_else(|| unix_ms() / 1000 + 1);
     let scheduled = scheduled(view, &last.series, own_s);
@@ -142,7 +142,7 @@ fn newest(view: &View, proposal: &Proposal, last: &Last) -> Vec<String> {
 
 /// The nights that this bank's order has had or will have before this time, but for those that too many banks have called off.
 /// The ledger knows none that is not due yet, that awaits its tables, or that an outage kept every bank from approving.
-pub(crate) fn scheduled(view: &View, prefix: &str, before_s: u64) -> Vec<Scheduled> {
+pub(crate) fn scheduled(view: &NodeView, prefix: &str, before_s: u64) -> Vec<Scheduled> {
     // One whose change is on its way counts too, or a reader would not wait in that moment.
     let order = view.given_orders().remove(prefix);
     let Some((order, service)) = order.zip(view.service.as_ref()) else { return Vec::new() };
@@ -158,7 +158,11 @@ pub(crate) fn scheduled(view: &View, prefix: &str, before_s: u64) -> Vec<Schedul
 
 /// A series' night with the nights that it reads. One that it cannot read is missing, so that it runs all
 /// the same.
-pub(crate) fn resolved(hub: &Hub, view: &View, proposal: Proposal) -> Result<Proposal, Problem> {
+pub(crate) fn resolved(
+    hub: &Hub,
+    view: &NodeView,
+    proposal: Proposal,
+) -> Result<Proposal, Problem> {
     resolved_by_hand(hub, view, proposal, true)
 }
 
@@ -166,7 +170,7 @@ pub(crate) fn resolved(hub: &Hub, view: &View, proposal: Proposal) -> Result<Pro
 /// terms then lapse when another opens, which its approvers have not seen.
 pub(crate) fn resolved_by_hand(
     hub: &Hub,
-    view: &View,
+    view: &NodeView,
     proposal: Proposal,
     is_by_order: bool,
 ) -> Result<Proposal, Problem> {
@@ -180,7 +184,7 @@ pub(crate) fn resolved_by_hand(
 /// Refuses another member's terms that are not true of the nights as they are now.
 pub(crate) fn check(
     hub: &Hub,
-    view: &View,
+    view: &NodeView,
     proposal: &Proposal,
     is_by_order: bool,
 ) -> Result<(), Problem> {
@@ -196,7 +200,7 @@ pub(crate) fn check(
 
 fn reading(
     hub: &Hub,
-    view: &View,
+    view: &NodeView,
     mut proposal: Proposal,
     names: Vec<String>,
     is_by_order: bool,

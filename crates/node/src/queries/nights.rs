@@ -2,13 +2,13 @@
 
 use crate::{
     api::{Code, KeptNight, KeptState, Problem},
-    hub::{Hub, View},
+    hub::{Hub, NodeView},
     service::names,
 };
 use tidewater_program::kept::Description;
 use tidewater_protocol::{KeptPhase, KeptStatus, Refusal, kept::store::DESCRIPTIONS};
 
-impl View {
+impl NodeView {
     /// The night of this name, from its opening until it is forgotten.
     pub fn kept(&self, name: &str) -> Option<&KeptStatus> {
         self.engine.kept.iter().find(|night| night.name == name)

@@ -3,7 +3,7 @@
 use super::nights::description;
 use crate::{
     api::{Difference, Preview, Problem},
-    hub::{Hub, View},
+    hub::{Hub, NodeView},
     proposals::stored,
     results,
     schedule::standing_terms,
@@ -108,7 +108,7 @@ fn unmatched(job: &Job, nights: &[Night], warnings: &mut Vec<String>) -> Vec<Str
 }
 
 /// Each bank and filer that counted in only some of the nights.
-fn contributors(hub: &Hub, view: &View, nights: &[Night]) -> Result<Vec<String>, Problem> {
+fn contributors(hub: &Hub, view: &NodeView, nights: &[Night]) -> Result<Vec<String>, Problem> {
     let (mut lines, mut banks, mut filers) = (Vec::new(), Vec::new(), Vec::new());
     for (night, description) in nights.iter().filter(|_| nights.len() > 1) {
         if night.counted.is_empty() {
@@ -136,7 +136,7 @@ fn contributors(hub: &Hub, view: &View, nights: &[Night]) -> Result<Vec<String>,
 
 fn counted_filers(
     hub: &Hub,
-    view: &View,
+    view: &NodeView,
     night: &str,
     description: &Description,
 ) -> Option<BTreeSet<String>> {
@@ -180,7 +180,7 @@ fn unreviewed((night, description): &Night) -> Option<String> {
 
 fn other_sessions(
     hub: &Hub,
-    view: &View,
+    view: &NodeView,
     proposal: &Proposal,
     nights: &[Night],
 ) -> Result<Vec<String>, Problem> {

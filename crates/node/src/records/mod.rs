@@ -9,7 +9,7 @@ pub(crate) use terms::secure_terms;
 
 use crate::{
     api::{Code, Problem, ResultSummary},
-    hub::{Hub, View, blocking},
+    hub::{Hub, NodeView, blocking},
     known_readers,
     results::{self, positions, sealed_books},
     service::Service,
@@ -42,18 +42,18 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
         }
         // What fails now is tried again at the next turn.
         drop(tend(&hub, &view, &mut settled).await);
-        let state = |view: &View| {
+        let state = |view: &NodeView| {
             let open = view.engine.sessions.iter().filter(|it| it.phase != Phase::Approving);
             (view.results.len(), open.count(), view.engine.caught_up)
         };
-        let has_news = |now: &View| {
+        let has_news = |now: &NodeView| {
             state(now) != state(&view) || now.engine.decisions != view.engine.decisions
         };
         hub.view_when(PAUSE, has_news).await;
     }
 }
 
-async fn tend(hub: &Arc<Hub>, view: &View, settled: &mut BTreeSet<u64>) -> Result<(), Problem> {
+async fn tend(hub: &Arc<Hub>, view: &NodeView, settled: &mut BTreeSet<u64>) -> Result<(), Problem> {
     let service = view.service()?;
     let is_current = service.query(|engine, _| engine.records().is_current()).await?;
     // A leaver may never hear a quorum again.

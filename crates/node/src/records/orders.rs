@@ -5,7 +5,7 @@
 
 use crate::{
     api::{Code, Problem},
-    hub::{Hub, View, blocking},
+    hub::{Hub, NodeView, blocking},
     schedule,
     service::Service,
     standing::Standing,
@@ -59,7 +59,7 @@ pub(super) async fn tend(hub: &Hub) -> Result<(), Problem> {
     Ok(())
 }
 
-async fn tend_prefix(view: &View, prefix: &str) -> Result<(), Problem> {
+async fn tend_prefix(view: &NodeView, prefix: &str) -> Result<(), Problem> {
     let (service, subject) = (view.service()?, Subject::Order(prefix.to_owned()));
     let decisions =
         [view.engine.decisions.logged(&subject), view.engine.decisions.pending(&subject)];
@@ -84,7 +84,7 @@ async fn tend_prefix(view: &View, prefix: &str) -> Result<(), Problem> {
 }
 
 /// Makes an order's record, if it is due and this disk has the order.
-async fn seal(view: &View, tagged @ (.., order): Tagged) -> Result<(), Problem> {
+async fn seal(view: &NodeView, tagged @ (.., order): Tagged) -> Result<(), Problem> {
     let service = view.service()?;
     if let Some(order) = view.orders.documents.get(&order).cloned()
         && service.query(move |engine, _| engine.records().is_due(tagged)).await?

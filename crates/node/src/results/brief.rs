@@ -3,7 +3,7 @@
 use super::read::{has_expired, load};
 use crate::{
     api::{Alerts, Contribution, Problem, ResultSummary},
-    hub::{Hub, View},
+    hub::{Hub, NodeView},
     loaded::Brief,
     series::Series,
 };
@@ -67,7 +67,7 @@ pub(crate) fn brief(hub: &Hub, summary: &ResultSummary) -> Result<Brief, Problem
 }
 
 /// The newest result that is no query's, in brief.
-pub(super) fn last_with_books(hub: &Hub, view: &View) -> Result<Option<Brief>, Problem> {
+pub(super) fn last_with_books(hub: &Hub, view: &NodeView) -> Result<Option<Brief>, Problem> {
     for result in view.in_seal_order().into_iter().rev() {
         if result.abandoned || has_expired(hub, result)? {
             break;

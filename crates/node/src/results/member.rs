@@ -24,7 +24,7 @@ use tidewater_program::nets_plain_amounts;
 use tidewater_report::{Before, Comparison, Recollection, sort_lines};
 
 /// By the result's index. A damaged one is made again.
-pub(super) const REPORTS: Table<u64, Kept> = Table::public("comparison", 2);
+pub(super) const REPORTS: Table<u64, KeptReport> = Table::public("comparison", 2);
 /// The night that each was compared with, so that one which is made again says the same.
 pub(crate) const COMPARED_WITH: Table<u64, Option<String>> = Table::public("compared-with", 1);
 /// The reports that were made while no member served their night before, each with that night's index.
@@ -33,7 +33,7 @@ const AWAITED: Table<u64, u64> = Table::public("awaited-night", 1);
 pub(crate) const INHERITED: Table<u64, Recollection> = Table::public("inherited-breaches", 1);
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Kept {
+pub(crate) struct KeptReport {
     pub previous: Option<String>,
     pub comparison: Comparison,
     pub filers: u64,
@@ -50,7 +50,7 @@ pub(crate) struct WholeReport {
     pub bank: String,
     pub brief: Brief,
     /// Its lines have the positions, and the report's order.
-    pub kept: Kept,
+    pub kept: KeptReport,
     pub own: Own,
     /// Whether its reader may see the positions that have no line.
     pub shows_book: bool,
@@ -66,7 +66,7 @@ pub(crate) fn report(
     let brief = brief(hub, &summary)?;
     let bank = hub.view().service()?.bank().to_owned();
     let mut warnings = warnings(hub, &summary, &brief)?;
-    let mut kept = if brief.is_clearing { kept(hub, &summary)? } else { Kept::default() };
+    let mut kept = if brief.is_clearing { kept(hub, &summary)? } else { KeptReport::default() };
     let has_positions = brief.is_clearing && !kept.is_converted;
     let own = if has_positions { own::positions(hub, &summary)? } else { Own::default() };
     if may_lack_rows(&warnings) {
@@ -89,7 +89,7 @@ fn may_lack_rows(warnings: &[Warning]) -> bool {
 fn resume_doubted(
     hub: &Arc<Hub>,
     tonight: &ResultSummary,
-    own: &mut Kept,
+    own: &mut KeptReport,
 ) -> Result<Option<Warning>, Problem> {
     let mut new =
         own.comparison.lines.iter_mut().filter(|it| it.change == Some(Change::New)).peekable();
@@ -123,7 +123,7 @@ fn resume_doubted(
 }
 
 /// A row that was set aside may be a position of the breach's night, under another name.
-fn doubt_cures(hub: &Hub, tonight: &ResultSummary, kept: &mut Kept) -> Result<(), Problem> {
+fn doubt_cures(hub: &Hub, tonight: &ResultSummary, kept: &mut KeptReport) -> Result<(), Problem> {
     let Comparison { lines, cures, .. } = &mut kept.comparison;
     for (name, places) in cures {
         // Two rosters may have used one name.
@@ -152,7 +152,7 @@ fn doubt_cures(hub: &Hub, tonight: &ResultSummary, kept: &mut Kept) -> Result<()
 
 /// A night passes its unconfirmed breaches on to the next. So any earlier reports that this one rests
 /// on are made first, back to one that is saved or whose night has none to pass on.
-pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<Kept, Problem> {
+pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<KeptReport, Problem> {
     forget_outdated(hub)?;
     let saved = |it: &ResultSummary| hub.transact(|disk| REPORTS.salvage(disk, &it.index));
     if let Some(kept) = saved(summary)? {
@@ -179,12 +179,12 @@ pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<Kept, Problem> 
         let is_due = |it: &ResultSummary| *it == night || due.iter().any(|(own, _)| own == it);
         let previous = previous.filter(|previous| !is_due(previous));
         due.push((night, previous.clone()));
-        let Some(previous) = previous else { break Kept::default() };
+        let Some(previous) = previous else { break KeptReport::default() };
         if let Some(kept) = saved(&previous)? {
             break kept;
         }
         if read(hub, &previous)?.night().is_none_or(|night| night.is_complete()) {
-            break Kept::default();
+            break KeptReport::default();
         }
         night = previous;
     };
@@ -291,10 +291,10 @@ fn compare(
     hub: &Hub,
     night: &ResultSummary,
     previous: Option<ResultSummary>,
-    last: &Kept,
-) -> Result<Kept, Problem> {
+    last: &KeptReport,
+) -> Result<KeptReport, Problem> {
     let loaded = load(hub, night)?;
-    let Some(tonight) = loaded.night() else { return Ok(Kept::default()) };
+    let Some(tonight) = loaded.night() else { return Ok(KeptReport::default()) };
     let earlier = previous.as_ref().map(|previous| read(hub, previous)).transpose()?;
     let earlier = earlier.as_ref().and_then(Loaded::night);
     let unconfirmed = &last.comparison.unconfirmed;
@@ -308,7 +308,7 @@ fn compare(
             (previous.map(|it| it.name).or(known.previous.clone()), tonight.recall(known))
         }
     };
-    Ok(Kept {
+    Ok(KeptReport {
         comparison,
         previous,
         filers: tonight.invited().filers.len() as u64,

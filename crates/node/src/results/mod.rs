@@ -5,9 +5,9 @@ mod counted;
 mod cutoffs;
 mod enclosures;
 mod expiry;
+mod explanation;
 mod member;
 mod noted;
-mod notes;
 mod own;
 pub(crate) mod positions;
 mod read;
@@ -35,7 +35,7 @@ pub(crate) use self::{
 
 use crate::{
     api::{Code, Problem, ResultSummary},
-    hub::{Hub, View, blocking},
+    hub::{Hub, NodeView, blocking},
     loaded::Brief,
 };
 use std::{
@@ -54,7 +54,7 @@ const NEXT_RESULT: Duration = Duration::from_secs(30);
 /// How long a result stays in memory. A client asks for its parts one after another.
 const LINGER: Duration = Duration::from_secs(20);
 
-impl View {
+impl NodeView {
     /// The result that a client means by a name, or by `NAME@ROSTER` with the start of a roster's fingerprint.
     ///
     /// A name from before an upgrade is used again if too few members knew of it. Neither result may

@@ -6,7 +6,7 @@
 use super::read::is_discarded;
 use crate::{
     api::Problem,
-    hub::{Hub, View},
+    hub::{Hub, NodeView},
 };
 use bytes::Bytes;
 use tidewater_base::{Digest, Raw, Table, codec};
@@ -56,7 +56,7 @@ pub(crate) fn put_back(hub: &Hub, key: (Digest, u64), figures: &Vec<i128>) -> Re
 }
 
 /// Erases those that no report can use. The node may be sure that it has all its results.
-pub(super) fn erase_spent(hub: &Hub, view: &View, is_sure: bool) -> Result<(), Problem> {
+pub(super) fn erase_spent(hub: &Hub, view: &NodeView, is_sure: bool) -> Result<(), Problem> {
     for key in hub.transact(|disk| SEALED_BOOKS.keys(disk))? {
         let is_spent = match view.results.iter().rfind(|it| name_digest(&it.name) == key.0) {
             Some(result) => result.abandoned || is_discarded(hub, result)?,

@@ -4,7 +4,7 @@
 
 use crate::{
     api::{EndedNight, Problem, ResultSummary},
-    hub::{Hub, View, blocking},
+    hub::{Hub, NodeView, blocking},
 };
 use std::sync::Arc;
 use tidewater_base::{Digest, Table};
@@ -14,7 +14,7 @@ use tidewater_protocol::ledger::Ended;
 const LAST_ENDED: Table<(), Vec<(Digest, Ended)>> = Table::public("last-ended", 1);
 const MAX_KEPT: usize = 256;
 
-impl View {
+impl NodeView {
     /// What this node knows of the session of this name, if it has ended unsealed, with its roster.
     pub(super) fn ended(&self, name: &str) -> Option<(Digest, &Ended)> {
         let saved = self.orders.ended.iter().map(|(roster, it)| (*roster, it));
@@ -48,7 +48,7 @@ impl View {
 }
 
 /// Copies the ledger's new endings. The first call also reads those that were saved.
-pub(super) async fn save(hub: &Arc<Hub>, view: &View, is_first: bool) -> Result<(), Problem> {
+pub(super) async fn save(hub: &Arc<Hub>, view: &NodeView, is_first: bool) -> Result<(), Problem> {
     let is_saved = |name: &str| view.orders.ended.iter().any(|(_, it)| it.name == name);
     let new = view.ended_in_ledger().filter(|(_, it)| !is_saved(&it.name));
     let new = Vec::from_iter(new.map(|(roster, it)| (roster, it.clone())));

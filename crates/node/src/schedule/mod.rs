@@ -19,7 +19,7 @@ pub(crate) use summary::{explain, given_job, likely_job};
 
 use crate::{
     api::Scheduled,
-    hub::{Hub, View, blocking, unix_ms},
+    hub::{Hub, NodeView, blocking, unix_ms},
     proposals,
     standing::{LATEST_JOIN_S, Remark, Standing},
     terms,
@@ -70,8 +70,8 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
         publish(&hub, &view, remarks);
         log_versions(&view, &mut versions);
         let offers =
-            |view: &View| Vec::from_iter(view.engine.approvals.iter().map(|it| it.proposal));
-        let has_news = |new: &View| {
+            |view: &NodeView| Vec::from_iter(view.engine.approvals.iter().map(|it| it.proposal));
+        let has_news = |new: &NodeView| {
             !Arc::ptr_eq(&new.orders.documents, &view.orders.documents)
                 || new.engine.last_ended != view.engine.last_ended
                 || new.engine.decisions != view.engine.decisions
@@ -88,7 +88,7 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
 type Progress = (Option<[u64; 2]>, bool);
 
 /// Logs each change of that.
-fn log_versions(view: &View, logged: &mut BTreeMap<String, Progress>) {
+fn log_versions(view: &NodeView, logged: &mut BTreeMap<String, Progress>) {
     for (prefix, series) in view.engine.series.all.iter().filter(|_| view.engine.active) {
         let version = series.in_force();
         let revisions =
@@ -104,7 +104,7 @@ fn log_versions(view: &View, logged: &mut BTreeMap<String, Progress>) {
 }
 
 /// Gives the engine those of an order's documents that it lacks. No peer may have them.
-async fn supply(view: &View, order: &Arc<Standing>) {
+async fn supply(view: &NodeView, order: &Arc<Standing>) {
     let missing = &view.engine.series.missing;
     let lacks_terms = missing.contains(&order.named.terms.digest);
     let lacks_tables = order.named.tables.is_some_and(|it| missing.contains(&it));
@@ -128,7 +128,7 @@ type Case = (Digest, Digest);
 /// Why an order's job cannot run under the roster in service, if it cannot. `known` has the answer for
 /// each prefix, with the order and the roster that it is for.
 async fn fault_of(
-    view: &View,
+    view: &NodeView,
     order: &Standing,
     night: &Scheduled,
     known: &mut BTreeMap<String, (Case, Option<Remark>)>,
@@ -147,7 +147,7 @@ async fn fault_of(
 
 /// An order's sessions that may need this bank's word: the next one once it is due, and those whose
 /// cut-offs have passed and that others still wait with, or that it owes.
-fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
+fn due_sessions(view: &NodeView, order: &Standing, now_s: u64) -> Vec<Scheduled> {
     // Until then the view may lack a cancellation.
     if !view.engine.active {
         return Vec::new();
@@ -207,7 +207,7 @@ fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
 }
 
 /// Shows the remarks on the orders of `seen`, and logs each new error.
-fn publish(hub: &Hub, seen: &View, mut remarks: BTreeMap<String, Remark>) {
+fn publish(hub: &Hub, seen: &NodeView, mut remarks: BTreeMap<String, Remark>) {
     remarks.retain(|_, remark| *remark != Remark::default());
     let old = &seen.orders;
     for (session, remark) in &remarks {

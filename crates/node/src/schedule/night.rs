@@ -3,7 +3,7 @@
 use super::sources::Source;
 use crate::{
     api::{AuditEntry, Code, Edition, Problem, Scheduled},
-    hub::{Hub, View, blocking, unix_ms},
+    hub::{Hub, NodeView, blocking, unix_ms},
     proposals, queries, results,
     standing::{Remark, Standing},
     terms,
@@ -63,7 +63,7 @@ struct Wanted {
 }
 
 /// Whether this order has tried to approve a night, and its node has refused that, or has dropped the approval.
-pub(super) fn is_owed(view: &View, order: &Standing, name: &str) -> bool {
+pub(super) fn is_owed(view: &NodeView, order: &Standing, name: &str) -> bool {
     let said = |subject| view.engine.decisions.latest(&subject);
     let is_own = |due: Decision| !due.ended && due.in_force().is_none_or(|it| it == order.digest);
     said(Subject::Due(name.into())).is_some_and(is_own)
@@ -114,7 +114,7 @@ impl DueSession {
 
     /// Tells the ledger that this node cannot approve the night's tables. At t+1 such words the night takes
     /// the next version. A word that is lost is said again after the next try.
-    async fn refuse(&self, view: &View) {
+    async fn refuse(&self, view: &NodeView) {
         if let Some((service, tables)) = view.service.as_ref().zip(self.tables) {
             let Scheduled { name, prefix, .. } = self.night.clone();
             let night = view.series(&prefix).and_then(|it| it.night(&name));
@@ -216,7 +216,7 @@ impl DueSession {
     /// A night that this one is to read, and that has yet to open. Until then no terms can say what it keeps.
     fn awaited(
         &mut self,
-        view: &View,
+        view: &NodeView,
         wanted: &Wanted,
         committee: Committee,
         now_s: u64,
@@ -252,7 +252,7 @@ impl DueSession {
     /// better which of its nights is to come.
     fn unknown_timetable(
         &mut self,
-        view: &View,
+        view: &NodeView,
         wanted: &Wanted,
         committee: Committee,
         now_s: u64,
@@ -272,7 +272,7 @@ impl DueSession {
     }
 
     /// Where this night's job comes from, once that is known.
-    fn source(&self, view: &View, series: Option<&Series>) -> Option<Source> {
+    fn source(&self, view: &NodeView, series: Option<&Series>) -> Option<Source> {
         let own = self.order.named.terms;
         match series {
             Some(it) if it.terms.publisher.is_some() => {
@@ -285,7 +285,12 @@ impl DueSession {
     }
 
     /// Tells the ledger that the night is due. At t+1 such words it fixes the night's version.
-    async fn call(&mut self, view: &View, series: &Series, now_s: u64) -> Result<Remark, Problem> {
+    async fn call(
+        &mut self,
+        view: &NodeView,
+        series: &Series,
+        now_s: u64,
+    ) -> Result<Remark, Problem> {
         if series.in_force().is_none() {
             return Ok(Remark::default());
         }
@@ -299,7 +304,7 @@ impl DueSession {
         Ok(Remark::note("it waits until the night is due at more banks than can be faulty".into()))
     }
 
-    async fn say_due(&self, view: &View, under: Digest) -> Result<(), Problem> {
+    async fn say_due(&self, view: &NodeView, under: Digest) -> Result<(), Problem> {
         let (subject, value) = (Subject::Due(self.night.name.clone()), Value::Digest(under));
         let command = match view.engine.decisions.latest(&subject) {
             Some(said) => (said.value != value).then_some(Command::Amend(subject, said, value)),
@@ -316,7 +321,7 @@ impl DueSession {
     async fn join(
         &mut self,
         hub: &Arc<Hub>,
-        view: &View,
+        view: &NodeView,
         source: Option<Source>,
         digest: Digest,
     ) -> Result<Remark, Problem> {
@@ -358,7 +363,7 @@ impl DueSession {
     }
 
     /// The bank's decision on this night, which the order may amend.
-    fn standing(&self, view: &View) -> Option<Decision> {
+    fn standing(&self, view: &NodeView) -> Option<Decision> {
         view.engine.decisions.latest(&Subject::Approval(self.night.name.clone()))
     }
 
@@ -381,7 +386,7 @@ impl DueSession {
     }
 
     /// The publication that the terms with this digest are built from, if any.
-    fn edition(&self, view: &View, digest: Digest) -> Option<Edition> {
+    fn edition(&self, view: &NodeView, digest: Digest) -> Option<Edition> {
         let series = view.followed(&self.order)?;
         let (wanted, night) = self.wanted.as_ref().zip(series.night(&self.night.name))?;
         let source = Source::Series(series.terms.digest, Some(night.tables));
@@ -425,7 +430,7 @@ impl DueSession {
 
     /// Whether this night may take a place among the approvals that await a quorum. Past its cut-off
     /// it displaces only an earlier one, or nights that were dropped would drop each other for ever.
-    fn has_room(&self, view: &View) -> bool {
+    fn has_room(&self, view: &NodeView) -> bool {
         let Scheduled { name, cutoff_unix_s, .. } = &self.night;
         let waiting = view.engine.sessions.iter().filter(|it| it.phase == Phase::Approving);
         let is_earlier = |it: &SessionStatus| {

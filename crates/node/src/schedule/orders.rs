@@ -6,7 +6,7 @@
 use crate::{
     api::{Code, Problem},
     authorization,
-    hub::{Hub, View, blocking},
+    hub::{Hub, NodeView, blocking},
     series::date_in,
     standing::{Standing, StandingOrders, store::DOCUMENTS},
 };
@@ -29,7 +29,7 @@ impl Standing {
     }
 }
 
-impl View {
+impl NodeView {
     /// The bank's last decision on a prefix, in the ledger or on its way there.
     pub fn decision_on(&self, prefix: &str) -> Option<Decision> {
         self.engine.decisions.latest(&Subject::Order(prefix.to_owned()))
@@ -117,7 +117,7 @@ impl View {
 pub(crate) async fn set(
     hub: &Arc<Hub>,
     wait: Duration,
-    make: impl Fn(&View, u64) -> Result<(Arc<Standing>, Command), Problem> + Send + Sync + 'static,
+    make: impl Fn(&NodeView, u64) -> Result<(Arc<Standing>, Command), Problem> + Send + Sync + 'static,
 ) -> Result<Arc<Standing>, Problem> {
     let (make, deadline) = (Arc::new(make), Instant::now() + wait);
     loop {
@@ -135,7 +135,7 @@ pub(crate) async fn set(
             Err(problem)
                 if problem.code == Code::Pending && !left.is_zero() && !hub.has_ended() =>
             {
-                let has_news = |view: &View| {
+                let has_news = |view: &NodeView| {
                     view.engine.active
                         && (!seen.engine.active || view.engine.decisions != seen.engine.decisions)
                 };
@@ -149,7 +149,7 @@ pub(crate) async fn set(
 /// The document is on disk before its decision leaves, so the ledger never names one that no disk had.
 async fn post(
     hub: &Arc<Hub>,
-    make: impl FnOnce(&View) -> Result<(Arc<Standing>, Command), Problem> + Send + 'static,
+    make: impl FnOnce(&NodeView) -> Result<(Arc<Standing>, Command), Problem> + Send + 'static,
 ) -> Result<Arc<Standing>, Problem> {
     let view = hub.view();
     let (order, command) = blocking(move || make(&view)).await?;

@@ -3,7 +3,7 @@
 use super::sources::kept_terms;
 use crate::{
     api::{Code, Problem, Program, ScheduleRequest, TextFile},
-    hub::{Hub, View, unix_ms},
+    hub::{Hub, NodeView, unix_ms},
     proposals, queries,
     standing::{Standing, publishing},
 };
@@ -36,7 +36,7 @@ impl JobSource {
         &self,
         order: &Standing,
         (revision, is_owner): (Revision, bool),
-        view: &View,
+        view: &NodeView,
         now_ms: u64,
     ) -> Result<(Arc<Standing>, Command), Problem> {
         let conflict = |cause: String| Err(Problem::new(Code::Conflict, cause));
@@ -142,7 +142,7 @@ fn check_names_left<'a>(all: impl Iterator<Item = (&'a Subject, Decision)>) -> R
 
 /// Whether a new order's tables are the bank's review, or its publication. A bank that gives its old file
 /// again, to change something other than the program, says nothing of the day's.
-pub(crate) fn counts_its_tables(new: &Standing, view: &View) -> bool {
+pub(crate) fn counts_its_tables(new: &Standing, view: &NodeView) -> bool {
     let prefix = &new.timetable.prefix;
     let is_old = |old: &Arc<Standing>| {
         old.request != new.request
@@ -159,7 +159,7 @@ pub(crate) fn counts_its_tables(new: &Standing, view: &View) -> bool {
 }
 
 /// Whether an order's tables still wait for its terms, or for those to get their first version.
-fn has_waiting_copy(order: &Standing, view: &View) -> bool {
+fn has_waiting_copy(order: &Standing, view: &NodeView) -> bool {
     let prefix = &order.timetable.prefix;
     let own = view.service.as_ref().zip(view.decision_on(prefix));
     order.gives_tables

@@ -2,7 +2,7 @@
 
 use crate::{
     api::{Code, Problem},
-    hub::{Hub, View},
+    hub::{Hub, NodeView},
     standing::Standing,
 };
 use std::sync::Arc;
@@ -23,7 +23,7 @@ pub(super) enum Source {
     Series(Digest, Option<[Digest; 2]>),
 }
 
-impl View {
+impl NodeView {
     pub fn series(&self, prefix: &str) -> Option<&Series> {
         self.engine.series.all.get(prefix).map(Arc::as_ref)
     }
@@ -163,7 +163,7 @@ pub(crate) fn job_of(hub: &Hub, prefix: &str) -> Result<Arc<Job>, Problem> {
 }
 
 /// Until the node has caught up, its disk may be a backup.
-fn current(hub: &Hub) -> Result<View, Problem> {
+fn current(hub: &Hub) -> Result<NodeView, Problem> {
     hub.view().check_membership()?;
     Some(hub.view()).filter(|view| view.engine.active).ok_or(Refusal::CatchingUp.into())
 }

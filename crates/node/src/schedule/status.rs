@@ -3,7 +3,7 @@
 use crate::{
     api::{Code, EndedNight, MissingNight, ResultSummary, Right, Scheduled},
     authorization,
-    hub::View,
+    hub::NodeView,
     standing::{LATEST_JOIN_S, LOOK_BACK_S, Remark, Standing},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,18 +16,18 @@ const NO_TABLES: &str = "it waits for a publication, and for `schedule review` a
 
 impl Standing {
     /// [`Standing::next`], but for sessions that have their results, or that this bank or a quorum has cancelled.
-    pub fn upcoming(&self, view: &View, unix_s: u64) -> Scheduled {
+    pub fn upcoming(&self, view: &NodeView, unix_s: u64) -> Scheduled {
         self.first(unix_s, |name| !view.is_passed_over(name))
     }
 
     /// The last night before `next` that has a result. No rerun or what-if stands for one.
-    fn last_delivered<'a>(&self, view: &'a View, next: &Scheduled) -> Option<&'a str> {
+    fn last_delivered<'a>(&self, view: &'a NodeView, next: &Scheduled) -> Option<&'a str> {
         let names = BTreeSet::from_iter(view.results.iter().map(|result| &*result.name));
         names.into_iter().rfind(|name| *name < &*next.name && self.is_night(name, None))
     }
 
     /// The first night after this order's last result, if its cut-off has passed.
-    fn missing(&self, view: &View, next: &Scheduled, now_s: u64) -> Option<MissingNight> {
+    fn missing(&self, view: &NodeView, next: &Scheduled, now_s: u64) -> Option<MissingNight> {
         let last = self.last_delivered(view, next);
         let since_s = (self.since_unix_ms / 1000).max(now_s.saturating_sub(LOOK_BACK_S));
         let is_owed = |name: &str| {
@@ -43,7 +43,7 @@ impl Standing {
     }
 
     /// The latest night since this order's last result that was due, and has ended without one.
-    fn ended(&self, view: &View, next: &Scheduled, now_s: u64) -> Option<EndedNight> {
+    fn ended(&self, view: &NodeView, next: &Scheduled, now_s: u64) -> Option<EndedNight> {
         let last = self.last_delivered(view, next);
         // An earlier roster's names are known only by their tags, so the calendar must supply them.
         let due = self.due_between(now_s.saturating_sub(LOOK_BACK_S), now_s).into_iter().rev();
@@ -58,7 +58,7 @@ impl Standing {
     }
 
     /// What keeps its series from giving it nights, if anything does.
-    fn trouble(&self, view: &View) -> Option<Remark> {
+    fn trouble(&self, view: &NodeView) -> Option<Remark> {
         let service = view.service.as_ref().filter(|_| view.is_in_force(self))?;
         let (prefix, bank, own) = (&self.timetable.prefix, service.bank(), self.named.terms);
         if let Some(left) =
@@ -111,7 +111,7 @@ impl Standing {
     }
 }
 
-impl View {
+impl NodeView {
     /// The results that are named after a night.
     fn reruns(&self, night: &str) -> impl Iterator<Item = &ResultSummary> {
         self.results.iter().filter(move |it| it.name.starts_with(night) && !it.abandoned)

@@ -3,7 +3,7 @@
 use super::sources::{build, standing_terms};
 use crate::{
     api::{Preview, Problem},
-    hub::{Hub, View},
+    hub::{Hub, NodeView},
     proposals, queries,
     standing::{Standing, publishing},
 };
@@ -18,7 +18,7 @@ use tidewater_protocol::{Proposal, series::split};
 
 /// The job that an order's next night would have, as things stand. With a publisher it has no tables,
 /// unless those in force fit its terms or it gives its own.
-pub(crate) fn likely_job(hub: &Hub, order: &Standing, view: &View) -> Arc<Job> {
+pub(crate) fn likely_job(hub: &Hub, order: &Standing, view: &NodeView) -> Arc<Job> {
     let terms = order.terms();
     let in_force = || {
         let series = view.series(&terms.prefix).filter(|_| terms.publishing.is_some())?;
@@ -54,7 +54,7 @@ pub(crate) fn explain(
     hub: &Hub,
     order: &Standing,
     night: &Proposal,
-    view: &View,
+    view: &NodeView,
 ) -> Result<Preview, Problem> {
     let night = queries::resolved(hub, view, night.clone())?;
     let mut preview = explain_terms(order, &night, view)?;
@@ -66,7 +66,7 @@ pub(crate) fn explain(
     queries::inform(hub, &night, &mut preview).map(|()| preview)
 }
 
-fn explain_terms(order: &Standing, night: &Proposal, view: &View) -> Result<Preview, Problem> {
+fn explain_terms(order: &Standing, night: &Proposal, view: &NodeView) -> Result<Preview, Problem> {
     let (terms, banks) = (order.terms(), view.service()?.banks());
     let Some((mut summary, warning)) = publishing::summary(&terms) else {
         return proposals::preview(night, &banks);

@@ -9,11 +9,11 @@ use crate::{
     api::*,
     authorization,
     book_doubts::Evidence,
+    handover::upgrade::interrupted,
     hub::{Hub, blocking, parsing},
     layouts,
     own_books::{self, OwnBooks},
     proposals, results,
-    upgrade::interrupted,
 };
 use axum::{
     Json,

@@ -2,9 +2,9 @@
 
 use crate::{
     api::{Contribution, Peer, Problem, Readiness, Session, Status, Stock, word},
-    hub::{Hub, View},
+    hub::{Hub, NodeView},
     loaded::Brief,
-    logs, report,
+    logs,
     service::{Service, TurnMeter},
 };
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
@@ -20,7 +20,7 @@ type SampleLabels = Vec<(&'static str, String)>;
     responses((status = OK, body = String, content_type = "text/plain", description = "Format 0.0.4.")))]
 pub(super) async fn metrics(State(hub): State<Arc<Hub>>) -> Result<impl IntoResponse, Problem> {
     let view = hub.view();
-    let status = report::status(&view)?;
+    let status = crate::status::status(&view)?;
     let mut page = Page::default();
     node(&mut page, &status);
     access(&mut page, &hub);
@@ -105,7 +105,7 @@ fn access(page: &mut Page, hub: &Hub) {
     one("log_lines_dropped_total", "Log lines that could not be written.", &logs::DROPPED_LINES);
 }
 
-fn results(page: &mut Page, view: &View) {
+fn results(page: &mut Page, view: &NodeView) {
     let last_ms = view.latest().map_or(0, |last| last.delivered_unix_ms);
     let delivered = [(SampleLabels::new(), last_ms as f64 / 1000.0)];
     page.family("last_result_timestamp_seconds", "When the newest was delivered.", delivered);
@@ -135,7 +135,7 @@ fn results(page: &mut Page, view: &View) {
     }
 }
 
-fn sessions(page: &mut Page, sessions: &[Session], bank: &String, view: &View) {
+fn sessions(page: &mut Page, sessions: &[Session], bank: &String, view: &NodeView) {
     let label = |session: &Session| ("session", session.name.clone());
     let phases = sessions.iter().map(|one| (vec![label(one), ("phase", word(one.phase))], 1.0));
     page.family("session_phase", "Each unfinished session's phase.", phases);
@@ -273,7 +273,7 @@ mod tests {
             &mut page,
             &[serde_json::from_value(session).unwrap()],
             &"a".into(),
-            &View::default(),
+            &NodeView::default(),
         );
         assert!(page.0.contains("\ntidewater_session_parked{session=\"n\"} 1\n"));
         assert!(page.0.contains("\ntidewater_session_abandon_votes{session=\"n\"} 2\n"));

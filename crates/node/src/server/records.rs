@@ -4,7 +4,7 @@ use super::{description::FileBytes, wire::LedgerWait};
 use crate::{
     api::{Code, Problem, RecordKind, SealedRecord},
     authorization,
-    hub::{Hub, View, blocking},
+    hub::{Hub, NodeView, blocking},
     records,
     results::sealed_books,
 };
@@ -81,7 +81,7 @@ pub(super) async fn records(
         _ => 1,
     });
     // The status lags behind the engine, and one that is read after this answer must agree with it.
-    let agrees = |view: &View| {
+    let agrees = |view: &NodeView| {
         view.engine.doubts_recovery_key == doubts
             && (&view.engine.lost_rosters, &view.engine.lost_results) == (&lost.0, &lost.1)
     };

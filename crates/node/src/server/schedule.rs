@@ -4,7 +4,7 @@ use super::wire::{LedgerWait, Meant, Numbered, parse};
 use crate::{
     api::*,
     authorization,
-    hub::{Hub, View, blocking, parsing, unix_ms},
+    hub::{Hub, NodeView, blocking, parsing, unix_ms},
     layouts, proposals,
     schedule::{self, counts_its_tables, explain, given_job, likely_job, read_order},
     standing::Standing,
@@ -48,7 +48,7 @@ pub(super) struct Replaced {
 }
 
 impl WhichOrder {
-    fn find(&self, view: &View) -> Result<Option<Arc<Standing>>, Problem> {
+    fn find(&self, view: &NodeView) -> Result<Option<Arc<Standing>>, Problem> {
         let all = view.given_orders();
         match &self.prefix {
             Some(prefix) => Ok(all.get(prefix).cloned()),
@@ -117,7 +117,7 @@ pub(super) async fn set_schedule(
     let known = at_first.latest(&subject).and_then(|it| super::decisions::listed((&subject, it)));
     let replaces = replaces.or(known.map(|it| it.first_unended())).unwrap_or(0);
     let is_owner = authorization::is_owner();
-    let make = move |view: &View, now_ms| {
+    let make = move |view: &NodeView, now_ms| {
         let ending = view.decision_on(&order.timetable.prefix).filter(|it| it.ended);
         if ending.is_some_and(|it| (replaces..revision.get()).contains(&it.revision.get())) {
             let cause = "since this command began, the node has learnt that the order is cleared; run it \
@@ -143,7 +143,7 @@ pub(super) async fn set_schedule(
     let schedule = blocking(move || describe(&own, &new, &view, may_read)).await?;
     // If a session is already due, the client may file to it straight after this answer.
     let is_attended =
-        |view: &View| view.orders.attended.contains(&order.digest) || !view.is_in_force(&order);
+        |view: &NodeView| view.orders.attended.contains(&order.digest) || !view.is_in_force(&order);
     hub.view_when(ATTENDANCE, is_attended).await;
     let Preview { name, proposal, .. } = &schedule.next;
     authorization::describe(format_args!("from {name}, on the terms {proposal}"));
@@ -276,7 +276,12 @@ pub(super) async fn clear_schedule(
 }
 
 /// A layout shows the size of the bank's books, so it takes the right `read`.
-fn describe(hub: &Hub, order: &Standing, view: &View, may_read: bool) -> Result<Schedule, Problem> {
+fn describe(
+    hub: &Hub,
+    order: &Standing,
+    view: &NodeView,
+    may_read: bool,
+) -> Result<Schedule, Problem> {
     let (now_s, job) = (unix_ms() / 1000, likely_job(hub, order, view));
     let bank = view.service()?.bank();
     let publishes = order.named.tables.filter(|_| order.timetable.follow.as_deref() == Some(bank));

@@ -4,12 +4,12 @@ use super::wire::{LedgerWait, Meant, Numbered, Wait, parse};
 use crate::{
     api::*,
     authorization,
-    hub::{Hub, View, parsing, unix_ms},
-    proposals, queries, report,
+    handover::upgrade::interrupted,
+    hub::{Hub, NodeView, parsing, unix_ms},
+    proposals, queries,
     schedule::job_of,
     series::{Series, is_night_of},
     terms,
-    upgrade::interrupted,
 };
 use axum::{
     Json,
@@ -109,7 +109,7 @@ async fn has_run_as_query(
         return Ok(false);
     }
     // This node may have yet to fetch the result.
-    let is_known = |view: &View| {
+    let is_known = |view: &NodeView| {
         terms::opened(view, name).is_some()
             || view.result(name).is_some()
             || view.ending(name).is_some()
@@ -192,7 +192,7 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
 }
 
 /// Whether a session that reads is a night of a standing order. Nothing else may pass the counts by.
-fn is_by_order(hub: &Hub, view: &View, proposal: &Proposal) -> bool {
+fn is_by_order(hub: &Hub, view: &NodeView, proposal: &Proposal) -> bool {
     let Proposal { name, job, cutoff, .. } = proposal;
     let is_on_timetable = view.given_orders().values().any(|order| {
         let cutoff_s = order.named(name).map(|night| night.cutoff_unix_s);
@@ -254,14 +254,15 @@ pub(super) async fn progress(
     Query(UntilMilestone { until }): Query<UntilMilestone>,
     Query(wait): Query<Wait>,
 ) -> Result<Json<Progress>, Problem> {
-    let find = |view: &View| match view.result_or_latest(&name).ok()? {
+    let find = |view: &NodeView| match view.result_or_latest(&name).ok()? {
         Some(summary) => Some(Progress::Delivered(summary.clone())),
-        None => {
-            Some(Progress::Running(report::session(view.service.as_ref()?, view.session(&name)?)))
-        }
+        None => Some(Progress::Running(crate::status::session(
+            view.service.as_ref()?,
+            view.session(&name)?,
+        ))),
     };
     let mut seen = false;
-    let ready = |view: &View| match find(view) {
+    let ready = |view: &NodeView| match find(view) {
         Some(progress) => {
             seen = true;
             until.is_none_or(|milestone| progress.has_reached(milestone))
@@ -281,7 +282,7 @@ pub(super) async fn progress(
 }
 
 /// Refuses a session that has its verdict. The engine knows only those of its own roster.
-fn unfinished(view: &View, name: &str) -> Result<(), Problem> {
+fn unfinished(view: &NodeView, name: &str) -> Result<(), Problem> {
     match view.result(name) {
         Some(_) if view.session(name).is_none() => Err(Refusal::Closed(name.to_owned()).into()),
         Some(_) | None => Ok(()),
@@ -358,7 +359,7 @@ pub(super) async fn cancel(
 }
 
 /// Whether a name means anything here. A mistyped one must not pass for a night that is cancelled.
-fn is_known(view: &View, name: &str) -> bool {
+fn is_known(view: &NodeView, name: &str) -> bool {
     view.engine
         .decisions
         .latest(&Subject::Approval(name.to_owned()))
@@ -382,7 +383,7 @@ pub(super) async fn abandon(
     match hub.decide(command, wait.duration()?).await {
         // It has its verdict, which this node may have yet to fetch.
         Err(problem) if problem.code == Code::Closed && hub.view().ending(&name).is_none() => {
-            let is_here = |view: &View| view.result(&name).is_some() || view.engine.caught_up;
+            let is_here = |view: &NodeView| view.result(&name).is_some() || view.engine.caught_up;
             match hub.view_when(wait.duration()?, is_here).await.result(&name) {
                 Some(result) if result.abandoned => Ok(StatusCode::NO_CONTENT),
                 Some(_) | None => Err(problem),

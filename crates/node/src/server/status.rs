@@ -4,8 +4,7 @@ use super::wire::{LedgerWait, Meant, Numbered, Under, Wait, parse};
 use crate::{
     api::*,
     authorization, handover,
-    hub::{Hub, View, blocking},
-    report,
+    hub::{Hub, NodeView, blocking},
 };
 use axum::{
     Json,
@@ -32,12 +31,12 @@ pub(super) async fn status(
     Query(UntilReady { until }): Query<UntilReady>,
     Query(wait): Query<Wait>,
 ) -> Result<Json<Status>, Problem> {
-    let ready = |view: &View| {
+    let ready = |view: &NodeView| {
         view.service.as_ref().is_some_and(|service| {
-            service.has_left || Some(report::readiness(service, view)) >= until
+            service.has_left || Some(crate::status::readiness(service, view)) >= until
         })
     };
-    report::status(&hub.view_when(wait.duration()?, ready).await).map(Json)
+    crate::status::status(&hub.view_when(wait.duration()?, ready).await).map(Json)
 }
 
 /// List the consortium's rosters, oldest first.
@@ -101,7 +100,7 @@ pub(super) async fn withdraw(
 pub(super) async fn ready(State(hub): State<Arc<Hub>>) -> Result<&'static str, Problem> {
     let not_yet = || Problem::new(Code::Unavailable, "the node does not take commands yet");
     let view = hub.view();
-    if let Some(stall) = report::engine_stall(&view) {
+    if let Some(stall) = crate::status::engine_stall(&view) {
         return Err(Problem::new(Code::Unavailable, stall.reason));
     }
     view.engine.active.then_some("ok\n").ok_or_else(not_yet)

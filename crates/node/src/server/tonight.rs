@@ -2,7 +2,7 @@
 
 use crate::{
     api::{Code, Problem, Tonight},
-    hub::{Hub, View, unix_ms},
+    hub::{Hub, NodeView, unix_ms},
     schedule::agreed_unix_ms,
     series::{date_in, is_night_of},
 };
@@ -86,12 +86,12 @@ pub(super) async fn tonight(
 }
 
 /// A bank that has left has no ledger to name the nights whose results are still to come.
-fn may_lack_a_night(view: &View) -> bool {
+fn may_lack_a_night(view: &NodeView) -> bool {
     view.has_left() && !view.knows_the_latest()
 }
 
 /// The sessions and results with this prefix whose date it is at that time, in some zone.
-fn nights_near<'a>(view: &'a View, prefix: &str, unix_s: u64) -> BTreeSet<&'a str> {
+fn nights_near<'a>(view: &'a NodeView, prefix: &str, unix_s: u64) -> BTreeSet<&'a str> {
     let now = Timestamp::from_second(unix_s as i64).unwrap_or_default();
     let [first, last] = [-12, 14].map(|hours| Some(offset(hours).to_datetime(now).date()));
     let sessions = view.engine.sessions.iter().map(|it| &*it.name);

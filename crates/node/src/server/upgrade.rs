@@ -4,8 +4,8 @@ use super::wire::{LedgerWait, Meant, Numbered, Under, parse};
 use crate::{
     api::*,
     authorization, handover,
+    handover::staging,
     hub::{Hub, blocking},
-    staging,
 };
 use axum::{
     Json,
@@ -40,7 +40,7 @@ pub(super) async fn unstage(
     State(hub): State<Arc<Hub>>,
     Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
-    staging::unstage(&hub, wait.duration()?).await.map(|()| StatusCode::NO_CONTENT)
+    handover::staging::unstage(&hub, wait.duration()?).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Approve a time for the staged release. It takes the place of any approval of a roster.

@@ -22,10 +22,10 @@ type Seat = (Digest, u32);
 
 /// The newest of each seat.
 #[derive(Default)]
-pub(crate) struct Receipts(watch::Sender<Kept>);
+pub(crate) struct Receipts(watch::Sender<SavedReceipts>);
 
 #[derive(Default)]
-struct Kept {
+struct SavedReceipts {
     by_seat: BTreeMap<Seat, FilerReceipt>,
     oldest_first: VecDeque<Seat>,
     /// When each was gathered that has yet to be given out.
@@ -33,7 +33,7 @@ struct Kept {
     confirmations: BTreeMap<Seat, Attested<Confirmed>>,
 }
 
-impl Kept {
+impl SavedReceipts {
     fn get(&self, seat: Seat, count: u8) -> Option<&FilerReceipt> {
         self.by_seat.get(&seat).filter(|receipt| receipt.statement.seat.count >= count)
     }
@@ -75,8 +75,9 @@ impl Receipts {
         wait: Duration,
     ) -> Option<Attested<Confirmed>> {
         let seat = (claim.proposal, claim.position);
-        let is_here =
-            |kept: &Kept| kept.confirmations.get(&seat).is_some_and(|it| it.statement == claim);
+        let is_here = |kept: &SavedReceipts| {
+            kept.confirmations.get(&seat).is_some_and(|it| it.statement == claim)
+        };
         let mut changes = self.0.subscribe();
         let kept = tokio::time::timeout(wait, changes.wait_for(is_here)).await.ok()?.ok()?;
         kept.confirmations.get(&seat).cloned()
@@ -89,7 +90,7 @@ impl Receipts {
 
     /// The same, if it has just been gathered or is within the wait. No later call gives that again.
     pub async fn take_fresh(&self, seat: Seat, count: u8, wait: Duration) -> Option<FilerReceipt> {
-        let is_here = |kept: &Kept| {
+        let is_here = |kept: &SavedReceipts| {
             kept.get(seat, count)
                 .and(kept.ungiven.get(&seat))
                 .is_some_and(|at| at.elapsed() < FRESH)

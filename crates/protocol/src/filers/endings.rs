@@ -4,7 +4,7 @@
 use super::{seats::Leaves, state::UnsignedEnding};
 use crate::{
     Rejected,
-    ledger::{Ledger, Record, Session},
+    ledger::{Counters, Ledger, Session},
 };
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey, Roster};
 use tidewater_evidence::{End, SeatsRoot};
@@ -36,7 +36,7 @@ impl Session {
     }
 }
 
-impl Record {
+impl Counters {
     /// Notes that a session leaves the ledger unsealed, and for good.
     pub(crate) fn end_for_filers(&mut self, session: &Session, end: End) {
         if session.terms.filers.is_some() {

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     DealingId, Limits, LotId, Purpose, RATION, Rejected,
-    ledger::{Dealing, Env, Record, Session},
+    ledger::{Counters, Dealing, Env, Session},
 };
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Committee, Party, Precedence, PublicKey, Revision};
@@ -72,7 +72,7 @@ impl Session {
     /// Whether any further book from this seat and key may come to count.
     pub fn takes_from(
         &self,
-        record: &Record,
+        record: &Counters,
         limits: &Limits,
         position: u32,
         key: PublicKey,
@@ -93,7 +93,7 @@ impl Session {
     }
 
     /// Whether a book with this entry may.
-    pub fn admits(&self, record: &Record, limits: &Limits, entry: &Entry) -> Result<(), Barred> {
+    pub fn admits(&self, record: &Counters, limits: &Limits, entry: &Entry) -> Result<(), Barred> {
         self.takes_from(record, limits, entry.seat, entry.key)?;
         let seat = self.filers.seats.get(&entry.seat);
         match entry.revision.against(seat.map(|seat| seat.revision), false) {
@@ -111,7 +111,7 @@ impl Session {
     /// [`Session::admits`] for a book that comes with this undo.
     pub(crate) fn admits_with(
         &self,
-        record: &Record,
+        record: &Counters,
         limits: &Limits,
         book: &Posted,
         undo: Option<&Posted>,

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Ledger, Limits, Motion, Rejected, SessionId, avss,
-    ledger::{Env, Lot, LotState, LotUse, Record},
+    ledger::{Counters, Env, Lot, LotState, LotUse},
 };
 use std::collections::BTreeMap;
 use tidewater_base::{Committee, Party, Roster};
@@ -35,7 +35,7 @@ impl DealtBase {
 }
 
 impl Former {
-    pub(super) fn of(roster: &Roster, record: &mut Record, night: &KeptNight) -> Option<Self> {
+    pub(super) fn of(roster: &Roster, record: &mut Counters, night: &KeptNight) -> Option<Self> {
         let DealtBase { context, base, dealt, dealings, blobs, .. } = night.former.as_deref()?;
         let mut session = Keeper::new(roster, record, night).session;
         let lot = Lot {
@@ -49,7 +49,7 @@ impl Former {
         session.preprocessing.lots.insert(lot.id, lot);
         (session.context, session.filers.base) = (*context, Some(*base));
         (session.avss.dealings, session.blobs) = (dealings.clone(), blobs.clone());
-        Some(Self { session, findings: Record::default() })
+        Some(Self { session, findings: Counters::default() })
     }
 
     pub(super) fn apply(

@@ -2,7 +2,7 @@
 
 use crate::{
     SessionId,
-    ledger::{Record, Session},
+    ledger::{Counters, Session},
 };
 use serde::{Deserialize, Serialize};
 use tidewater_base::PartySet;
@@ -30,5 +30,5 @@ pub struct Former {
     /// A session with nothing else.
     pub session: Session,
     /// The findings on its complaints. What was done with an old key convicts nobody now.
-    pub(super) findings: Record,
+    pub(super) findings: Counters,
 }

@@ -4,10 +4,10 @@
 //! and in what state. Votes only record; [`Ledger::apply`] draws the consequences once per commit.
 //! A vote that makes no sense, from a liar or merely late, is ignored for a named reason.
 
+mod counters;
 mod invariants;
 mod lasting;
 mod ration;
-mod record;
 mod released;
 mod rules;
 mod state;
@@ -22,8 +22,8 @@ pub use crate::{
     preprocessing::{Cut, Lot, LotPhase, LotState, LotUse, Preprocessing, Setbacks, Slice},
     session::state::{Filing, Session, SessionPhase},
 };
+pub(crate) use counters::Env;
+pub use counters::{Counters, Ended};
 pub use lasting::Lasting;
 pub use ration::Ration;
-pub(crate) use record::Env;
-pub use record::{Ended, Record};
 pub use state::Ledger;

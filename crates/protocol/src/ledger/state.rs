@@ -1,6 +1,6 @@
 //! The ledger as a whole, and its snapshots.
 
-use super::{Record, Session};
+use super::{Counters, Session};
 use crate::{
     Names, SessionId, Terms,
     archive::Place,
@@ -52,7 +52,7 @@ pub struct Ledger {
     /// The disk that they may take of each member.
     pub budget: Budget,
     /// What outlives sessions.
-    pub record: Record,
+    pub record: Counters,
     /// Each party's approval of a successor roster.
     pub handovers: membership::Approvals,
     /// The last upgrade that a quorum has approved, and how its test run has gone.
@@ -81,7 +81,7 @@ impl Ledger {
             sessions: BTreeMap::new(),
             seats_roots: BTreeMap::new(),
             budget: Budget::default(),
-            record: Record { dealers: committee.n, ..Record::default() },
+            record: Counters { dealers: committee.n, ..Counters::default() },
             handovers: Default::default(),
             test_run: None,
             next_coin: Default::default(),

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     Limits,
     avss::state::awaited_in_vain,
-    ledger::{Env, Record, Session},
+    ledger::{Counters, Env, Session},
 };
 use tidewater_algebra::ring::Demand;
 use tidewater_base::Committee;
@@ -35,7 +35,12 @@ impl Session {
     }
 
     /// The items that are made, and those that the lots in flight will add if no further party fails.
-    pub fn expected_stock(&self, committee: Committee, limits: &Limits, record: &Record) -> Demand {
+    pub fn expected_stock(
+        &self,
+        committee: Committee,
+        limits: &Limits,
+        record: &Counters,
+    ) -> Demand {
         let scale = limits.sizing.scale;
         let mut coming = Demand::default();
         for lot in self.lots_in_flight() {

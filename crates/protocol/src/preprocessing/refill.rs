@@ -10,7 +10,7 @@
 use super::{Lot, Refill, Setbacks};
 use crate::{
     AttemptId, LotId, Rejected,
-    ledger::{Attempt, BlobKind, Env, Record, Session},
+    ledger::{Attempt, BlobKind, Counters, Env, Session},
 };
 use std::collections::BTreeMap;
 use tidewater_algebra::ring::Demand;
@@ -73,7 +73,7 @@ impl Session {
     }
 
     /// All but the tape and the pads goes, as with a new attempt: a repair may be stuck on a lost share too.
-    fn begin_refill(&mut self, record: &Record) {
+    fn begin_refill(&mut self, record: &Counters) {
         let kept = Vec::from_iter(self.online.attempt.tape.iter().map(|entry| entry.lot));
         self.remove_lots(|lot| !kept.contains(&lot.id) && !lot.is_of_annex());
         self.online.attempt.setbacks = Setbacks { needs_new_stock: true, ..Setbacks::default() };
@@ -83,7 +83,7 @@ impl Session {
     }
 
     /// The attempt gets its id only now. A party that lags takes a later id for one that is yet to come.
-    fn begin_attempt_on(&mut self, record: &mut Record, refill: Refill) {
+    fn begin_attempt_on(&mut self, record: &mut Counters, refill: Refill) {
         self.remove_lots(|lot| lot.id < refill.from || lot.is_of_annex());
         self.blobs.retain(|_, blob| blob.kind != BlobKind::Opened);
         let next = Attempt::new(record, self.online.attempt.number + 1);

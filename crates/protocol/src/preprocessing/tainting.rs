@@ -6,7 +6,7 @@
 use super::LotPhase;
 use crate::{
     AttemptId, Rejected,
-    ledger::{Env, Record, Session},
+    ledger::{Counters, Env, Session},
 };
 use tidewater_base::Party;
 
@@ -28,7 +28,7 @@ impl Session {
     /// Whether the ledger would now take this party's word that it is stranded.
     pub fn check_stranded(
         &self,
-        record: &Record,
+        record: &Counters,
         limits: &crate::Limits,
         party: Party,
     ) -> Result<(), Rejected> {

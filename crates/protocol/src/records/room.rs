@@ -13,7 +13,7 @@ const DISK_PARTS: u64 = 4;
 /// One bank's take at most so many times the least cap, which bounds the memory for their heads.
 pub(super) const MAX_CAPS: u64 = 64;
 
-pub(crate) struct Room {
+pub(crate) struct RecordsRoom {
     least: u64,
     /// The bytes of each bank's copies.
     pub cap: u64,
@@ -21,7 +21,7 @@ pub(crate) struct Room {
     pub longest: usize,
 }
 
-impl Room {
+impl RecordsRoom {
     pub fn new(least: u64) -> Self {
         Self { least, cap: least, longest: MAX_COPY }
     }

@@ -2,7 +2,7 @@
 
 use super::{
     piece::{Bucket, Head, Kind, Name, Piece, Spot, Version},
-    room::{MAX_CAPS, Room},
+    room::{MAX_CAPS, RecordsRoom},
     usage::{MAX_COPIES, Usage},
 };
 use crate::{
@@ -44,7 +44,7 @@ pub(crate) struct Store {
     /// The bank whose records are this party's own.
     bank: Digest,
     cap: u64,
-    pub room: Room,
+    pub room: RecordsRoom,
     shelves: BTreeMap<Bucket, Shelf>,
     /// What counts towards each bank's cap.
     used: BTreeMap<Digest, Usage>,
@@ -128,7 +128,7 @@ impl Store {
         let mut store = Self {
             bank,
             cap: tuning.record_bytes,
-            room: Room::new(tuning.record_bytes),
+            room: RecordsRoom::new(tuning.record_bytes),
             shelves,
             used,
             serials,

@@ -3,7 +3,7 @@
 
 use crate::{
     DealingId,
-    ledger::{Dealing, Lot, LotPhase, Record, Session},
+    ledger::{Counters, Dealing, Lot, LotPhase, Session},
 };
 
 impl Session {
@@ -38,7 +38,7 @@ impl Session {
             .map(|id| &self.avss.dealings[&id])
     }
 
-    pub(crate) fn pass_decided_lots(&mut self, record: &Record) {
+    pub(crate) fn pass_decided_lots(&mut self, record: &Counters) {
         let undecided =
             self.recent_lots().find(|lot| lot.phase() != LotPhase::Decided && !lot.is_masks());
         self.preprocessing.recent_from = undecided.map_or(record.next_id.id(), |lot| lot.id);

@@ -16,7 +16,7 @@ use tidewater_protocol::{
 type Arrays = BTreeMap<String, [Vec<i128>; 2]>;
 
 #[derive(Clone, Default)]
-pub(crate) struct Kept {
+pub(crate) struct KeptCheck {
     pub arrays: Arrays,
     /// The banks that each of those nights counted.
     pub counted: BTreeMap<String, PartySet>,
@@ -41,7 +41,7 @@ fn add(banks: &mut BTreeMap<String, PartySet>, night: &str, more: PartySet) {
     *banks = *banks | more;
 }
 
-impl Kept {
+impl KeptCheck {
     /// What the next epoch's check starts from, after these values were opened in `folds`.
     pub fn crossing(&self, s: &Scenario, folds: Vec<Vec<Column>>) -> Self {
         let named =

@@ -181,7 +181,7 @@ pub(crate) struct Checkers {
     pub privacy: Privacy,
     pub results: Results,
     pub readers: readers::Readers,
-    pub kept: kept::Kept,
+    pub kept: kept::KeptCheck,
     filers: filers::Filers,
     revisions: revisions::Revisions,
     verdicts: verdicts::Verdicts,

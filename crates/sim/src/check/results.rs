@@ -1,6 +1,6 @@
 //! Deliveries and receipts, held against what the clients sent.
 
-use super::{Breach, Promise, Tally, agreement::Agreement, filers, kept::Kept};
+use super::{Breach, Promise, Tally, agreement::Agreement, filers, kept::KeptCheck};
 use crate::{
     Fate, Machine, Scenario, client::Client, client::Diary, node::Node, world::filers::Register,
 };
@@ -36,7 +36,7 @@ impl Results {
         &mut self,
         scenario: &Scenario,
         sealed: &[String],
-        kept: &mut Kept,
+        kept: &mut KeptCheck,
         node: &mut Node,
         status: &Status,
     ) -> Result<Vec<String>, Breach> {
@@ -165,7 +165,7 @@ fn keeps_receipts(roster: &Roster, bank: Party, diary: &Diary, delivery: &Delive
 /// Computes the result again in the clear, from the books that it says it counted.
 fn check_outcome(
     scenario: &Scenario,
-    kept: &mut Kept,
+    kept: &mut KeptCheck,
     night: usize,
     reader: Party,
     delivery: &Delivery,

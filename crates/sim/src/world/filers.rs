@@ -3,7 +3,7 @@
 use super::World;
 use crate::{
     Breach, Filer, Machine, Promise, Scenario,
-    filer::{Command, Desk},
+    filer::{Command, Materials},
     ms,
 };
 use std::time::Duration;
@@ -160,7 +160,7 @@ impl World {
             let secrets = Filer::secrets(seat as u32);
             let mut rungs = node.limits.rungs(self.scenario.committee);
             rungs.retain(|rung| *rung <= counter.packing);
-            let desk = Desk { filer, secrets, form, hint: counter.hint, rungs };
+            let desk = Materials { filer, secrets, form, hint: counter.hint, rungs };
             uploads = command.uploads(&desk, self.now, &mut self.dice);
         }
         uploads.into_iter().for_each(|upload| self.upload(carrier, upload));

@@ -1,7 +1,7 @@
 //! A column's pages, whose claims are checked before the library makes room for them.
 
 use super::{
-    Fault, Room, footer,
+    Allowance, Fault, footer,
     thrift::{Value, varint, walk},
 };
 use bytes::Bytes;
@@ -90,8 +90,8 @@ pub(super) fn open(
     file: &Arc<Bytes>,
     chunk: &ColumnChunkMetaData,
     rows: usize,
-    unpacked: &mut Room,
-    indexes: &mut Room,
+    unpacked: &mut Allowance,
+    indexes: &mut Allowance,
 ) -> Result<Chunk, Fault> {
     let mut rest = footer::span(chunk).and_then(|span| file.get(span)).ok_or(Fault::Damaged)?;
     let column = chunk.column_descr_ptr();

@@ -1,6 +1,6 @@
 //! Spells a Parquet column's values exactly, or marks them as unreadable.
 
-use super::{Fault, Room, pages::Chunk};
+use super::{Allowance, Fault, pages::Chunk};
 use crate::{
     MAX_ROW_BYTES,
     cells::{FieldKind, append, quote, spell_float},
@@ -46,7 +46,7 @@ pub(super) struct Batch<'a> {
     pub zone: Option<&'a TimeZone>,
     pub rows: usize,
     /// What is left for all the table's fields.
-    pub room: &'a mut Room,
+    pub room: &'a mut Allowance,
 }
 
 impl Batch<'_> {

@@ -8,7 +8,7 @@ use crate::{
     Client, ClientError, Config, Error, Folder, Node,
     api::{Code, Milestone, Phase, Program, Readiness, SessionRequest, Status},
     files::exists,
-    staging::{TestEvent, TestOrder},
+    handover::staging::{TestEvent, TestOrder},
 };
 use std::{
     iter::repeat_n,

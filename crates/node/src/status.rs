@@ -3,7 +3,7 @@
 use crate::{
     api::{Lack, Liar, Peer, Phase, Problem, Readiness, Session, Stall, Status, cutoff_unix_s},
     handover,
-    hub::{View, unix_ms},
+    hub::{NodeView, unix_ms},
     service::{LogView, Service, names},
     terms,
 };
@@ -15,7 +15,7 @@ use tidewater_protocol::{self as protocol, Missing, SessionStatus};
 /// A log that waits this many seconds for one round is reported as stalled.
 const LOG_STALL_S: u64 = 10;
 
-pub(crate) fn status(view: &View) -> Result<Status, Problem> {
+pub(crate) fn status(view: &NodeView) -> Result<Status, Problem> {
     if let (None, Some(last)) = (&view.service, &view.release.testing) {
         let readiness = Readiness::Upgrading;
         return Ok(Status { readiness, now_unix_ms: unix_ms(), ..Status::clone(last) });
@@ -96,11 +96,11 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         doubts_recovery_key: view.engine.doubts_recovery_key,
         recovery_keys: view.engine.recovery_key,
         handover: handover::status(view),
-        upgrade: crate::staging::status(view, service),
+        upgrade: crate::handover::staging::status(view, service),
     })
 }
 
-pub(crate) fn readiness(service: &Service, view: &View) -> Readiness {
+pub(crate) fn readiness(service: &Service, view: &NodeView) -> Readiness {
     let is_lagging = service.log_view().lagging_for(Instant::now()).or(view.frozen_for()).is_some();
     match (view.engine.active, view.engine.caught_up && !is_lagging) {
         _ if view.release.needed.is_some() => Readiness::Outdated,
@@ -111,7 +111,7 @@ pub(crate) fn readiness(service: &Service, view: &View) -> Readiness {
     }
 }
 
-fn lacks(service: &Service, view: &View) -> Vec<Lack> {
+fn lacks(service: &Service, view: &NodeView) -> Vec<Lack> {
     let lack = |lack: &protocol::Lack| Lack {
         what: lack.what,
         session: lack.session.clone(),
@@ -194,7 +194,13 @@ pub(crate) fn session(service: &Service, status: &SessionStatus) -> Session {
     }
 }
 
-fn peer(view: &View, service: &Service, log: &LogView, party: Party, link: &PeerStatus) -> Peer {
+fn peer(
+    view: &NodeView,
+    service: &Service,
+    log: &LogView,
+    party: Party,
+    link: &PeerStatus,
+) -> Peer {
     let round = log.status.rounds.get(party).copied().unwrap_or_default();
     Peer {
         name: service.identity.roster.cards()[party].name.clone(),
@@ -221,7 +227,7 @@ fn peer(view: &View, service: &Service, log: &LogView, party: Party, link: &Peer
     }
 }
 
-pub(crate) fn engine_stall(view: &View) -> Option<Stall> {
+pub(crate) fn engine_stall(view: &NodeView) -> Option<Stall> {
     let seconds = view.frozen_for()?.as_secs();
     let reason = format!(
         "this node has saved nothing for {seconds} s, and its status is as old; check its disk and its load"

@@ -1,4 +1,4 @@
-//! The way from this release to a later one. [`upgrade`](crate::upgrade) is the later one's side.
+//! The way from this release to a later one. [`upgrade`](crate::handover::upgrade) is the later one's side.
 //!
 //! The owner stages an installed release, which its own binary checks. At the approved time the node makes
 //! way for that binary's test run, comes back, and tells the ledger how it went. It gives the folder to the new

@@ -9,8 +9,8 @@
 use crate::{
     api::{Code, FORMAT, Problem, SavedBook},
     fates::{FATES, Fate, Fates, fates},
-    hub::{Hub, View},
-    upgrade::jobs::revived,
+    handover::upgrade::jobs::revived,
+    hub::{Hub, NodeView},
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Disk, DiskError, Release, Table};
@@ -101,7 +101,7 @@ pub(crate) async fn discard(
 /// Erases the figures of each interrupted session once it, or its rerun, is over, or the bank has
 /// left. A session of its name that a quorum has opened since is its rerun.
 pub(crate) async fn tend(hub: Arc<Hub>) {
-    let next_step = |view: &View| {
+    let next_step = |view: &NodeView| {
         view.fates.iter().find_map(|(name, fate)| {
             let next = match fate {
                 Fate::Settled => None,
@@ -134,7 +134,7 @@ pub(crate) async fn tend(hub: Arc<Hub>) {
 
 /// Whether a quorum ended it while this node was away. The first two releases archived no endings, so for
 /// their sessions the ledger has only the members' guess.
-fn was_ended(view: &View, name: &str) -> bool {
+fn was_ended(view: &NodeView, name: &str) -> bool {
     let mut steps = view.epochs.iter().filter_map(|epoch| epoch.roster.step());
     let flag_day = steps.rfind(|step| step.from < Release::FIRST_TO_STAGE);
     view.ending(name).is_some() && flag_day.is_some_and(|step| step.from > 2)

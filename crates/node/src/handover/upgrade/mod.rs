@@ -1,6 +1,6 @@
 //! The way from any earlier release to this one: a handover to a roster with the same cards.
 //!
-//! A release that can [stage](crate::staging) runs this one's [`probe()`] and [`test_run()`], and its ledger
+//! A release that can [stage](crate::handover::staging) runs this one's [`probe()`] and [`test_run()`], and its ledger
 //! chooses the handover. The node then only has to [`succeed`] it. The first four releases end on a flag day:
 //!
 //! | Stage | Begins | The earlier release |

@@ -2,7 +2,7 @@
 
 use crate::{
     api::{Planned, UpgradeApproval, UpgradeState, UpgradeStatus},
-    hub::View,
+    hub::NodeView,
     service::{Service, names},
 };
 use tidewater_base::{Committee, Manifest};
@@ -14,7 +14,7 @@ pub(super) fn default_need(committee: Committee) -> usize {
 }
 
 /// The release in question.
-fn next(view: &View) -> Option<Manifest> {
+fn next(view: &NodeView) -> Option<Manifest> {
     let upgrades = &view.engine.upgrades;
     let pending = upgrades.progress.as_ref().filter(|it| it.run.end.is_none());
     let later = upgrades.staged.values().filter(|it| it.release > view.release.own);
@@ -29,7 +29,7 @@ fn next(view: &View) -> Option<Manifest> {
     candidates.into_iter().flatten().next()
 }
 
-pub(crate) fn status(view: &View, service: &Service) -> UpgradeStatus {
+pub(crate) fn status(view: &NodeView, service: &Service) -> UpgradeStatus {
     let (upgrades, committee, next) =
         (&view.engine.upgrades, service.identity.committee(), next(view));
     let progress = upgrades.progress.as_ref().filter(|it| Some(it.terms.to) == next);
@@ -78,7 +78,7 @@ fn approval(service: &Service, progress: &UpgradeProgress) -> UpgradeApproval {
 }
 
 /// The release that filers should install, once an honest member has staged it.
-pub(crate) fn planned(view: &View) -> Option<Planned> {
+pub(crate) fn planned(view: &NodeView) -> Option<Planned> {
     let (upgrades, committee) =
         (&view.engine.upgrades, view.service.as_ref()?.identity.committee());
     let manifest = next(view)?;

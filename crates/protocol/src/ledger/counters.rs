@@ -21,7 +21,7 @@ pub struct Ended {
 
 /// Counters and reputations that outlive sessions.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Record {
+pub struct Counters {
     /// Every id given out is below this.
     pub next_id: IdMark,
     /// The sessions sealed so far.
@@ -58,7 +58,7 @@ pub struct Record {
     pub last_ended: VecDeque<Ended>,
 }
 
-impl Record {
+impl Counters {
     /// The parties that t+1 kings blame. One of those is honest, so its proof serves every king.
     pub fn blamed(&self, committee: Committee) -> PartySet {
         let proven = self.blames.iter().filter(|(_, kings)| kings.len() > committee.t());
@@ -79,5 +79,5 @@ impl Record {
 pub(crate) struct Env<'a> {
     pub committee: Committee,
     pub limits: &'a Limits,
-    pub record: &'a mut Record,
+    pub record: &'a mut Counters,
 }

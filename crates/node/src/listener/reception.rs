@@ -24,7 +24,7 @@ use tokio::sync::{Semaphore, watch};
 
 const REFRESH: Duration = Duration::from_millis(250);
 
-pub(super) struct Desk {
+pub(super) struct Reception {
     pub hub: Arc<Hub>,
     /// The `host:port` that passes must name.
     pub address: String,
@@ -45,7 +45,7 @@ pub(super) struct Desk {
     pub waiters: Semaphore,
 }
 
-impl Desk {
+impl Reception {
     /// Whether this is an outsider's key. It reads no disk, as any stranger can ask.
     pub fn admits(&self, key: &PublicKey) -> bool {
         self.nights.borrow().knows(key)
@@ -57,13 +57,13 @@ impl Desk {
 /// An outsider that has shown its pass.
 #[derive(Clone)]
 pub(super) struct Guest {
-    pub desk: Arc<Desk>,
+    pub desk: Arc<Reception>,
     pub key: PublicKey,
     pub caller: Caller,
 }
 
 /// Keeps the nights current.
-pub(super) async fn keep(desk: Arc<Desk>) {
+pub(super) async fn keep(desk: Arc<Reception>) {
     loop {
         let known = desk.nights.borrow().clone();
         if let Ok(nights) = refresh(desk.hub.clone(), known).await {

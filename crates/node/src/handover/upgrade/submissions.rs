@@ -12,10 +12,10 @@ use tidewater_protocol::{
 use tidewater_upgrade::fourth::archive as old;
 
 /// What each earlier upgrade had kept, by the digest of the session's name and the roster's fingerprint.
-const KEPT: Table<(Digest, Digest), Vec<Kept>> = Table::public("submissions", 1);
+const KEPT: Table<(Digest, Digest), Vec<OldSubmission>> = Table::public("submissions", 1);
 
 #[derive(Serialize, Deserialize)]
-struct Kept {
+struct OldSubmission {
     version: u32,
     state: SubmissionState,
     receipt: Option<Attested<Acceptance>>,
@@ -35,7 +35,7 @@ pub(super) fn migrate(disk: &mut dyn Disk) {
             OPENINGS.put(disk, &input, &Opening { posting: posting.into(), salt, pad_seed });
         }
     }
-    let today = |Kept { version, state, receipt }| match (receipt, state) {
+    let today = |OldSubmission { version, state, receipt }| match (receipt, state) {
         (Some(receipt), _) => (version, Submission::Accepted { receipt: receipt.into() }),
         (None, SubmissionState::Replaced) => (version, Submission::Replaced),
         (None, SubmissionState::Late) => (version, Submission::Late),

@@ -1,6 +1,6 @@
 //! Tells a filer where it stands in the night of a name.
 
-use super::{desk::Guest, ended::fetching};
+use super::{ended::fetching, reception::Guest};
 use crate::{
     api::{Code, Problem},
     filing::{Offered, Standing, State, Wanted},

@@ -8,7 +8,7 @@ use super::{
 use crate::{
     Error, Folder,
     folder::release,
-    hub::{Hub, View, unix_ms},
+    hub::{Hub, NodeView, unix_ms},
     service::{Service, names},
 };
 use std::{
@@ -55,14 +55,14 @@ impl Tester {
     }
 
     /// Whether the owner has staged exactly this release, and its binary is still the one that was checked.
-    pub fn may_run(view: &View, release: Manifest) -> bool {
+    pub fn may_run(view: &NodeView, release: Manifest) -> bool {
         view.release
             .staged
             .is_some_and(|(own, checked)| own == release && Some(checked) == stamp(own.release))
     }
 
     /// What to say of the last run, if the ledger has a use for that. `Passed` is a promise to follow.
-    fn word(&self, view: &View) -> Option<(Digest, Finding)> {
+    fn word(&self, view: &NodeView) -> Option<(Digest, Finding)> {
         let (approval, finding) = self.tested?;
         let progress = view.engine.upgrades.progress.as_ref();
         let to = progress.filter(|it| it.run.change.digest() == approval)?.terms.to;
@@ -76,7 +76,11 @@ impl Tester {
     }
 
     /// Tells the engine of the last run, and returns the next once it is due.
-    pub async fn advance(&mut self, view: &View, service: &Service) -> Option<(u32, TestOrder)> {
+    pub async fn advance(
+        &mut self,
+        view: &NodeView,
+        service: &Service,
+    ) -> Option<(u32, TestOrder)> {
         if !view.engine.active {
             return None;
         }

@@ -12,7 +12,7 @@ use crate::{
         self,
         release::{self, Unusable},
     },
-    hub::{Hub, Stamp, View},
+    hub::{Hub, NodeView, Stamp},
 };
 use bytes::Bytes;
 use rustix::{io::Errno, process::Signal};
@@ -105,7 +105,7 @@ pub(super) struct Checked {
 }
 
 impl Checked {
-    pub fn show_in(self, view: &mut View) {
+    pub fn show_in(self, view: &mut NodeView) {
         view.release.set_staged(Some((self.manifest, self.stamp)), None);
         view.release.check_said = self.said;
     }

@@ -8,12 +8,12 @@ use crate::{
     Error,
     api::{Timetable, cutoff_unix_s},
     archive::EPOCHS,
+    handover::upgrade::jobs::revived,
     series::{date_in, is_night_of},
     standing::{
         Imports, Standing,
         store::{self, DOCUMENTS, IMPORTS},
     },
-    upgrade::jobs::revived,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
