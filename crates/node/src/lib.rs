@@ -105,7 +105,7 @@ pub use logs::{flush_logs, init_logs};
 pub use node::{Node, run};
 pub use page::Page;
 pub use resources::shared_memory;
-pub use staging::{TestEvent, TestOrder};
+pub use staging::{Probed, TestEvent, TestOrder};
 pub use tokens::check_tokens;
 pub use upgrade::{UpgradeCheck, check_upgrade, probe, test_run};
 

@@ -3,10 +3,10 @@
 use super::{check::READS, convert, series, succession::draft, trial::earlier_release};
 use crate::{
     Error, Folder, RosterFile, archive::disk_name, proposals, resources, series::is_night_of,
-    standing::store,
+    staging::Probed, standing::store,
 };
 use std::collections::BTreeMap;
-use tidewater_base::{Disk, Manifest, Release};
+use tidewater_base::{Disk, Release};
 use tidewater_protocol::{
     Cutoff, Ledger, Proposal,
     archive::{CERTIFICATES, PROPOSALS, listing},
@@ -21,7 +21,7 @@ const SPARE: u64 = 16 << 20;
 /// Rehearses this release's rules, converts the archive and the encoded lasting state in memory, and compiles
 /// each series' job. The folder's node may be running, and nothing that it reads is changed. It also gives
 /// what the owner may have to do before the switch.
-pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Manifest, Vec<String>), Error> {
+pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<String>), Error> {
     let (manifest, config, roster) = (this_manifest()?, folder.config()?, folder.roster()?);
     if let Some(state) = state {
         let unread = || Error::start("this release cannot read the ledger's lasting state");
@@ -39,7 +39,7 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Manifest, Vec<Str
         let refused = |cause| Error::Start(format!("the series {prefix:?} would not run: {cause}"));
         proposals::check_resources(&night, &banks, &resources).map_err(refused)?;
     }
-    Ok((manifest, Vec::from_iter(advise_on_dates(folder)?)))
+    Ok((Probed { manifest, conditions: Vec::new() }, Vec::from_iter(advise_on_dates(folder)?)))
 }
 
 /// Only a book shows whether its dates need an order, so this cannot refuse.

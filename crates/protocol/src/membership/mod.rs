@@ -20,6 +20,7 @@
 
 mod coin;
 mod endings;
+mod gate;
 mod holding;
 mod keys;
 mod library;
@@ -34,6 +35,8 @@ mod upgrades;
 pub use crate::limits::LAPSE;
 pub use coin::{CoinVote, NextCoin};
 pub(crate) use endings::Endings;
+pub use gate::Obstacle;
+pub(crate) use gate::freezes_bases;
 pub use holding::{CLEARANCE_S, PATIENCE_S};
 pub use library::{Library, Readers};
 pub use rules::Vote;
