@@ -61,7 +61,7 @@ impl NodeState {
             addresses.extend(self.host.addresses(since));
         }
         if let Some(address) = notices::any(&addresses) {
-            self.host.port.ask(address, since.id(), move |notice| ear.answer(notice));
+            self.host.port.ask(address, since.id(), move |notice, key| ear.answer(notice, key));
         }
     }
 
