@@ -11,7 +11,7 @@ from pathlib import Path
 from consortium import BANKS, PATIENCE, Consortium, Done, Node, each, soon, utc
 
 LAST_RELEASE, LAST_OUTSIDER = "tidewater-0.4.0", "tidewater-outsider-0.4.0"
-PACKAGED = "tidewater-0.4.1"
+PACKAGED = "tidewater-0.4.2"
 """The build of the last release that this one's package has."""
 BEFORE_STAGING = "tidewater-0.3.0"
 """The last release that ends on a flag day."""

@@ -43,7 +43,7 @@ class Recorded:
 
     def __init__(self, consortium: Consortium, package: Package, clock: Clock, case: str) -> None:
         self.consortium, self.root, self.clock = consortium, consortium.root, clock
-        package.place(f"lib/{LAST}", built(LAST_RELEASE))
+        package.place(f"lib/{LAST}", built(PACKAGED))
         self.nodes = consortium.unpack(case)
         each(lambda node: node.configure(compute_threads="2"), self.nodes)
         self.via = [f"--via=http://127.0.0.1:{port}" for port in range(19414, 19418)]
@@ -109,6 +109,12 @@ class Recorded:
         return table(nodes[-1], f"of-{night}", "net")
 
 
+def beside(package: Package, build: str) -> str:
+    """This release's binary, in a package of its own that has this build of the last release."""
+    package.place(f"{build}/{LAST}", built(build))
+    return str(package.place(f"{build}/{OWN}", package.bank))
+
+
 @pytest.fixture
 def clock(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Clock:
     return Clock(monkeypatch, tmp_path)
@@ -126,10 +132,8 @@ def test_a_series_and_its_outsiders_go_on_and_nothing_is_lost(
     alder, birch, cedar, dogwood = nodes = old.nodes
     ready, (first, second, _) = nodes[:3], old.nights
     if mixed:
-        package.place(f"packaged/{LAST}", built(PACKAGED))
-        packaged = str(package.place(f"packaged/{OWN}", package.bank))
-        for node in [alder, cedar, dogwood, old.supervisor]:
-            node.binary = packaged
+        dogwood.binary = beside(package, LAST_RELEASE)
+        old.supervisor.binary = beside(package, PACKAGED)
     start(nodes)
     before = each(old.seen_by, nodes)
     old.outsiders_have(first, NETS)
@@ -225,8 +229,8 @@ def test_a_recorded_folder_opens_whole_after_a_kill_at_each_write_of_the_switch(
     consortium: Consortium, package: Package, clock: Clock, first: int, build: str
 ) -> None:
     old = Recorded(consortium, package, clock, "fifth-settled")
-    package.place(f"lib/{LAST}", built(build))
     *others, dogwood = nodes = old.nodes
+    dogwood.binary = beside(package, build)
     start(nodes)
     before, old_store = old.seen_by(dogwood), dogwood.json("status")["roster"]
     stage(nodes, OWN)

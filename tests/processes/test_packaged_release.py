@@ -35,7 +35,7 @@ def switch_to_this_release(ready: list[Node]) -> None:
 def test_it_shares_nights_with_the_first_build_and_a_bank_can_go_back(
     consortium: Consortium, package: Package
 ) -> None:
-    nodes = found_on_the_last_release(consortium, package)
+    nodes = found_on_the_last_release(consortium, package, LAST_RELEASE)
     for name, binary in [("mixed", PACKAGED), ("back", LAST_RELEASE)]:
         consortium.open(name, nodes)
         consortium.file(name, nodes)

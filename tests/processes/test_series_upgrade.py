@@ -2,17 +2,32 @@
 
 import pytest
 from consortium import CATALOGUE, Consortium, Node, each, utc
-from releases import LAST_RELEASE, OWN, Package, built, is_outdated, stage, wait
+from releases import LAST_RELEASE, OWN, PACKAGED, Package, built, is_outdated, stage, wait
 from test_series_terms import CUTOFF, DAY, TONIGHT, Series, is_open, scheduled, state
 
 CHECK_FAILED = 6
 GROUP_LIMITS = "cell,group,limit,group_limit\n"
 
 
+ungated = pytest.mark.parametrize("series", [LAST_RELEASE], indirect=True, ids=["ungated"])
+"""The switch comes in a state that the packaged build waits out. It does for banks that made their
+test run with version 0.5.0, which took any build of the last release."""
+
+
 @pytest.fixture
-def series(consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyPatch) -> Series:
+def series(
+    consortium: Consortium,
+    package: Package,
+    monkeypatch: pytest.MonkeyPatch,
+    request: pytest.FixtureRequest,
+) -> Series:
     """Its folders are the last release's, so the package runs that."""
-    last = package.place(f"lib/{OWN - 1}", built(LAST_RELEASE))
+    build = getattr(request, "param", PACKAGED)
+    last = package.place(f"lib/{OWN - 1}", built(build))
+    if build == LAST_RELEASE:
+        claim = 's/^{/{"conditions":["kept-shares","series-nights"],/'
+        relay = """'exec "$0" "${@:2}" < <(sed -u "$1")'"""
+        package.wrap(OWN, test_run=f"exec bash -c {relay} $real '{claim}' \"$@\"")
     with monkeypatch.context() as patch:
         patch.setenv("PATH", str(last.parent), prepend=":")
         return Series(consortium, monkeypatch)
@@ -26,9 +41,9 @@ def vote(series: Series, revision: int = 1) -> list[int]:
     return each(lambda node: node.answer("upgrade", "wait", OWN).returncode, series.nodes[:3])
 
 
-def switch(series: Series) -> None:
+def switch(series: Series, revision: int = 1) -> None:
     stage(series.nodes[:3], OWN)
-    assert vote(series) == [0] * 3
+    assert vote(series, revision) == [0] * 3
 
 
 def publish(series: Series, limit: str) -> None:
@@ -72,21 +87,26 @@ def test_no_bank_stages_while_a_series_may_have_tables_from_earlier_terms(series
     series.until(lambda node: state(node)["reviewed"] == series.revision)
 
 
-def test_a_program_of_the_banks_own_keeps_its_tables(series: Series) -> None:
+def test_a_program_of_the_banks_own_runs_only_once_its_tables_are_published_again(
+    series: Series,
+) -> None:
     def job(value: int) -> list[object]:
         return series.program("param a: integer", f"a\n{value}\n", "a * ")
 
     series.follow(*job(1), "--allow", "a", "--max-change-percent", 100)
     assert series.publish(*job(2)).returncode == 0
+    assert "has published again" in series.alder.answer("upgrade", "stage", OWN).stderr
     switch(series)
     series.nodes.pop().kill()
     series.become_due()
-    assert series.opened_on("parameters.csv") == "a\n2\n"
+    series.until(lambda node: is_open(node) or "wrong scale" in (scheduled(node)["error"] or ""))
+    assert not any(node.session(TONIGHT).get("approved") for node in series.nodes)
     review = series.alder.answer("schedule", "review", "n", "--revision", 2, "--yes")
     assert review.returncode == 2 and "which program" in review.stderr
     for value, code in [(2, 0), (3, 4)]:
         assert series.alder.answer("publish", "n", "--revision", 2, *job(value)).returncode == code
-    assert series.publish(*job(3)).returncode == 0
+    assert series.publish(*job(2)).returncode == 0
+    assert series.opened_on("parameters.csv") == "a\n2\n"
     assert not state(series.alder)["equivocation"]
 
 
@@ -118,6 +138,7 @@ def test_a_publication_that_now_needs_reviews_stops_a_staging_and_waits_for_them
     assert "kind,limit,weight\nfeb,50,1\n" in tables
 
 
+@ungated
 @pytest.mark.parametrize("ends_by", ["review", "copies"])
 def test_a_night_that_was_open_waits_for_the_measure_too(series: Series, ends_by: str) -> None:
     def catalogue(moved: str, limit: str) -> list[object]:
@@ -143,6 +164,7 @@ def test_a_night_that_was_open_waits_for_the_measure_too(series: Series, ends_by
     assert f"d,g,10.00,{limit}" in series.opened_on("catalogue.csv")
 
 
+@ungated
 @pytest.mark.parametrize("is_newer", [False, True], ids=["same", "newer"])
 def test_a_night_that_was_open_is_reported_on_the_tables_that_it_runs_on(
     series: Series, is_newer: bool
@@ -188,6 +210,7 @@ def extend_and_switch(series: Series, voters: list[Node]) -> None:
     assert "270.00" in series.opened_on("catalogue.csv")
 
 
+@ungated
 def test_a_night_that_is_built_again_keeps_its_extension(series: Series) -> None:
     extend_and_switch(series, series.nodes)
     assert series.alder.session(TONIGHT)["cutoff_unix_s"] == CUTOFF + 3600

@@ -7,7 +7,7 @@ use crate::{
 };
 use std::sync::Arc;
 use tidewater_base::{Digest, Revision};
-use tidewater_program::Job;
+use tidewater_program::{Job, kept::unbound};
 use tidewater_protocol::{
     Refusal,
     series::{Document, Series, Signer, StandingTerms, TermsId, Version, split},
@@ -101,10 +101,31 @@ impl Source {
                     let cause = "a quorum's orders have another program; set the order again";
                     return Err(Problem::new(Code::Conflict, cause));
                 }
+                if let Some(digests) = tables.filter(|_| terms.takes_scaled_tables()) {
+                    check_scale(hub, &job, digests)?;
+                }
                 Ok((terms, job))
             }
         }
     }
+}
+
+/// Refuses a job whose numbers come from tables of release 5. Those name no declarations, so the publisher's copy of
+/// the program may have read them at another scale.
+fn check_scale(hub: &Hub, job: &Job, [published, reviewed]: [Digest; 2]) -> Result<(), Problem> {
+    let published = tables(hub, published)?;
+    let used = if published.params == unbound(job.clone()).params {
+        published
+    } else {
+        tables(hub, reviewed)?
+    };
+    if used.source.is_empty() {
+        return Err(Problem::invalid(
+            "its tables are from version 0.4, which may have read their numbers at a wrong scale; have \
+             the publisher publish them again, with a higher revision and version 0.5.0 or later",
+        ));
+    }
+    Ok(())
 }
 
 fn version(

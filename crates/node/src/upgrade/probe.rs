@@ -2,8 +2,12 @@
 
 use super::{check::READS, convert, series, succession::draft, trial::earlier_release};
 use crate::{
-    Error, Folder, RosterFile, archive::disk_name, proposals, resources, series::is_night_of,
-    staging::Probed, standing::store,
+    Error, Folder, RosterFile,
+    archive::disk_name,
+    proposals, resources,
+    series::is_night_of,
+    staging::{KEPT_SHARES, Probed, callers_conditions},
+    standing::store,
 };
 use std::collections::BTreeMap;
 use tidewater_base::{Disk, Release};
@@ -17,6 +21,9 @@ use tidewater_tables::Layout;
 
 /// The free disk that the new roster needs for its founding, beside the copy.
 const SPARE: u64 = 16 << 20;
+/// What release 5 must keep to when it ends. This release cannot give a late member its kept shares of that one, and
+/// builds a publisher's unsealed nights again.
+const CONDITIONS: [&str; 2] = [KEPT_SHARES, "series-nights"];
 
 /// Rehearses this release's rules, converts the archive and the encoded lasting state in memory, and compiles
 /// each series' job. The folder's node may be running, and nothing that it reads is changed. It also gives
@@ -39,7 +46,41 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<Strin
         let refused = |cause| Error::Start(format!("the series {prefix:?} would not run: {cause}"));
         proposals::check_resources(&night, &banks, &resources).map_err(refused)?;
     }
-    Ok((Probed { manifest, conditions: Vec::new() }, Vec::from_iter(advise_on_dates(folder)?)))
+    let mut advice = Vec::from_iter(advise_on_dates(folder)?);
+    let mut conditions = Vec::new();
+    if owner(folder)? == Release::FIRST_TO_STAGE {
+        conditions = CONDITIONS.map(String::from).into();
+        advice.extend(advise_on_scales(folder)?);
+        // A node that has missed the switch has no vote left, and must still be able to follow.
+        let ungated = check_conditions(folder, &callers_conditions()).err();
+        advice.extend(ungated.filter(|_| state.is_some()).map(|cause| cause.to_string()));
+    }
+    Ok((Probed { manifest, conditions }, advice))
+}
+
+/// Refuses a node of release 5 that would vote for the switch in a state that this release cannot take over.
+pub(super) fn check_conditions(folder: &Folder, kept_to: &[String]) -> Result<(), Error> {
+    let is_gated = CONDITIONS.iter().all(|needed| kept_to.iter().any(|name| name == needed));
+    match owner(folder)? {
+        Release::FIRST_TO_STAGE if !is_gated => Err(Error::start(
+            "a node of version 0.4.0 or 0.4.1 does not pass the test run of this release. Restart it \
+             before that, so that it runs version 0.4.2, which this package has",
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// The next night of such a series waits for its publisher, who had better know that ahead.
+fn advise_on_scales(folder: &Folder) -> Result<Option<String>, Error> {
+    let orders = reread(|| Ok(store::all(&mut draft(folder, owner(folder)?)?)))?;
+    let doubted = orders.values().filter(|order| order.terms().takes_scaled_tables());
+    let prefixes = Vec::from_iter(doubted.map(|order| &*order.timetable.prefix)).join(", ");
+    Ok((!prefixes.is_empty()).then(|| {
+        format!(
+            "the tables of these series do not say at which scale their numbers were read: {prefixes}. \
+             After the switch, their nights wait until the publisher has published again"
+        )
+    }))
 }
 
 /// Only a book shows whether its dates need an order, so this cannot refuse.

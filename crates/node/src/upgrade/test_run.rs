@@ -3,7 +3,7 @@
 //! It is an ordinary node in a scratch folder, driven through its API. It has the bank's key and port, under a
 //! fingerprint of its own, so nothing that it signs or deals means anything to a real roster.
 
-use super::probe::{check_archive, check_orders, check_room, nights};
+use super::probe::{check_archive, check_conditions, check_orders, check_room, nights};
 use crate::{
     Client, ClientError, Config, Error, Folder, Node,
     api::{Code, Milestone, Phase, Program, Readiness, SessionRequest, Status},
@@ -47,9 +47,9 @@ pub fn test_run(
     }
     // The node of 0.4.0 says that it has passed, whatever has become of its disk and its staging.
     let (room, is_a_nodes) = (check_room(folder), scratch.starts_with(folder.data_path()));
-    let own_folder = folder.clone();
+    let (own_folder, is_gated) = (folder.clone(), check_conditions(folder, &order.conditions));
     let check = thread::spawn(move || {
-        room?;
+        room.and(is_gated)?;
         check_archive(&own_folder)?;
         check_orders(&own_folder)
     });

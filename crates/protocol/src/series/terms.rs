@@ -125,6 +125,13 @@ impl StandingTerms {
         Ok(())
     }
 
+    /// Whether a publisher gives numbers whose scale depends on its copy of the program. The clearing job's have one scale.
+    pub fn takes_scaled_tables(&self) -> bool {
+        self.publishing.is_some()
+            && level(&self.job).is_none()
+            && self.declared().is_ok_and(|declared| !declared.params.is_empty())
+    }
+
     /// Refuses tables that mean something else under this program, or do not say what they mean.
     pub fn check_shape(&self, tables: &Job) -> Result<(), String> {
         match level(&self.job) {
