@@ -27,7 +27,7 @@ spec:
       initContainers:
         # It makes the key once, and changes nothing after that.
         - name: init
-          image: &image tidewater:0.4.1
+          image: &image tidewater:0.4.2
           args: ["init", "--name", "alder", "--address", "mpc.alder.example:7400", "--listen", "0.0.0.0:7400", "--api", "0.0.0.0:7401"]
           securityContext: &confined
             allowPrivilegeEscalation: false
