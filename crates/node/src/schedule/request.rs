@@ -77,6 +77,14 @@ impl JobSource {
             (Precedence::Repeat, _, Some(same)) => return start(same.clone()),
             _ => {}
         }
+        let is_staged = view.release.staged.is_some() || view.release.is_checking;
+        if order.timetable.until_agreed && is_staged {
+            return conflict(
+                "an order cannot wait with --until-agreed while a release is staged, as the switch may end \
+                 that wait. Set it after the switch, or first run `tidewater upgrade unstage`"
+                    .into(),
+            );
+        }
         let current = current.map(Arc::as_ref);
         let new = order.clone().set_at(now_ms, current);
         let mut new = match (self, objection) {

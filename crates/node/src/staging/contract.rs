@@ -4,10 +4,19 @@
 //! | --- | --- | --- | --- |
 //! | [`probe`] | The encoded lasting state | A [`Manifest`](tidewater_base::Manifest) | 0, or 6 with the cause on standard error |
 //! | [`test_run`] | A [`TestOrder`] on one line. The run stops when the input ends | A [`TestEvent`] on each line | The same |
+//!
+//! Both are told the [`CONDITIONS`] that this build keeps to before it votes for a switch. The probe finds them in the
+//! environment variable [`CONDITIONS_VARIABLE`], with commas between them.
 
 use serde::{Deserialize, Serialize};
 use std::{ffi::OsStr, path::Path};
 use tidewater_base::Digest;
+
+/// The conditions of the [gate](tidewater_protocol::membership::Obstacle). Every member holds every kept night, and
+/// no night of a series would be built again otherwise.
+pub(super) const CONDITIONS: [&str; 2] = ["kept-shares", "series-nights"];
+/// An earlier build would not know to set an argument, and a probe that predates it would refuse one.
+pub(super) const CONDITIONS_VARIABLE: &str = "TIDEWATER_SWITCH_CONDITIONS";
 
 /// The arguments that check a folder.
 pub(super) fn probe(folder: &Path) -> Vec<&OsStr> {
@@ -32,6 +41,9 @@ pub struct TestOrder {
     pub series: Vec<String>,
     /// How long it has.
     pub seconds: u64,
+    /// The conditions that the node keeps to before it votes for the switch. Builds before 0.4.2 name none.
+    #[serde(default)]
+    pub conditions: Vec<String>,
 }
 
 /// How far a test run has come.
@@ -66,6 +78,7 @@ mod tests {
         assert_eq!(words(probe("FOLDER".as_ref())), checks["arguments"]);
         assert_eq!(words(test_run("FOLDER".as_ref(), "SCRATCH".as_ref())), runs["arguments"]);
         assert!(is_kept::<Manifest>(&checks["output"]) && is_kept::<TestOrder>(&runs["input"]));
+        assert_eq!(checks["environment"], json!([CONDITIONS_VARIABLE]));
         assert_eq!(json!([TestEvent::Linked, TestEvent::Passed]), runs["output"]);
         assert!(is_kept::<TestEvent>(&runs["output"][1]));
     }

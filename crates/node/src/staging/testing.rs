@@ -105,7 +105,8 @@ impl Tester {
         let series = service.query(move |engine, _| series(engine.ledger(), quorum)).await.ok()?;
         let staged = upgrades.staged.iter().filter(|(_, own)| **own == to);
         let members = names(service, staged.map(|(party, _)| *party));
-        Some((to.release, TestOrder { approval, members, series, seconds }))
+        let conditions = contract::CONDITIONS.map(String::from).into();
+        Some((to.release, TestOrder { approval, members, series, seconds, conditions }))
     }
 
     /// Runs a release's binary until it ends, its time is up or the node must stop. The port must be free.

@@ -21,6 +21,7 @@
 //! the last verdict.
 
 mod endings;
+mod gate;
 mod library;
 mod rules;
 mod start;
@@ -32,6 +33,8 @@ mod upgrades;
 
 pub use crate::limits::LAPSE;
 pub(crate) use endings::Endings;
+pub use gate::Obstacle;
+pub(crate) use gate::freezes_bases;
 pub use library::{Library, Readers};
 pub use rules::Vote;
 pub use start::STATES;

@@ -116,7 +116,8 @@ impl Membership {
         if is_over || own.has_lapsed(cx.ledger.record.sealed) {
             let in_the_way = cx.ledger.sessions_awaited(cx.committee).map(|it| &it.terms.name);
             let (successor, in_the_way) = (own.change.successor, Vec::from_iter(in_the_way));
-            tracing::warn!(%successor, ?in_the_way, "the approval of a roster or release has lapsed");
+            let obstacles = cx.ledger.obstacles(cx.committee, own.change);
+            tracing::warn!(%successor, ?in_the_way, ?obstacles, "the approval of a roster or release has lapsed");
             cx.decide(decisions::Command::End(Subject::Roster)).expect("no ending is refused");
             return cx.again();
         }
@@ -124,6 +125,7 @@ impl Membership {
             _ if !self.is_founded(own.change, Some(own)) => Stage::Approved,
             Some(at) if !has_come(cx, at.saturating_sub(LEAD_S)) => Stage::Founded,
             Some(at) if !has_come(cx, at) => Stage::Near,
+            _ if !cx.ledger.obstacles(cx.committee, own.change).is_empty() => Stage::Near,
             Some(_) | None => Stage::Ready,
         };
         if stage != own.stage {

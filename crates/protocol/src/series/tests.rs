@@ -562,3 +562,28 @@ fn a_flood_of_large_publications_takes_a_bounded_part_of_a_members_disk() {
     let newest = &digests[digests.len() - task::MAX_LISTED_BYTES / largest.len()..];
     assert_eq!(DOCUMENTS.keys(&mut station.disk), [&digests[..1], newest].concat());
 }
+
+#[test]
+fn a_night_that_the_next_release_would_build_otherwise_is_in_the_way_of_the_switch() {
+    use crate::membership::Obstacle::{HasOldTables, IsOvertaken};
+    let (late, next) = ("n-2030-01-01", "n-2030-01-02");
+    let mut rig = Rig::usual("limits");
+    rig.call(0..3, late);
+    rig.offer(&tables(USUAL, 1), &[]).unwrap();
+    rig.bench.approve_switch();
+    rig.bench.approve_until(late, Cutoff::At(1), 0..2);
+    assert_eq!(rig.bench.obstacles(), [], "liars alone may have approved it");
+    rig.bench.approve_until(late, Cutoff::At(1), 2..3);
+    assert_eq!(rig.bench.obstacles(), [HasOldTables(late.into())]);
+    rig.bench.approve_until(late, Cutoff::At(1), 3..5);
+    assert!(rig.bench.ledger.session_named(late).is_some());
+    assert_eq!(rig.bench.obstacles(), [HasOldTables(late.into())]);
+
+    rig.offer(&tables(USUAL, 0), &[]).unwrap();
+    assert_eq!(rig.bench.obstacles(), [], "its tables are in force again");
+    rig.call(0..3, next);
+    rig.bench.approve_until(next, Cutoff::At(2), 0..5);
+    assert_eq!(rig.bench.obstacles(), [IsOvertaken(late.into())]);
+    rig.bench.cancel(late, 0..5);
+    assert_eq!(rig.bench.obstacles(), []);
+}
