@@ -89,8 +89,11 @@ pub struct NoticeBoard {
 pub(crate) struct Question {
     pub address: SocketAddr,
     pub roster: Digest,
-    pub reply: Box<dyn Fn(Bytes) + Send>,
+    pub reply: Reply,
 }
+
+/// Takes a notice, with the link key that its sender has proven.
+pub(crate) type Reply = Box<dyn Fn(Bytes, PublicKey) + Send>;
 
 /// Why the network did not start.
 #[derive(Debug, thiserror::Error)]

@@ -109,8 +109,13 @@ impl Port {
     }
 
     /// Asks the node at this `host:port` for its notice since a roster, with the key of the posted board.
-    /// If one comes, `reply` gets its untrusted bytes on the network's thread.
-    pub fn ask(&self, address: String, roster: Digest, reply: impl Fn(Bytes) + Send + 'static) {
+    /// If one comes, `reply` gets its untrusted bytes, and the link key that the sender has proven, on the network's thread.
+    pub fn ask(
+        &self,
+        address: String,
+        roster: Digest,
+        reply: impl Fn(Bytes, tidewater_base::PublicKey) + Send + 'static,
+    ) {
         let (shared, ipv6) = (self.0.shared.clone(), self.0.ipv6);
         let usable = move |address| match address {
             SocketAddr::V4(v4) if ipv6 => Some((v4.ip().to_ipv6_mapped(), v4.port()).into()),

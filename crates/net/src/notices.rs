@@ -6,7 +6,7 @@
 //! the caller takes it from any key: the member may have rotated its own meanwhile.
 
 use crate::{
-    api::{NoticeBoard, Question},
+    api::{NoticeBoard, Question, Reply},
     switchboard::Switchboard,
     tls::{Credentials, peer_key},
 };
@@ -51,7 +51,7 @@ struct Exchange {
     /// What is left to send, once that is known.
     unsent: Option<Bytes>,
     /// The caller has one.
-    reply: Option<Box<dyn Fn(Bytes) + Send>>,
+    reply: Option<Reply>,
     is_proven: bool,
 }
 
@@ -173,7 +173,8 @@ impl Exchange {
         }
         let Some(stream) = self.stream else { return Some(()) };
         if self.reply.is_some() && self.read(stream, MAX_NOTICE)? {
-            self.reply.as_ref()?(std::mem::take(&mut self.heard).into());
+            let key = peer_key(self.connection.crypto_session())?;
+            self.reply.as_ref()?(std::mem::take(&mut self.heard).into(), key);
             return None;
         }
         if self.unsent.is_none() && self.read(stream, MAX_QUESTION)? {

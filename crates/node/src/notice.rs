@@ -3,7 +3,7 @@
 use crate::api::Epoch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Digest, Party, codec};
+use tidewater_base::{Digest, Party, PublicKey, codec};
 use tidewater_dkg::Charter;
 use tidewater_net::{Lane, MAX_MESSAGE, Network, Permit};
 use tokio::sync::mpsc;
@@ -66,8 +66,8 @@ pub(crate) enum RosterNews {
     Up(Party),
     Notice(Party, Bytes, Permit),
     Founded(Charter),
-    /// What some node has answered to a question for its [notice](crate::api::Notice).
-    Answer(Bytes),
+    /// What some node has answered to a question for its [notice](crate::api::Notice), with its link key.
+    Answer(Bytes, PublicKey),
 }
 
 /// Passes one roster's news to the supervisor. The network's permits bound its queue.
@@ -90,8 +90,8 @@ impl RosterEar {
         self.tell(RosterNews::Founded(charter));
     }
 
-    pub fn answer(&self, notice: Bytes) {
-        self.tell(RosterNews::Answer(notice));
+    pub fn answer(&self, notice: Bytes, key: PublicKey) {
+        self.tell(RosterNews::Answer(notice, key));
     }
 
     // A supervisor that has ended has also ended the node.

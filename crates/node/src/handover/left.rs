@@ -57,7 +57,7 @@ impl LeftRoster {
                 tokio::select! {
                     () = node.hub.ended() => break None,
                     Some((roster, news)) = news.recv() => match news {
-                        RosterNews::Answer(notice) if needed.is_none() => follow(node, &mut newest, &notice),
+                        RosterNews::Answer(notice, _) if needed.is_none() => follow(node, &mut newest, &notice),
                         news => node.hear(roster, &news),
                     },
                     _ = ticks.tick() => match needed {

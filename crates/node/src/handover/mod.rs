@@ -21,6 +21,7 @@ mod settle;
 mod state;
 mod supervisor;
 mod upgrading;
+mod witnesses;
 
 pub(crate) use approval::{Approving, approve, check_time, chosen, decide, status, withdraw};
 pub(crate) use lineage::proven_epochs;

@@ -1,5 +1,6 @@
 //! The notice on the peers' port. Two releases get no link, so this is how a node hears of an upgrade that it missed.
 
+use super::witnesses::absent;
 use crate::{
     Folder,
     api::{Epoch, Notice, verify_lineage},
@@ -13,7 +14,7 @@ use std::{
 };
 use tidewater_base::{Digest, DiskError, Identity, Roster, fresh_entropy};
 use tidewater_net::{NoticeBoard, Port};
-use tidewater_protocol::membership::STATES;
+use tidewater_protocol::{ledger::Lasting, membership::STATES};
 
 /// How often a node asks one of the members that it has no link to.
 pub(super) const PERIOD: Duration = Duration::from_secs(1);
@@ -32,14 +33,21 @@ pub(super) fn board(hub: &Hub, own: &Identity) -> Result<NoticeBoard, DiskError>
         let between = signed.map(|it| (it.roster, it.statement.successor()))?;
         Some((between.0, STATES.salvage_bytes(disk, &between).filter(|it| it.len() <= MAX_STATE)?))
     })?;
-    Ok(board_of(own, epochs, state))
+    let before = state.as_ref().and_then(|(_, state)| Some(Lasting::decode(state)?.decisions));
+    let views = hub.watch();
+    let absent = move |roster| {
+        let view = views.borrow().clone();
+        before.as_ref().map(|before| absent(&view, roster, before)).unwrap_or_default()
+    };
+    Ok(board_of(own, epochs, state, absent))
 }
 
-/// The state is for those that ask under the roster that left it.
+/// The state, and who has been absent since, are for those that ask under the roster that left it.
 fn board_of(
     own: &Identity,
     epochs: Arc<Vec<Epoch>>,
     state: Option<(Digest, Bytes)>,
+    absent: impl Fn(Digest) -> Vec<String> + Send + 'static,
 ) -> NoticeBoard {
     let cards = epochs.iter().flat_map(|epoch| &epoch.roster.members);
     NoticeBoard {
@@ -47,7 +55,9 @@ fn board_of(
         readers: cards.map(|card| card.link_key).collect(),
         notice: Box::new(move |roster| {
             let mut notice = Notice::since(roster, &epochs, None);
-            notice.state = state.as_ref().filter(|it| it.0 == roster).map(|it| hex::encode(&it.1));
+            if let Some((_, state)) = state.as_ref().filter(|(ended, _)| *ended == roster) {
+                (notice.state, notice.absent) = (Some(hex::encode(state)), absent(roster));
+            }
             serde_json::to_vec(&notice).expect("a notice has text keys").into()
         }),
     }
@@ -73,11 +83,11 @@ pub(crate) fn ask_around(folder: &Folder, roster: &Roster) -> Option<Epoch> {
     let own = folder.identity().ok().or_else(|| folder.former_identity().ok()?)?;
     let runtime = tokio::runtime::Builder::new_current_thread().build().ok()?;
     let port = Port::open(port_settings(&config, 1)).ok()?;
-    port.post(board_of(&own, Arc::default(), None));
+    port.post(board_of(&own, Arc::default(), None, |_| Vec::new()));
     let (addresses, (replies, notices)) = (addresses(&config, roster), mpsc::channel());
     let next = (0..QUESTIONS).find_map(|_| {
         let replies = replies.clone();
-        port.ask(any(&addresses)?, roster.id(), move |notice| drop(replies.send(notice)));
+        port.ask(any(&addresses)?, roster.id(), move |notice, _| drop(replies.send(notice)));
         successor_in(&notices.recv_timeout(PERIOD).ok()?, roster)
     });
     runtime.block_on(port.close());

@@ -8,6 +8,7 @@ use super::{
     notices, retired,
     state::NodeState,
     upgrading::{amended, amended_by_notice},
+    witnesses::Witnesses,
 };
 use crate::{
     Error,
@@ -75,6 +76,7 @@ pub(super) struct ServingRoster {
     /// Whether the engine has been told that this node stays behind.
     is_outdated: bool,
     consent: Consent,
+    witnesses: Witnesses,
     tester: Tester,
     /// When a member was last asked for its notice.
     asked: Instant,
@@ -122,6 +124,7 @@ impl ServingRoster {
             is_tidy: false,
             is_outdated: false,
             consent: Consent::default(),
+            witnesses: Witnesses::default(),
             tester,
             asked: Instant::now(),
         })
@@ -222,6 +225,7 @@ impl ServingRoster {
             if !view.release.expects_verdict() && !std::mem::replace(&mut self.is_outdated, true) {
                 self.service().tell(tidewater_protocol::Input::Outdated);
             }
+            self.confirm_tokens(node, view);
             return Ok(None);
         }
         let due = node.runtime.block_on(self.tester.advance(view, &self.running.service));
@@ -242,6 +246,20 @@ impl ServingRoster {
             node.host.trial.erase_converted()?;
         }
         Ok(None)
+    }
+
+    /// Lets an outdated node that has never caught up take its bank's tokens, once it is sure that they stand.
+    fn confirm_tokens(&mut self, node: &NodeState, view: &View) {
+        let service = &self.running.service;
+        match &self.consent {
+            _ if view.confirmed.is_some() => {}
+            Consent::Read(row) if self.witnesses.are_enough(&service.identity) => {
+                node.hub
+                    .update(|view| view.confirmed = Some(view.engine.decisions.on(row.clone())));
+            }
+            Consent::Read(_) | Consent::Awaited => self.witnesses.ask(node, service),
+            Consent::Unknowable => {}
+        }
     }
 
     fn ask_for_notice(&mut self, node: &NodeState) {
@@ -373,14 +391,15 @@ impl ServingRoster {
                 self.tell_all(&Notice::Charter(roster, charter.clone()));
                 self.charter = Some((roster, charter));
             }
-            RosterNews::Answer(notice) if self.lineage.inherits() => {
+            RosterNews::Answer(notice, _) if self.lineage.inherits() => {
                 let (own, results) = (node.host.trial.release, node.hub.view().results);
                 return Ok(amended_by_notice(&self.lineage, &notice, own, &results));
             }
-            RosterNews::Answer(notice) => {
+            RosterNews::Answer(notice, key) => {
                 if let Some(epoch) = notices::successor_in(&notice, self.lineage.current()) {
                     self.learn(node, &epoch)?;
                     self.consent.hear(&epoch, &notice, &self.bank());
+                    self.witnesses.hear(&self.running.service.identity, &notice, key);
                 }
             }
             RosterNews::Notice(from, bytes, _permit) if self.lineage.inherits() => {

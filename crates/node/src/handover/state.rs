@@ -56,7 +56,7 @@ impl NodeState {
             tidewater_log::others(&service.identity).iter().filter(|peer| !links[*peer].up);
         let addresses = Vec::from_iter(unlinked.map(|peer| service.addresses[peer].clone()));
         if let Some(address) = notices::any(&addresses) {
-            self.host.port.ask(address, since, move |notice| ear.answer(notice));
+            self.host.port.ask(address, since, move |notice, key| ear.answer(notice, key));
         }
     }
 

@@ -121,6 +121,7 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     let mut holder = identify(&hub, is_owner, offered.as_ref());
     if matches!(holder, Ok(TokenHolder::Unconfirmed(_))) && needs(&method, &route).is_some() {
         tokens::await_import(&hub).await;
+        tokens::await_witnesses(&hub).await;
         holder = identify(&hub, is_owner, offered.as_ref());
     }
     // A stranger's path could be anything, even its token.
