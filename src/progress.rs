@@ -14,9 +14,13 @@ use tidewater_node::api::{
 /// The arguments of `status`.
 #[derive(Args)]
 pub struct ShowStatus {
-    /// First wait until the node is founded and takes commands
+    /// First wait until the node has caught up, so that it no longer counts among the faults
     #[arg(long)]
     wait: bool,
+    /// What to wait for. An active node takes commands, but may still lack shares
+    #[arg(long, value_name = "READINESS", default_value = "caught-up", requires = "wait")]
+    #[arg(value_parser = word_parser::<Readiness>(&["active", "caught-up"]))]
+    until: Readiness,
     #[command(flatten)]
     patience: Patience,
 }
@@ -27,9 +31,9 @@ impl ShowStatus {
         let status = match self.wait {
             false => context.ask(|node| node.status())?,
             true => context.wait(&self.patience, "the node to be ready", |node, wait| {
-                let status = node.wait_status(Readiness::Active, wait)?;
+                let status = node.wait_status(self.until, wait)?;
                 refuse_leaver(&status)?;
-                Ok((status.readiness >= Readiness::Active).then_some(status))
+                Ok((status.readiness >= self.until).then_some(status))
             })?,
         };
         context.print(&status, describe_status(&status))

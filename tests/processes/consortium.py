@@ -127,7 +127,10 @@ class Node:
             self.process = subprocess.Popen(self.command("node"), stdout=log, stderr=log)
 
     def ready(self) -> None:
-        self.ok("status", "--wait", "--timeout", 30)
+        """Waits until it takes commands. It may not have caught up."""
+        # An earlier release has no such option, and waits for no more.
+        until = ["--until", "active"] if "--until" in self.ok("status", "--help") else []
+        self.ok("status", "--wait", *until, "--timeout", 30)
 
     def kill(self) -> None:
         if self.process:

@@ -77,7 +77,8 @@ def test_restores_in_turn_do_not_split_the_order(
         node.lose_disk()
         relay.only(rest)
         node.start()
-        has_caught_up = node.answer("status", "--wait", "--timeout", 45).returncode == 0
+        waited = node.answer("status", "--wait", "--until", "active", "--timeout", 45)
+        has_caught_up = waited.returncode == 0
         if has_had_its_way() or not has_caught_up:
             break
     was_told = has_had_its_way()
