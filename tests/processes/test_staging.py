@@ -433,3 +433,18 @@ def test_builds_of_one_release_share_a_night_with_no_vote(consortium: Consortium
             node.binary = binary
             start([node])
         consortium.night(name, nodes)
+
+
+def test_no_order_begins_to_wait_for_other_terms_while_a_release_is_staged(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, *_ = consortium.found()
+    standing = [*order("night", time.time() + 16 * 3600), *consortium.clearing]
+    alder.ok(*standing)
+    package.install(NEXT)
+    stage([alder])
+    waiting = [*standing, "--disclose", "alerts", "--until-agreed", "--revision", 2]
+    refused = alder.answer(*waiting)
+    assert refused.returncode == 4 and "while a release is staged" in refused.stderr
+    alder.ok("upgrade", "unstage")
+    alder.ok(*waiting)
