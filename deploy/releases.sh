@@ -2,7 +2,7 @@
 # The caller defines `build ARGUMENT...`, which runs cargo, and `release_of BINARY`.
 umask 022
 # The last build of the release before this one.
-earlier_commit=f3dc4be973b88144c63b897e9ed7d3efa816903e
+earlier_commit=e4af8e1ee95a191a7323649744b85c2ea34a1933
 repository=$(realpath "$(dirname "$0")/..")
 target=$(realpath -m "${CARGO_TARGET_DIR:-$repository/target}")
 scratch=$(mktemp -d)
