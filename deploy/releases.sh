@@ -2,7 +2,7 @@
 # The caller defines `build ARGUMENT...`, which runs cargo, and `release_of BINARY`.
 umask 022
 # The last build of the release before this one.
-earlier_commit=f3dc4be973b88144c63b897e9ed7d3efa816903e
+earlier_commit=201c3bce5c8964d15bf533023cdb15e3677c713d
 repository=$(realpath "$(dirname "$0")/..")
 target=$(realpath -m "${CARGO_TARGET_DIR:-$repository/target}")
 scratch=$(mktemp -d)
