@@ -1,8 +1,8 @@
-"""Records the folders beside this file: `record.py RELEASE TIDEWATER`, with that release's binary.
+"""Records the folders beside this file: `record.py RELEASE TIDEWATER [CASE...]`.
 
-RELEASE is a key of `CASES`. Each archive holds four banks' folders. Beside each is `<bank>.json`:
-what that bank's node answered to GET requests just before it stopped. The keys in them protect
-nothing.
+RELEASE is a key of `CASES`, and TIDEWATER is that release's binary. Each archive holds four banks'
+folders. Beside each is `<bank>.json`: what that bank's node answered to GET requests just before
+it stopped. The keys in them protect nothing.
 """
 
 import json
@@ -16,7 +16,8 @@ import tempfile
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -443,7 +444,7 @@ def fourth_voting(c: Consortium) -> None:
     third_voting(c, "narrow")
 
 
-def run_a_series(c: Consortium) -> tuple[str, list[str]]:
+def run_a_series(c: Consortium, extras: "Extras | None" = None) -> tuple[str, list[str]]:
     """Two rosters, and a series that has the publisher `sec`, the filer `fund` and the reader
     `supervisor`. Its first night is kept, and a query and the series `rolling` have read it. A
     publication awaits reviews. Gives the second night, which is open, and the listeners.
@@ -460,6 +461,8 @@ def run_a_series(c: Consortium) -> tuple[str, list[str]]:
     for name in ["ledger", "revoked"]:
         c.run("alder", "token", "new", name, "--allow", "read", "--out", f"{name}.token")
     c.run("alder", "token", "revoke", "revoked")
+    if extras:
+        extras.discard_a_result()
     run_a_week(c)
 
     pin = ["--roster", c.named("roster-2.json")[-1]]
@@ -469,6 +472,8 @@ def run_a_series(c: Consortium) -> tuple[str, list[str]]:
     key = json.loads(c.run("supervisor", "--json", "reader", "init", "supervisor", *pin))["key"]
     Path("readers.csv").write_text(f"reader,key,gets\nsupervisor,{key},nets\n")
     c.run("fund", "filer", "allow", "--readers", "readers.csv")
+    if extras:
+        extras.make_layouts(pin)
     Path("sec.json").write_text(c.run("sec", "publisher", "init", "sec", *pin))
 
     first = (int(time.time()) // 60 + 2) * 60
@@ -478,7 +483,9 @@ def run_a_series(c: Consortium) -> tuple[str, list[str]]:
     times = ",".join(sorted(time.strftime("%H:%M", time.gmtime(at)) for at in cutoffs))
     when = ["--cutoff", f"{times} UTC", "--lead-minutes", "420", "--yes"]
     terms = ["--publisher", "sec.json", "--allow", "limits,filers,holidays", "--currency", "USD"]
-    terms += ["--readers", "readers.csv", "--keep", "7d", "--filer-report", "alerts"]
+    terms += ["--readers", "readers.csv", "--filer-report", "alerts"]
+    keeps = not extras or extras.keeps
+    terms += ["--keep", "7d"] if keeps else []
     c.each(BANKS, "schedule", "set", "nightly", *when, *layout, *terms)
 
     def publish(revision: int, catalogue: str) -> None:
@@ -494,36 +501,55 @@ def run_a_series(c: Consortium) -> tuple[str, list[str]]:
     c.each(BANKS, "watch", nights[0], "--until", "open")
     Path("rolling.tw").write_text(c.run("alder", "program", "example", "rolling"))
     reading = ["--program", "rolling.tw", "--table", "catalogue.csv", "--read-last", "1"]
-    c.each(BANKS, "schedule", "set", "rolling", *when, *reading, "--of", "nightly")
+    prefixes = ["nightly", "rolling"] if keeps else ["nightly"]
+    if keeps:
+        c.each(BANKS, "schedule", "set", "rolling", *when, *reading, "--of", "nightly")
     c.submit(nights[0], None)
     Path("fund.csv").write_text("cell,amount\nacme/fx,77.00\n")
     c.run("fund", "filer", "submit", "fund.csv", "--session", nights[0], *via)
-    c.sessions += [nights[0], nights[0].replace("nightly", "rolling")]
-    for name in c.sessions[-2:]:
+    if extras:
+        extras.correct(nights[0], via)
+    first_nights, second_nights = (
+        [night.replace("nightly", prefix) for prefix in prefixes] for night in nights[:2]
+    )
+    c.sessions += first_nights
+    for name in first_nights:
         c.each(BANKS, "result", name, "--wait")
     c.run("supervisor", "reader", "fetch", nights[0], "--out", "fetched", "--wait", *via)
-    for name in [nights[1], nights[1].replace("nightly", "rolling")]:
+    for name in second_nights:
         c.each(BANKS, "watch", name, "--until", "open")
-    c.sessions.append("query")
-    c.each(BANKS[:3], "approve", "query", "--program", "nets.tw", "--read", nights[0], "--yes")
-    c.each(BANKS, "result", "query", "--wait")
+    if keeps:
+        c.sessions.append("query")
+        c.each(BANKS[:3], "approve", "query", "--program", "nets.tw", "--read", nights[0], "--yes")
+        c.each(BANKS, "result", "query", "--wait")
+    if extras:
+        extras.fetch_a_proof(nights[0], via)
+        extras.carry(second_nights)
     publish(2, CATALOGUE + "zen/rates,zen,100.00\n")
     return nights[1], via
 
 
-def fifth_settled(c: Consortium) -> None:
-    """As `run_a_series`. It also records the lasting state, which a node gives to a binary that it
-    is asked to stage."""
+@contextmanager
+def saving_the_lasting_state(c: Consortium, release: int) -> Iterator[None]:
+    """After the block, saves as `lasting.bin` the state that alder gives to a binary that it is
+    asked to stage, and stops all nodes."""
     with tempfile.TemporaryDirectory() as lib:
-        own, later = (Path(lib, release, "tidewater") for release in "56")
-        for path in (own, later):
-            path.parent.mkdir(0o755)
+        own, later = (Path(lib, str(number), "tidewater") for number in (release, release + 1))
+        for binary in (own, later):
+            binary.parent.mkdir(0o755)
         c.binary = str(shutil.copy(c.binary, own))
-        later.write_text(f"#!/bin/sh\ncat >{HERE.parent}/ledger/lasting-5-series.bin\n")
+        later.write_text(f"#!/bin/sh\ncat >{Path.cwd()}/lasting.bin\n")
         later.chmod(0o755)
-        run_a_series(c)
-        assert subprocess.run([c.binary, "-C", "alder", "upgrade", "stage", "6"]).returncode == 6
-        c.stop(BANKS)
+        yield
+        staging = subprocess.run([c.binary, "-C", "alder", "upgrade", "stage", str(release + 1)])
+        assert staging.returncode == 6
+        c.stop(list(c.nodes))
+
+
+def fifth_settled(c: Consortium) -> None:
+    """As `run_a_series`."""
+    run_a_series(c)
+    c.stop(BANKS)
 
 
 def fifth_midnight(c: Consortium) -> None:
@@ -535,6 +561,146 @@ def fifth_midnight(c: Consortium) -> None:
     c.run("fund", "filer", "submit", "fund.csv", "--session", night, *via)
     seal_a_slow_session(c)
     c.stop(BANKS)
+
+
+EXPORT = (
+    "Positions at close\n\n"
+    "Name;Class;Side;Amount;Ccy;Trader\n"
+    "acme;fx;Long;{};USD;T1\n"
+    "zen;fx;Short;11,50;USD;T2\n"
+    "acme;rates;Long;7,25;USD;T1\n"
+)
+"""A book that only a layout makes readable."""
+
+
+class Extras:
+    """What the sixth release's folders add to `run_a_series`."""
+
+    def __init__(self, consortium: Consortium, keeps: bool = True) -> None:
+        self.c, self.keeps = consortium, keeps
+
+    def discard_a_result(self) -> None:
+        """Birch alone discards the night `discarded`."""
+        c = self.c
+        c.night("discarded", None)
+        settings = Path("birch", "node.toml")
+        text = settings.read_text()
+        c.stop(["birch"])
+        settings.write_text(f'keep_results = "1s"\n{text}')
+        c.start(["birch"])
+        result = [c.binary, "-C", "birch", "result", "discarded"]
+        while subprocess.run(result, capture_output=True).returncode != 4:
+            time.sleep(0.5)
+        c.run("birch", "recover", "--reseal")
+        c.stop(["birch"])
+        settings.write_text(text)
+        c.start(["birch"])
+        c.run("birch", "status", "--wait")
+
+    def make_layouts(self, pin: list[str]) -> None:
+        """`layout new` makes `export-layout.txt` for `export.csv`. The filer `trust` has it, and
+        so has alder's order `export`, which no other bank has."""
+        c = self.c
+        Path("export-draft.csv").write_text(EXPORT.format("1.500,00"))
+        Path("export.csv").write_text(EXPORT.format("1.200,50"))
+        reading = ["--column", "cell=Name+Class", "--ignore", "Trader", "--constant", "Ccy=USD"]
+        reading += ["--negate", "Side=Short", "--keep-sign", "Side=Long", "--decimal", "comma"]
+        size = ["--currency", "USD", "--gross", "100..5000", "--out", "export-layout.txt"]
+        c.run("alder", "layout", "new", "export.csv", *CLEARING, *reading, *size)
+        layout = ["--layout", "export-layout.txt"]
+        filer = ["filer", "init", "trust", *pin, "--prefix", "nightly-", *layout, "--keep", "7d"]
+        with Path("register.csv").open("a") as register:
+            register.write(c.run("trust", *filer).splitlines(keepends=True)[-1])
+        c.run("trust", "filer", "allow", "--readers", "readers.csv")
+        c.run("alder", "schedule", "set", *far_order("export"), *layout, "--currency", "USD")
+
+    def correct(self, night: str, via: list[str]) -> None:
+        """The filer `trust` gets a receipt for a draft, and then for its correction."""
+        self.c.run("trust", "filer", "submit", "export-draft.csv", "--session", night, *via)
+        self.c.run("trust", "filer", "submit", "export.csv", "--session", night, "--replace", *via)
+
+    def fetch_a_proof(self, night: str, via: list[str]) -> None:
+        """The filer `trust` has the night's proof. The filer `fund` has only its receipt."""
+        submit = ["filer", "submit", "export.csv", "--session", night, "--replace", *via]
+        assert "counted" in self.c.run("trust", *submit)
+
+    def carry(self, nights: list[str]) -> None:
+        """A third roster carries the open nights. The session `extended` waits for that roster,
+        with a cut-off that a quorum has moved, and is then cancelled."""
+        c, now = self.c, time.time()
+        c.run("cedar", "rotate-key")
+        change = ["--replace", "cedar/card.json", "--at", utc(now + 25), "--out", "roster-3.json"]
+        c.run("alder", "roster", "change", *change)
+        approval = [*c.named("roster-3.json"), "--force", "--revision", "2"]
+        c.each(BANKS, "roster", "approve", *approval)
+        time.sleep(3)
+        c.each(BANKS, "approve", "extended", *CLEARING, "--cutoff", utc(now + 3600), "--yes")
+        c.each(BANKS[:3], "extend", "extended", "--to", utc(now + 7200))
+        c.each(BANKS, "roster", "wait", "roster-3.json", "--timeout", "90")
+        for name in ["extended", *nights]:
+            c.each(BANKS, "watch", name, "--until", "open", "--timeout", "90")
+        c.each(BANKS[:3], "cancel", "extended")
+
+    def extend(self, night: str) -> None:
+        """A quorum moves the night's cut-off by ten minutes."""
+        cutoffs = json.loads(Path("nights.json").read_text())
+        cutoffs[night] += 600
+        Path("nights.json").write_text(json.dumps(cutoffs))
+        self.c.each(BANKS[:3], "extend", night, "--to", utc(cutoffs[night]))
+
+
+def utc(seconds: float) -> str:
+    return time.strftime("%FT%TZ", time.gmtime(seconds))
+
+
+def sixth_settled(c: Consortium) -> None:
+    """As `run_a_series`, with `Extras`."""
+    with saving_the_lasting_state(c, 6):
+        run_a_series(c, Extras(c))
+
+
+def sixth_unkept(c: Consortium) -> None:
+    """As `sixth_settled`, but no night is kept, so there is no query and no second series."""
+    run_a_series(c, Extras(c, keeps=False))
+    c.stop(BANKS)
+
+
+def sixth_midnight(c: Consortium) -> None:
+    """As `sixth_settled`, but the second night is extended, and all banks and both filers hold
+    receipts for it. `trust` has corrected its book. Another session is sealed."""
+    extras = Extras(c)
+    night, via = run_a_series(c, extras)
+    extras.extend(night)
+    c.sessions.append(night)
+    c.submit(night, None)
+    c.run("fund", "filer", "submit", "fund.csv", "--session", night, *via)
+    extras.correct(night, via)
+    seal_a_slow_session(c)
+    c.stop(BANKS)
+
+
+def sixth_late(c: Consortium) -> None:
+    """Dogwood filed for the kept night `monday`, and went away before it had its shares. The
+    others then changed birch's key, and kept `tuesday`. `nights.json` has the time of that."""
+
+    def keep(name: str, banks: Sequence[str]) -> None:
+        c.sessions.append(name)
+        c.each(banks, "approve", name, *CLEARING, "--keep", "7d", "--yes")
+        c.submit(name, None, banks)
+
+    with saving_the_lasting_state(c, 6):
+        c.found("--plain")
+        c.final = []
+        c.start(BANKS)
+        keep("monday", BANKS)
+        c.stop(["dogwood"])
+        c.finish("monday")
+        c.each(BANKS[:3], "roster", "approve", *c.rotate("birch", "roster-2.json"))
+        c.each(BANKS[:3], "roster", "wait", "roster-2.json")
+        keep("tuesday", BANKS[:3])
+        c.finish("tuesday")
+        Path("nights.json").write_text(json.dumps({"tuesday": int(time.time())}))
+        time.sleep(5)
 
 
 CASES: dict[str, dict[str, Callable[[Consortium], None]]] = {
@@ -567,6 +733,12 @@ CASES: dict[str, dict[str, Callable[[Consortium], None]]] = {
         "fourth-voting": fourth_voting,
     },
     "fifth": {"fifth-settled": fifth_settled, "fifth-midnight": fifth_midnight},
+    "sixth": {
+        "sixth-settled": sixth_settled,
+        "sixth-unkept": sixth_unkept,
+        "sixth-midnight": sixth_midnight,
+        "sixth-late": sixth_late,
+    },
 }
 
 
@@ -594,4 +766,5 @@ def record(binary: str, name: str, case: Callable[[Consortium], None]) -> None:
 if __name__ == "__main__":
     released = str(Path(shutil.which(sys.argv[2]) or sys.argv[2]).resolve())
     for case_name, story in CASES[sys.argv[1]].items():
-        record(released, case_name, story)
+        if case_name in sys.argv[3:] or not sys.argv[3:]:
+            record(released, case_name, story)
