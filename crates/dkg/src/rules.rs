@@ -117,4 +117,8 @@ impl Tally {
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(format::<Vote>("founding-vote"), format::<Tally>("founding-tally"));
+tidewater_golden::pin!(
+    format::<Vote>("founding-vote"),
+    format::<Tally>("founding-tally"),
+    frozen::<crate::dealing::Dealing>("coin-dealing")
+);

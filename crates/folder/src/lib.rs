@@ -122,11 +122,6 @@ impl Folder {
         self.path.join("roster.json")
     }
 
-    /// The file in which a staged release notes the orders whose series may cross the switch to it.
-    pub fn sound_orders_path(&self) -> PathBuf {
-        self.data_path().join("sound-orders.json")
-    }
-
     /// The file that names the staged release.
     pub fn staged_path(&self) -> PathBuf {
         self.path.join("staged.json")

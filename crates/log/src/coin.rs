@@ -14,6 +14,8 @@ use tidewater_base::{Committee, Digest, Party, PartySet};
 const DOMAIN: &[u8] = b"tidewater 1 coin BLS12381G1_XMD:SHA-256_SSWU_RO_";
 
 /// The public dealings that add up to a coin's key. Only `tidewater-dkg` reads them.
+///
+/// Each release hands them to the next, so this type, its digests and the dealings' encoding never change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dealt {
     /// The fingerprint of the roster that they were made for. They serve any with the same cards.

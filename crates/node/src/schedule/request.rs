@@ -151,9 +151,8 @@ pub(crate) fn counts_its_tables(new: &Standing, view: &NodeView) -> bool {
     };
     let is_refused = view.engine.series.objections.contains_key(prefix);
     let series = view.series(prefix);
-    let has_tables = series.is_some_and(|it| {
-        !it.is_held() && (it.version.is_some() || it.reviewed.is_some() && !is_refused)
-    });
+    let has_tables =
+        series.is_some_and(|it| it.version.is_some() || it.reviewed.is_some() && !is_refused);
     let publishes = new.timetable.follow.as_deref() == view.service.as_ref().map(|it| it.bank());
     new.gives_tables && (publishes || !has_tables || !view.newest_order(prefix).is_some_and(is_old))
 }

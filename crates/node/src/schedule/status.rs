@@ -71,12 +71,6 @@ impl Standing {
         }
         if let Some(series) = view.followed(self) {
             let objection = view.engine.series.objections.get(prefix);
-            if series.is_held() {
-                return Some(Remark::error(format!(
-                    "this release does not take the publication that was in force at the switch, so \
-                     {NO_TABLES}"
-                )));
-            }
             return (series.terms.publisher.is_some() && series.in_force().is_none()).then(
                 || match (&series.reviewed, objection) {
                     (Some(_), None) => Remark::note("the members are checking its tables".into()),

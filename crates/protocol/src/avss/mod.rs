@@ -37,6 +37,7 @@ pub(crate) mod judge;
 mod pacing;
 pub(crate) mod receiver;
 pub(crate) mod recovery;
+pub(crate) mod released;
 pub(crate) mod repair;
 pub(crate) mod rules;
 pub(crate) mod seeding;

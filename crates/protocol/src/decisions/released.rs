@@ -1,4 +1,4 @@
-//! Decisions in the lasting state of release 5. These types never change, and their conversions may.
+//! Decisions in the lasting state of release 6. These types never change, and their conversions may.
 
 use super::state as today;
 use crate::series::released::Order;
@@ -53,6 +53,7 @@ enum Value {
     Roster { successor: Digest, at: Option<u64>, upgrade: Option<UpgradeTerms> },
     Release(Manifest),
     Order(Order),
+    ForgettingRoster { successor: Digest, at: Option<u64> },
 }
 
 #[derive(Deserialize)]
@@ -70,13 +71,8 @@ impl From<Decisions> for today::Decisions {
 
 impl From<Row> for today::Row {
     fn from(old: Row) -> Self {
-        let entries = old.entries.into_iter().map(|(on, (mut it, came))| {
-            // Its serial counted no earlier approval, so there may have been one.
-            if matches!(on, Subject::Approval(_)) && it.revision > Revision::FIRST {
-                it.serial = it.serial.max(2 + 2 * u32::from(it.ended));
-            }
-            (on.into(), (it.into(), came))
-        });
+        let entries = old.entries.into_iter();
+        let entries = entries.map(|(subject, (own, came))| (subject.into(), (own.into(), came)));
         Self {
             entries: entries.collect(),
             taken: old.taken,
@@ -122,17 +118,7 @@ impl From<Value> for today::Value {
             }
             Value::Release(manifest) => Self::Release(manifest),
             Value::Order(order) => Self::Order(order.into()),
+            Value::ForgettingRoster { successor, at } => Self::ForgettingRoster { successor, at },
         }
-    }
-}
-
-#[test]
-fn a_later_revision_of_an_approval_may_follow_another() {
-    for (revision, follows) in [(1, false), (2, true)] {
-        let revision = Revision::new(revision).unwrap();
-        let old = Decision { revision, serial: 0, value: Value::Nothing, ended: false };
-        let entries = [(Subject::Approval("n".into()), (old, 0))].into_iter().collect();
-        let row = today::Row::from(Row { entries, taken: 1, has_imported: true, extent: None });
-        assert_eq!(row.iter().next().unwrap().1.follows_another(), follows);
     }
 }

@@ -48,7 +48,7 @@ impl Engine {
             unkept: ledger.kept.denied.iter().cloned().collect(),
             kept_room: ledger.kept_room(outlook.committee, &self.shared.limits),
             approvals: self.approvals(),
-            carried: tasks.desk.carried(ledger, &self.shared.identity.roster),
+            carried: tasks.desk.carried(ledger),
             lacked_terms: tasks.desk.lacked_terms(&self.decisions()),
             decisions: self.decisions(),
             series: tasks.editor.status(ledger),

@@ -23,12 +23,13 @@ use tidewater_log::coin::Dealt;
 
 /// The version of the encoding. A later release reads this one's. So once this one is out, any change
 /// of a type within needs a higher version, and a reader for the old one.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 /// All that one epoch's ledger leaves to the next.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Lasting {
-    /// The key of the next log's coin. Without one, its members found that first. It must stay the first field.
+    /// The key of the next log's coin. Without one, its members found that first. It is the first field in
+    /// every format.
     pub coin: Option<Dealt>,
     /// Every name that a session has used, with what became of it.
     pub names: EarlierNames,
@@ -44,9 +45,6 @@ pub struct Lasting {
     pub series: BTreeMap<String, Arc<Series>>,
     /// By name, the unopened proposals whose cut-offs a quorum has moved, with the new times.
     pub extended: BTreeMap<String, (Digest, u64)>,
-    /// Whether it was read from an earlier release's encoding, so that its series may be in doubt.
-    #[serde(skip)]
-    pub is_released: bool,
 }
 
 impl Lasting {
@@ -58,7 +56,7 @@ impl Lasting {
         codec::encode(&(FORMAT, self)).into()
     }
 
-    /// Reads those, or an earlier release's, unless they are in an unknown format.
+    /// Reads those, or those of the release before this one, unless they are in an unknown format.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (format, rest) = codec::decode_prefix::<u32>(bytes)?;
         match format {
@@ -74,38 +72,21 @@ impl Lasting {
     }
 
     /// An encoded state with only the digests of its key's dealings, which take megabytes among many members.
+    ///
+    /// It keeps the state's own format, since the release before this one has signed its digest.
     pub fn abridge(encoded: &[u8]) -> Vec<u8> {
         let head = codec::decode_prefix::<(u32, Option<Dealt>)>(encoded);
-        let Some(((FORMAT, Some(mut coin)), rest)) = head else { return encoded.to_vec() };
-        coin.dealings.iter_mut().for_each(|it| *it = Dealt::digest_of(it).0.to_vec().into());
-        [&codec::encode(&(FORMAT, Some(coin))), rest].concat()
+        let Some(((format, Some(mut coin)), rest)) = head else { return encoded.to_vec() };
+        for dealing in &mut coin.dealings {
+            *dealing = Dealt::digest_of(dealing).0.to_vec().into();
+        }
+        [&codec::encode(&(format, Some(coin))), rest].concat()
     }
 
     /// The decisions in an abridged state, if it is that of the state with this digest.
     pub fn decisions_in(abridged: &[u8], state: Digest) -> Option<Decisions> {
         crate::require(Digest::of_bytes(Self::DOMAIN, abridged) == state)?;
         Some(Self::decode(abridged)?.decisions)
-    }
-}
-
-impl From<released::Lasting> for Lasting {
-    fn from(old: released::Lasting) -> Self {
-        let place = |released::Place { roster, sequence }| Place { roster, sequence };
-        Self {
-            names: EarlierNames { plain: old.names.plain, hashed: old.names.hashed },
-            seats_roots: old.seats_roots,
-            annexes: old.annexes.into_iter().map(place).collect(),
-            kept: old.kept.into(),
-            extended: BTreeMap::new(),
-            coin: None,
-            series: old
-                .series
-                .into_iter()
-                .map(|(prefix, it)| (prefix, Arc::new(it.into())))
-                .collect(),
-            decisions: old.decisions.into(),
-            is_released: true,
-        }
     }
 }
 
@@ -136,28 +117,14 @@ impl Ledger {
             series: self.series.clone(),
             extended: self.extended.clone(),
             coin: self.successor.and_then(|it| self.next_coin.of(it)).cloned(),
-            is_released: false,
         }
     }
 
     /// The ledger of an empty log, in the epoch of `roster`.
     pub fn starting_from(roster: &Roster, lasting: Lasting) -> Self {
-        let Lasting {
-            coin: _,
-            names,
-            mut decisions,
-            seats_roots,
-            annexes,
-            kept,
-            extended,
-            mut series,
-            is_released,
-        } = lasting;
+        let Lasting { coin: _, names, mut decisions, seats_roots, annexes, kept, extended, series } =
+            lasting;
         decisions.keep_members(roster);
-        for (prefix, series) in series.iter_mut().filter(|_| is_released) {
-            let is_used = |name: &str| names.usage(name).is_some();
-            Arc::make_mut(series).drop_doubts(&decisions, prefix, roster.committee(), is_used);
-        }
         let mut ledger = Self {
             names: Names::after(names),
             decisions,
@@ -169,9 +136,6 @@ impl Ledger {
             ..Self::new(roster.committee())
         };
         ledger.carry(roster.committee());
-        if is_released {
-            ledger.extend_rebuilt(roster);
-        }
         ledger.cross(roster);
         ledger.begin_series(roster);
         ledger

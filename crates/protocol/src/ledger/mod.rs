@@ -9,6 +9,8 @@ mod invariants;
 mod lasting;
 mod ration;
 mod released;
+#[cfg(test)]
+mod released_tests;
 mod rules;
 mod state;
 #[cfg(test)]
@@ -26,4 +28,5 @@ pub(crate) use counters::Env;
 pub use counters::{Counters, Ended};
 pub use lasting::Lasting;
 pub use ration::Ration;
+pub use released::Leftover;
 pub use state::Ledger;

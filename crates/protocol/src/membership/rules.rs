@@ -181,8 +181,10 @@ impl Ledger {
             own.stage = Stage::Approved;
         }
         let Some(chosen) = self.handovers.of_quorum(committee, Stage::Ready) else { return };
-        let is_untested = chosen.upgrade.is_some() && !has_passed;
-        if is_untested || self.sessions_awaited(committee).next().is_some() {
+        // Without its coin, the next release would have to found one, which a hostile network can hold up.
+        let has_coin = self.next_coin.of(chosen.successor).is_some();
+        let is_unready = chosen.upgrade.is_some() && !(has_passed && has_coin);
+        if is_unready || self.sessions_awaited(committee).next().is_some() {
             return;
         }
         self.successor = Some(chosen.successor);

@@ -1,14 +1,12 @@
 mod logic;
 
 use super::*;
-use crate::decisions::Subject;
 use std::{
     fs,
     io::Write,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU32, Ordering},
 };
-use tidewater_base::Revision;
 
 const RELEASES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/golden/releases.txt");
 
@@ -85,30 +83,11 @@ fn first_states() -> String {
 fn a_new_log_starts_from_the_golden_conversion_of_an_old_state() {
     assert_eq!(first_states(), include_str!("../../golden/first-state.txt"));
     let old = Lasting::decode(OLD_STATES[0]).unwrap();
-    assert_eq!(old.names.usage("cancelled"), Some(crate::Usage::Cancelled));
-    assert_eq!(old.decisions.of("bank-001").iter().count(), 4);
-    let lossy = Lasting { seats_roots: Default::default(), ..old };
+    let lossy = Lasting { kept: Default::default(), ..old }.encode();
+    let mut states = OLD_STATES;
+    states[0] = &lossy;
     let limits = Limits::default();
-    assert_ne!(digest(&limits, RECORDED, [&lossy.encode(), OLD_STATES[1]]), rulebook(&limits));
-}
-
-/// `run_a_series` in `tests/golden/folders/record.py` tells its story.
-#[test]
-fn the_series_and_the_kept_night_of_an_old_state_are_in_the_first_ledger() {
-    let first = first_ledger(OLD_STATES[1]).unwrap();
-    let nightly = &first.series["nightly"];
-    let kept = &first.kept.nights[0];
-    assert!(kept.base.is_some() && kept.until.is_some() && !kept.is_forgotten);
-    assert_eq!(kept.counted, [true; 4]);
-    assert!(kept.reads.iter().any(|(name, _)| name == "query"));
-    assert!(first.keepers.contains_key(&kept.name) && nightly.night(&kept.name).is_some());
-    let revisions = [nightly.reviewed.as_ref(), nightly.newest()].map(|it| it.unwrap().revision);
-    assert_eq!(revisions, [Revision::FIRST, Revision::SECOND]);
-    assert_eq!(nightly.newest().unwrap().holidays.len(), 1);
-    assert!(first.series.contains_key("rolling"));
-    let has_ended =
-        |token: &str| first.decisions.get("alder", &Subject::Token(token.into())).unwrap().ended;
-    assert!(has_ended("revoked") && !has_ended("ledger"));
+    assert_ne!(digest(&limits, RECORDED, states), rulebook(&limits));
 }
 
 #[test]

@@ -16,7 +16,6 @@ mod catalogue;
 mod check;
 mod day;
 mod documents;
-mod doubts;
 mod nights;
 mod publishing;
 pub(crate) mod released;

@@ -1,4 +1,4 @@
-//! A series in the lasting state of release 5, and its tables. These types never change, and their conversions may.
+//! A series in the lasting state of release 6, and tables from release 5. These types never change, and their conversions may.
 
 use super::{Day, Document, Publishing, state as today};
 use serde::Deserialize;
@@ -12,12 +12,16 @@ pub(crate) struct Series {
     publications: Vec<Listed>,
     equivocation: Option<[Signed; 2]>,
     reviewed: Option<Publication>,
-    has_review: bool,
+    carried: Option<Carried>,
+    floors: BTreeMap<Signer, Revision>,
+    overtaken: Option<Revision>,
+    had_quorum: BTreeMap<String, Revision>,
     spent: BTreeMap<String, Revision>,
     version: Option<Version>,
+    hold: Option<Hold>,
     former: Option<Publication>,
     granted: Vec<u16>,
-    checks: BTreeMap<String, (Digest, Digest)>,
+    checks: BTreeMap<String, Check>,
     nights: Vec<Fixed>,
     last: Option<LastNight>,
 }
@@ -35,7 +39,7 @@ struct TermsId {
     publisher: Option<Signer>,
 }
 
-#[derive(Deserialize)]
+#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 enum Signer {
     Key(PublicKey),
     Member(Digest),
@@ -76,43 +80,91 @@ struct Fixed {
     tables: [Digest; 2],
     age: u32,
     outdated: bool,
+    refusers: BTreeSet<String>,
+    proposal: Option<Digest>,
 }
 
 #[derive(Deserialize)]
 struct LastNight {
     name: String,
     publication: (Revision, Digest),
+    reviewed: Digest,
     nights: u32,
+}
+
+#[derive(Deserialize)]
+struct Carried {
+    terms: Digest,
+    is_contested: bool,
+    before: Option<Digest>,
+}
+
+#[derive(Deserialize)]
+enum Hold {
+    Unmeasured,
+    Refused,
+}
+
+#[derive(Deserialize)]
+struct Check {
+    candidate: Digest,
+    granted: Digest,
+    takes_publication: bool,
+}
+
+impl Series {
+    /// Whether its nights wait, because release 6 has not accepted the publication that release 5 left in force.
+    pub fn is_held(&self) -> bool {
+        self.hold.is_some()
+    }
 }
 
 impl From<Series> for today::Series {
     fn from(old: Series) -> Self {
-        let carried = today::Carried { terms: old.terms.digest, is_contested: false, before: None };
-        let last = old.last.map(|LastNight { name, publication, nights }| {
-            let fixed = old.nights.iter().find(|it| it.name == name).map(|it| it.tables[1]);
-            let reviewed = fixed.or(old.reviewed.as_ref().map(|it| it.tables)).unwrap_or_default();
-            today::LastNight { name, publication, reviewed, nights }
-        });
-        // They end with their epoch.
-        drop(old.checks);
-        Self {
+        let is_held = old.is_held();
+        let checks = old.checks.into_iter().map(|(bank, check)| (bank, check.into()));
+        let mut series = Self {
             terms: old.terms.into(),
             publications: old.publications.into_iter().map(Into::into).collect(),
             equivocation: old.equivocation.map(|both| both.map(Into::into)),
             reviewed: old.reviewed.map(Into::into),
-            carried: (!old.has_review).then_some(carried),
-            floors: BTreeMap::new(),
-            overtaken: None,
-            had_quorum: BTreeMap::new(),
+            carried: old.carried.map(Into::into),
+            floors: old.floors.into_iter().map(|(by, floor)| (by.into(), floor)).collect(),
+            overtaken: old.overtaken,
+            had_quorum: old.had_quorum,
             spent: old.spent,
             version: old.version.map(Into::into),
-            hold: None,
             former: old.former.map(Into::into),
             granted: old.granted.into_iter().map(Day).collect(),
-            checks: BTreeMap::new(),
+            checks: checks.collect(),
             nights: old.nights.into_iter().map(Into::into).collect(),
-            last,
+            last: old.last.map(Into::into),
+        };
+        // The probe refuses such a series. Should one cross all the same, its nights wait for new reviews.
+        if is_held {
+            series.raise_floor();
+            series.publications.iter_mut().for_each(|listed| listed.reviewers.clear());
+            (series.version, series.former, series.reviewed, series.carried) = Default::default();
         }
+        series
+    }
+}
+
+impl From<Carried> for today::Carried {
+    fn from(Carried { terms, is_contested, before }: Carried) -> Self {
+        Self { terms, is_contested, before }
+    }
+}
+
+impl From<Check> for today::Check {
+    fn from(Check { candidate, granted, takes_publication }: Check) -> Self {
+        Self { candidate, granted, takes_publication }
+    }
+}
+
+impl From<LastNight> for today::LastNight {
+    fn from(LastNight { name, publication, reviewed, nights }: LastNight) -> Self {
+        Self { name, publication, reviewed, nights }
     }
 }
 
@@ -124,11 +176,16 @@ impl From<Order> for today::Order {
 
 impl From<TermsId> for today::TermsId {
     fn from(old: TermsId) -> Self {
-        let publisher = old.publisher.map(|signer| match signer {
-            Signer::Key(key) => today::Signer::Key(key),
-            Signer::Member(name) => today::Signer::Member(name),
-        });
-        Self { digest: old.digest, publisher }
+        Self { digest: old.digest, publisher: old.publisher.map(Into::into) }
+    }
+}
+
+impl From<Signer> for today::Signer {
+    fn from(old: Signer) -> Self {
+        match old {
+            Signer::Key(key) => Self::Key(key),
+            Signer::Member(name) => Self::Member(name),
+        }
     }
 }
 
@@ -157,8 +214,8 @@ impl From<Version> for today::Version {
 }
 
 impl From<Fixed> for today::Fixed {
-    fn from(Fixed { name, revision, tables, age, outdated }: Fixed) -> Self {
-        Self { name, revision, tables, age, outdated, refusers: [].into(), proposal: None }
+    fn from(Fixed { name, revision, tables, age, outdated, refusers, proposal }: Fixed) -> Self {
+        Self { name, revision, tables, age, outdated, refusers, proposal }
     }
 }
 

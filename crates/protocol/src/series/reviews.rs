@@ -96,12 +96,9 @@ impl Series {
         };
         // Banks have given these since the terms changed, so they are newer than what came across.
         let is_unpublished = new.revision == Revision::IMPORTED;
-        if is_unpublished && self.is_held() {
-            self.raise_floor();
-        }
         if is_unpublished || is_by_copy && Some(new.revision) <= self.floor() {
             self.publications.iter_mut().for_each(|listed| listed.reviewers.clear());
-            (self.version, self.former, self.hold) = (None, None, None);
+            (self.version, self.former) = (None, None);
             self.forget_baseline();
         }
         let is_other = self.reviewed.as_ref().is_some_and(|old| old.tables != new.tables);
@@ -132,9 +129,8 @@ impl Series {
             false => copied(it.publication.revision, it.publication.tables),
         });
         // New terms need no publisher to begin with, and nor does a series whose tables do not fit.
-        let unpublished = common(given.iter().map(|it| it.2), t + 1).filter(|tables| {
-            self.is_held() || own.is_none_or(|it| self.version.is_none() && it.tables != *tables)
-        });
+        let unpublished = common(given.iter().map(|it| it.2), t + 1)
+            .filter(|tables| own.is_none_or(|it| self.version.is_none() && it.tables != *tables));
         published
             .filter(|(it, _)| own != Some(it))
             .or_else(|| Some(copied(Revision::IMPORTED, unpublished?)))

@@ -2,7 +2,7 @@
 
 use super::{
     day::Day,
-    state::{Check, Hold, Listed, Order, Publication, Series, Signed, Signer, TermsId},
+    state::{Check, Listed, Order, Publication, Series, Signed, Signer, TermsId},
 };
 use crate::{
     Ledger, MAX_HOLIDAYS, MAX_PUBLICATIONS, Rejected,
@@ -150,10 +150,7 @@ impl Series {
         let takers = alike.clone().filter(|it| it.takes_publication).count();
         // No publication holds up a review. Liars alone can neither keep one beside it, nor drop one.
         if (if candidate.is_review { alike.count() } else { takers }) >= committee.quorum() {
-            let was_unmeasured = self.hold.take() == Some(Hold::Unmeasured);
             if takers <= committee.t() {
-                let [published, reviewed] = candidate.version.tables();
-                self.hold = (was_unmeasured && published != reviewed).then_some(Hold::Refused);
                 candidate.version.publication = candidate.version.reviewed.clone();
             }
             (self.version, self.granted) = (Some(candidate.version), granted);
@@ -175,7 +172,7 @@ impl Ledger {
         Rejected::WrongPhase.unless(self.takes_decisions())?;
         let (bank, committee) = (&roster.cards()[author].name, roster.committee());
         let series = Arc::make_mut(self.series.get_mut(prefix).ok_or(Rejected::WrongPhase)?);
-        let (had_version, was_held) = (series.in_force().is_some(), series.is_held());
+        let had_version = series.in_force().is_some();
         match vote {
             Vote::Publish(signed) => {
                 series.admit(roster, prefix, &signed)?;
@@ -200,11 +197,6 @@ impl Ledger {
                 let granted = Digest::of("tidewater 1 granted holidays", &days);
                 let check = Check { candidate, granted, takes_publication };
                 series.count_check((bank, committee), check, days)?;
-                if series.is_held() && !was_held {
-                    // Only copies that banks give from now on end the wait.
-                    let terms = series.terms;
-                    series.spend(&self.decisions, prefix, |order| order.terms == terms);
-                }
             }
             Vote::Holds(tables) => {
                 let all = series.publications.iter_mut();

@@ -122,15 +122,6 @@ pub(crate) struct Carried {
     pub before: Option<Digest>,
 }
 
-/// Why no night takes the version that release 5 has left.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Hold {
-    /// A quorum has yet to measure its publication by today's rules.
-    Unmeasured,
-    /// That has failed. Its publisher was told that it is in force, so older tables cannot stand in for it.
-    Refused,
-}
-
 /// What a bank has found of a candidate.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Check {
@@ -162,7 +153,6 @@ pub struct Series {
     pub(super) spent: BTreeMap<String, Revision>,
     /// The last version that a quorum has checked.
     pub version: Option<Version>,
-    pub(super) hold: Option<Hold>,
     /// The publication that was in force when the terms changed, until it is checked under the new ones.
     pub(super) former: Option<Publication>,
     /// The holidays that the publisher's word alone has given. They count against its limit for a year.
@@ -244,12 +234,7 @@ impl Version {
 impl Series {
     /// The version that the next night takes.
     pub fn in_force(&self) -> Option<&Version> {
-        self.version.as_ref().filter(|_| self.hold.is_none())
-    }
-
-    /// Whether nights wait, because release 5 has left a publication in force that this one does not take.
-    pub fn is_held(&self) -> bool {
-        self.hold == Some(Hold::Refused)
+        self.version.as_ref()
     }
 
     /// The newest publication.
@@ -313,8 +298,7 @@ impl Series {
         let reviewed = self.reviewed.as_ref()?;
         let in_force = self.version.as_ref().map(|it| &it.publication).or(self.former.as_ref());
         let in_force = in_force.filter(|it| it.revision > reviewed.revision).unwrap_or(reviewed);
-        let is_review = self.version.as_ref().is_none_or(|it| it.reviewed != *reviewed)
-            || self.hold == Some(Hold::Unmeasured);
+        let is_review = self.version.as_ref().is_none_or(|it| it.reviewed != *reviewed);
         let is_new =
             |it: &&Publication| Some(it.revision) > self.floor().max(Some(in_force.revision));
         let publication = if is_review { in_force } else { self.newest().filter(is_new)? };

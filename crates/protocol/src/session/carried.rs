@@ -12,15 +12,7 @@ use crate::{
     decisions::{Decisions, Subject},
 };
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Committee, Digest, Roster};
-
-/// Stands for the proposal in the extension of a night that is [built again](Ledger::rebuilding), which may change it.
-const ANY_TERMS: Digest = Digest([0; 32]);
-
-/// Whether an extension that is noted for one proposal holds for this one.
-fn covers(noted: Digest, proposal: Digest) -> bool {
-    noted == proposal || noted == ANY_TERMS
-}
+use tidewater_base::{Committee, Digest};
 
 impl Decisions {
     /// How many banks approve any terms under this name, and have not voted to cancel.
@@ -85,17 +77,7 @@ impl Ledger {
         }
         self.cancel_carried(committee);
         self.extended
-            .retain(|name, (noted, _)| self.decisions.named_for(name).any(|it| covers(*noted, it)));
-    }
-
-    /// Notes what a quorum has extended under release 5, for the nights that are built again. Its votes name the old terms.
-    pub(crate) fn extend_rebuilt(&mut self, roster: &Roster) {
-        self.note_extensions(roster.committee());
-        for (name, (_, time)) in std::mem::take(&mut self.extended) {
-            if self.rebuilding(roster, &name).is_some() {
-                self.extended.insert(name, (ANY_TERMS, time));
-            }
-        }
+            .retain(|name, (noted, _)| self.decisions.named_for(name).any(|named| named == *noted));
     }
 
     /// A quorum cancels one without its opening again, which it may never do.
@@ -127,7 +109,7 @@ impl Ledger {
             let mut times = Vec::from_iter(asked.map(|it| it.revision.get()));
             times.sort_unstable();
             if let Some(time) = times.into_iter().nth_back(committee.quorum() - 1) {
-                let known = self.extended.get(name).filter(|it| covers(it.0, *proposal));
+                let known = self.extended.get(name).filter(|(noted, _)| noted == proposal);
                 let new = known.map_or((*proposal, time), |it| (it.0, it.1.max(time)));
                 self.extended.insert(name.clone(), new);
             }
@@ -137,7 +119,7 @@ impl Ledger {
     /// The cut-off with which a session opens.
     pub(super) fn first_cutoff(&self, terms: &Terms) -> Cutoff {
         match (terms.cutoff, self.extended.get(&terms.name)) {
-            (Cutoff::At(own), Some((noted, time))) if covers(*noted, terms.proposal) => {
+            (Cutoff::At(own), Some((noted, time))) if *noted == terms.proposal => {
                 Cutoff::At(own.max(*time))
             }
             (own, _) => own,

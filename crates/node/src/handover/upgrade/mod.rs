@@ -26,7 +26,6 @@ mod orders;
 mod probe;
 mod reports;
 mod scratch;
-mod series;
 mod submissions;
 mod succession;
 mod test_run;

@@ -1,16 +1,21 @@
 //! What this release checks of itself, when a node of an earlier one stages it.
 
-use super::{check::READS, convert, series, succession::draft, trial::earlier_release};
+use super::{
+    check::READS,
+    convert,
+    succession::{draft, lineage_to},
+    trial::earlier_release,
+};
 use crate::{
     Error, Folder, RosterFile, archive::disk_name, proposals, resources, series::is_night_of,
     standing::store,
 };
 use std::collections::BTreeMap;
-use tidewater_base::{Disk, Manifest, Release};
+use tidewater_base::{Disk, Manifest, Release, Roster};
 use tidewater_protocol::{
     Cutoff, Ledger, Proposal,
     archive::{CERTIFICATES, PROPOSALS, listing},
-    ledger::Lasting,
+    ledger::{Lasting, Leftover},
     this_manifest, this_release,
 };
 use tidewater_tables::Layout;
@@ -24,12 +29,7 @@ const SPARE: u64 = 16 << 20;
 pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Manifest, Vec<String>), Error> {
     let (manifest, config, roster) = (this_manifest()?, folder.config()?, folder.roster()?);
     if let Some(state) = state {
-        let unread = || Error::start("this release cannot read the ledger's lasting state");
-        let state = Lasting::decode(state).ok_or_else(unread)?;
-        if state.is_released {
-            reread(|| series::vouch(folder, &roster, &state, &mut draft(folder, owner(folder)?)?))?;
-        }
-        Ledger::starting_from(&roster, state);
+        check_state(folder, &roster, state)?;
     }
     let (resources, banks) =
         (resources::measure(folder, &config, &roster), RosterFile::from(&roster).names());
@@ -40,6 +40,21 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Manifest, Vec<Str
         proposals::check_resources(&night, &banks, &resources).map_err(refused)?;
     }
     Ok((manifest, Vec::from_iter(advise_on_dates(folder)?)))
+}
+
+/// Refuses a state that this release cannot read, or cannot carry over whole.
+fn check_state(folder: &Folder, roster: &Roster, state: &[u8]) -> Result<(), Error> {
+    if let Some(leftover) = Leftover::find(state) {
+        // Once a quorum has switched, this node's state may be an old one, and nothing can change it.
+        let old = || draft(folder, owner(folder)?);
+        let proof = || lineage_to(this_release()?, folder, &mut old()?, &|_| None);
+        if leftover == Leftover::Switch || reread(proof)?.is_none() {
+            return Err(Error::start(leftover));
+        }
+    }
+    let unread = || Error::start("this release cannot read the ledger's lasting state");
+    Ledger::starting_from(roster, Lasting::decode(state).ok_or_else(unread)?);
+    Ok(())
 }
 
 /// Only a book shows whether its dates need an order, so this cannot refuse.
@@ -74,14 +89,6 @@ pub(super) fn check_room(folder: &Folder) -> Result<(), Error> {
 /// Reads the whole archive, as the switch will.
 pub(super) fn check_archive(folder: &Folder) -> Result<(), Error> {
     reread(|| Ok(convert::read_all(&mut draft(folder, owner(folder)?)?, "", |_, _| Ok(()))?))
-}
-
-/// Refuses if the orders of release 5 are no longer those that a probe has vouched for.
-pub(super) fn check_orders(folder: &Folder) -> Result<(), Error> {
-    match owner(folder)? {
-        from @ Release::FIRST_TO_STAGE => series::check_vouched(folder, &mut draft(folder, from)?),
-        _ => Ok(()),
-    }
 }
 
 /// A running node may erase a file between two reads, which looks like damage.

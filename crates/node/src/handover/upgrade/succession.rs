@@ -50,7 +50,6 @@ pub(crate) fn succeed(folder: &Folder, own: Release, ask: Ask) -> Result<(), Err
     EPOCHS.put(&mut new, &(), &epochs);
     APPROVED.remove(&mut new, &());
     new.commit()?;
-    drop(std::fs::remove_file(folder.sound_orders_path()));
     store.take_over(archive::owner(own)).map_err(Error::start)
 }
 

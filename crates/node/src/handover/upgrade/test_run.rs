@@ -3,7 +3,7 @@
 //! It is an ordinary node in a scratch folder, driven through its API. It has the bank's key and port, under a
 //! fingerprint of its own, so nothing that it signs or deals means anything to a real roster.
 
-use super::probe::{check_archive, check_orders, check_room, nights};
+use super::probe::{check_archive, check_room, nights};
 use crate::{
     Client, ClientError, Config, Error, Folder, Node,
     api::{Code, Milestone, Phase, Program, Readiness, SessionRequest, Status},
@@ -50,8 +50,7 @@ pub fn test_run(
     let own_folder = folder.clone();
     let check = thread::spawn(move || {
         room?;
-        check_archive(&own_folder)?;
-        check_orders(&own_folder)
+        check_archive(&own_folder)
     });
     let Config {
         listen, mbit_s, mtu, compute_threads, keep_positions, memory_mib, addresses, ..

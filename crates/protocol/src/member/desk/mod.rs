@@ -20,7 +20,7 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Digest, Disk, Revision, Roster, Table};
+use tidewater_base::{Digest, Disk, Revision, Table};
 use tidewater_program::{Footprint, Plan};
 use times::Times;
 
@@ -84,13 +84,10 @@ impl Desk {
         self.consent.approvals.get(&terms.name) == Some(terms)
     }
 
-    /// The [carried](Ledger::carried) proposals, but for those that this node cannot run under this roster,
-    /// and those that orders build again.
-    pub fn carried(&self, ledger: &Ledger, roster: &Roster) -> BTreeMap<String, Digest> {
+    /// The [carried](Ledger::carried) proposals, but for those that this node cannot run under this roster.
+    pub fn carried(&self, ledger: &Ledger) -> BTreeMap<String, Digest> {
         let mut carried = ledger.carried.clone();
-        carried.retain(|name, proposal| {
-            !self.unfit.contains(proposal) && ledger.rebuilding(roster, name).is_none()
-        });
+        carried.retain(|_, proposal| !self.unfit.contains(proposal));
         carried
     }
 

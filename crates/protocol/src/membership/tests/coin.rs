@@ -11,11 +11,11 @@ use std::{ops::Range, time::Duration};
 use tidewater_base::{Digest, Party};
 use tidewater_log::coin::Dealt;
 
-fn key(number: u8) -> Dealt {
+pub(super) fn key(number: u8) -> Dealt {
     Dealt { roster: SUCCESSOR, dealings: (0..3).map(|at| vec![number, at].into()).collect() }
 }
 
-fn post(bench: &mut Bench, vouchers: Range<Party>, key: &Dealt) -> Vec<Rejected> {
+pub(super) fn post(bench: &mut Bench, vouchers: Range<Party>, key: &Dealt) -> Vec<Rejected> {
     let vouches = vouchers.map(|author| (author, CoinVote::Vouch(vec![key.outline()])));
     let dealings = key.dealings.iter().map(|it| (6, CoinVote::Dealing(it.clone())));
     bench.commit(vouches.chain(dealings).map(|(author, it)| (author, Vote::Coin(SUCCESSOR, it))))

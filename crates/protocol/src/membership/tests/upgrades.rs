@@ -1,6 +1,9 @@
 //! The choice of a release.
 
-use super::*;
+use super::{
+    coin::{key, post},
+    *,
+};
 use crate::{
     decisions::UpgradeTerms,
     membership::{Finding, TestEnd, UpgradeProgress},
@@ -34,6 +37,7 @@ fn due(change: Change) -> Bench {
     let mut bench = Bench::open(0);
     stage(&mut bench, 0..7, SIXTH);
     agree(&mut bench, 0..5, change, Stage::Ready);
+    post(&mut bench, 0..3, &key(0));
     bench
 }
 
@@ -53,6 +57,17 @@ fn a_release_is_chosen_once_enough_have_passed_and_the_transfer_names_it() {
     assert_eq!(withdraw(&mut bench, 0..1), [Rejected::WrongPhase]);
     member.turn(&mut bench, AT);
     assert_eq!(member.1.change.unwrap().manifest(), SIXTH);
+}
+
+#[test]
+fn no_release_is_chosen_before_the_ledger_has_its_coin() {
+    let mut bench = Bench::open(0);
+    stage(&mut bench, 0..7, SIXTH);
+    agree(&mut bench, 0..5, UPGRADE, Stage::Ready);
+    find(&mut bench, 0..7, UPGRADE, Finding::Passed);
+    assert_eq!(bench.ledger.successor, None);
+    post(&mut bench, 0..3, &key(0));
+    assert_eq!(bench.ledger.lasting().unwrap().coin, Some(key(0)));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The rules and the checks of a series, among seven banks of which two may lie.
 
-mod doubts;
+mod earlier_tables;
 mod mending;
 mod new_terms;
 mod shares;
