@@ -15,7 +15,7 @@ use std::{
 use tidewater_node::{
     ClientError, Page,
     api::{
-        AuditEntry, Code, DecisionKind, FOLDER_TOKEN, Grant, ListedToken, NewToken, Right, word,
+        AuditEntry, Code, FOLDER_TOKEN, Grant, ListedToken, NewToken, Right, word,
     },
 };
 use tidewater_tables::{DraftFile, Readers};
@@ -76,9 +76,7 @@ impl TokenCommand {
                 context.print(&tokens, aligned(&Vec::from_iter(tokens.iter().map(row))))
             }
             Self::Revoke { name, meant } => {
-                meant.end(context, (DecisionKind::Token, Some(&name)), |node, _| {
-                    node.revoke_token(&name)
-                })?;
+                meant.revoke(context, &name)?;
                 context.print(&json!({ "revoked": name }), format!("The token {name} is revoked."))
             }
         }

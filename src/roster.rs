@@ -20,7 +20,7 @@ use tidewater_folder::files::{read_card, read_roster};
 use tidewater_node::{
     Client, ClientError,
     api::{
-        DecisionKind, Epoch, HandoverStatus, Readiness, RosterChange, RosterFile, Status,
+        Epoch, HandoverStatus, Readiness, RosterChange, RosterFile, Status,
         check_stayers, upgrading, verify_lineage,
     },
 };
@@ -294,8 +294,7 @@ impl Withdrawal {
     ) -> Result<Status> {
         let status = context.ask(|node| node.status())?;
         let under = self.under.or(self.meant.revision.is_none().then_some(status.roster));
-        self.meant
-            .end(context, (DecisionKind::Roster, Some("")), |node, _| request(node, under))?;
+        self.meant.decide(context, |node| request(node, under))?;
         Ok(status)
     }
 }

@@ -301,11 +301,9 @@ impl ScheduleCommand {
                 context.print(&order, order.as_ref().map_or(no_order(which.prefix), text))
             }
             Self::Clear { which: PrefixArg { prefix }, meant } => {
-                meant.end(context, (DecisionKind::Order, prefix.as_deref()), |node, prefix| {
-                    match prefix {
-                        Some(prefix) => node.clear_schedule_of(prefix),
-                        None => node.clear_schedule(),
-                    }
+                meant.decide(context, |node| match &prefix {
+                    Some(prefix) => node.clear_schedule_of(prefix),
+                    None => node.clear_schedule(),
                 })?;
                 context.print(&(), no_order(prefix))
             }

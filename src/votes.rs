@@ -7,7 +7,6 @@ use crate::{
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
-use tidewater_node::api::DecisionKind;
 
 const VOTES_NUMBER: &str = "This vote's number, by default 1. Only a higher one follows a withdrawal. With --withdraw, the one that is meant";
 
@@ -86,9 +85,7 @@ impl Abandon {
             self.meant.decide(context, |node| node.abandon(session, false))?;
             return print(context, session, "abandon");
         }
-        self.meant.end(context, (DecisionKind::Abandon, Some(session)), |node, _| {
-            node.abandon(session, true)
-        })?;
+        self.meant.decide(context, |node| node.abandon(session, true))?;
         let text = format!("Withdrew the vote to abandon {session}.");
         context.print(&json!({ "session": session, "vote": "withdrawn" }), text)
     }
@@ -115,9 +112,7 @@ impl Forget {
             self.meant.decide(context, |node| node.forget(session, false))?;
             return print(context, session, "forget");
         }
-        self.meant.end(context, (DecisionKind::Forget, Some(session)), |node, _| {
-            node.forget(session, true)
-        })?;
+        self.meant.decide(context, |node| node.forget(session, true))?;
         let text = format!("Withdrew the vote to forget {session}.");
         context.print(&json!({ "session": session, "vote": "withdrawn" }), text)
     }

@@ -103,7 +103,7 @@ def test_a_schedule_and_a_cancellation(folders: list[Path]) -> None:
     assert node.schedules() == [node.schedule("m"), node.schedule("n")]
     assert json.loads(tidewater(folders[1], "schedule", "list", "--json")) == node.schedules()
     node.clear_schedule("m")
-    node.clear_schedule()
+    node.clear_schedule("n", revision=2)
     assert node.schedule() is None
     node.approve("slip", CATALOGUE)
     node.cancel("slip")

@@ -14,7 +14,7 @@ from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon,
 from releases import NEXT, Package, approve, stage
 from steps import INVALID, call, paused
 
-from tidewater import Client
+from tidewater import Client, RefusedError
 
 REFUSED, TIMED_OUT = 4, 5
 
@@ -196,8 +196,23 @@ def test_a_numbered_clear_that_runs_again_ends_no_other_order(consortium: Consor
         alder.ok("schedule", "clear", "--revision", 1)
     alder.ok(*order("nightly", time.time() + 7200), *consortium.clearing)
     assert alder.answer("schedule", "clear", "--revision", 1).returncode == INVALID
+    assert alder.answer("schedule", "clear").returncode == INVALID
     assert len(alder.json("schedule", "list")) == 1
+    alder.ok("schedule", "clear", "nightly")
+
+
+def test_a_clear_that_runs_again_ends_no_later_order(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    nightly = [*order("nightly", time.time() + 7200), *consortium.clearing]
+    alder.ok(*nightly)
     alder.ok("schedule", "clear")
+    alder.ok(*nightly, "--revision", 2)
+    refused = alder.answer("schedule", "clear")
+    assert refused.returncode == 4 and "`--revision 2`" in refused.stderr, refused
+    with pytest.raises(RefusedError, match="revision 2"):
+        Client.from_folder(alder.folder).clear_schedule("nightly")
+    assert len(alder.json("schedule", "list")) == 1
+    alder.ok("schedule", "clear", "--revision", 2)
 
 
 def test_a_backups_waiting_token_undoes_no_repeated_revocation(consortium: Consortium) -> None:

@@ -131,7 +131,8 @@ impl Numbered {
 /// The options of a cut-off or an ending.
 #[derive(Args)]
 pub struct Meant {
-    /// The revision that this is about. A job should give it, so that it acts on no later one if it runs again
+    /// The revision that this is about, so that it acts on no later one if it runs again. Except for a
+    /// token, it is needed once the bank has decided on the same thing twice
     #[arg(long, value_name = "N")]
     pub revision: Option<Revision>,
     /// How long to wait for the ledger.
@@ -149,29 +150,19 @@ impl Meant {
         context.decide(&self.patience, |node| request(&numbered(node, self.revision)))
     }
 
-    /// Sends an ending. Unless a revision was given, it means the first that the node says to stand, so
-    /// that no retry ends a later one. A node that cannot tell gets the ending all the same.
-    pub fn end(
-        &self,
-        context: &Context,
-        (kind, name): (DecisionKind, Option<&str>),
-        request: impl Fn(&Client, Option<&str>) -> Result<(), ClientError>,
-    ) -> Result<()> {
+    /// Revokes a token. Unless a revision was given, it means the first that the node says to stand, so
+    /// that no retry ends a later one. A node that cannot tell gets the revocation all the same.
+    pub fn revoke(&self, context: &Context, name: &str) -> Result<()> {
         let read = OnceCell::new();
         context.decide(&self.patience, |node| {
             if self.revision.is_none() && read.get().is_none() {
                 match node.decisions() {
-                    Ok(all) => drop(read.set(standing(all, kind, name))),
+                    Ok(all) => drop(read.set(revision_of_token(&all, name))),
                     Err(silence @ ClientError::Unreachable { .. }) => return Err(silence),
                     Err(_) => {}
                 }
             }
-            match read.get() {
-                Some(Some((name, revision))) => {
-                    request(&numbered(node, Some(*revision)), Some(name))
-                }
-                _ => request(&numbered(node, self.revision), name),
-            }
+            numbered(node, self.revision.or(read.get().copied())).revoke_token(name)
         })
     }
 }
@@ -180,19 +171,11 @@ fn numbered(node: &Client, revision: Option<Revision>) -> Client {
     revision.into_iter().fold(node.clone(), Client::with_revision)
 }
 
-/// The name and the revision that an ending is about. Without a name, that is the only one of its kind in force.
-fn standing(
-    mut all: Vec<ListedDecision>,
-    kind: DecisionKind,
-    name: Option<&str>,
-) -> Option<(String, Revision)> {
-    all.retain(|it| it.kind == kind && name.map_or(!it.ended, |name| it.name == name));
-    match &all[..] {
-        [only] => {
-            Some((only.name.clone(), Revision::new(only.revision).unwrap_or(Revision::IMPORTED)))
-        }
-        _ => Some((name?.into(), Revision::FIRST)),
-    }
+/// The revision at which a token stands, or the first if the node knows no such token.
+fn revision_of_token(all: &[ListedDecision], name: &str) -> Revision {
+    let mut tokens = all.iter().filter(|decision| decision.kind == DecisionKind::Token);
+    let token = tokens.find(|token| token.name == name);
+    token.map_or(Revision::FIRST, |token| Revision::new(token.revision).unwrap_or(Revision::IMPORTED))
 }
 
 impl Context {

@@ -253,7 +253,7 @@ class Client:
         timeout: float | None = None,
     ) -> None:
         """Ends a standing order. Sessions that it has approved go on."""
-        self._line.end("order", prefix, _schedule, revision, timeout)
+        self._line.decide("DELETE", _schedule(prefix), revision=revision, timeout=timeout)
 
     def series(self, prefix: str, *, session: str | None = None) -> Json:
         """A series' orders, publications and reviews, with this night or else the last."""
@@ -539,10 +539,8 @@ class Client:
         self, kind: str, session: str, withdraw: bool, revision: int | None, timeout: float | None
     ) -> None:
         path = f"{_session(session)}/{kind}"
-        if withdraw:
-            self._line.end(kind, session, lambda _: path, revision, timeout)
-        else:
-            self._line.decide("POST", path, revision=revision, timeout=timeout)
+        method = "DELETE" if withdraw else "POST"
+        self._line.decide(method, path, revision=revision, timeout=timeout)
 
     def wait(
         self,
@@ -679,7 +677,7 @@ class Client:
     ) -> None:
         """Ends a token at once, and waits until no restore can revive it."""
         path = f"/v1/tokens/{quote(name, safe='')}"
-        self._line.end("token", name, lambda _: path, revision, timeout)
+        self._line.revoke(name, path, revision, timeout)
 
     def audit(self, last: int = 100) -> list[Json]:
         """The newest lines of the audit log, oldest first."""

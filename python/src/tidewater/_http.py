@@ -129,26 +129,20 @@ class Line:
             lambda line, left: line._post(method, path, body, revision, left), timeout
         )
 
-    def end(
-        self,
-        kind: str,
-        name: str | None,
-        path: Callable[[str | None], str],
-        revision: int | None,
-        timeout: float | None,
-    ) -> None:
-        """Sends an ending, of this revision or else of the first that the node says to stand.
+    def revoke(self, name: str, path: str, revision: int | None, timeout: float | None) -> None:
+        """Revokes a token, at this revision or else at the first that the node says to stand.
 
-        So no retry ends a later one. A node that cannot tell gets the ending all the same.
+        So no retry ends a later one. A node that cannot tell gets the revocation all the same.
         """
 
         def attempt(line: Line, left: float) -> None:
-            nonlocal name, revision
+            nonlocal revision
             if revision is None:
                 with suppress(_Busy, RefusedError):
                     listed = json.loads(line._send("GET", "/v1/decisions", None, {}))
-                    name, revision = _standing(listed, kind, name)
-            line._post("DELETE", path(name), None, revision, left)
+                    own = (one for one in listed if (one["kind"], one["name"]) == ("token", name))
+                    revision = next((int(token["revision"]) for token in own), 1)
+            line._post("DELETE", path, None, revision, left)
 
         self._repeat(attempt, timeout)
 
@@ -326,12 +320,3 @@ def _refusal(status: int, content: bytes) -> TidewaterError:
     if code == "taken":
         return TakenError(message, problem["revision"])
     return _Busy(message) if code in ("unavailable", "pending") else RefusedError(code, message)
-
-
-def _standing(listed: list[Any], kind: str, name: str | None) -> tuple[str | None, int | None]:
-    """What an ending is about. Without a name, that is the only one of its kind in force."""
-    own = [it for it in listed if it["kind"] == kind]
-    own = [it for it in own if (not it["ended"] if name is None else it["name"] == name)]
-    if len(own) == 1:
-        return own[0]["name"], own[0]["revision"]
-    return name, None if name is None else 1

@@ -237,17 +237,17 @@ pub(super) async fn clear_schedule(
         }
         _ => None,
     }));
-    // Each prefix has revisions of its own, so a job that runs again may mean an order that has ended.
-    if meant.revision()?.is_some() && which.prefix.is_none() {
-        known.extend(view.engine.decisions.all().filter_map(|(subject, it)| match subject {
-            Subject::Order(prefix) if it.has_stood() => Some(prefix.clone()),
-            _ => None,
-        }));
-    }
+    // A job that runs again may mean an order that has ended, and not a later one with another prefix.
+    known.extend(view.engine.decisions.all().filter_map(|(subject, decision)| match subject {
+        Subject::Order(prefix) if decision.has_stood() => Some(prefix.clone()),
+        _ => None,
+    }));
     let prefix = match (which.prefix, known.first()) {
         (Some(prefix), _) => prefix,
         (None, Some(_)) if known.len() > 1 => {
-            return Err(Problem::invalid(format_args!("name a prefix; {}", listed(known))));
+            let known = Vec::from_iter(known).join(", ");
+            let cause = format!("name a prefix; this bank has had standing orders for {known}");
+            return Err(Problem::invalid(cause));
         }
         (None, Some(only)) if view.engine.active => only.clone(),
         (None, None) if view.engine.active => {

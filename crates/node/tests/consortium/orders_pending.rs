@@ -1,7 +1,8 @@
 //! Words on an order that the ledger has yet to take.
 
 use crate::{harness::*, orders::order};
-use tidewater_node::{Client, ClientError, api::*};
+use tidewater_base::Revision;
+use tidewater_node::api::*;
 
 const OLD: &str = "cell,group,limit\na,g,9\nb,g,9\nc,h,9\n";
 
@@ -37,14 +38,16 @@ fn an_order_that_is_set_cleared_and_set_again_in_an_outage_takes_effect() {
 }
 
 /// Whether the newest backup's order stands again, after the bank has cleared it on an older disk or
-/// an empty one, before that had caught up.
-fn comes_back(is_empty: bool, clear: impl Fn(&Client) -> Result<(), ClientError>) -> bool {
+/// an empty one, before that had caught up. If the order is the bank's second, the ending names its revision.
+fn comes_back(is_empty: bool, is_second: bool) -> bool {
     let mut consortium = Consortium::found(4);
     let request = order(now() + 7200, OLD, None);
-    let [older, newest] = [(); 2].map(|()| {
-        consortium.banks[0].client().anew().set_schedule(&request).unwrap();
-        consortium.banks[0].back_up()
-    });
+    if is_second {
+        consortium.banks[0].client().set_schedule(&request).unwrap();
+    }
+    let older = consortium.banks[0].back_up();
+    consortium.banks[0].client().with_revision(Revision::SECOND).set_schedule(&request).unwrap();
+    let newest = consortium.banks[0].back_up();
     consortium.banks.iter_mut().for_each(Bank::stop);
     let bank = &mut consortium.banks[0];
     std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
@@ -52,7 +55,9 @@ fn comes_back(is_empty: bool, clear: impl Fn(&Client) -> Result<(), ClientError>
         copy_folder(&older.path().join("data"), &bank.folder.data_path());
     }
     bank.start();
-    assert_eq!(code(clear(&bank.client().briefly())), Code::Pending);
+    let client = bank.client().briefly();
+    let client = if is_second { client.with_revision(Revision::SECOND) } else { client };
+    assert_eq!(code(client.clear_schedule_of("night")), Code::Pending);
     start_the_rest(&mut consortium);
     let bank = &mut consortium.banks[0];
     await_the_log(bank);
@@ -62,12 +67,12 @@ fn comes_back(is_empty: bool, clear: impl Fn(&Client) -> Result<(), ClientError>
 
 #[test]
 fn an_order_that_is_cleared_on_an_old_disk_stays_so() {
-    assert!(!comes_back(false, |client| client.clear_schedule_of("night")));
+    assert!(!comes_back(false, false) && !comes_back(false, true));
 }
 
 #[test]
 fn an_order_that_is_cleared_on_an_empty_disk_stays_so() {
-    assert!(!comes_back(true, |client| client.clear_schedule_of("night")));
+    assert!(!comes_back(true, false) && !comes_back(true, true));
 }
 
 /// Only the ledger can tell an empty disk which prefix is meant.
@@ -86,10 +91,10 @@ fn an_order_that_is_cleared_on_an_empty_disk_without_its_prefix_is_not_said_to_b
     await_the_log(&consortium.banks[0]);
     assert!(refusal(client.clear_schedule()).message.contains("night, other"));
 
-    // Its prefix ends it, also beside another order. There is then nothing left to clear.
+    // Its prefix ends it, also beside another order. A repeat succeeds.
     client.clear_schedule_of("night").unwrap();
     await_the_log(&consortium.banks[0]);
-    (0..2).for_each(|_| client.clear_schedule().unwrap());
+    (0..2).for_each(|_| client.clear_schedule_of("night").unwrap());
 }
 
 #[test]

@@ -40,6 +40,7 @@ pub enum Command {
     /// Give this decision another value, unless it has changed since it was read. It keeps its revision.
     Amend(Subject, Decision, Value),
     /// End the revision that stands, for good. The node acts on that at once, even if it has not caught up.
+    /// It is refused if it could be meant for an earlier decision, unless it is about a token.
     End(Subject),
     /// The same for this revision and any before it. It is refused if a later one stands.
     EndRevision(Subject, Revision),

@@ -224,8 +224,8 @@ fn ending(
 ) -> Result<Decision, Refusal> {
     let Some(it) = standing else { return Ok(Decision::end(meant.unwrap_or(Revision::FIRST))) };
     let is_approval = matches!(subject, Subject::Approval(_));
-    // To end a token or an order errs on the safe side, but to cancel a night voids receipts.
-    let is_later = meant.map_or(is_approval && it.follows_another(), |meant| meant < it.revision);
+    let is_unclear = subject.is_ended_by_revision() && it.follows_another();
+    let is_later = meant.map_or(is_unclear, |meant| meant < it.revision);
     // A job that runs again, or has yet to land, means revision 1.
     let is_a_jobs = is_approval || subject.is_a_jobs_import();
     let least = meant.max(is_a_jobs.then_some(Revision::FIRST));

@@ -64,9 +64,10 @@ impl Decision {
     /// Why a word on another revision than this one, or on none, is refused.
     pub fn is_not_meant(self, subject: &Subject) -> Refusal {
         let revision = self.revision;
+        let under = if *subject == Subject::Roster { " --under FINGERPRINT" } else { "" };
         Refusal::Conflict(format!(
             "this bank's {subject} is at revision {revision}, and this request may be about another, so \
-             nothing has changed; if it is about that one and no retry, give `--revision {revision}`"
+             nothing has changed; if it is about that one and no retry, give `--revision {revision}{under}`"
         ))
     }
 }

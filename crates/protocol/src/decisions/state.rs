@@ -144,6 +144,13 @@ impl Subject {
         }
     }
 
+    /// Whether an ending must name its revision once there has been a second decision, so that a job which
+    /// runs again ends no later one. A token's need not, as it may be urgent. Only the node ends the others.
+    pub(super) fn is_ended_by_revision(&self) -> bool {
+        use Subject::*;
+        matches!(self, Approval(_) | Abandonment(_) | Forget(_) | Order(_) | Roster)
+    }
+
     /// Whether a decision on it means nothing under the next roster.
     pub(super) fn ends_with_epoch(&self) -> bool {
         matches!(self, Self::Roster | Self::Abandonment(_))

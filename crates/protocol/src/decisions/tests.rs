@@ -99,6 +99,26 @@ fn a_request_that_runs_again_repeats_itself_and_undoes_no_ending() {
 }
 
 #[test]
+fn an_ending_that_runs_again_ends_no_later_order_or_approval_of_a_roster() {
+    let roster = Value::Roster { successor: X.digest().unwrap(), at: None, upgrade: None };
+    for (subject, value) in [(Subject::Order("n".into()), X), (Subject::Roster, roster)] {
+        let mut bench = Bench::open(0);
+        let station = &mut Station::new(&bench, 0);
+        let mut decide = |command| {
+            let answer = give(&bench, station, command);
+            order(&mut bench, station);
+            answer
+        };
+        decide(Command::Start(subject.clone(), number(7), value)).unwrap();
+        let first = decide(Command::End(subject.clone())).unwrap();
+        assert_eq!(decide(Command::End(subject.clone())), Ok(first));
+        let second = decide(Command::Start(subject.clone(), number(8), value)).unwrap();
+        assert_eq!(decide(Command::End(subject.clone())), Err(second.is_not_meant(&subject)));
+        assert!(decide(Command::EndRevision(subject.clone(), number(8))).unwrap().ended);
+    }
+}
+
+#[test]
 fn a_start_that_was_checked_before_an_ending_does_not_follow_it() {
     let mut bench = Bench::open(0);
     let mut station = Station::new(&bench, 0);

@@ -121,9 +121,10 @@ impl Membership {
             left.is_zero()
         };
         let is_over = own.change.at.is_some_and(|at| has_come(cx, at.saturating_add(PATIENCE_S)));
+        let ending = decisions::Command::EndRevision(Subject::Roster, own.revision);
         if cx.ledger.has_concluded(own.change) {
             tracing::info!("this release goes on, so the approval of the next is ended");
-            cx.decide(decisions::Command::End(Subject::Roster)).expect("no ending is refused");
+            cx.decide(ending).expect("that revision stands");
             return cx.again();
         }
         // An ending cannot be undone, so this clock alone only lowers the stage.
@@ -137,7 +138,7 @@ impl Membership {
             let in_the_way = cx.ledger.sessions_awaited(cx.committee).map(|it| &it.terms.name);
             let (successor, in_the_way) = (own.change.successor, Vec::from_iter(in_the_way));
             tracing::warn!(%successor, ?in_the_way, "the approval of a roster or release has lapsed");
-            cx.decide(decisions::Command::End(Subject::Roster)).expect("no ending is refused");
+            cx.decide(ending).expect("that revision stands");
             return cx.again();
         }
         let is_founded = self.is_founded(own.change, Some(own));
