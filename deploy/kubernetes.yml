@@ -1,4 +1,4 @@
-# One bank's node. Set the image, the name, the address and the sizes. See docs/deployment.md.
+# One bank's node. Set the image, the name, the address, the recovery key and the sizes. See docs/deployment.md.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -28,7 +28,7 @@ spec:
         # It makes the key once, and changes nothing after that.
         - name: init
           image: &image tidewater:0.6.0
-          args: ["init", "--name", "alder", "--address", "mpc.alder.example:7400", "--listen", "0.0.0.0:7400", "--api", "0.0.0.0:7401"]
+          args: ["init", "--name", "alder", "--address", "mpc.alder.example:7400", "--listen", "0.0.0.0:7400", "--api", "0.0.0.0:7401", "--recovery", "AGE_PUBLIC_KEY"]
           securityContext: &confined
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -14,9 +14,7 @@ use std::{
 };
 use tidewater_node::{
     ClientError, Page,
-    api::{
-        AuditEntry, Code, FOLDER_TOKEN, Grant, ListedToken, NewToken, Right, word,
-    },
+    api::{AuditEntry, Code, FOLDER_TOKEN, Grant, ListedToken, NewToken, Right, word},
 };
 use tidewater_tables::{DraftFile, Readers};
 

@@ -6,11 +6,10 @@ use clap::Args;
 use serde_json::json;
 use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    path::PathBuf,
+    path::{self, Path, PathBuf},
     sync::Arc,
 };
-use tidewater_folder::RecoveryKeys;
-use tidewater_folder::release;
+use tidewater_folder::{RecoveryKeys, RecoverySecrets, advice_to_move, release};
 use tidewater_node::{Config, Folder};
 use tidewater_protocol::release_number;
 
@@ -36,9 +35,12 @@ pub struct Init {
     #[arg(long, value_name = "COMMAND")]
     key_command: Option<String>,
     /// The public half of an age key that opens the bank's records; repeat it for each custodian
-    /// [default: make a key, and save its secret half in the folder]
     #[arg(long, value_name = "AGE_PUBLIC_KEY")]
     recovery: Vec<String>,
+    /// Make such a key, and save its secret half in this file, outside the folder. A new bank needs this or
+    /// --recovery, unless its address is on loopback
+    #[arg(long, value_name = "FILE", conflicts_with = "recovery")]
+    recovery_secret: Option<PathBuf>,
 }
 
 impl Init {
@@ -59,6 +61,14 @@ impl Init {
         let config = Config { listen, api, plain, key_command, ..Config::default() };
         let folder = context.folder();
         let is_repeat = folder.card_path().try_exists()?;
+        let needs_key = keys.is_none() && folder.recovery_keys()?.is_none();
+        match &self.recovery_secret {
+            Some(path) if needs_key => check_secret_path(path, &folder)?,
+            None if needs_key && !self.address.is_loopback() => {
+                return Err(Kind::Invalid.because(NEEDS_RECOVERY));
+            }
+            _ => {}
+        }
         // The options that documented steps change later, as the first run had them.
         let first_path = folder.path().join("init.txt");
         let options = format!(
@@ -113,16 +123,54 @@ impl Init {
         if let (Some(keys), None) = (keys, folder.recovery_keys()?) {
             folder.set_recovery_keys(&keys)?;
         }
+        let made_secret = self.recovery_secret.as_deref().filter(|_| needs_key);
+        if let Some(path) = made_secret {
+            folder.set_recovery_keys(&RecoveryKeys::generate(path)?)?;
+        } else if let Some(path) = self.recovery_secret.as_deref().filter(|path| !path.exists()) {
+            let path = path.display();
+            eprintln!("warning: the folder has a recovery key, so no secret was saved in {path}");
+        }
         folder.ensure_recovery_keys()?;
         // The data of an earlier release is claimed only by its upgrade.
         if !folder.data_path().try_exists()? {
             binary::claim(folder.path())?;
         }
-        let advice = folder.recovery_advice()?.unwrap_or_default();
+        let advice = made_secret.map(advice_to_move).or(folder.recovery_advice()?);
+        let advice = advice.unwrap_or_default();
         let next = "Send it to the other banks. All else in the folder is secret.";
         let made = if is_repeat { "This folder already has" } else { "Made" };
-        print_card(context, &folder, made, &format!("{next}\n{advice}"))
+        print_card(context, &folder, made, &format!("{next}\n{advice}"), made_secret)
     }
+}
+
+const NEEDS_RECOVERY: &str = "the bank needs a recovery key whose secret half is not in its folder, \
+    since a lost disk would take both. Give `--recovery AGE_PUBLIC_KEY`, or `--recovery-secret FILE` to \
+    have one made";
+
+/// Refuses a place for the recovery key's secret that is in the bank's folder, or that holds something else.
+fn check_secret_path(path: &Path, folder: &Folder) -> Result<()> {
+    let refused = |cause: &str| {
+        Err(Kind::Invalid.because(format!("--recovery-secret {}: {cause}", path.display())))
+    };
+    if resolved(path)?.starts_with(resolved(folder.path())?) {
+        return refused("that is in the bank's folder; name a file outside it");
+    }
+    if !path::absolute(path)?.parent().is_some_and(Path::is_dir) {
+        return refused("its folder does not exist");
+    }
+    if path.try_exists()? && !(path.is_file() && RecoverySecrets::read(path).is_ok()) {
+        return refused("that exists, and is no private file of age keys; name a new file");
+    }
+    Ok(())
+}
+
+/// A path without links, as far as it exists.
+fn resolved(path: &Path) -> Result<PathBuf> {
+    let path = path::absolute(path)?;
+    let mut ancestors = path.ancestors();
+    let real = ancestors
+        .find_map(|base| Some(base.canonicalize().ok()?.join(path.strip_prefix(base).ok()?)));
+    Ok(real.unwrap_or(path))
 }
 
 /// The arguments of `rotate-key`.
@@ -141,17 +189,23 @@ impl RotateKey {
         folder.new_key(&old.name, &self.address.map_or(old.address, |address| address.text))?;
         let next = "The old key serves until the banks approve a roster made with \
                     `tidewater roster change --replace CARD`.";
-        print_card(context, &folder, "Made", next)
+        print_card(context, &folder, "Made", next, None)
     }
 }
 
-fn print_card(context: &Context, folder: &Folder, made: &str, next: &str) -> Result<()> {
+fn print_card(
+    context: &Context,
+    folder: &Folder,
+    made: &str,
+    next: &str,
+    made_secret: Option<&Path>,
+) -> Result<()> {
     let card = folder.card()?;
     let path = folder.card_path();
     let text =
         format!("{made} a key for {}. Its public card is {}.\n{next}", card.name, path.display());
-    let to_move =
-        folder.recovery_advice()?.map(|_| folder.recovery_secret_path().display().to_string());
+    let in_folder = folder.recovery_advice()?.map(|_| folder.recovery_secret_path());
+    let to_move = made_secret.or(in_folder.as_deref()).map(|path| path.display().to_string());
     let path = path.display().to_string();
     context.print(&json!({ "card": card, "path": path, "recovery_secret": to_move }), text)
 }
@@ -214,6 +268,15 @@ impl Join {
 struct Address {
     text: String,
     port: u16,
+}
+
+impl Address {
+    /// Whether only this host can dial it, as in a rehearsal.
+    fn is_loopback(&self) -> bool {
+        let is_local =
+            self.text.parse::<SocketAddr>().is_ok_and(|socket| socket.ip().is_loopback());
+        is_local || self.text.starts_with("localhost:")
+    }
 }
 
 fn address(text: &str) -> Result<Address, &'static str> {

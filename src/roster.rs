@@ -20,8 +20,8 @@ use tidewater_folder::files::{read_card, read_roster};
 use tidewater_node::{
     Client, ClientError,
     api::{
-        Epoch, HandoverStatus, Readiness, RosterChange, RosterFile, Status,
-        check_stayers, upgrading, verify_lineage,
+        Epoch, HandoverStatus, Readiness, RosterChange, RosterFile, Status, check_stayers,
+        upgrading, verify_lineage,
     },
 };
 use tidewater_protocol::membership::{LAPSE, PATIENCE_S};

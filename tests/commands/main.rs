@@ -59,7 +59,7 @@ fn founding_refuses_what_would_go_wrong_later() {
     desk.fails("roster new --name test --out few.json a/card.json", 2, "4 to 256 members");
     desk.fails("-C a init --name a --address host:1", 2, "already holds a bank");
     desk.fails("-C e init --name e --address 0.0.0.0:7400", 2, "other banks can dial");
-    desk.ok("-C e init --name e --address e.example:7400");
+    desk.ok("-C e init --name e --address e.example:7400 --recovery-secret e.secret");
     desk.fails(&format!("-C e join roster.json --fingerprint {fingerprint}"), 2, "lacks this bank");
     desk.fails("-C a join roster.json --fingerprint 00", 6, "find out why");
     std::fs::create_dir_all(desk.path("e/data/archive")).unwrap();
@@ -253,7 +253,10 @@ fn private_tables_are_kept_private_and_are_verified() {
 fn whoever_has_a_stopped_nodes_port_is_sent_nothing() {
     let desk = Desk::new();
     let other = TcpListener::bind("127.0.0.1:0").unwrap();
-    desk.ok(&format!("-C a init --name a --address a:1 --api {}", other.local_addr().unwrap()));
+    desk.ok(&format!(
+        "-C a init --name a --address localhost:1 --api {}",
+        other.local_addr().unwrap()
+    ));
     other.set_nonblocking(true).unwrap();
     desk.fails("-C a submit night book.csv --timeout 1", 3, "a/admin.sock: ");
     assert!(other.accept().is_err());
@@ -372,7 +375,7 @@ fn a_reading_token_reaches_the_node_by_url_and_cannot_file() {
 fn init_may_be_repeated_and_finishes_one_that_was_cut_short() {
     let desk = Desk::new();
     let init = "-C a init --name a --address a.example:7400";
-    desk.ok(init);
+    desk.ok(&format!("{init} --recovery-secret a.secret"));
     for unwritten in ["card.json", "release", "keys/recovery.pub"] {
         std::fs::remove_file(desk.path(&format!("a/{unwritten}"))).unwrap();
     }

@@ -98,6 +98,8 @@ def test_a_host_gets_from_the_package_to_its_first_night(
         script = script.replace("/var/lib/tidewater", str(node.folder))
         return script.replace("/srv/clearing", f"{node.folder}.srv")
 
+    custodian = consortium.add("custodian").folder / "keys/recovery.pub"
+    monkeypatch.setenv("RECOVERY_KEY", custodian.read_text().strip())
     for node in nodes:
         at = consortium.free_address()
         sh(on(node, init.replace("mpc.alder.example:7400", f"{at} --listen {at}"), card), root)

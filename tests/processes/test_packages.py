@@ -93,6 +93,8 @@ def test_the_image_starts_as_the_stateful_set_runs_it(
         f"runAsUser: {user}" in pod
         and f"mountPath: {image['VOLUME'].removeprefix(str(root))}}}" in pod
     )
+    custodian = consortium.add("custodian").folder / "keys/recovery.pub"
+    pod = pod.replace("AGE_PUBLIC_KEY", custodian.read_text().strip())
     (init,) = re.findall(r"args: (.*)", re.sub(r"[\w.]+:740\d", address, pod))
     run(*json.loads(init))
     card = Path(folder, "card.json")

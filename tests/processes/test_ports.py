@@ -68,7 +68,7 @@ def test_a_node_has_no_port_unless_it_is_given_one(consortium: Consortium) -> No
 
 def test_plain_http_is_only_for_loopback(consortium: Consortium) -> None:
     node = consortium.adopt("alder")
-    init = ["init", "--name", "alder", "--address", "alder.example:7400", "--plain"]
+    init = ["init", "--name", "alder", "--address", "127.0.0.1:7400", "--plain"]
     for done in [node.run(*init), node.run(*init, "--api", "0.0.0.0:7401")]:
         assert done.returncode == 2, done
     assert not node.folder.exists()

@@ -382,6 +382,31 @@ def test_init_takes_a_recovery_key_or_makes_one_and_says_to_move_it(consortium: 
     assert "off this host" in fir.ok(*init)
 
 
+def test_init_keeps_a_real_banks_recovery_secret_out_of_its_folder(consortium: Consortium) -> None:
+    elm, root = consortium.adopt("elm"), consortium.root
+    init = ["init", "--name", "elm", "--address", "mpc.elm.example:7400"]
+    (root / "link").symlink_to(root)
+    notes = consortium.write("notes.txt", "no key\n")
+    for options, cause in [
+        ([], "needs a recovery key"),
+        (["--recovery-secret", elm.folder / "keys/secret"], "in the bank's folder"),
+        (["--recovery-secret", root / "link" / elm.folder.name / "secret"], "in the bank's folder"),
+        (["--recovery-secret", root / "none/secret"], "does not exist"),
+        (["--recovery-secret", notes], "name a new file"),
+    ]:
+        refused = elm.answer(*init, *options)
+        assert refused.returncode == 2 and cause in refused.stderr, refused
+        assert not elm.folder.exists()
+
+    secret = root / "elm.secret"
+    assert elm.json(*init, "--recovery-secret", secret)["recovery_secret"] == str(secret)
+    saved, public = secret.read_text(), (elm.folder / "keys/recovery.pub").read_text()
+    assert public in saved and secret.stat().st_mode & 0o077 == 0
+    for repeat in (init, [*init, "--recovery-secret", str(secret)]):
+        assert "already has" in elm.ok(*repeat) and secret.read_text() == saved
+    assert not (elm.folder / "keys/recovery.secret").exists()
+
+
 def test_records_under_two_keys_are_resealed_as_the_error_says(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     public = alder.folder / "keys" / "recovery.pub"

@@ -175,7 +175,9 @@ fn numbered(node: &Client, revision: Option<Revision>) -> Client {
 fn revision_of_token(all: &[ListedDecision], name: &str) -> Revision {
     let mut tokens = all.iter().filter(|decision| decision.kind == DecisionKind::Token);
     let token = tokens.find(|token| token.name == name);
-    token.map_or(Revision::FIRST, |token| Revision::new(token.revision).unwrap_or(Revision::IMPORTED))
+    token.map_or(Revision::FIRST, |token| {
+        Revision::new(token.revision).unwrap_or(Revision::IMPORTED)
+    })
 }
 
 impl Context {

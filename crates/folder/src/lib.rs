@@ -34,7 +34,7 @@ mod settings;
 pub use config::Config;
 pub use error::Error;
 pub use keys::{read_key, write_key};
-pub use recovery::{RecoveryKey, RecoveryKeys, RecoverySecrets};
+pub use recovery::{RecoveryKey, RecoveryKeys, RecoverySecrets, advice_to_move};
 
 use crate::secrets::{GROUP, GROUP_WRITE, read_secret};
 use std::{

@@ -57,6 +57,20 @@ impl fmt::Display for RecoveryKey {
 pub struct RecoveryKeys(Vec<RecoveryKey>);
 
 impl RecoveryKeys {
+    /// Makes a key, and adds its secret half to a file. It is post-quantum, as others keep the bank's
+    /// records for years.
+    pub fn generate(secret_path: &Path) -> Result<Self, Error> {
+        // A secret that is there may open older records, so it stays in the file.
+        let before = files::exists(secret_path)?.then(|| files::read_text(secret_path));
+        let before =
+            Zeroizing::new(before.transpose()?.map_or_else(String::new, |text| text + "\n"));
+        let key = Identity::generate();
+        let (public, secret) = (key.to_public(), key.to_string());
+        let text = format!("{}# public key: {public}\n{}\n", *before, secret.expose_secret());
+        files::write_text(secret_path, &Zeroizing::new(text))?;
+        Ok(Self(vec![RecoveryKey(Arc::new(public))]))
+    }
+
     /// One to sixteen keys, in any order.
     pub fn new(mut keys: Vec<RecoveryKey>) -> Result<Self, String> {
         keys.sort_by_key(RecoveryKey::to_string);
@@ -154,21 +168,14 @@ impl Folder {
         files::write_text(&self.recovery_keys_path(), &keys.to_string())
     }
 
-    /// The bank's recovery keys. If it has none, this makes a post-quantum one, as others keep its records for years.
+    /// The bank's recovery keys. If it has none, this makes one, and saves its secret half in the folder.
     pub fn ensure_recovery_keys(&self) -> Result<RecoveryKeys, Error> {
         if let Some(keys) = self.recovery_keys()? {
             return Ok(keys);
         }
         self.check_for_recovery_keys()?;
-        let (path, key) = (self.recovery_secret_path(), Identity::generate());
-        // A secret that is there may open older records, so it stays in the file.
-        let before = files::exists(&path)?.then(|| files::read_text(&path)).transpose()?;
-        let before = Zeroizing::new(before.map_or_else(String::new, |text| text + "\n"));
-        let (public, secret) = (key.to_public(), key.to_string());
-        let text = format!("{}# public key: {public}\n{}\n", *before, secret.expose_secret());
         self.make_keys_folder()?;
-        files::write_text(&path, &Zeroizing::new(text))?;
-        let keys = RecoveryKeys(vec![RecoveryKey(Arc::new(public))]);
+        let keys = RecoveryKeys::generate(&self.recovery_secret_path())?;
         self.set_recovery_keys(&keys).map(|()| keys)
     }
 
@@ -194,19 +201,25 @@ impl Folder {
         }
         let both = self.recovery_keys().ok().flatten().zip(RecoverySecrets::read(&path).ok());
         let is_stray = both.is_some_and(|(keys, secrets)| secrets.open(&keys.seal(b"")).is_none());
-        let path = path.display();
         Ok(Some(if is_stray {
+            let path = path.display();
             format!(
                 "{path} is not the secret half of keys/recovery.pub. Take it out of the folder, and \
                  do not put it in the place of the bank's recovery key."
             )
         } else {
-            format!(
-                "Move {path} off this host, and overwrite no earlier key. After a lost disk, \
-                 `tidewater recover` needs it to bring back the bank's records."
-            )
+            advice_to_move(&path)
         }))
     }
+}
+
+/// What the operator must do with the secret half of a recovery key that was made on this host.
+pub fn advice_to_move(secret_path: &Path) -> String {
+    format!(
+        "Move {} off this host, and overwrite no earlier key. After a lost disk, \
+         `tidewater recover` needs it to bring back the bank's records.",
+        secret_path.display()
+    )
 }
 
 #[cfg(test)]
