@@ -24,6 +24,9 @@ pub struct TermsArgs {
     // `SessionRequest::cold` has the figures, and `journal/cold-sessions.md` the decision.
     #[arg(long)]
     pub cold: bool,
+    /// Approve even if an output is not aggregated, and so shows this bank's own figures to others
+    #[arg(long)]
+    pub allow_unaggregated: bool,
     /// Approve without asking
     #[arg(long, short)]
     yes: bool,
@@ -41,8 +44,11 @@ impl TermsArgs {
     }
 
     /// Shows the terms, and returns only if the bank agrees to them.
-    pub fn confirm(&self, context: &Context, terms: &str) -> Result<()> {
-        confirm(context, terms, self.yes)
+    pub fn confirm(&self, context: &Context, preview: &Preview, terms: &str) -> Result<()> {
+        let consent = preview.check_aggregated(self.allow_unaggregated);
+        // Nobody is asked about terms that the node would refuse.
+        confirm(context, terms, self.yes || consent.is_err())?;
+        consent.map_err(|problem| Kind::Invalid.because(problem.message))
     }
 }
 
@@ -124,12 +130,15 @@ impl Approve {
             if self.preview {
                 return context.print(&preview, show(&preview));
             }
-            self.terms.confirm(context, &show(&preview))?;
+            self.terms.confirm(context, &preview, &show(&preview))?;
             seen = Some(preview.proposal);
         }
-        let approved = self.numbered.decide(context, |node| match seen {
-            Some(seen) => node.approve_seen(&request, seen),
-            None => node.approve(&request),
+        let approved = self.numbered.decide(context, |node| {
+            let node = node.clone().allowing_unaggregated(self.terms.allow_unaggregated);
+            match seen {
+                Some(seen) => node.approve_seen(&request, seen),
+                None => node.approve(&request),
+            }
         })?;
         if self.terms.yes {
             text = show(&approved);

@@ -243,10 +243,13 @@ impl SetOrder {
         warn(&preview);
         terms.confirm(
             context,
+            &preview,
             &format!("{}\n\n{}", when(&request.timetable), preview.explanation),
         )?;
-        let set =
-            self.numbered.decide(context, |node| node.replace_schedule(&request, replaces))?;
+        let set = self.numbered.decide(context, |node| {
+            let node = node.clone().allowing_unaggregated(terms.allow_unaggregated);
+            node.replace_schedule(&request, replaces)
+        })?;
         context.print(&set, format!("\nThe standing order is set. {}", takes_effect(&set)))
     }
 }

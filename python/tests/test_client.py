@@ -147,7 +147,7 @@ def test_an_output_that_is_no_aggregate_gives_a_warning_before_the_approval(
     program = tmp_path / "each.tw"
     program.write_text("input x: integer in 0 .. 9\noutput each[bank]: integer = x\n")
     with warnings.catch_warnings(action="error"), pytest.raises(CatalogueWarning, match="each: it"):
-        node.approve("each", program=program)
+        node.approve("each", program=program, allow_unaggregated=True)
     with pytest.raises(RefusedError, match="approved no session"):
         node.check("each", book(1))
 

@@ -179,7 +179,7 @@ fn a_banks_own_signature_changes_no_public_column() {
                    private output sums.own[bank]: integer = sum(x, bank) - x\n";
     desk.write("sums.tw", program);
     desk.write("x.csv", "x\n5\n");
-    desk.each("approve night --program sums.tw --yes");
+    desk.each("approve night --program sums.tw --yes --allow-unaggregated");
     desk.each("submit night x.csv");
     desk.vote("cutoff night");
     desk.ok("-C a result night --wait --out out");
@@ -374,8 +374,8 @@ fn a_reading_token_reaches_the_node_by_url_and_cannot_file() {
 #[test]
 fn init_may_be_repeated_and_finishes_one_that_was_cut_short() {
     let desk = Desk::new();
-    let init = "-C a init --name a --address a.example:7400";
-    desk.ok(&format!("{init} --recovery-secret a.secret"));
+    let init = "-C a init --name a --address a.example:7400 --recovery-secret a.secret";
+    desk.ok(init);
     for unwritten in ["card.json", "release", "keys/recovery.pub"] {
         std::fs::remove_file(desk.path(&format!("a/{unwritten}"))).unwrap();
     }

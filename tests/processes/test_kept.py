@@ -10,7 +10,19 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
-from consortium import PATIENCE, Consortium, Node, each, named, order, soon, start, switch, utc
+from consortium import (
+    LAYOUT,
+    PATIENCE,
+    Consortium,
+    Node,
+    each,
+    named,
+    order,
+    soon,
+    start,
+    switch,
+    utc,
+)
 from releases import NEXT, Package, approve, stage, wait
 from test_readers import admit, fetch, listen
 
@@ -278,13 +290,14 @@ def test_a_reader_gets_a_drill_down_or_is_told_of_a_missing_night(consortium: Co
         output drill[bank]: decimal(2) = position[group = "acme"] to supervisor"""
     job = ["--program", consortium.write("drill.tw", source), *readers, "--read-last", 1, "--of"]
     for series, row in [("n", "birch,200.00"), ("other", "birch,")]:
-        consortium.open(series, nodes, [*job, series])
+        consortium.open(series, nodes, [*job, series, "--allow-unaggregated"])
         said = reader.ok(*fetch(consortium, series, via), "--wait")
         assert (consortium.root / "out/drill.csv").read_text().splitlines()[2] == row
         assert ("was missing" in said) == (series == "other")
         reader.ok("verify", consortium.root / "out")
     assert "NOT counted" not in alder.ok("result", "other")
-    consortium.open("later", nodes, [*job, "n", "--cutoff", utc("%FT%TZ", time.time() + 9000)])
+    later = ["--cutoff", utc("%FT%TZ", time.time() + 9000), "--allow-unaggregated"]
+    consortium.open("later", nodes, [*job, "n", *later])
     assert "takes no book" in alder.answer("submit", "later", consortium.book("100.00")).stderr
 
 
@@ -552,3 +565,17 @@ def test_a_parked_query_is_answered_at_once(consortium: Consortium) -> None:
     consortium.open("query", nodes, ["--program", query, "--read", "monday"])
     # It used to wait ten minutes for stock, which only its seal could win it.
     alder.ok("result", "query", "--wait", "--timeout", PATIENCE - 10)
+
+
+def test_orders_are_refused_whose_nights_cannot_all_be_kept(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+
+    def order_of(prefix: str, times: str, keep: str) -> list[object]:
+        when = ["--cutoff", f"{times} UTC", "--lead-minutes", 1, "--layout", LAYOUT]
+        return ["schedule", "set", prefix, *when, *consortium.clearing, "--keep", keep, "--yes"]
+
+    refused = alder.answer(*order_of("twice", "10:00,14:00", "35d"))
+    assert refused.returncode == 2 and "71 would be kept at once" in refused.stderr, refused
+    alder.ok(*order_of("twice", "10:00,14:00", "20d"))
+    assert alder.answer(*order_of("daily", "17:00", "30d")).returncode == 2
+    alder.ok(*order_of("daily", "17:00", "20d"))

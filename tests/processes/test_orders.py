@@ -141,7 +141,7 @@ def test_an_outdated_table_over_the_banks_hides_no_order(consortium: Consortium)
     alder, birch, *_ = nodes = consortium.found()
     table = consortium.write("limits.csv", "bank,limit\nalder,1\nbirch,2\ncedar,3\ndogwood,4\n")
     job = ["--program", consortium.write("limits.tw", OVER_BANKS), "--table", table]
-    alder.ok(*order("limits", time.time() + 7200), *job)
+    alder.ok(*order("limits", time.time() + 7200), *job, "--allow-unaggregated")
     alder.ok(*order("nightly", time.time() + 7200), *consortium.clearing)
     alder.ok("schedule", "list")
 
@@ -290,7 +290,7 @@ def test_a_clear_whose_node_dies_still_ends_the_order_that_waited_before_it(
             )
             jobs.callback(jobs.enter_context(changed).kill)
             assert changed.stderr and any(b"still waiting" in line for line in changed.stderr)
-            clear = subprocess.Popen(alder.command("schedule", "clear", "n"))
+            clear = subprocess.Popen(alder.command("schedule", "clear", "n", "--revision", 2))
             jobs.callback(jobs.enter_context(clear).kill)
             assert soon(lambda: not alder.json("status")["orders"], PATIENCE, 0.05)
             # It has read that, so its disk has it.

@@ -142,7 +142,7 @@ def test_a_reader_gets_only_its_own_and_is_told_why_it_gets_nothing(consortium: 
     alder, *_ = nodes = consortium.found()
     via, out = listen(consortium, alder), consortium.root / "out"
     (supervisor, press), readers = admit(consortium, alder, supervisor="", press="public")
-    job = ["--program", consortium.write("drill.tw", DRILL)]
+    job = ["--program", consortium.write("drill.tw", DRILL), "--allow-unaggregated"]
     refused = alder.run("approve", "drill", *job, "--yes")
     assert refused.returncode == INVALID and "--readers" in refused.stderr
     consortium.open("drill", nodes, [*job, *readers])
@@ -353,7 +353,7 @@ def test_a_filers_report_joins_its_book_and_no_request_depends_on_that(
 def test_a_reader_is_told_that_its_part_is_lost(consortium: Consortium) -> None:
     alder, *leavers = nodes = consortium.found()
     (reader,), listed = admit(consortium, alder, supervisor="")
-    job = ["--program", consortium.write("drill.tw", DRILL), *listed]
+    job = ["--program", consortium.write("drill.tw", DRILL), "--allow-unaggregated", *listed]
     consortium.night("monday", nodes, job, consortium.write("x.csv", "x\n300.00\n"))
     reader.ok(*fetch(consortium, "monday", listen(consortium, alder)), "--wait")
     for leaver, name in zip(leavers, ["elm", "fir", "gum"], strict=True):

@@ -177,7 +177,7 @@ output sums.all[bank]: integer = x > 0
 private output sums.own[bank]: integer = sum(x, bank) - x
 """
     book = consortium.write("x.csv", "x\n5\n")
-    consortium.night("monday", nodes, program(consortium, source), book)
+    consortium.night("monday", nodes, [*program(consortium, source), "--allow-unaggregated"], book)
     alder.ok("result", "monday", "--out", out := consortium.root / "monday")
     alder.ok("verify", out)
     for name in ["sums.csv", "private.json"]:

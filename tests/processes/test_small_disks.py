@@ -129,7 +129,10 @@ def test_a_night_waits_for_the_budget_until_a_quorum_has_more_disk(consortium: C
     alder.ok("watch", nights[-1], "--until", "open")
 
 
-def test_a_kept_night_makes_way_for_no_other(consortium: Consortium) -> None:
+def test_a_kept_night_makes_way_for_no_other(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = Clock(monkeypatch, consortium.root)
     alder, *_ = nodes = consortium.found()
     offer(45, nodes)
     large, book = catalogue_of(consortium, 70_000), consortium.write("x.csv", "x\n7\n")
@@ -142,10 +145,18 @@ def test_a_kept_night_makes_way_for_no_other(consortium: Consortium) -> None:
 
     refused = alder.answer("approve", "tuesday", *bulky, "--yes")
     assert refused.returncode == 2 and "no room to keep" in refused.stderr, refused
-    cutoff = time.time() + 25
+    cutoff = time.time() + 3 * HOUR
     tonight = utc("nightly-%F", cutoff)
     layout = consortium.write("own-layout.txt", "gross = 1..99\n")
-    each(lambda node: node.ok(*order("nightly", cutoff, layout=layout), *bulky), nodes)
+    nightly = [*order("nightly", cutoff, layout=layout), *bulky]
+    refused = alder.answer(*nightly)
+    assert refused.returncode == 2 and "8 would be kept at once" in refused.stderr, refused
+
+    # The order is set while there is room, which is gone by its first night.
+    offer(1000, nodes)
+    everyone(nodes, *nightly)
+    offer(45, nodes)
+    clock.set(cutoff - 25, nodes)
     for node in nodes:
         node.ok("watch", tonight, "--until", "open")
         assert "it keeps NOTHING" in node.ok("status")

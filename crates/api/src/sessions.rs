@@ -1,7 +1,7 @@
 //! Approving sessions, and following them.
 
-use super::TextFile;
 use super::exact::JobForm;
+use super::{Problem, TextFile};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::Digest;
@@ -126,6 +126,24 @@ pub struct Preview {
     pub cost: Cost,
     /// Likely slips that do not make it invalid: the summary's warnings, and groups that look alike.
     pub warnings: Vec<String>,
+    /// The outputs that show a single bank's data to another party. An approval then needs `allow_unaggregated`.
+    #[serde(default)]
+    pub unaggregated: Vec<String>,
+}
+
+impl Preview {
+    /// Refuses terms with an output that is not aggregated, unless the approver has allowed that.
+    pub fn check_aggregated(&self, is_allowed: bool) -> Result<(), Problem> {
+        if is_allowed || self.unaggregated.is_empty() {
+            return Ok(());
+        }
+        Err(Problem::invalid(format_args!(
+            "nothing was approved, as these outputs are not known to be aggregated, and so can show this \
+             bank's own figures to others: {}. If that is meant, give --allow-unaggregated \
+             (`allow_unaggregated` in the API and in Python)",
+            self.unaggregated.join(", ")
+        )))
+    }
 }
 
 /// What a program costs.

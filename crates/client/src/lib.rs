@@ -46,6 +46,7 @@ pub struct Client {
     limit: Duration,
     revision: Option<Revision>,
     is_resending: bool,
+    allows_unaggregated: bool,
     /// How long a decision waits for the ledger.
     ledger_wait: Duration,
 }
@@ -75,6 +76,7 @@ impl Client {
             limit,
             revision: None,
             is_resending: false,
+            allows_unaggregated: false,
             ledger_wait: LEDGER_WAIT,
         }
     }
@@ -87,6 +89,11 @@ impl Client {
     /// The same client, which says whether the node has taken its book before, in this same run of a job.
     pub fn resending(self, is_resending: bool) -> Self {
         Self { is_resending, ..self }
+    }
+
+    /// The same client, whose approvals and orders may have outputs that are not aggregated.
+    pub fn allowing_unaggregated(self, allows_unaggregated: bool) -> Self {
+        Self { allows_unaggregated, ..self }
     }
 
     /// The same client, whose books and decisions have this revision.
@@ -138,7 +145,8 @@ impl Client {
         let join = if path.contains('?') { '&' } else { '?' };
         let revision = self.revision.map(|it| format!("&revision={it}")).unwrap_or_default();
         let wait_s = self.ledger_wait.as_secs_f64();
-        self.request(method, &format!("{path}{join}wait_s={wait_s}{revision}"))
+        let consent = if self.allows_unaggregated { "&allow_unaggregated=true" } else { "" };
+        self.request(method, &format!("{path}{join}wait_s={wait_s}{revision}{consent}"))
     }
 
     fn submission(&self, path: &str, key: Option<&str>) -> Builder {

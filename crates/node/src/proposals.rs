@@ -145,6 +145,7 @@ pub(crate) fn outline(proposal: &Proposal) -> Preview {
         explanation: String::new(),
         cost: Cost::default(),
         warnings: Vec::new(),
+        unaggregated: Vec::new(),
     }
 }
 
@@ -169,6 +170,7 @@ fn describe(proposal: &Proposal, plan: &Plan) -> Preview {
             result_bytes: footprint.result,
         },
         warnings: [plan.warnings(), lookalikes(plan)].concat(),
+        unaggregated: plan.unaggregated(),
         ..outline(proposal)
     }
 }

@@ -90,6 +90,7 @@ class Client:
         *,
         cutoff: datetime | None = None,
         cold: bool = False,
+        allow_unaggregated: bool = False,
         revision: int = 1,
         timeout: float | None = None,
         **job: Unpack[Job],
@@ -99,15 +100,17 @@ class Client:
         Its job is a `catalogue`, a `program` with `tables`, or the digest of another member's
         `proposal`. Without a `cutoff`, inputs close when a quorum has called `cut_off`. A likely
         slip in the job gives a `CatalogueWarning` first, so a filter can stop the approval. Only
-        a higher `revision` replaces an approval, or takes a `cancel` back.
+        a higher `revision` replaces an approval, or takes a `cancel` back. A job with an output
+        that is not aggregated is refused without `allow_unaggregated`.
         """
+        path = f"/v1/sessions?{_consent(allow_unaggregated)}"
         request = _request(session, describe_job(catalogue, job), cutoff, cold)
         decide = partial(self._line.decide, revision=revision, timeout=timeout)
-        answer = decide("POST", "/v1/sessions?unless_warned=true", request)
+        answer = decide("POST", f"{path}&unless_warned=true", request)
         for warning in answer["warnings"]:
             warnings.warn(warning, CatalogueWarning, stacklevel=2)
         if answer["warnings"]:
-            answer = decide("POST", "/v1/sessions", request)
+            answer = decide("POST", path, request)
         return str(answer["explanation"])
 
     def terms(
@@ -153,6 +156,7 @@ class Client:
         until_agreed: bool = False,
         layout: StrPath | None = None,
         cold: bool = False,
+        allow_unaggregated: bool = False,
         revision: int = 1,
         timeout: float | None = None,
         **job: Unpack[Job],
@@ -162,7 +166,8 @@ class Client:
         `cutoff` is like `"17:00 America/New_York"`, or `"10:00,14:00 Europe/London"` for several.
         `layout` is the file of this bank's books' layout, which stays if none is given.
         `publisher` is a publisher's file or, like `follow`, a member's name. Any tables are then
-        this bank's review of them. With no job, the series keeps the one that it has.
+        this bank's review of them. With no job, the series keeps the one that it has. New terms
+        with an output that is not aggregated are refused without `allow_unaggregated`.
         """
         card = None
         if publisher and (Path(publisher).suffix == ".json" or Path(publisher).is_file()):
@@ -191,6 +196,7 @@ class Client:
         request["layout"] = None if layout is None else layout_text(layout)
         # A `clear_schedule` that comes from here on wins, however long this call waits.
         path = f"/v1/schedule?replaces={self._line.first_unended('order', prefix, timeout)}"
+        path += f"&{_consent(allow_unaggregated)}"
         # The warnings come first, so that a filter can stop the order.
         look = partial(self._line.decide, "POST", "/v1/schedule/preview", request, timeout=timeout)
         try:
@@ -727,6 +733,10 @@ def _result(name: str) -> str:
 
 def _query(**given: object) -> str:
     return urlencode({name: value for name, value in given.items() if value is not None})
+
+
+def _consent(allow_unaggregated: bool) -> str:
+    return f"allow_unaggregated={json.dumps(allow_unaggregated)}"
 
 
 def _fate(submission: Json) -> str:

@@ -77,7 +77,9 @@ pub trait Driver {
 
     /// Approves a night on these terms.
     fn approve(&mut self, line: &Line, night: usize, terms: &impl Serialize) -> Result<()> {
-        let Preview { proposal, source, cost } = match line.post("sessions", terms) {
+        // Whoever runs the lab has all the books, so no output shows them anything new.
+        let approved = line.post("sessions?allow_unaggregated=true", terms);
+        let Preview { proposal, source, cost } = match approved {
             // The bank has decided since, on a lost disk, and this one takes that up by itself.
             Err(error) if code(&error) == "taken" => line.post("preview", terms)?,
             answer => answer?,

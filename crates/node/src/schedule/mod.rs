@@ -4,6 +4,7 @@
 
 mod clocks;
 mod endings;
+mod keeping;
 mod night;
 mod orders;
 mod request;
@@ -15,7 +16,7 @@ pub(crate) use clocks::agreed_unix_ms;
 pub(crate) use orders::{save, set};
 pub(crate) use request::{counts_its_tables, read_order};
 pub(crate) use sources::{build, job_of, standing_terms, tables};
-pub(crate) use summary::{explain, given_job, likely_job};
+pub(crate) use summary::{check_consent, explain, likely_job, preview};
 
 use crate::{
     api::Scheduled,

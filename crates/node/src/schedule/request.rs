@@ -1,8 +1,8 @@
 //! From a client's request to a standing order.
 
-use super::sources::kept_terms;
+use super::{keeping, sources::kept_terms};
 use crate::{
-    api::{Code, Problem, Program, ScheduleRequest, TextFile},
+    api::{Code, Problem, Program, ScheduleRequest, TextFile, Timetable},
     hub::{Hub, NodeView, unix_ms},
     proposals, queries,
     standing::{Standing, publishing},
@@ -31,6 +31,11 @@ pub(crate) enum JobSource {
 }
 
 impl JobSource {
+    /// Whether the order keeps its terms and its times.
+    pub fn changes_only_holidays(&self) -> bool {
+        matches!(self, Self::Holidays(_))
+    }
+
     /// The order as it is to stand, in place of any other of its prefix, and the decision on it.
     pub fn apply(
         &self,
@@ -267,6 +272,15 @@ pub(crate) fn read_order(
         let night = queries::resolved(hub, &view, night.clone()).unwrap_or(night);
         let resources = hub.resources(&service.identity.roster);
         proposals::check_resources(&night, &banks, &resources).map_err(blame)?;
+    }
+    // An order that is set again with the same terms and times, as for a new publication, adds no night.
+    let times = |order: &Standing| {
+        let Timetable { cutoff, days, lead_minutes, .. } = order.timetable.clone();
+        (cutoff, days, lead_minutes)
+    };
+    let present = view.order_on_same_terms(&order);
+    if holidays_before.is_none() && present.is_none_or(|present| times(&present) != times(&order)) {
+        keeping::check_room(hub, &order, &view)?;
     }
     let source = match (is_own_job, holidays_before) {
         (true, None) => JobSource::Request,

@@ -3,7 +3,7 @@
 use super::sources::{build, standing_terms};
 use crate::{
     api::{Preview, Problem},
-    hub::{Hub, NodeView},
+    hub::{Hub, NodeView, unix_ms},
     proposals, queries,
     standing::{Standing, publishing},
 };
@@ -12,9 +12,9 @@ use tidewater_base::PublicKey;
 use tidewater_program::{
     Filer, Job, Reader, declarations,
     library::{self, FilerReport, level},
-    members_of,
+    members_of, with_sample_tables,
 };
-use tidewater_protocol::{Proposal, series::split};
+use tidewater_protocol::{Limits, Proposal, series::split};
 
 /// The job that an order's next night would have, as things stand. With a publisher it has no tables,
 /// unless those in force fit its terms or it gives its own.
@@ -40,13 +40,67 @@ pub(crate) fn likely_job(hub: &Hub, order: &Standing, view: &NodeView) -> Arc<Jo
 }
 
 /// The job on the tables that an order gives, if it gives any.
-pub(crate) fn given_job(order: &Standing) -> Arc<Job> {
+fn given_job(order: &Standing) -> Arc<Job> {
     let terms = order.terms();
     if !order.gives_tables {
         return terms.job;
     }
     let tables = split(&order.job).1;
     terms.build(&tables, &tables).map_or_else(|_| order.job.clone(), Arc::new)
+}
+
+/// The job that a bank confirms when it sets an order: on the tables that it reviews, if it gives any.
+pub(super) fn reviewed_job(hub: &Hub, order: &Standing, view: &NodeView) -> Arc<Job> {
+    if order.gives_tables { given_job(order) } else { likely_job(hub, order, view) }
+}
+
+/// What the next night would reveal and cost, if this order were set. Terms that the bank's present order names
+/// need no new consent.
+pub(crate) fn preview(hub: &Hub, order: &Standing, view: &NodeView) -> Result<Preview, Problem> {
+    let job = reviewed_job(hub, order, view);
+    let night = Proposal { job, ..order.proposal(&order.next(unix_ms() / 1000)) };
+    let mut preview = explain(hub, order, &night, view)?;
+    if view.order_on_same_terms(order).is_some() {
+        preview.unaggregated.clear();
+    }
+    Ok(preview)
+}
+
+/// Refuses new terms with an output that is not aggregated, unless the bank has allowed that.
+pub(crate) fn check_consent(hub: &Hub, order: &Standing, is_allowed: bool) -> Result<(), Problem> {
+    let view = hub.view();
+    // No output of the clearing job is one bank's, and a long catalogue is slow to compile.
+    if is_allowed || level(&order.job).is_some() || view.order_on_same_terms(order).is_some() {
+        return Ok(());
+    }
+    preview(hub, order, &view)?.check_aggregated(is_allowed)
+}
+
+impl NodeView {
+    /// The bank's present order of this one's prefix, if it names the same standing terms. An order that
+    /// names no currency keeps the one that it had.
+    pub(super) fn order_on_same_terms(&self, order: &Standing) -> Option<Arc<Standing>> {
+        let present = self.given_orders().remove(&order.timetable.prefix)?;
+        let mut terms = order.terms();
+        if level(&terms.job).is_some() && library::split_currency(&terms.job.source).0.is_none() {
+            let had = library::split_currency(&present.job.source).0;
+            Arc::make_mut(&mut terms.job).source = library::with_currency(&terms.job.source, had);
+        }
+        (terms.id() == present.named.terms).then_some(present)
+    }
+}
+
+/// The outputs that are not aggregated, of a program that has no tables yet. If made-up tables do not tell, any may be.
+fn unaggregated_without_tables(night: &Proposal, banks: usize) -> Result<Vec<String>, Problem> {
+    let plan = with_sample_tables(&night.job, banks).and_then(|job| {
+        Limits::default().compile(&Proposal { job: job.into(), ..night.clone() }, banks)
+    });
+    if let Ok(plan) = plan {
+        return Ok(plan.unaggregated());
+    }
+    let declared = declarations(&night.job.source).map_err(Problem::invalid)?;
+    let outputs = declared.outputs.into_iter().chain(declared.reader_outputs);
+    Ok(outputs.map(|output| output.array.name).collect())
 }
 
 /// What a night of an order reveals and costs, and what its publisher may do.
@@ -92,7 +146,11 @@ fn explain_terms(order: &Standing, night: &Proposal, view: &NodeView) -> Result<
                     "\nThe reader {name:?} gets the public result, and what the program gives it. Its key is {key}."
                 );
             }
-            Preview { explanation: terms.job.source.clone(), ..proposals::outline(night) }
+            Preview {
+                explanation: terms.job.source.clone(),
+                unaggregated: unaggregated_without_tables(night, banks.len())?,
+                ..proposals::outline(night)
+            }
         }
     };
     preview.explanation = format!("{summary}\n\n{}", preview.explanation);

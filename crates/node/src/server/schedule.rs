@@ -1,12 +1,12 @@
 //! Endpoints that set, show and end standing orders.
 
-use super::wire::{LedgerWait, Meant, Numbered, parse};
+use super::wire::{Consent, LedgerWait, Meant, Numbered, parse};
 use crate::{
     api::*,
     authorization,
     hub::{Hub, NodeView, blocking, parsing, unix_ms},
     layouts, proposals,
-    schedule::{self, counts_its_tables, explain, given_job, likely_job, read_order},
+    schedule::{self, counts_its_tables, explain, likely_job, read_order},
     standing::Standing,
     terms,
 };
@@ -92,10 +92,11 @@ pub(super) async fn schedule(
 }
 
 /// Set the standing order of a prefix. It applies to sessions that this bank has not yet approved.
-#[utoipa::path(put, path = "/v1/schedule", params(Numbered, Replaced, LedgerWait), request_body = ScheduleRequest,
+#[utoipa::path(put, path = "/v1/schedule", params(Consent, Numbered, Replaced, LedgerWait), request_body = ScheduleRequest,
     responses((status = OK, body = Schedule, description = "The ledger has the order.")))]
 pub(super) async fn set_schedule(
     State(hub): State<Arc<Hub>>,
+    Query(consent): Query<Consent>,
     Query(numbered): Query<Numbered>,
     Query(Replaced { replaces }): Query<Replaced>,
     Query(wait): Query<LedgerWait>,
@@ -104,7 +105,14 @@ pub(super) async fn set_schedule(
     let (revision, wait) = (numbered.revision()?, wait.duration()?);
     hub.view().check_membership()?;
     let (own, at_first) = (hub.clone(), hub.view().engine.decisions.clone());
-    let (order, source) = parsing(move || read_order(&own, parse_order(&body)?)).await?;
+    let (order, source) = parsing(move || {
+        let (order, source) = read_order(&own, parse_order(&body)?)?;
+        if !source.changes_only_holidays() {
+            schedule::check_consent(&own, &order, consent.allow_unaggregated)?;
+        }
+        Ok((order, source))
+    })
+    .await?;
     let earlier = hub.view().newest_order(&order.timetable.prefix).cloned();
     authorization::describe(format_args!(
         "the order for {}, revision {revision}",
@@ -164,11 +172,7 @@ pub(super) async fn preview_schedule(
             .unwrap_or(order);
         let is_old_file = order.gives_tables && !counts_its_tables(&order, &view);
         order.gives_tables &= !is_old_file;
-        // What the bank confirms is what it reviews.
-        let job =
-            if order.gives_tables { given_job(&order) } else { likely_job(&hub, &order, &view) };
-        let night = Proposal { job, ..order.proposal(&order.next(unix_ms() / 1000)) };
-        let mut preview = explain(&hub, &order, &night, &view)?;
+        let mut preview = schedule::preview(&hub, &order, &view)?;
         if order.gives_tables {
             preview.explanation += "\nThese are the tables that this bank reviews. Nights have them once more \
                                     banks than can be faulty have done so, and the publisher has published \

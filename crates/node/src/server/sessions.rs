@@ -1,6 +1,6 @@
 //! Endpoints that approve, follow and close sessions.
 
-use super::wire::{LedgerWait, Meant, Numbered, Wait, parse};
+use super::wire::{Consent, LedgerWait, Meant, Numbered, Wait, parse};
 use crate::{
     api::*,
     authorization,
@@ -52,11 +52,12 @@ pub(super) struct Caution {
 }
 
 /// Approve a session. A higher revision replaces the bank's approval of an unopened one, or takes its `cancel` back.
-#[utoipa::path(post, path = "/v1/sessions", params(Caution, Numbered, LedgerWait), request_body = SessionRequest,
+#[utoipa::path(post, path = "/v1/sessions", params(Caution, Consent, Numbered, LedgerWait), request_body = SessionRequest,
     responses((status = OK, body = Preview, description = "The ledger has the approval, or it is a query that has run on these terms.")))]
 pub(super) async fn approve(
     State(hub): State<Arc<Hub>>,
     Query(caution): Query<Caution>,
+    Query(consent): Query<Consent>,
     Query(numbered): Query<Numbered>,
     Query(wait): Query<LedgerWait>,
     body: Bytes,
@@ -67,6 +68,7 @@ pub(super) async fn approve(
         let cause = "the terms have changed since they were shown, so nothing was approved; read them again";
         return Err(Problem::new(Code::Conflict, cause));
     }
+    preview.check_aggregated(consent.allow_unaggregated)?;
     if caution.unless_warned == Some(true) && !preview.warnings.is_empty() {
         authorization::describe("nothing, as there were warnings");
         return Ok(Json(preview));

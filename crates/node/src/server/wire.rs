@@ -137,3 +137,12 @@ pub(super) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
 pub(super) fn json(value: &impl Serialize) -> Response {
     Json(value).into_response()
 }
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Consent {
+    /// Approve even if an output shows a single bank's data to another party, as the preview's `unaggregated` says.
+    #[serde(default)]
+    #[param(required = false)]
+    pub allow_unaggregated: bool,
+}

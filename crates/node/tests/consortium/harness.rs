@@ -98,8 +98,9 @@ impl Bank {
         self.ready();
     }
 
+    /// Its approvals may have outputs that are not aggregated, as some of these tests need.
     pub fn client(&self) -> Client {
-        Client::for_folder(&self.folder)
+        Client::for_folder(&self.folder).allowing_unaggregated(true)
     }
 
     /// The address of its port, for plain HTTP.

@@ -48,17 +48,19 @@ fn a_slow_approval_or_order_does_not_undo_the_word_that_came_after_it() {
     assert!(client.status().unwrap().sessions.iter().all(|it| it.name != "night" || !it.approved));
 
     let order = order(tidewater_clock::unix().as_secs() + 3600, CATALOGUE, None);
+    let [second, third] = [2, 3]
+        .map(|number| client.clone().with_revision(tidewater_base::Revision::new(number).unwrap()));
     // The first is ended before the node has heard of it.
     for prefix in [Some(&*order.timetable.prefix), None] {
         if prefix.is_none() {
-            client.anew().set_schedule(&order).unwrap();
+            second.set_schedule(&order).unwrap();
         }
         let slow = hold("PUT /v1/schedule", serde_json::to_string(&order).unwrap());
-        prefix.map_or_else(|| client.clear_schedule(), |it| client.clear_schedule_of(it)).unwrap();
+        prefix.map_or_else(|| second.clear_schedule(), |it| client.clear_schedule_of(it)).unwrap();
         slow.ends_with(409, "taken");
     }
     assert!(client.schedules().unwrap().is_empty());
-    client.anew().set_schedule(&order).unwrap();
+    third.set_schedule(&order).unwrap();
 }
 
 #[test]

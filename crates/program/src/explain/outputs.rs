@@ -27,14 +27,28 @@ const ONE_HOLDER: &str = "may hold where only one bank has a figure, and the out
 impl Plan {
     /// The warnings of [`Plan::explain`], each with the name of its output.
     pub fn warnings(&self) -> Vec<String> {
-        let outputs = self.declarations().outputs.iter().zip(&self.circuit().origins);
-        let withheld = self.circuit().withheld.iter().map(|held| &held.origins);
-        let outputs = outputs.chain(self.declarations().reader_outputs.iter().zip(withheld));
-        let named = outputs.flat_map(|(output, shown)| {
+        let named = self.all_outputs().flat_map(|(output, shown)| {
             warnings(output, shown)
                 .map(|warning| format!("output {}: {warning}", output.array.name))
         });
         named.collect()
+    }
+
+    /// The names of the outputs that are not aggregated: their values or conditions show a single bank's data to
+    /// another party. Those that only may do so are left to [`Plan::warnings`].
+    pub fn unaggregated(&self) -> Vec<String> {
+        let exposed = self.all_outputs().filter(|(output, shown)| {
+            exposure(shown.value, output.private).is_some()
+                || shown.condition.is_some_and(|condition| exposure(condition, false).is_some())
+        });
+        exposed.map(|(output, _)| output.array.name.clone()).collect()
+    }
+
+    /// The members' outputs and the readers' own, each with where it comes from.
+    fn all_outputs(&self) -> impl Iterator<Item = (&OutputDeclaration, &Shown)> {
+        let outputs = self.declarations().outputs.iter().zip(&self.circuit().origins);
+        let withheld = self.circuit().withheld.iter().map(|held| &held.origins);
+        outputs.chain(self.declarations().reader_outputs.iter().zip(withheld))
     }
 
     pub(super) fn describe_outputs(&self) -> Vec<String> {
@@ -125,7 +139,8 @@ pub(super) fn warnings(output: &OutputDeclaration, shown: &Shown) -> impl Iterat
         .filter_map(move |(what, it)| Some(format!("{what} {}", it?.replace("everyone", whom))))
 }
 
-fn warning(origin: Origin, private: bool) -> Option<&'static str> {
+/// How a value shows a single bank's data to another party, if it surely does.
+fn exposure(origin: Origin, private: bool) -> Option<&'static str> {
     let [of_bank, of_peer] = origin.along.map(|strand| !strand.own.is_empty());
     if private && of_peer {
         Some("hands each bank data of single other banks, which is not aggregated.")
@@ -133,6 +148,14 @@ fn warning(origin: Origin, private: bool) -> Option<&'static str> {
         Some("is not aggregated: it shows everyone data of each single bank.")
     } else if origin.singles_out && origin.pooled.len() == 1 {
         Some("is not aggregated: it gives away data of that one bank.")
+    } else {
+        None
+    }
+}
+
+fn warning(origin: Origin, private: bool) -> Option<&'static str> {
+    if let Some(sure) = exposure(origin, private) {
+        Some(sure)
     } else if origin.singles_out {
         Some(
             "may not be aggregated: it weights, groups or picks banks, so it can give away data of a single one.",

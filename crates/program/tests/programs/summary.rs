@@ -3,8 +3,13 @@
 use crate::clearing::Night;
 use crate::harness::{job, plan};
 use tidewater_program::library::{Disclosure, EXAMPLES};
+use tidewater_program::{Plan, with_sample_tables};
 
 fn summary(outputs: &str) -> String {
+    plan_of(outputs).explain()
+}
+
+fn plan_of(outputs: &str) -> Plan {
     let source = format!(
         "axis k = 2  map half: bank -> k  param w[bank]: integer
          input x: integer in 0 .. 1000  input choice[peer]: integer in 0 .. 1\n{outputs}"
@@ -12,7 +17,7 @@ fn summary(outputs: &str) -> String {
     let mut job = job(&source);
     job.maps.insert("half".into(), vec![0, 0, 0, 0, 0, 0, 1]);
     job.params.insert("w".into(), vec![0, 1, 0, 0, 0, 5, 0]);
-    plan(job, 7).explain()
+    plan(job, 7)
 }
 
 #[test]
@@ -40,7 +45,24 @@ fn an_output_that_is_not_aggregated_is_flagged() {
     ] {
         let summary = summary(output);
         assert!(summary.contains(told), "{output}\n{summary}");
+        let is_sure = summary.contains("is not aggregated");
+        assert_eq!(
+            plan_of(output).unaggregated(),
+            Vec::from_iter(is_sure.then_some("o")),
+            "{output}"
+        );
     }
+}
+
+#[test]
+fn made_up_tables_show_which_outputs_are_not_aggregated() {
+    let head = "axis cell  axis twin = cell  axis group  axis filer  map of: cell -> group
+                param w[bank, twin]: integer  input x[cell]: integer in 0 .. 9
+                input y[cell] from filer: integer in 0 .. 9";
+    let outputs = "output total[group]: integer = sum(sum(x, bank) + sum(y, filer), of)
+                   output rows[bank]: integer = x[cell = \"acme\"]";
+    let sample = with_sample_tables(&job(&format!("{head}\n{outputs}")), 7).unwrap();
+    assert_eq!(plan(sample, 7).unaggregated(), ["rows"]);
 }
 
 #[test]

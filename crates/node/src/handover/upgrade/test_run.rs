@@ -179,7 +179,9 @@ impl Run<'_> {
     fn open(&self, name: &str, own: Option<Proposal>) -> Result<(), Error> {
         let approve = |program, cold| {
             let next = self.approval(name).and_then(Revision::next);
-            let client = self.client.clone().with_revision(next.unwrap_or_default());
+            // A test run has made-up books, so no output gives anything away.
+            let client = self.client.clone().allowing_unaggregated(true);
+            let client = client.with_revision(next.unwrap_or_default());
             unless_late(client.approve(&SessionRequest {
                 name: name.into(),
                 program,
