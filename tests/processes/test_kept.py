@@ -24,6 +24,7 @@ from consortium import (
     utc,
 )
 from releases import NEXT, Package, approve, stage, wait
+from steps import await_leaving, propose
 from test_readers import admit, fetch, listen
 
 import tidewater
@@ -579,3 +580,16 @@ def test_orders_are_refused_whose_nights_cannot_all_be_kept(consortium: Consorti
     alder.ok(*order_of("twice", "10:00,14:00", "20d"))
     assert alder.answer(*order_of("daily", "17:00", "30d")).returncode == 2
     alder.ok(*order_of("daily", "17:00", "20d"))
+
+
+def test_a_bank_that_leaves_with_a_kept_night_catches_up(consortium: Consortium) -> None:
+    alder, *_, leaver = nodes = consortium.found()
+    consortium.night("monday", nodes, [*consortium.clearing, "--keep", "7d"])
+    await_kept(nodes, ["monday"])
+    consortium.rotate(alder, nodes)
+    roster, newcomers = propose(consortium, alder, [leaver], ["elm"])
+    each(lambda node: node.ok("roster", "approve", *roster, "--forget-kept"), nodes)
+    each(lambda node: node.ok("roster", "wait", roster[0]), [*nodes[:3], *newcomers])
+    await_leaving(leaver)
+    assert soon(lambda: leaver.run("result", "latest", "--timeout", 1).returncode == 0, 60)
+    assert leaver.answer("submit", "tuesday", consortium.book("1.00")).returncode == 4
