@@ -164,7 +164,7 @@ impl Records {
         heads
     }
 
-    /// The marks of the readers whose results some bank says it has copied or discarded.
+    /// The marks of the readers that some bank has named: those of its approved nights, and of results that it has copied or discarded.
     pub fn readers(&self) -> Arc<BTreeSet<Digest>> {
         self.store.reader_marks.clone()
     }
