@@ -25,7 +25,7 @@ enum Program {
 #[derive(Subcommand)]
 enum Lab {
     #[command(flatten)]
-    Run(tidewater_lab::Command),
+    Run(Box<tidewater_lab::Command>),
     /// Record what banks' clients send and receive under faults, and check each promise
     #[command(subcommand)]
     History(tidewater_history::Command),
@@ -50,7 +50,7 @@ fn run(command: Command) -> Result<()> {
         Command::Program(Program::Run(args)) => {
             tidewater_lab::run(tidewater_lab::Command::Program(args))
         }
-        Command::Lab(Lab::Run(command)) => tidewater_lab::run(command),
+        Command::Lab(Lab::Run(command)) => tidewater_lab::run(*command),
         Command::Lab(Lab::History(command)) => tidewater_history::run(command),
     }
 }

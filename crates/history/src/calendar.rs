@@ -4,8 +4,6 @@ use crate::plan::{Job, Load};
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde::{Deserialize, Serialize};
-use tidewater_base::Release;
-use tidewater_node::RELEASE;
 use tidewater_oracle::Level;
 
 /// Nights count from 0. An *era* is the time of one roster, and eras count from 0 too.
@@ -36,16 +34,6 @@ pub(crate) struct Calendar {
     #[arg(long, value_name = "NIGHTS", value_delimiter = ',')]
     #[serde(default)]
     pub held: Vec<usize>,
-    /// The nights before this one run under an old release
-    #[arg(long, value_name = "NIGHT")]
-    pub upgrade: Option<usize>,
-    /// The number of that release, which must be one that ends on a flag day
-    #[arg(long, value_name = "RELEASE", default_value_t = Release::FIRST_TO_STAGE - 1, requires = "upgrade")]
-    pub upgrade_from: u32,
-    /// Run old jobs again in that release's nights too. No release before the fifth withstands that
-    #[arg(long, requires = "upgrade")]
-    #[serde(default)]
-    pub rerun_old: bool,
     /// The first night of a roster that admits the last bank, and has new keys for some others
     #[arg(long, value_name = "NIGHT")]
     pub handover: Option<usize>,
@@ -53,7 +41,7 @@ pub(crate) struct Calendar {
     #[arg(long, requires = "handover", conflicts_with_all = ["staged", "queries", "series"])]
     #[serde(default)]
     pub removes: bool,
-    /// The first night after a staged upgrade. This binary must be installed as both releases
+    /// The first night after a staged upgrade. The next release must be installed beside this binary
     #[arg(long, value_name = "NIGHT")]
     pub staged: Option<usize>,
     /// Nights on which nobody files, and a query reads the same members' earlier clearing nights
@@ -63,17 +51,12 @@ pub(crate) struct Calendar {
 
 impl Calendar {
     pub fn check(&self, load: &Load) -> Result<()> {
-        ensure!(
-            (1..Release::FIRST_TO_STAGE).contains(&self.upgrade_from),
-            "no such release ends on a flag day"
-        );
         let timed = [&self.timed, &self.late, &self.extended, &self.parked];
         let manual = [&self.reprieved, &self.cancelled, &self.abandoned, &self.queries];
         let special: Vec<_> = timed.into_iter().chain(manual).flatten().copied().collect();
         for night in &special {
             let once = special.iter().filter(|other| *other == night).count() == 1;
             ensure!(once && *night < load.nights, "night {night} is named twice, or is too late");
-            ensure!(!self.is_old(*night), "night {night} is before the upgrade");
         }
         for next in self.parked.iter().map(|night| night + 1) {
             ensure!(
@@ -94,12 +77,12 @@ impl Calendar {
         let starts: Vec<_> = [0].into_iter().chain(self.changes()).chain([load.nights]).collect();
         ensure!(
             starts.is_sorted_by(|a, b| a < b),
-            "each roster needs a night, and the order is upgrade, handover, staged upgrade"
+            "each roster needs a night, and the handover comes before the staged upgrade"
         );
         ensure!(self.stayers(load) >= 4, "a handover needs 5 banks or more");
         ensure!(
             load.filers == 0 || (0..load.nights).any(|night| self.has_filers(load, night)),
-            "filers need a night at the default level under this release: 0, 1 or 6 of each seven"
+            "filers need a night at the default level: 0, 1 or 6 of each seven"
         );
         for query in &self.queries {
             ensure!(self.read_by(*query).next().is_some(), "night {query} has none to read");
@@ -109,7 +92,7 @@ impl Calendar {
 
     /// The first night of each era but the first.
     fn changes(&self) -> impl Iterator<Item = usize> {
-        self.upgrade.into_iter().chain(self.handover).chain(self.staged)
+        self.handover.into_iter().chain(self.staged)
     }
 
     pub fn era(&self, night: usize) -> usize {
@@ -119,15 +102,6 @@ impl Calendar {
     /// Whether a night's roster still serves at the end of the run.
     pub fn is_last_era(&self, night: usize) -> bool {
         self.changes().all(|first| first <= night)
-    }
-
-    /// Whether a night runs under an earlier release.
-    pub fn is_old(&self, night: usize) -> bool {
-        self.upgrade.is_some_and(|first| night < first)
-    }
-
-    pub fn release(&self, night: usize) -> u32 {
-        if self.is_old(night) { self.upgrade_from } else { RELEASE }
     }
 
     /// Whether filers file for a night. They pin the default level.
@@ -140,9 +114,9 @@ impl Calendar {
         load.readers && self.is_clearing(night)
     }
 
-    /// Whether a night runs this release's clearing job.
+    /// Whether a night runs the clearing job.
     fn is_clearing(&self, night: usize) -> bool {
-        Load::terms(night).0 != Job::Products && !self.is_old(night) && !self.is_query(night)
+        Load::terms(night).0 != Job::Products && !self.is_query(night)
     }
 
     pub fn is_query(&self, night: usize) -> bool {

@@ -89,8 +89,6 @@ pub(crate) enum Event {
     ApprovingUpgrade,
     /// The node has given its folder to the next release, and ended.
     Switched,
-    /// The node runs an old release, and has long been without a quorum of links.
-    Stranded,
     /// The bank has chosen, or learnt, when a timed night closes.
     Timed {
         night: usize,

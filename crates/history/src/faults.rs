@@ -84,34 +84,20 @@ pub(crate) fn draw(
         let members = calendar.members(load, night);
         let is_victim = |bank: &usize| !liars.contains(bank) && Some(*bank) != absentee;
         let victims: Vec<_> = (1..members).filter(is_victim).collect();
-        if calendar.upgrade == Some(night) {
-            faults.extend((0..founders).map(|bank| upgrade(load, night, bank)));
-        }
         if calendar.held.contains(&night) {
             let (rng, cue) = (&mut load.stream("holds", &[night]), Cue::at(night, When::Cutoff));
             let holders = victims.choose_multiple(rng, tolerated(members) + 1);
             faults.extend(holders.map(|&bank| Fault { bank, kind: kill(0.0), cue }));
         }
-        // An old release is not on trial, and knows fewer lies.
-        let spared =
-            |drill: &Drill| calendar.is_old(night) && matches!(drill, Drill::Lies | Drill::Disks);
         let has_turn =
             |drill: &Drill| in_turn.is_empty() || in_turn[night % in_turn.len()] == *drill;
-        for drill in drills.iter().filter(|drill| !spared(drill) && has_turn(drill)) {
+        for drill in drills.iter().filter(|drill| has_turn(drill)) {
             let rng = load.stream("faults", &[night, *drill as usize]);
             Draw { load, calendar, night, rng, faults: &mut faults }
                 .drill(*drill, &victims, &liars);
         }
     }
     Ok(faults)
-}
-
-/// Bank 1 upgrades a night late, so the others found the new roster without it.
-fn upgrade(load: &Load, night: usize, bank: usize) -> Fault {
-    let down_s = if bank == 1 { seconds(night_ms(load)) } else { 0.0 };
-    let after_ms = load.stream("upgrade", &[bank]).random_range(0..night_ms(load) / 8);
-    let cue = Cue { after_s: seconds(after_ms), ..Cue::at(night, When::Start) };
-    Fault { bank, kind: Kind::Upgraded { down_s }, cue }
 }
 
 /// Whether a fault is one of the drill `stalls`.

@@ -35,10 +35,9 @@
 //! is killed resumes from there. `--records DIR` keeps those on another disk: copy them back before
 //! `check`.
 //!
-//! - Cross an upgrade: Give `new` `--upgrade NIGHT --upgrade-from RELEASE`, and `record` that
-//!   release's binary, with the lab, as `--old-release`.
-//! - Cross a staged upgrade: Give `new` `--staged NIGHT`. Install the lab's binary as `5/tidewater`
-//!   and as `6/tidewater`, which passes for the next release, and record with the first.
+//! - Cross a staged upgrade: Give `new` `--staged NIGHT`. Install the lab's binary as `7/tidewater`
+//!   and as `8/tidewater`, which passes for the next release, and plan and record with the first. To
+//!   cross from the last release, install its lab as `6/tidewater`, and use that one.
 //! - Use several hosts: Give `new` their names with `--hosts`, copy its folder to each, and run
 //!   `record --host-index I` there. Gather the records in one folder to check them.
 //! - Cut a host's power: Hosts need no link but the nodes' own. `--hold NIGHT` keeps a night from
@@ -46,20 +45,20 @@
 //!
 //! # What no recorded run has
 //!
-//! - No session is open at the upgrade, or waits for a timed change of roster. No bank both loses a disk
+//! - No session waits for a timed change of roster. No bank both loses a disk
 //!   and changes its key. A removal goes with no series, query or staged upgrade. No clock is wrong.
 //! - No recording resumes once a bank has left, since its restarted node serves no token.
 //! - No book breaks its layout, and no client uses TLS.
 //! - The publisher asks no liar, and no holiday in force falls within a run.
 //! - The checker works out the tables of a query or a series' night, but not the digests of its terms
 //!   and outcome.
-//! - The staged release has the same code as this one, and its test run meets no delay, loss or lie.
+//! - A staged release's test run meets no delay, loss or lie.
 //! - No whole folder is restored across an upgrade, and no bank's records are at their cap.
 //! - Only the first approval and order run again, and no vote on a cut-off or a roster. A proof is
 //!   read with the product's own code.
 //! - No recorded filer cheats, corrects twice, or repeats its book through a liar.
-//! - A lost receipt of an earlier roster must come back only if its night ran under this release,
-//!   and the bank's disk lasted from the receipt to the result.
+//! - A lost receipt of an earlier roster must come back only if the bank's disk lasted from the
+//!   receipt to the result.
 //! - Only a parked night beside `away` waits its full five minutes.
 //! - The checks of cut-offs trust the hosts' clocks to within 250 ms. They allow any timed seal
 //!   a second early, since no client sees whether the ledger has a book pending. The simulator does.

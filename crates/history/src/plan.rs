@@ -48,7 +48,7 @@ pub struct NewArgs {
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Drill>,
     /// A lost disk takes the whole folder, and the bank restores that as the manual says
-    #[arg(long, conflicts_with_all = ["upgrade", "staged"])]
+    #[arg(long, conflicts_with = "staged")]
     whole_folders: bool,
     /// The hosts' names. Bank B runs on host B mod their number [default: loopback]
     #[arg(long, value_name = "H0,H1,...", value_delimiter = ',')]
@@ -368,9 +368,6 @@ fn make_rosters(
     let founders = calendar.members(load, 0);
     let mut cards = folders.iter().map(Folder::card).collect::<Result<Vec<_>, _>>()?;
     let mut rosters = vec![Roster::new("history", None, cards[..founders].to_vec())?];
-    if calendar.upgrade.is_some() {
-        rosters.push(rosters[0].upgraded(Upgrade { from: calendar.upgrade_from, to: RELEASE }));
-    }
     if calendar.handover.is_some() {
         for bank in (0..calendar.stayers(load)).step_by(3) {
             if !faults.iter().any(|fault| fault.bank == bank && fault.kind.loses_disk()) {

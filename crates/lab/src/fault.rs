@@ -86,8 +86,6 @@ pub enum Kind {
     CutOff { down_s: f64 },
     /// It is paused while its data folder is copied, for [`DiskState::Old`].
     BackedUp,
-    /// It is killed, and started as the present release after so long.
-    Upgraded { down_s: f64 },
 }
 
 fn wrong_openings() -> How {
@@ -185,7 +183,7 @@ impl Kind {
         match self {
             Self::Restarted(restart) => restart.down_s * f64::from(restart.times),
             Self::Slow(slowness) => slowness.pause_s,
-            Self::CutOff { down_s } | Self::Upgraded { down_s } => down_s,
+            Self::CutOff { down_s } => down_s,
             Self::Crashed | Self::Late | Self::Lying { .. } | Self::BackedUp => 0.0,
         }
     }

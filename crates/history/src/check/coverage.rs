@@ -41,7 +41,7 @@ pub(super) fn planned(plan: &Plan) -> BTreeMap<Promise, usize> {
         if calendar.has_readers(load, night) {
             add(&[Readers], READERS.len() * honest);
         }
-        if !calendar.is_timed(night) && !calendar.is_old(night) {
+        if !calendar.is_timed(night) {
             let drafts = plan.honest_in(night).map(|bank| habits(load, night, bank).books - 1);
             let mut drafts = Vec::from_iter(drafts);
             drafts.sort_unstable();

@@ -22,8 +22,8 @@ pub(super) struct Shown {
     pub sum_squares: Option<i128>,
 }
 
-/// Each group's totals under a release's rule, where `t` banks may collude.
-pub(super) fn groups(catalogue: &Catalogue, books: &Books, t: usize, release: u32) -> Vec<Shown> {
+/// Each group's totals, where `t` banks may collude.
+pub(super) fn groups(catalogue: &Catalogue, books: &Books, t: usize) -> Vec<Shown> {
     let positions = |books: &[Vec<i128>]| {
         let mut by_group = vec![vec![0; books.len()]; catalogue.groups.len()];
         for (author, book) in books.iter().enumerate() {
@@ -34,24 +34,24 @@ pub(super) fn groups(catalogue: &Catalogue, books: &Books, t: usize, release: u3
         by_group
     };
     let both = positions(&books.banks).into_iter().zip(positions(&books.filers));
-    both.map(|(banks, filers)| group(&banks, &filers, t, release)).collect()
+    both.map(|(banks, filers)| group(&banks, &filers, t)).collect()
 }
 
-fn group(banks: &[i128], filers: &[i128], t: usize, release: u32) -> Shown {
+fn group(banks: &[i128], filers: &[i128], t: usize) -> Shown {
     let all = [banks, filers].concat();
     let is_widely_held = banks.iter().filter(|position| **position != 0).count() >= t + 3;
-    // Since the third release the Herfindahl index must be small, among the banks alone too.
+    // The Herfindahl index must be small, among the banks alone too.
     let is_spread = |parts: i128| {
         let holds = |positions: &[i128]| {
             let gross: i128 = positions.iter().map(|position| position.abs()).sum();
             parts * sum_squares(positions) <= gross.pow(2)
         };
-        release < 3 || holds(banks) && holds(&all)
+        holds(banks) && holds(&all)
     };
-    // Since the second, all but two digits of the sum of squares are zero.
+    // All but two digits of the sum of squares are zero.
     let exact = sum_squares(&all);
     let unit = 10i128.pow(exact.checked_ilog10().unwrap_or(0).saturating_sub(1));
-    let rounded = if release < 2 { exact } else { exact - exact % unit };
+    let rounded = exact - exact % unit;
     Shown {
         net: (is_widely_held && is_spread(2)).then(|| all.iter().sum()),
         sum_squares: (is_widely_held && is_spread(4)).then_some(rounded),

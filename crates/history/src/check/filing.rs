@@ -46,8 +46,7 @@ pub(super) fn check_signatures(records: &Records, night: usize, report: &mut Rep
                     let own = said.session == name
                         && Some(&said.proposal) == approved
                         && said.bank == bank
-                        && (said.revision == *book as u64 + 1
-                            || records.plan.calendar.is_old(night));
+                        && said.revision == *book as u64 + 1;
                     report.expect(Certificates, signed && own, || {
                         format!("{name}: bank {bank}'s receipt for book {book} does not verify")
                     });

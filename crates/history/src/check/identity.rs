@@ -37,7 +37,7 @@ pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
                 report.expect(Identity, is_right && *counts == certified.is_some(), || {
                     format!("{name}: bank {bank}'s node does not vouch for the book that counts")
                 });
-                if is_held && !calendar.is_old(*night) {
+                if is_held {
                     copied.insert(night);
                 }
                 if *disk == last_disk && (calendar.is_last_era(*night) || copied.contains(night)) {

@@ -158,8 +158,7 @@ impl<'a> Night<'a> {
         books.filers.iter().for_each(|book| night.count_filer(book));
         let mut columns = night.columns(level, t);
         if let (Level::Groups, [.., net, sum_squares]) = (level, &mut columns[..]) {
-            let release = plan.calendar.release(self.index);
-            let shown = disclosure::groups(&self.catalogue, books, t, release);
+            let shown = disclosure::groups(&self.catalogue, books, t);
             net.values = shown.iter().map(|group| group.net).collect();
             sum_squares.values = shown.iter().map(|group| group.sum_squares).collect();
             report.tally_groups(&self.name, &shown);

@@ -29,11 +29,9 @@ impl Night<'_> {
                 own.filter(|(it, _)| it.name == row || self.catalogue.groups[it.group] == row);
             decimal(within.map(|(_, figure)| figure).sum(), 2)
         };
-        // The first release made no proofs, and kept no positions.
-        let were_kept = self.records.plan.calendar.release(self.index) > 1;
         for event in self.events(bank) {
             let Event::Owned { disk, proven, positions, .. } = event else { continue };
-            report.expect(Recovery, *proven == [book] || !were_kept && proven.is_empty(), || {
+            report.expect(Recovery, *proven == [book], || {
                 format!(
                     "{name}: bank {bank}'s disk {disk} proves books {proven:?}, and {book} counts"
                 )
@@ -42,7 +40,7 @@ impl Night<'_> {
             let is_due = |row: &String| *disk == 0 || self.catalogue.groups.contains(row);
             let wrong = positions.iter().find(|(row, own)| match own {
                 Some(own) => *own != sum(row).to_string(),
-                None => were_kept && is_due(row),
+                None => is_due(row),
             });
             report.expect(Recovery, wrong.is_none(), || {
                 format!("{name}: bank {bank}'s disk {disk} shows the position {wrong:?}")

@@ -182,7 +182,6 @@ fn tallies(records: &Records) -> Vec<String> {
                     Some(Kind::Slow(_)) => ("faults", "paused"),
                     Some(Kind::CutOff { .. }) => ("faults", "cut off"),
                     Some(Kind::Crashed) => ("faults", "away"),
-                    Some(Kind::Upgraded { .. }) => ("faults", "upgraded"),
                     Some(Kind::Lying { how }) => {
                         lie = how.name();
                         continue;
@@ -203,7 +202,6 @@ fn tallies(records: &Records) -> Vec<String> {
                 Event::Published { .. } => ("outsiders", "publications refused"),
                 Event::Left => ("changes", "left"),
                 Event::Switched => ("changes", "switches to the staged release"),
-                Event::Stranded => ("changes", "stranded under the old release"),
                 Event::Serving { era: 1.., .. } => ("changes", "rosters taken up"),
                 Event::ApprovedRoster { .. } => ("changes", "approvals of a roster"),
                 Event::Delivered { result, .. } if result.tables.is_empty() => {

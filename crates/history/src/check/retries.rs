@@ -5,7 +5,7 @@ use super::{
     report::{Promise::*, Report},
 };
 use crate::{
-    event::{Event, Fate, Note, Retry},
+    event::{Event, Fate, Note},
     night_name,
 };
 use std::collections::BTreeMap;
@@ -18,9 +18,7 @@ pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
                 books.insert(&receipt.statement.input, book);
             }
             Event::Retried { night, book, how, version } => {
-                // An old release answers a known key with its earlier version, and files nothing.
-                let is_known = *how == Retry::Draft && records.plan.calendar.is_old(*night);
-                report.expect(Reruns, version.is_none() || is_known, || {
+                report.expect(Reruns, version.is_none(), || {
                     let name = night_name(*night);
                     format!("{name}: bank {bank}'s rerun of book {book} ({how:?}) got {version:?}")
                 });

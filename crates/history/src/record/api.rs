@@ -1,4 +1,4 @@
-//! A node's answers. They have only the fields that are needed, so they fit the old releases too.
+//! A node's answers. They have only the fields that are needed, so they fit the next release too.
 
 use crate::event::{Acceptance, Signed, Transfer};
 use serde::Deserialize;
@@ -12,7 +12,6 @@ pub(super) type Submission = tidewater_lab::driver::Submission<Signed<Acceptance
 pub(super) struct Status {
     pub roster: String,
     pub readiness: Readiness,
-    pub margin: i64,
     pub stall: Option<Stall>,
     pub sessions: Vec<Session>,
     #[serde(default)]

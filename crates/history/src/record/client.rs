@@ -27,10 +27,7 @@ use tidewater_lab::{
     driver::{Diary, Driver, Line, Switchboard, Upload, code},
     fault::When,
 };
-use tidewater_node::{
-    RELEASE,
-    api::{Phase, Readiness},
-};
+use tidewater_node::api::{Phase, Readiness};
 
 pub(super) struct Client<'a> {
     pub run: &'a Run<'a>,
@@ -108,9 +105,7 @@ impl<'a> Client<'a> {
     fn reuse_names(&self, line: &Line) -> Result<()> {
         let plan = self.run.plan;
         let calendar = &plan.calendar;
-        for night in
-            (0..plan.load.nights).filter(|it| !calendar.is_old(*it) && !calendar.is_query(*it))
-        {
+        for night in (0..plan.load.nights).filter(|it| !calendar.is_query(*it)) {
             let journal = self.bank.journal();
             let known = &journal.nights[night];
             let is_past = journal.era > Some(calendar.era(night));
@@ -262,10 +257,7 @@ impl<'a> Client<'a> {
             Job::Products => {
                 let source = json!({"name": "products.tw", "text": PRODUCTS});
                 let mut table = catalogue;
-                // The first release passes over other columns by itself.
-                if self.release() > 1 {
-                    table["ignore"] = json!(["group", "limit"]);
-                }
+                table["ignore"] = json!(["group", "limit"]);
                 json!({"custom": {"source": source, "tables": [table]}})
             }
         };
@@ -286,12 +278,6 @@ impl<'a> Client<'a> {
             program["clearing"]["keep"] = json!(KEEP);
         }
         json!({"name": night_name(night), "program": program, "cold": cold, "cutoff_unix_s": cutoff_unix_s})
-    }
-
-    /// The release that its node runs, until any staged upgrade.
-    fn release(&self) -> u32 {
-        let is_old = self.bank.journal().runs_old_release;
-        if is_old { self.run.plan.calendar.upgrade_from } else { RELEASE }
     }
 
     fn catalogue(&self, night: usize) -> Catalogue {
@@ -316,11 +302,10 @@ impl Driver for Client<'_> {
 
     fn upload(&self, night: usize, book: usize) -> Result<Upload> {
         let text = self.catalogue(night).book_csv(self.bank.index, book);
-        // Its books are of any size, whatever last night's was. Releases before the third do not ask.
+        // Its books are of any size, whatever last night's was.
         Ok(Upload {
-            query: if self.release() >= 3 { "unusual=true" } else { "" }.to_owned(),
+            query: "unusual=true".to_owned(),
             is_csv: false,
-            is_unnumbered: self.bank.journal().runs_old_release,
             hash: blake3::hash(text.as_bytes()).to_string(),
             body: serde_json::to_vec(&json!({"files": [{"name": "book.csv", "text": text}]}))?,
         })

@@ -38,9 +38,6 @@ fn succeeds<T>(answer: Result<T>) -> Result<bool> {
 impl Client<'_> {
     /// `status` is newer than every answer that the journal has.
     pub(super) fn rerun_decisions(&mut self, line: &Line, status: &Status) -> Result<()> {
-        if self.bank.journal().runs_old_release && !self.run.plan.calendar.rerun_old {
-            return Ok(());
-        }
         self.rerun_approvals(line, status)?;
         self.rerun_order(line)
     }

@@ -15,10 +15,7 @@ use std::{
     io::Write,
     path::Path,
 };
-use tidewater_lab::{
-    driver::Diary,
-    fault::{Kind, When},
-};
+use tidewater_lab::{driver::Diary, fault::When};
 use tidewater_lies::How;
 
 pub(super) struct Journal<'a> {
@@ -28,8 +25,6 @@ pub(super) struct Journal<'a> {
     pub disk: usize,
     /// The era in which its node last took commands.
     pub era: Option<usize>,
-    pub runs_old_release: bool,
-    pub stranded: bool,
     pub has_left: bool,
     /// The nights that its node is to do no work for.
     pub holds: BTreeSet<String>,
@@ -124,8 +119,6 @@ impl<'a> Journal<'a> {
             file,
             disk: 0,
             era: None,
-            runs_old_release: plan.calendar.is_old(joins),
-            stranded: false,
             has_left: false,
             holds: BTreeSet::new(),
             approved_roster: None,
@@ -231,7 +224,7 @@ impl<'a> Journal<'a> {
 
     /// If a job is to run now, this has the disk and the era of a run after the result.
     pub fn due_job(&self, filing: Filing) -> Option<Option<(usize, usize)>> {
-        let occasion = self.occasion().filter(|_| !self.runs_old_release)?;
+        let occasion = self.occasion()?;
         let rerun = self.series_held.contains_key(&filing.session()).then_some(occasion);
         (!self.jobs.contains(&(filing, rerun))).then_some(rerun)
     }
@@ -274,15 +267,6 @@ impl<'a> Journal<'a> {
         self.disk > 0 && !self.caught_up
     }
 
-    pub fn awaits_upgrade(&self) -> bool {
-        self.runs_old_release && self.era.is_some() && !self.stranded
-    }
-
-    /// Whether the bank has all that it will get of the old release.
-    pub fn may_upgrade(&self, night: usize) -> bool {
-        self.stranded || self.nights[..night].iter().all(|night| night.over)
-    }
-
     pub fn has_reached(&self, night: usize, moment: When) -> bool {
         let begun = self.open_nights().contains(&night);
         let Known { moment: reached, over, .. } = self.nights[night];
@@ -310,7 +294,6 @@ impl<'a> Journal<'a> {
                     .iter()
                     .for_each(|night| self.nights[*night].over = true);
             }
-            Event::Stranded => self.stranded = true,
             Event::Timed { night, unix_s } => self.nights[night].cutoff_unix_s = Some(unix_s),
             Event::Extended { night, unix_s } => self.nights[night].extended_unix_s = Some(unix_s),
             Event::Overdue { night, unix_s } => self.nights[night].overdue_unix_s = Some(unix_s),
@@ -347,8 +330,7 @@ impl<'a> Journal<'a> {
             }
             Event::Vouched { night, disk, counts, input } if disk == self.disk => {
                 let (calendar, known) = (&self.plan.calendar, &mut self.nights[night]);
-                known.is_copied |=
-                    input.is_some() && known.receipt_disk == Some(disk) && !calendar.is_old(night);
+                known.is_copied |= input.is_some() && known.receipt_disk == Some(disk);
                 let is_lost =
                     counts && input.is_none() && (calendar.is_last_era(night) || known.is_copied);
                 self.lost_receipts.remove(&night);
@@ -399,7 +381,6 @@ impl<'a> Journal<'a> {
             .extend(is_hold(planned, &self.plan.calendar).then(|| night_name(planned.cue.night)));
         self.fault_ends_ms = ms + (kind.down_s() * 1e3) as u64;
         self.struck.insert(fault);
-        self.runs_old_release &= !matches!(kind, Kind::Upgraded { .. });
         self.lie = kind.lie().or(self.lie);
         if kind.loses_disk() {
             self.disk += 1;

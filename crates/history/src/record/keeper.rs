@@ -78,7 +78,7 @@ impl<'a> Keeper<'a> {
     fn follow_release(&mut self) -> Result<()> {
         if self.has_switched() && !self.rig.is_up() {
             self.release += 1;
-            self.rig.run_with(Some(release::binary(self.release)?));
+            self.rig.run_with(release::binary(self.release)?);
         }
         Ok(())
     }
@@ -93,11 +93,7 @@ impl<'a> Keeper<'a> {
         if let Some(how) = lie {
             self.rig.strike(Kind::Lying { how })?;
         }
-        let is_old = self.bank.journal().runs_old_release;
-        self.rig.run_with(self.run.old_release.clone().filter(|_| is_old));
-        if !is_old {
-            self.configure()?;
-        }
+        self.configure()?;
         self.follow_release()?;
         self.rig.start()?;
         // Its first start has made the recovery key.
@@ -107,7 +103,6 @@ impl<'a> Keeper<'a> {
         self.bank.note(Event::Back)
     }
 
-    /// An old release would refuse these settings.
     fn configure(&self) -> Result<()> {
         let folder = &self.bank.folder;
         let config = folder.config()?;
@@ -115,23 +110,7 @@ impl<'a> Keeper<'a> {
         if !config.plain || config.hold != hold {
             folder.set_config(&Config { plain: true, hold, ..config })?;
         }
-        self.follow_if_stranded()?;
         self.listen_for_outsiders()
-    }
-
-    /// A bank that the others have left behind cannot finish a result under the old release, so its
-    /// operator lets the upgrade interrupt that, as the manual says.
-    fn follow_if_stranded(&self) -> Result<()> {
-        let folder = &self.bank.folder;
-        if self.bank.journal().stranded {
-            let mut config = folder.config()?;
-            if config.may_interrupt.is_empty() {
-                config.may_interrupt = [folder.roster()?.id().to_string()].into();
-                config.may_interrupt.extend(tidewater_node::check_upgrade(folder)?.open_sessions);
-                folder.set_config(&config)?;
-            }
-        }
-        Ok(())
     }
 
     fn listen_for_outsiders(&self) -> Result<()> {
@@ -182,9 +161,7 @@ impl<'a> Keeper<'a> {
             self.bank.note(Event::Struck { fault: index })?;
             self.rig.strike(fault.kind)?;
             self.strike_folder(fault.kind)?;
-            if matches!(fault.kind, Kind::Upgraded { .. })
-                || is_hold(fault, &self.run.plan.calendar)
-            {
+            if is_hold(fault, &self.run.plan.calendar) {
                 self.configure()?;
             }
             break;

@@ -48,7 +48,7 @@ use std::{
 use tidewater_folder::release;
 use tidewater_lab::{
     Rig,
-    fault::{Cue, Kind, When},
+    fault::{Cue, When},
 };
 use tidewater_node::{Folder, RELEASE};
 
@@ -69,9 +69,6 @@ pub struct RecordArgs {
     /// Keep the histories and the nodes' logs here [default: DIR/records]
     #[arg(long, value_name = "DIR")]
     records: Option<PathBuf>,
-    /// The old release's executable that has the lab, for a plan with an upgrade
-    #[arg(long, value_name = "FILE")]
-    old_release: Option<PathBuf>,
     /// Never call this night's cut-off, so that a fault from outside can follow its receipts
     #[arg(long, value_name = "NIGHT")]
     hold: Option<usize>,
@@ -118,7 +115,6 @@ struct Run<'a> {
     banks: Vec<Bank<'a>>,
     /// Each era's.
     fingerprints: Vec<String>,
-    old_release: Option<PathBuf>,
     hold: Option<usize>,
     /// For each night, how many filers here are in the middle of a job and its reruns.
     filing: Vec<AtomicUsize>,
@@ -128,10 +124,6 @@ struct Run<'a> {
 pub(crate) fn run(args: &RecordArgs) -> Result<()> {
     let plan = &Plan::read(&args.dir)?;
     ensure!(args.host_index < plan.hosts, "--host-index must be below {}", plan.hosts);
-    ensure!(
-        plan.calendar.upgrade.is_none() || args.old_release.is_some(),
-        "this plan has an upgrade, so give --old-release"
-    );
     if plan.calendar.staged.is_some() {
         release::binary(RELEASE + 1).context("this plan has a staged upgrade")?;
     }
@@ -149,13 +141,11 @@ pub(crate) fn run(args: &RecordArgs) -> Result<()> {
     let banks = banks.collect::<Result<_>>()?;
     let fingerprints =
         Signers::of_each(&plan.rosters).into_iter().map(|era| era.fingerprint).collect();
-    let old_release = args.old_release.clone();
     let run = &Run {
         plan,
         dir: args.dir.clone(),
         banks,
         fingerprints,
-        old_release,
         hold: args.hold,
         filing: (0..plan.load.nights).map(|_| AtomicUsize::default()).collect(),
         ended: AtomicBool::default(),
@@ -287,9 +277,6 @@ impl<'a> Run<'a> {
     /// A fault at the cut-off takes its turn: all banks hold their receipts, and all earlier faults are healed.
     fn has_come(&self, bank: &Bank, index: usize) -> bool {
         let fault = &self.plan.faults[index];
-        if matches!(fault.kind, Kind::Upgraded { .. }) {
-            return bank.journal().may_upgrade(fault.cue.night);
-        }
         if is_hold(fault, &self.plan.calendar) {
             let mut honest =
                 self.members(fault.cue.night).filter(|it| !self.plan.is_liar(it.index));

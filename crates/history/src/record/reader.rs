@@ -9,27 +9,20 @@ use crate::{
     night_name,
 };
 use anyhow::{Context, Result};
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::collections::BTreeMap;
 use tidewater_lab::driver::{Line, code};
 use tidewater_node::api::Readiness;
-
-/// A bank that has lacked a quorum of links for this long takes it that the others have upgraded.
-const STRANDED: Duration = Duration::from_secs(30);
 
 pub(super) struct Reader<'a> {
     run: &'a Run<'a>,
     bank: &'a Bank<'a>,
     /// The life of the node whose results were last listed, and its era.
     listed: Option<(usize, usize)>,
-    had_quorum: Instant,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(run: &'a Run<'a>, bank: &'a Bank<'a>) -> Self {
-        Self { run, bank, listed: None, had_quorum: Instant::now() }
+        Self { run, bank, listed: None }
     }
 
     /// Records all that is new, and returns the status.
@@ -51,7 +44,7 @@ impl<'a> Reader<'a> {
         Ok(status)
     }
 
-    fn observe(&mut self, status: &Status) -> Result<()> {
+    fn observe(&self, status: &Status) -> Result<()> {
         for liar in &status.liars {
             let bank = liar.bank.clone();
             let offence = liar.offence.clone();
@@ -62,12 +55,6 @@ impl<'a> Reader<'a> {
                     evidence: liar.evidence.clone(),
                 })?;
             }
-        }
-        let awaits_upgrade = self.bank.journal().awaits_upgrade();
-        if status.margin >= 0 || !awaits_upgrade {
-            self.had_quorum = Instant::now();
-        } else if self.had_quorum.elapsed() > STRANDED {
-            self.bank.note(Event::Stranded)?;
         }
         Ok(())
     }
@@ -114,7 +101,7 @@ impl<'a> Reader<'a> {
 
     /// Asks which of the bank's books counts in each of these results, and which result is the latest.
     fn ask_about(&self, line: &Line, results: &[Summary]) -> Result<()> {
-        if results.is_empty() || self.bank.journal().runs_old_release {
+        if results.is_empty() {
             return Ok(());
         }
         let disk = line.disk;

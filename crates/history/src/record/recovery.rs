@@ -43,7 +43,7 @@ pub(super) fn work(run: &Run, bank: &Bank, switchboard: &Switchboard) -> Result<
 fn step(run: &Run, bank: &Bank, line: &Line) -> Result<()> {
     let journal = bank.journal();
     let is_time = journal.caught_up || run.plan.whole_folders && journal.recovered != line.disk;
-    if journal.runs_old_release || !is_time || journal.disk != line.disk {
+    if !is_time || journal.disk != line.disk {
         return Ok(());
     }
     let (has_recovered, unasked) = (journal.recovered == line.disk, journal.unasked.clone());

@@ -31,9 +31,7 @@ fn unless_refused<T>(answer: Result<T>) -> Result<Option<T>> {
 impl Client<'_> {
     pub(super) fn retry_drafts(&mut self, line: &Line) -> Result<()> {
         let plan = self.run.plan;
-        let calendar = &plan.calendar;
-        for night in (0..plan.load.nights).filter(|it| calendar.rerun_old || !calendar.is_old(*it))
-        {
+        for night in 0..plan.load.nights {
             let journal = self.bank.journal();
             let known = &journal.nights[night];
             let occasion = (night, line.disk, journal.era, known.over);

@@ -25,9 +25,6 @@ pub(super) struct Subscription {
 impl Client<'_> {
     pub(super) fn serve_series(&mut self, line: &Line, status: &Status) -> Result<()> {
         let Some(series) = &self.run.plan.series else { return Ok(()) };
-        if self.bank.journal().runs_old_release {
-            return Ok(());
-        }
         if !self.subscription.has_ordered {
             let is_liar = self.run.plan.is_liar(self.bank.index);
             for order in orders(self.run.plan, series) {

@@ -30,8 +30,7 @@ pub(super) fn work<'a>(run: &Run, bank: &'a Bank<'a>, switchboard: &Switchboard)
     let node = Client::for_folder(&bank.folder).within(2 * WAIT).deciding_within(WAIT);
     let mut owner = Owner { bank, node, tried: BTreeSet::new() };
     while !run.has_ended() {
-        let life = switchboard.call(|line| Ok(line.life))?;
-        if let Some(life) = life.filter(|_| !bank.journal().runs_old_release) {
+        if let Some(life) = switchboard.call(|line| Ok(line.life))? {
             owner.step(life)?;
         }
         thread::sleep(2 * TICK);

@@ -1,6 +1,6 @@
 //! A node's HTTP API, as its documentation gives it.
 //!
-//! Whoever asks names the type of the answer. One that has only the fields it needs fits the old releases too.
+//! Whoever asks names the type of the answer. One that has only the fields it needs fits other releases too.
 
 use crate::board::lock;
 use anyhow::{Context, Result};

@@ -30,8 +30,6 @@ pub struct Upload {
     pub is_csv: bool,
     /// The request's body.
     pub body: Vec<u8>,
-    /// Whether it goes to a release that takes no revision.
-    pub is_unnumbered: bool,
     /// What stands for the book in a record, if one is kept.
     pub hash: String,
 }
@@ -47,8 +45,7 @@ impl Upload {
         has_key: bool,
     ) -> Result<(u32, String)> {
         let revision = book + 1;
-        let number = (!self.is_unnumbered).then(|| format!("revision={revision}"));
-        let query = Vec::from_iter(number.into_iter().chain([self.query.clone()])).join("&");
+        let query = format!("revision={revision}&{}", self.query);
         let path = format!("sessions/{}/submissions?{query}", night_name(night));
         let kind = if self.is_csv { "text/csv" } else { line::JSON };
         // A real job draws its key at random.

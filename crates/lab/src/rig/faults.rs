@@ -36,10 +36,6 @@ impl Rig {
                 self.kill(DiskState::Kept)
             }
             Kind::Restarted(restart) => self.take_down(restart),
-            Kind::Upgraded { down_s } => {
-                self.program = None;
-                self.take_down(Restart::after(down_s))
-            }
             Kind::Slow(slowness) => self.slow_down(slowness),
             Kind::CutOff { down_s } => {
                 self.later(down_s, Sequel::Reconnect);

@@ -129,9 +129,9 @@ impl Rig {
         Ok(())
     }
 
-    /// Has later processes run an old release's executable, until the node is upgraded.
-    pub fn run_with(&mut self, program: Option<PathBuf>) {
-        self.program = program;
+    /// Has later processes run another release's executable.
+    pub fn run_with(&mut self, program: PathBuf) {
+        self.program = Some(program);
     }
 
     fn spawn(&mut self) -> Result<()> {

@@ -54,7 +54,7 @@ impl Kind {
     fn validate(&self) -> Result<()> {
         match self {
             Self::Crashed | Self::Late | Self::Lying { .. } => Ok(()),
-            Self::CutOff { .. } | Self::BackedUp | Self::Upgraded { .. } => {
+            Self::CutOff { .. } | Self::BackedUp => {
                 bail!("a fault's kind is crashed, restarted, slow, late or lying")
             }
             Self::Restarted(restart) => {
