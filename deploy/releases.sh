@@ -1,4 +1,4 @@
-# What `package` and `wheel` share. Each holds its own release, and the one before if that can stage.
+# What `package` and `wheel` share. Each holds its own release and the one before.
 # The caller defines `build ARGUMENT...`, which runs cargo, and `release_of BINARY`.
 umask 022
 # The last build of the release before this one.
@@ -19,17 +19,17 @@ gather() {
     export SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct 2>/dev/null || echo 0)}
     (($# > 2)) || build --target-dir "$target"
     release=$(release_of "$binary")
-    if [[ -z $earlier && -n $earlier_commit ]]; then
+    if [[ -z $earlier ]]; then
         mkdir "$scratch/earlier"
         git archive "$earlier_commit" | tar -x -C "$scratch/earlier"
         (cd "$scratch/earlier" && build --target-dir built)
         earlier=$scratch/earlier/built/release/$1
     fi
-    if [[ $release -gt 5 || -n $earlier ]] && [[ -z $earlier || $(release_of "$earlier") != $((release - 1)) ]]; then
+    if [[ $(release_of "$earlier") != $((release - 1)) ]]; then
         echo "The package of release $release needs the binary of release $((release - 1)). Set earlier_commit in deploy/releases.sh." >&2
         exit 2
     fi
     install -D -m 755 "$binary" "$scratch/lib/$release/tidewater"
-    [[ -z $earlier ]] || install -D -m 755 "$earlier" "$scratch/lib/$((release - 1))/tidewater"
+    install -D -m 755 "$earlier" "$scratch/lib/$((release - 1))/tidewater"
     mkdir -p "$out"
 }

@@ -118,7 +118,7 @@ fn the_page_on_staging_rehearses_a_whole_switch() {
     let root = tempfile::tempdir().unwrap();
     let page = script(include_str!("../docs/staging.md"));
     let transcript = run(&format!("export TMPDIR=$PWD\n{page}"), root.path());
-    for line in ["is staged at 3 of 4 members", "needs release 7", "Release 7 is in service."] {
+    for line in ["is staged at 3 of 4 members", "needs release 8", "Release 8 is in service."] {
         assert!(transcript.contains(line), "{line}\n{transcript}");
     }
     assert_eq!(transcript.lines().filter(|line| *line == "Stopped.").count(), 4);
