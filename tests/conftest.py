@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from consortium import Consortium
-from releases import BEFORE_STAGING, Package, built
+from releases import Package
 
 CLONE_NEWNET = 0x4000_0000
 SIOCSIFFLAGS = 0x8914
@@ -40,12 +40,6 @@ def own_network() -> Iterator[None]:
             yield
         finally:
             assert libc.setns(shared.fileno(), CLONE_NEWNET) == 0
-
-
-@pytest.fixture
-def old_release(consortium: Consortium) -> None:
-    """The nodes run version 0.3.0 until they are upgraded."""
-    consortium.binary = str(built(BEFORE_STAGING))
 
 
 @pytest.fixture

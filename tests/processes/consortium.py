@@ -65,11 +65,7 @@ class Node:
         self.process: subprocess.Popen[bytes] | None = None
 
     def command(self, *arguments: object) -> list[str]:
-        words = list(map(str, arguments))
-        # An earlier release has no such option.
-        if self.binary != "tidewater" and "--layout" in words:
-            del words[words.index("--layout") : words.index("--layout") + 2]
-        return [self.binary, "--folder", str(self.folder), *words]
+        return [self.binary, "--folder", str(self.folder), *map(str, arguments)]
 
     def run(self, *arguments: object) -> Done:
         return subprocess.run(
@@ -128,9 +124,7 @@ class Node:
 
     def ready(self) -> None:
         """Waits until it takes commands. It may not have caught up."""
-        # An earlier release has no such option, and waits for no more.
-        until = ["--until", "active"] if "--until" in self.ok("status", "--help") else []
-        self.ok("status", "--wait", *until, "--timeout", 30)
+        self.ok("status", "--wait", "--until", "active", "--timeout", 30)
 
     def kill(self) -> None:
         if self.process:
@@ -171,8 +165,7 @@ class Consortium:
 
     @property
     def currency(self) -> list[object]:
-        """The option for the terms' currency, unless an earlier release began their series."""
-        return ["--currency", "USD"] if self.binary == "tidewater" else []
+        return ["--currency", "USD"]
 
     @property
     def clearing(self) -> list[object]:
@@ -204,10 +197,10 @@ class Consortium:
 
     def add(self, name: str) -> Node:
         node, at = self.adopt(name), self.free_address()
-        # An earlier release has no such option, and no other kind of port.
-        plain = ["--plain"] if self.binary == "tidewater" else []
         card, listen = self.relayed.get(name, (at, at))
-        node.ok("init", "--name", name, "--address", card, "--listen", listen, "--api", at, *plain)
+        node.ok(
+            "init", "--name", name, "--address", card, "--listen", listen, "--api", at, "--plain"
+        )
         node.configure(compute_threads="2")
         return node
 
@@ -242,14 +235,6 @@ class Consortium:
             tar.extraction_filter = getattr(tarfile, "fully_trusted_filter", None)
             tar.extractall(self.root)
         return [self.adopt(name).let_go() for name in BANKS]
-
-    def upgrade(self) -> None:
-        """Starts every node again, with today's binary, which may interrupt any night."""
-        for node in self.nodes:
-            node.kill()
-            node.binary = "tidewater"
-            node.let_go()
-        start(self.nodes)
 
     def propose(self, proposer: Node, *change: object) -> list[object]:
         """The next roster, as arguments of `roster approve` and `join`."""

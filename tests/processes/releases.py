@@ -7,14 +7,15 @@ import subprocess
 import time
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
-from consortium import BANKS, PATIENCE, Consortium, Done, Node, each, soon, utc
+from consortium import BANKS, PATIENCE, Consortium, Done, Node, each, soon, start, utc
 
-LAST_RELEASE, LAST_OUTSIDER = "tidewater-0.4.0", "tidewater-outsider-0.4.0"
-PACKAGED = "tidewater-0.4.1"
+LAST_RELEASE, LAST_OUTSIDER = "tidewater-0.5.0", "tidewater-outsider-0.5.0"
+PACKAGED = "tidewater-0.5.1"
 """The build of the last release that this one's package has."""
-BEFORE_STAGING = "tidewater-0.3.0"
-"""The last release that ends on a flag day."""
+RELEASE_FIVE = "tidewater-0.4.2"
+"""Folders of release 5 need it for their switch to release 6."""
 SEVEN = [*BANKS, "elm", "fir", "ginkgo"]
 LAST_END = 25 * 60
 """A test run ends this long after its approved time at the latest."""
@@ -27,9 +28,13 @@ def built(name: str) -> Path:
     return Path(path)
 
 
+def manifest(binary: str) -> Any:
+    """What a binary says of its release."""
+    return json.loads(subprocess.check_output([built(binary), "upgrade", "probe"]))
+
+
 def number(binary: str) -> int:
-    """The release that a binary says it is."""
-    return int(json.loads(subprocess.check_output([built(binary), "upgrade", "probe"]))["release"])
+    return int(manifest(binary)["release"])
 
 
 OWN = number("tidewater")
@@ -65,6 +70,11 @@ class Package:
         self.link.with_suffix(".new").replace(self.link)
         return path
 
+    def go_back_to(self, build: str) -> None:
+        """Adds this build of the last release, which is then `tidewater` and makes new folders."""
+        self.link.unlink()
+        self.link.symlink_to(self.place(f"lib/{OWN - 1}", built(build)))
+
     def wrap(self, release: int, **commands: str) -> Path:
         """Installs a script that notes its calls, with these lines for `probe` or `test_run`."""
         real = self.place(f"real/{release}", self.lab)
@@ -93,6 +103,28 @@ def approve(nodes: Sequence[Node], *options: object, release: int = NEXT, ago: f
 
 def wait(nodes: Sequence[Node], release: int = NEXT) -> None:
     each(lambda node: node.ok("upgrade", "wait", release), nodes)
+
+
+def switch_to(release: int, ready: Sequence[Node], *options: object) -> None:
+    """These nodes, of which three must pass, switch now by their own clock."""
+    stage(ready, release)
+    at = utc("%FT%TZ", ready[0].json("status")["now_unix_ms"] / 1000)
+    approval = ["upgrade", "approve", release, "--at", at, "--need", 3, "--force"]
+    each(lambda node: node.ok(*approval, *options), ready)
+    wait(ready, release)
+
+
+def convert(consortium: Consortium, package: Package, case: str) -> list[Node]:
+    """Takes recorded folders of one of the first four releases to this one, by way of the last."""
+    package.place(f"lib/{OWN - 1}", built(PACKAGED))
+    consortium.binary = str(package.root / f"lib/{OWN - 1}/tidewater")
+    start(nodes := consortium.unpack(case))
+    each(lambda node: node.ok("status", "--wait"), nodes)
+    switch_to(OWN, nodes)
+    consortium.binary = "tidewater"
+    for node in nodes:
+        node.binary = "tidewater"
+    return nodes
 
 
 def refusals(nodes: Sequence[Node]) -> list[Done]:

@@ -86,64 +86,6 @@ def restore_folder(node: Node) -> None:
     node.folder.with_suffix(".whole").rename(node.folder)
 
 
-@pytest.mark.usefixtures("old_release")
-def test_an_old_job_undoes_no_ending_of_what_the_upgrade_imported(consortium: Consortium) -> None:
-    alder, *_ = nodes = consortium.found()
-    jobs: list[list[object]] = [
-        [*order("nightly", time.time() + 3000), *consortium.clearing],
-        ["token", "new", "job"],
-    ]
-    for job in jobs:
-        alder.ok(*job)
-    consortium.night("night", nodes)
-    consortium.upgrade()
-    assert soon(lambda: "not seen" not in alder.ok("token", "list"), 60)
-    alder.ok("schedule", "clear", "nightly")
-    alder.ok("token", "revoke", "job")
-    for job in jobs:
-        assert (
-            '"taken"'
-            in alder.run(*job, *(["--currency", "USD"] if job is jobs[0] else []), "--json").stderr
-        )
-
-
-@pytest.mark.usefixtures("old_release")
-def test_a_restore_revives_no_only_token_that_was_revoked_before_the_upgrade(
-    consortium: Consortium,
-) -> None:
-    alder, *_ = nodes = consortium.found()
-    token = alder.token("read")
-    back_up_folder(alder)
-    alder.ok("token", "revoke", "weak")
-    consortium.upgrade()
-    consortium.night("night", nodes)
-    restore_folder(alder)
-    start([alder])
-    assert "Bearer" in alder.answer("--token-file", token, "results").stderr
-
-
-@pytest.mark.usefixtures("old_release")
-@pytest.mark.parametrize("has_nights", [False, True])
-def test_a_backup_that_is_upgraded_at_once_revives_no_token(
-    consortium: Consortium, has_nights: bool
-) -> None:
-    alder, *_ = nodes = consortium.found()
-
-    def night(name: str) -> None:
-        if has_nights:
-            consortium.night(name, nodes)
-
-    token = alder.token("read")
-    night("first")
-    back_up_folder(alder)
-    alder.ok("token", "revoke", "weak")
-    night("second")
-    restore_folder(alder)
-    consortium.upgrade()
-    night("third")
-    assert "Bearer" in alder.answer("--token-file", token, "results").stderr
-
-
 @pytest.mark.parametrize("changes_roster", [False, True])
 def test_a_restored_folder_revives_no_revoked_token(
     consortium: Consortium, changes_roster: bool

@@ -1,61 +1,76 @@
 """The staged switch from the last release's own binaries to this build.
 
-The folders are those that it recorded. `run_a_series` in `tests/golden/folders/record.py` tells
-their story.
+The folders are those that it recorded. `run_a_series` and `Extras` in
+`tests/golden/folders/record.py` tell their story.
 """
 
 import json
-import os
+import re
 import shutil
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 import pytest
 from clock import Clock
-from consortium import PATIENCE, UNAVAILABLE, Consortium, Node, each, soon, start, utc
+from consortium import PATIENCE, Consortium, Node, each, order, soon, start, utc
 from releases import (
     LAST_OUTSIDER,
     LAST_RELEASE,
     OWN,
     PACKAGED,
+    RELEASE_FIVE,
     Package,
     built,
     is_outdated,
     logs,
+    manifest,
     release_of,
     stage,
+    switch_to,
     version,
     wait,
 )
-from steps import running
 from test_kept import held, table
 from test_staging_faults import back_up, kills_at_syncs, restore
 
 pytestmark = pytest.mark.usefixtures("own_network")
 
-LAST, REFUSED, TIMEOUT, OUTDATED = OWN - 1, 4, 5, 7
-NETS = ["acme/fx,1170.80", "acme/rates,0.00", "zen/fx,-8.00"]
-"""Of the recorded books of the four banks and the filer."""
+LAST, REFUSED, OUTDATED = OWN - 1, 4, 7
+SERVES_THE_LAST_RELEASE = manifest("tidewater")["clients_from"] <= LAST
+"""Whether outsiders may stay on the last release after the switch."""
+NETS = ["acme/fx,2371.30", "acme/rates,7.25", "zen/fx,-19.50"]
+"""Of the recorded books of the four banks and the two filers."""
+PORTS = range(19414, 19418)
+"""Those of the recorded listeners."""
 
 
 class Recorded:
     """A recorded consortium with this build's package, soon after its first night."""
 
-    def __init__(self, consortium: Consortium, package: Package, clock: Clock, case: str) -> None:
+    def __init__(
+        self, consortium: Consortium, package: Package, clock: Clock, case: str, build: str
+    ) -> None:
         self.consortium, self.root, self.clock = consortium, consortium.root, clock
-        package.place(f"lib/{LAST}", built(LAST_RELEASE))
+        package.place(f"lib/{LAST}", built(build))
         self.nodes = consortium.unpack(case)
         each(lambda node: node.configure(compute_threads="2"), self.nodes)
-        self.via = [f"--via=http://127.0.0.1:{port}" for port in range(19414, 19418)]
+        self.via = [f"--via=http://127.0.0.1:{port}" for port in PORTS]
         # The outsiders have this build's wheel, which runs the last release until the switch.
         package.place(f"wheel/{LAST}", built(LAST_OUTSIDER))
         wheel = str(package.place(f"wheel/{OWN}", built("tidewater-outsider")))
-        self.fund, self.supervisor, self.publisher = (
-            Node(self.root / name, wheel) for name in ["fund", "supervisor", "sec"]
-        )
+        self.outsiders = [
+            Node(self.root / name, wheel) for name in ["fund", "trust", "supervisor", "sec"]
+        ]
+        self.fund, self.trust, self.supervisor, self.publisher = self.outsiders
         self.cutoffs: dict[str, int] = json.loads((self.root / "nights.json").read_text())
         self.nights = list(self.cutoffs)
+        self.keeps = case != "sixth-unkept"
         clock.move(self.cutoffs[self.nights[0]] + 600)
+
+    def sessions_of(self, night: str) -> list[str]:
+        """A night, and that of the series which reads it."""
+        return [night, night.replace("nightly", "rolling")] if self.keeps else [night]
 
     def seen_by(self, node: Node) -> dict[str, str]:
         """The bank's tables, reports and receipts of the recorded sessions, which all verify."""
@@ -63,7 +78,7 @@ class Recorded:
         shutil.rmtree(out, ignore_errors=True)
         clearing = ["monday", self.nights[0]]
         filed = [*clearing, "tuesday", "wide", "wrapping"]
-        for name in [*filed, "query", self.nights[0].replace("nightly", "rolling")]:
+        for name in {*filed, *self.sessions_of(self.nights[0]), *["query"] * self.keeps}:
             node.ok("result", name, "--wait", "--out", out / name)
             node.ok("verify", out / name)
         for name in clearing:
@@ -82,9 +97,9 @@ class Recorded:
         each(lambda node: node.ok(*approval), nodes)
 
     def close(self, night: str, nodes: Sequence[Node], nets: list[str]) -> None:
-        """Passes a night's cut-off. Its reader gets these nets, and its filer a proof."""
+        """Passes a night's cut-off. Its reader gets these nets, and its filers their proofs."""
         self.clock.set(self.cutoffs[night] + 1, nodes)
-        for name in [night, night.replace("nightly", "rolling")]:
+        for name in self.sessions_of(night):
             each(lambda node, name=name: node.ok("result", name, "--wait"), nodes)
         self.outsiders_have(night, nets)
 
@@ -92,21 +107,30 @@ class Recorded:
         shutil.rmtree(out := self.root / "fetched")
         self.supervisor.ok("reader", "fetch", night, "--wait", "--out", out, *self.via)
         assert (out / "nets.csv").read_text().splitlines()[1:] == nets
-        assert soon(lambda: f"counted in {night}" in self.file_for_the_fund(night), PATIENCE)
-        book = ["--book", self.root / "fund.csv"]
-        self.fund.ok("filer", "report", night, *book, "--out", out / "report.csv", *self.via)
+        for filer, book in [(self.fund, "fund.csv"), (self.trust, "export.csv")]:
+            repeat = partial(self.file, filer, night)
+            assert soon(lambda repeat=repeat: f"counted in {night}" in repeat(), PATIENCE)
+            own = ["--book", self.root / book]
+            filer.ok("filer", "verify", night, *own)
+            filer.ok("filer", "report", night, *own, "--out", out / f"of-{book}", *self.via)
 
-    def file_for_the_fund(self, night: str) -> str:
-        return self.fund.ok(
-            "filer", "submit", self.root / "fund.csv", "--session", night, *self.via
+    def file(self, filer: Node, night: str) -> str:
+        """Files a filer's recorded book. That of `trust` is a correction, and needs its layout."""
+        book = ["export.csv", "--replace"] if filer is self.trust else ["fund.csv"]
+        return filer.ok(
+            "filer", "submit", self.root / book[0], *book[1:], "--session", night, *self.via
         )
 
     def ask(self, night: str, nodes: Sequence[Node]) -> list[str]:
-        """A new query's nets of a kept night."""
-        assert soon(lambda: all(held(node).get(night) for node in nodes), PATIENCE)
-        job = ["--program", self.root / "nets.tw", "--read", night]
-        self.consortium.open(f"of-{night}", nodes, job)
-        return table(nodes[-1], f"of-{night}", "net")
+        return ask(self.consortium, night, nodes)
+
+
+def ask(consortium: Consortium, night: str, nodes: Sequence[Node]) -> list[str]:
+    """A new query's nets of a kept night."""
+    assert soon(lambda: all(held(node).get(night) for node in nodes), PATIENCE)
+    job = ["--program", consortium.root / "nets.tw", "--read", night]
+    consortium.open(f"of-{night}", nodes, job)
+    return table(nodes[-1], f"of-{night}", "net")
 
 
 @pytest.fixture
@@ -114,31 +138,47 @@ def clock(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Clock:
     return Clock(monkeypatch, tmp_path)
 
 
+def take_the_bug_fix_build(package: Package, nodes: Sequence[Node]) -> None:
+    package.place(f"packaged/{LAST}", built(PACKAGED))
+    packaged = str(package.place(f"packaged/{OWN}", package.bank))
+    for node in nodes:
+        node.binary = packaged
+
+
 @pytest.mark.parametrize(
-    ("kills", "mixed"),
-    [(False, False), (True, False), (True, True)],
-    ids=["healthy", "kills", "mixed-builds"],
+    ("case", "packaged", "kills"),
+    [
+        ("sixth-unkept", [], True),
+        ("sixth-unkept", [0, 2, 3], True),
+        ("sixth-settled", [0, 1, 2, 3], True),
+        ("sixth-settled", [0, 1, 2, 3], False),
+    ],
+    ids=["first-build", "mixed-builds", "kept-nights", "healthy"],
 )
 def test_a_series_and_its_outsiders_go_on_and_nothing_is_lost(
-    consortium: Consortium, package: Package, clock: Clock, kills: bool, mixed: bool
+    consortium: Consortium,
+    package: Package,
+    clock: Clock,
+    case: str,
+    packaged: list[int],
+    kills: bool,
 ) -> None:
-    old = Recorded(consortium, package, clock, "fifth-settled")
+    old = Recorded(consortium, package, clock, case, LAST_RELEASE)
     alder, birch, cedar, dogwood = nodes = old.nodes
-    ready, (first, second, _) = nodes[:3], old.nights
-    if mixed:
-        package.place(f"packaged/{LAST}", built(PACKAGED))
-        packaged = str(package.place(f"packaged/{OWN}", package.bank))
-        for node in [alder, cedar, dogwood, old.supervisor]:
-            node.binary = packaged
+    ready, (first, second, third) = nodes[:3], old.nights
+    take_the_bug_fix_build(package, [nodes[index] for index in packaged])
     start(nodes)
-    before = each(old.seen_by, nodes)
+    before, audited = each(old.seen_by, nodes), (alder.folder / "audit.log").read_text()
     old.outsiders_have(first, NETS)
-    assert release_of(old.fund) == release_of(old.supervisor) == LAST
+    assert {release_of(outsider) for outsider in old.outsiders} == {LAST}
     late_token = alder.token("read")
+    birch.ok(*order("cleared", old.cutoffs[third]), *consortium.clearing)
     stage(ready, OWN)
-    back_up(alder)
-    start([alder])
+    for node in [alder, birch]:
+        back_up(node)
+        start([node])
     alder.ok("token", "revoke", "weak")
+    birch.ok("schedule", "clear", "cleared")
 
     def strike(node: Node) -> None:
         steps = ["the test run is over", "a quorum has switched", f"Upgraded({OWN})"]
@@ -151,52 +191,65 @@ def test_a_series_and_its_outsiders_go_on_and_nothing_is_lost(
     if kills:
         each(strike, ready)
     wait(ready, OWN)
-    assert 'series=["nightly", "rolling"]' in alder.log.read_text()
+    assert re.search(r'series=\[.*"nightly"', alder.log.read_text())
     assert is_outdated(dogwood) and old.seen_by(dogwood) == before[3]
     stage([dogwood], OWN)
     wait([dogwood], OWN)
     assert each(old.seen_by, nodes) == before
-    # A filer that has only the last release's wheel sends nothing, and is told what to install.
-    stale = Node(old.fund.folder, str(package.place(f"stale/{LAST}", built(LAST_OUTSIDER))))
-    refused = stale.answer("filer", "submit", old.root / "fund.csv", "--session", second, *old.via)
-    assert refused.returncode == OUTDATED and version(OWN) in refused.stderr, refused
+    assert (alder.folder / "audit.log").read_text().startswith(audited)
+    assert "only its certificate" in birch.answer("result", "discarded").stderr
+    alder.ok("result", "discarded")
     old.outsiders_have(first, NETS)
-    assert old.ask(first, nodes) == NETS
+    if old.keeps:
+        assert old.ask(first, nodes) == NETS
 
-    # A backup of the last release's folder. Then a lost disk, and the records of that release.
-    restore(alder)
-    alder.start()
-    stage([alder], OWN)
-    wait([alder], OWN)
-    assert old.seen_by(alder) == before[0]
+    # Backups of the last release's folders. Then a lost disk, and the records of that release.
+    for node in [alder, birch]:
+        restore(node)
+        node.start()
+        stage([node], OWN)
+        wait([node], OWN)
+        node.ok("status", "--wait")
+        assert old.seen_by(node) == before[nodes.index(node)]
     alder.ok("--token-file", old.root / "ledger.token", "results")
     for token in [old.root / "revoked.token", late_token]:
         assert alder.answer("--token-file", token, "results").returncode == REFUSED
+    assert "no standing order" in birch.ok("schedule", "show", "cleared")
+    assert "negate = Side=Short" in alder.json("schedule", "show", "export")["layout"]
     cedar.lose_disk()
     start([cedar])
     cedar.ok("recover", "--key", cedar.folder / "keys/recovery.secret")
     assert old.seen_by(cedar) == before[2]
 
-    # This night was open at the switch.
+    # This night was open at the switch. Alder reads its book by a layout of the last release.
     each(lambda node: node.ok("watch", second, "--until", "open"), nodes)
-    consortium.file(second, nodes)
-    old.file_for_the_fund(second)
-    # So was the publication that awaited reviews, which the night after it takes.
+    alder.ok("submit", second, old.root / "export.csv", "--layout", old.root / "export-layout.txt")
+    consortium.file(second, nodes[1:])
+    old.file(old.trust, second)
+    # A filer that has only the last release's wheel is served, or else told what to install.
+    stale = Node(old.fund.folder, str(package.place(f"stale/{LAST}", built(LAST_OUTSIDER))))
+    filed = stale.answer("filer", "submit", old.root / "fund.csv", "--session", second, *old.via)
+    if SERVES_THE_LAST_RELEASE:
+        assert filed.returncode == 0, filed
+    else:
+        assert filed.returncode == OUTDATED and version(OWN) in filed.stderr, filed
+    old.file(old.fund, second)
+    # The publication that awaited reviews has crossed too, and the night after takes it.
     each(lambda node: node.ok("schedule", "review", "nightly", "--revision", 2, "--yes"), nodes)
     tables = ["--catalogue", old.root / "today.csv", "--register", old.root / "register.csv"]
     tables += ["--holidays-file", old.root / "holidays.txt", "--revision", 2]
     old.publisher.ok("publish", "nightly", *tables, *old.via)
-    old.close(second, nodes, ["acme/fx,1277.00", "acme/rates,0.00", "zen/fx,0.00"])
-    birch.ok("watch", old.nights[2], "--until", "open")
-    birch.ok("submit", old.nights[2], consortium.write("new.csv", "cell,amount\nzen/rates,50.00\n"))
-    assert {release_of(it) for it in [*nodes, old.fund, old.supervisor, old.publisher]} == {OWN}
-    assert (old.fund.folder / "filer.salt").exists()
+    old.close(second, nodes, ["acme/fx,3378.00", "acme/rates,14.50", "zen/fx,-23.00"])
+    birch.ok("watch", third, "--until", "open")
+    birch.ok("submit", third, consortium.write("new.csv", "cell,amount\nzen/rates,50.00\n"))
+    assert {release_of(node) for node in nodes} == {OWN}
+    assert SERVES_THE_LAST_RELEASE or set(map(release_of, old.outsiders)) == {OWN}
 
 
 def test_a_bank_that_was_killed_in_mid_night_needs_only_this_release(
     consortium: Consortium, package: Package, clock: Clock
 ) -> None:
-    old = Recorded(consortium, package, clock, "fifth-midnight")
+    old = Recorded(consortium, package, clock, "sixth-midnight", PACKAGED)
     *ready, dogwood = nodes = old.nodes
     second = old.nights[1]
     # It is alone, so it learns nothing.
@@ -204,9 +257,7 @@ def test_a_bank_that_was_killed_in_mid_night_needs_only_this_release(
     before = old.seen_by(dogwood)
     dogwood.kill()
     old.close(second, ready, NETS)
-    stage(ready, OWN)
-    old.approve(ready)
-    wait(ready, OWN)
+    switch_to(OWN, ready)
 
     shutil.rmtree(package.root / f"lib/{LAST}")
     start([dogwood])
@@ -219,13 +270,16 @@ def test_a_bank_that_was_killed_in_mid_night_needs_only_this_release(
 
 
 @pytest.mark.parametrize(
-    ("first", "build"), [(1, LAST_RELEASE), (2, LAST_RELEASE), (3, LAST_RELEASE), (1, PACKAGED)]
+    ("case", "build", "first"),
+    [
+        ("sixth-unkept", LAST_RELEASE, 1),
+        *(("sixth-settled", PACKAGED, first) for first in (1, 2, 3)),
+    ],
 )
 def test_a_recorded_folder_opens_whole_after_a_kill_at_each_write_of_the_switch(
-    consortium: Consortium, package: Package, clock: Clock, first: int, build: str
+    consortium: Consortium, package: Package, clock: Clock, case: str, build: str, first: int
 ) -> None:
-    old = Recorded(consortium, package, clock, "fifth-settled")
-    package.place(f"lib/{LAST}", built(build))
+    old = Recorded(consortium, package, clock, case, build)
     *others, dogwood = nodes = old.nodes
     start(nodes)
     before, old_store = old.seen_by(dogwood), dogwood.json("status")["roster"]
@@ -235,46 +289,29 @@ def test_a_recorded_folder_opens_whole_after_a_kill_at_each_write_of_the_switch(
     wait(others, OWN)
     for _ in kills_at_syncs(dogwood, OWN, old_store, first, old.root):
         assert old.seen_by(dogwood) == before
-    assert old.ask(old.nights[0], nodes) == NETS
+    if old.keeps:
+        assert old.ask(old.nights[0], nodes) == NETS
 
 
-def test_a_filers_key_alone_gets_no_label_of_the_last_release(
+def test_a_filers_key_alone_gets_no_label_of_release_five(
     consortium: Consortium, package: Package, clock: Clock
 ) -> None:
-    old = Recorded(consortium, package, clock, "fifth-settled")
-    night, book = old.nights[0], old.root / "fund.csv"
-    start(old.nodes)
-    stage(old.nodes, OWN)
-    old.approve(old.nodes)
-    wait(old.nodes, OWN)
-    thief = Node(old.root / "thief", old.fund.binary)
-    shutil.copytree(old.fund.folder, thief.folder, ignore=shutil.ignore_patterns("nights"))
-    proof = old.fund.folder / "nights" / night / "proof.json"
+    package.place("lib/5", built(RELEASE_FIVE))
+    package.place(f"lib/{LAST}", built(PACKAGED))
+    nodes, root = consortium.unpack("fifth-settled"), consortium.root
+    night, cutoff = next(iter(json.loads((root / "nights.json").read_text()).items()))
+    clock.set(cutoff + 600, nodes)
+    switch_to(LAST, nodes)
+    switch_to(OWN, nodes, "--revision", 2)
+    fund, thief = (Node(root / name, "tidewater-outsider") for name in ["fund", "thief"])
+    (fund.folder / "release").write_text(f"{OWN}\n")
+    shutil.copytree(fund.folder, thief.folder, ignore=shutil.ignore_patterns("nights"))
+    via = [f"--via=http://127.0.0.1:{port}" for port in PORTS]
+    submit = ["submit", root / "fund.csv", "--session", night]
+    proof = fund.folder / "nights" / night / "proof.json"
     assert not proof.exists()
-    assert f"counted in {night}" in old.file_for_the_fund(night) and proof.exists()
-    for command in [["submit", book, "--session", night], ["report", night]]:
-        done = thief.answer("filer", *command, *old.via)
+    assert f"counted in {night}" in fund.ok("filer", *submit, *via) and proof.exists()
+    for command in [submit, ["report", night]]:
+        done = thief.answer("filer", *command, *via)
         assert done.returncode == 1 and "only to the folder" in done.stderr, done
     assert not list(thief.folder.rglob(proof.name))
-
-
-def test_the_last_releases_filer_blames_no_listener_that_withholds_its_label(
-    consortium: Consortium, package: Package, clock: Clock
-) -> None:
-    old = Recorded(consortium, package, clock, "fifth-settled")
-    alder, night = old.nodes[0], old.nights[0]
-    start(old.nodes)
-    stage(old.nodes, OWN)
-    old.approve(old.nodes)
-    wait(old.nodes, OWN)
-    alder.kill()
-    os.mkfifo(pipe := old.root / "pipe.csv")
-    submit = ["filer", "submit", pipe, "--session", night, "--timeout", 30, old.via[0]]
-    with running(old.fund, *submit) as job:
-        # It reads the book once it has stopped seeking the night, and so asking for the release.
-        with pipe.open("w") as book:
-            start([alder])
-            book.write((old.root / "fund.csv").read_text())
-        assert job.wait(PATIENCE) in (UNAVAILABLE, TIMEOUT)
-    assert release_of(old.fund) == LAST
-    assert f"counted in {night}" in old.file_for_the_fund(night)

@@ -196,29 +196,6 @@ def test_a_filers_slip_of_units_is_refused(consortium: Consortium) -> None:
     assert "these figures" in fund.ok("filer", "verify", series.night, "--book", slip)
 
 
-@pytest.mark.usefixtures("old_release")
-def test_a_plain_job_goes_on_after_the_upgrade_with_a_drafted_layout(
-    consortium: Consortium,
-) -> None:
-    alder, birch, *_ = nodes = consortium.found()
-    consortium.night("night-2020-01-01", nodes[:1] + nodes[2:], book=consortium.book("400.00"))
-    cutoff = time.time() + 3600
-    each(lambda node: node.ok(*order("night", cutoff, 1, None), *consortium.clearing), nodes)
-    for node, unlaid in [(alder, []), (birch, ["night"])]:
-        check = Node(node.folder, "tidewater")
-        assert check.json("upgrade", "--check")["orders_without_layout"] == unlaid
-        assert ("layout new" in check.ok("upgrade", "--check")) == bool(unlaid)
-    consortium.upgrade()
-
-    night = f"night-{utc('%F', cutoff)}-rerun"
-    assert soon(lambda: alder.json("schedule", "show")["pending"] is False, 60)
-    assert "gross = amount=100..9999.99\n" in alder.json("schedule", "show")["layout"]
-    consortium.open(night, nodes)
-    assert "above its layout" in alder.answer("submit", night, consortium.book("10000.00")).stderr
-    alder.ok("submit", night, consortium.write("unended.csv", "cell,amount\nacme/fx,9999.99"))
-    assert "layout new" in birch.answer("submit", night, consortium.book("400.00")).stderr
-
-
 def test_a_layout_that_is_too_long_for_an_address_is_taken(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     consortium.open("monday", nodes)

@@ -6,7 +6,7 @@ import time
 from contextlib import ExitStack
 
 import pytest
-from consortium import CATALOGUE, PATIENCE, Consortium, Node, order, soon, start, utc
+from consortium import CATALOGUE, PATIENCE, Consortium, order, soon, start, utc
 from expected import expect
 from steps import await_leaving, paused, running
 
@@ -16,125 +16,6 @@ OVER_BANKS = """param limit[bank]: integer
 input exposure: integer in 0 .. 1000
 output over[bank]: integer = exposure > limit
 """
-
-
-class Timetable:
-    """An order whose night is due in a minute, and the nights before that one."""
-
-    def __init__(self, consortium: Consortium) -> None:
-        self.consortium = consortium
-        self.nodes = consortium.found()
-        self.cutoff = time.time() + 120
-
-    def name(self, days_ago: int) -> str:
-        return utc("nightly-%F", self.cutoff - 86400 * days_ago)
-
-    def job(self, limit: int) -> list[object]:
-        catalogue = f"cell,group,limit\nacme/fx,acme,{limit}\n"
-        return ["--catalogue", self.consortium.write(f"limit-{limit}.csv", catalogue)]
-
-    def run(self, days_ago: int, limit: int) -> None:
-        self.consortium.night(self.name(days_ago), self.nodes, self.job(limit))
-
-    def set(self, node: Node, limit: int) -> None:
-        node.ok(*order("nightly", self.cutoff), *self.job(limit))
-
-    def expect_the_backups_order_to_wait(self, node: Node) -> None:
-        node.lose_disk()
-        assert time.time() < self.cutoff - 60, "the night was due before the restore"
-        time.sleep(max(0, self.cutoff - 60 - time.time()))
-        start([node])
-        self.expect_the_order_to_wait(node)
-
-    def expect_the_order_to_wait(self, node: Node) -> None:
-        def is_approved() -> bool:
-            return bool(node.session(self.name(0)).get("approved"))
-
-        time.sleep(max(0, self.cutoff - 58 - time.time()))
-        assert soon(lambda: is_approved() or node.json("status")["scheduled"]["error"], 50)
-        expect(not is_approved(), "the order has proposed the old limit")
-
-
-@pytest.mark.usefixtures("old_release")
-def test_an_order_from_before_the_upgrade_does_not_bring_back_an_old_limit(
-    consortium: Consortium,
-) -> None:
-    timetable = Timetable(consortium)
-    alder = timetable.nodes[0]
-    timetable.set(alder, 1000)
-    timetable.run(2, 1000)
-    alder.back_up()
-    consortium.upgrade()
-    timetable.set(alder, 100)
-    timetable.run(1, 100)
-    timetable.expect_the_backups_order_to_wait(alder)
-
-
-def upgrade_a_backup(timetable: Timetable, has_run: bool) -> None:
-    """The bank cuts a limit after its backup, and restores that under the earlier release."""
-    alder = timetable.nodes[0]
-    timetable.run(2, 500)
-    timetable.set(alder, 1000)
-    alder.back_up()
-    start([alder])
-    timetable.set(alder, 100)
-    if has_run:
-        timetable.run(1, 100)
-    alder.lose_disk()
-    assert time.time() < timetable.cutoff - 60, "the night was due before the restore"
-    timetable.consortium.upgrade()
-    timetable.expect_the_order_to_wait(alder)
-
-
-@pytest.mark.usefixtures("old_release")
-def test_an_order_that_is_set_replaced_restored_and_upgraded_between_two_nights_waits(
-    consortium: Consortium,
-) -> None:
-    upgrade_a_backup(Timetable(consortium), has_run=False)
-
-
-@pytest.mark.usefixtures("old_release")
-def test_an_order_that_is_restored_before_the_upgrade_does_not_bring_back_an_old_limit(
-    consortium: Consortium,
-) -> None:
-    upgrade_a_backup(Timetable(consortium), has_run=True)
-
-
-@pytest.mark.usefixtures("old_release")
-def test_one_member_cannot_undo_a_regrouping_that_the_upgrade_interrupted(
-    consortium: Consortium,
-) -> None:
-    alder, birch, *_ = nodes = consortium.found()
-    regrouped = consortium.write("new.csv", CATALOGUE.replace(",zen,", ",acme,"))
-    consortium.night("nightly-2020-01-01", nodes)
-    consortium.open("nightly-2020-01-02", nodes, ["--catalogue", regrouped])
-    consortium.file("nightly-2020-01-02", nodes)
-    far = order("nightly", time.time() + 7200)
-    alder.ok(*far, *consortium.clearing)
-    for node in nodes[1:]:
-        node.ok(*far, *consortium.clearing, "--follow", "alder")
-    consortium.upgrade()
-    assert soon(lambda: not any(it.json("schedule", "show")["pending"] for it in nodes), 60)
-    due = [*order("nightly", time.time() + 3600, lead_minutes=61), "--follow", "alder"]
-    alder.ok(*due, *consortium.clearing)
-    birch.ok(*due)
-    assert soon(lambda: birch.json("status")["sessions"], 60)
-    birch.ok("terms", birch.json("status")["sessions"][0]["name"], "--out", consortium.root / "it")
-    approved = (consortium.root / "it" / "catalogue.csv").read_text()
-    expect(approved == regrouped.read_text(), "it went back on one member's word")
-
-
-@pytest.mark.usefixtures("old_release")
-def test_an_order_that_was_cleared_before_the_upgrade_stays_so(consortium: Consortium) -> None:
-    timetable = Timetable(consortium)
-    alder = timetable.nodes[0]
-    timetable.set(alder, 1000)
-    alder.back_up()
-    start([alder])
-    alder.ok("schedule", "clear")
-    consortium.upgrade()
-    timetable.run(1, 1000)
-    timetable.expect_the_backups_order_to_wait(alder)
 
 
 def test_an_outdated_table_over_the_banks_hides_no_order(consortium: Consortium) -> None:

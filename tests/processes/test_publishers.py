@@ -20,10 +20,10 @@ from consortium import (
     each,
     order,
     soon,
-    start,
     switch,
 )
 from manual import blocks, sh
+from releases import Package, convert
 from test_readers import listen
 
 import tidewater
@@ -197,10 +197,10 @@ def test_a_newcomers_order_needs_no_file_and_waits_for_its_joining(consortium: C
 
 @pytest.mark.usefixtures("own_network")
 def test_recorded_followers_run_their_next_night_with_no_command(
-    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+    consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    nodes, clock = consortium.unpack("fourth-following"), Clock(monkeypatch, consortium.root)
-    start(nodes)
+    clock = Clock(monkeypatch, consortium.root)
+    nodes = convert(consortium, package, "fourth-following")
     cutoff = nodes[0].json("results")[0]["cutoff_unix_s"]
     cutoff += DAY * (2 + max(0, time.time() - cutoff) // DAY)
     # The others need Alder, whose order names no publisher.
@@ -210,29 +210,6 @@ def test_recorded_followers_run_their_next_night_with_no_command(
     out = run_night(nodes, consortium.book("300.00"), clock, cutoff + 1)
     assert json.loads((out / "report.json").read_text())["publication"]["revision"] == 0
     assert "27500" in (out / "evidence.json").read_text()
-
-
-@pytest.mark.usefixtures("old_release")
-def test_upgraded_followers_need_no_command_although_their_limits_differ(
-    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    alder, *followers = nodes = consortium.found()
-    far = order("nightly", cutoff := time.time() + 7200, lead_minutes=60)
-    last = consortium.write("last.csv", CATALOGUE.replace("250", "275"))
-    consortium.night("nightly-2020-01-01", nodes, ["--catalogue", last])
-    alder.ok(*far, "--catalogue", consortium.write("new.csv", CATALOGUE.replace("250", "300")))
-    for percent, node in enumerate(followers):
-        node.ok(*far, *consortium.clearing, "--follow", "alder", "--max-change-percent", percent)
-    consortium.upgrade()
-    assert soon(lambda: len(alder.json("status")["scheduled"]["differing"]) == 3, PATIENCE)
-    daily = alder.run(*far, "--catalogue", last)
-    assert daily.returncode == 2 and "--follow alder" in daily.stderr
-    nodes.pop().kill()
-    Clock(monkeypatch, consortium.root).set(cutoff - 3000, nodes)
-    name = alder.json("status")["scheduled"]["name"]
-    consortium.file(name, nodes)
-    alder.ok("terms", name, "--out", consortium.root / "terms")
-    assert (consortium.root / "terms" / "catalogue.csv").read_text() == last.read_text()
 
 
 def test_a_publisher_that_gives_up_is_told_that_only_a_quorums_check_is_missing(

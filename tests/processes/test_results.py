@@ -94,18 +94,6 @@ def test_a_night_that_ends_during_the_command_is_not_saved_without_tables(
     expect((out / "groups.csv").exists(), saved.stderr)
 
 
-@pytest.mark.usefixtures("old_release")
-def test_an_old_report_no_longer_compares_two_series(consortium: Consortium) -> None:
-    alder, *_ = nodes = consortium.found()
-    consortium.night("tier1-1", nodes, book=consortium.book("300.00"))
-    consortium.night("tier2-1", nodes, book=consortium.book("100.00"))
-    alder.ok("report", "tier2-1")
-
-    consortium.upgrade()
-    changes = [row["change"] for row in alder.json("report", "tier2-1", "--show", "all")["rows"]]
-    expect("cured" not in changes, "it calls the other series' breach cured")
-
-
 def test_a_trend_and_a_group_are_alike_in_the_command_and_in_python(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     for night, amount in enumerate(["100.00", "300.00", "200.00"]):
@@ -134,39 +122,9 @@ def test_a_trend_and_a_group_are_alike_in_the_command_and_in_python(consortium: 
     assert "no earlier night to compare with" in alder.ok("report", "night-0", "--show", "changes")
 
 
-@pytest.mark.usefixtures("old_release")
-def test_an_upgrade_keeps_a_reports_positions_and_mends_its_changes(consortium: Consortium) -> None:
-    alder, *_, dogwood = nodes = consortium.found()
-    consortium.night("night-1", nodes)
-    dogwood.kill()
-    for name in ("night-2", "night-3"):
-        consortium.night(name, nodes[:3])
-    assert alder.json("report", "night-3")["rows"] == []
-    before = alder.json("report", "night-2", "--show", "all")["rows"]
-
-    consortium.upgrade()
-    assert alder.json("report", "night-2", "--show", "all")["rows"] == before
-    rows = alder.json("report", "night-3")["rows"]
-    assert [row["change"] for row in rows] == ["unconfirmed"] * 2 and rows[0]["own"] == "300.00"
-    warnings = alder.json("report", "night-1", "--group", "acme")["warnings"]
-    assert [warning["kind"] for warning in warnings] == ["unknown-positions"]
-
-
 def test_a_name_cannot_turn_the_terminals_figures_around(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     catalogue = consortium.write("turned.csv", "cell,group,limit\nacme/fx,a\u202eb,1.00\n")
     consortium.night("night", nodes, ["--catalogue", catalogue])
     assert "a\ufffdb" in alder.ok("report") and "\u202e" not in alder.ok("report")
     assert alder.json("report")["rows"][0]["group"] == "a\u202eb"
-
-
-@pytest.mark.usefixtures("old_release")
-def test_an_old_drafts_job_is_no_late_correction(consortium: Consortium) -> None:
-    alder, *_ = nodes = consortium.found()
-    consortium.open("monday", nodes)
-    consortium.file("monday", nodes)
-    consortium.file("monday", [alder], consortium.book("400.00"))
-    consortium.finish("monday", nodes)
-    consortium.upgrade()
-    assert alder.answer("submit", "monday", consortium.book("300.00")).returncode == 4
-    assert alder.json("report", "monday")["warnings"] == []

@@ -1,12 +1,9 @@
-"""A series of the last release neither stops at the switch, nor keeps tables that may be wrong."""
+"""A series crosses the switch from the last release with its tables, nights and votes."""
 
 import pytest
 from consortium import CATALOGUE, Consortium, Node, each, utc
-from releases import LAST_RELEASE, OWN, Package, built, is_outdated, stage, wait
-from test_series_terms import CUTOFF, DAY, TONIGHT, Series, is_open, scheduled, state
-
-CHECK_FAILED = 6
-GROUP_LIMITS = "cell,group,limit,group_limit\n"
+from releases import LAST_RELEASE, OWN, Package, built, stage, switch_to, wait
+from test_series_terms import CUTOFF, DAY, TONIGHT, Series, is_open, state
 
 
 @pytest.fixture
@@ -18,17 +15,14 @@ def series(consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyP
         return Series(consortium, monkeypatch)
 
 
-def vote(series: Series, revision: int = 1) -> list[int]:
-    """Three banks approve the switch. It gives how their waits for it end."""
-    at = utc("%FT%TZ", series.alder.json("status")["now_unix_ms"] / 1000)
-    options = ["--at", at, "--need", 3, "--force", "--revision", revision]
-    each(lambda node: node.ok("upgrade", "approve", OWN, *options), series.nodes[:3])
-    return each(lambda node: node.answer("upgrade", "wait", OWN).returncode, series.nodes[:3])
-
-
 def switch(series: Series) -> None:
-    stage(series.nodes[:3], OWN)
-    assert vote(series) == [0] * 3
+    """Three banks switch, and the fourth is gone, so each of the three is needed."""
+    switch_to(OWN, series.nodes[:3])
+    series.nodes.pop().kill()
+
+
+def follow(series: Series) -> None:
+    series.follow(*series.consortium.clearing, "--max-change-percent", 100)
 
 
 def publish(series: Series, limit: str) -> None:
@@ -36,40 +30,15 @@ def publish(series: Series, limit: str) -> None:
     assert series.publish("--catalogue", path).returncode == 0
 
 
-def is_held(node: Node) -> bool:
-    assert not is_open(node)
-    return "in force at the switch" in (scheduled(node)["error"] or "")
-
-
-def test_no_bank_stages_while_a_series_may_have_tables_from_earlier_terms(series: Series) -> None:
-    (*ready, absent), write = series.nodes, series.consortium.write
-    terms = ["--follow", "alder", "--currency", "USD", "--disclose"]
-    series.order(*terms, "alerts")
-    series.publish("--catalogue", series.consortium.catalogue)
-    series.review()
-    series.until(lambda node: state(node)["reviewed"] == 2)
-    # That release ignores these copies, and the next orders leave no trace of them.
-    coarse = ["--catalogue", write("coarse.csv", CATALOGUE.replace(",zen,", ",acme,"))]
-    series.order(*terms, "groups", *coarse, nodes=series.nodes[1:])
-    series.order(*terms, "groups")
-    series.until(lambda node: state(node)["reviewed"] == 2)
-    done = absent.answer("upgrade", "stage", OWN)
-    assert done.returncode == CHECK_FAILED and "fresh review" in done.stderr, done
-    absent.kill()
-
-    series.become_due(ready)
-    series.until(lambda node: node.session("n-2030-01-01").get("phase") == "open", ready)
-    each(lambda node: node.ok("cancel", "n-2030-01-01"), ready)
-    series.publish(*coarse)
-    series.review()
-    series.until(lambda node: state(node)["reviewed"] == series.revision, ready)
-    switch(series)
-    # Its ledger never gets that review.
-    absent.start()
-    assert is_outdated(absent)
-    stage([absent], OWN)
-    wait([absent], OWN)
-    series.until(lambda node: state(node)["reviewed"] == series.revision)
+def run_night(series: Series, day: int) -> tuple[int, int]:
+    """Gives the revision and the age of the tables in the night's report."""
+    name, cutoff = f"n-2030-01-{day:02}", CUTOFF + (day - 1) * DAY
+    series.clock.set(cutoff - 3000, series.nodes)
+    series.until(lambda node: node.session(name).get("phase") == "open")
+    series.consortium.file(name, series.nodes)
+    series.clock.set(cutoff + 1, series.nodes)
+    said = series.alder.json("report", name, "--wait")["publication"]
+    return said["revision"], said["age"]
 
 
 def test_a_program_of_the_banks_own_keeps_its_tables(series: Series) -> None:
@@ -79,101 +48,51 @@ def test_a_program_of_the_banks_own_keeps_its_tables(series: Series) -> None:
     series.follow(*job(1), "--allow", "a", "--max-change-percent", 100)
     assert series.publish(*job(2)).returncode == 0
     switch(series)
-    series.nodes.pop().kill()
     series.become_due()
     assert series.opened_on("parameters.csv") == "a\n2\n"
-    review = series.alder.answer("schedule", "review", "n", "--revision", 2, "--yes")
-    assert review.returncode == 2 and "which program" in review.stderr
-    for value, code in [(2, 0), (3, 4)]:
-        assert series.alder.answer("publish", "n", "--revision", 2, *job(value)).returncode == code
+    series.alder.ok("publish", "n", "--revision", 2, *job(2))
     assert series.publish(*job(3)).returncode == 0
     assert not state(series.alder)["equivocation"]
 
 
-def test_a_publication_that_now_needs_reviews_stops_a_staging_and_waits_for_them(
+def test_an_open_night_keeps_its_tables_despite_newer_ones_and_one_vote_to_cancel(
     series: Series,
 ) -> None:
-    def job(kind: str, limit: int) -> list[object]:
-        lines = "axis kind\nparam limit[kind]: integer\nparam weight[kind]: integer"
-        table = f"kind,limit,weight\n{kind},{limit},1\n"
-        return series.program(lines, table, to=" + sum(limit * weight, kind)")
-
-    series.follow(*job("jan", 1000), "--allow", "kind,limit", "--max-change-percent", 100)
-    stage(series.nodes, OWN)
-    assert series.publish(*job("feb", 50)).returncode == 0
-    series.until(lambda node: state(node)["in_force"] == 2)
-    late = series.nodes.pop()
-    done = late.answer("upgrade", "stage", OWN)
-    assert done.returncode == CHECK_FAILED and "fresh review" in done.stderr, done
-    late.kill()
-    assert vote(series) == [0] * 3
-    series.become_due()
-    series.until(is_held)
-    assert series.alder.answer("publish", "n", "--revision", 2, *job("feb", 50)).returncode == 4
-    assert series.publish(*job("feb", 50)).returncode == 4
-    series.review()
-    series.until(is_open)
-    series.alder.ok("terms", TONIGHT, "--out", series.consortium.root / "terms")
-    tables = [it.read_text() for it in (series.consortium.root / "terms").glob("*.csv")]
-    assert "kind,limit,weight\nfeb,50,1\n" in tables
-
-
-@pytest.mark.parametrize("ends_by", ["review", "copies"])
-def test_a_night_that_was_open_waits_for_the_measure_too(series: Series, ends_by: str) -> None:
-    def catalogue(moved: str, limit: str) -> list[object]:
-        rows = f"a,g,10,{limit}\nb,g,10,{limit}\nc,h,10,15\n"
-        rows += f"d,{moved},10,{limit if moved == 'g' else 15}\n"
-        return ["--catalogue", series.consortium.write("c.csv", f"{GROUP_LIMITS}{rows}")]
-
-    terms = ["--follow", "alder", "--currency", "USD", "--max-change-percent", 100]
-    series.follow(*terms[2:], *catalogue("h", "15"))
-    # A restart would stage again, so the night becomes due by itself.
-    series.clock.set(CUTOFF - 3600 - 45, series.nodes)
-    stage(series.nodes, OWN)
-    assert series.publish(*catalogue("g", "")).returncode == 0
-    series.until(is_open)
-    assert vote(series) == [0] * 3
-    wait(series.nodes, OWN)
-    series.until(is_held)
-    if ends_by == "review":
-        series.review()
-    else:
-        series.order(*terms, *catalogue("g", "16"), nodes=series.nodes[1:])
-    limit = {"review": "30.00", "copies": "16.00"}[ends_by]
-    assert f"d,g,10.00,{limit}" in series.opened_on("catalogue.csv")
-
-
-@pytest.mark.parametrize("is_newer", [False, True], ids=["same", "newer"])
-def test_a_night_that_was_open_is_reported_on_the_tables_that_it_runs_on(
-    series: Series, is_newer: bool
-) -> None:
-    series.follow(*series.consortium.clearing, "--max-change-percent", 100)
+    follow(series)
     publish(series, "260.00")
     series.become_due()
     series.until(is_open)
-    if is_newer:
-        publish(series, "270.00")
+    series.nodes[2].ok("cancel", TONIGHT)
+    publish(series, "270.00")
     switch(series)
-    series.nodes.pop().kill()
-    assert ("270.00" if is_newer else "260.00") in series.opened_on("catalogue.csv")
+    series.alder.ok("watch", TONIGHT, "--until", "open")
+    series.alder.ok("terms", TONIGHT, "--out", terms := series.consortium.root / "terms")
+    assert "260.00" in (terms / "catalogue.csv").read_text()
+    assert run_night(series, 1) == (series.revision - 1, 0)
+    assert run_night(series, 2) == (series.revision, 0)
+
+
+def test_a_night_that_is_over_a_week_late_opens_again_and_counts_once_in_the_age(
+    series: Series,
+) -> None:
+    follow(series)
+    series.become_due()
+    series.until(is_open)
+    _, age = run_night(series, 10)
+    switch(series)
+    series.until(is_open)
     series.consortium.file(TONIGHT, series.nodes)
-    series.clock.set(CUTOFF + 1, series.nodes)
-    said = series.alder.json("report", TONIGHT, "--wait")["publication"]
-    assert (said["revision"], said["age"]) == (series.revision, 0)
-    series.clock.set(CUTOFF + DAY - 3000, series.nodes)
-    series.until(lambda node: node.session("n-2030-01-02").get("phase") == "open")
-    series.consortium.file("n-2030-01-02", series.nodes)
-    series.clock.set(CUTOFF + DAY + 1, series.nodes)
-    assert series.alder.json("report", "n-2030-01-02", "--wait")["publication"]["age"] == 1
+    series.consortium.finish(TONIGHT, series.nodes)
+    assert run_night(series, 11)[1] == age + 1
 
 
 def extend(nodes: list[Node]) -> None:
     each(lambda node: node.ok("extend", TONIGHT, "--to", utc("%FT%TZ", CUTOFF + 3600)), nodes)
 
 
-def extend_and_switch(series: Series, voters: list[Node]) -> None:
-    """The night then opens on newer tables than these banks have voted on."""
-    series.follow(*series.consortium.clearing, "--max-change-percent", 100)
+@pytest.mark.parametrize("voters", [2, 4])
+def test_votes_to_extend_add_up_across_the_switch(series: Series, voters: int) -> None:
+    follow(series)
     publish(series, "260.00")
     # An extended night that is open would hold the switch back, so this one waits for it.
     stage(series.nodes, OWN)
@@ -181,27 +100,15 @@ def extend_and_switch(series: Series, voters: list[Node]) -> None:
     each(lambda node: node.ok("upgrade", "approve", OWN, *at), series.nodes)
     series.become_due()
     series.until(lambda node: node.session(TONIGHT).get("approved"))
-    extend(voters)
+    extend(series.nodes[:voters])
     publish(series, "270.00")
     series.clock.set(CUTOFF - 1800, series.nodes)
     wait(series.nodes, OWN)
-    assert "270.00" in series.opened_on("catalogue.csv")
-
-
-def test_a_night_that_is_built_again_keeps_its_extension(series: Series) -> None:
-    extend_and_switch(series, series.nodes)
-    assert series.alder.session(TONIGHT)["cutoff_unix_s"] == CUTOFF + 3600
-
-
-def test_a_night_that_is_over_a_week_late_is_built_again(series: Series) -> None:
-    series.follow(*series.consortium.clearing, "--max-change-percent", 100)
-    series.become_due()
-    series.until(is_open)
-    series.clock.set(CUTOFF + 9 * DAY - 7200, series.nodes)
-    switch(series)
-    series.nodes.pop().kill()
-    series.until(is_open)
-    series.consortium.file(TONIGHT, series.nodes)
+    assert "260.00" in series.opened_on("catalogue.csv")
+    if voters == 2:
+        assert series.alder.session(TONIGHT)["cutoff_unix_s"] == CUTOFF
+        extend(series.nodes[2:3])
+    series.until(lambda node: node.session(TONIGHT)["cutoff_unix_s"] == CUTOFF + 3600)
 
 
 def test_an_order_that_lags_passes_the_test_run(series: Series) -> None:
@@ -211,44 +118,13 @@ def test_an_order_that_lags_passes_the_test_run(series: Series) -> None:
     switch(series)
 
 
-def test_no_bank_stages_with_an_order_whose_wait_the_switch_would_end(series: Series) -> None:
+def test_an_order_that_waits_for_new_terms_goes_on_with_the_old_after_the_switch(
+    series: Series,
+) -> None:
     job = [*series.consortium.clearing, "--disclose"]
     series.order(*job, "cells")
     series.order(*job, "groups")
     series.order(*job, "alerts", "--until-agreed", nodes=[series.alder])
-    done = series.alder.answer("upgrade", "stage", OWN)
-    assert done.returncode == CHECK_FAILED and "cannot wait" in done.stderr, done
-    series.order(*job, "groups", nodes=[series.alder])
     switch(series)
-    series.nodes.pop().kill()
-    series.order(*job, "alerts", "--until-agreed", nodes=[series.alder])
     series.become_due()
     series.until(is_open)
-
-
-def test_terms_that_change_after_the_staging_stop_the_vote(series: Series) -> None:
-    terms, ready = ["--currency", "USD", "--disclose"], series.nodes[:3]
-    series.follow("--catalogue", series.consortium.catalogue, *terms, "alerts")
-    stage(ready, OWN)
-    series.order("--follow", "alder", *terms, "groups")
-    assert vote(series) == [4] * 3
-    series.follow("--catalogue", series.consortium.catalogue, *terms, "groups")
-    stage(ready, OWN)
-    assert vote(series, 2) == [0] * 3
-    series.until(lambda node: state(node)["in_force"] == series.revision, ready)
-
-
-def test_a_staging_outlasts_its_proof_and_a_restart(series: Series) -> None:
-    terms, (*ready, last) = ["--follow", "alder", "--currency", "USD"], series.nodes
-    series.order(*terms, nodes=ready[2:])
-    series.order(*terms, "--catalogue", series.consortium.catalogue, nodes=[*ready[:2], last])
-    series.until(lambda node: state(node)["in_force"] == 2)
-    stage(ready, OWN)
-    # A quorum's orders no longer have the tables.
-    series.order(*terms, nodes=[last])
-    assert last.answer("upgrade", "stage", OWN).returncode == CHECK_FAILED
-    last.kill()
-    series.clock.set(CUTOFF - 6000, ready)
-    series.until(lambda node: node.json("upgrade", "status")["staged_here"], ready)
-    assert vote(series) == [0] * 3
-    series.until(lambda node: state(node)["in_force"] == 2, ready)

@@ -11,8 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from consortium import PATIENCE, RECORDED, Consortium, Node, each, order, soon, start
+from consortium import PATIENCE, RECORDED, Consortium, Node, each, order, soon, start, switch
 from releases import (
+    LAST_RELEASE,
     NEXT,
     OWN,
     SEVEN,
@@ -312,3 +313,36 @@ def test_the_converted_archive_is_erased_while_a_result_is_awaited(
     converted = dogwood.folder / f"data/archive/release-{OWN}"
     assert soon(lambda: not converted.exists(), PATIENCE)
     assert dogwood.json("status")["readiness"] == "active"
+
+
+@pytest.mark.parametrize("release", [OWN, NEXT], ids=["to-this-release", "to-the-next"])
+def test_a_leaver_that_missed_two_rosters_and_an_upgrade_gets_its_results(
+    consortium: Consortium, package: Package, release: int
+) -> None:
+    if release == OWN:
+        package.go_back_to(LAST_RELEASE)
+    *stayers, leaver = nodes = consortium.found(SEVEN[:5])
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes)
+    old_store = leaver.folder / "data" / leaver.json("status")["roster"]
+    leaver.kill()
+    consortium.finish("monday", stayers)
+    consortium.rotate(stayers[0], stayers)
+    switch(consortium.propose(stayers[0], "--remove", "elm"), stayers, stayers)
+    without = stayers[0].json("status")["roster"]
+    package.install(release)
+    stage(stayers, release)
+    approve(stayers, release=release)
+    wait(stayers, release)
+    assert old_store.exists()
+
+    leaver.start()
+    assert soon(lambda: f"needs release {release}" in leaver.ok("status"), PATIENCE)
+    stage([leaver], release)
+    for trouble in [leaver.kill, leaver.lose_disk, leaver.kill]:
+        assert soon(lambda: leaver.run("result", "monday").returncode == 0, PATIENCE)
+        assert leaver.json("status")["handover"]["successor"] == without
+        assert len(json.loads((leaver.folder / "history.json").read_text())) == 4
+        assert not old_store.exists(), "its book and its shares are still there"
+        trouble()
+        leaver.start()

@@ -16,7 +16,6 @@ from releases import (
     SEVEN,
     Package,
     approve,
-    built,
     is_outdated,
     release_of,
     stage,
@@ -106,9 +105,7 @@ def test_the_owner_hears_what_a_check_that_passes_has_said(
 def found_on_the_last_release(
     consortium: Consortium, package: Package, build: str = LAST_RELEASE
 ) -> list[Node]:
-    last = package.place(f"lib/{OWN - 1}", built(build))
-    package.link.unlink()
-    package.link.symlink_to(last)
+    package.go_back_to(build)
     return consortium.found()
 
 

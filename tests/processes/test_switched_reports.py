@@ -8,9 +8,8 @@ from pathlib import Path
 import pytest
 from clock import Clock
 from consortium import PATIENCE, Consortium, Node, each, soon, start
-from releases import OWN, Package, shim
+from releases import OWN, Package, shim, switch_to
 from steps import DAY, REFUSED, warnings
-from test_packaged_release import switch_to_this_release
 from test_recovery import positions
 from test_staging_readiness import found_on_the_last_release
 
@@ -61,7 +60,7 @@ def test_a_breach_stays_unconfirmed_although_its_night_is_discarded(
     clock.move(time.time() - 10 * DAY)
     alder, *_ = nodes = found_on_the_last_release(consortium, package)
     discard_an_unconfirmed_breachs_night(consortium, nodes, clock)
-    switch_to_this_release(nodes)
+    switch_to(OWN, nodes)
     assert alder.json("report", "night-2")["previous"] == "night-1"
     without_the_last_bank(consortium, "night-4", nodes)
     for night in ["night-4", "night-3", "night-2"]:
@@ -96,12 +95,9 @@ def test_the_oldest_report_keeps_its_night_before_at_the_switch(
 
     rows = alder.json("report", "night-2", "--show", "all")["rows"]
     assert changes(alder, "night-2") == {*limits, "removed"}
-    switch_to_this_release(nodes)
+    switch_to(OWN, nodes)
     report = alder.json("report", "night-2", "--show", "all")
     assert report["previous"] == "night-1"
-    # Release 5 also said so if only the test was eased, and the job that would tell is gone.
-    for row in rows:
-        row["change"] = "unconfirmed" if row["change"] == "cured" else row["change"]
     assert sorted(map(str, report["rows"])) == sorted(map(str, rows))
 
 
@@ -116,7 +112,7 @@ def test_a_read_error_during_the_switch_loses_nothing(
     consortium.finish("monday", nodes)
     alder.ok("report", "monday")
     alder.kill()
-    switch_to_this_release(others)
+    switch_to(OWN, others)
     (alder.folder / "release").write_text(f"{OWN}\n")
     monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
     monkeypatch.setenv("UNREADABLE", str(fault := consortium.write("fault", "")))
@@ -148,7 +144,7 @@ def test_the_last_releases_notes_come_through_whole(
         assert late.returncode == REFUSED, late
     assert warnings(alder, "monday") == ["late-correction", "set-aside"]
     consortium.finish("tuesday", nodes)
-    switch_to_this_release(nodes)
+    switch_to(OWN, nodes)
 
     def check() -> None:
         assert warnings(alder, "monday") == ["late-correction", "set-aside"]
@@ -179,7 +175,7 @@ def test_notes_that_were_damaged_before_the_switch_are_missed_aloud(
         with pack.open("r+b") as file:
             file.seek(file.read().index(b"345.67"))
             file.write(b"2")
-    switch_to_this_release(nodes)
+    switch_to(OWN, nodes)
 
     assert warnings(alder, "monday") == ["damaged-notes"]
     alder.ok("recover", "--key", alder.folder / "keys/recovery.secret")

@@ -4,9 +4,8 @@ import shutil
 
 import pytest
 from consortium import PATIENCE, Consortium, Node, soon, start, switch
-from releases import OWN, PACKAGED, Package, logs, release_of
+from releases import OWN, PACKAGED, Package, is_outdated, logs, release_of, stage, switch_to, wait
 from steps import propose
-from test_packaged_release import switch_to_this_release
 from test_recovery import rotate_and_erase
 from test_staging_readiness import found_on_the_last_release
 
@@ -26,7 +25,7 @@ def test_a_newcomer_whose_plan_was_dropped(consortium: Consortium, package: Pack
     assert soon(lambda: (elm.folder / "history.json").exists(), PATIENCE)
     elm.kill()
     (elm.folder / "roster.json").unlink()
-    switch_to_this_release(nodes)
+    switch_to(OWN, nodes)
     install_this_release(package)
     roster = consortium.propose(nodes[0], "--add", elm.card)
     elm.ok("join", *roster)
@@ -42,7 +41,7 @@ def test_a_newcomer_whose_node_waits_for_its_roster(
     nodes = found_on_the_last_release(consortium, package, PACKAGED)
     elm = consortium.add("elm")
     if case != "not-switched":
-        switch_to_this_release(nodes)
+        switch_to(OWN, nodes)
     if case != "started-before-the-package":
         install_this_release(package)
     elm.start()
@@ -64,7 +63,7 @@ def test_a_member_that_is_restored_with_its_old_release_file(
 ) -> None:
     alder, birch, *_ = nodes = found_on_the_last_release(consortium, package, PACKAGED)
     consortium.night("monday", nodes)
-    switch_to_this_release(nodes)
+    switch_to(OWN, nodes)
     install_this_release(package)
     alder.lose_disk()
     (alder.folder / "release").write_text(f"{OWN - 1}\n")
@@ -88,21 +87,17 @@ def test_a_whole_folder_from_before_two_rotations_follows_the_switch(
     start([alder])
     for _ in range(2):
         rotate_and_erase(consortium, alder, nodes)
-    switch_to_this_release(nodes)
+    switch_to(OWN, nodes)
     consortium.night("tuesday", nodes)
 
     alder.kill()
     shutil.copytree(alder.folder / "keys", backup / "keys", dirs_exist_ok=True)
     shutil.rmtree(alder.folder)
     backup.rename(alder.folder)
-    said = len(alder.log.read_text())
     alder.start()
-    # The last release stops at the roster whose key is erased.
-    assert soon(lambda: "only serves its results" in alder.log.read_text()[said:], PATIENCE)
-    alder.kill()
-    install_this_release(package)
-    (alder.folder / "release").write_text(f"{OWN}\n")
-    start([alder])
+    assert is_outdated(alder)
+    stage([alder], OWN)
+    wait([alder], OWN)
     alder.ok("result", "tuesday", "--wait")
 
 
