@@ -302,7 +302,7 @@ fn a_scheduler_that_guesses_the_anchors_does_not_stop_a_log_with_a_coin() {
     assert!(outlasts_foreseen_anchors(true));
 }
 
-/// A known issue: a founding has no coin yet, so the network can know its anchors in advance.
+/// A limit: a founding has no coin yet, so the network can know its anchors in advance.
 #[test]
 #[should_panic(expected = "the founding is held up")]
 fn no_scheduler_stops_the_log_of_a_founding() {
