@@ -21,7 +21,7 @@ use tidewater_node::{
     Client, ClientError,
     api::{
         Epoch, HandoverStatus, Readiness, RosterChange, RosterFile, Status, check_stayers,
-        upgrading, verify_lineage,
+        verify_lineage,
     },
 };
 use tidewater_protocol::membership::{LAPSE, PATIENCE_S};
@@ -145,14 +145,7 @@ impl RosterCommand {
                 context.print(&json!({ "fingerprints": ids }), text)
             }
             Self::Follow { history } => {
-                // A node whose upgrade is not certified follows on from the roster that it has upgraded.
-                let known = context.ask(|node| node.rosters())?;
-                let own = match upgrading(&known) {
-                    Some(epoch) => {
-                        epoch.roster.roster().map_err(|cause| Kind::Unsound.because(cause))?.id()
-                    }
-                    None => context.ask(|node| node.status())?.roster,
-                };
+                let own = context.ask(|node| node.status())?.roster;
                 let epochs = read_history(&history, own)?;
                 let mut later = epochs.iter().skip_while(|it| it.roster.predecessor != Some(own));
                 let Some(next) = later.next() else {

@@ -1,6 +1,5 @@
 //! Staging and approving the next release.
 
-mod check;
 mod child;
 mod status;
 
@@ -28,10 +27,7 @@ use tidewater_protocol::release_number;
 #[derive(Args)]
 pub struct Upgrade {
     #[command(subcommand)]
-    command: Option<Command>,
-    /// Say what the upgrade from 0.3.0 or earlier would interrupt. The node makes that one when it next starts
-    #[arg(long)]
-    check: bool,
+    command: Command,
 }
 
 #[derive(Subcommand)]
@@ -96,15 +92,7 @@ struct Approve {
 impl Upgrade {
     /// Runs the command.
     pub fn run(self, context: &Context) -> Result<()> {
-        let command = match (self.command, self.check) {
-            (None, true) => return check::run(context),
-            (Some(command), false) => command,
-            _ => {
-                return Err(Kind::Invalid
-                    .because("give either a command or --check; see `tidewater upgrade --help`"));
-            }
-        };
-        match command {
+        match self.command {
             Command::Stage { release, patience } => {
                 let staged = context.decide(&patience, |node| node.stage(release))?;
                 if let Some(said) =

@@ -15,9 +15,6 @@ mod paths;
 mod resources;
 mod rosters;
 mod tokens;
-mod upgrade;
-#[cfg(target_os = "linux")]
-mod upgraded_orders;
 
 use desk::Desk;
 use serde_json::{Value, json};

@@ -85,12 +85,6 @@ pub struct RosterChange {
     pub forgets: Vec<String>,
 }
 
-/// The epoch that a node has upgraded, if its last is an upgrade that is not certified yet.
-pub fn upgrading(epochs: &[Epoch]) -> Option<&Epoch> {
-    let [.., upgraded, last] = epochs else { return None };
-    (last.roster.is_upgrade() && last.succession.is_none()).then_some(upgraded)
-}
-
 /// Checks that each roster was handed over to by the one before it, and returns their fingerprints.
 ///
 /// Each fingerprint covers its predecessor's, so whoever trusts one of them can trust them all.

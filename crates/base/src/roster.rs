@@ -106,12 +106,6 @@ impl Roster {
         self.upgrade.is_some()
     }
 
-    /// The roster that this is the upgrade of, but for its own predecessor, which is not known here.
-    pub fn before_upgrade(&self) -> Option<Self> {
-        let id = self.predecessor.filter(|_| self.is_upgrade())?;
-        Some(Self { predecessor: None, id, upgrade: None, ..self.clone() })
-    }
-
     /// The fingerprint, which every signature and key derivation binds.
     pub fn id(&self) -> Digest {
         self.id

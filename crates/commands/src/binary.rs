@@ -35,13 +35,13 @@ pub fn choose() -> Result<()> {
     };
     let named = folder_in(&arguments).or_else(|| env::var_os("TIDEWATER_FOLDER").map(Into::into));
     let (folder, own) = (named.unwrap_or_else(|| ".".into()), release_number());
-    let of_roster = || release::of_roster(&Folder::at(&folder).roster_path());
-    let Some(wanted) = release::of(&folder).or_else(of_roster).filter(|wanted| *wanted != own)
-    else {
-        return Ok(());
-    };
-    // The roster decides. Release 5 takes no later release from it, in `join` or in a node that waits for that.
     let bank = Folder::at(&folder);
+    let of_roster = || release::of_roster(&bank.roster_path());
+    // Before releases could stage, neither file named one.
+    let unnamed = || bank.roster_path().exists().then_some(release::CONVERTER);
+    let wanted = release::of(&folder).or_else(of_roster).or_else(unnamed);
+    let Some(wanted) = wanted.filter(|wanted| *wanted != own) else { return Ok(()) };
+    // The roster decides. Release 5 takes no later release from it, in `join` or in a node that waits for that.
     let is_waiting = |word: &OsString| word == "node" && !bank.archive_path().exists();
     let is_joining = wanted < own
         && arguments.iter().any(|word| word == "join" || is_waiting(word))

@@ -73,10 +73,6 @@ impl Agreement {
         self.log.status().waiting_for
     }
 
-    pub fn has_signed(&self) -> bool {
-        self.signed
-    }
-
     pub fn greet(&mut self, now: Duration, disk: &mut dyn Disk, to: PartySet, out: &mut Outbox) {
         to.iter().for_each(|peer| self.log.handle(now, disk, Input::LinkUp(peer)));
         out.multicast(to, &Message::WantCharter);

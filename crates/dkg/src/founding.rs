@@ -136,14 +136,6 @@ impl Founding {
         self.purpose
     }
 
-    /// Whether this member has signed a charter, or holds one.
-    pub(crate) fn is_bound(&self) -> bool {
-        match &self.phase {
-            FoundingPhase::Agreeing(agreement) => agreement.has_signed(),
-            FoundingPhase::Holding(_) => true,
-        }
-    }
-
     /// The roster's charter, once this member holds it.
     pub fn charter(&self) -> Option<&Charter> {
         match &self.phase {

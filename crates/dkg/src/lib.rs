@@ -158,12 +158,6 @@ impl FoundedLog {
         }
     }
 
-    /// Whether this member has signed or holds the charter that the roster serves with. From the turn
-    /// in which it does, its node must not be able to catch up under another roster.
-    pub fn is_bound(&self) -> bool {
-        self.founding.purpose() == Purpose::Service && self.founding.is_bound()
-    }
-
     /// As [`Founding::dealt`].
     pub fn dealt(&self) -> Option<Dealt> {
         self.founding.dealt()

@@ -62,8 +62,8 @@ pub struct Config {
     /// Sessions to do no work for, so that a node which one of them crashes can vote to abandon it.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub hold: BTreeSet<String>,
-    /// Sessions that an upgrade may interrupt although they have receipts, and the
-    /// fingerprint of a roster that it may end although a result or a handover is under way.
+    /// Sessions that a flag day may interrupt although they have receipts, and the fingerprint of a roster that
+    /// it may end although a result or a handover is under way. Only the converter acts on it.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub may_interrupt: BTreeSet<String>,
     /// Addresses to dial instead of those on the cards, by member's name.

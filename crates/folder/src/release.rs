@@ -12,6 +12,8 @@ use std::{
     sync::LazyLock,
 };
 
+/// The release whose binary converts the folders of all releases before it. Every later package has it.
+pub const CONVERTER: u32 = 6;
 const FILE: &str = "release";
 const WRITABLE_BY_GROUP: u32 = 0o020;
 const WRITABLE_BY_ALL: u32 = 0o002;

@@ -6,7 +6,7 @@
 use std::{fs, path::Path};
 
 /// Parts of the paths that may name one.
-const UPGRADE: [&str; 4] = ["/upgrade/", "/inheritance/", "/upgrading.rs", "/released.rs"];
+const UPGRADE: [&str; 2] = ["/upgrade/", "/released.rs"];
 const FROZEN: [&str; 4] =
     ["/evidence/", "/base/src/release.rs", "/api/src/formats.rs", "/api/src/forms.rs"];
 const TESTS: [&str; 2] = ["/tests", "/history/"];

@@ -22,7 +22,7 @@ use tidewater_store::{Owner, Store, StoreError, released};
 pub(crate) const EPOCHS: Table<(), Vec<Epoch>> = Table::public("terms", 4);
 pub(crate) const APPROVED: Table<(), Epoch> = Table::public("approved", 4);
 /// Proven epochs that came after those, in order. They stay here if the bank has left.
-const LATER: Table<(), Vec<Epoch>> = Table::public("later-terms", 1);
+pub(crate) const LATER: Table<(), Vec<Epoch>> = Table::public("later-terms", 1);
 /// This bank's place and link key in each earlier roster whose key has been erased.
 const LINK_KEYS: Table<Digest, (Party, [u8; 32])> = Table::secret("link-key", 1);
 /// When each listed result became durable here, in milliseconds since the Unix epoch.
@@ -62,12 +62,7 @@ impl Archive {
             return Err(Error::start(StoreError::Damaged(path.into())));
         }
         let store = patiently(|| Store::open(path, owner(release)))?;
-        Self::on(Arc::new(Mutex::new(store.disk(&disk_name(release.number)))))
-    }
-
-    /// The archive on a disk that is open already.
-    pub fn on(disk: Arc<Mutex<dyn Disk + Send>>) -> std::result::Result<Self, Error> {
-        let archive = Self { disk };
+        let archive = Self { disk: Arc::new(Mutex::new(store.disk(&disk_name(release.number)))) };
         // A disk that did not open says so at its first commit.
         archive.transact(|_| ())?;
         Ok(archive)

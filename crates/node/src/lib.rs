@@ -97,7 +97,7 @@ use tidewater_folder::{self as folder, config, files, secrets};
 
 pub use error::{Error, Exit};
 pub use handover::staging::{TestEvent, TestOrder};
-pub use handover::upgrade::{UpgradeCheck, check_upgrade, probe, test_run};
+pub use handover::upgrade::{probe, test_run};
 #[cfg(feature = "hooks")]
 pub use hooks::{ConductFactory, Hooks, LogFilter, LogFilterFactory};
 pub use logs::{flush_logs, init_logs};

@@ -1,16 +1,9 @@
 //! Starting and stopping a node.
 
 use crate::{
-    Error, Exit, Folder,
-    files::exists,
-    folder::private_folder,
-    handover::Supervisor,
-    handover::staging,
-    handover::upgrade::{self, Trial},
-    hooks::Hooks,
-    hub::Hub,
-    listener::Listener,
-    schedule, scrub, server,
+    Error, Exit, Folder, archive::Archive, files::exists, folder::private_folder,
+    handover::Supervisor, handover::staging, handover::upgrade, hooks::Hooks, hub::Hub,
+    listener::Listener, schedule, scrub, server,
 };
 use std::{
     net::SocketAddr,
@@ -125,12 +118,13 @@ impl Node {
     fn launch(folder: &Folder, hooks: Hooks, obey_signals: bool) -> Result<Self, Error> {
         tidewater_net::seed_tls();
         let config = folder.config()?;
-        folder.token_if_any()?;
         let release = hooks.release.map_or_else(this_release, Ok)?;
+        // A folder that this release cannot take is refused before anything in it changes.
+        upgrade::earlier_release(folder, release)?;
+        folder.token_if_any()?;
         private_folder(&folder.data_path())?;
-        let has_ended = |roster| crate::handover::has_ended(folder, release, roster);
         upgrade::succeed(folder, release, &|known| crate::handover::ask_around(folder, known))?;
-        let (trial, archive) = Trial::open(folder, release, &has_ended)?;
+        let archive = Archive::open(&folder.archive_path(), release)?;
         folder.exclude_group();
         let hub = Arc::new(Hub::new(folder.clone(), archive)?);
         let is_checking = exists(&folder.staged_path())?;
@@ -153,10 +147,10 @@ impl Node {
         let api_address = listeners.address();
         let filers = config.filers.as_ref().map(|own| Listener::start(&hub, own)).transpose()?;
         let filers_address = filers.as_ref().map(|listener| listener.address);
-        let rosters = Supervisor::start(&hub, config, hooks, trial, runtime.handle())?;
+        let rosters = Supervisor::start(&hub, config, hooks, release, runtime.handle())?;
         tracing::info!(api = api_address.map(tracing::field::display), "listening");
         runtime.spawn(server::serve(listeners, hub.clone()));
-        runtime.spawn(hub.clone().import());
+        runtime.spawn(hub.clone().offer_first_token());
         runtime.spawn(schedule::keep(hub.clone()));
         runtime.spawn(crate::results::keep(hub.clone()));
         runtime.spawn(crate::results::discard_old(hub.clone()));

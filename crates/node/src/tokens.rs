@@ -14,10 +14,10 @@ use crate::{
     hub::{Hub, NodeView, blocking},
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 use subtle::ConstantTimeEq;
-use tidewater_base::{Digest, Revision, Table};
-use tidewater_protocol::decisions::{Command, Decision, Import, OwnDecisions, Subject, Value};
+use tidewater_base::{Digest, Revision};
+use tidewater_protocol::decisions::{Command, Decision, OwnDecisions, Subject, Value};
 use tidewater_tables::{DraftFile, Readers};
 use tokio::{
     sync::watch,
@@ -32,9 +32,6 @@ pub(crate) const SCHEDULE: &str = "schedule";
 pub(crate) const KEEP_RESULTS: &str = "keep_results";
 /// No token may take these names, or its holder could pass for them in the audit log.
 pub(crate) const RESERVED: [&str; 3] = [OWNER, SCHEDULE, KEEP_RESULTS];
-
-/// The digests of the secrets in `tokens.json` that the bank's one import lists.
-pub(crate) const TO_IMPORT: Table<(), BTreeSet<Digest>> = Table::public("tokens-to-import", 1);
 
 /// How long a request waits for a node that has caught up to show what its ledger is about to list.
 const SETTLING: Duration = Duration::from_secs(5);
@@ -99,7 +96,7 @@ impl Token {
         // An ending or a replacement acts before the ledger has it, and a grant only after.
         match decisions.latest(&subject) {
             _ if decisions.has_ended(&subject) => Listing::Ended,
-            None if !decisions.has_imported() => Listing::Unknown,
+            None if !decisions.has_offered_token() => Listing::Unknown,
             Some(latest) if latest.in_force() == Some(self.value()) => {
                 match decisions.logged(&subject) == Some(latest) {
                     true => Listing::InForce(latest.revision),
@@ -216,9 +213,10 @@ fn find(folder: &Folder, offered: Digest) -> Result<Option<Token>, Error> {
     }
 }
 
-/// Gives the import a moment, which follows a founding or an upgrade as soon as the node has caught up.
-pub(crate) async fn await_import(hub: &Hub) {
-    let is_settled = |view: &NodeView| !view.engine.active || view.engine.decisions.has_imported();
+/// Gives the ledger a moment to list the first token, which a new member offers as soon as it has caught up.
+pub(crate) async fn await_first(hub: &Hub) {
+    let is_settled =
+        |view: &NodeView| !view.engine.active || view.engine.decisions.has_offered_token();
     hub.view_when(SETTLING, is_settled).await;
 }
 
@@ -236,18 +234,9 @@ pub(crate) fn list(hub: &Hub) -> Result<Vec<ListedToken>, Problem> {
     Ok(on_disk(&hub.folder).map_err(unusable)?.into_iter().filter_map(listed).collect())
 }
 
-/// What the bank's one import lists: the file `token`, and the tokens that an upgrade found in force.
-/// To list that file at any later time would revive whatever a backup had put there.
-pub(crate) fn imports(hub: &Hub) -> Result<Import, Problem> {
-    let kept = hub.transact(|disk| TO_IMPORT.get(disk, &()))?.unwrap_or_default();
-    let entry = |token: &Token| (token.subject(), Value::Digest(token.value()));
-    let unlisted = folder_token(&hub.folder).map_err(unusable)?.iter().map(entry).collect();
-    let mut import = Import { unlisted, ..Import::default() };
-    if !kept.is_empty() {
-        let others = others(&hub.folder).map_err(unusable)?;
-        import.listed.extend(others.iter().filter(|it| kept.contains(&it.digest)).map(entry));
-    }
-    Ok(import)
+/// The ledger's half of the file `token`, for the bank's one offer of it.
+pub(crate) fn first(hub: &Hub) -> Result<Option<Digest>, Problem> {
+    Ok(folder_token(&hub.folder).map_err(unusable)?.map(|token| token.value()))
 }
 
 /// Makes a token in place of any with that name, and waits for the ledger to list it.
@@ -366,6 +355,3 @@ async fn await_changes(hub: &Hub, name: &str, deadline: Instant) -> Result<(), P
         Problem::new(Code::Pending, "a change that the old token had begun is not over yet")
     })
 }
-
-#[cfg(test)]
-tidewater_golden::pin!(table(TO_IMPORT));

@@ -1,7 +1,7 @@
 //! What goes into the [`Engine`](crate::Engine) and what comes out.
 
 use crate::{
-    Chore, Ending, Message, Offer, Proposal, Resources, Taken, UsedNames, Vote,
+    Chore, Ending, Message, Offer, Proposal, Resources, Taken, Vote,
     archive::Place,
     decisions::{self, Decision, Subject},
     filers::{Confirmed, FilerReceipt, Upload},
@@ -49,14 +49,6 @@ pub enum Input {
     /// The change into this epoch, whose certificate the driver has checked. Without it, an engine whose
     /// roster follows an epoch reads nothing of the log.
     Begin(Box<crate::EpochChange>),
-    /// The used names that the driver knows of, if this roster [inherits](crate::inheritance::inherits).
-    /// It comes before any event from the log.
-    Inherited {
-        /// Those that the transfers of earlier releases list.
-        listed: UsedNames,
-        /// The sessions that an upgrade interrupted at this bank.
-        interrupted: BTreeSet<String>,
-    },
     /// A delivered result has lost a part, which is to be fetched again.
     Damaged(Place),
     /// A read may have found one of the bank's records damaged, which the next turn then fetches again.

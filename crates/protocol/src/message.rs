@@ -24,8 +24,6 @@ pub enum Request {
     Membership(membership::Request),
     /// Something within this session.
     In(SessionId, Topic),
-    /// A signature, under the roster before an upgrade, on its transfer to this one.
-    Inheritance,
     /// A signature for a filer.
     Filers(filers::Request),
     /// Something about the records that members hold for each other.
@@ -69,10 +67,7 @@ impl Request {
             Self::In(_, Topic::Preprocessing(topic)) => topic.is_bulk(),
             // No result must wait behind an annex.
             Self::In(_, Topic::Opening { batch: Batch::Annex(..), .. }) => true,
-            Self::In(_, Topic::Opening { .. })
-            | Self::Membership(_)
-            | Self::Inheritance
-            | Self::Filers(_) => false,
+            Self::In(_, Topic::Opening { .. }) | Self::Membership(_) | Self::Filers(_) => false,
         };
         if is_bulk { Urgency::Bulk } else { Urgency::Prompt }
     }

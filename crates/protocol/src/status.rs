@@ -1,7 +1,7 @@
 //! What a party can say about itself. None of it is secret.
 
 use crate::{
-    Cutoff, Names, Rejected, Succession,
+    Cutoff, Names, Rejected,
     decisions::OwnDecisions,
     kept::KeptRoom,
     ledger::{Ended, Session},
@@ -58,8 +58,6 @@ pub struct Status {
     pub awaited: Vec<Digest>,
     /// Whether the bank has left, and no member will give it its last result.
     pub has_left_without_last: bool,
-    /// The proof that the roster before an upgrade has ended, until the driver has taken it up.
-    pub inherited: Option<Succession>,
     /// The sessions whose results are damaged on this disk, and being fetched again.
     pub damaged: Vec<String>,
     /// The sessions whose results this party has too little memory to fetch.

@@ -3,7 +3,7 @@
 use crate::{
     Purpose, SessionId, Terms, annex, avss,
     decisions::{self, Decision, Subject, Value},
-    dispersal, filers, inheritance, kept, membership, online, preprocessing, series, session,
+    dispersal, filers, kept, membership, online, preprocessing, series, session,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,8 +18,6 @@ pub enum Vote {
     Membership(membership::Vote),
     /// A vote within an open session.
     In(SessionId, Motion),
-    /// On what an upgraded roster inherits.
-    Inherit(inheritance::Vote),
     /// On the author's decisions.
     Decision(decisions::Vote),
     /// The author has saved a quorum's signatures on the ending of this session with filers.
@@ -55,7 +53,7 @@ pub enum Motion {
     Kept(kept::Motion),
 }
 
-delegate!(Vote: Decision(decisions::Vote), Membership(membership::Vote), Inherit(inheritance::Vote));
+delegate!(Vote: Decision(decisions::Vote), Membership(membership::Vote));
 delegate!(
     Motion: Avss(avss::Motion),
     Dispersal(dispersal::Motion),

@@ -7,7 +7,6 @@ mod changes;
 mod line;
 mod night;
 mod positions;
-pub mod released;
 
 pub use changes::{Absence, Before, Changes, Comparison, Recollection, Sighting};
 pub use line::{Change, Hidden, Level, Line, sort_lines};

@@ -306,14 +306,11 @@ fn numbered_groups_have_no_report_whatever_labels_the_job_has() {
 
 #[test]
 fn no_cure_is_recalled_from_a_night_whose_job_is_gone() {
-    // Release 5 saved that the cell was cured.
-    let place = ("g", Some("x"));
-    let line =
-        (place, false, None::<bool>, Some(2_u32), 1000_i128, None::<i128>, Ok::<_, u32>(0_i128));
-    let none = Vec::<()>::new;
-    let saved = (Some("before"), vec![line], none(), (none(), none()), none());
+    // The converter has noted that release 5 called the cell cured.
+    let (breach, none) = (("g", Some("x"), Some(1000_i128), None::<()>), Vec::<()>::new);
+    let saved = (Some("before"), vec![(breach, Change::Cured)], none(), (none(), none()), none());
     let recall = |(job, outcome): &Run| {
-        let known = released::recollect(&tidewater_base::codec::encode(&saved)).unwrap();
+        let known = tidewater_base::codec::decode(&tidewater_base::codec::encode(&saved)).unwrap();
         let recalled = Night::new(job, outcome, &banks()).unwrap().recall(known);
         recalled.lines[1].change.unwrap()
     };

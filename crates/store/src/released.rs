@@ -5,10 +5,10 @@
 
 use crate::error::{At, Result};
 use crate::{Owner, Store, StoreDisk, files, index};
-use std::fs::{self, File};
+use std::fs::{self};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use tidewater_base::{Digest, Release};
+use tidewater_base::Release;
 
 /// The first two releases each had a format of their own for the owner's file, and recorded nothing else.
 pub(crate) fn writer_of(format: u32) -> Option<Release> {
@@ -30,17 +30,6 @@ pub fn has(folder: &Path, name: &str) -> Result<bool> {
     let is_there = |path: PathBuf| path.try_exists().at(&path);
     Ok(is_there(folder.join(name).join(index::FILE))?
         || is_there(folder.join(format!("{name}.made")))?)
-}
-
-/// A digest of the disk called `name` that every commit to it changes, if there is such a disk.
-pub fn state(folder: &Path, name: &str) -> Result<Option<Digest>> {
-    let path = folder.join(name).join(index::FILE);
-    if !path.try_exists().at(&path)? {
-        return Ok(None);
-    }
-    let mut hasher = Digest::hasher("tidewater 3 disk's state");
-    hasher.update_reader(File::open(&path).at(&path)?).at(&path)?;
-    Ok(Some(Digest(hasher.finalize().into())))
 }
 
 /// Erases the disk called `name`, if there is one. The caller holds the store's lock.

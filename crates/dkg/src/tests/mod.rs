@@ -103,7 +103,7 @@ fn members_that_hold_two_charters_of_rehearsals_serve_with_one_key() {
         cluster.start_for(Purpose::Rehearsal, parties.iter().copied());
         cluster.settle();
         let last = cluster.log(parties[parties.len() - 1]);
-        assert!(last.status().founded && !last.is_bound());
+        assert!(last.status().founded);
         last.founding.charter().unwrap().digest()
     };
     let first = rehearse(&mut cluster, &[0, 1, 2], &[]);
@@ -154,18 +154,6 @@ fn nothing_of_a_rehearsal_counts_for_service() {
         }
     }
     assert!(cluster.log(3).founding.charter().is_none());
-}
-
-#[test]
-fn a_charter_exists_only_once_its_signers_are_bound() {
-    let mut cluster = Cluster::new(4, 11);
-    cluster.start(0..3);
-    assert!((0..3).all(|party| !cluster.log(party).is_bound()));
-    while !(0..3).all(|party| cluster.log(party).is_bound()) {
-        assert!((0..3).all(|party| cluster.log(party).founding.charter().is_none()));
-        assert!(cluster.step());
-    }
-    assert!((0..3).all(|party| cluster.log(party).founding.charter().is_none()));
 }
 
 #[test]

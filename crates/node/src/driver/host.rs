@@ -1,6 +1,6 @@
 //! What a node's rosters share: its settings, its release and its one UDP port.
 
-use crate::{Config, Error, Folder, handover::upgrade::Trial, hooks::Hooks};
+use crate::{Config, Error, Folder, hooks::Hooks};
 use std::{sync::Arc, thread, time::Duration};
 use tidewater_base::{Card, Digest, Identity, Party, Release, Roster};
 use tidewater_net::{Event, Membership, Network, Port, SigningKey};
@@ -10,13 +10,18 @@ pub(crate) struct Host {
     pub config: Config,
     pub hooks: Hooks,
     pub port: Port,
-    pub trial: Arc<Trial>,
+    pub release: Release,
 }
 
 impl Host {
-    pub fn open(config: Config, hooks: Hooks, trial: Trial, members: usize) -> Result<Self, Error> {
+    pub fn open(
+        config: Config,
+        hooks: Hooks,
+        release: Release,
+        members: usize,
+    ) -> Result<Self, Error> {
         let port = hooks.open_port(port_settings(&config, members)).map_err(Error::start)?;
-        Ok(Self { port, config, hooks, trial: trial.into() })
+        Ok(Self { port, config, hooks, release })
     }
 
     /// Opens the port again after a test run, whose last process may take a moment to die.
@@ -33,7 +38,7 @@ impl Host {
     /// Opens a roster's store, which keeps the release that first opened it.
     pub fn store(&self, folder: &Folder, identity: &Identity) -> Result<Store, Error> {
         let roster = identity.roster.id();
-        let owner = Owner { roster, me: identity.me, release: self.trial.release };
+        let owner = Owner { roster, me: identity.me, release: self.release };
         Store::open(folder.store_path(roster), owner).map_err(Error::start)
     }
 
@@ -55,7 +60,7 @@ impl Host {
         link_key: SigningKey,
         sink: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Network, Error> {
-        let membership = membership(&self.config, self.trial.release, roster, me, link_key);
+        let membership = membership(&self.config, self.release, roster, me, link_key);
         self.port.join(membership, sink).map_err(Error::start)
     }
 }

@@ -2,7 +2,6 @@
 
 use super::pace::{batch, time_until};
 use crate::{
-    handover::upgrade::Trial,
     hooks::LogFilter,
     service::{EngineWork, LogWork as Work, Service},
 };
@@ -24,7 +23,6 @@ pub(super) fn drive(
     mut disk: impl Disk,
     mut filter: Option<LogFilter>,
     may_serve: bool,
-    trial: &Trial,
     inbox: &Receiver<Work>,
 ) -> Result<(), DiskError> {
     let coin = match may_serve.then(|| await_first_state(inbox)) {
@@ -65,10 +63,6 @@ pub(super) fn drive(
         let uplink = (service.network.uplink_mbit_s() * 125_000.0) as u64;
         log.handle(start.elapsed(), &mut disk, Input::Uplink(uplink));
         let effects = log.turn(start.elapsed(), &mut disk);
-        // Signers that could go back, and restore their backups there, could sign a second charter.
-        if log.is_bound() {
-            trial.end()?;
-        }
         service.log_meter.commit(began, || disk.commit())?;
 
         let sends = match &mut filter {

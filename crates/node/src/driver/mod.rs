@@ -25,7 +25,7 @@ mod throttle;
 pub(crate) use self::{
     candidate::CandidateRoster,
     engine::EngineSeat,
-    host::{Host, addresses, membership, port_settings},
+    host::{Host, addresses, port_settings},
     library::{Call, start_library},
 };
 
@@ -98,10 +98,8 @@ impl RunningRoster {
         if let Part::Left(leavers) = part {
             service.tell(Input::Left(leavers));
         }
-        let successions = hub.archive.epochs()?.into_iter().filter_map(|epoch| epoch.succession);
-        let successions = Vec::from_iter(successions.map(|signed| signed.statement));
-        if let Some(beginning) = past::beginning(hub, &service.identity.roster, successions) {
-            service.tell(beginning);
+        if let Some(change) = past::change_into(hub, &service.identity.roster)? {
+            service.tell(Input::Begin(change.into()));
         }
         service.tell(Input::Resources(hub.resources(&service.identity.roster)));
         hub.update(|view| view.service = Some(service.clone()));
@@ -109,8 +107,7 @@ impl RunningRoster {
         let filter = host.hooks.log_filter.as_mut().map(|make| make(&service.identity));
         let shared = service.clone();
         let may_serve = !hub.view().awaits_transfer;
-        let trial = host.trial.clone();
-        let body = move || log::drive(&shared, log_disk, filter, may_serve, &trial, &log_inbox);
+        let body = move || log::drive(&shared, log_disk, filter, may_serve, &log_inbox);
         let log = (!service.has_left).then(|| spawn("log", hub, body)).transpose()?;
         let shared = service.clone();
         let own_hub = hub.clone();

@@ -3,22 +3,15 @@
 use crate::{Error, hub::Hub};
 use std::sync::Arc;
 use tidewater_base::{DiskError, Identity, Roster};
-use tidewater_protocol::{AnyTransfer, Input, PastEpoch, UsedNames, inheritance::inherits};
+use tidewater_protocol::{AnyTransfer, EpochChange, PastEpoch};
 
-/// What a roster's ledger starts from, given the certified transfers so far.
-pub(super) fn beginning(hub: &Hub, roster: &Roster, transfers: Vec<AnyTransfer>) -> Option<Input> {
-    let mut listed = UsedNames::new();
-    for transfer in transfers {
-        match transfer {
-            AnyTransfer::Epoch(change) if change.successor == roster.id() => {
-                return Some(Input::Begin(change.into()));
-            }
-            AnyTransfer::Epoch(_) => {}
-            AnyTransfer::Earlier(own) => listed.extend(own.names.iter().flat_map(|all| all.iter())),
-        }
-    }
-    let interrupted = hub.view().fates.keys().cloned().collect();
-    inherits(roster).then_some(Input::Inherited { listed, interrupted })
+/// The certified change that names the state which a roster's ledger starts from.
+pub(super) fn change_into(hub: &Hub, roster: &Roster) -> Result<Option<EpochChange>, Error> {
+    let mut signed = hub.archive.epochs()?.into_iter().filter_map(|epoch| epoch.succession);
+    Ok(signed.find_map(|signed| match signed.statement {
+        AnyTransfer::Epoch(change) if change.successor == roster.id() => Some(change),
+        _ => None,
+    }))
 }
 
 /// Every roster so far, whether or not this bank was a member.

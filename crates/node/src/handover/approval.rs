@@ -5,7 +5,7 @@ use crate::{
     Error,
     api::{
         Code, Epoch, HandoverStage, HandoverStatus, Problem, RosterChange, RosterFile,
-        check_stayers, upgrading, verify_lineage,
+        check_stayers, verify_lineage,
     },
     error::folder_problem,
     hub::{Approved, Hub, NodeView, blocking, unix_ms},
@@ -18,9 +18,6 @@ use tidewater_protocol::{
     decisions::{self, Subject, Value},
     membership::{self, Change, Copies, Handover, HandoverPhase, PATIENCE_S},
 };
-
-/// Far longer than a node takes to save an epoch.
-const FOLLOWING: Duration = Duration::from_secs(10);
 
 /// The start of the year 9000, well within what a calendar can count to.
 const LAST_TIME_S: u64 = 221_845_392_000;
@@ -62,13 +59,6 @@ pub(crate) async fn approve(
     let at = next.roster.at_unix_s.take();
     let view = hub.view();
     let service = view.service()?;
-    let epochs = hub.with_archive(|hub| hub.archive.epochs()).await?;
-    if let Some(upgraded) =
-        upgrading(&epochs).filter(|_| next.succession.is_some() && !service.has_left)
-    {
-        return follow_upgrade(hub, upgraded.roster.roster().map_err(Problem::invalid)?, next)
-            .await;
-    }
     let shared = hub.clone();
     let before = next.roster.predecessor.filter(|_| next.succession.is_some());
     let current = before.and_then(|id| later::roster(&view, id));
@@ -199,34 +189,6 @@ pub(crate) fn check_time(view: &NodeView, at: u64, force: bool) -> Result<(), Pr
             night.name
         ))),
         None => Ok(()),
-    }
-}
-
-/// Takes the proof of what followed the roster that this node has upgraded. Without that no later change
-/// may be followed, as the node would never learn which result was that roster's last.
-async fn follow_upgrade(
-    hub: &Arc<Hub>,
-    upgraded: Roster,
-    next: Epoch,
-) -> Result<RosterChange, Problem> {
-    if next.roster.predecessor != Some(upgraded.id()) {
-        return Err(Problem::invalid(format_args!(
-            "this node's upgrade is not certified yet, so first give it the term that follows roster {}",
-            upgraded.id()
-        )));
-    }
-    let (shared, epoch) = (hub.clone(), next.clone());
-    let (roster, change) = blocking(move || examine(&shared, &upgraded, &epoch)).await?;
-    let brought = Arc::new(Approved { roster, epoch: next });
-    hub.update(|view| view.successor = Some(brought.clone()));
-    let is_taken =
-        |view: &NodeView| view.successor.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &brought));
-    let mut views = hub.watch();
-    match tokio::time::timeout(FOLLOWING, views.wait_for(is_taken)).await {
-        Ok(_) => Ok(change),
-        Err(_) => {
-            Err(Problem::new(Code::Unavailable, "this node has not taken that term; try again"))
-        }
     }
 }
 

@@ -3,12 +3,7 @@
 //! first fetches that from today's members. It keeps its links to them, as its disk may lose a result later.
 
 use super::{
-    later,
-    lineage::{Lineage, proven_epochs},
-    notices,
-    retired::Retired,
-    settle::settle,
-    state::NodeState,
+    later, lineage::Lineage, notices, retired::Retired, state::NodeState, upgrade::erase_converted,
 };
 use crate::{
     Error, Exit,
@@ -27,7 +22,7 @@ use tokio::sync::mpsc;
 /// Serves the archive under the bank's last roster, and takes no command.
 pub(super) struct LeftRoster {
     running: RunningRoster,
-    /// The certain rosters of its lineage, and the later ones that it has followed.
+    /// The rosters of its lineage, and the later ones that it has followed.
     rosters: Vec<Arc<Roster>>,
     /// The places in which members answer it.
     places: PartySet,
@@ -46,17 +41,12 @@ impl LeftRoster {
             true => ended.readers.into_keys().collect(),
             false => last.committee().all(),
         };
-        // It has no part in an upgrade to wait for. Only then may it write its roster and its history.
-        if lineage.inherits() {
-            node.host.trial.erase_earlier()?;
-            settle(&node.hub, &node.host.trial)?;
-        }
-        node.host.trial.erase_converted()?;
+        erase_converted(&node.hub.folder, node.host.release)?;
         let places = last.committee().all() - unhelpful;
         let (part, ear) = (Part::Left(unhelpful), node.ear(own));
         let running = RunningRoster::start(&node.hub, &mut node.host, last, part, ear)?;
         node.retired.insert(own, Retired::over(running.service.network.clone(), ended.news));
-        let rosters = lineage.rosters[..proven_epochs(&lineage.epochs).len()].to_vec();
+        let rosters = lineage.rosters.clone();
         let mut left = Self { running, rosters, places };
         left.follow(node);
         left.turn_to_newest(node);

@@ -2,7 +2,7 @@
 
 use crate::{
     Error, Folder,
-    api::{Epoch, upgrading, verify_lineage},
+    api::{Epoch, verify_lineage},
 };
 use std::sync::Arc;
 use tidewater_base::{Card, Digest, Identity, Party, Roster};
@@ -49,13 +49,10 @@ impl Lineage {
     }
 
     /// Whether some handover on the way to the roster in service is not proven here, so that the
-    /// node could neither trust its roster nor know all its results. None is waited for while the
-    /// node inherits, since the inheritance may need its vote.
+    /// node could neither trust its roster nor know all its results.
     pub fn awaits_transfer(&self) -> bool {
         let mut upgrades = self.rosters[1..].iter().filter_map(|roster| roster.upgrade());
-        self.open_end().is_some()
-            && !upgrades.any(tidewater_upgrade::lost_earlier_rosters)
-            && !self.inherits()
+        self.open_end().is_some() && !upgrades.any(tidewater_upgrade::lost_earlier_rosters)
     }
 
     /// The epochs up to this roster's, if there is one before it.
@@ -73,11 +70,6 @@ impl Lineage {
         Some([&earlier, &self.epochs[1..]].concat())
     }
 
-    /// Whether the roster in service is an upgrade that its members have yet to certify.
-    pub fn inherits(&self) -> bool {
-        upgrading(&self.epochs).is_some()
-    }
-
     /// The release of the roster in service, if a transfer names it.
     pub fn release(&self) -> Option<u32> {
         match &self.epochs.last()?.succession.as_ref()?.statement {
@@ -86,18 +78,11 @@ impl Lineage {
         }
     }
 
-    /// The last roster that is sure to have served, or to serve.
-    pub fn last_certain(&self) -> &Arc<Roster> {
-        &self.rosters[self.rosters.len() - 1 - usize::from(self.inherits())]
-    }
-
     /// The rosters that a member who is behind may call under.
     pub fn retirements(&self) -> Vec<Retirement> {
         let retirement = |(at, (roster, next)): (usize, (&Arc<Roster>, &Epoch))| Retirement {
             roster: roster.clone(),
-            news: next.succession.is_some().then(|| next.clone()),
-            // The two that an uncertified upgrade may have been derived from, here or at the others.
-            asks: self.inherits() && at + 3 >= self.rosters.len(),
+            news: next.clone(),
             readers: self.leavers(at),
             newest: self.current().clone(),
         };
@@ -123,10 +108,8 @@ impl Lineage {
 /// A roster that does not serve, and what its callers are told.
 pub(super) struct Retirement {
     pub roster: Arc<Roster>,
-    /// What followed it, once that is proven.
-    pub news: Option<Epoch>,
-    /// Whether this node calls the others under it, to hear what they know to have followed.
-    pub asks: bool,
+    /// What followed it.
+    pub news: Epoch,
     /// Those that may also fetch results, and of which rosters.
     pub readers: Readers,
     /// The roster in service.
@@ -136,7 +119,7 @@ pub(super) struct Retirement {
 impl Retirement {
     /// The place in which this bank answers those readers with its present key, if it has any.
     pub fn stand_in(&self, folder: &Folder) -> Result<Option<(Party, Identity)>, Error> {
-        if self.readers.is_empty() || self.asks {
+        if self.readers.is_empty() {
             return Ok(None);
         }
         let places = self.roster.committee().all() - self.readers.keys().copied().collect();
@@ -145,9 +128,4 @@ impl Retirement {
             Some((all.iter().find(|it| *it.1 == own.roster.cards()[own.me])?.0, own))
         }))
     }
-}
-
-/// The history of a bank that has left. It omits an upgrade that is not certified, as nobody will give it the proof.
-pub(crate) fn proven_epochs(epochs: &[Epoch]) -> &[Epoch] {
-    &epochs[..epochs.len() - usize::from(upgrading(epochs).is_some())]
 }

@@ -23,10 +23,7 @@ pub(crate) mod staging;
 mod state;
 mod supervisor;
 pub(crate) mod upgrade;
-mod upgrading;
 
 pub(crate) use approval::{Approving, approve, check_time, chosen, decide, status, withdraw};
-pub(crate) use lineage::proven_epochs;
 pub(crate) use notices::ask_around;
 pub(crate) use supervisor::Supervisor;
-pub(crate) use upgrading::has_ended;

@@ -26,8 +26,6 @@ pub(crate) enum Notice {
     WantLineage(Digest),
     /// The last of those epochs, oldest first.
     Lineage(Vec<Epoch>),
-    /// The sender has begun the upgrade of the link's roster, and will send its proof.
-    Upgrading,
     /// A request for the file of this successor, from a member that has approved it and lost its disk.
     WantRoster(Digest),
     /// That file.

@@ -1,7 +1,7 @@
 //! Which lineage a node goes on with, when its archive, `roster.json` and its history may each be from
 //! another day. This only decides, and [`settle`](super::settle::settle) does what follows.
 
-use super::{lineage::Lineage, upgrading::amended};
+use super::lineage::Lineage;
 use crate::{
     Error, RosterFile,
     api::{Epoch, ResultSummary, verify_lineage},
@@ -68,16 +68,7 @@ impl Found<'_> {
             let later = self.later_epochs(&epochs);
             let lineage = Lineage { is_behind: !later.is_empty(), ..lineage_of(epochs)? };
             self.check_keeper(&lineage)?;
-            // A backup from before an upgrade finds that upgrade certified in the history, as a peer would tell it.
-            if let Some(amended) =
-                self.history.iter().find_map(|it| amended(&lineage, it, self.results))
-            {
-                epochs = amended;
-                continue;
-            }
             let next = later.into_iter().next();
-            let is_chosen = |next: &Epoch| next.roster.step().is_none_or(|step| step.is_staged());
-            let next = next.filter(|next| !lineage.inherits() && is_chosen(next));
             let current = lineage.current();
             let is_member = (self.name_in)(current)?.is_some();
             // A store that it cannot open is another bank's, or has receipts that need the key of their day.

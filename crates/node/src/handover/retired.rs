@@ -6,7 +6,7 @@ use crate::{
     Error,
     api::Epoch,
     driver::{Call, Host, start_library},
-    handover::notice::{Notice, RosterEar, is_notice},
+    handover::notice::{Notice, RosterEar},
     hub::Hub,
 };
 use std::{
@@ -20,8 +20,7 @@ use tidewater_protocol::membership::Readers;
 
 pub(super) struct Retired {
     network: Network,
-    news: Option<Epoch>,
-    asks: bool,
+    news: Epoch,
     readers: Readers,
     /// Whether it answers with the bank's present key, as a stand-in.
     stands_in: bool,
@@ -48,7 +47,7 @@ impl Retired {
     ) -> Result<Option<Self>, Error> {
         let stand_in =
             retirement.stand_in(&hub.folder)?.map(|(me, own)| (me, own.secrets.link_key()));
-        let Retirement { roster, news, asks, readers, .. } = retirement;
+        let Retirement { roster, news, readers, .. } = retirement;
         let whole = hub.folder.identity_in(roster.clone())?;
         let whole = whole.map(|own| (own.me, own.secrets.link_key()));
         let own = whole.or(hub.archive.link_key(roster.id())?.map(|(me, key)| (me, key.into())));
@@ -61,49 +60,31 @@ impl Retired {
                 ear.link_up(peer);
                 drop(leavers.contains_key(&peer).then(|| to_library.send(Some(event))));
             }
-            Event::Message { from, bytes, permit, .. } if asks && is_notice(&bytes) => {
-                ear.notice(from, bytes, permit)
-            }
             Event::Message { lane: Lane::Log, .. } => {}
             Event::Message { from, .. } | Event::Down(from) if leavers.contains_key(&from) => {
                 drop(to_library.send(Some(event)))
             }
             _ => {}
         })?;
-        if !asks {
-            network.retire();
-        }
+        network.retire();
         let start = || start_library(hub, network.clone(), roster.clone(), readers.clone(), calls);
         let thread = (!readers.is_empty()).then(start).transpose()?;
         let _library = thread.map(|thread| RunningLibrary(library, Some(thread)));
-        Ok(Some(Self { network, news, asks, readers, stands_in, _library }))
+        Ok(Some(Self { network, news, readers, stands_in, _library }))
     }
 
     /// Answers over the links of a bank that has left, under its last roster.
-    pub fn over(network: Network, news: Option<Epoch>) -> Self {
-        Self {
-            network,
-            news,
-            asks: false,
-            readers: BTreeMap::new(),
-            stands_in: false,
-            _library: None,
-        }
+    pub fn over(network: Network, news: Epoch) -> Self {
+        Self { network, news, readers: BTreeMap::new(), stands_in: false, _library: None }
     }
 
     /// Whether it does all that it should, and no more. A stand-in may have another place by now, or its own key back.
     pub fn serves(&self, now: &Retirement) -> bool {
-        self.news == now.news
-            && self.asks == now.asks
-            && self.readers == now.readers
-            && !self.stands_in
+        self.news == now.news && self.readers == now.readers && !self.stands_in
     }
 
     pub fn greet(&self, caller: Party) {
-        self.news
-            .clone()
-            .map_or(Notice::Upgrading, Notice::Successor)
-            .send(&self.network, [caller]);
+        Notice::Successor(self.news.clone()).send(&self.network, [caller]);
     }
 
     pub async fn close(self) {

@@ -6,7 +6,7 @@ use super::{
     lineage::Lineage,
     notices, retired,
     state::NodeState,
-    upgrading::{amended, amended_by_notice},
+    upgrade::erase_converted,
 };
 use crate::{
     Error,
@@ -159,9 +159,6 @@ impl ServingRoster {
             {
                 node.answer_for_past(&self.lineage, None)?;
             }
-            if let Some(epochs) = self.inherited(&view) {
-                return Ok(End::Proven(epochs));
-            }
             let end = self.advance(node, &view)?;
             if let Some(end) = end {
                 return Ok(end);
@@ -186,20 +183,6 @@ impl ServingRoster {
                 }
             }
         }
-    }
-
-    /// The epochs that lead to an upgrade, once this node's engine has certified it, or its operator has
-    /// brought what followed the upgraded roster.
-    fn inherited(&self, view: &NodeView) -> Option<Vec<Epoch>> {
-        let certified = view.engine.inherited.clone().map(|signed| Epoch {
-            roster: (&**self.lineage.current()).into(),
-            succession: Some(signed.into()),
-        });
-        let brought = view.successor.as_ref().map(|approved| &approved.epoch);
-        certified
-            .iter()
-            .chain(brought)
-            .find_map(|epoch| amended(&self.lineage, epoch, &view.results))
     }
 
     /// Returns the epoch's end once it is time for that.
@@ -258,7 +241,7 @@ impl ServingRoster {
             self.has_begun = true;
             // It may only now have the state that this epoch starts from.
             node.host.port.post(notices::board(&node.hub, &self.service().identity)?);
-            node.host.trial.erase_converted()?;
+            erase_converted(&node.hub.folder, node.host.release)?;
         }
         // The old key unpads the private outputs of results that this bank missed.
         self.is_tidy |= view.engine.active && !view.engine.needs_old_keys;
@@ -274,7 +257,7 @@ impl ServingRoster {
     fn ask_for_notice(&mut self, node: &NodeState) {
         if self.asked.elapsed() >= notices::PERIOD {
             self.asked = Instant::now();
-            node.ask_for_notice(self.service(), self.lineage.last_certain());
+            node.ask_for_notice(self.service(), self.lineage.current());
         }
     }
 
@@ -369,7 +352,7 @@ impl ServingRoster {
             return Ok(());
         }
         let roster = Arc::new(epoch.roster.roster().map_err(Error::Start)?);
-        if roster.upgrade().is_some_and(|step| step.to > node.host.trial.release.number) {
+        if roster.upgrade().is_some_and(|step| step.to > node.host.release.number) {
             let Some(needed) = epoch.new_release() else { return Ok(()) };
             // Only the new release may put its roster into the lineage.
             let _writing = node.hub.writing();
@@ -408,24 +391,10 @@ impl ServingRoster {
                 self.tell_all(&Notice::Charter(roster, charter.clone()));
                 self.charter = Some((roster, charter));
             }
-            RosterNews::Answer(notice) if self.lineage.inherits() => {
-                let (own, results) = (node.host.trial.release, node.hub.view().results);
-                return Ok(amended_by_notice(&self.lineage, &notice, own, &results));
-            }
             RosterNews::Answer(notice) => {
                 if let Some(epoch) = notices::successor_in(&notice, self.lineage.current()) {
                     self.learn(node, &epoch)?;
                     self.consent.hear(&epoch, &notice, &self.bank());
-                }
-            }
-            RosterNews::Notice(from, bytes, _permit) if self.lineage.inherits() => {
-                // It may come under an earlier roster, whose members have other numbers.
-                let now = self.began.elapsed();
-                let from = from % self.lineage.current().cards().len();
-                let notice = self.admit(now, from, &bytes);
-                if let Some(Notice::Successor(epoch)) = notice {
-                    self.throttle.charge(now, from, bytes.len() * CHECK_FACTOR);
-                    return Ok(amended(&self.lineage, &epoch, &node.hub.view().results));
                 }
             }
             _ if roster != self.lineage.current().id() => {}

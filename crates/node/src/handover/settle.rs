@@ -5,7 +5,7 @@
 
 use super::{
     later,
-    lineage::{Lineage, proven_epochs},
+    lineage::Lineage,
     reconcile::{Found, Misfit, Reconciled},
 };
 use crate::{
@@ -13,17 +13,17 @@ use crate::{
     api::Epoch,
     archive::{ACCUSATIONS, BANK},
     folder::release,
-    handover::upgrade::Trial,
+    handover::upgrade::erase_earlier_stores,
     hub::{Approved, Hub},
 };
 use std::{collections::BTreeSet, fs, sync::Arc};
-use tidewater_base::{Digest, Identity, Roster};
+use tidewater_base::{Digest, Identity, Release, Roster};
 use tidewater_protocol::AnyTransfer;
 
 /// Returns the lineage, and this bank's place in the roster in service.
-pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identity>), Error> {
+pub(super) fn settle(hub: &Hub, own: Release) -> Result<(Lineage, Option<Identity>), Error> {
     let (folder, view) = (&hub.folder, hub.view());
-    let name_of = |own: &Identity| own.roster.cards()[own.me].name.clone();
+    let name_of = |place: &Identity| place.roster.cards()[place.me].name.clone();
     let found = Found {
         written: folder.roster()?.into(),
         // A damaged history proves nothing, and is written anew.
@@ -37,38 +37,31 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
     let Reconciled { lineage, next, is_older_than_files } =
         found.reconcile(saved.clone()).map_err(|misfit| refusal(folder, misfit))?;
 
-    let own = trial.release.number;
     let steps = lineage.rosters.iter().filter_map(|roster| roster.upgrade());
     if let Some(later) =
-        steps.map(|step| step.to).chain(lineage.release()).max().filter(|it| *it > own)
+        steps.map(|step| step.to).chain(lineage.release()).max().filter(|later| *later > own.number)
     {
         return Err(Error::Start(format!(
-            "this folder's roster runs release {later}, and this is release {own}; install that, and write {later} to the file `release`"
+            "this folder's roster runs release {later}, and this is release {}; install that, and write {later} to the file `release`",
+            own.number
         )));
     }
     if lineage.epochs != saved {
         hub.archive.set_epochs(&lineage.epochs)?;
     }
-    if !lineage.inherits() {
-        trial.erase_earlier()?;
-        erase_stores(folder, |store| lineage.past().any(|(roster, _)| roster.id() == store))?;
-    }
+    erase_earlier_stores(folder, own)?;
+    erase_stores(folder, |store| lineage.past().any(|(roster, _)| roster.id() == store))?;
     // A binary that merely stands in for a missing one leaves the folder to that.
-    if !trial.is_on()
-        && release::of(folder.path()).is_none_or(|it| it != own && lineage.release() == Some(own))
-    {
-        release::set(folder.path(), own)?;
+    let is_in_service = lineage.release() == Some(own.number);
+    if release::of(folder.path()).is_none_or(|named| named != own.number && is_in_service) {
+        release::set(folder.path(), own.number)?;
     }
     let identity = folder.identity_in(lineage.current().clone())?;
-    // The earlier release could not read them.
-    if !trial.is_on() && !is_older_than_files {
-        let epochs =
-            if identity.is_some() { &lineage.epochs } else { proven_epochs(&lineage.epochs) };
-        let last = &lineage.rosters[epochs.len() - 1];
-        if found.written.id() != last.id() {
-            folder.set_roster(last)?;
+    if !is_older_than_files {
+        if found.written.id() != lineage.current().id() {
+            folder.set_roster(lineage.current())?;
         }
-        folder.set_history(epochs)?;
+        folder.set_history(&lineage.epochs)?;
     }
     let bank = identity.as_ref().map(name_of);
     if let Some(bank) = bank.as_ref().filter(|_| bank != found.keeper) {
@@ -83,10 +76,10 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
 /// `ask` gives the proven epoch that follows a roster, and may call as the bank's last place.
 pub(super) fn settle_at_own_key(
     hub: &Hub,
-    trial: &Trial,
+    own: Release,
     ask: impl Fn(&Identity, &Roster) -> Option<Epoch>,
 ) -> Result<(Lineage, Option<Identity>), Error> {
-    let (folder, (lineage, identity)) = (&hub.folder, settle(hub, trial)?);
+    let (folder, (lineage, identity)) = (&hub.folder, settle(hub, own)?);
     if identity.is_none()
         && let Some(last) = lineage.last_place(folder)?.filter(|last| lineage.names(last))
         && folder.has_key_beyond(&lineage.rosters)?
@@ -97,7 +90,7 @@ pub(super) fn settle_at_own_key(
             epochs.push(next);
             if folder.identity_in(newest.clone())?.is_some() {
                 folder.set_history(&epochs)?;
-                return settle(hub, trial);
+                return settle(hub, own);
             }
         }
     }

@@ -31,7 +31,7 @@ impl NodeState {
     pub fn answer_for_past(&mut self, lineage: &Lineage, own: Option<Digest>) -> Result<(), Error> {
         let mut past = lineage.retirements();
         past.retain(|retirement| Some(retirement.roster.id()) != own);
-        // An upgrade's epoch changes when it is certified or given up. Callers then call again.
+        // Callers call again if one is closed.
         let is_stale = |id: &Digest, retired: &mut Retired| {
             !past.iter().any(|now| now.roster.id() == *id && retired.serves(now))
         };

@@ -10,10 +10,10 @@ use super::{
 };
 use crate::{
     Config, Error, Exit, driver::Host, folder::release, handover::notice::RosterNews,
-    handover::staging::Tester, handover::upgrade::Trial, hooks::Hooks, hub::Hub,
+    handover::staging::Tester, hooks::Hooks, hub::Hub,
 };
 use std::{collections::BTreeMap, sync::Arc};
-use tidewater_base::{Digest, Identity};
+use tidewater_base::{Digest, Identity, Release};
 use tokio::{runtime::Handle, sync::mpsc};
 
 /// All of a node that deals with rosters.
@@ -45,11 +45,11 @@ impl Supervisor {
         hub: &Arc<Hub>,
         config: Config,
         hooks: Hooks,
-        trial: Trial,
+        own: Release,
         runtime: &Handle,
     ) -> Result<Self, Error> {
         let (lineage, identity) =
-            settle_at_own_key(hub, &trial, |own, roster| notices::ask_as(own, &config, roster))?;
+            settle_at_own_key(hub, own, |place, roster| notices::ask_as(place, &config, roster))?;
         let identity = match identity {
             Some(identity) => identity,
             None => {
@@ -58,7 +58,7 @@ impl Supervisor {
                 last.map_or_else(|| hub.folder.identity(), Ok)?
             }
         };
-        let host = Host::open(config, hooks, trial, identity.committee().n)?;
+        let host = Host::open(config, hooks, own, identity.committee().n)?;
         let (ears, news) = mpsc::unbounded_channel();
         let hub = hub.clone();
         let runtime = runtime.clone();
@@ -113,9 +113,9 @@ impl Supervisor {
                     return Ok(Exit::Upgraded(next));
                 }
             }
-            let Host { trial, port, config, .. } = &node.host;
+            let Host { release: own, port, config, .. } = &node.host;
             let (lineage, _) =
-                settle_at_own_key(&hub, trial, |_, roster| notices::ask_on(port, config, roster))?;
+                settle_at_own_key(&hub, *own, |_, roster| notices::ask_on(port, config, roster))?;
             let place =
                 lineage.last_place(&hub.folder)?.map_or_else(|| hub.folder.identity(), Ok)?;
             // It is about links that are closed, and holds permits of theirs.

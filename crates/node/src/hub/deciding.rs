@@ -86,27 +86,20 @@ impl Hub {
         }
     }
 
-    /// Has the ledger list the orders and tokens that this folder had before it had decisions.
-    pub async fn import(self: Arc<Self>) {
+    /// Has the ledger list the token that `init` made, unless the bank has offered it one before.
+    pub async fn offer_first_token(self: Arc<Self>) {
+        let is_due =
+            |view: &NodeView| view.engine.active && !view.engine.decisions.has_offered_token();
         loop {
-            let is_due =
-                |view: &NodeView| view.engine.active && !view.engine.decisions.has_imported();
             let view = self.view_when(Duration::MAX, is_due).await;
             let hub = self.clone();
-            let tokens = super::blocking(move || crate::tokens::imports(&hub)).await;
-            let tokens = tokens.inspect_err(|cause| tracing::warn!(%cause, "the import waits"));
-            if let (Some(service), Ok(mut all)) = (&view.service, tokens) {
-                let imports = &view.orders.imports;
-                let orders =
-                    imports.orders.iter().filter_map(|it| view.orders.documents.get(&it.1));
-                all.listed.extend(orders.map(|order| (order.subject(), order.value())));
-                all.extent = imports.extent.clone();
-                // The cancellations come first, as they act at once, and the orders only from the ledger.
-                let cancels = imports.cancelled.iter().cloned().map(Command::cancel);
-                for command in cancels.chain([decisions::Command::Import(all).into()]) {
-                    // The import is offered until the ledger shows it, so no refusal matters.
-                    drop(service.command(command).await);
-                }
+            let token = super::blocking(move || crate::tokens::first(&hub)).await;
+            let token = token.inspect_err(
+                |cause| tracing::warn!(%cause, "the file `token` cannot be listed yet"),
+            );
+            if let (Some(service), Ok(token)) = (&view.service, token) {
+                // It is offered until the ledger shows it, so no refusal matters.
+                drop(service.command(decisions::Command::FirstToken(token).into()).await);
             }
             self.view_when(10 * RETRY, |view| !is_due(view)).await;
         }

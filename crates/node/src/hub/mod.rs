@@ -70,10 +70,6 @@ impl Hub {
             results: archive.summaries(unix_ms())?.into(),
             orders: OrdersView {
                 documents: archive.transact(store::all)?.into(),
-                imports: archive
-                    .transact(|disk| store::IMPORTS.get(disk, &()))?
-                    .unwrap_or_default()
-                    .into(),
                 ..OrdersView::default()
             },
             fates: archive.transact(fates)?.into(),

@@ -21,8 +21,6 @@ const NOTES: Table<(Digest, u64), Sealed> = Table::secret("night-note", 1);
 const CHANGES: Table<(Digest, u64), Changes> = Table::public("noted-changes", 1);
 /// Those that the disk has failed to give, until the bank's records give that night's back.
 const DAMAGED_NOTES: Table<(Digest, u64), ()> = Table::public("damaged-notes", 1);
-/// Release 5 kept each night's in one value.
-const JOINED_NOTES: Table<Digest, (String, BTreeMap<u64, Note>)> = Table::secret("night-notes", 1);
 
 /// The digest of a book's terms, and its revision.
 type BookName = (Digest, Revision);
@@ -354,25 +352,9 @@ pub(super) fn take_back(hub: &Hub, encoded: &[u8]) -> Result<Option<String>, Pro
 
 /// Marks the notes that a copy of the archive has left out, as they were damaged.
 pub(crate) fn mark_lost_notes(original: &mut dyn Disk, copy: &mut dyn Disk) {
-    let saved = |disk: &mut dyn Disk| {
-        let joined = JOINED_NOTES.keys(disk).into_iter().map(|night| (night, 0));
-        BTreeSet::from_iter(joined.chain(NOTES.keys(disk)))
-    };
+    let saved = |disk: &mut dyn Disk| BTreeSet::from_iter(NOTES.keys(disk));
     for key in &saved(original) - &saved(copy) {
         DAMAGED_NOTES.put(copy, &key, &());
-    }
-}
-
-/// Gives each of an earlier release's notes a key of its own.
-pub(crate) fn split_notes(disk: &mut dyn Disk) {
-    for night in JOINED_NOTES.keys(disk) {
-        match JOINED_NOTES.salvage(disk, &night) {
-            Some((session, notes)) => {
-                notes.into_iter().for_each(|it| save(disk, &session, it.0, it.1))
-            }
-            None => DAMAGED_NOTES.put(disk, &(night, 0), &()),
-        }
-        JOINED_NOTES.remove(disk, &night);
     }
 }
 
@@ -402,7 +384,6 @@ pub(super) fn forget_ended(hub: &Hub) -> Result<(), Problem> {
 tidewater_golden::pin!(
     table(NOTES),
     table(CHANGES),
-    table(JOINED_NOTES),
     table(DAMAGED_NOTES),
     format::<Sealed>("record-note")
 );

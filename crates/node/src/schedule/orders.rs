@@ -51,9 +51,7 @@ impl NodeView {
     /// Whether this order waits for the ledger.
     pub fn is_pending(&self, order: &Standing) -> bool {
         let decisions = &self.engine.decisions;
-        let is_import = self.orders.imports.orders.iter().any(|(_, it)| *it == order.digest);
         decisions.pending(&order.subject()).and_then(Decision::in_force) == Some(order.digest)
-            || is_import && !decisions.has_imported()
     }
 
     /// Whether the ledger is known not to name this order.

@@ -106,7 +106,7 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     let is_owner = caller.is_some_and(|caller| caller.is_owner);
     let mut holder = identify(&hub, is_owner, offered.as_ref());
     if matches!(holder, Ok(TokenHolder::Unconfirmed(_))) && needs(&method, &route).is_some() {
-        tokens::await_import(&hub).await;
+        tokens::await_first(&hub).await;
         holder = identify(&hub, is_owner, offered.as_ref());
     }
     // A stranger's path could be anything, even its token.
@@ -184,7 +184,7 @@ pub(super) async fn confirm(request: Request, next: Next) -> Result<Response, Pr
 #[utoipa::path(get, path = "/v1/tokens",
     responses((status = OK, body = Vec<ListedToken>, description = "Without their secrets.")))]
 pub(super) async fn tokens(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<ListedToken>>, Problem> {
-    tokens::await_import(&hub).await;
+    tokens::await_first(&hub).await;
     tokens::list(&hub).map(Json)
 }
 

@@ -43,9 +43,7 @@ pub(super) async fn status(
 #[utoipa::path(get, path = "/v1/rosters",
     responses((status = OK, body = Vec<Epoch>, description = "The last is in service.")))]
 pub(super) async fn rosters(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Epoch>>, Problem> {
-    let epochs = hub.with_archive(|hub| hub.archive.epochs()).await?;
-    let has_left = hub.view().service.as_ref().is_some_and(|service| service.has_left);
-    Ok(Json(if has_left { handover::proven_epochs(&epochs).to_vec() } else { epochs }))
+    Ok(Json(hub.with_archive(|hub| hub.archive.epochs()).await?))
 }
 
 /// What a bank agrees to beside a roster.

@@ -18,7 +18,7 @@ use tidewater_base::Digest;
 use tidewater_program::{Job, library::level};
 use tidewater_protocol::{
     Cutoff, Proposal,
-    decisions::{Extent, Value},
+    decisions::Value,
     ledger::Ended,
     series::{Day, Document, Order, StandingTerms, split},
 };
@@ -40,24 +40,12 @@ pub(crate) type Documents = BTreeMap<Digest, Arc<Standing>>;
 #[derive(Clone, Default)]
 pub(crate) struct OrdersView {
     pub documents: Arc<Documents>,
-    pub imports: Arc<Imports>,
     /// The digests of the orders that were in force when their sessions were last attended to.
     pub attended: Vec<Digest>,
     /// The last sessions to end unsealed, each with the fingerprint of its roster.
     pub ended: Arc<Vec<(Digest, Ended)>>,
     /// By the name of the session.
     pub remarks: Arc<BTreeMap<String, Remark>>,
-}
-
-/// What an upgrade found the old ledger to list. It counts only if it is the bank's first import.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Imports {
-    /// The orders' prefixes and digests.
-    pub orders: Vec<(String, Digest)>,
-    /// The nights that the bank had cancelled, which those orders must not approve.
-    pub cancelled: Vec<String>,
-    /// How far this disk's copy of that ledger went.
-    pub extent: Option<Extent>,
 }
 
 /// What the status says of a session that is due.

@@ -1,11 +1,10 @@
 //! Standing orders in the archive, by their digests. Only the ledger says which of them is in force.
 
-use super::{Documents, Imports, Standing};
+use super::{Documents, Standing};
 use std::sync::Arc;
 use tidewater_base::{Digest, Disk, Table};
 
 pub(crate) const DOCUMENTS: Table<Digest, Standing> = Table::secret("order-documents", 1);
-pub(crate) const IMPORTS: Table<(), Imports> = Table::public("order-imports", 1);
 
 pub(crate) fn all(disk: &mut dyn Disk) -> Documents {
     let digests = DOCUMENTS.keys(disk);
@@ -14,4 +13,4 @@ pub(crate) fn all(disk: &mut dyn Disk) -> Documents {
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(DOCUMENTS), table(IMPORTS));
+tidewater_golden::pin!(table(DOCUMENTS));

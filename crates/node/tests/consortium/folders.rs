@@ -104,23 +104,6 @@ fn while_unreadable<T>(path: &Path, work: impl FnOnce() -> T) -> T {
 }
 
 #[test]
-fn an_upgrade_stops_at_an_engine_that_it_cannot_look_at_and_later_keeps_its_receipts() {
-    for case in ["midnight", "second-midnight", "third-midnight", "fourth-midnight"] {
-        let mut consortium = unpack(case);
-        let folder = consortium.banks[0].folder.clone();
-        let store = folder.data_path().join(consortium.roster.id().to_string());
-        let refusal = while_unreadable(&store, || Node::start(&folder).err().expect(case));
-        assert!(refusal.to_string().contains(&consortium.roster.id().to_string()), "{refusal}");
-        // Nor does the upgrade depend on the empty mark beside the engine's disk.
-        drop(fs::remove_file(store.join("engine.made")));
-        start(&mut consortium, &[0, 1, 2]);
-        let client = consortium.banks[0].client();
-        assert_eq!(client.status().unwrap().interrupted, ["lonely", "open", "sealed"]);
-        assert!(client.submissions("open").unwrap()[0].receipt.is_some());
-    }
-}
-
-#[test]
 fn a_new_token_is_refused_while_the_others_cannot_be_read() {
     let consortium = Consortium::found(4);
     let bank = &consortium.banks[0];

@@ -40,8 +40,6 @@ fn a_token_that_may_only_file_learns_nothing_of_last_nights_gross() {
 #[test]
 fn the_upgrade_drafts_a_layout_from_the_note_of_the_last_book() {
     let mut consortium = unpack("fourth-settled");
-    let check = tidewater_node::check_upgrade(&consortium.banks[0].folder).unwrap();
-    assert_eq!(check.orders_without_layout, ["kept"]);
     start(&mut consortium, &[0, 1, 2]);
     let client = consortium.banks[0].client();
     let layout = |prefix| client.schedule_of(prefix).unwrap().unwrap().layout;

@@ -4,7 +4,7 @@ use crate::{
     harness::*,
     upgrade::{start, unpack},
 };
-use tidewater_node::{api::*, check_upgrade};
+use tidewater_node::api::*;
 use tidewater_program::library::{Disclosure, clearing_source};
 
 /// Only one bank would hold `loan`. Forty rows leave room for four changes.
@@ -136,7 +136,6 @@ fn each_prefix_has_its_own_order_and_an_order_may_have_several_cut_offs() {
 #[test]
 fn the_second_releases_orders_get_todays_text() {
     let mut consortium = unpack("second-settled");
-    assert!(check_upgrade(&consortium.banks[1].folder).unwrap().order_renewed);
     start(&mut consortium, &[1, 2, 3]);
     let source = clearing_source(Disclosure::Groups, false);
     for bank in consortium.running() {

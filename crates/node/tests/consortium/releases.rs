@@ -1,5 +1,4 @@
-//! Folders of the second, third and fourth releases.
-//! `tests/golden/folders/record.py` tells each folder's story.
+//! What the first four releases left, once the converter has brought it to release 6, and what this release refuses.
 
 use crate::{filers::anywhere, harness::*, upgrade::*};
 use std::{
@@ -8,10 +7,10 @@ use std::{
     path::{Path, PathBuf},
     time::Instant,
 };
-use tidewater_base::{Digest, Release, Upgrade};
+use tidewater_base::{Digest, Disk, Release, Upgrade};
 use tidewater_filer as filer;
-use tidewater_node::{Client, Config, Hooks, Node, RELEASE, api::*, check_upgrade};
-use tidewater_protocol::this_release;
+use tidewater_node::{Client, Config, Folder, Hooks, Node, RELEASE, api::*, probe};
+use tidewater_store::released;
 
 /// Every file under a folder.
 fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -51,16 +50,12 @@ fn a_settled_consortium_of_the_fourth_release_reads_the_same_and_runs_on() {
 
 fn upgrade_settled(case: &str, release: u32) {
     let mut consortium = unpack(case);
-    let check = check_upgrade(&consortium.banks[0].folder).unwrap();
-    assert!(check.needed && check.roster_change.is_some());
-    assert_eq!((check.open_sessions.len(), check.order_refused), (0, None));
-
     upgrade_with_dogwood_last(&mut consortium);
     let away = &consortium.banks[3];
     // 4000 − 4321, modulo 2^61−1.
     assert!(away.table("missed-last", "own").ends_with("dogwood,2305843009213693630\n"));
 
-    assert_eq!(steps(away), [(release, RELEASE)]);
+    assert_eq!(steps(away), [(release, 6), (6, RELEASE)]);
 
     let alder = &consortium.banks[0];
     let token = fs::read_to_string(consortium.root.path().join("ledger.token")).unwrap();
@@ -68,10 +63,8 @@ fn upgrade_settled(case: &str, release: u32) {
     assert!(ledger.table_csv("monday", "groups").is_ok());
     assert_eq!(code(ledger.approve(&clearing("other", CATALOGUE))), Code::Forbidden);
     let is_old = |(path, bytes): (&PathBuf, &Vec<u8>)| {
-        path.iter().any(|part| part == "tables" || *part == *format!("release-{release}"))
-            || bytes.starts_with(b"format 3")
-            || path.ends_with("owner")
-                && String::from_utf8_lossy(bytes).contains(&format!("release {release}"))
+        path.iter().any(|part| part == "release-6")
+            || path.ends_with("owner") && String::from_utf8_lossy(bytes).contains("release 6")
     };
     assert!(!files(&alder.folder.data_path()).iter().any(is_old), "the old stores are erased");
 }
@@ -92,65 +85,6 @@ fn a_night_that_was_cancelled_under_the_first_two_releases_keeps_its_name() {
     }
 }
 
-#[test]
-fn nights_that_the_second_release_left_open_are_interrupted_and_run_again_when_told() {
-    run_again("second-midnight");
-}
-
-#[test]
-fn nights_that_the_third_release_left_open_are_interrupted_and_run_again_when_told() {
-    run_again("third-midnight");
-}
-
-#[test]
-fn nights_that_the_fourth_release_left_open_are_interrupted_and_run_again_when_told() {
-    run_again("fourth-midnight");
-}
-
-fn run_again(case: &str) {
-    let consortium = upgrade_at_midnight(case);
-    let program = Program::Interrupted("open".into());
-    consortium.approve(&SessionRequest { program, ..clearing("again", "") });
-    consortium.running().for_each(|bank| submit_saved(bank, "open", "again"));
-    consortium.finish("again");
-    assert!(consortium.banks[2].table("again", "groups").contains("acme,0,1,1093.80,"));
-    assert_runs_the_next_night(&consortium);
-}
-
-/// The others cannot go on without dogwood, whose folder ends before they changed roster.
-#[test]
-fn a_bank_that_missed_a_handover_or_skipped_a_release_completes_the_quorum() {
-    let cases = [
-        ("second-handover", "after", vec![(2, RELEASE)]),
-        ("second-skipped", "second", vec![(1, 2), (2, RELEASE)]),
-        ("third-handover", "after", vec![(3, RELEASE)]),
-        ("third-skipped", "third", vec![(2, 3), (3, RELEASE)]),
-        ("fourth-handover", "after", vec![(4, RELEASE)]),
-    ];
-    for (case, missed, expected) in cases {
-        let mut consortium = unpack(case);
-        start(&mut consortium, &[0, 1, 3]);
-        assert_runs_the_next_night(&consortium);
-        consortium.running().for_each(assert_reads_the_same);
-        let away = &consortium.banks[3];
-        assert_eq!(names(away), names(&consortium.banks[0]));
-        assert!(names(away).contains(&missed.into()));
-        assert_eq!(steps(away), expected);
-        if case.ends_with("skipped") {
-            assert!(away.table("missed-too", "own").ends_with("dogwood,1905.23,1999.98\n"));
-        }
-    }
-}
-
-#[test]
-fn a_bank_that_alone_had_taken_the_second_release_upgrades_with_the_others() {
-    let mut consortium = unpack("second-alone");
-    start(&mut consortium, &[0, 1, 3]);
-    assert_runs_the_next_night(&consortium);
-    consortium.running().for_each(assert_reads_the_same);
-    assert!(consortium.running().all(|bank| steps(bank) == [(1, RELEASE)]));
-}
-
 /// Only the lineage can tell it which release padded them.
 #[test]
 fn a_bank_that_loses_its_disk_afterwards_unpads_each_releases_results() {
@@ -166,24 +100,67 @@ fn a_bank_that_loses_its_disk_afterwards_unpads_each_releases_results() {
 }
 
 #[test]
-fn without_a_quorum_no_file_of_an_earlier_release_changes() {
-    for case in ["settled", "second-settled", "third-settled", "fourth-settled"] {
-        let mut consortium = unpack(case);
-        let path = consortium.banks[0].folder.path().to_owned();
-        fs::remove_file(path.join("endpoint")).unwrap();
-        let before = files(&path);
-        consortium.banks[..2].iter_mut().for_each(Bank::start);
-        let alder = &mut consortium.banks[0];
-        eventually("a link", || alder.client().status().unwrap().margin == -1);
-        assert!(names(alder).contains(&"missed-too".into()));
-        alder.stop();
-        let after = files(&path);
-        let kept = before.iter().filter(|(path, _)| !path.ends_with("api.sock"));
-        for (path, bytes) in kept {
-            assert!(after.get(path) == Some(bytes), "{} changed", path.display());
+fn a_folder_from_before_the_converter_is_refused_with_the_step_and_stays_as_it_is() {
+    for (release, case) in (1..).zip(["", "second-", "third-", "fourth-", "fifth-"]) {
+        let root = extract(&format!("{case}settled"));
+        let folder = Folder::at(root.path().join("alder"));
+        let before = files(folder.path());
+        for refusal in [Node::start(&folder).err().unwrap(), probe(&folder, None).unwrap_err()] {
+            let refusal = refusal.to_string();
+            assert!(refusal.contains(&format!("belongs to release {release},")), "{refusal}");
+            assert!(refusal.contains("Write 6 to the file `release`"), "{refusal}");
+            assert!(refusal.contains(&format!("`tidewater upgrade stage {RELEASE}`")), "{refusal}");
         }
-        assert!(check_upgrade(&alder.folder).unwrap().needed);
+        assert!(files(folder.path()) == before, "release {release}");
     }
+}
+
+#[test]
+fn the_probe_names_the_step_for_an_unfinished_switch_unless_a_quorum_has_gone_on() {
+    let [five, mut extended] = ["lasting-5", "lasting-6-series"]
+        .map(|name| fs::read(format!("../../tests/golden/ledger/{name}.bin")).unwrap());
+    let root = extract("sixth-unkept");
+    let folder = Folder::at(root.path().join("alder"));
+    let refusal = |state: &[u8]| probe(&folder, Some(state)).unwrap_err().to_string();
+    assert!(refusal(&five).contains("`tidewater upgrade stage 6`"));
+    // The state ends with an extension: its proposal, and then a time of five bytes.
+    let end = extended.len() - 5;
+    extended[end - 32..end].fill(0);
+    assert!(refusal(&extended).contains("`tidewater cancel extended`"));
+    // The ledger of a node that has missed the switch can no longer mend that.
+    probe(&unpack("third-netting").banks[0].folder, Some(&extended)).unwrap();
+}
+
+/// Once the night before is discarded, only this table has a report's changes.
+#[test]
+fn the_upgrade_keeps_the_saved_comparisons() {
+    let mut consortium = unpack("fourth-settled");
+    let alder = &mut consortium.banks[0];
+    let path = alder.folder.archive_path();
+    let saved = |release: u32| {
+        let mut archive = released::read(&path, &format!("release-{release}"));
+        let keys = archive.keys("").into_iter().filter(|key| key.contains("comparison/"));
+        BTreeMap::from_iter(keys.map(|key| (key.clone(), archive.get(&key).unwrap())))
+    };
+    let before = saved(6);
+    assert!(
+        !before.is_empty() && before.keys().all(|key| key.ends_with("@2")),
+        "{:?}",
+        before.keys()
+    );
+    alder.start();
+    alder.stop();
+    assert_eq!(saved(RELEASE), before);
+}
+
+#[test]
+fn the_fourth_releases_orders_stay_in_force() {
+    let mut consortium = unpack("fourth-settled");
+    start(&mut consortium, &[0, 1, 2]);
+    let orders = consortium.banks[0].client().schedules().unwrap().into_iter();
+    let standing =
+        orders.filter(|order| order.revision.is_some()).map(|order| order.timetable.prefix);
+    assert_eq!(Vec::from_iter(standing), ["kept", "nightly"]);
 }
 
 #[test]
@@ -198,19 +175,6 @@ fn the_same_release_with_another_rulebook_is_refused_and_changes_nothing() {
     assert!(refusal.to_string().contains("another rulebook"), "{refusal}");
     assert!(files(bank.folder.path()) == before);
     bank.start();
-}
-
-/// The rehearsal's two runs agree, but on a wrong answer.
-#[test]
-fn a_processor_that_gets_the_rulebook_wrong_takes_no_part_in_an_upgrade() {
-    let mut consortium = unpack("second-midnight");
-    let wrong = Digest::of("test", &this_release().unwrap());
-    consortium.banks[0].start_with(as_release(RELEASE, wrong));
-    start(&mut consortium, &[1, 2, 3]);
-    assert!(check_upgrade(&consortium.banks[0].folder).unwrap().needed);
-    consortium.banks[0].stop();
-    start(&mut consortium, &[0]);
-    assert_reads_the_same(&consortium.banks[0]);
 }
 
 #[test]
@@ -229,7 +193,7 @@ fn an_upgrade_leaves_a_backup_that_lies_in_the_data_folder() {
 
 #[test]
 fn the_upgrade_needs_no_change_of_the_settings_that_the_first_release_wrote() {
-    let mut consortium = unpack("founding");
+    let mut consortium = unpack("settled");
     let path = consortium.banks[0].folder.path().join("node.toml");
     let old = format!("handover_grace_s = 2\n{}", fs::read_to_string(&path).unwrap());
     fs::write(&path, &old).unwrap();
@@ -240,23 +204,17 @@ fn the_upgrade_needs_no_change_of_the_settings_that_the_first_release_wrote() {
 }
 
 #[test]
-fn the_third_releases_nights_with_filers_are_kept_and_an_open_one_holds_the_upgrade_up() {
+fn the_third_releases_nights_with_filers_are_kept() {
     upgrade_with_filers("third-filers");
 }
 
 #[test]
-fn the_fourth_releases_nights_with_filers_are_kept_and_an_open_one_holds_the_upgrade_up() {
+fn the_fourth_releases_nights_with_filers_are_kept() {
     upgrade_with_filers("fourth-filers");
 }
 
 fn upgrade_with_filers(case: &str) {
     let mut consortium = unpack(case);
-    for bank in &consortium.banks {
-        assert_eq!(check_upgrade(&bank.folder).unwrap().held_by_receipts, ["night-open"]);
-        let may_interrupt = ["night-open".into()].into();
-        let config = Config { may_interrupt, filers: None, ..bank.folder.config().unwrap() };
-        bank.folder.set_config(&config).unwrap();
-    }
     start(&mut consortium, &[0, 1, 2, 3]);
     consortium.running().for_each(assert_reads_the_same);
     assert!(consortium.banks[1].table("night-done", "cells").contains("acme/fx,1,1100.80,"));
@@ -286,9 +244,7 @@ fn repeat_a_filing(case: &str) {
     assert!(is_for("7.00") && !is_for("8.00"));
 
     for bank in &consortium.banks {
-        let may_interrupt = ["night-open".into()].into();
-        let config =
-            Config { may_interrupt, filers: Some(anywhere()), ..bank.folder.config().unwrap() };
+        let config = Config { filers: Some(anywhere()), ..bank.folder.config().unwrap() };
         bank.folder.set_config(&config).unwrap();
     }
     start(&mut consortium, &[0, 1, 2, 3]);
@@ -307,36 +263,6 @@ fn repeat_a_filing(case: &str) {
     fs::remove_file(filer.receipt_path("night-done")).unwrap();
     let unknown = file("night-done", "7.00");
     assert!(matches!(unknown, Err(filer::FilingError::Unprovable(_))), "{unknown:?}");
-}
-
-#[test]
-fn a_bank_that_has_voted_for_a_roster_does_not_upgrade_past_that_vote_unless_told() {
-    ["third-voting", "fourth-voting"].into_iter().for_each(upgrade_past_a_vote);
-}
-
-fn upgrade_past_a_vote(case: &str) {
-    let mut consortium = unpack(case);
-    for bank in &consortium.banks[..3] {
-        assert!(check_upgrade(&bank.folder).unwrap().unsettled.is_some());
-        let before = files(bank.folder.path());
-        let refusal = Node::start(&bank.folder).err().unwrap().to_string();
-        assert!(refusal.contains("change of roster"), "{refusal}");
-        assert!(files(bank.folder.path()) == before);
-    }
-    assert_eq!(check_upgrade(&consortium.banks[3].folder).unwrap().unsettled, None);
-    let_go(&consortium.banks);
-    start(&mut consortium, &[0, 1, 2]);
-}
-
-#[test]
-fn a_rerun_does_not_file_the_draft_that_a_restore_brought_back() {
-    let mut consortium = unpack("third-restored");
-    start(&mut consortium, &[0, 1, 2, 3]);
-    let program = Program::Interrupted("open".into());
-    consortium.approve(&SessionRequest { program, ..clearing("again", "") });
-    let filed = |bank: &Bank| bank.client().submissions("again").unwrap().len();
-    assert_eq!(consortium.running().map(filed).collect::<Vec<_>>(), [0; 4]);
-    assert!(consortium.running().all(|bank| !saved_figures(bank, "open").is_empty()));
 }
 
 #[test]
@@ -404,48 +330,4 @@ fn a_rerun_replaces_no_book_that_the_bank_has_filed_to_it() {
     alder.submit_csv("again", &own, None).unwrap();
     alder.approve(&rerun).unwrap();
     assert_eq!(alder.submissions("again").unwrap().len(), 1);
-}
-
-#[test]
-fn a_bank_of_the_third_release_that_lacks_a_certificate_does_not_upgrade() {
-    let consortium = unpack("third-abandoning");
-    let unsettled = |bank: &Bank| check_upgrade(&bank.folder).unwrap().unsettled.is_some();
-    assert_eq!(
-        consortium.banks.iter().map(unsettled).collect::<Vec<_>>(),
-        [true, false, false, false]
-    );
-    let refusal = Node::start(&consortium.banks[0].folder).err().unwrap().to_string();
-    assert!(refusal.contains("no certificate of"), "{refusal}");
-}
-
-#[test]
-fn a_night_with_a_banks_receipt_holds_the_upgrade_up_at_every_member() {
-    std::thread::scope(|scope| {
-        for case in ["midnight", "second-midnight", "third-midnight", "fourth-midnight"] {
-            scope.spawn(move || {
-                let mut consortium = unpack_as_recorded(case);
-                for bank in &consortium.banks {
-                    let held = check_upgrade(&bank.folder).unwrap().held_by_receipts;
-                    assert!(
-                        held.contains(&"open".into()) && held.contains(&"sealed".into()),
-                        "{case}"
-                    );
-                }
-                let alder = &mut consortium.banks[0];
-                let before = files(alder.folder.path());
-                let refusal = Node::start(&alder.folder).err().unwrap().to_string();
-                assert!(
-                    refusal.contains(r#"may_interrupt = ["lonely", "open", "sealed"]"#),
-                    "{refusal}"
-                );
-                assert!(files(alder.folder.path()) == before, "{case}");
-                let may_interrupt = ["lonely", "open", "sealed"].map(String::from).into();
-                alder
-                    .folder
-                    .set_config(&Config { may_interrupt, ..alder.folder.config().unwrap() })
-                    .unwrap();
-                alder.start();
-            });
-        }
-    });
 }

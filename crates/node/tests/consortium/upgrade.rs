@@ -1,67 +1,63 @@
-//! Folders that the first release wrote. `tests/golden/folders/record.py` tells each one's story.
+//! The switch from release 6, on folders that it has converted from the first four releases.
+//!
+//! `tests/golden/folders/record.py` tells each one's story, and `convert.py` what release 6 then did. The ledger has
+//! chosen this release, and no node has started it yet. `tests/processes/test_old_folders.py` runs the converter itself.
 
-use crate::harness::*;
+use crate::{harness::*, receipts_kept::start_slow};
 use serde_json::Value;
 use std::{
-    collections::BTreeMap,
-    fs,
-    process::Command,
-    sync::{Arc, OnceLock},
-    time::Duration,
+    collections::BTreeMap, fs, process::Command, sync::atomic::Ordering::Relaxed, time::Duration,
 };
 use tempfile::TempDir;
-use tidewater_base::{Disk, Upgrade};
+use tidewater_base::Table;
 use tidewater_lies::{Liar, Switch};
-use tidewater_node::{ConductFactory, Config, Folder, Hooks, Node, RELEASE, api::*, check_upgrade};
+use tidewater_node::{ConductFactory, Config, Folder, Hooks, api::*};
 use tidewater_program::Outcome;
-use tidewater_protocol::{self as protocol, Clock, Conduct, Effects, Engine, Input, Links};
+use tidewater_protocol::{self as protocol, AnyTransfer, EpochChange, Request, Statement};
+use tidewater_store::released;
 
 const NAMES: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
 pub const OLD_CATALOGUE: &str = "cell,group,limit\nacme/fx,acme,1000.00\nzen/fx,zen,250.00\n";
 
-/// The recorded folders, on ports that are free now.
-pub fn unpack(case: &str) -> Consortium {
-    let consortium = unpack_as_recorded(case);
-    // These have votes for a roster, alder's alone or those of a handover, or nights that are open.
-    match case.rsplit('-').next().unwrap() {
-        "settled" if ["settled", "fourth-settled"].contains(&case) => {
-            let_go(&consortium.banks[..1])
-        }
-        "handover" if case == "handover" => let_go(&consortium.banks),
-        "midnight" | "netting" | "restored" => let_go(&consortium.banks),
-        _ => {}
-    }
-    // Dogwood was stopped in mid-night, and a quorum may need it.
-    if case.ends_with("settled") || case.ends_with("alone") {
-        let_go(&consortium.banks[3..]);
-    }
-    consortium
-}
-
-/// The same, with no leave to interrupt anything.
-pub fn unpack_as_recorded(case: &str) -> Consortium {
+/// The files of a recording in `tests/golden/folders`.
+pub fn extract(case: &str) -> TempDir {
     let root = TempDir::new().unwrap();
     let archive = format!("../../tests/golden/folders/{case}.tar.xz");
     run(Command::new("tar").args(["-xf", &archive, "-C"]).arg(root.path()));
+    root
+}
+
+/// The converted folders, on ports that are free now.
+pub fn unpack(case: &str) -> Consortium {
+    let root = extract(&format!("converted/{case}"));
     let sockets = NAMES.map(|name| (name, free_address()));
     let addresses = BTreeMap::from(sockets.map(|(name, socket)| (name.into(), socket.to_string())));
     let banks = sockets.map(|(name, listen)| {
         let folder = Folder::at(root.path().join(name));
         let old = folder.config().unwrap();
-        let config =
-            Config { listen, addresses: addresses.clone(), compute_threads: 1, plain: true, ..old };
+        let (addresses, filers) = (addresses.clone(), None);
+        let config = Config { listen, addresses, filers, compute_threads: 1, plain: true, ..old };
         folder.set_config(&config).unwrap();
         Bank { folder, node: None }
     });
+    choose_this_build(&banks);
     Consortium { roster: banks[3].folder.roster().unwrap(), banks: banks.into(), root }
 }
 
-/// Lets each bank upgrade although it has a night or a change of roster under way.
-pub fn let_go(banks: &[Bank]) {
+/// Signs the recorded change again, with this build's rulebook, and adds it to each bank's history.
+fn choose_this_build(banks: &[Bank]) {
+    let mut archive = released::read(&banks[0].folder.archive_path(), "release-6");
+    let mut next: Epoch = Table::public("approved", 4).get(&mut archive, &()).unwrap();
+    let signed = next.succession.as_mut().unwrap();
+    let AnyTransfer::Epoch(recorded) = signed.statement.clone() else { panic!("it is no upgrade") };
+    let tidewater_base::Manifest { rulebook, clients_from, .. } =
+        protocol::this_manifest().unwrap();
+    let change = EpochChange { rulebook, clients_from, ..recorded };
+    let members = banks.iter().map(|bank| bank.folder.identity().unwrap());
+    signed.signatures = members.map(|own| (own.me, own.sign(change.digest()))).collect();
+    signed.statement = AnyTransfer::Epoch(change);
     for Bank { folder, .. } in banks {
-        let open = check_upgrade(folder).unwrap().open_sessions.into_iter();
-        let may_interrupt = open.chain([folder.roster().unwrap().id().to_string()]).collect();
-        folder.set_config(&Config { may_interrupt, ..folder.config().unwrap() }).unwrap();
+        folder.set_history(&[folder.history().unwrap(), vec![next.clone()]].concat()).unwrap();
     }
 }
 
@@ -95,7 +91,7 @@ pub fn submit_saved(bank: &Bank, old: &str, new: &str) {
     assert_eq!(client.wait_submitted(new, &sent, WAIT).unwrap().state, SubmissionState::Accepted);
 }
 
-/// What a bank's node answered under the first release, by path.
+/// What a bank's node answered under the release that recorded it, by path.
 pub fn recorded(bank: &Bank) -> BTreeMap<String, String> {
     serde_json::from_slice(&fs::read(bank.folder.path().with_extension("json")).unwrap()).unwrap()
 }
@@ -176,13 +172,10 @@ pub fn assert_runs_the_next_night(consortium: &Consortium) {
     assert!(consortium.running().all(|bank| bank.folder.roster().unwrap().is_upgrade()));
 }
 
-/// Upgrades a settled consortium. Dogwood is among the t that stay away, and then fetches and unpads
-/// what it missed.
+/// Upgrades a settled consortium. Dogwood is among the t that stay away, and then fetches what it missed.
 pub fn upgrade_with_dogwood_last(consortium: &mut Consortium) {
     start(consortium, &[0, 1, 2]);
     assert_runs_the_next_night(consortium);
-    let Bank { folder, .. } = &consortium.banks[3];
-    folder.set_config(&Config { may_interrupt: [].into(), ..folder.config().unwrap() }).unwrap();
     start(consortium, &[3]);
     consortium.running().for_each(assert_reads_the_same);
     let away = &consortium.banks[3];
@@ -195,25 +188,23 @@ pub fn upgrade_with_dogwood_last(consortium: &mut Consortium) {
 /// Starts the four banks of a folder from the middle of a night. Its open sessions are interrupted.
 pub fn upgrade_at_midnight(case: &str) -> Consortium {
     let mut consortium = unpack(case);
-    let check = check_upgrade(&consortium.banks[0].folder).unwrap();
-    assert_eq!(check.open_sessions, ["lonely", "open", "sealed"]);
     start(&mut consortium, &[0, 1, 2, 3]);
     consortium.running().for_each(assert_reads_the_same);
-    assert_eq!(consortium.banks[0].client().status().unwrap().interrupted, check.open_sessions);
+    assert_eq!(
+        consortium.banks[0].client().status().unwrap().interrupted,
+        ["lonely", "open", "sealed"]
+    );
     consortium
 }
 
 #[test]
 fn a_settled_consortium_reads_the_same_and_runs_its_standing_order_rounded() {
     let mut consortium = unpack("settled");
-    let check = check_upgrade(&consortium.banks[0].folder).unwrap();
-    assert!(check.needed && check.order_renewed && check.roster_change.is_some());
-    assert_eq!((check.open_sessions.len(), check.order_refused), (0, None));
-
     upgrade_with_dogwood_last(&mut consortium);
     let away = &consortium.banks[3];
     let cancelled = consortium.banks[1].client().submissions("cancelled").unwrap();
-    cancelled[0].receipt.as_ref().unwrap().verify(&consortium.roster).unwrap();
+    let signers = away.client().rosters().unwrap()[1].roster.roster().unwrap();
+    cancelled[0].receipt.as_ref().unwrap().verify(&signers).unwrap();
     assert_eq!(code(away.client().approve(&clearing("monday", CATALOGUE))), Code::Conflict);
     assert_eq!(
         fs::read_dir(away.folder.data_path()).unwrap().count(),
@@ -232,7 +223,7 @@ fn a_settled_consortium_reads_the_same_and_runs_its_standing_order_rounded() {
 
 #[test]
 fn sessions_that_were_open_are_interrupted_and_run_again_only_when_told() {
-    let consortium = upgrade_at_midnight("midnight");
+    let consortium = upgrade_at_midnight("third-midnight");
     let first = consortium.banks[0].client();
     assert!(first.metrics().unwrap().contains("\ntidewater_interrupted_sessions 3\n"));
     assert!(first.status().unwrap().sessions.is_empty());
@@ -247,44 +238,9 @@ fn sessions_that_were_open_are_interrupted_and_run_again_only_when_told() {
     assert_eq!(code(first.approve(&twice)), Code::Closed);
     consortium.running().for_each(|bank| submit_saved(bank, "open", "again"));
     consortium.finish("again");
-    // The rerun has today's text, which hides the sum of squares of a concentrated group.
-    assert!(consortium.banks[2].table("again", "groups").contains("acme,0,1,1093.80,\n"));
+    assert!(consortium.banks[2].table("again", "groups").contains("acme,0,1,1093.80,"));
     first.cancel("sealed").unwrap();
     assert_eq!(first.status().unwrap().interrupted, ["lonely"]);
-}
-
-/// An engine whose peers' messages wait until the cell is set. Its log is not held up.
-struct Deaf(Engine, Arc<OnceLock<()>>, Vec<Input>);
-
-impl Conduct for Deaf {
-    fn handle(&mut self, clock: Clock, disk: &mut dyn Disk, input: Input) {
-        match input {
-            Input::Message { .. } => self.2.push(input),
-            _ => self.0.handle(clock, disk, input),
-        }
-    }
-
-    fn command(
-        &mut self,
-        clock: Clock,
-        disk: &mut dyn Disk,
-        command: protocol::Command,
-    ) -> Result<protocol::Reply, protocol::Refusal> {
-        self.0.command(clock, disk, command)
-    }
-
-    fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
-        if self.1.get().is_some() {
-            self.2.drain(..).for_each(|input| self.0.handle(clock, disk, input));
-        }
-        let mut effects = self.0.turn(clock, disk, links);
-        effects.wake_at(clock.now + Duration::from_millis(100));
-        effects
-    }
-
-    fn engine(&self) -> &Engine {
-        &self.0
-    }
 }
 
 /// An upgrade's transfer lists no names, so any name may be that of a result on its way.
@@ -292,11 +248,10 @@ impl Conduct for Deaf {
 fn a_bank_that_still_fetches_results_from_before_the_upgrade_only_joins_others_approvals() {
     let mut consortium = unpack("settled");
     start(&mut consortium, &[0, 1, 2]);
-    let released = Arc::new(OnceLock::new());
-    let hears = released.clone();
-    let conduct: ConductFactory =
-        Box::new(move |engine, _| Box::new(Deaf(engine, hears.clone(), Vec::new())));
-    consortium.banks[3].start_with(Hooks { conduct: Some(conduct), ..Hooks::default() });
+    let is_for_a_result =
+        |request: &Request| matches!(request, Request::Session(_) | Request::Records(_));
+    fs::remove_dir_all(consortium.banks[3].folder.data_path()).unwrap();
+    let is_slow = start_slow(&mut consortium.banks[3], is_for_a_result);
     let away = &consortium.banks[3];
     let approve = |bank: &Bank, name| bank.client().approve(&clearing(name, CATALOGUE));
     approve(&consortium.banks[0], "next").unwrap();
@@ -305,7 +260,7 @@ fn a_bank_that_still_fetches_results_from_before_the_upgrade_only_joins_others_a
     approve(away, "missed-too").unwrap_err();
     assert!(!names(away).contains(&"missed-too".into()));
 
-    released.set(()).unwrap();
+    is_slow.store(false, Relaxed);
     away.ready();
     assert_eq!(code(approve(away, "missed-too")), Code::Conflict);
     approve(away, "fresh").unwrap();
@@ -335,6 +290,7 @@ fn a_member_that_serves_false_results_does_not_keep_a_laggard_from_the_true_ones
     });
     consortium.banks[0].start_with(Hooks { conduct: Some(conduct), ..Hooks::default() });
     start(&mut consortium, &[1, 2]);
+    fs::remove_dir_all(consortium.banks[3].folder.data_path()).unwrap();
     start(&mut consortium, &[3]);
     let away = &consortium.banks[3];
     assert_eq!(names(away), names(&consortium.banks[1]));
@@ -345,108 +301,40 @@ fn a_member_that_serves_false_results_does_not_keep_a_laggard_from_the_true_ones
     });
 }
 
-/// Removes a value from a disk of the first release, as if the node had stopped before saving it.
-fn unsave(bank: &Bank, disk: &str, key: &str) {
-    let path = bank.folder.data_path().join(disk);
-    let scratch = TempDir::new_in(bank.folder.path()).unwrap();
-    let store = tidewater_store::Store::open(&scratch, Default::default()).unwrap();
-    fs::rename(&path, scratch.path().join("old")).unwrap();
-    let mut old = store.disk("old");
-    assert!(old.get(key).is_some());
-    old.remove(key);
-    old.commit().unwrap();
-    drop(old);
-    fs::rename(scratch.path().join("old"), path).unwrap();
-}
-
-/// Only alder had the last certificate when all stopped. The others had signed its outcome, so they
-/// upgrade only when told.
 #[test]
-fn a_certificate_that_one_member_holds_is_inherited_if_it_votes_in_time_and_else_is_late() {
-    for (first, inherited) in [([0, 1, 2], true), ([1, 2, 3], false)] {
-        let mut consortium = unpack("settled");
-        for bank in &consortium.banks[1..3] {
-            unsave(bank, &format!("{}/engine", consortium.roster.id()), "result/4/certificate");
-            unsave(bank, "archive/node", "summary/6");
-            assert!(check_upgrade(&bank.folder).unwrap().unsettled.is_some());
-            let refusal = Node::start(&bank.folder).err().unwrap().to_string();
-            assert!(refusal.contains("no certificate of"), "{refusal}");
-        }
-        let_go(&consortium.banks[1..3]);
-        start(&mut consortium, &first);
-        if inherited {
-            consortium.banks[0].stop();
-        }
-        start(&mut consortium, &[6 - first.iter().sum::<usize>()]);
-        assert_runs_the_next_night(&consortium);
-        for bank in consortium.running() {
-            let holds = inherited || bank.folder.path().ends_with("alder");
-            assert_eq!(names(bank).contains(&"missed-too".into()), holds);
-        }
-        let interrupted = consortium.banks[3].client().status().unwrap().interrupted;
-        assert_eq!(interrupted.is_empty(), inherited);
-    }
-}
+fn saved_figures_are_the_owners_alone_and_go_with_their_night() {
+    let consortium = upgrade_at_midnight("third-midnight");
+    assert_eq!(saved_figures(&consortium.banks[0], "open"), [12345, 0, -50]);
 
-/// Alder and birch derive the upgrade of the new roster, and cedar and dogwood that of the old.
-#[test]
-fn members_that_stopped_at_different_points_of_a_handover_end_on_one_roster() {
-    let mut consortium = unpack("handover");
-    let new = consortium.banks[0].folder.roster().unwrap();
-    start(&mut consortium, &[3, 2, 1, 0]);
-    consortium.running().for_each(assert_reads_the_same);
-    assert_runs_the_next_night(&consortium);
-    assert_eq!(
-        consortium.banks[3].folder.roster().unwrap().id(),
-        new.upgraded(Upgrade { from: 1, to: RELEASE }).id()
-    );
-    eventually("the old key's erasure", || consortium.banks[1].key_files().len() == 1);
-}
-
-/// Birch never saved the succession here, so only alder knows of a change that the others lose.
-#[test]
-fn a_member_that_had_switched_alone_goes_back_to_the_certified_upgrade() {
-    let mut consortium = unpack("handover");
-    unsave(&consortium.banks[1], &format!("{}/engine", consortium.roster.id()), "succession");
-    start(&mut consortium, &[1, 2, 3]);
-    consortium.banks[0].start();
-    let upgraded = consortium.roster.upgraded(Upgrade { from: 1, to: RELEASE }).id();
-    eventually("its return", || {
-        let status = consortium.banks[0].client().status();
-        status.is_ok_and(|own| own.roster == upgraded && own.readiness == Readiness::CaughtUp)
-    });
-    assert_runs_the_next_night(&consortium);
-    assert_eq!(names(&consortium.banks[0]), ["before", "next"]);
+    let alder = consortium.banks[0].client();
+    let rights = [Right::Read, Right::File, Right::Approve].into();
+    let token = alder.new_token(&Grant { name: "all".into(), rights }).unwrap().token;
+    let url =
+        format!("http://{}/v1/sessions/open/saved", consortium.banks[0].folder.endpoint().unwrap());
+    let status = |token: &str| {
+        agent()
+            .get(&url)
+            .header("authorization", format!("Bearer {token}"))
+            .call()
+            .unwrap()
+            .status()
+    };
+    assert_eq!(status(&token), 403);
+    assert_eq!(status(&consortium.banks[0].folder.token().unwrap()), 403);
+    alder.cancel("open").unwrap();
+    assert_eq!(code(alder.relay("/v1/sessions/open/saved")), Code::NotFound);
 }
 
 #[test]
-fn a_roster_that_was_stuck_in_founding_is_freed_and_its_absentee_follows() {
-    let mut consortium = unpack("founding");
-    start(&mut consortium, &[0, 1, 2]);
-    start(&mut consortium, &[3]);
+fn another_members_backup_from_before_the_upgrade_is_refused_after_it() {
+    let mut consortium = unpack("third-midnight");
+    let backup = consortium.root.path().join("backup");
+    copy_folder(&consortium.banks[1].folder.data_path(), &backup);
+    start(&mut consortium, &[0, 1, 2, 3]);
     consortium.banks[0].stop();
-    assert_runs_the_next_night(&consortium);
-}
-
-#[test]
-fn no_bank_can_go_back_from_an_upgrade_whose_charter_it_has_signed() {
-    /// The first byte of a founding's messages.
-    const FOUNDING: u8 = 0x41;
-    let mut consortium = unpack("settled");
-    for bank in &mut consortium.banks[..3] {
-        assert!(check_upgrade(&bank.folder).unwrap().needed);
-        // The roster's own log is mute, so the node gets no further than the charter.
-        bank.start_with(Hooks {
-            log_filter: Some(Box::new(|_| {
-                Box::new(|_, sends| sends.into_iter().filter(|(_, it)| it[0] == FOUNDING).collect())
-            })),
-            ..Hooks::default()
-        });
-    }
-    for bank in consortium.running() {
-        eventually("the founding", || {
-            bank.client().status().is_ok_and(|own| own.readiness == Readiness::Joining)
-        });
-        assert!(!check_upgrade(&bank.folder).unwrap().needed);
-    }
+    let own = &consortium.banks[0].folder;
+    fs::remove_dir_all(own.data_path()).unwrap();
+    copy_folder(&backup, &own.data_path());
+    let refusal = tidewater_node::Node::start(own).err().expect("it is refused").to_string();
+    assert!(refusal.contains("it belongs to the member \"birch\""), "{refusal}");
 }

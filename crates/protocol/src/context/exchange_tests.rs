@@ -289,7 +289,12 @@ fn each_asker_is_noted_once_for_each_link_and_all_get_the_answer() {
         seen
     };
     for (asker, seen) in [(1, vec![1]), (2, vec![1, 2]), (3, vec![1, 3])] {
-        serving.receive(&limits, asker, vec![(1, Request::Inheritance)], Vec::new());
+        serving.receive(
+            &limits,
+            asker,
+            vec![(1, Request::Membership(crate::membership::Request::State))],
+            Vec::new(),
+        );
         assert_eq!(looks(&mut serving, || Serve::Noted), seen);
     }
     assert_eq!(looks(&mut serving, || Serve::Noted), [1]);

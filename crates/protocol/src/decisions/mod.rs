@@ -9,7 +9,6 @@
 //! **Departures.** The sender gives the number. With compare-and-set alone, a job that runs again
 //! would read the new number, and undo the ending that came between its runs.
 
-mod imports;
 #[cfg(test)]
 mod night_tests;
 mod nights;
@@ -22,13 +21,12 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-pub use imports::Import;
 pub(crate) use outbox::Outbox;
 pub use own::OwnDecisions;
 pub use rules::Vote;
-pub use state::{Decision, Decisions, Extent, FOLDER_TOKEN, Row, Subject, UpgradeTerms, Value};
+pub use state::{Decision, Decisions, FOLDER_TOKEN, Row, Subject, UpgradeTerms, Value};
 
-use tidewater_base::Revision;
+use tidewater_base::{Digest, Revision};
 
 /// What a bank, or its node, decides.
 #[derive(Clone, Debug)]
@@ -44,9 +42,9 @@ pub enum Command {
     End(Subject),
     /// The same for this revision and any before it. It is refused if a later one stands.
     EndRevision(Subject, Revision),
-    /// List the orders and tokens that the bank had before it had decisions. The driver repeats this until
-    /// [`OwnDecisions::has_imported`]. Only the bank's first import counts.
-    Import(Import),
+    /// List the token that `init` made, if the folder has one. The driver repeats this until
+    /// [`OwnDecisions::has_offered_token`].
+    FirstToken(Option<Digest>),
 }
 
 impl Command {
@@ -63,7 +61,7 @@ impl Command {
         match self {
             Self::End(subject) => Some((subject, None)),
             Self::EndRevision(subject, revision) => Some((subject, Some(*revision))),
-            Self::Start(..) | Self::StartAfter(..) | Self::Amend(..) | Self::Import(_) => None,
+            Self::Start(..) | Self::StartAfter(..) | Self::Amend(..) | Self::FirstToken(_) => None,
         }
     }
 }

@@ -5,7 +5,7 @@
 //! from the ledger to the disk.
 
 use super::{
-    Command, Decision, Import, OwnDecisions, Subject, Value, Vote, own::Pending, refusals::answer,
+    Command, Decision, OwnDecisions, Subject, Value, Vote, own::Pending, refusals::answer,
 };
 use crate::{Ledger, MAX_NAME, Refusal, Rejected, Reply};
 use std::{collections::BTreeSet, mem::take, sync::Arc};
@@ -22,8 +22,8 @@ pub(crate) struct Outbox {
     recent: BTreeSet<Subject>,
     /// The tokens and orders whose votes an earlier process left, and that nobody has asked for since.
     inherited: BTreeSet<Subject>,
-    /// The import that the driver has offered last.
-    import: Option<Import>,
+    /// The vote on the folder's first token, from when the driver offers that until the next turn.
+    first_token: Option<Vote>,
 }
 
 impl Outbox {
@@ -43,7 +43,7 @@ impl Outbox {
             pending: pending.into(),
             recent: BTreeSet::new(),
             inherited,
-            import: None,
+            first_token: None,
         }
     }
 
@@ -81,8 +81,8 @@ impl Outbox {
             Command::EndRevision(subject, meant) => {
                 return self.end(disk, ledger, subject, Some(meant));
             }
-            Command::Import(import) => {
-                self.import = Some(import);
+            Command::FirstToken(token) => {
+                self.first_token = Some(Vote::FirstToken(token));
                 return Ok(Reply::Done);
             }
         };
@@ -178,12 +178,8 @@ impl Outbox {
             self.change(disk, |it| it.votes = votes.clone());
         }
         let votes = votes.into_iter().map(|(subject, it)| Vote::Decide(subject, it));
-        let import = self.import.as_ref();
-        let import = import.and_then(|it| it.vote(&ledger.decisions, &self.roster, &self.bank));
-        if matches!(import, Some(Vote::Import(_))) {
-            self.import = None;
-        }
-        votes.chain(import).filter(|_| ledger.takes_decisions()).collect()
+        let first_token = self.first_token.take().filter(|_| !self.own(ledger).has_offered_token());
+        votes.chain(first_token).filter(|_| ledger.takes_decisions()).collect()
     }
 
     /// What has become of a posted decision, unless it is still on its way.

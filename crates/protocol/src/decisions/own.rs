@@ -67,8 +67,8 @@ impl OwnDecisions {
         })
     }
 
-    /// Whether the ledger has taken the bank's one import.
-    pub fn has_imported(&self) -> bool {
-        self.row.has_imported()
+    /// Whether the ledger has the bank's one vote on the token that `init` made.
+    pub fn has_offered_token(&self) -> bool {
+        self.row.has_offered_token
     }
 }

@@ -18,6 +18,7 @@ struct Row {
 }
 
 #[derive(Deserialize)]
+#[expect(dead_code, reason = "it is read only to get past it")]
 struct Extent {
     roster: Digest,
     lists: BTreeMap<String, u64>,
@@ -73,12 +74,9 @@ impl From<Row> for today::Row {
     fn from(old: Row) -> Self {
         let entries = old.entries.into_iter();
         let entries = entries.map(|(subject, (own, came))| (subject.into(), (own.into(), came)));
-        Self {
-            entries: entries.collect(),
-            taken: old.taken,
-            has_imported: old.has_imported,
-            extent: old.extent.map(|Extent { roster, lists }| today::Extent { roster, lists }),
-        }
+        // An import that was still waiting for the others' extents ends here.
+        drop(old.extent);
+        Self { entries: entries.collect(), taken: old.taken, has_offered_token: old.has_imported }
     }
 }
 

@@ -1,21 +1,19 @@
 //! Which decisions the ledger takes.
 
-use super::{Decision, Extent, Subject, Value};
-use crate::{Ledger, MAX_IMPORTS, MAX_LASTING_NAMES, MAX_NAME, MAX_ORDERS, MAX_TOKENS, Rejected};
+use super::{Decision, FOLDER_TOKEN, Subject, Value};
+use crate::{Ledger, MAX_LASTING_NAMES, MAX_NAME, MAX_ORDERS, MAX_TOKENS, Rejected};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, mem::discriminant};
-use tidewater_base::{Party, Revision, Roster};
+use tidewater_base::{Digest, Party, Revision, Roster};
 
 /// A vote on the author's own row.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Vote {
     /// Its decision on a subject.
     Decide(Subject, Decision),
-    /// The orders and tokens that it had before it had decisions. A backup from that time may be
-    /// upgraded again, so only the first counts.
-    Import(Vec<(Subject, Value)>),
-    /// How far its copy of the earlier release's ledger goes, which it says once, before its import.
-    Extent(Extent),
+    /// The token that `init` made before there was a ledger, if its folder has one. Only the bank's first such vote
+    /// counts, since a later one could revive the token in a backup.
+    FirstToken(Option<Digest>),
 }
 
 impl Subject {
@@ -59,27 +57,18 @@ impl Ledger {
                 };
                 self.decisions.row_mut(bank).trim(is_idle);
             }
-            Vote::Import(all) => {
-                let is_listable = all.iter().all(|(subject, _)| subject.cap().is_some());
-                Rejected::Malformed.unless(all.len() <= MAX_IMPORTS && is_listable)?;
-                Rejected::Repeated.unless(!self.decisions.of(bank).has_imported())?;
-                self.decisions.note_import(bank);
-                for (subject, value) in all {
-                    let decision = Decision::start(Revision::IMPORTED, value);
-                    if self.admit_decision(bank, &subject, decision).is_ok() {
-                        self.decisions.row_mut(bank).put(subject.clone(), decision);
-                        self.follow_series(roster, &subject, value);
-                    }
+            Vote::FirstToken(token) => {
+                Rejected::Repeated.unless(!self.decisions.of(bank).has_offered_token)?;
+                let (row, subject) =
+                    (self.decisions.row_mut(bank), Subject::Token(FOLDER_TOKEN.into()));
+                row.has_offered_token = true;
+                let first =
+                    token.map(|token| Decision::start(Revision::IMPORTED, Value::Digest(token)));
+                if let Some(first) =
+                    first.filter(|first| self.admit_decision(bank, &subject, *first).is_ok())
+                {
+                    self.decisions.row_mut(bank).put(subject, first);
                 }
-            }
-            Vote::Extent(mut extent) => {
-                let row = self.decisions.of(bank);
-                Rejected::Repeated.unless(row.extent.is_none() && !row.has_imported())?;
-                extent.lists.retain(|other, _| {
-                    roster.cards().iter().any(|card| card.name == *other)
-                        && !self.decisions.of(other).has_imported()
-                });
-                self.decisions.row_mut(bank).extent = Some(extent);
             }
         }
         Ok(())

@@ -5,15 +5,6 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, sync::Arc};
 use tidewater_base::{Digest, Manifest, Precedence, Revision, Roster};
 
-/// How far a member's copy of the earlier release's ledger goes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Extent {
-    /// The fingerprint of its last roster.
-    pub roster: Digest,
-    /// How often each bank had listed its orders and tokens under that roster.
-    pub lists: BTreeMap<String, u64>,
-}
-
 /// What a decision is about. Those of a night all go when it is over.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Subject {
@@ -105,9 +96,8 @@ pub struct Row {
     /// Each with the count of `taken` at which it came.
     pub(super) entries: BTreeMap<Subject, (Decision, u64)>,
     pub(super) taken: u64,
-    pub(super) has_imported: bool,
-    /// What it said before its import, of the banks that have yet to make theirs.
-    pub(super) extent: Option<Extent>,
+    /// Whether the bank has cast its one vote on the token that `init` made.
+    pub(super) has_offered_token: bool,
 }
 
 /// Every bank's decisions, by the bank's name.
@@ -269,11 +259,6 @@ impl Row {
         self.entries.iter().map(|(subject, (decision, _))| (subject, *decision))
     }
 
-    /// Whether the ledger has taken the bank's one import.
-    pub fn has_imported(&self) -> bool {
-        self.has_imported
-    }
-
     pub(super) fn put(&mut self, subject: Subject, decision: Decision) {
         self.entries.insert(subject, (decision, self.taken));
         self.taken += 1;
@@ -314,13 +299,6 @@ impl Decisions {
         Arc::make_mut(self.0.entry(bank.to_owned()).or_default())
     }
 
-    pub(super) fn note_import(&mut self, bank: &str) {
-        self.row_mut(bank).has_imported = true;
-        for row in self.0.values_mut().filter(|row| row.extent.is_some()) {
-            Arc::make_mut(row).extent.iter_mut().for_each(|it| _ = it.lists.remove(bank));
-        }
-    }
-
     /// Drops a bank's words on the cut-off of a night, unless they are on these terms.
     pub(super) fn keep_timing(&mut self, bank: &str, name: &str, terms: Value) {
         for subject in [Subject::Cutoff, Subject::Extension].map(|kind| kind(name.to_owned())) {
@@ -350,11 +328,11 @@ impl Decisions {
     }
 
     /// Drops the decisions of the banks that have left, so that one which joins under such a name starts
-    /// afresh. It gets no second import, which would list a revoked token from its backup.
+    /// afresh. It cannot offer a first token again, which could be a revoked one from its backup.
     pub fn keep_members(&mut self, roster: &Roster) {
         for (bank, row) in &mut self.0 {
             if roster.cards().iter().all(|card| card.name != *bank) {
-                *row = Arc::new(Row { has_imported: row.has_imported, ..Row::default() });
+                *row = Arc::new(Row { has_offered_token: row.has_offered_token, ..Row::default() });
             }
         }
     }

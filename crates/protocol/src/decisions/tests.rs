@@ -199,57 +199,19 @@ fn a_start_that_waited_in_a_backup_follows_no_ending_that_came_since() {
 }
 
 #[test]
-fn the_ledger_takes_one_import_for_each_bank_and_it_replaces_nothing() {
-    let mut bench = Bench::open(0);
-    let other = Subject::Order("nightly".into());
-    let import = |all: &[&Subject]| {
-        (0, Vote::Import(all.iter().map(|it| ((*it).clone(), X)).collect()).into())
-    };
-    cast(&mut bench, token(), Decision::end(Revision::FIRST));
-    assert_eq!(bench.commit([import(&[&Subject::Roster])]), [Rejected::Malformed]);
-    assert_eq!(bench.commit([import(&[&token(), &other])]), []);
-    assert!(standing(&bench, &token()).unwrap().ended);
-    assert_eq!(standing(&bench, &other), Some(start(0, X)));
-
-    let revived = Subject::Token("of an older backup".into());
-    assert_eq!(bench.commit([import(&[&revived])]), [Rejected::Repeated]);
-    assert_eq!(standing(&bench, &revived), None);
-}
-
-#[test]
-fn a_bank_whose_old_ledger_is_behind_that_of_an_honest_member_imports_none_of_its_list() {
-    let extent = |bench: &Bench, roster, lists| Extent {
-        roster: Digest([roster; 32]),
-        lists: [(bench.members[0].roster.cards()[0].name.clone(), lists)].into(),
-    };
-    // Two of the seven may lie, and five are a quorum.
-    for (others, is_listed) in [
-        (vec![(0, 3), (0, 3), (0, 2), (0, 0)], true),
-        (vec![(0, 9), (1, 3), (0, 3), (0, 3), (0, 3), (0, 3)], true),
-        (vec![(0, 3), (0, 4), (0, 4), (0, 4)], false),
-        (vec![(0, 3), (1, 0), (1, 0), (1, 0)], false),
-        // The first quorum has the two members that were down at the bank's last word.
-        (vec![(0, 3), (0, 3), (0, 4), (0, 4), (0, 4)], false),
-    ] {
+fn the_ledger_takes_one_first_token_for_each_bank_and_it_replaces_nothing() {
+    let own = Subject::Token(FOLDER_TOKEN.into());
+    let offer = |token: Option<Value>| (0, Vote::FirstToken(token.and_then(Value::digest)).into());
+    for first in [None, Some(X)] {
         let mut bench = Bench::open(0);
-        let mut station = Station::new(&bench, 0);
-        let order_of = Subject::Order("nightly".into());
-        let import = Import {
-            unlisted: vec![(token(), X)],
-            listed: vec![(order_of.clone(), X)],
-            extent: Some(extent(&bench, 0, 3)),
-        };
-        station.turn(&bench, |cx, _| cx.decide(Command::Import(import))).unwrap();
-        for (party, (roster, lists)) in (1..).zip(others.clone()) {
-            order(&mut bench, &mut station);
-            assert_eq!(standing(&bench, &token()), None, "it waits for a quorum that vouches");
-            let vote = Vote::Extent(extent(&bench, roster, lists));
-            assert_eq!(bench.commit([(party, vote.into())]), []);
-        }
-        order(&mut bench, &mut station);
-        assert_eq!(standing(&bench, &token()), Some(start(0, X)));
-        assert_eq!(standing(&bench, &order_of).is_some(), is_listed, "{others:?}");
+        assert_eq!(bench.commit([offer(first)]), []);
+        assert_eq!(bench.commit([offer(Some(Y))]), [Rejected::Repeated]);
+        assert_eq!(standing(&bench, &own), first.map(|token| start(0, token)));
     }
+    let mut bench = Bench::open(0);
+    cast(&mut bench, own.clone(), Decision::end(Revision::FIRST));
+    assert_eq!(bench.commit([offer(Some(X))]), []);
+    assert!(standing(&bench, &own).unwrap().ended);
 }
 
 #[test]
@@ -284,17 +246,6 @@ fn what_has_stood_stays_ended_and_only_new_names_run_out() {
     }
     assert_eq!(cast(&mut bench, name(0), start(2, X).after(Some(end))), None);
     assert_eq!(cast(&mut bench, Subject::Order("other".into()), start(1, X)), None);
-}
-
-#[test]
-fn the_largest_import_fits_a_vote() {
-    let entry = (Subject::Token("x".repeat(crate::MAX_NAME)), X);
-    let mut all = vec![entry; crate::MAX_IMPORTS];
-    let mut order = crate::series::Order { tables: Some(Digest::default()), ..Default::default() };
-    order.terms.publisher = Some(crate::series::Signer::member(""));
-    all[..MAX_ORDERS].iter_mut().for_each(|(_, value)| *value = Value::Order(order));
-    let vote = crate::Vote::from(Vote::Import(all));
-    assert!(vote.encode().len() <= tidewater_log::MAX_VOTE);
 }
 
 #[test]

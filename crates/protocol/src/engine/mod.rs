@@ -26,7 +26,6 @@ use crate::{
     },
     decisions::{self, Decision, OwnDecisions, Subject},
     filers::{Barred, Counter, Entry},
-    inheritance::Heir,
     member::{
         desk::Desk,
         filing::{Filings, use_spares},
@@ -161,7 +160,6 @@ impl Engine {
         }
         let results = Results::load(disk, &identity);
         let records = Records::load(disk, &identity, &limits, &entropy);
-        let heir = Heir::new(&identity, disk);
         let start = Start::of(&identity.roster);
         Self {
             shared: EngineState {
@@ -175,7 +173,6 @@ impl Engine {
                 entropy,
             },
             tasks: Tasks {
-                heir,
                 desk,
                 results,
                 records,
@@ -387,7 +384,7 @@ impl Engine {
     }
 
     fn takes_commands(&self) -> bool {
-        self.shared.active && !self.tasks.results.is_inheriting()
+        self.shared.active
     }
 
     /// Posts the endings that came before this party had caught up, ahead of all that it does then.
@@ -582,11 +579,6 @@ impl Conduct for Engine {
                 disk.remove_prefix(crate::kept::store::PREFIX);
             }
             Input::Outdated => self.tasks.keeping.is_outdated = true,
-            Input::Inherited { listed, interrupted } => {
-                if let Some(heir) = &mut self.tasks.heir {
-                    heir.names.learn(listed, interrupted);
-                }
-            }
             Input::Damaged(place) => {
                 self.tasks.results.note_damage(disk, &mut self.tasks.proposals, place)
             }
@@ -659,11 +651,6 @@ impl Conduct for Engine {
             return Err(Refusal::CatchingUp);
         }
         self.number_endings(clock, disk);
-        if let (Command::Approve(proposal, _) | Command::ApproveByOrder(proposal, _), Some(heir)) =
-            (&command, &self.tasks.heir)
-        {
-            heir.names.refusal(self.ledger(), &proposal.name).map_or(Ok(()), Err)?;
-        }
         let links = Links::default();
         let cx = &mut self.shared.cx(clock, disk, &links);
         match command {

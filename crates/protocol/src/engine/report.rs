@@ -30,7 +30,7 @@ impl Engine {
             ..self.blank_status(terms)
         });
         Status {
-            active: self.shared.active && !tasks.results.is_inheriting(),
+            active: self.shared.active,
             caught_up: lacks.is_empty(),
             lacks,
             sessions: open
@@ -57,7 +57,6 @@ impl Engine {
             has_left_without_last: self.shared.has_left() && tasks.results.lacks_the_last(),
             awaited: tasks.results.awaited(),
             lost_rosters: tasks.results.lost_rosters(),
-            inherited: tasks.heir.as_ref().and_then(|heir| heir.succession.clone()),
             damaged: tasks.results.damaged().cloned().collect(),
             too_long: tasks.results.too_long().cloned().collect(),
             resting: self.shared.io.rest.count(),

@@ -6,7 +6,6 @@ use crate::{
     avss::holdings::Holdings,
     context::{cx::Cx, serving::Serve, storage, view::View},
     filers::{carrier::Carrier, receipts::Receipts},
-    inheritance::Heir,
     ledger::Session,
     member::{desk::Desk, proposals::Proposals, room::Space},
     membership::{self, Membership, Start},
@@ -21,7 +20,6 @@ pub(crate) struct Tasks {
     pub desk: Desk,
     pub results: Results,
     pub records: Records,
-    pub heir: Option<Heir>,
     pub membership: Membership,
     pub editor: Editor,
     pub works: BTreeMap<SessionId, NightWork>,
@@ -93,9 +91,6 @@ impl Tasks {
             if let Some((outcome, sequence)) = outcome.zip(session.sequence()) {
                 self.results.save_outcome(cx.disk, sequence, codec::encode(&outcome).into());
             }
-        }
-        if let Some(heir) = &mut self.heir {
-            heir.advance(cx, &mut self.results);
         }
         self.proposals.follow_sought(cx);
         self.editor.advance(cx, self.desk.resources());
@@ -227,10 +222,6 @@ impl Tasks {
             Request::Membership(membership::Request::State) => {
                 Start::serve(view.disk, &view.identity.roster).into()
             }
-            Request::Inheritance => match &self.heir {
-                Some(heir) => heir.serve(view.ledger, view.identity).into(),
-                None => Serve::Never,
-            },
         }
     }
 

@@ -15,7 +15,6 @@ impl Ledger {
     /// The simulator, the fuzz targets and every engine of a debug build call it after each commit. A
     /// release does not: it visits everything, and a false alarm would stop all honest parties at once.
     pub fn check(&self, committee: Committee, limits: &Limits) -> Result<(), &'static str> {
-        ensure!(self.heritage.names.values().all(|own| own.len() <= limits.inherited_at_once));
         for party in committee.all().iter() {
             ensure!(self.listed_by(party).count() <= crate::MAX_LISTED_APPROVALS);
         }

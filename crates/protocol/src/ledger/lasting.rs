@@ -90,6 +90,25 @@ impl Lasting {
     }
 }
 
+impl From<released::Lasting> for Lasting {
+    fn from(old: released::Lasting) -> Self {
+        let place = |released::Place { roster, sequence }| Place { roster, sequence };
+        let series = old.series.into_iter().map(|(prefix, own)| (prefix, Arc::new(own.into())));
+        let extended =
+            old.extended.into_iter().filter(|(_, (terms, _))| *terms != released::ANY_TERMS);
+        Self {
+            coin: old.coin,
+            names: EarlierNames { plain: old.names.plain, hashed: old.names.hashed },
+            decisions: old.decisions.into(),
+            seats_roots: old.seats_roots,
+            annexes: old.annexes.into_iter().map(place).collect(),
+            kept: old.kept.into(),
+            series: series.collect(),
+            extended: extended.collect(),
+        }
+    }
+}
+
 impl Ledger {
     /// Whether the epoch is over: a successor is chosen, and the last session has ended. No vote
     /// changes the lasting state from then on.

@@ -6,59 +6,41 @@
 //! the probe refuses beforehand.
 
 use crate::{
-    Usage, UsedNames, archive, decisions::released::Decisions, kept::released::Kept,
-    series::released::Series, session,
+    Usage, UsedNames, decisions::released::Decisions, kept::released::Kept,
+    series::released::Series,
 };
 use serde::Deserialize;
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 use tidewater_base::{Digest, codec};
 use tidewater_log::coin::Dealt;
 
 /// The version of that encoding.
 pub(super) const FORMAT: u32 = 2;
 /// What release 6 noted in place of a proposal, for an extended night that it built again after its own switch.
-const ANY_TERMS: Digest = Digest([0; 32]);
+pub(super) const ANY_TERMS: Digest = Digest([0; 32]);
 
 #[derive(Deserialize)]
 pub(super) struct Lasting {
-    coin: Option<Dealt>,
-    names: EarlierNames,
-    decisions: Decisions,
-    seats_roots: BTreeMap<String, Digest>,
-    annexes: Vec<Place>,
-    kept: Kept,
-    series: BTreeMap<String, Series>,
-    extended: BTreeMap<String, (Digest, u64)>,
+    pub coin: Option<Dealt>,
+    pub names: EarlierNames,
+    pub decisions: Decisions,
+    pub seats_roots: BTreeMap<String, Digest>,
+    pub annexes: Vec<Place>,
+    pub kept: Kept,
+    pub series: BTreeMap<String, Series>,
+    pub extended: BTreeMap<String, (Digest, u64)>,
 }
 
 #[derive(Deserialize)]
-struct EarlierNames {
-    plain: BTreeMap<String, Usage>,
-    hashed: UsedNames,
+pub(super) struct EarlierNames {
+    pub plain: BTreeMap<String, Usage>,
+    pub hashed: UsedNames,
 }
 
 #[derive(Deserialize)]
-struct Place {
-    roster: Digest,
-    sequence: u64,
-}
-
-impl From<Lasting> for super::Lasting {
-    fn from(old: Lasting) -> Self {
-        let place = |Place { roster, sequence }| archive::Place { roster, sequence };
-        let series = old.series.into_iter().map(|(prefix, own)| (prefix, Arc::new(own.into())));
-        let extended = old.extended.into_iter().filter(|(_, (terms, _))| *terms != ANY_TERMS);
-        Self {
-            coin: old.coin,
-            names: session::EarlierNames { plain: old.names.plain, hashed: old.names.hashed },
-            decisions: old.decisions.into(),
-            seats_roots: old.seats_roots,
-            annexes: old.annexes.into_iter().map(place).collect(),
-            kept: old.kept.into(),
-            series: series.collect(),
-            extended: extended.collect(),
-        }
-    }
+pub(super) struct Place {
+    pub roster: Digest,
+    pub sequence: u64,
 }
 
 /// A part of the switch to release 6 that a consortium has yet to finish. Only that release can finish it.

@@ -68,7 +68,6 @@ impl Ledger {
             Vote::Terms(terms) => self.list_terms(author, &roster.cards()[author].name, terms),
             Vote::Decision(vote) => self.apply_decision(roster, author, vote),
             Vote::Membership(vote) => self.apply_membership(author, vote),
-            Vote::Inherit(vote) => self.apply_inheritance(roster, limits, author, vote),
             Vote::Coin(successor, vote) => self.apply_coin(committee, author, successor, vote),
             Vote::KeptEnding(name) => self.note_kept_ending(committee, author, &name),
             Vote::Tested(approval, finding) => self.note_finding(author, approval, finding),

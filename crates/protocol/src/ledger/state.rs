@@ -5,7 +5,6 @@ use crate::{
     Names, SessionId, Terms,
     archive::Place,
     decisions::Decisions,
-    inheritance::Heritage,
     kept::{Keeper, Kept},
     membership,
     series::state::Series,
@@ -61,8 +60,6 @@ pub struct Ledger {
     pub next_coin: membership::NextCoin,
     /// The successor that a quorum chose. No session opens after that.
     pub successor: Option<Digest>,
-    /// What the members brought with them, if the roster is an upgrade.
-    pub heritage: Heritage,
 }
 
 impl Ledger {
@@ -86,7 +83,6 @@ impl Ledger {
             test_run: None,
             next_coin: Default::default(),
             successor: None,
-            heritage: Heritage::default(),
         }
     }
 

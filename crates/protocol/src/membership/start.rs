@@ -7,7 +7,6 @@ use super::Request;
 use crate::{
     EpochChange, Ledger,
     context::{cx::Cx, pursuit::Pursuit},
-    inheritance::inherits,
     ledger::Lasting,
 };
 use bytes::Bytes;
@@ -31,7 +30,7 @@ pub(crate) struct Start {
 
 /// Where the state that this roster starts from is kept, unless it starts from none.
 fn key(roster: &Roster) -> Option<(Digest, Digest)> {
-    roster.predecessor().filter(|_| !inherits(roster)).map(|old| (old, roster.id()))
+    roster.predecessor().map(|old| (old, roster.id()))
 }
 
 impl Start {

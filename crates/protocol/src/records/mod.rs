@@ -63,7 +63,7 @@ pub use piece::{Bucket, Head, Kind, Name, Piece, Spot, Tagged, Version, reader_m
 pub use room::MAX_COPY;
 pub(crate) use serve::answer_from;
 pub use stand_ins::stand_ins;
+pub use store::read_whole;
 pub(crate) use store::{CopyIndex, Store};
-pub use store::{adopt_receipt, read_whole};
 pub use task::Records;
 pub use wire::{Lane, Listing, News, Request, Summary};

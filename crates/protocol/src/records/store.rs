@@ -6,7 +6,7 @@ use super::{
     usage::{MAX_COPIES, Usage},
 };
 use crate::{
-    Receipt, Resources, Tuning,
+    Resources, Tuning,
     archive::{EXPIRED, Place},
 };
 use bytes::Bytes;
@@ -66,11 +66,6 @@ pub(crate) struct Store {
     highest_damaged: u64,
     /// The pieces that a read has found damaged, until they are dropped.
     damaged: RefCell<BTreeSet<Spot>>,
-}
-
-/// Makes a record of another bank's receipt, of which an earlier release kept a copy.
-pub fn adopt_receipt(disk: &mut dyn Disk, bank: &str, receipt: &Receipt) {
-    save(disk, &Piece::of_receipt(bank, receipt));
 }
 
 /// A record's bytes straight from the disk, if all of that version are there.

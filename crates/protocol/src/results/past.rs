@@ -2,12 +2,8 @@
 
 use super::{Results, chain::Chain, pads::is_recovered, parts::has_result};
 use crate::{
-    Certificate, Ledger, PastEpoch, Statement, Verdict,
-    context::cx::Cx,
-    member::proposals::Proposals,
-    records::Copied,
-    require,
-    results::archive::{CERTIFICATES, Place},
+    Certificate, Ledger, PastEpoch, Statement, Verdict, context::cx::Cx,
+    member::proposals::Proposals, records::Copied, require, results::archive::Place,
 };
 use bytes::Bytes;
 use tidewater_base::{Digest, Disk, Secrets};
@@ -157,19 +153,8 @@ impl Results {
         !self.awaited().is_empty() || self.past.iter().any(expects)
     }
 
-    /// Whether the roster before this one has yet to be ended, as after an upgrade.
-    pub fn is_inheriting(&self) -> bool {
-        self.past.last().is_some_and(|epoch| epoch.last.is_none())
-    }
-
-    /// The last certificate that this party holds of an earlier roster.
-    pub fn last_certificate(&self, disk: &mut dyn Disk, roster: Digest) -> Option<Certificate> {
-        let chain = self.earlier.get(&roster)?;
-        CERTIFICATES.get(disk, &chain.place(chain.count().checked_sub(1)?))
-    }
-
     /// Takes a valid certificate of an earlier roster, if it is the one that this party needs next.
-    pub fn offer_certificate(&mut self, certificate: &Certificate) {
+    fn offer_certificate(&mut self, certificate: &Certificate) {
         if let Some(chain) = self.earlier.get_mut(&certificate.roster)
             && chain.last_digest() == certificate.statement.previous
         {

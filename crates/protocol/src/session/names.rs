@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc};
 pub struct EarlierNames {
     /// Each with what became of its session.
     pub plain: BTreeMap<String, Usage>,
-    /// Those that the first epoch inherited as digests.
+    /// Those that are known only as digests, from the transfers before the first lasting state.
     pub hashed: UsedNames,
 }
 
@@ -77,10 +77,6 @@ impl Names {
     /// Frees the name of a session that has promised nothing.
     pub(crate) fn release(&mut self, name: &str) {
         Arc::make_mut(&mut self.opened).remove(name);
-    }
-
-    pub(crate) fn earlier_mut(&mut self) -> &mut EarlierNames {
-        Arc::make_mut(&mut self.earlier)
     }
 
     /// What the next epoch has as its earlier names. No session may be open.

@@ -12,7 +12,7 @@
 //! code can ignore.
 //!
 //! - The file `release`: One number, or else the field `release` of `roster.json`. Every command
-//!   but the next two first runs that release's binary.
+//!   but the next two first runs that release's binary. A roster without that field is the converter's.
 //! - `upgrade probe` and `upgrade test-run`: Their arguments, JSON and exit codes.
 //! - The *notice*: Up to eight rosters with their signed transfers, from the one before the
 //!   caller's. Each transfer has `release`, `rulebook`, `version` and `clients_from`, the oldest

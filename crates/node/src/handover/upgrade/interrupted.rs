@@ -1,4 +1,4 @@
-//! Sessions that were open at the upgrade.
+//! Sessions that were open on a flag day. The converter has saved their terms and the bank's figures.
 //!
 //! One never runs again by itself. A bank with a receipt could be left out of the second run, and
 //! liars may have seen the first one's result, so that a second would show them the difference.
@@ -8,7 +8,7 @@
 
 use crate::{
     api::{Code, FORMAT, Problem, SavedBook},
-    fates::{FATES, Fate, Fates, fates},
+    fates::{FATES, Fate, Fates},
     handover::upgrade::jobs::revived,
     hub::{Hub, NodeView},
 };
@@ -17,7 +17,6 @@ use tidewater_base::{Digest, Disk, DiskError, Release, Table};
 use tidewater_protocol::{
     Proposal,
     decisions::{Command, Subject},
-    inheritance::Unfinished,
     name_digest,
 };
 
@@ -35,17 +34,6 @@ pub(crate) fn saved_book(disk: &mut dyn Disk, name: &str) -> Option<SavedBook> {
     let name = name_digest(name);
     let (figures, proposal) = FIGURES.get(disk, &name).zip(PROPOSALS.get(disk, &name))?;
     Some(SavedBook { format: FORMAT, figures, proposal })
-}
-
-pub(super) fn keep(disk: &mut dyn Disk, Unfinished { proposal, figures }: Unfinished) {
-    let name = name_digest(&proposal.name);
-    let mut all = fates(disk);
-    if let Some(figures) = &figures {
-        FIGURES.put(disk, &name, figures);
-    }
-    all.insert(proposal.name.clone(), Fate::Waiting);
-    FATES.put(disk, &(), &all);
-    PROPOSALS.put(disk, &name, &proposal);
 }
 
 /// The terms of an interrupted session that may be run again as `new`.

@@ -1,39 +1,23 @@
-//! The way from any earlier release to this one: a handover to a roster with the same cards.
+//! The way from the release before this one: a handover to a roster with the same cards.
 //!
-//! A release that can [stage](crate::handover::staging) runs this one's [`probe()`] and [`test_run()`], and its ledger
-//! chooses the handover. The node then only has to [`succeed`] it. The first four releases end on a flag day:
+//! That release [stages](crate::handover::staging) this one. It runs this one's [`probe()`] and [`test_run()`],
+//! and its ledger chooses the handover. The node then only has to [`succeed`] it.
 //!
-//! | Stage | Begins | The earlier release |
-//! | --- | --- | --- |
-//! | Trial | At the first start. The node works on a converted copy of the archive, and founds the new roster | Can still use the folder |
-//! | Inheritance | When a quorum has founded it. The engine agrees with its peers on the last old result | Refuses the folder |
-//! | Done | When a quorum has signed the handover | Its stores are erased |
-//!
-//! No vote of an earlier release is replayed, and its shares are of no use. So a session that was
-//! open stays interrupted until it is run again.
+//! A folder from before the [converter](tidewater_folder::release::CONVERTER) is refused, with the step that
+//! brings it this far. The sessions that such a conversion [interrupted] may still be waiting.
 
-mod access;
-mod check;
-mod convert;
-mod copies;
+mod copy;
 mod earlier;
-mod first;
-mod guard;
 pub(crate) mod interrupted;
 mod jobs;
 mod migrations;
-mod orders;
 mod probe;
-mod reports;
 mod scratch;
-mod submissions;
 mod succession;
 mod test_run;
-mod trial;
 
-pub use check::{UpgradeCheck, check_upgrade};
+pub(crate) use earlier::{earlier_release, erase_converted, erase_earlier_stores};
 pub(crate) use jobs::as_it_ran;
 pub use probe::probe;
 pub(crate) use succession::succeed;
 pub use test_run::test_run;
-pub(crate) use trial::Trial;

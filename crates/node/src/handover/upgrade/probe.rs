@@ -1,17 +1,15 @@
 //! What this release checks of itself, when a node of an earlier one stages it.
 
 use super::{
-    check::READS,
-    convert,
-    succession::{draft, lineage_to},
-    trial::earlier_release,
+    copy, earlier_release,
+    succession::{draft, last_roster, lineage, lineage_to},
 };
 use crate::{
     Error, Folder, RosterFile, archive::disk_name, proposals, resources, series::is_night_of,
     standing::store,
 };
 use std::collections::BTreeMap;
-use tidewater_base::{Disk, Manifest, Release, Roster};
+use tidewater_base::{Disk, Manifest, Roster};
 use tidewater_protocol::{
     Cutoff, Ledger, Proposal,
     archive::{CERTIFICATES, PROPOSALS, listing},
@@ -20,8 +18,10 @@ use tidewater_protocol::{
 };
 use tidewater_tables::Layout;
 
-/// The free disk that the new roster needs for its founding, beside the copy.
+/// The free disk that the new roster needs to start, beside the copy.
 const SPARE: u64 = 16 << 20;
+/// How often a folder is read before a failure is believed.
+const READS: usize = 5;
 
 /// Rehearses this release's rules, converts the archive and the encoded lasting state in memory, and compiles
 /// each series' job. The folder's node may be running, and nothing that it reads is changed. It also gives
@@ -88,7 +88,7 @@ pub(super) fn check_room(folder: &Folder) -> Result<(), Error> {
 
 /// Reads the whole archive, as the switch will.
 pub(super) fn check_archive(folder: &Folder) -> Result<(), Error> {
-    reread(|| Ok(convert::read_all(&mut draft(folder, owner(folder)?)?, "", |_, _| Ok(()))?))
+    reread(|| Ok(copy::read_all(&mut draft(folder, owner(folder)?)?, |_, _| Ok(()))?))
 }
 
 /// A running node may erase a file between two reads, which looks like damage.
@@ -98,12 +98,7 @@ fn reread<T>(read: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
 
 fn owner(folder: &Folder) -> Result<u32, Error> {
     let own = this_release()?;
-    match earlier_release(folder, own)?.unwrap_or(own.number) {
-        ..Release::FIRST_TO_STAGE => {
-            Err(Error::start("this folder's release cannot stage; use `upgrade --check`"))
-        }
-        owner => Ok(owner),
-    }
+    Ok(earlier_release(folder, own)?.unwrap_or(own.number))
 }
 
 /// By prefix, a night of each of the bank's series. Its job is the order's own. Only the ledger knows a
@@ -111,8 +106,8 @@ fn owner(folder: &Folder) -> Result<u32, Error> {
 pub(super) fn nights(folder: &Folder) -> Result<BTreeMap<String, Proposal>, Error> {
     reread(|| {
         let disk = &mut draft(folder, owner(folder)?)?;
-        let epochs = convert::lineage(folder, disk)?;
-        let members = RosterFile::from(&convert::last_roster(&epochs)?).names();
+        let epochs = lineage(folder, disk)?;
+        let members = RosterFile::from(&last_roster(&epochs)?).names();
         let alike = epochs.iter().filter(|it| it.roster.names() == members);
         let alike = Vec::from_iter(alike.flat_map(|it| it.roster.roster()).map(|it| it.id()));
         let (results, mut orders) = (listing(disk), Vec::from_iter(store::all(disk).into_values()));

@@ -2,34 +2,31 @@
 //!
 //! The only write that counts is that of the archive's owner. A node that is killed before it starts again.
 
-use super::{convert, migrations, scratch::ScratchDisk, trial::earlier_release};
+use super::{copy, earlier_release, migrations, scratch::ScratchDisk};
 use crate::{
     Error, Folder,
     api::{Epoch, verify_lineage},
-    archive::{self, APPROVED, EPOCHS},
+    archive::{self, APPROVED, EPOCHS, LATER},
     folder::release,
     results::{mark_lost_notes, mark_lost_positions},
 };
-use tidewater_base::{Disk, Release, Roster};
+use tidewater_base::{Disk, DiskError, Release, Roster};
 use tidewater_protocol::archive::listing;
 use tidewater_store::released::{self, Borrowed};
 
 /// The epoch that a roster's members prove to follow it, if any does.
 type Ask<'a> = &'a dyn Fn(&Roster) -> Option<Epoch>;
 
-/// Converts the folder, if an earlier release that can stage owns it. Without a quorum's signatures on
+/// Converts the folder, if an earlier release owns it. Without a quorum's signatures on
 /// this very release, it fails and changes nothing, unless the folder never served.
 pub(crate) fn succeed(folder: &Folder, own: Release, ask: Ask) -> Result<(), Error> {
-    let owner = || {
-        Ok::<_, Error>(earlier_release(folder, own)?.filter(|it| *it >= Release::FIRST_TO_STAGE))
-    };
-    if owner()?.is_none() {
+    if earlier_release(folder, own)?.is_none() {
         return Ok(());
     }
     let path = folder.archive_path();
     let store = archive::patiently(|| Borrowed::lock(&path))?;
     // The process that held the lock may have converted it.
-    let Some(from) = owner()? else { return Ok(()) };
+    let Some(from) = earlier_release(folder, own)? else { return Ok(()) };
     let Some(epochs) = epochs_for(own, folder, &mut draft(folder, from)?, ask)? else {
         return Err(Error::Start(format!(
             "this folder is release {from}'s, and no member shows that a quorum has switched to release {} with \
@@ -42,11 +39,11 @@ pub(crate) fn succeed(folder: &Folder, own: Release, ask: Ask) -> Result<(), Err
     released::erase(&path, &name).map_err(Error::start)?;
     let mut new = store.disk(&name);
     let old = || released::read(&path, &archive::disk_name(from));
-    convert::copy(&mut old(), "", &mut new)?;
+    copy::copy(&mut old(), &mut new)?;
     mark_lost_notes(&mut old(), &mut new);
     mark_lost_positions(&mut old(), &mut new);
     migrations::apply(folder, from, &mut new)?;
-    convert::check_copy(&new)?;
+    copy::check_copy(&new)?;
     EPOCHS.put(&mut new, &(), &epochs);
     APPROVED.remove(&mut new, &());
     new.commit()?;
@@ -69,7 +66,7 @@ fn epochs_for(
     old: &mut dyn Disk,
     ask: Ask,
 ) -> Result<Option<Vec<Epoch>>, Error> {
-    let saved = EPOCHS.get(old, &()).unwrap_or_default();
+    let saved = saved_epochs(old);
     let is_unproven = |it: &Epoch| it.roster.predecessor.is_some() && it.succession.is_none();
     let never_served = saved.iter().all(is_unproven) && listing(old).is_empty();
     old.failure().map_or(Ok(()), Err)?;
@@ -86,11 +83,12 @@ pub(super) fn lineage_to(
     old: &mut dyn Disk,
     ask: Ask,
 ) -> Result<Option<Vec<Epoch>>, Error> {
-    let mut epochs = convert::lineage(folder, old)?;
+    let mut epochs = lineage(folder, old)?;
     let mut saved = folder.history().unwrap_or_default();
     saved.extend(APPROVED.get(old, &()));
+    saved.extend(LATER.salvage(old, &()).unwrap_or_default());
     loop {
-        let (roster, last) = (convert::last_roster(&epochs)?, &epochs[epochs.len() - 1]);
+        let (roster, last) = (last_roster(&epochs)?, &epochs[epochs.len() - 1]);
         if let Some(reached) = last.new_release().filter(|it| it.release >= own.number) {
             let is_own = (reached.release, reached.rulebook) == (own.number, own.rulebook);
             return Ok(is_own.then_some(epochs));
@@ -104,4 +102,28 @@ pub(super) fn lineage_to(
         };
         epochs.push(next);
     }
+}
+
+/// The archive's epochs, without a flag day that this node has not seen certified, as a bank that has left
+/// never does. Such a roster has not served here, and the others may have derived another.
+fn saved_epochs(archive: &mut dyn Disk) -> Vec<Epoch> {
+    let mut epochs = EPOCHS.get(archive, &()).unwrap_or_default();
+    if matches!(&epochs[..], [_, .., last] if last.succession.is_none()) {
+        epochs.pop();
+    }
+    epochs
+}
+
+/// The rosters in the archive. A node that never got as far as serving has only its roster's file.
+pub(super) fn lineage(folder: &Folder, archive: &mut dyn Disk) -> Result<Vec<Epoch>, Error> {
+    let epochs = saved_epochs(archive);
+    archive.failure().map_or(Ok(()), Err)?;
+    if epochs.is_empty() {
+        return Ok(vec![Epoch { roster: (&folder.roster()?).into(), succession: None }]);
+    }
+    Ok(epochs)
+}
+
+pub(super) fn last_roster(epochs: &[Epoch]) -> Result<Roster, DiskError> {
+    epochs.last().expect("there is an epoch").roster.roster().map_err(DiskError)
 }

@@ -45,7 +45,7 @@ pub fn test_run(
     if exists(scratch)? {
         return Err(Error::file(scratch, "it exists; name a new folder"));
     }
-    // The node of 0.4.0 says that it has passed, whatever has become of its disk and its staging.
+    // The disk and the staging may have changed since the probe.
     let (room, is_a_nodes) = (check_room(folder), scratch.starts_with(folder.data_path()));
     let own_folder = folder.clone();
     let check = thread::spawn(move || {

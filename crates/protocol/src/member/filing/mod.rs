@@ -22,11 +22,7 @@ mod submit;
 pub(crate) use submit::OwnRecords;
 
 use crate::{
-    Label, Purpose, Submission,
-    avss::Posted,
-    context::cx::Cx,
-    decisions::Subject,
-    results::archive::{OPENINGS, REGAINED},
+    Label, Purpose, avss::Posted, context::cx::Cx, decisions::Subject, results::archive::OPENINGS,
 };
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Disk, PartySet, Revision, Seed, Table};
@@ -237,48 +233,6 @@ impl Filings {
         self.conclude(disk, State::Withdrawn);
         self.erase_figures(disk);
     }
-}
-
-/// A submission of an earlier release.
-pub struct EarlierSubmission {
-    /// The version that the client was told.
-    pub number: u32,
-    /// Its label and the salt in that, if its release gave it an id.
-    pub label: Option<(Label, Digest)>,
-    /// How far it had come.
-    pub state: Submission,
-}
-
-impl From<(u32, Submission)> for EarlierSubmission {
-    fn from((number, state): (u32, Submission)) -> Self {
-        Self { number, label: None, state }
-    }
-}
-
-/// Keeps an earlier release's submissions to the name with this digest, in place of any others.
-pub fn import_submissions(
-    disk: &mut dyn Disk,
-    name: Digest,
-    own: Vec<impl Into<EarlierSubmission>>,
-) {
-    let entry = |EarlierSubmission { number, label, state }| {
-        let (state, input) = match state {
-            Submission::Accepted { receipt } => {
-                REGAINED.put(disk, &receipt.statement.input, &receipt);
-                (State::Accepted, Some(receipt.statement.input))
-            }
-            Submission::Replaced => (State::Replaced, None),
-            Submission::Late => (State::Late, None),
-            Submission::Withdrawn => (State::Withdrawn, None),
-            Submission::Dealing | Submission::Interrupted | Submission::Certified => {
-                (State::Interrupted, None)
-            }
-        };
-        let book = label.map(|(label, salt)| Commitment { label, salt, key: None });
-        Entry { number, revision: Revision::IMPORTED, book, input, state }
-    };
-    let entries = own.into_iter().map(Into::into).map(entry).collect();
-    SUBMISSIONS.put(disk, &name, &Saved { entries });
 }
 
 #[cfg(test)]

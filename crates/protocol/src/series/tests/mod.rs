@@ -9,7 +9,7 @@ use super::*;
 use crate::{
     Cutoff, Ledger, MAX_PUBLICATIONS, Rejected,
     bench::{Bench, SUCCESSOR, Station},
-    decisions::{self, Decision, Subject, UpgradeTerms, Value},
+    decisions::{Decision, Subject, UpgradeTerms, Value},
     ledger::Lasting,
     membership::Change,
 };
@@ -433,8 +433,8 @@ fn new_terms_keep_the_publication_and_the_holidays_in_force_unless_the_publisher
 fn imported_orders_review_last_nights_tables_as_publication_zero() {
     let mut rig = Rig::new(terms(Disclosure::Groups, "limits"));
     for (bank, raised) in (0..7).zip([1, 1, 2, 3, 3, 3, 1]) {
-        let entry = (Subject::Order(PREFIX.into()), rig.value(Some(&tables(USUAL, raised))));
-        assert_eq!(rig.bench.commit([(bank, decisions::Vote::Import(vec![entry]).into())]), []);
+        let order = Decision::start(Revision::IMPORTED, rig.value(Some(&tables(USUAL, raised))));
+        assert_eq!(rig.bench.decide(bank..bank + 1, Subject::Order(PREFIX.into()), order), None);
     }
     rig.check().unwrap();
     assert_eq!(rig.job(), tables(USUAL, 3));
