@@ -108,7 +108,7 @@ impl Lie for Noise {
 /// A decision with a higher revision would make the liar's own engine drop its approval, and its book.
 fn below_own_words(mut vote: Vote) -> Vote {
     if let Vote::Decision(Decide(_, decision)) = &mut vote {
-        decision.revision = Revision::IMPORTED;
+        decision.revision = Revision::BY_ORDER;
     }
     vote
 }

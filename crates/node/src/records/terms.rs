@@ -28,7 +28,7 @@ fn lone(engine: &Engine) -> Vec<Digest> {
         // An order gives its nights' terms again.
         alike
             .next()
-            .is_some_and(|it| Some(it) == own.logged(&subject) && it.revision != Revision::IMPORTED)
+            .is_some_and(|it| Some(it) == own.logged(&subject) && it.revision != Revision::BY_ORDER)
             && alike.next().is_none()
             && ledger.session_named(name).is_none()
     };

@@ -190,7 +190,7 @@ impl DueSession {
         let held = view.session(&name).map(|own| own.proposal);
         if let Some(own) = approved.filter(|own| *own != wanted.digest) {
             // An order overrules no person, and leaves its own approval only for what a quorum has ordered.
-            let is_by_order = standing.is_some_and(|it| it.revision == Revision::IMPORTED);
+            let is_by_order = standing.is_some_and(|it| it.revision == Revision::BY_ORDER);
             if !is_by_order || series.is_none() || support(own) >= committee.quorum() {
                 return Ok(self.remark_on(
                     own,

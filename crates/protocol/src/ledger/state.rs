@@ -28,6 +28,8 @@ pub struct Ledger {
     pub names: Names,
     /// Each bank's last decision on each subject.
     pub decisions: Decisions,
+    /// Every session that has or will have a signed root over its filers' seats, with the signers' roster.
+    pub seats_roots: BTreeMap<String, Digest>,
     /// Every result whose annex is fixed or forgotten.
     pub annexes: BTreeSet<Place>,
     /// The nights that keep arrays.
@@ -44,8 +46,6 @@ pub struct Ledger {
     pub carried: BTreeMap<String, Digest>,
     /// The sessions that a quorum has neither delivered nor cancelled.
     pub sessions: BTreeMap<SessionId, Session>,
-    /// Every session that has or will have a signed root over its filers' seats, with the signers' roster.
-    pub seats_roots: BTreeMap<String, Digest>,
     /// The bases of the kept nights, by name.
     pub keepers: BTreeMap<String, Keeper>,
     /// The disk that they may take of each member.

@@ -190,7 +190,7 @@ fn one_party_cannot_fill_the_ledger_with_approvals() {
     let order = Decision::start(Revision::FIRST, Value::Order(Default::default()));
     bench.vote(6..7, &Vote::decide(Subject::Order("n".into()), order));
     for terms in (100..200).map(|name| terms(&format!("n-{name}"), 0)) {
-        let decision = Decision::start(Revision::IMPORTED, Value::Digest(terms.proposal));
+        let decision = Decision::start(Revision::BY_ORDER, Value::Digest(terms.proposal));
         bench.vote(6..7, &Vote::decide(Subject::Approval(terms.name.clone()), decision));
         bench.vote(6..7, &Vote::Terms(terms));
     }

@@ -20,7 +20,7 @@ impl Decisions {
     fn orders_for(&self, night: &str, proposal: Digest) -> usize {
         let subject = Subject::Approval(night.to_owned());
         let all = self.rows().filter_map(|(_, row)| row.get(&subject));
-        all.filter(|it| it.revision == Revision::IMPORTED && it.in_force() == Some(proposal))
+        all.filter(|it| it.revision == Revision::BY_ORDER && it.in_force() == Some(proposal))
             .count()
     }
 }

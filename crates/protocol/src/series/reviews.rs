@@ -95,7 +95,7 @@ impl Series {
             return self.contest(decisions, prefix, t);
         };
         // Banks have given these since the terms changed, so they are newer than what came across.
-        let is_unpublished = new.revision == Revision::IMPORTED;
+        let is_unpublished = new.revision == Revision::UNPUBLISHED;
         if is_unpublished || is_by_copy && Some(new.revision) <= self.floor() {
             self.publications.iter_mut().for_each(|listed| listed.reviewers.clear());
             (self.version, self.former) = (None, None);
@@ -133,7 +133,7 @@ impl Series {
             .filter(|tables| own.is_none_or(|it| self.version.is_none() && it.tables != *tables));
         published
             .filter(|(it, _)| own != Some(it))
-            .or_else(|| Some(copied(Revision::IMPORTED, unpublished?)))
+            .or_else(|| Some(copied(Revision::UNPUBLISHED, unpublished?)))
     }
 
     /// Only a review by revision takes a granted holiday back. The ledger has no clock, so otherwise the

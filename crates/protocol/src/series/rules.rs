@@ -93,7 +93,7 @@ impl Series {
             (new.granted, new.overtaken) = (self.granted, self.overtaken);
         } else {
             // The next publisher has numbers of its own.
-            new.reviewed.iter_mut().for_each(|it| it.revision = Revision::IMPORTED);
+            new.reviewed.iter_mut().for_each(|it| it.revision = Revision::UNPUBLISHED);
             new.forget_baseline();
         }
         new
@@ -105,7 +105,7 @@ impl Series {
     }
 
     pub(super) fn forget_baseline(&mut self) {
-        self.last.iter_mut().for_each(|night| night.publication.0 = Revision::IMPORTED);
+        self.last.iter_mut().for_each(|night| night.publication.0 = Revision::UNPUBLISHED);
     }
 
     fn list(
@@ -115,7 +115,7 @@ impl Series {
         signature: Option<(Digest, Signature)>,
     ) -> Result<(), Rejected> {
         let revision = publication.revision;
-        if revision > self.highest_revision().unwrap_or(Revision::IMPORTED) {
+        if revision > self.highest_revision().unwrap_or(Revision::UNPUBLISHED) {
             let (carriers, reviewers) = ([carrier.to_owned()].into(), BTreeSet::new());
             self.publications.push_back(Listed { publication, signature, carriers, reviewers });
             self.publications.drain(..self.publications.len().saturating_sub(MAX_PUBLICATIONS));

@@ -29,7 +29,7 @@ impl Ledger {
     fn is_by_order(&self, bank: &str, name: &str) -> bool {
         let decision = |subject| self.decisions.get(bank, &subject).filter(|it| !it.ended);
         let mut prefixes = name.match_indices('-').map(|(at, _)| &name[..at]);
-        decision(Subject::Approval(name.into())).is_some_and(|it| it.revision == Revision::IMPORTED)
+        decision(Subject::Approval(name.into())).is_some_and(|it| it.revision == Revision::BY_ORDER)
             && prefixes.any(|prefix| decision(Subject::Order(prefix.into())).is_some())
     }
 

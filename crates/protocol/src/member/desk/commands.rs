@@ -31,7 +31,7 @@ impl Desk {
             Command::ApproveByOrder(proposal, read) => {
                 self.approve(cx, proposals, &proposal, |subject, value| match read {
                     Some(read) => decisions::Command::Amend(subject, read, value),
-                    None => decisions::Command::Start(subject, Revision::IMPORTED, value),
+                    None => decisions::Command::Start(subject, Revision::BY_ORDER, value),
                 })
             }
             Command::CutOff(name, meant) => self.cut_off(cx, name, meant),

@@ -77,7 +77,7 @@ fn check_meaning(
     let subject = Subject::Approval(name.to_owned());
     let own = cx.decisions().latest(&subject);
     // A standing order's night is timed, so it takes such a word only once its terms are fixed.
-    let Some(own) = own.filter(|it| it.revision != Revision::IMPORTED) else { return Ok(()) };
+    let Some(own) = own.filter(|it| it.revision != Revision::BY_ORDER) else { return Ok(()) };
     if meant.map_or(own.follows_another(), |meant| meant != own.revision) {
         return Err(own.is_not_meant(&subject));
     }

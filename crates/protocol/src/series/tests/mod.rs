@@ -77,7 +77,7 @@ impl Rig {
             bench: Bench::open(0),
             terms,
             documents: BTreeMap::new(),
-            revision: Revision::IMPORTED,
+            revision: Revision::UNPUBLISHED,
         }
     }
 
@@ -438,7 +438,7 @@ fn imported_orders_review_last_nights_tables_as_publication_zero() {
     }
     rig.check().unwrap();
     assert_eq!(rig.job(), tables(USUAL, 3));
-    assert_eq!(rig.series().version.as_ref().unwrap().publication.revision, Revision::IMPORTED);
+    assert_eq!(rig.series().version.as_ref().unwrap().publication.revision, Revision::UNPUBLISHED);
 }
 
 #[test]
