@@ -61,6 +61,10 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "Results on this disk are damaged, and no peer has served them yet."}
+      - alert: TidewaterLedgerFaulty
+        expr: tidewater_ledger_faulty > 0
+        labels: {severity: critical}
+        annotations: {summary: "The ledger has broken one of its own rules, which is a bug. Keep the node's log and data, and report it."}
       - alert: TidewaterRecordsNearlyFull
         expr: tidewater_records_used_ratio > 0.75
         labels: {severity: warning}

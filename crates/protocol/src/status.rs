@@ -68,6 +68,8 @@ pub struct Status {
     pub disk_charged: u64,
     /// The disk that this party has for them, if that is known.
     pub disk_offered: Option<u64>,
+    /// Whether the ledger has broken one of its invariants since this party started, which only a bug can cause.
+    pub is_ledger_faulty: bool,
     /// The part of their cap that this bank's records take at each member, in percent.
     pub records_used_percent: u64,
     /// Whether those name another recovery key than this party has.

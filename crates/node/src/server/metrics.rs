@@ -122,6 +122,8 @@ fn results(page: &mut Page, view: &NodeView) {
     page.family("last_result_alerts", "The alerts that its public tables raised.", raised);
     let unknown = alerts().map(|one| (label(&one.output), one.unknown as f64));
     page.family("last_result_unknown_alerts", "Those that they suppressed.", unknown);
+    let faulty = [(SampleLabels::new(), f64::from(view.engine.is_ledger_faulty))];
+    page.family("ledger_faulty", "Whether the ledger has broken one of its invariants.", faulty);
     let damaged = [(SampleLabels::new(), view.engine.damaged.len() as f64)];
     page.family("damaged_results", "Results that are being fetched again.", damaged);
     let used = [(SampleLabels::new(), view.engine.records_used_percent as f64 / 100.0)];

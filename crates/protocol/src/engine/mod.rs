@@ -104,6 +104,8 @@ pub struct Engine {
     coin: Option<tidewater_log::coin::Dealt>,
     review: Review,
     snapshots: Vec<(u64, Bytes)>,
+    /// Whether the ledger has broken an invariant at some snapshot since this party started.
+    is_ledger_faulty: bool,
     /// By author, the votes that the ledger has ignored since this party started.
     pub(crate) rejected: Vec<BTreeMap<Rejected, u64>>,
 }
@@ -192,6 +194,7 @@ impl Engine {
             coin: None,
             review: Review::default(),
             snapshots: Vec::new(),
+            is_ledger_faulty: false,
             rejected: vec![BTreeMap::new(); committee.n],
         }
     }
@@ -409,7 +412,14 @@ impl Engine {
                         io.reputation.note_rationed(disk, author);
                     }
                 }
-                debug_assert_eq!(ledger.check(identity.committee(), limits), Ok(()));
+                if snapshot && let Err(invariant) = ledger.check(identity.committee(), limits) {
+                    tracing::error!(
+                        invariant,
+                        commit = index,
+                        "the ledger has broken an invariant"
+                    );
+                    self.is_ledger_faulty = true;
+                }
                 let own = votes.iter().filter(|(author, _)| *author == identity.me);
                 let newest_cast = own.filter_map(|(_, vote)| io.unordered.remove(vote)).max();
                 if let Some(cast) = newest_cast {

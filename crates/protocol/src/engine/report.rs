@@ -63,6 +63,7 @@ impl Engine {
             disk_budget: ledger.budget.bytes(outlook.committee),
             disk_charged: ledger.budget.used,
             disk_offered: tasks.desk.disk(),
+            is_ledger_faulty: self.is_ledger_faulty,
             records_used_percent: tasks.records.used_percent(),
             doubts_recovery_key: tasks.records.doubts_key(),
             recovery_key: tasks.records.key(),

@@ -238,3 +238,21 @@ fn an_ignored_vote_has_a_named_reason() {
     ];
     assert_eq!(bench.ledger.apply(&bench.member.roster, &Limits::tiny(), &votes), expected);
 }
+
+#[test]
+fn an_engine_reports_a_broken_invariant_at_the_next_snapshot_and_goes_on() {
+    use crate::{Clock, Conduct, Engine, Input, Limits, Links};
+    let (clock, disk) = (Clock::default(), &mut tidewater_base::MemoryDisk::default());
+    let identity = tidewater_base::Identity::for_tests(4, 0).remove(0);
+    let mut engine = Engine::new(identity, Limits::default(), [7; 32], disk);
+    let mut commit = |engine: &mut Engine, index, snapshot| {
+        let commit = tidewater_log::Event::Commit { index, votes: Vec::new(), snapshot };
+        engine.handle(clock, disk, Input::Log(commit));
+        assert_eq!(engine.turn(clock, disk, &Links::default()).snapshots.len(), snapshot.into());
+        engine.status(clock).is_ledger_faulty
+    };
+    assert!(!commit(&mut engine, 1, true));
+    engine.shared.ledger.record.dealers = 5;
+    assert!(!commit(&mut engine, 2, false));
+    assert!(commit(&mut engine, 3, true));
+}
