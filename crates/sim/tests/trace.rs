@@ -165,7 +165,6 @@ fn record() {
     ]);
     scenario.nights[0].kept.seconds = Some(3600);
     scenario.add_query(&[1], Some(0));
-    scenario.nights[1].program.lanes = 1;
     let over = |night| [Step::Until(night, Milestone::Over); 8];
     scenario
         .plots
