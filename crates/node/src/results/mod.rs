@@ -24,8 +24,8 @@ pub(crate) use self::{
     expiry::discard_old,
     member::recover_note,
     noted::{
-        came_with, edition, has_noted_revision, mark_lost_notes, note_edition, note_refused,
-        noted_layouts, notes_to_seal,
+        came_with, edition, forget_replaced, has_noted_revision, mark_lost_notes, note_edition,
+        note_refused, noted_layouts, notes_to_seal, replaced_notes,
     },
     own::mark_lost_positions,
     read::{certificate, load},
