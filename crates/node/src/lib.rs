@@ -42,6 +42,7 @@
 //! - `handover/`: Changes of roster or release. Its `staging/` is the way to a later release, and its
 //!   `upgrade/` converts an earlier release's folder.
 //! - `standing/`, `schedule/`: The standing orders, and what approves each session from them.
+//! - `books/`: Files the bank's own books, keeps a record of each, and says whether it counted.
 //! - `results/`, `records/`: Reads results, keeps the bank's reports, and makes the records of its
 //!   positions and orders.
 //! - `listener/`: The filers' listener.
@@ -56,7 +57,7 @@ mod accept;
 mod archive;
 mod audit;
 mod authorization;
-mod book_doubts;
+mod books;
 mod driver;
 mod error;
 mod fates;
@@ -70,7 +71,6 @@ mod listener;
 mod loaded;
 mod logs;
 mod node;
-mod own_books;
 mod page;
 mod proposals;
 mod publications;

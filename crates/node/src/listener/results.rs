@@ -2,9 +2,9 @@
 
 use crate::{
     api::{Code, Problem},
+    books::cancellers,
     hub::{Hub, NodeView, blocking},
     known_readers::{KnownReaders, learn},
-    own_books::cancellers,
     resources,
 };
 use bytes::Bytes;

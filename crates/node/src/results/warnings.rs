@@ -9,9 +9,9 @@ use crate::{
     api::{
         Contribution, Edition, OwnBook, Problem, ResultSummary, Submission, Warning, WarningKind,
     },
+    books::OwnBooks,
     hub::Hub,
     loaded::{Brief, MISSED_ROWS},
-    own_books::OwnBooks,
 };
 use std::sync::Arc;
 use tidewater_base::{Release, Revision};

@@ -1,7 +1,7 @@
 //! The endpoint that makes a layout from a sample.
 
 use super::{
-    books::{FileOptions, OptionsHeader, Pairs, upload, with_header},
+    books::options::{FileOptions, OptionsHeader, Pairs, upload, with_header},
     description::FileBytes,
 };
 use crate::{

@@ -1,148 +1,11 @@
-//! Hands this bank's books to the engine, and puts its answer on which of them counts into words.
+//! The bank's books for one session, as the API lists and describes them.
 
 use crate::{
-    api::{Code, OwnBook, Problem, Right, Submission, SubmissionState, cutoff_unix_s},
-    authorization,
-    hub::{Hub, NodeView, blocking, unix_ms},
-    results::{self, Enclosures},
-    service::Service,
+    api::{Code, OwnBook, Problem, Submission, SubmissionState},
+    hub::{Hub, NodeView},
 };
-use std::{sync::Arc, time::Duration};
-use tidewater_base::{Digest, Disk, DiskError};
-use tidewater_protocol::{
-    self as protocol, Command, CountedBook, Engine, Offer, OwnSubmission, Phase, Reply, Sender,
-    decisions::{Decision, Subject},
-};
-
-/// Files a book or finds the one that it repeats, and keeps what goes with it.
-pub(crate) async fn submit(
-    hub: &Arc<Hub>,
-    session: &str,
-    offer: Offer,
-    enclosures: Enclosures,
-) -> Result<Submission, Problem> {
-    let (view, revision) = (hub.view(), offer.revision);
-    let service = view.service()?;
-    let (offer, same) = match view.is_sealed(session) {
-        true => compare_with_counted(hub, session, offer).await?,
-        false => (offer, None),
-    };
-    let (own, name) = (hub.clone(), session.to_owned());
-    let reply = match same.clone().filter(|it| view.has_left() && it.revision == revision) {
-        // A leaver's engine takes no command, and a repeat changes nothing.
-        Some(repeated) => {
-            let reply = Reply::Submitted(repeated.version);
-            blocking(move || enclosures.save(&own, &name, &repeated)).await.map(|()| reply)
-        }
-        None => {
-            let command = Command::Submit { session: name.clone(), offer };
-            let enclose = move |reply: &Reply, engine: &Engine, disk: &mut dyn Disk| {
-                let mut saved = engine.books(disk, &name).submissions.into_iter();
-                let book =
-                    saved.find(|it| matches!(reply, Reply::Submitted(own) if *own == it.version));
-                if let Some(Err(cause)) = book.map(|it| enclosures.save(&own, &name, &it.into())) {
-                    disk.fail(DiskError(cause.message));
-                }
-            };
-            service.command_with(command, Box::new(enclose)).await
-        }
-    };
-    // A bank that has left refuses a book for that, and not as late.
-    let is_leavers_correction = view.has_left()
-        && same.is_none()
-        && OwnBooks::of(hub, session).await?.counting().is_some_and(|own| own.revision < revision);
-    let version = match reply {
-        Ok(Reply::Submitted(version)) => version,
-        Ok(_) => unreachable!("the engine answers a submission with its version"),
-        // The figures that count lack no correction.
-        Err(closed) if closed.code == Code::Closed && same.is_some() => return Err(closed),
-        Err(refusal) if refusal.code == Code::Closed || is_leavers_correction => {
-            let (own, name) = (hub.clone(), session.to_owned());
-            blocking(move || results::note_refused(&own, &name, revision)).await?;
-            return Err(refusal);
-        }
-        // The night has opened on other terms than the bank's.
-        Err(unknown) if unknown.code == Code::NotFound => {
-            return Err(hub.view().unapproved(session));
-        }
-        Err(problem) => return Err(problem),
-    };
-    tracing::info!(session, %revision, version, "book submitted");
-    OwnBooks::of(hub, session).await?.take(version).ok_or_else(Problem::interrupted)
-}
-
-/// Gives the offer for a sealed session back, with the submission that counts if that has the same figures.
-async fn compare_with_counted(
-    hub: &Arc<Hub>,
-    session: &str,
-    mut offer: Offer,
-) -> Result<(Offer, Option<Submission>), Problem> {
-    // No other book can come to count, so one who has this one's key may compare as a reader does.
-    if let Some(key) = offer.key.filter(|_| offer.sender == Sender::Blind)
-        && let Some(counting) = OwnBooks::of(hub, session).await?.counting()
-    {
-        let (hub, session) = (hub.clone(), session.to_owned());
-        if blocking(move || results::came_with(&hub, &session, &counting, key)).await? {
-            offer.sender = Sender::Reader;
-        }
-    }
-    let (service, name) = (hub.view().service()?.clone(), session.to_owned());
-    let compared =
-        service.query(move |engine, disk| (engine.counted_with(disk, &name, &offer), offer));
-    let (is_same, offer) = compared.await?;
-    Ok((offer, if is_same { OwnBooks::of(hub, session).await?.counting() } else { None }))
-}
-
-/// Refuses to go on waiting for a night that so many banks have cancelled that it did not open by its
-/// cut-off. Nothing else ends such a night, since votes end only one that has opened. Those banks may yet
-/// approve it again, so the book is withdrawn first, and only one who may file is refused.
-pub(crate) async fn check_not_called_off(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
-    let view = hub.view();
-    let waiting = view.session(name).filter(|it| it.phase == Phase::Approving);
-    // One that a change of roster carries had opened, and opens again whatever those votes say.
-    let waiting = waiting.filter(|_| !view.engine.carried.contains_key(name));
-    let cutoff_s = waiting.and_then(|it| cutoff_unix_s(it.cutoff));
-    if !view.engine.active || cutoff_s.is_none_or(|cutoff_s| unix_ms() / 1000 < cutoff_s) {
-        return Ok(());
-    }
-    let service = view.service()?;
-    let cancelled = cancellers(service, name, waiting.map(|it| it.proposal)).await?;
-    if cancelled.len() <= service.identity.committee().t()
-        || !authorization::has_any(&[Right::File])
-        || !service.clock_agrees()
-    {
-        return Ok(());
-    }
-    // Otherwise the night has opened after all, or the ledger has yet to say.
-    if hub.decide(Command::WithdrawBook(name.to_owned()), Duration::from_secs(5)).await.is_err() {
-        return Ok(());
-    }
-    authorization::note("the book is withdrawn, as its night did not open");
-    let message = format!(
-        "{name:?} has not opened by its cut-off, and cannot while these banks have cancelled it: {}. \
-         The book is withdrawn",
-        cancelled.join(", ")
-    );
-    Err(Problem::new(Code::Closed, message))
-}
-
-/// The banks whose last word on a night is `cancel`, but for those that voted so while it was open on this proposal.
-/// They still stand by that, so after a change of roster they help it to open again.
-pub(crate) async fn cancellers(
-    service: &Service,
-    name: &str,
-    proposal: Option<Digest>,
-) -> Result<Vec<String>, Problem> {
-    let subject = Subject::Approval(name.to_owned());
-    let cancelled = service.query(move |engine, _| {
-        let rows = engine.ledger().decisions.rows();
-        let counts =
-            |it: Decision| it.ended && (proposal.is_none() || it.value.digest() != proposal);
-        let ended = rows.filter(|(_, row)| row.get(&subject).is_some_and(counts));
-        Vec::from_iter(ended.map(|(bank, _)| bank.to_owned()))
-    });
-    cancelled.await
-}
+use std::sync::Arc;
+use tidewater_protocol::{self as protocol, CountedBook, OwnSubmission};
 
 /// The refusal for the books of a night without a result.
 pub(crate) fn abandoned(name: &str) -> Problem {
@@ -197,7 +60,7 @@ impl OwnBooks {
         Ok(books)
     }
 
-    fn take(&self, version: u32) -> Option<Submission> {
+    pub fn take(&self, version: u32) -> Option<Submission> {
         self.submissions.iter().find(|own| own.version == version).cloned()
     }
 

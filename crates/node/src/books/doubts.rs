@@ -7,7 +7,6 @@ use crate::{
     api::{Code, Doubt, Problem},
     hub::{Hub, NodeView, blocking},
     layouts::Earlier,
-    own_books,
     results::came_with,
     series::Series,
 };
@@ -131,7 +130,7 @@ impl Evidence {
             return Ok(refusal);
         }
         let (view, own, name) = (hub.view(), hub.clone(), self.session.clone());
-        let books = own_books::OwnBooks::of(hub, &name).await?.list(&view, &name)?;
+        let books = super::OwnBooks::of(hub, &name).await?.list(&view, &name)?;
         let book = books.into_iter().rfind(|it| it.revision == self.revision);
         let was_compared = match book.zip(key) {
             Some((book, key)) => blocking(move || came_with(&own, &name, &book, key)).await?,

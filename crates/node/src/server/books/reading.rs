@@ -1,0 +1,158 @@
+//! Reads a request's body as a book, with its session's terms and its layout.
+
+use super::options::{Pairs, upload, with_header};
+use crate::{
+    api::*,
+    books,
+    hub::{Hub, parsing},
+    layouts, results,
+    server::bodies::measure,
+};
+use axum::http::{HeaderMap, header::CONTENT_TYPE};
+use bytes::Bytes;
+use std::sync::Arc;
+use tidewater_base::Digest;
+use tidewater_program::{Plan, compile};
+use tidewater_protocol::Refusal;
+use tidewater_tables::{self as tables, Layout, Occasion, Source, read_book_for};
+
+/// A book that has been read.
+pub(super) struct Read {
+    pub book: tables::Book,
+    pub is_bare: bool,
+    /// The order's layout, if that has read a new book.
+    pub layout: Option<String>,
+}
+
+/// Parses and checks a book, on a thread of its own.
+pub(super) async fn read(
+    hub: &Arc<Hub>,
+    (name, earlier): (&str, layouts::Earlier),
+    ReadingTerms { plan, banks, proposal, .. }: ReadingTerms,
+    options: Pairs,
+    headers: &HeaderMap,
+    body: Bytes,
+) -> Result<Read, Problem> {
+    let kind = headers.get(CONTENT_TYPE).map(|kind| kind.as_bytes().to_ascii_lowercase());
+    let is_json = kind.is_some_and(|kind| kind.starts_with(b"application/json"));
+    let options = with_header(options, headers)?;
+    let session = name.to_owned();
+    // Once there is a result, a book can only be a repeat.
+    let (hub, view) = (hub.clone(), hub.view());
+    let was_filed = view.result(name).is_some();
+    parsing(move || {
+        let stated = upload(options.clone(), Bytes::new())?.reading;
+        let layout = stated.layout.map(|text| Layout::parse("the layout", &text)).transpose()?;
+        let given = match is_json {
+            true => parse_json(&plan, &options, body)?,
+            false => Given::Files(vec![upload(options, body)?]),
+        };
+        let is_bare = matches!(given, Given::Figures(_));
+        let is_laid_out = |file: &Source| file.reading.layout.is_some();
+        let (layout, is_orders) = match (layout, &given) {
+            (Some(own), _) => (Some(own), false),
+            (None, Given::Files(files)) if files.iter().all(is_laid_out) => (None, false),
+            (None, _) => {
+                let terms = (proposal, plan.declarations());
+                (layouts::of_night(&hub, &view, &session, terms, earlier)?, true)
+            }
+        };
+        let book = match given {
+            Given::Files(mut files) => {
+                files.iter_mut().for_each(|file| file.reading.unusual |= stated.unusual);
+                let occasion =
+                    Occasion { session: Some(&session), layout: layout.as_ref(), was_filed };
+                read_book_for(&plan, &banks, files, occasion)?
+            }
+            Given::Figures(figures) => {
+                let refuse = |cause| Problem::invalid(format_args!("the program, {cause}"));
+                plan.check_figures(&figures).map_err(refuse)?;
+                if let Some(layout) = &layout {
+                    layout.check_terms(plan.declarations()).map_err(Problem::invalid)?;
+                    let checked = (!stated.unusual && !was_filed)
+                        .then(|| layout.check_figures(&plan, &figures));
+                    checked.transpose().map_err(Problem::invalid)?;
+                }
+                tables::Book { figures, ..tables::Book::default() }
+            }
+        };
+        let layout = layout.filter(|_| is_orders && !was_filed).map(|it| it.to_string());
+        Ok(Read { book, is_bare, layout })
+    })
+    .await
+}
+
+/// A request's body, decoded.
+enum Given {
+    Files(Vec<Source>),
+    Figures(Vec<i128>),
+}
+
+fn parse_json(plan: &Plan, options: &Pairs, body: Bytes) -> Result<Given, Problem> {
+    if options.iter().any(|(option, _)| !matches!(&**option, "file" | "unusual" | "layout")) {
+        return Err(Problem::invalid("with a JSON body, each file has its own options"));
+    }
+    // There is a value for each figure, or else a few for each file.
+    let most = plan.input_len() + 1024;
+    measure(&body, most, most)?;
+    let book = parse_secret(&body)?;
+    drop(body);
+    Ok(match book {
+        Book::Files(files) => {
+            Given::Files(files.into_iter().map(Source::try_from).collect::<Result<_, _>>()?)
+        }
+        Book::Figures(figures) => Given::Figures(figures),
+    })
+}
+
+/// What a session's books are read with.
+pub(super) struct ReadingTerms {
+    pub roster: Digest,
+    pub proposal: Digest,
+    pub plan: Plan,
+    /// The names of that roster's members.
+    pub banks: Vec<String>,
+}
+
+pub(super) async fn reading_terms(hub: &Arc<Hub>, name: &str) -> Result<ReadingTerms, Problem> {
+    let view = hub.view();
+    match (view.plans.get(name).cloned(), view.result(name)) {
+        (_, Some(result)) if result.abandoned => Err(books::abandoned(name)),
+        (Some((proposal, plan)), _) => {
+            let service = view.service()?;
+            let roster = service.identity.roster.id();
+            Ok(ReadingTerms { roster, proposal, plan, banks: service.banks() })
+        }
+        // A client that lost its answer may repeat a submission after the session has finished.
+        (None, Some(_)) => {
+            results::with(hub, name, |hub, summary| {
+                let loaded = results::load(hub, &summary)?;
+                let plan = compile(loaded.record.proposal.job.clone(), loaded.banks.len());
+                // Only a program of an earlier release can fail here.
+                let plan = plan.map_err(|_| Refusal::Closed(summary.name))?;
+                let proposal = loaded.record.certificate.statement.proposal;
+                let banks = loaded.banks.clone();
+                Ok(ReadingTerms { roster: summary.roster, proposal, plan, banks })
+            })
+            .await
+        }
+        (None, None) => Err(match view.result_or_latest(name) {
+            Ok(Some(result)) => Problem::invalid(format_args!(
+                "a book goes by its session's own name, which is {:?}",
+                result.name
+            )),
+            _ => view.missing(name),
+        }),
+    }
+}
+
+/// The parser's own message may quote a figure, so only the place is given.
+fn parse_secret(body: &[u8]) -> Result<Book, Problem> {
+    serde_json::from_slice(body).map_err(|cause| {
+        Problem::invalid(format_args!(
+            "the body, line {} column {}: expected {{\"files\": [...]}} or {{\"figures\": [integers]}}",
+            cause.line(),
+            cause.column()
+        ))
+    })
+}

@@ -1,0 +1,153 @@
+//! Endpoints that say what has become of the bank's books, and give their receipts and proofs.
+
+use crate::{
+    api::*,
+    books::{self, OwnBooks},
+    handover::upgrade::interrupted,
+    hub::{Hub, blocking},
+    proposals, results,
+    server::wire::{Wait, json},
+};
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+    response::Response,
+};
+use std::sync::Arc;
+use tidewater_protocol::{
+    Refusal,
+    archive::{OPENINGS, Opening},
+};
+use tokio::time::{Instant, timeout_at};
+
+/// List this bank's submissions to a session, oldest first.
+#[utoipa::path(get, path = "/v1/sessions/{name}/submissions", params(("name" = String, Path)),
+    responses((status = OK, body = Vec<Submission>, description = "With their receipts.")))]
+pub(crate) async fn submissions(
+    State(hub): State<Arc<Hub>>,
+    Path(name): Path<String>,
+) -> Result<Json<Vec<Submission>>, Problem> {
+    list(&hub, &name).await.map(Json)
+}
+
+/// Show a submission, once it is no longer being dealt or the wait is over.
+#[utoipa::path(get, path = "/v1/sessions/{name}/submissions/{version}",
+    params(("name" = String, Path), ("version" = u32, Path), Wait),
+    responses((status = OK, body = Submission, description = "With its receipt, if it has one.")))]
+pub(crate) async fn submission(
+    State(hub): State<Arc<Hub>>,
+    Path((name, version)): Path<(String, u32)>,
+    Query(wait): Query<Wait>,
+) -> Result<Json<Submission>, Problem> {
+    let deadline = Instant::now() + wait.duration()?;
+    let mut views = hub.watch();
+    loop {
+        let all = match list(&hub, &name).await {
+            // A slow node says so too, from the end of a night until it has the result.
+            Err(behind) if behind == Refusal::CatchingUp.into() => {
+                if Instant::now() >= deadline
+                    || timeout_at(deadline, views.changed()).await.is_err()
+                {
+                    return Err(behind);
+                }
+                continue;
+            }
+            all => all?,
+        };
+        let found = all.into_iter().find(|found| found.version == version);
+        let found = found.ok_or_else(|| {
+            Problem::new(
+                Code::NotFound,
+                format_args!("there is no version {version}; submit again"),
+            )
+        })?;
+        if found.state == SubmissionState::Dealing {
+            books::check_not_called_off(&hub, &name).await?;
+        } else if found.receipt.is_some() && hub.view().session(&name).is_some() {
+            // Whoever has the receipt can then count on the notes.
+            crate::records::secure_notes(&hub, &name).await;
+        }
+        if found.state != SubmissionState::Dealing || Instant::now() >= deadline {
+            return Ok(Json(found));
+        }
+        let woken = timeout_at(deadline, views.changed()).await;
+        if woken.is_err() {
+            return Ok(Json(found));
+        }
+    }
+}
+
+/// What a caller takes in place of a refusal.
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct OrLast {
+    /// If the bank has left and no member gives it the result, give its last receipt as `interrupted`.
+    #[serde(default)]
+    or_last: bool,
+}
+
+/// Say which of this bank's books counts in a session, and give its receipt.
+#[utoipa::path(get, path = "/v1/sessions/{name}/book", params(("name" = String, Path), OrLast),
+    responses((status = OK, body = OwnBook, description = "As the result has it, or else the log.")))]
+pub(crate) async fn own_book(
+    State(hub): State<Arc<Hub>>,
+    Path(name): Path<String>,
+    Query(OrLast { or_last }): Query<OrLast>,
+) -> Result<Json<OwnBook>, Problem> {
+    let describe = if or_last { OwnBooks::describe_or_last } else { OwnBooks::describe };
+    describe(&OwnBooks::of(&hub, &name).await?, &hub.view(), &name).map(Json)
+}
+
+/// Give what shows that the receipt and the certificate are for the book that counts.
+#[utoipa::path(get, path = "/v1/sessions/{name}/proof", params(("name" = String, Path)),
+    responses((status = OK, body = BookProof, description = "It is as secret as the book.")))]
+pub(crate) async fn proof(
+    State(hub): State<Arc<Hub>>,
+    Path(name): Path<String>,
+) -> Result<Response, Problem> {
+    let own = OwnBooks::of(&hub, &name).await?.describe_or_last(&hub.view(), &name)?;
+    let receipt = own.counted.or(own.interrupted).and_then(|counted| counted.receipt);
+    blocking(move || {
+        let result = hub.view().result(&name).cloned();
+        let counted =
+            result.as_ref().map(|it| results::Counted::in_result(&hub, it)).transpose()?.flatten();
+        let claim = receipt.as_ref().map(|it| &it.statement);
+        let input = claim.map(|it| it.input).or(counted.as_ref().map(|it| it.input));
+        let input = input.ok_or_else(|| Problem::new(Code::NotFound, own.note))?;
+        // A correction and the result may both have come since the receipt was read.
+        let result = result.filter(|_| counted.is_some_and(|it| it.input == input));
+        let certificate = result.map(|it| results::certificate(&hub, &it)).transpose()?.flatten();
+        let terms =
+            certificate.as_ref().map(|it| it.statement.proposal).or(claim.map(|it| it.proposal));
+        let proposal = terms.map(|it| proposals::stored(&hub, it)).transpose()?.flatten();
+        let none = |advice| {
+            Problem::new(Code::NotFound, format!("this node keeps no proof for {name:?}{advice}"))
+        };
+        let proposal = proposal.ok_or_else(|| none(""))?;
+        let Opening { posting, salt, .. } = (hub
+            .transact(|disk| OPENINGS.salvage(disk, &input))?)
+        .ok_or_else(|| none("; after a lost disk, `tidewater recover` brings it back"))?;
+        Ok(json(&BookProof { format: FORMAT, receipt, certificate, posting, salt, proposal }))
+    })
+    .await
+}
+
+/// Give the figures that an earlier release had saved for a session that the upgrade interrupted.
+#[utoipa::path(get, path = "/v1/sessions/{name}/saved", params(("name" = String, Path)),
+    responses((status = OK, body = SavedBook, description = "After a restore they may be a draft's.")))]
+pub(crate) async fn saved(
+    State(hub): State<Arc<Hub>>,
+    Path(name): Path<String>,
+) -> Result<Response, Problem> {
+    blocking(move || {
+        let none = format!("this node keeps no figures for {name:?} from before an upgrade");
+        let book = hub.transact(|disk| interrupted::saved_book(disk, &name))?;
+        Ok(json(&book.ok_or_else(|| Problem::new(Code::NotFound, none))?))
+    })
+    .await
+}
+
+async fn list(hub: &Arc<Hub>, name: &str) -> Result<Vec<Submission>, Problem> {
+    let view = hub.view();
+    OwnBooks::of(hub, name).await?.list(&view, name)
+}
