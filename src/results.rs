@@ -107,9 +107,7 @@ impl ResultReader<'_> {
     }
 }
 
-pub fn code_of(error: &Error) -> Option<Code> {
-    error.downcast_ref().and_then(ClientError::code)
-}
+pub use crate::failure::code_of;
 
 /// Fetches all of a result before it writes any. Without tables it saves what there is, and fails.
 pub fn save(reader: &ResultReader, name: &str, folder: &Path) -> Result<Overview> {

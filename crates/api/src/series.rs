@@ -85,6 +85,18 @@ pub struct SeriesNight {
     pub approved: Vec<String>,
     /// The banks that have a book accepted.
     pub accepted: Vec<String>,
+    /// Who has no receipt, if that was asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing: Option<Unfiled>,
+}
+
+/// Those who have no receipt for a night. Once it has its result, they are the ones that did not count.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unfiled {
+    /// The banks, in the roster's order.
+    pub banks: Vec<String>,
+    /// The filers, in the register's order.
+    pub filers: Vec<String>,
 }
 
 /// A member's own publication.

@@ -1,6 +1,9 @@
 //! Sends a request over HTTP, and says why it failed. Filers' clients use this too.
 
-use crate::trust::Trusting;
+use crate::{
+    proxy::{self, Proxy},
+    trust::Trusting,
+};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::{
     io::{BufRead, BufReader, Read},
@@ -39,6 +42,16 @@ pub enum ClientError {
         url: String,
         /// What went wrong.
         cause: String,
+    },
+    /// The proxy will not connect to this listener, so nothing was sent.
+    #[error("the proxy {proxy} does not connect to {url}: {advice}")]
+    ProxyRefused {
+        /// Its `host:port`.
+        proxy: String,
+        /// The listener.
+        url: String,
+        /// Its answer, and what to do about that.
+        advice: &'static str,
     },
     /// The node refused.
     #[error(transparent)]
@@ -106,13 +119,7 @@ pub fn exchange(
     silence: Duration,
     takes: &mut dyn FnMut(usize) -> bool,
 ) -> Result<Vec<u8>> {
-    let url = || url.to_owned();
-    let unreachable = |cause: ureq::Error| match cause {
-        ureq::Error::Io(cause) if cause.kind() == std::io::ErrorKind::InvalidData => {
-            ClientError::Untrusted { url: url(), cause: cause.to_string() }
-        }
-        cause => ClientError::Unreachable { url: url(), cause: cause.to_string() },
-    };
+    let unreachable = |cause| no_answer(url.into(), agent.config().proxy().map(proxy::name), cause);
     let request = agent.configure_request(request).timeout_global(Some(patience));
     let silence = Some(silence.min(patience));
     let connect = agent.config().timeouts().connect.or(silence);
@@ -131,6 +138,29 @@ pub fn exchange(
     }))
 }
 
+/// The error for a request that got no answer, through the proxy of this name if it had one.
+fn no_answer(url: String, proxy: Option<String>, cause: ureq::Error) -> ClientError {
+    match (cause, proxy) {
+        (ureq::Error::Io(cause), _) if cause.kind() == std::io::ErrorKind::InvalidData => {
+            ClientError::Untrusted { url, cause: cause.to_string() }
+        }
+        // The library gives the proxy's status only as text.
+        (ureq::Error::ConnectProxyFailed(said), Some(proxy)) if said.ends_with("407") => {
+            let advice = "it answered 407, so it wants another user or password; give them as in \
+                          http://user:password@proxy.example:3128";
+            ClientError::ProxyRefused { proxy, url, advice }
+        }
+        (ureq::Error::ConnectProxyFailed(said), Some(proxy)) if said.ends_with("403") => {
+            let advice = "it answered 403; have it allow CONNECT to that host and port";
+            ClientError::ProxyRefused { proxy, url, advice }
+        }
+        (cause, Some(proxy)) => {
+            ClientError::Unreachable { url, cause: format!("through the proxy {proxy}: {cause}") }
+        }
+        (cause, None) => ClientError::Unreachable { url, cause: cause.to_string() },
+    }
+}
+
 fn read_body(
     source: impl Read,
     takes: &mut dyn FnMut(usize) -> bool,
@@ -147,12 +177,19 @@ fn read_body(
     Ok(body)
 }
 
-/// An agent for a server on another host, to which `line` connects. Plain HTTP is refused beyond loopback.
-pub fn remote_agent(url: &str, ca: Option<&[u8]>, line: impl Connector) -> Result<ureq::Agent> {
+/// An agent for a server on another host. `line` connects to that, or to the proxy. Plain HTTP is refused
+/// beyond loopback.
+pub fn remote_agent(
+    url: &str,
+    ca: Option<&[u8]>,
+    proxy: &Proxy,
+    line: impl Connector,
+) -> Result<ureq::Agent> {
     let invalid = |cause: &str| ClientError::Refused(Problem::invalid(cause));
     let parsed = url.parse::<Uri>().unwrap_or_default();
-    let host = parsed.host().unwrap_or_default().trim_matches(['[', ']']);
-    let is_local = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    let proxy = proxy.for_listener(&parsed);
+    let is_local = is_loopback(parsed.host().unwrap_or_default())
+        && proxy.as_ref().is_none_or(|proxy| is_loopback(proxy.host()));
     let is_private = match parsed.scheme_str() {
         Some("https") => true,
         Some("http") => is_local,
@@ -161,18 +198,24 @@ pub fn remote_agent(url: &str, ca: Option<&[u8]>, line: impl Connector) -> Resul
     if !is_private {
         return Err(invalid("give an address like https://host:7401; http:// is for loopback"));
     }
-    let resolver = DefaultResolver::default();
+    let (config, resolver) = (settings().proxy(proxy).build(), DefaultResolver::default());
     Ok(match ca.map(Trusting::new).transpose().map_err(invalid)? {
-        None => ureq::Agent::with_parts(config(), line.chain(RustlsConnector::default()), resolver),
-        Some(trusting) => ureq::Agent::with_parts(config(), line.chain(trusting), resolver),
+        None => ureq::Agent::with_parts(config, line.chain(RustlsConnector::default()), resolver),
+        Some(trusting) => ureq::Agent::with_parts(config, line.chain(trusting), resolver),
     })
+}
+
+/// Whether a URL's host is this very machine.
+pub fn is_loopback(host: &str) -> bool {
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    host == "localhost" || address.is_ok_and(|address| address.is_loopback())
 }
 
 pub(super) fn config() -> ureq::config::Config {
     settings().build()
 }
 
-/// Books and the token go to the node alone: never through a proxy, nor after a redirect.
+/// No redirect is followed, and no proxy is used unless the caller names one.
 fn settings() -> ureq::config::ConfigBuilder<ureq::typestate::AgentScope> {
     let tls = TlsConfig::builder()
         .root_certs(RootCerts::PlatformVerifier)

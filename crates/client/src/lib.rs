@@ -3,11 +3,13 @@
 pub mod ciphers;
 mod endpoints;
 mod http;
+mod proxy;
 pub mod socket;
 mod trust;
 
 pub use http::ClientError;
-pub use http::{Expected, exchange, parse, remote_agent};
+pub use http::{Expected, exchange, is_loopback, parse, remote_agent};
+pub use proxy::Proxy;
 
 use crate::socket::Dialler;
 use http::{Result, config};
@@ -62,7 +64,9 @@ impl Client {
     /// them may be the node's own.
     pub fn remote(url: &str, token: &str, ca: Option<&[u8]>) -> Result<Self> {
         let url = url.trim_end_matches('/');
-        let agent = remote_agent(url, ca, ureq::unversioned::transport::TcpConnector::default())?;
+        // Books and the token go to the node alone, and never through a proxy.
+        let line = ureq::unversioned::transport::TcpConnector::default();
+        let agent = remote_agent(url, ca, &Proxy::default(), line)?;
         Ok(Self::over(agent, url, url.into()).with_token(token))
     }
 

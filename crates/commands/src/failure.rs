@@ -73,6 +73,11 @@ impl Kind {
     }
 }
 
+/// The kind of a node's or a listener's refusal, if the error is one.
+pub fn code_of(error: &anyhow::Error) -> Option<Code> {
+    error.downcast_ref().and_then(ClientError::code)
+}
+
 /// Tells the user of an error, and gives its exit code.
 pub fn report(error: &anyhow::Error, context: &Context) -> ExitCode {
     report_as(error, context.json)

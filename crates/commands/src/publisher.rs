@@ -36,6 +36,9 @@ pub enum Command {
         /// The night to show [default: the last that has been due]
         #[arg(long, value_name = "NAME")]
         session: Option<String>,
+        /// Also name the banks and filers that have no receipt for that night
+        #[arg(long)]
+        missing: bool,
         #[command(flatten)]
         via: Via,
     },
@@ -51,29 +54,38 @@ impl Command {
                 binary::claim(folder.path())?;
                 context.print(&card, serde_json::to_string(&card)?)
             }
-            Self::Status { prefix, session, via } => {
-                status(context, &prefix, session.as_deref(), &via)
+            Self::Status { prefix, session, missing, via } => {
+                status(context, &prefix, session.as_deref(), missing, &via)
             }
         }
     }
 }
 
-fn status(context: &Context, prefix: &str, session: Option<&str>, via: &Via) -> Result<()> {
+fn status(
+    context: &Context,
+    prefix: &str,
+    session: Option<&str>,
+    missing: bool,
+    via: &Via,
+) -> Result<()> {
     let publisher = Publisher::open(context.folder().path())?;
-    let said = via.ask(context, &publisher.0, false, |via, _| {
+    let (urls, said) = via.ask(context, &publisher.0, false, |via, _| {
         // A listener that is merely busy or away is reported below.
         match publisher.roster(via, (false, Wishes::default())) {
             Ok(_) | Err(FilingError::Carrier(_)) => {}
             Err(cause) => return Err(cause),
         }
-        let mut said = publisher.status(via, prefix, session);
-        if said.iter().any(Result::is_ok) { Ok(said) } else { said.remove(0).map(|_| said) }
+        let mut said = publisher.status(via, prefix, session, missing);
+        if !said.iter().any(Result::is_ok) {
+            said.remove(0)?;
+        }
+        Ok((Vec::from_iter(via.iter().map(|carrier| carrier.url().to_owned())), said))
     })?;
     let states = || said.iter().flatten();
     let usual = states().rev().max_by_key(|own| states().filter(|it| it == own).count());
     let usual = usual.expect("one has answered");
     let (mut text, mut others) = (aligned(&facts(usual)), serde_json::Map::new());
-    for (url, said) in via.via.iter().zip(&said) {
+    for (url, said) in urls.iter().zip(&said) {
         match said {
             Ok(state) if state == usual => {}
             Ok(state) => {
@@ -126,13 +138,18 @@ fn facts(state: &SeriesState) -> Vec<Vec<String>> {
             ("Approved", listed(&night.approved)),
             ("Book accepted", listed(&night.accepted)),
         ]);
+        // The secretariat must reach every one of them, so no list is cut short.
+        let whole =
+            |names: &[String]| if names.is_empty() { "none".into() } else { names.join(", ") };
+        facts.extend(night.missing.iter().flat_map(|missing| {
+            [("Banks missing", whole(&missing.banks)), ("Filers missing", whole(&missing.filers))]
+        }));
     }
     facts.into_iter().map(|(what, text)| vec![what.into(), text]).collect()
 }
 
 /// The arguments of `publish`. The level, the currency and the readers are the banks' to choose.
 #[derive(Args)]
-#[command(mut_arg("via", |via| via.required(false)))]
 #[command(mut_args(|it| match JobArgs::TERMS.contains(&it.get_id().as_str()) {
     true => it.hide(true),
     false => it,
@@ -164,10 +181,7 @@ impl Publish {
         }
         let holidays = self.holidays_file.as_deref().map(|it| read_holidays(&Source::open(it)?));
         let holidays = holidays.transpose()?.unwrap_or_default();
-        let state = if self.via.via.is_empty() {
-            if Publisher::open(folder.path()).is_ok() {
-                return Err(Kind::Invalid.because("name members' listeners with --via"));
-            }
+        let state = if self.via.via.is_empty() && Publisher::open(folder.path()).is_err() {
             let program = self.job.program(&self.format)?.expect("the argument group requires one");
             let request = PublishRequest { program, holidays: holidays.clone() };
             context.decide(&self.via.patience, |node| {

@@ -15,11 +15,11 @@ use tidewater_api::{
     filing::{Asked, Offer, Pass, STALL, Standing, State},
 };
 use tidewater_base::{Digest, PublicKey, Secrets};
-use tidewater_client::{ClientError, Expected, exchange, parse, remote_agent};
+use tidewater_client::{ClientError, Expected, Proxy, exchange, parse, remote_agent};
 use ureq::{
     SendBody,
     http::{Method, Request, Uri, request::Builder},
-    unversioned::transport::{Connector, TcpConnector},
+    unversioned::transport::{ConnectProxyConnector, Connector, TcpConnector},
 };
 
 /// How long an answer may be, and how long it may take.
@@ -47,9 +47,11 @@ pub struct Carrier {
     address: String,
     /// Whether it has yet to answer the last request.
     is_silent: Arc<AtomicBool>,
+    has_answered: Arc<AtomicBool>,
     invitations: Arc<Mutex<Invitations>>,
     /// The digests of the filer's books that it is shown, with dots between.
     knows: String,
+    is_spare: bool,
 }
 
 #[derive(Default)]
@@ -64,24 +66,35 @@ struct Invitations {
 impl Carrier {
     /// The listener at `url`, whose certificate one in `ca` vouches for, or else one of the system's.
     pub fn new(url: &str, ca: Option<&[u8]>) -> Result<Self> {
-        Self::over(url, ca, TcpConnector::default())
+        Self::through(url, ca, &Proxy::default())
     }
 
-    /// The same, over the connections that `line` makes.
+    /// The same, through a proxy.
+    pub fn through(url: &str, ca: Option<&[u8]>, proxy: &Proxy) -> Result<Self> {
+        let line = ().chain(ConnectProxyConnector::default()).chain(TcpConnector::default());
+        Ok(Self::with_agent(url, remote_agent(url, ca, proxy, line)?))
+    }
+
+    /// The listener at `url`, over the connections that `line` makes.
     pub fn over(url: &str, ca: Option<&[u8]>, line: impl Connector) -> Result<Self> {
-        let agent = remote_agent(url, ca, line)?;
+        Ok(Self::with_agent(url, remote_agent(url, ca, &Proxy::default(), line)?))
+    }
+
+    fn with_agent(url: &str, agent: ureq::Agent) -> Self {
         let parsed = url.parse::<Uri>().unwrap_or_default();
         let usual_port = if parsed.scheme_str() == Some("http") { 80 } else { 443 };
         let host = parsed.host().unwrap_or_default();
         let address = format!("{host}:{}", parsed.port_u16().unwrap_or(usual_port));
-        Ok(Self {
+        Self {
             agent,
             url: url.trim_end_matches('/').into(),
             address,
             is_silent: Arc::default(),
+            has_answered: Arc::default(),
             invitations: Arc::default(),
             knows: String::new(),
-        })
+            is_spare: false,
+        }
     }
 
     /// The same listener, for a filer that has dealt these books.
@@ -90,6 +103,16 @@ impl Carrier {
             knows: Vec::from_iter(books.iter().map(Digest::to_string)).join("."),
             ..self.clone()
         }
+    }
+
+    /// The same listener, which may be a second address of a member that has another among those asked.
+    /// Its refusal then does not count towards the t+1 that a filer believes.
+    pub fn spare(self, is_spare: bool) -> Self {
+        Self { is_spare, ..self }
+    }
+
+    pub(super) fn is_spare(&self) -> bool {
+        self.is_spare
     }
 
     /// Its address.
@@ -122,6 +145,11 @@ impl Carrier {
 
     pub(super) fn notice(&self, secrets: &Secrets, since: Digest) -> Result<tidewater_api::Notice> {
         parse(&self.get(secrets, &format!("/v1/notice?since={since}"))?)
+    }
+
+    /// Whether any request to it has succeeded.
+    pub fn has_answered(&self) -> bool {
+        self.has_answered.load(Relaxed)
     }
 
     pub(super) fn is_silent(&self) -> bool {
@@ -251,6 +279,7 @@ impl Carrier {
         let answer =
             exchange(&self.agent, &self.url, request, expected, bounds.patience, 2 * STALL, takes);
         self.is_silent.store(matches!(answer, Err(ClientError::Unreachable { .. })), Relaxed);
+        self.has_answered.fetch_or(answer.is_ok(), Relaxed);
         answer
     }
 }

@@ -92,7 +92,7 @@ impl<'a> Search<'a> {
     ) -> Result<Self, FilingError> {
         filer.pins()?.check_name(name)?;
         let via = filer.in_own_order(&filer.showing_books(via, name)?);
-        let setbacks = Setbacks::new(via.len());
+        let setbacks = Setbacks::among(&via);
         Ok(Self { filer, name, wishes, via, setbacks, t: None, is_unopened: false })
     }
 

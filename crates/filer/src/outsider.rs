@@ -5,6 +5,7 @@
 //! | `<role>.key` | Its secret key. |
 //! | `<role>.json` | Its pins. `roster` is among them for every role. |
 //! | `release` | The number of the release whose binary runs in it. |
+//! | `listeners.json` | The listeners that it was last given, and those that members have announced. |
 //! | `rosters/` | Each roster that it has followed the pinned one to. |
 
 use super::{
@@ -190,7 +191,7 @@ impl Outsider {
         mut take: impl FnMut(Heard<A>) -> Result<T, FilingError>,
     ) -> Result<T, FilingError> {
         let (via, ask) = (&self.in_own_order(via), Arc::new(ask));
-        let (mut setbacks, mut t) = (Setbacks::new(via.len()), via.len());
+        let (mut setbacks, mut t) = (Setbacks::among(via), via.len());
         let (began, gives_up) = (Instant::now(), &|| wishes.has_given_up());
         let cause = loop {
             let ask = ask.clone();

@@ -92,9 +92,10 @@ impl Publisher {
         via: &[Carrier],
         prefix: &str,
         session: Option<&str>,
+        missing: bool,
     ) -> Vec<Result<SeriesState, FilingError>> {
-        let query = session.map(|name| format!("?session={}", escape(name))).unwrap_or_default();
-        let path = format!("/v1/series/{}{query}", escape(prefix));
+        let night = session.map(|name| format!("&session={}", escape(name))).unwrap_or_default();
+        let path = format!("/v1/series/{}?missing={missing}{night}", escape(prefix));
         self.ask_all(via, Wishes::default(), move |it, own| get(it, own, &path), |_| false)
     }
 

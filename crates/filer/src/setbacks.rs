@@ -1,7 +1,7 @@
 //! When a filer stops without a quorum's word. No member signs that a night is sealed or has yet to open,
 //! and some listeners may never answer.
 
-use super::{FilingError, Wishes};
+use super::{Carrier, FilingError, Wishes};
 use std::time::Duration;
 use tidewater_api::Code;
 use tidewater_client::ClientError;
@@ -23,6 +23,8 @@ const FIRST_RESPITE: Duration = Duration::from_secs(1);
 pub(super) struct Setbacks {
     /// For each listener, how often in a row it has refused, and its last word.
     last: Vec<(usize, Option<FilingError>)>,
+    /// The places of the [spare](Carrier::spare) listeners.
+    spares: Vec<usize>,
     /// When the first of them came.
     since: Option<Duration>,
     /// Since when too few have refused, while none has said that the night is still to come.
@@ -60,9 +62,15 @@ impl FilingError {
 }
 
 impl Setbacks {
-    pub fn new(listeners: usize) -> Self {
+    pub fn among(via: &[Carrier]) -> Self {
+        let spares = (0..via.len()).filter(|at| via[*at].is_spare()).collect();
+        Self { spares, ..Self::new(via.len()) }
+    }
+
+    fn new(listeners: usize) -> Self {
         Self {
             last: (0..listeners).map(|_| (0, None)).collect(),
+            spares: Vec::new(),
             since: None,
             disputed_since: None,
             respite: Duration::ZERO,
@@ -114,8 +122,9 @@ impl Setbacks {
 
     /// Whether all the listeners have refused so many times, or so many that one of them is honest.
     pub fn believes(&self, t: usize, times: usize) -> bool {
-        let firm = self.last.iter().filter(|(refusals, _)| *refusals >= times).count();
-        firm > t || firm == self.last.len()
+        let firm = Vec::from_iter((0..self.last.len()).filter(|at| self.last[*at].0 >= times));
+        let members = firm.iter().filter(|at| !self.spares.contains(at)).count();
+        members > t || firm.len() == self.last.len()
     }
 
     /// How the filer ends, if it does. With a timeout of its own, only refusals that it believes end it
@@ -131,6 +140,13 @@ impl Setbacks {
         let is_firm = |(times, _): &(usize, _)| *times >= REFUSALS;
         if self.believes(t, REFUSALS) {
             self.last.retain(is_firm);
+            return Some(self.take_gravest());
+        }
+        // Trying a wrong password again and again could lock the firm's account at its proxy.
+        let is_barred = |(_, cause): &(usize, _)| {
+            matches!(cause, Some(FilingError::Carrier(ClientError::ProxyRefused { .. })))
+        };
+        if self.last.iter().all(is_barred) {
             return Some(self.take_gravest());
         }
         // A liar's refusal must not end the wait for a night that another says is still to come.
@@ -180,6 +196,17 @@ mod tests {
         assert!(matches!(end("rf", 0), (61, FilingError::Unknown(_))));
         assert!(matches!(end("ff", 0), (600, FilingError::Unknown(_))));
         assert!(matches!(end("ff", 5000), (5001, FilingError::Unknown(_))));
+    }
+
+    #[test]
+    fn a_liar_with_a_second_address_still_counts_once() {
+        let mut setbacks = Setbacks { spares: vec![2], ..Setbacks::new(3) };
+        for at in [1, 2] {
+            setbacks.note(at, FilingError::Refused(String::new()));
+        }
+        assert!(!setbacks.believes(1, 1));
+        setbacks.note(0, FilingError::Refused(String::new()));
+        assert!(setbacks.believes(1, 1));
     }
 
     #[test]

@@ -101,7 +101,7 @@ impl Filer {
             lock: Some(lock).filter(|_| packets.outranked_by().is_none()),
             packets,
             accepted: self.kept_receipt(night)?,
-            setbacks: Setbacks::new(via.len()),
+            setbacks: Setbacks::among(&via),
             holder: None,
             handed_over: None,
             spent: Vec::new(),
@@ -205,7 +205,7 @@ impl Filing<'_> {
                 Visit::Holds(at) => {
                     self.holder =
                         holder.filter(|(old, _)| *old == at).or(Some((at, Instant::now())));
-                    self.setbacks = Setbacks::new(via.len());
+                    self.setbacks = Setbacks::among(via);
                     return Ok(false);
                 }
             }

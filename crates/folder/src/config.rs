@@ -1,10 +1,11 @@
 //! The configuration file, `node.toml`.
 
+use ipnet::IpNet;
 use jiff::{Span, SpanRelativeTo};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     path::PathBuf,
     time::Duration,
 };
@@ -94,17 +95,34 @@ pub struct FilersConfig {
     /// The disk, in MiB, for packets that have yet to count.
     #[serde(default = "FilersConfig::default_spool_mib")]
     pub spool_mib: u64,
+    /// The addresses of the load balancers in front of it, such as `10.1.0.0/24`. Each of their
+    /// connections must start with a PROXY protocol header, which names the true caller.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "ranges")]
+    pub balancers: Vec<IpNet>,
 }
 
 impl FilersConfig {
     /// A listener that has only its socket set.
     pub fn at(listen: SocketAddr) -> Self {
-        Self { listen, address: None, tls: None, spool_mib: Self::default_spool_mib() }
+        let spool_mib = Self::default_spool_mib();
+        Self { listen, address: None, tls: None, spool_mib, balancers: Vec::new() }
     }
 
     fn default_spool_mib() -> u64 {
         8 << 10
     }
+}
+
+/// Reads ranges of addresses, in which a single address stands for itself.
+fn ranges<'de, D: serde::Deserializer<'de>>(source: D) -> Result<Vec<IpNet>, D::Error> {
+    let range = |text: &String| {
+        text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from)).map_err(|_| {
+            serde::de::Error::custom(format!(
+                "{text:?} is no address or range, such as 10.1.0.0/24"
+            ))
+        })
+    };
+    Vec::<String>::deserialize(source)?.iter().map(range).collect()
 }
 
 impl Default for Config {

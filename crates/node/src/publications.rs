@@ -100,11 +100,21 @@ fn spell(days: &BTreeSet<Day>) -> Vec<String> {
     days.iter().map(Day::to_string).collect()
 }
 
+/// What a caller wants to know of a series' nights.
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct WhichNight {
+    /// The night to show. By default, the last that has been due.
+    session: Option<String>,
+    /// Whether to name the banks and filers that have no receipt for it.
+    missing: Option<bool>,
+}
+
 /// A series, with one of its nights. That is the last one to have been due, unless another is named.
 pub(crate) async fn state(
     hub: &Arc<Hub>,
     prefix: &str,
-    session: Option<String>,
+    WhichNight { session, missing }: WhichNight,
 ) -> Result<SeriesState, Problem> {
     let view = hub.view();
     let (state, series) = (view.series_state(prefix)?, view.series(prefix));
@@ -137,7 +147,11 @@ pub(crate) async fn state(
             (approved.collect(), names(view.service()?, filed))
         }
     };
-    Ok(SeriesState { night: Some(SeriesNight { name, publication, approved, accepted }), ..state })
+    let mut night = SeriesNight { name, publication, approved, accepted, missing: None };
+    if missing == Some(true) {
+        night.missing = Some(crate::missing::of(hub, prefix, &night).await?);
+    }
+    Ok(SeriesState { night: Some(night), ..state })
 }
 
 /// The currency that a series' tables must be in, if the terms in force name one.

@@ -47,20 +47,36 @@ class FilerReport:
 
 
 class _Outsider:
-    def __init__(self, folder: StrPath, via: Via = None, *, ca: StrPath | None = None) -> None:
-        """Names a folder, and members' listeners. `ca` is a PEM file to trust for those."""
+    def __init__(
+        self,
+        folder: StrPath,
+        via: Via = None,
+        *,
+        ca: StrPath | None = None,
+        proxy: str | None = None,
+    ) -> None:
+        """Names a folder, and members' listeners. `ca` is a PEM file to trust for those.
+
+        `proxy` is the URL of a proxy to reach them through, or `"none"`. Without it, `HTTPS_PROXY`
+        and `NO_PROXY` apply.
+        """
         self.folder = Path(folder)
         self._via = via
         self._ca = ca
+        self._proxy = proxy
 
     def _run(self, command: str, *subject: str, sent: Any = None, **named: Any) -> dict[str, Any]:
         options = _program.options(folder=self.folder, ca=self._ca, **named)
-        return _program.run(*command.split(), *options, "--", *subject, sent=sent)
+        arguments = [*command.split(), *options, "--", *subject]
+        return _program.run(*arguments, sent=sent, proxy=self._proxy)
 
     def _asking(self, via: Via, timeout: float | None) -> dict[str, Any]:
-        urls = via or self._via or ()
         seconds = None if timeout is None or math.isinf(timeout) else math.ceil(max(timeout, 0))
-        return {"via": [urls] if isinstance(urls, str) else list(urls), "timeout": seconds}
+        return {"via": _urls(via or self._via), "timeout": seconds}
+
+
+def _urls(via: Via) -> list[str]:
+    return [via] if isinstance(via, str) else list(via or ())
 
 
 def _book(
@@ -70,6 +86,12 @@ def _book(
     files = [file.as_json() for file in load_book(tables, reading, rejects)]
     checked = {"layout": reading.get("layout"), "unknown": reading.get("unknown")}
     return {"sent": files, "json_files": True, "rejects": rejects, **checked}
+
+
+def _filing(answer: dict[str, Any]) -> Filing:
+    proof, totals = answer["proof"], read_totals(answer)
+    evidence = proof or answer["receipt"]
+    return Filing(answer["session"], answer["revision"], totals, bool(proof), evidence)
 
 
 class Filer(_Outsider):
@@ -87,10 +109,15 @@ class Filer(_Outsider):
         disclose: str | None = None,
         program: StrPath | None = None,
         keep: str | None = None,
+        via: Via = None,
     ) -> str:
-        """Makes the folder, and returns the filer's key for the register."""
+        """Makes the folder, and returns the filer's key for the register.
+
+        The folder remembers the listeners in `via`, and `night` learns the others from those.
+        """
         pins = {"roster": roster, "prefix": prefix, "disclose": disclose, "program": program}
-        return str(cls(folder)._run("filer init", name, layout=layout, keep=keep, **pins)["key"])
+        saved = {"layout": layout, "keep": keep, "via": _urls(via)}
+        return str(cls(folder)._run("filer init", name, **saved, **pins)["key"])
 
     def allow(self, readers: StrPath | None = None, *, keep: str | None = None) -> None:
         """Names the readers that may get more than the public result, by their list.
@@ -142,8 +169,28 @@ class Filer(_Outsider):
         """
         given = _book((book, *more), reading, rejects) | self._asking(via, timeout)
         answer = self._run("filer submit", "-", session=session, revision=revision, **given)
-        proof, totals = answer["proof"], read_totals(answer)
-        return Filing(session, answer["revision"], totals, bool(proof), proof or answer["receipt"])
+        return _filing(answer)
+
+    def night(
+        self,
+        book: Data,
+        *more: Data,
+        out: StrPath,
+        session: str | None = None,
+        revision: int = 1,
+        via: Via = None,
+        timeout: float | None = None,
+        rejects: StrPath | None = None,
+        **reading: Unpack[BookReading],
+    ) -> Filing:
+        """The daily job: files for today's night, and returns only once this book has counted.
+
+        The folder `out` gets the receipt, the proof and any report. It is safe to repeat.
+        """
+        given = _book((book, *more), reading, rejects) | self._asking(via, timeout)
+        return _filing(
+            self._run("filer night", "-", out=out, session=session, revision=revision, **given)
+        )
 
     def report(
         self,

@@ -47,11 +47,18 @@ def _word(value: Any) -> str:
     return str(os.fspath(value) if isinstance(value, os.PathLike) else value)
 
 
-def run(*arguments: str, sent: Any = None) -> dict[str, Any]:
-    """A command's answer. Secrets go in `sent`, since other users can read the arguments."""
+def run(*arguments: str, sent: Any = None, proxy: str | None = None) -> dict[str, Any]:
+    """A command's answer.
+
+    Other users can read the arguments. So a book goes in `sent`, and the proxy, whose address may
+    hold a password, goes in the environment.
+    """
     try:
         done = subprocess.run(
-            [path(), "--json", *arguments], input=json.dumps(sent).encode(), capture_output=True
+            [path(), "--json", *arguments],
+            input=json.dumps(sent).encode(),
+            capture_output=True,
+            env=None if proxy is None else os.environ | {"TIDEWATER_PROXY": proxy},
         )
     except FileNotFoundError:
         cause = "this needs the outsiders' wheel, or the program `tidewater` on PATH"

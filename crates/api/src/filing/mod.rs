@@ -3,6 +3,7 @@
 //! | Request | Answer |
 //! | --- | --- |
 //! | `GET /v1/notice?since=` | The [`Notice`](crate::Notice) since that roster |
+//! | `GET /v1/bulletins` | The [`SignedBulletin`] of each member that this one has heard from |
 //! | `GET /v1/nights` | An [`Offer`] |
 //! | `GET /v1/nights/{proposal}` | The encoded proposal |
 //! | `PUT /v1/nights/{proposal}/books/{book}?revision=&replaces=&packing=&undo_packing=` | 202 for a packet and any undo. That is no receipt |
@@ -14,9 +15,11 @@
 //!
 //! Every request carries a [`Pass`].
 
+mod bulletin;
 mod packet;
 mod pass;
 
+pub use bulletin::{Bulletin, SeriesDay, SignedBulletin};
 pub use packet::{Layout, PacketFile, check_head, encode};
 pub use pass::{Asked, Pass};
 

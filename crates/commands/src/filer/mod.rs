@@ -1,6 +1,7 @@
 //! Filing a book without running a node.
 
 mod allow;
+mod night;
 mod preview;
 mod report;
 mod seeking;
@@ -20,7 +21,7 @@ use serde_json::json;
 use std::path::PathBuf;
 use tidewater_api::BookCheck;
 use tidewater_base::{Digest, Revision};
-use tidewater_filer::{Accepted, Evidence, Filer, Night, Pins, Wishes};
+use tidewater_filer::{Accepted, Carrier, Evidence, Filer, Night, Pins, Wishes};
 use tidewater_program::{
     Status,
     library::{Disclosure, clearing_source_with_filers},
@@ -36,6 +37,8 @@ pub enum Command {
     Terms(preview::Terms),
     /// Check a book against a night, and print its control totals; nothing is shared
     Check(preview::Check),
+    /// The daily job: find today's night, file a book, and save its proof and the report
+    Night(night::Night),
     /// File a book through members' listeners, or correct it, and wait for the receipt
     Submit(Submit),
     /// Verify the saved receipt for a night, or the proof of its result, offline
@@ -70,6 +73,9 @@ pub struct Init {
     /// The layout of its books, which `layout new` makes. It is kept as layout.txt in the folder
     #[arg(long, value_name = "FILE")]
     layout: Option<PathBuf>,
+    /// A member's listener, from which `filer night` learns the others; give several
+    #[arg(long, value_name = "URL")]
+    via: Vec<String>,
 }
 
 /// The arguments of `filer submit`.
@@ -109,6 +115,7 @@ impl Command {
             Self::Init(args) => args.run(context),
             Self::Terms(args) => args.run(context),
             Self::Check(args) => args.run(context),
+            Self::Night(args) => args.run(context),
             Self::Submit(args) => args.run(context),
             Self::Verify(args) => args.run(context),
             Self::Report(args) => args.run(context),
@@ -128,7 +135,9 @@ impl Init {
         let programs = sources.iter().map(|source| Pins::program(source)).collect();
         let pins = Pins { roster: self.roster, programs, prefix: self.prefix };
         let layout = self.layout.as_deref().map(open_layout).transpose()?;
+        self.via.iter().try_for_each(|url| Carrier::new(url, None).map(drop))?;
         let filer = Filer::create(context.folder().path(), &pins)?;
+        filer.remember_listeners(&self.via)?;
         binary::claim(context.folder().path())?;
         if let Some(layout) = layout {
             write_file(&filer.layout_path(), layout.to_string().as_bytes(), Readers::Owner)?;
@@ -149,26 +158,13 @@ impl Init {
 
 impl Submit {
     fn run(self, context: &Context) -> Result<()> {
-        let unnamed = "name the night with --session, as in `--session clearing-2030-01-31`. Since \
-                       version 0.4.0 no night is guessed";
+        let unnamed = "name the night with --session, as in `--session clearing-2030-01-31`, or let \
+                       `filer night` find it";
         let name = self.session.as_ref().ok_or_else(|| Kind::Invalid.because(unnamed))?;
         let filer = Filer::open(context.folder().path())?;
-        let layout = needed_layout(&filer, &self.book.format)?;
         let usual = if self.replace { Revision::SECOND } else { Revision::FIRST };
-        let revision = self.revision.unwrap_or(usual);
-        // The files are opened only for a night that a quorum has signed, and only once, as one may be a pipe.
-        let mut files = Vec::new();
-        let (book, accepted) =
-            self.via.with_night(context, &filer, name, |night, via, wishes| {
-                if files.is_empty() {
-                    files = self.book.open()?;
-                }
-                let book = read_to_file(&filer, &night, files.clone(), layout.as_ref())?;
-                self.book.save_rejects(&BookCheck::of(&book))?;
-                let accepted =
-                    filer.file(&night, via, &book.figures, Wishes { revision, ..wishes });
-                Ok((book, accepted?))
-            })?;
+        let mut filing = Filing::new(&filer, &self.book, self.revision.unwrap_or(usual))?;
+        let (book, accepted) = filing.file(context, &self.via, name)?;
         let totals = book::describe(&book.totals);
         let (kind, path) = match accepted.evidence {
             Evidence::Root(_) => ("proof", filer.proof_path(name)),
@@ -179,6 +175,42 @@ impl Submit {
         let text =
             format!("{totals}{} Its {kind} is {}.", describe(name, &accepted)?, path.display());
         context.print(&fields, text)
+    }
+}
+
+/// A book that is to be filed.
+struct Filing<'a> {
+    filer: &'a Filer,
+    book: &'a BookArgs,
+    layout: Option<Layout>,
+    revision: Revision,
+    /// Its files, once they are open. They are opened only once, as one may be a pipe.
+    files: Vec<Source>,
+}
+
+impl<'a> Filing<'a> {
+    fn new(filer: &'a Filer, book: &'a BookArgs, revision: Revision) -> Result<Self> {
+        let layout = needed_layout(filer, &book.format)?;
+        Ok(Self { filer, book, layout, revision, files: Vec::new() })
+    }
+
+    fn open(&mut self) -> Result<()> {
+        if self.files.is_empty() {
+            self.files = self.book.open()?;
+        }
+        Ok(())
+    }
+
+    /// Files it, or repeats that. It is read only for a night that a quorum has signed.
+    fn file(&mut self, context: &Context, via: &Via, name: &str) -> Result<(Book, Accepted)> {
+        let (filer, revision) = (self.filer, self.revision);
+        via.with_night(context, filer, name, |night, via, wishes| {
+            self.open()?;
+            let book = read_to_file(filer, &night, self.files.clone(), self.layout.as_ref())?;
+            self.book.save_rejects(&BookCheck::of(&book))?;
+            let accepted = filer.file(&night, via, &book.figures, Wishes { revision, ..wishes })?;
+            Ok((book, accepted))
+        })
     }
 }
 

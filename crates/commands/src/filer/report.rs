@@ -12,8 +12,8 @@ use clap::Args;
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use tidewater_api::{ReportRow, Warning, WarningKind};
-use tidewater_filer::Filer;
-use tidewater_program::{Outcome, Plan, nets_every_book};
+use tidewater_filer::{Accepted, Filer};
+use tidewater_program::{Outcome, Output, Plan, nets_every_book};
 use tidewater_report::{Level, Line, Night, Positions, sort_lines};
 use tidewater_tables::{
     Book, CENTS, Field, Grid, Readers, tabulate, to_csv, to_json, to_json_columns, to_xlsx,
@@ -50,21 +50,45 @@ impl Report {
             self.listeners.ask(context, &filer, |via, how| filer.report(via, name, how))?;
 
         // The book is opened only after the last request.
-        let (mut book, mut aside) = (None, 0);
+        let mut book = None;
         if !self.files.is_empty() {
             let layout = saved_layout(&filer, &self.format)?;
-            let Book { figures, totals, .. } =
-                read(&night, self.format.open_all(&self.files)?, layout.as_ref(), true)?;
-            if !filer.is_for(&night, &counted, &figures).map_err(crate::outsider::classify)? {
+            let own = read(&night, self.format.open_all(&self.files)?, layout.as_ref(), true)?;
+            if !filer.is_for(&night, &counted, &own.figures).map_err(crate::outsider::classify)? {
                 let cause = format!(
                     "revision {} counted, and has other figures than these",
                     counted.revision
                 );
                 return Err(Kind::Unsound.because(cause));
             }
-            book = Some(figures);
-            aside = totals.iter().flat_map(|it| &it.set_aside).map(|it| it.rows).sum();
+            book = Some(own);
         }
+        let (report, out) = ((night, counted, outputs), self.out.as_deref());
+        let Made { facts, text } = Made::of(context, &filer, report, book, out, self.columns)?;
+        context.print(&facts, text)
+    }
+}
+
+/// What to print of a report.
+pub(super) struct Made {
+    pub facts: Value,
+    pub text: String,
+}
+
+impl Made {
+    /// Sets a report beside the book that counted, and saves it in `out` if that is given.
+    pub fn of(
+        context: &Context,
+        filer: &Filer,
+        (night, counted, outputs): (tidewater_filer::Night, Accepted, Vec<Output>),
+        book: Option<Book>,
+        out: Option<&Path>,
+        as_columns: bool,
+    ) -> Result<Self> {
+        let name = night.name();
+        let totals = book.iter().flat_map(|book| &book.totals);
+        let aside: u64 = totals.flat_map(|own| &own.set_aside).map(|rows| rows.rows).sum();
+        let book = book.map(|book| book.figures);
         let (job, banks) = (night.plan().job(), names(night.form().roster()));
         let outcome = Outcome { statuses: Vec::new(), outputs };
         // The first would list the contributors, whom a filer does not learn.
@@ -85,9 +109,7 @@ impl Report {
                 "This filer set aside {aside} of its book's rows. No figure or alert here includes them."
             );
             text += &format!("WARNING: {warning}\n");
-            rows.iter_mut()
-                .filter(|_| self.out.is_some())
-                .for_each(|it| it.1 = Some(warning.clone()));
+            rows.iter_mut().filter(|_| out.is_some()).for_each(|it| it.1 = Some(warning.clone()));
             facts["warnings"] = json!([Warning { kind: WarningKind::SetAside, text: warning }]);
         }
         if let Some(Rows(lines, _)) = &rows {
@@ -103,8 +125,9 @@ impl Report {
         let own = rows.iter().map(|rows| rows as &dyn Grid);
         let grids = Vec::from_iter(own.chain(tables.iter().map(|table| table as &dyn Grid)));
         let main = if rows.is_some() { &grids[..1] } else { &grids };
-        if let Some(path) = &self.out {
-            match path.extension().map(|kind| kind.to_ascii_lowercase()) {
+        if let Some(path) = out {
+            match path.extension().filter(|_| !path.is_dir()).map(|kind| kind.to_ascii_lowercase())
+            {
                 Some(kind) if kind == "xlsx" => save(path, &to_xlsx(&grids, filer.path())?)?,
                 Some(kind) if kind == "csv" && main.len() == 1 => save(path, &to_csv(main[0]))?,
                 Some(kind) if kind == "csv" => {
@@ -129,7 +152,7 @@ impl Report {
             text += &format!("The report is in {}.", path.display());
         } else if context.json {
             facts["rows"] = json!(rows.map(|it| Vec::from_iter(it.0.iter().map(ReportRow::from))));
-            let (key, form) = match self.columns {
+            let (key, form) = match as_columns {
                 true => ("columns", to_json_columns(&tables)),
                 false => ("tables", to_json(&tables)),
             };
@@ -137,7 +160,7 @@ impl Report {
         } else {
             text.extend(main.iter().map(|grid| describe(*grid)));
         }
-        context.print(&facts, text)
+        Ok(Self { facts, text })
     }
 }
 

@@ -1,6 +1,6 @@
 //! What nodes tell each other of rosters. It all carries its own proof, so no peer is trusted.
 
-use crate::api::{Epoch, RosterFile};
+use crate::api::{Epoch, RosterFile, filing::SignedBulletin};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Party, codec};
@@ -30,6 +30,8 @@ pub(crate) enum Notice {
     WantRoster(Digest),
     /// That file.
     Roster(RosterFile),
+    /// What the sender tells outsiders of itself.
+    Bulletin(SignedBulletin),
 }
 
 pub(crate) fn is_notice(bytes: &[u8]) -> bool {

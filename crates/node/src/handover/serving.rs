@@ -14,6 +14,7 @@ use crate::{
     driver::{CandidateRoster, Part, RunningRoster},
     handover::notice::{Notice, RosterNews},
     handover::staging::{TestOrder, Tester},
+    herald::Herald,
     hub::{Approved, NodeView},
     service::Service,
 };
@@ -82,6 +83,7 @@ pub(super) struct ServingRoster {
     is_outdated: bool,
     consent: Consent,
     tester: Tester,
+    herald: Herald,
     /// When a member was last asked for its notice.
     asked: Instant,
     /// When all were last asked for the file of the approved roster.
@@ -133,6 +135,7 @@ impl ServingRoster {
             is_outdated: false,
             consent: Consent::default(),
             tester,
+            herald: Herald::default(),
             asked: Instant::now(),
             asked_for_file: None,
         })
@@ -159,6 +162,7 @@ impl ServingRoster {
             {
                 node.answer_for_past(&self.lineage, None)?;
             }
+            self.herald.tend(&node.hub, &view, &self.running.service);
             let end = self.advance(node, &view)?;
             if let Some(end) = end {
                 return Ok(end);
@@ -402,7 +406,10 @@ impl ServingRoster {
             RosterNews::Notice(from, bytes, _permit) => {
                 let now = self.began.elapsed();
                 let notice = self.admit(now, from, &bytes);
-                if let Some(notice) = notice {
+                if let Some(Notice::Bulletin(signed)) = notice {
+                    self.throttle.charge(now, from, bytes.len());
+                    node.hub.bulletins.keep(self.lineage.current(), from, signed);
+                } else if let Some(notice) = notice {
                     let answer = self.answer(&node.hub.view(), &notice);
                     let sent = answer.map_or(0, |own| own.send(&self.service().network, [from]));
                     self.throttle.charge(now, from, bytes.len() * CHECK_FACTOR + sent);
@@ -421,6 +428,7 @@ impl ServingRoster {
     }
 
     fn greet(&self, peer: Party) {
+        self.herald.greet(self.service(), peer);
         if let Some(first) = self.lineage.open_end() {
             Notice::WantLineage(first).send(&self.service().network, [peer]);
         }

@@ -1,5 +1,6 @@
 //! What the node's threads, its schedule and its API share.
 
+mod bulletins;
 mod deciding;
 pub(crate) mod lanes;
 mod view;
@@ -20,6 +21,7 @@ use crate::{
     sealer::AgeSealer,
     standing::{OrdersView, store},
 };
+use bulletins::Bulletins;
 use std::{
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
@@ -37,6 +39,7 @@ pub(crate) struct Hub {
     pub audit: Arc<AuditLog>,
     pub changes: Arc<Changes>,
     pub recent: Recent,
+    pub bulletins: Bulletins,
     pub changing_tokens: tokio::sync::Mutex<()>,
     /// Held from reading the orders until a change of one is posted.
     pub ordering: tokio::sync::Mutex<()>,
@@ -87,6 +90,7 @@ impl Hub {
             audit: AuditLog::new(&folder),
             changes: Changes::new(archive.clone(), on_failure).into(),
             recent: Recent::default(),
+            bulletins: Bulletins::default(),
             changing_tokens: Default::default(),
             folder,
             archive,

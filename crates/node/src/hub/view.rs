@@ -56,6 +56,8 @@ pub(crate) struct NodeView {
     pub awaits_transfer: bool,
     pub api_certificate: Option<ApiCertificate>,
     pub filers_certificate: Option<ApiCertificate>,
+    /// The URL at which outsiders reach this node's listener, if it has one.
+    pub listener_url: Option<String>,
     /// The bank's decisions when this process last had caught up. Only this node changes them, so they
     /// hold during a switch, and after the bank has left.
     pub confirmed: Option<tidewater_protocol::decisions::OwnDecisions>,

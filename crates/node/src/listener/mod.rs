@@ -21,6 +21,7 @@
 //! filer that has had most tonight, or else the slowest.
 
 mod at_hand;
+mod balancers;
 mod copies;
 mod download;
 mod ended;
@@ -35,6 +36,7 @@ mod routes;
 mod seats;
 mod series;
 mod space;
+mod unreviewed;
 mod upload;
 
 use crate::{
@@ -43,7 +45,6 @@ use crate::{
     hub::Hub,
     tls::{Certified, watch_certificate},
 };
-use axum::serve::ListenerExt;
 use std::{
     net::SocketAddr,
     sync::{Arc, Mutex},
@@ -91,9 +92,12 @@ impl Listener {
         };
         let port = runtime.block_on(TcpListener::bind(config.listen)).map_err(refuse)?;
         let address = port.local_addr().map_err(refuse)?;
+        let named = config.address.clone().unwrap_or_else(|| address.to_string());
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        hub.update(|view| view.listener_url = Some(format!("{scheme}://{named}")));
         let desk = Arc::new(reception::Reception {
             hub: hub.clone(),
-            address: config.address.clone().unwrap_or_else(|| address.to_string()),
+            address: named,
             spool_bytes: config.spool_mib.saturating_mul(1 << 20),
             nights: Default::default(),
             ended: Default::default(),
@@ -108,7 +112,7 @@ impl Listener {
         });
         runtime.spawn(reception::keep(desk.clone()));
         runtime.spawn(results::learn_readers(hub.clone(), desk.readers.clone()));
-        let port = port.tap_io(|it| drop(it.set_nodelay(true)));
+        let port = balancers::Port::new(port, config.balancers.clone());
         let app = routes::router(desk);
         let (hub, tls) = (hub.clone(), tls.map(Mutex::new));
         runtime.spawn(async move {

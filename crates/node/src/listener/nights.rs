@@ -1,6 +1,7 @@
 //! What the listener knows of the sessions with filers, so that no stranger's request reaches the
 //! engine or the disk.
 
+use super::unreviewed::Unreviewed;
 use crate::{
     api::{Code, Epoch, Problem},
     hub::{Hub, blocking},
@@ -34,6 +35,8 @@ pub(super) struct Nights {
     is_whole: bool,
     /// The marks of the readers that some bank has named in its records, since no result here may name them.
     former_readers: Arc<BTreeSet<Digest>>,
+    /// The filers whose keys are published, and await reviews.
+    pub unreviewed: Unreviewed,
 }
 
 #[derive(Clone, Default)]
@@ -112,6 +115,7 @@ pub(super) async fn refresh(hub: Arc<Hub>, known: Arc<Nights>) -> Result<Nights,
     blocking(move || {
         let mut nights =
             Nights { is_whole: !lacks_results, known_filers, former_readers, ..Nights::default() };
+        nights.unreviewed = known.unreviewed.renewed(&hub, &view);
         if known.proven == Some(service.identity.roster.id()) {
             nights.epochs = known.epochs.clone();
             nights.proven = known.proven;

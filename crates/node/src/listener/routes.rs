@@ -10,7 +10,7 @@ use super::{
 use crate::{
     accept::Caller,
     api::{Code, Notice, Problem},
-    filing::{Asked, Offer, Offered, Pass},
+    filing::{Asked, Offer, Offered, Pass, SignedBulletin},
 };
 use axum::{
     Extension, Json, Router,
@@ -34,6 +34,7 @@ const LEARNING: Duration = Duration::from_secs(1);
 pub(super) fn router(desk: Arc<Reception>) -> Router {
     Router::new()
         .route("/v1/notice", get(notice))
+        .route("/v1/bulletins", get(bulletins))
         .route("/v1/nights", get(offer))
         .route("/v1/nights/{proposal}", get(download::give))
         .route("/v1/nights/{proposal}/books/{book}", put(upload::take))
@@ -128,6 +129,11 @@ async fn admit(desk: &Reception, key: PublicKey) -> Result<(), Problem> {
     if desk.admits(&key) {
         return Ok(());
     }
+    if desk.nights.borrow().unreviewed.has(&key) {
+        let message = "this filer's key is published, but awaits the banks' reviews, and no night takes \
+                       its books until then; ask the secretariat to have the register reviewed";
+        return Err(Problem::new(Code::Unauthorized, message));
+    }
     let message = "this member knows of no night with this key: none has opened yet, or for a reader \
                    none has a result. It may also lack those from before it joined or lost its disk. \
                    A publisher's key must be in the banks' orders";
@@ -146,6 +152,13 @@ async fn notice(
 ) -> Json<Notice> {
     let view = guest.desk.hub.view();
     Json(Notice::since(since, &view.epochs, crate::handover::staging::planned(&view)))
+}
+
+async fn bulletins(
+    Extension(guest): Extension<Guest>,
+) -> Result<Json<Vec<SignedBulletin>>, Problem> {
+    let hub = &guest.desk.hub;
+    Ok(Json(hub.bulletins.of(&hub.view().service()?.identity.roster)))
 }
 
 async fn offer(Extension(guest): Extension<Guest>) -> Json<Offer> {

@@ -3,7 +3,7 @@
 use super::reception::Guest;
 use crate::{
     api::{Code, Problem, SeriesState},
-    publications,
+    publications::{self, WhichNight},
 };
 use axum::{
     Extension, Json,
@@ -31,18 +31,13 @@ impl Guest {
     }
 }
 
-#[derive(serde::Deserialize)]
-pub(super) struct WhichNight {
-    session: Option<String>,
-}
-
 pub(super) async fn state(
     Extension(guest): Extension<Guest>,
     Path(prefix): Path<String>,
     Query(which): Query<WhichNight>,
 ) -> Result<Json<SeriesState>, Problem> {
     guest.check_series(&prefix)?;
-    publications::state(&guest.desk.hub, &prefix, which.session).await.map(Json)
+    publications::state(&guest.desk.hub, &prefix, which).await.map(Json)
 }
 
 pub(super) async fn currency(

@@ -83,6 +83,27 @@ impl NodeView {
         }
     }
 
+    /// The date of a moment in an order's time zone, and the names of that day's nights.
+    pub fn nights_on(
+        &self,
+        order: &Arc<Standing>,
+        unix_s: u64,
+    ) -> (jiff::civil::Date, Vec<String>) {
+        let (date, is_listed, mut names) = self.with_holidays(order).today(unix_s);
+        // A day may have become a holiday after its night opened.
+        let has_opened = |name: &str| {
+            self.session(name).is_some() || self.has_run(name) || self.ran_earlier(name)
+        };
+        names.retain(|name| is_listed || self.may_lack_a_night() || has_opened(name));
+        (date, names)
+    }
+
+    /// Whether a night may have opened that this node does not know. A bank that has left has no ledger to
+    /// name the nights whose results are still to come.
+    pub fn may_lack_a_night(&self) -> bool {
+        self.has_left() && !self.knows_the_latest()
+    }
+
     /// The prefixes of the orders that stand, and that this disk lacks.
     pub fn lost_orders(&self) -> Vec<String> {
         let lost = self.engine.decisions.all().filter_map(|(subject, decision)| match subject {

@@ -5,7 +5,8 @@ use crate::{
     api::*,
     authorization,
     hub::{Hub, parsing},
-    proposals, publications,
+    proposals,
+    publications::{self, WhichNight},
 };
 use axum::{
     Json,
@@ -21,13 +22,6 @@ use tidewater_tables::check_program_currency;
 use tokio::time::Instant;
 use utoipa::IntoParams;
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct WhichNight {
-    /// The night to show. By default, the last that has been due.
-    session: Option<String>,
-}
-
 /// Show a series: its orders, its publications with their reviews, and one night.
 #[utoipa::path(get, path = "/v1/series/{prefix}", params(("prefix" = String, Path), WhichNight),
     responses((status = OK, body = SeriesState, description = "What the ledger has.")))]
@@ -36,7 +30,7 @@ pub(super) async fn series(
     Path(prefix): Path<String>,
     Query(which): Query<WhichNight>,
 ) -> Result<Json<SeriesState>, Problem> {
-    publications::state(&hub, &prefix, which.session).await.map(Json)
+    publications::state(&hub, &prefix, which).await.map(Json)
 }
 
 /// Publish tables for a series whose publisher is this member.

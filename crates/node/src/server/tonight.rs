@@ -53,7 +53,7 @@ pub(super) async fn tonight(
         }
         // Without the order its zone is unknown, and a guess could put a book into another day's night.
         let near = nights_near(&view, &prefix, began_s);
-        if !near.is_empty() || may_lack_a_night(&view) {
+        if !near.is_empty() || view.may_lack_a_night() {
             let names = Vec::from_iter(near).join(" or ");
             return Problem::invalid(format_args!(
                 "this node has no standing order for {prefix:?}, so it cannot tell which night is \
@@ -67,11 +67,7 @@ pub(super) async fn tonight(
         );
         Problem::new(Code::NotFound, cause)
     })?;
-    let (date, is_listed, mut names) = view.with_holidays(order).today(began_s);
-    // A day may have become a holiday after its night opened.
-    let has_run = |name: &str| view.has_run(name) || view.ran_earlier(name);
-    let is_sure = !may_lack_a_night(&view);
-    names.retain(|name| is_listed || !is_sure || view.session(name).is_some() || has_run(name));
+    let (date, names) = view.nights_on(order, began_s);
     match &names[..] {
         [name] => Ok(Json(Tonight { name: name.clone() })),
         [] => Err(Problem::new(
@@ -83,11 +79,6 @@ pub(super) async fn tonight(
             several.join(", ")
         ))),
     }
-}
-
-/// A bank that has left has no ledger to name the nights whose results are still to come.
-fn may_lack_a_night(view: &NodeView) -> bool {
-    view.has_left() && !view.knows_the_latest()
 }
 
 /// The sessions and results with this prefix whose date it is at that time, in some zone.

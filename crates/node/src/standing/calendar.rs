@@ -118,6 +118,18 @@ impl<'a> Calendar<'a> {
         (date, self.is_listed(date), self.on(date).into_values().collect())
     }
 
+    /// The first second of the day before this moment's, of its own and of the next, each with that of the
+    /// day after.
+    pub fn days_around(&self, unix_s: u64) -> Vec<(u64, u64)> {
+        let start = |date: Date| {
+            let first = date.to_zoned(self.zone.clone()).ok()?.timestamp();
+            u64::try_from(first.as_second()).ok()
+        };
+        let (today, ..) = self.today(unix_s);
+        let dates = today.yesterday().unwrap_or(today).series(1.day()).take(3);
+        dates.filter_map(|date| start(date).zip(start(date.tomorrow().ok()?))).collect()
+    }
+
     /// Whether a session on this date would have this name, were that no holiday.
     pub fn has_time_of(&self, name: &str, date: Date) -> bool {
         self.on(date).values().any(|own| own == name)
@@ -233,6 +245,16 @@ mod tests {
         for bad in ["10:00,10:00 UTC", "10:00, UTC", "10:00 14:00 UTC"] {
             assert!(Calendar::new(&timetable(bad)).is_err(), "{bad}");
         }
+    }
+
+    #[test]
+    fn a_day_on_which_the_clocks_change_has_its_true_length() {
+        let berlin = timetable("18:00 Europe/Berlin");
+        let seconds = |time: &str| time.parse::<Timestamp>().unwrap().as_second() as u64;
+        let starts = ["03-26T23", "03-27T23", "03-28T22", "03-29T22"];
+        let starts = starts.map(|start| seconds(&format!("2027-{start}:00Z")));
+        let days = Calendar::new(&berlin).unwrap().days_around(starts[1]);
+        assert_eq!(days, Vec::from_iter(starts.windows(2).map(|day| (day[0], day[1]))));
     }
 
     #[test]

@@ -249,6 +249,11 @@ impl Standing {
         self.calendar().today(unix_s)
     }
 
+    /// [`Calendar::days_around`].
+    pub fn days_around(&self, unix_s: u64) -> Vec<(u64, u64)> {
+        self.calendar().days_around(unix_s)
+    }
+
     /// The sessions on its calendar whose cut-offs are after `from_s`, and that are due by `until_s`.
     pub fn due_between(&self, from_s: u64, until_s: u64) -> Vec<Scheduled> {
         self.calendar().after(from_s).take_while(|it| it.approval_unix_s <= until_s).collect()

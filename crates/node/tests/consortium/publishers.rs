@@ -156,7 +156,8 @@ fn an_equivocating_publisher_is_shown_and_stops_no_night() {
     office.consortium.banks[2].file(&name, "");
 
     eventually("the publisher sees it all", || {
-        let state = office.publisher.status(&[office.via(2)], "night", None).remove(0).unwrap();
+        let state =
+            office.publisher.status(&[office.via(2)], "night", None, false).remove(0).unwrap();
         let night = state.night.unwrap();
         assert_eq!((&night.name, night.accepted), (&name, vec!["bank-002".into()]));
         (state.orders.len(), night.approved.len(), state.equivocation.len()) == (4, 4, 2)
@@ -175,5 +176,5 @@ fn a_listener_that_keeps_a_publication_holds_up_no_other_and_none_carries_other_
     let swapped = office.send(&[office.via(0)], (tables(3, &today).0, tables(3, &regrouped()).1));
     assert!(swapped.unwrap_err().to_string().contains("not the tables"));
     assert_eq!(office.refusal(1, &catalogue()).code, Code::Taken);
-    assert!(office.publisher.status(&[office.via(3)], "other", None)[0].is_err());
+    assert!(office.publisher.status(&[office.via(3)], "other", None, false)[0].is_err());
 }

@@ -1,0 +1,251 @@
+//! What a filer's daily job asks of the listeners: which night is today's, and whether it has ended.
+//!
+//! One listener must not name the night, since a liar could put today's book into tomorrow's. So the name
+//! comes from the signed [bulletins](Bulletin) of more members than can be faulty.
+
+use super::{Carrier, Filer, FilingError, Heard, Stage, Wishes, round::Round};
+use std::{
+    collections::BTreeMap,
+    thread,
+    time::{Duration, Instant},
+};
+use tidewater_api::filing::{Bulletin, SeriesDay, SignedBulletin, State};
+use tidewater_base::{Committee, Roster, Secrets};
+use tidewater_client::parse;
+
+/// The pause between two looks at a night is a tenth of the wait so far, within these bounds.
+const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
+/// How often a pause looks at the timeout.
+const TICK: Duration = Duration::from_millis(250);
+
+/// The newest fresh bulletin of each member that some listener has shown.
+#[derive(Default)]
+struct Word(BTreeMap<String, Bulletin>);
+
+impl Word {
+    fn hear(&mut self, roster: &Roster, bulletins: Vec<SignedBulletin>, now: Duration) {
+        let is_fresh = |signed: &SignedBulletin| {
+            Duration::from_millis(signed.bulletin.issued_unix_ms).abs_diff(now)
+                < Bulletin::FRESHNESS
+        };
+        let bulletins = bulletins.into_iter().take(roster.cards().len()).filter(is_fresh);
+        for new in bulletins.filter_map(|signed| signed.verified(roster)) {
+            if self.0.get(&new.bank).is_none_or(|old| old.issued_unix_ms < new.issued_unix_ms) {
+                self.0.insert(new.bank.clone(), new);
+            }
+        }
+        self.0.retain(|bank, _| roster.cards().iter().any(|card| card.name == *bank));
+    }
+
+    /// The name of a series' night on the day of `unix_s`, or why it has none. There is no verdict while too
+    /// few members agree.
+    fn night(
+        &self,
+        committee: Committee,
+        prefix: &str,
+        unix_s: u64,
+    ) -> Option<Result<String, FilingError>> {
+        let mark = Bulletin::mark(prefix);
+        let orders = Vec::from_iter(self.0.values().filter_map(|own| own.series.get(&mark)));
+        if self.0.len() - orders.len() >= committee.n - committee.t() {
+            return Some(Err(FilingError::Invalid(format!(
+                "the members have no standing order for {prefix:?}, so no night is today's; name one \
+                 with --session"
+            ))));
+        }
+        let is_today = |day: &&SeriesDay| (day.starts_unix_s..day.ends_unix_s).contains(&unix_s);
+        let mut camps = BTreeMap::new();
+        for day in orders.iter().filter_map(|days| days.iter().find(is_today)) {
+            *camps.entry((&day.date, &day.nights)).or_insert(0) += 1;
+        }
+        camps.retain(|_, members| *members > committee.t());
+        // Honest members may differ for a while, as when they change their timetable.
+        let ((date, nights), _) = camps.pop_first().filter(|_| camps.is_empty())?;
+        Some(match &nights[..] {
+            [night] => Ok(format!("{prefix}{night}")),
+            [] => Err(FilingError::Refused(format!(
+                "the series {prefix:?} has no night on {date}, a holiday or a day off"
+            ))),
+            several => Err(FilingError::Invalid(format!(
+                "the series {prefix:?} has several nights today, so name one with --session: {}",
+                Vec::from_iter(several.iter().map(|night| format!("{prefix}{night}"))).join(", ")
+            ))),
+        })
+    }
+}
+
+impl Filer {
+    /// The name of the night of the day on which a job `began`, in the series' time zone. The folder also
+    /// learns the members' listeners.
+    pub fn tonight(
+        &self,
+        via: &[Carrier],
+        began: Duration,
+        wishes: Wishes,
+    ) -> Result<String, FilingError> {
+        let pinned = self.pins()?.prefix;
+        let prefix = pinned.strip_suffix('-').unwrap_or(&pinned);
+        self.read_bulletins(via, (true, wishes), |word, committee| {
+            word.night(committee, prefix, began.as_secs())
+        })?
+    }
+
+    /// Learns the members' listeners from the first listeners that answer.
+    pub fn learn_listeners(&self, via: &[Carrier], wishes: Wishes) -> Result<(), FilingError> {
+        let is_enough =
+            |word: &Word, all: Committee| (word.0.len() >= all.n - all.t()).then_some(());
+        self.read_bulletins(via, (false, wishes), is_enough)
+    }
+
+    /// Collects bulletins from one listener after another, until they give a verdict.
+    fn read_bulletins<T>(
+        &self,
+        via: &[Carrier],
+        how: (bool, Wishes),
+        verdict: impl Fn(&Word, Committee) -> Option<T>,
+    ) -> Result<T, FilingError> {
+        let mut word = Word::default();
+        let ask = |carrier: &Carrier, own: &Secrets| parse(&carrier.get(own, "/v1/bulletins")?);
+        self.seek(via, how, ask, |Heard { answer, roster, .. }| {
+            word.hear(&roster, answer, tidewater_clock::unix());
+            self.change_listeners(|known| known.learn(&roster, word.0.values()))?;
+            verdict(&word, roster.committee()).ok_or_else(|| {
+                FilingError::NotYet("too few members agree on which night is today's".into())
+            })
+        })
+    }
+}
+
+/// A wait for the end of a night. It asks one listener at a time, and ever more seldom, since thousands of
+/// filers may wait for hours.
+pub struct Vigil {
+    began: Instant,
+    looks: usize,
+    /// The listeners whose news has not been borne out since all were last believed.
+    doubted: Vec<String>,
+}
+
+impl Default for Vigil {
+    fn default() -> Self {
+        Self { began: Instant::now(), looks: 0, doubted: Vec::new() }
+    }
+}
+
+impl Vigil {
+    /// Returns once a listener says that the night no longer runs. That is only its word, so the caller
+    /// must file again for a verdict, and may then wait on.
+    pub fn keep(
+        &mut self,
+        filer: &Filer,
+        via: &[Carrier],
+        name: &str,
+        wishes: Wishes,
+    ) -> Result<(), FilingError> {
+        let via = filer.in_own_order(via);
+        let news = format!("the book has its receipt, and {name} has no result yet");
+        while wishes.goes_on(Stage::Finding(&news)) {
+            let wakes = Instant::now() + (self.began.elapsed() / 10).clamp(PAUSES[0], PAUSES[1]);
+            while Instant::now() < wakes && !wishes.has_given_up() {
+                thread::sleep(TICK);
+            }
+            let in_turn = (0..via.len()).map(|nth| (self.looks + nth) % via.len());
+            let believed = |at: &usize| !self.doubted.iter().any(|url| url == via[*at].url());
+            let (places, own) = (Vec::from_iter(in_turn.filter(believed)), name.to_owned());
+            let ask =
+                move |carrier: &Carrier, key: &Secrets| carrier.standing(key, &own, None, false);
+            let gives_up = &|| wishes.has_given_up();
+            let mut answers = Round::new(&via, places, filer.secrets(), gives_up, ask);
+            self.looks += 1;
+            match answers.find_map(|(at, answer)| Some((at, answer.ok()?.state))) {
+                Some((_, State::Running { .. })) => {}
+                Some((at, _)) => {
+                    self.doubted.push(via[at].url().into());
+                    return Ok(());
+                }
+                // Filing again finds out why none answers, and reports it if that lasts.
+                None if self.doubted.is_empty() && !wishes.has_given_up() => return Ok(()),
+                None => self.doubted.clear(),
+            }
+        }
+        Err(FilingError::Timeout(news))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_base::Identity;
+
+    const NOW: Duration = Duration::from_secs(1_000_000);
+
+    /// What a filer makes of seven members' words on today's nights. A `-` says nothing, a `0` has no order, a
+    /// `h` has a holiday, a `2` has two nights, and any other letter names that night.
+    fn verdict(words: &str, change: impl Fn(usize, &mut SignedBulletin)) -> Option<String> {
+        let members = Identity::for_tests(7, 0);
+        let signed =
+            words.chars().enumerate().filter(|(_, word)| *word != '-').map(|(at, word)| {
+                let nights = match word {
+                    'h' => Vec::new(),
+                    '2' => vec!["-early".into(), "-late".into()],
+                    night => vec![format!("-{night}")],
+                };
+                let (starts_unix_s, ends_unix_s) = (NOW.as_secs(), NOW.as_secs() + 1);
+                let today = SeriesDay { date: "today".into(), starts_unix_s, ends_unix_s, nights };
+                let past =
+                    SeriesDay { starts_unix_s: 0, ends_unix_s: starts_unix_s, ..today.clone() };
+                let days = vec![SeriesDay { nights: vec!["-past".into()], ..past }, today];
+                let bulletin = Bulletin {
+                    bank: members[0].roster.cards()[at].name.clone(),
+                    issued_unix_ms: NOW.as_millis() as u64,
+                    listener: None,
+                    series: (word != '0')
+                        .then(|| (Bulletin::mark("n"), days))
+                        .into_iter()
+                        .collect(),
+                };
+                let mut signed = bulletin.sign(&members[at].secrets);
+                change(at, &mut signed);
+                signed
+            });
+        let (mut word, roster) = (Word::default(), &members[0].roster);
+        word.hear(roster, signed.collect(), NOW);
+        let night = word.night(roster.committee(), "n", NOW.as_secs())?;
+        Some(night.unwrap_or_else(|cause| cause.to_string()))
+    }
+
+    #[test]
+    fn more_members_than_can_lie_must_name_the_night() {
+        let of = |words| verdict(words, |_, _| ());
+        assert_eq!(of("bbaaa--").unwrap(), "n-a");
+        for undecided in ["bb-----", "bbaa---", "hh-----", "0000---", "aaabbb-"] {
+            assert_eq!(of(undecided), None, "{undecided}");
+        }
+        assert!(of("hhhaa--").unwrap().contains("holiday"));
+        assert!(of("222----").unwrap().ends_with("n-early, n-late"));
+        assert!(of("00000aa").unwrap().contains("no standing order"));
+    }
+
+    #[test]
+    fn a_bulletin_that_is_forged_repeated_or_old_has_no_say() {
+        let members = Identity::for_tests(7, 0);
+        let third_is = |change: &dyn Fn(&mut SignedBulletin)| {
+            verdict("aaa", |at, signed| {
+                if at == 2 {
+                    change(signed)
+                }
+            })
+        };
+        let issued = |by: usize, name: usize, off_ms: i64| {
+            third_is(&|signed| {
+                let mut bulletin = signed.bulletin.clone();
+                bulletin.bank = members[0].roster.cards()[name].name.clone();
+                bulletin.issued_unix_ms = bulletin.issued_unix_ms.strict_add_signed(off_ms);
+                *signed = bulletin.sign(&members[by].secrets);
+            })
+        };
+        assert_eq!(issued(2, 2, -500_000).unwrap(), "n-a");
+        for (by, name, off_ms) in [(1, 2, 0), (1, 1, 1), (2, 2, -600_000), (2, 2, 600_000)] {
+            assert_eq!(issued(by, name, off_ms), None);
+        }
+    }
+}
