@@ -274,7 +274,12 @@ impl Driver {
                     mesh.dial(now, party, found, board)
                 }
                 (MeshCommand::ExpectTransfers, Some(mesh)) => {
-                    self.scheduler.expect_transfers(now, mesh.committee(), &board.links);
+                    self.scheduler.expect_transfers(
+                        now,
+                        mesh.committee(),
+                        &mut board.links,
+                        &mut board.wire,
+                    );
                     self.review(now);
                 }
                 (MeshCommand::StandIns(all), Some(mesh)) => mesh.set_stand_ins(&all),

@@ -1,6 +1,6 @@
 //! An imitation of a bad network, beneath QUIC and the parity packets.
 //!
-//! Tests and the lab can give a node delay, jitter, loss, a rate limit with a 50 ms queue, or a
+//! Tests and the lab can give a node delay, jitter, loss by itself or in runs, a rate limit with a 50 ms queue, or a
 //! total cut-off, beneath the frames. The benchmark runs many nodes in one process on such a
 //! network. With no arguments it lists its workloads. With 100 nodes it needs `ulimit -n 6000`.
 //!
@@ -12,6 +12,8 @@ use crate::pacer::bytes_per_second;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
+    collections::HashMap,
+    net::SocketAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -32,6 +34,10 @@ pub struct Conditions {
     pub packet_jitter: Duration,
     /// The chance that a packet is lost, independently of all others.
     pub loss_percent: f64,
+    /// The chance that a packet starts a run of losses on its link.
+    pub burst_percent: f64,
+    /// The packets in such a run. It ends only when so many have been sent, however long that takes.
+    pub burst_packets: u32,
     /// A bottleneck that all the node's links share. It drops what its queue cannot hold.
     pub mbit_s: Option<u32>,
     /// The same for what the node receives. Its queue shows in the packets' times of arrival, but
@@ -123,6 +129,8 @@ pub(crate) struct Imitation {
     downlink: Bottleneck,
     last_in: Instant,
     traffic: [Traffic; 2],
+    /// How many more packets the run of losses to each address takes.
+    runs: HashMap<SocketAddr, u32>,
     rng: SmallRng,
 }
 
@@ -138,6 +146,7 @@ impl Imitation {
             downlink: Bottleneck(now),
             last_in: now,
             traffic: Default::default(),
+            runs: HashMap::new(),
             rng,
         }
     }
@@ -150,18 +159,30 @@ impl Imitation {
         self.now = now;
     }
 
-    /// Whether a packet of `len` bytes gets out.
-    pub fn passes(&mut self, len: usize) -> bool {
+    /// Whether a packet of `len` bytes gets out to this address.
+    pub fn passes(&mut self, to: SocketAddr, len: usize) -> bool {
         let Conditions { mbit_s, queue, cut_off, loss_percent, .. } = self.conditions;
         // A packet takes its time in the bottleneck even if it is lost further on.
         let left = self.uplink.enter(self.now, len, mbit_s, queue);
-        let passed = if left.is_none() || cut_off {
+        let passed = if left.is_none() || cut_off || self.is_in_run(to) {
             false
         } else {
             self.rng.random::<f64>() * 100.0 >= loss_percent
         };
         self.traffic[0].count(passed);
         passed
+    }
+
+    fn is_in_run(&mut self, to: SocketAddr) -> bool {
+        let Conditions { burst_percent, burst_packets, .. } = self.conditions;
+        if burst_percent == 0.0 {
+            return false;
+        }
+        let left = self.runs.entry(to).or_default();
+        if *left == 0 && self.rng.random::<f64>() * 100.0 < burst_percent {
+            *left = burst_packets;
+        }
+        left.checked_sub(1).map(|fewer| *left = fewer).is_some()
     }
 
     /// When a packet that reached the downlink at `at` is through it, if it gets in.
@@ -198,10 +219,25 @@ mod tests {
         imitation
     }
 
+    fn peer(port: u16) -> SocketAddr {
+        ([127, 0, 0, 1], port).into()
+    }
+
+    #[test]
+    fn each_link_has_its_own_runs_of_losses() {
+        let runs = Conditions { burst_percent: 1.0, burst_packets: 20, ..Conditions::default() };
+        let mut lossy = imitation(runs);
+        let fates = (0..100_000).map(|_| [1, 2].map(|port| lossy.passes(peer(port), 1472)));
+        let (first, second): (Vec<_>, Vec<_>) = fates.map(<(bool, bool)>::from).unzip();
+        let lost = first.iter().filter(|passed| !**passed).count();
+        assert!((15_000..18_500).contains(&lost) && first != second, "{lost}");
+        assert!(first.split(|passed| *passed).rev().skip(1).all(|run| run.len() % 20 == 0));
+    }
+
     #[test]
     fn loss_is_per_packet() {
         let mut lossy = imitation(Conditions { loss_percent: 5.0, ..Conditions::default() });
-        let lost = (0..100_000).filter(|_| !lossy.passes(1472)).count();
+        let lost = (0..100_000).filter(|_| !lossy.passes(peer(1), 1472)).count();
         assert!((4_700..5_300).contains(&lost), "{lost}");
     }
 
@@ -209,7 +245,7 @@ mod tests {
     fn the_bottleneck_delays_and_then_drops() {
         let mut narrow = imitation(Conditions { mbit_s: Some(120), ..Conditions::default() });
         // 1,500 bytes take 0.1 ms.
-        let passed = (0..10_000).filter(|_| narrow.passes(1472)).count();
+        let passed = (0..10_000).filter(|_| narrow.passes(peer(1), 1472)).count();
         assert!((500..=502).contains(&passed), "{passed}");
         assert_eq!((narrow.arrival() - narrow.now).as_millis(), 50);
     }

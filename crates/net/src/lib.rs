@@ -27,8 +27,8 @@
 //!
 //! # Limits
 //!
-//! - Parity is sized for independent losses. A burst that drops many packets in a row costs a round
-//!   trip.
+//! - A link must lose a few runs of packets before parity outlasts them. Runs of over 48, or that take
+//!   over a quarter of its frames, pass for congestion.
 //! - A queue that is shorter than the path's disorder shows only by its losses. A receiver holds at
 //!   most 4 MiB for each link, which limits a link to about 4 MiB per disorder.
 //! - A new link assumes 1% loss. At 5% its first rounds take 1 to 2 s.

@@ -185,8 +185,22 @@ impl Scheduler {
     }
 
     /// Has the uplink sounded again, unless transfers on more links than can lie have lately tried it.
-    pub fn expect_transfers(&mut self, now: Instant, committee: Committee, links: &Links) {
-        if links.iter().filter(|(_, link)| link.is_tried(now)).count() <= committee.t() {
+    /// A very low budget is given up, and learnt afresh as after a start.
+    pub fn expect_transfers(
+        &mut self,
+        now: Instant,
+        committee: Committee,
+        links: &mut Links,
+        wire: &mut Wire,
+    ) {
+        if self.uplink.start_afresh(now) {
+            tracing::debug!("learning the uplink afresh");
+            wire.budget.rate = self.uplink.budget;
+            self.sounding = Sounding::default();
+            for id in links.find(|_| true) {
+                links.get_mut(id).expect("just found").start_afresh(now);
+            }
+        } else if links.iter().filter(|(_, link)| link.is_tried(now)).count() <= committee.t() {
             self.sounding.renew(now);
         }
     }

@@ -93,7 +93,8 @@ impl Socket {
         if !self.open.as_ref().is_some_and(fits) {
             self.flush();
         }
-        let passes = self.imitation.as_mut().is_none_or(|imitation| imitation.passes(len));
+        let passes =
+            self.imitation.as_mut().is_none_or(|imitation| imitation.passes(route.remote, len));
         if passes {
             let batch = self.open.get_or_insert_with(|| PacketBatch {
                 route,

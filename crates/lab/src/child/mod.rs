@@ -103,23 +103,24 @@ pub(crate) struct LinkState {
     pub jitter_ms: f64,
     pub packet_jitter_ms: f64,
     pub loss_percent: f64,
+    pub burst_percent: f64,
+    pub burst_packets: u32,
     pub mbit_s: Option<u32>,
     pub down_mbit_s: Option<u32>,
     pub cut_off: bool,
 }
 
 impl From<Link> for LinkState {
-    fn from(
-        Link { delay_ms, jitter_ms, packet_jitter_ms, loss_percent, mbit_s, down_mbit_s, .. }: Link,
-    ) -> Self {
-        let [mbit_s, down_mbit_s] = [mbit_s, down_mbit_s].map(|rate| rate.map(whole));
+    fn from(link: Link) -> Self {
         Self {
-            delay_ms,
-            jitter_ms,
-            packet_jitter_ms,
-            loss_percent,
-            mbit_s,
-            down_mbit_s,
+            delay_ms: link.delay_ms,
+            jitter_ms: link.jitter_ms,
+            packet_jitter_ms: link.packet_jitter_ms,
+            loss_percent: link.loss_percent,
+            burst_percent: link.burst_percent,
+            burst_packets: link.burst_packets,
+            mbit_s: link.mbit_s.map(whole),
+            down_mbit_s: link.down_mbit_s.map(whole),
             cut_off: false,
         }
     }
@@ -132,25 +133,17 @@ pub(crate) fn whole(mbit_s: f64) -> u32 {
 
 impl From<LinkState> for Conditions {
     fn from(path: LinkState) -> Self {
-        let LinkState {
-            delay_ms,
-            jitter_ms,
-            packet_jitter_ms,
-            loss_percent,
-            mbit_s,
-            down_mbit_s,
-            cut_off,
-        } = path;
-        let [delay, jitter, packet_jitter] =
-            [delay_ms, jitter_ms, packet_jitter_ms].map(|ms| Duration::from_secs_f64(ms / 1e3));
+        let time = |ms: f64| Duration::from_secs_f64(ms / 1e3);
         Self {
-            delay,
-            jitter,
-            packet_jitter,
-            loss_percent,
-            mbit_s,
-            down_mbit_s,
-            cut_off,
+            delay: time(path.delay_ms),
+            jitter: time(path.jitter_ms),
+            packet_jitter: time(path.packet_jitter_ms),
+            loss_percent: path.loss_percent,
+            burst_percent: path.burst_percent,
+            burst_packets: path.burst_packets,
+            mbit_s: path.mbit_s,
+            down_mbit_s: path.down_mbit_s,
+            cut_off: path.cut_off,
             queue: None,
         }
     }

@@ -57,6 +57,9 @@ pub(crate) struct Link {
     pub jitter_ms: f64,
     pub packet_jitter_ms: f64,
     pub loss_percent: f64,
+    /// The chance that a packet starts a run of `burst_packets` losses on its link.
+    pub burst_percent: f64,
+    pub burst_packets: u32,
     pub mbit_s: Option<f64>,
     /// The rate of what it receives.
     pub down_mbit_s: Option<f64>,
@@ -228,6 +231,7 @@ mod tests {
             (r#"{"filers": [{"name": "f", "over_by": "0.01"}]}"#, "out-of-range"),
             (r#"{"filers": [{"name": "f", "how": "out-of-range", "over_by": "0"}]}"#, "over_by"),
             (r#"{"banks": [{"loss_percent": 101}]}"#, "loss_percent"),
+            (r#"{"banks": [{"burst_percent": 1}]}"#, "burst_packets"),
         ] {
             let error = Scenario::parse(text.as_bytes(), &extent(4)).unwrap_err().to_string();
             assert!(error.contains(cause), "{error}");

@@ -25,6 +25,9 @@ impl Scenario {
             within("packet_jitter_ms", link.packet_jitter_ms, 0.0, LONGEST_S * 1e3)?;
             within("jitter_ms", link.jitter_ms, 0.0, LONGEST_S * 1e3)?;
             within("loss_percent", link.loss_percent, 0.0, 100.0)?;
+            within("burst_percent", link.burst_percent, 0.0, 100.0)?;
+            let has_length = link.burst_percent == 0.0 || link.burst_packets > 0;
+            ensure!(has_length, "burst_percent needs burst_packets, the length of each run");
             rate(link.mbit_s)?;
             rate(link.down_mbit_s)?;
         }

@@ -66,7 +66,7 @@ impl Cluster {
                 down_mbit_s: Some(settings["down"] as u32)
                     .filter(|_| me == 0 && settings["down"] > 0.0),
                 queue: Some(Duration::from_secs_f64(settings["queue"] / 1e3)),
-                cut_off: false,
+                ..Conditions::default()
             };
             let impairment = Impairment::new(conditions);
             let config = Config {

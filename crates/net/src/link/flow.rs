@@ -4,6 +4,7 @@ use super::{hold::Hold, settings::LinkSettings};
 use crate::{
     Lane,
     pacer::Pacer,
+    parity::LossRuns,
     rate::{BudgetChange, Cap, Gauge, Sample, UplinkBallot},
 };
 use std::time::{Duration, Instant};
@@ -14,6 +15,12 @@ pub(super) const STALL: Duration = Duration::from_millis(250);
 /// The frames of a transfer that may be unreported on a swamped path. Finding its rate takes several
 /// cuts, and all that is sent too fast meanwhile must be sent again. This many still draw a report.
 const SWAMPED_FLIGHT: u32 = 32;
+
+/// Parity against runs of losses may take this share of the node's budget, split evenly among its links, and
+/// half of any link's rate. A peer can claim runs that it does not have, and a thin link has nothing to spare.
+const RUN_PARITY: f64 = 0.25;
+/// It may be this far ahead of that.
+const RUN_PARITY_LEAD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Flow {
     /// Paces the link at its cap.
@@ -28,6 +35,9 @@ pub(crate) struct Flow {
     /// would only blur the estimate of the rate.
     is_swamped: bool,
     hold: Hold,
+    peers: usize,
+    /// Paces the parity of a link that has runs of losses.
+    run_parity: Pacer,
 }
 
 impl Flow {
@@ -41,12 +51,26 @@ impl Flow {
             first_flight: Hold::first_flight(settings.members),
             is_swamped: false,
             hold: Hold::Nothing,
+            peers: settings.members - 1,
+            run_parity: Pacer::new(now, settings.budget),
         }
     }
 
     /// Bytes a second, under the node's `budget`.
     pub(super) fn rate(&self, budget: f64) -> f64 {
         self.cap.rate.min(budget)
+    }
+
+    /// The runs of losses that parity should outlast, unless that has lately cost too much.
+    pub(super) fn runs_to_outlast(&self, now: Instant) -> LossRuns {
+        let is_affordable = self.run_parity.free_at <= now + RUN_PARITY_LEAD;
+        if is_affordable { self.gauge.runs() } else { LossRuns::default() }
+    }
+
+    /// Notes so many bytes of parity against those.
+    pub(super) fn pay_for_runs(&mut self, now: Instant, bytes: usize, budget: f64) {
+        self.run_parity.rate = (RUN_PARITY * budget / self.peers as f64).min(self.cap.rate / 2.0);
+        self.run_parity.pay(now, bytes);
     }
 
     pub(super) fn has_stalled(&self, now: Instant, round_trip: Duration) -> bool {
@@ -75,6 +99,14 @@ impl Flow {
         } else {
             Hold::Nothing
         };
+    }
+
+    /// Forgets the rates that it has learnt from the sources before `next`.
+    pub(super) fn start_afresh(&mut self, now: Instant, next: u32) {
+        self.ballot.renew(next, BudgetChange::Rose);
+        self.cap.start_afresh(now, next);
+        self.pacer.rate = self.cap.rate;
+        self.gauge.untry();
     }
 
     /// Starts afresh under a new budget, on the sources from `next` on.
@@ -113,7 +145,14 @@ mod tests {
             sent += 40;
             arrived += through;
             let [link, node] = Default::default();
-            flow.gauge.sent(Burst { end: sent, at: now, is_data: true, link, node });
+            flow.gauge.sent(Burst {
+                end: sent,
+                at: now,
+                is_data: true,
+                is_open: false,
+                link,
+                node,
+            });
             flow.review_hold(now, round_trip, 1472);
             let waits = flow.stops(Lane::Filing);
             assert!(!flow.stops(Lane::Prompt));

@@ -309,6 +309,11 @@ impl Link {
         self.hold_back(now);
     }
 
+    /// Forgets the rates that it has learnt.
+    pub fn start_afresh(&mut self, now: Instant) {
+        self.flow.start_afresh(now, self.framing.parity.next());
+    }
+
     /// Starts afresh under a new budget.
     pub fn rebudget(&mut self, now: Instant, change: BudgetChange) {
         self.flow.rebudget(now, self.framing.parity.next(), change);
@@ -365,7 +370,7 @@ mod tests {
 
     fn send_until(to: &mut Link, at: Instant, end: u32) {
         let [link, node] = Default::default();
-        to.flow.gauge.sent(Burst { end, at, is_data: true, link, node });
+        to.flow.gauge.sent(Burst { end, at, is_data: true, is_open: false, link, node });
         to.hold_back(at);
     }
 

@@ -95,7 +95,8 @@ impl Link {
             let is_data = goes_on || had_backlog || end.wrapping_sub(first) >= DATA;
             let link = [spent, self.flow.pacer.spent];
             let node = [node_spent, wire.budget.spent];
-            self.flow.gauge.sent(Burst { end, at: now, is_data, link, node });
+            let is_open = self.framing.parity.is_open();
+            self.flow.gauge.sent(Burst { end, at: now, is_data, is_open, link, node });
             self.flow.ballot.sent(end.wrapping_sub(first));
             self.hold_back(now);
         }
@@ -306,15 +307,18 @@ impl Link {
             guard,
             frame_len,
             loss: self.flow.gauge.noise(),
+            runs: self.flow.runs_to_outlast(now),
             thrifty: self.flow.rate(wire.budget.rate) < THIN,
             whole: !self.has_long_packets(),
             to_come,
         };
-        self.framing.parity.send(
-            &wire.packets[..packets],
-            plan,
-            &mut into(&mut wire.socket, route),
-        );
+        let (packets, before) = (&wire.packets[..packets], wire.socket.wire_bytes());
+        self.framing.parity.send(packets, plan, &mut into(&mut wire.socket, route));
+        if plan.runs.share > 0.0 {
+            let sent = (wire.socket.wire_bytes() - before) as usize;
+            let parity = sent.saturating_sub(packets.iter().map(Vec::len).sum());
+            self.flow.pay_for_runs(now, parity, wire.budget.rate);
+        }
         // A block's age counts from the burst that opened it.
         let kept = self.framing.block_ends.filter(|_| self.framing.parity.block() == first);
         self.framing.block_ends =

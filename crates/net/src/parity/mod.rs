@@ -17,6 +17,8 @@
 //! other less than once in 30,000. Parity is sized for the loss that the link has shown, at least
 //! 1% and at most 25%.
 //!
+//! A link that loses frames in [runs] gets enough more to outlast one or two of those.
+//!
 //! At 1% loss a full block has 10 or 12 frames of parity, and a single frame has 2. QUIC resends
 //! whatever parity does not repair. Below 1.2 Mbit/s, a long transfer has parity only at its end.
 //!
@@ -32,6 +34,7 @@ mod field;
 mod frame;
 mod packing;
 mod receiver;
+mod runs;
 mod sender;
 mod sequencer;
 #[cfg(test)]
@@ -41,4 +44,5 @@ pub(crate) use disorder::MAX_DISORDER;
 pub(crate) use frame::{FIELDS, Frame, MAX_FRAME};
 pub(crate) use packing::{MAX_PACKET, RECORD, whole_packets};
 pub(crate) use receiver::{Receiver, Reception};
+pub(crate) use runs::{LONGEST_RUN, LossRuns};
 pub(crate) use sender::{BurstPlan, Guard, Sender};

@@ -39,6 +39,11 @@ pub(crate) struct Reception {
     /// The sources that were let go or given up, and those of them that came by themselves.
     pub passed: u32,
     pub arrived: u32,
+    /// Those that were lost in [runs](super::runs), the serial number after the last run, and the longest
+    /// run of late.
+    pub lost_in_runs: u32,
+    pub run_end: u32,
+    pub longest_run: u8,
     /// The serial number of the furthest source that came, and when it did.
     pub newest: Option<(u32, Instant)>,
     /// Likewise the last source before the first run of missing ones since this was last taken.
@@ -183,6 +188,9 @@ impl Receiver {
         Reception {
             passed,
             arrived,
+            lost_in_runs: self.sequencer.runs.lost,
+            run_end: self.sequencer.runs.end,
+            longest_run: self.sequencer.runs.longest(),
             newest: self.newest,
             before_gap: self.before_gap,
             disorder: self.disorder.get(),

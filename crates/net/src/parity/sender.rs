@@ -4,6 +4,7 @@ use super::{
     code::{MAX_PARITIES, MAX_SOURCES, Sums},
     frame::{FIELDS, Frame, FrameKind},
     packing::{RECORD, pack},
+    runs::LossRuns,
 };
 use std::mem;
 
@@ -31,6 +32,8 @@ pub(crate) struct BurstPlan {
     /// The longest frame that the path carries, and the share of frames that it loses by chance.
     pub frame_len: usize,
     pub loss: f64,
+    /// The runs of losses that parity should also outlast.
+    pub runs: LossRuns,
     /// No packet is cut that fits a frame, so a lost frame costs no other's bytes.
     pub whole: bool,
     /// A short burst is cut into more frames than it needs, which makes its parity shorter.
@@ -53,7 +56,8 @@ impl BurstPlan {
             chance *= self.loss * (sources + extra - 1) as f64 / extra as f64;
             success += chance;
         }
-        extra
+        // Those for chance also help against a run, and a run and many other losses seldom meet.
+        extra.max((self.runs.parities(sources) + extra.min(2)).min(MAX_PARITIES))
     }
 }
 

@@ -3,6 +3,7 @@
 //! Packets span sources, so they can be joined only in order. And QUIC would take a gap that parity
 //! is about to fill for a loss, or a packet that comes more than 128 late for a duplicate.
 
+use super::runs::RunCounter;
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
@@ -43,6 +44,7 @@ pub(super) struct Sequencer {
     pub passed: u32,
     /// How many of those before it came by themselves, or still may.
     pub arrived: u32,
+    pub runs: RunCounter,
     pub round_trip: Duration,
     /// How long frames overtake each other by on this path.
     pub disorder: Duration,
@@ -158,7 +160,11 @@ impl Sequencer {
             if let Some(fate) = self.fate(serial).filter(|fate| **fate == Fate::Overtaken) {
                 *fate = Fate::Replaced;
                 self.arrived = self.arrived.wrapping_sub(1);
+                self.runs.lose(now, serial);
             }
+        }
+        if self.overtaken.is_empty() {
+            self.runs.settle(now, self.passed);
         }
     }
 
@@ -174,8 +180,10 @@ impl Sequencer {
             Some(false) => Fate::Overtaken,
             None => Fate::GivenUp,
         });
-        if original == Some(false) {
-            self.overtaken.push_back((now, self.passed));
+        match original {
+            Some(true) => {}
+            Some(false) => self.overtaken.push_back((now, self.passed)),
+            None => self.runs.lose(now, self.passed),
         }
         self.arrived = self.arrived.wrapping_add(original.is_some().into());
         self.passed = self.passed.wrapping_add(1);
@@ -189,6 +197,10 @@ impl Sequencer {
                 self.fates.truncate(WINDOW as usize - gap);
                 self.fates.resize(self.fates.len() + gap, Fate::GivenUp);
                 self.fates.rotate_right(gap);
+                // Only the first few matter, since a long gap is no run.
+                let first = self.passed;
+                (0..gap.min(64) as u32)
+                    .for_each(|nth| self.runs.lose(now, first.wrapping_add(nth)));
                 self.passed = serial;
                 break;
             };

@@ -11,6 +11,7 @@ const PLAN: BurstPlan = BurstPlan {
     guard: Guard::Parity,
     frame_len: 1472,
     loss: 0.01,
+    runs: LossRuns { share: 0.0, len: 0 },
     whole: false,
     thrifty: false,
     to_come: 0,
@@ -119,6 +120,7 @@ fn any_frames_in_any_order_rebuild_a_block_if_there_are_enough() {
     let mut receiver = Receiver::default();
     for _ in 0..2000 {
         let plan = BurstPlan {
+            runs: LossRuns::default(),
             guard: if rng.random() { Guard::Urgent } else { Guard::Parity },
             frame_len: [1232, 1472, 8972][rng.random_range(0..3)],
             loss: rng.random_range(0.01..0.07),

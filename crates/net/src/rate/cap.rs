@@ -53,6 +53,7 @@ pub(crate) struct Cap {
     /// The most that the receiver says it has taken in from all its peers, likewise.
     pub downlink: f64,
     ceiling: f64,
+    peers: usize,
     tally: LossTally,
     /// When the rate last changed or met a queue.
     since: Instant,
@@ -80,6 +81,7 @@ impl Cap {
             rate: (budget / (peers as f64).sqrt()).max(MIN_RATE),
             downlink: 0.0,
             ceiling: budget.max(MIN_RATE),
+            peers,
             tally: LossTally::default(),
             since: now,
             calm: CALM + DOUBLING,
@@ -91,6 +93,12 @@ impl Cap {
             rebound: None,
             rebuffed: None,
         }
+    }
+
+    /// Forgets all that it has learnt from the sources before `next`.
+    pub fn start_afresh(&mut self, now: Instant, next: u32) {
+        *self = Self::new(now, self.ceiling, self.peers);
+        self.overlook(next);
     }
 
     /// Takes a sample, and says whether the rate fell. `next` is the next source's serial number.

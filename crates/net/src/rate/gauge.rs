@@ -3,11 +3,16 @@
 use super::{
     delay::Delay,
     report::{Report, WORTH_REPORTING},
+    runs::Runs,
     serial::after,
     tally::{STANDING_QUEUE, Sample},
     train::Train,
 };
-use crate::{lateness::Lateness, pacer::Spent, parity::MAX_DISORDER};
+use crate::{
+    lateness::Lateness,
+    pacer::Spent,
+    parity::{LossRuns, MAX_DISORDER},
+};
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
@@ -34,6 +39,8 @@ pub(crate) struct Burst {
     pub at: Instant,
     /// They are part of a transfer, and no small message.
     pub is_data: bool,
+    /// No parity left with them, so the next source is the link's next frame.
+    pub is_open: bool,
     /// The link's and the node's pacers, before and after.
     pub link: [Spent; 2],
     pub node: [Spent; 2],
@@ -80,6 +87,7 @@ pub(crate) struct Gauge {
     /// While no queue stood, and while one did.
     calm: Loss,
     queued: Loss,
+    runs: Runs,
 }
 
 impl Gauge {
@@ -96,6 +104,7 @@ impl Gauge {
             disorder: Duration::ZERO,
             calm: Loss::default(),
             queued: Loss::default(),
+            runs: Runs::default(),
             may_excuse: true,
             tried_at: None,
         }
@@ -117,6 +126,11 @@ impl Gauge {
     /// The share of frames that the link surely loses by chance.
     pub fn noise(&self) -> f64 {
         self.calm.sure_share().clamp(ASSUMED_LOSS, MAX_NOISE)
+    }
+
+    /// The runs of losses that the link has at any rate.
+    pub fn runs(&self) -> LossRuns {
+        self.runs.usual()
     }
 
     /// The sources that were sent and are not yet reported.
@@ -141,6 +155,11 @@ impl Gauge {
     /// Whether the report on a sounding is about to come.
     pub fn is_sounding(&self, now: Instant) -> bool {
         self.train.as_ref().is_some_and(|train| train.is_awaited(now, self.passed))
+    }
+
+    /// Lets no earlier transfer vouch for the path, since it will now be sent to much faster.
+    pub fn untry(&mut self) {
+        self.tried_at = None;
     }
 
     /// Whether a transfer has lately got through.
@@ -182,6 +201,18 @@ impl Gauge {
         }
         let delay = newest.and_then(|(serial, micros)| self.read(now, serial, micros, lateness));
         let queue = self.delay.queue;
+        if let Some(waited) =
+            report.before_gap.and_then(|frame| self.time_in_queue(frame, lateness))
+        {
+            self.runs.queue_before_gap = waited;
+        }
+        let in_runs = self.runs.hear(report.lost_in_runs, report.longest_run);
+        let last_lost = self.burst_of(report.run_end.wrapping_sub(1));
+        if let Some(burst) = last_lost.filter(|burst| burst.is_open)
+            && after(report.run_end, first) > 0
+        {
+            self.runs.note_end(burst.end != report.run_end);
+        }
         let lost = frames.saturating_sub(after(report.arrived, self.arrived));
         // Small messages that drew no report of their own may be much older than the rest.
         let span = self.burst_of(first.wrapping_add(WORTH_REPORTING.min(frames / 2)));
@@ -222,7 +253,8 @@ impl Gauge {
         }
         // Serial numbers wrap, so the mark must not be left far behind.
         self.excused = first;
-        let sample = sample?;
+        let mut sample = sample?;
+        self.runs.excuse(&mut sample, in_runs);
         self.count(now, &sample);
         Some(sample)
     }
@@ -250,6 +282,13 @@ impl Gauge {
         let delay = self.delay.without_jitter(delay, self.disorder);
         self.delay.read(now, delay);
         Some(delay)
+    }
+
+    /// How long a source waited in a queue, by its time of arrival, unless that is our own doing.
+    fn time_in_queue(&self, (serial, micros): (u32, u64), lateness: &Lateness) -> Option<Duration> {
+        let sent = Some(self.burst_of(serial)?.at).filter(|sent| !lateness.covers(*sent))?;
+        let delay = self.delay.without_jitter(delay_of(self.origin, sent, micros), self.disorder);
+        Some(Duration::from_micros((delay - self.delay.least()?) as u64))
     }
 
     fn count(&mut self, now: Instant, sample: &Sample) {
@@ -290,7 +329,7 @@ mod tests {
         let mut gauge = Gauge::new(start);
         for end in [1, 25] {
             let [link, node] = Default::default();
-            gauge.sent(Burst { end, at: start, is_data: false, link, node });
+            gauge.sent(Burst { end, at: start, is_open: false, is_data: false, link, node });
         }
         let hear = |(at_ms, passed, arrived, delay_ms): (u64, u32, u32, u64)| {
             let newest = Some((passed - 1, 1000 * delay_ms));

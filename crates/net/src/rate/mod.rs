@@ -11,7 +11,7 @@
 //! - A congested link: It loses over 6%, or 2% while its delay is 12 ms above its least, and half
 //!   as much again as it usually does. Or its delay grows by 100 ms.
 //!
-//! Loss during an outage is ignored. A link whose report is 250 ms overdue sends only `Log` and
+//! A path's own [runs] of losses are ignored, and so is loss during an outage. A link whose report is 250 ms overdue sends only `Log` and
 //! `Prompt` until one comes. One that has yet to carry a transfer, or has just lost much of one,
 //! has little in flight until more gets through.
 //!
@@ -33,7 +33,8 @@
 //! The node *sounds* its uplink, with some frames of padding at the full rate: once a quorum of
 //! links is up, and when a night is approved or a book submitted while the links are idle. If many
 //! are lost, the last one before them gives the rate, by its time in the queue. So an uplink under
-//! about 25 Mbit/s is known before a night begins.
+//! about 25 Mbit/s is known before a night begins. A budget under 2 Mbit/s is given up at those moments,
+//! and learnt afresh, in case a bad spell has ended.
 
 mod cap;
 mod delay;
@@ -41,6 +42,7 @@ mod gauge;
 mod intake;
 mod least;
 mod report;
+mod runs;
 mod serial;
 mod sounding;
 mod tally;

@@ -22,6 +22,10 @@ pub(crate) struct Report {
     /// The sources that were let go or given up, and those of them that came by themselves.
     pub passed: u32,
     pub arrived: u32,
+    /// Those that were lost in runs, the serial number after the last run, and the longest run of late.
+    pub lost_in_runs: u32,
+    pub run_end: u32,
+    pub longest_run: u8,
     /// The furthest source that came, and when, in microseconds on the receiver's clock.
     pub newest: Option<(u32, u64)>,
     /// Likewise the last source before the first run of missing ones since the last report.
@@ -104,6 +108,9 @@ impl Reporter {
         self.last = Report {
             passed: progress.passed,
             arrived: progress.arrived,
+            lost_in_runs: progress.lost_in_runs,
+            run_end: progress.run_end,
+            longest_run: progress.longest_run,
             newest: progress.newest.map(|(serial, at)| (serial, micros(at))),
             before_gap: progress.before_gap.map(|(serial, at)| (serial, micros(at))),
             disorder: progress.disorder.as_micros() as u32,

@@ -17,6 +17,10 @@ use std::{
 
 /// Bytes a second.
 const MIN_BUDGET: f64 = 32_000.0;
+/// Below this many bytes a second, each report takes seconds to earn, so trials would need minutes to find
+/// that a bad spell has ended. Such a budget is learnt afresh before new work, once it has stood so long.
+const CRAWL: f64 = 250_000.0;
+const LEAST_CRAWL: Duration = Duration::from_secs(5);
 /// The most that one cut divides the budget by. A moment's outage looks like an uplink of nothing.
 const DEEPEST_CUT: f64 = 16.0;
 /// A cut that leaves less than this share is deep.
@@ -275,6 +279,8 @@ pub(crate) struct Uplink {
     drains: u32,
     /// When a budget at its minimum may next pause for a long delay.
     next_pause: Instant,
+    /// When it began at the ceiling.
+    began: Instant,
 }
 
 impl Uplink {
@@ -294,7 +300,18 @@ impl Uplink {
             drained: None,
             drains: 0,
             next_pause: now,
+            began: now,
         }
+    }
+
+    /// Returns to the ceiling if the budget is very low, and says whether it has. If the uplink is still as
+    /// narrow, that costs one queue of padding.
+    pub fn start_afresh(&mut self, now: Instant) -> bool {
+        let is_due = self.budget < CRAWL.min(self.ceiling) && now - self.began >= LEAST_CRAWL;
+        if is_due {
+            *self = Self::new(now, self.ceiling);
+        }
+        is_due
     }
 
     /// Notes bytes that were sent while the budget held others back.

@@ -150,6 +150,61 @@ fn heavy_random_loss_is_not_taken_for_a_narrow_uplink() {
     assert!(mbit_s > 50.0, "{mbit_s} Mbit/s");
 }
 
+#[test]
+fn runs_of_losses_are_not_taken_for_a_narrow_path_and_cost_few_round_trips() {
+    let nodes = consortium(Conditions { burst_percent: 1.0, burst_packets: 20, ..wan(100, 1.0) });
+    let flows: Vec<_> = (1..N).map(|to| (0, to)).collect();
+    saturate(&nodes, &flows, 6);
+    let slowest = (1..N).map(|to| nodes[0].network.peers()[to].mbit_s).fold(f64::MAX, f64::min);
+    assert!(slowest > 50.0, "{slowest} Mbit/s");
+
+    eventually("the end of the bulk", || {
+        nodes.iter().for_each(|node| node.events.try_iter().for_each(drop));
+        (1..N).all(|to| nodes[0].network.backlog(to) == 0)
+    });
+    sleep(Duration::from_secs(3));
+    let mut prompt = 0;
+    for _ in 0..50 {
+        (1..N).for_each(|to| nodes[0].send(to, Lane::Log, pattern(300)));
+        sleep(Duration::from_millis(120));
+        let is_it = |event: &Event| matches!(event, Event::Message { lane: Lane::Log, .. });
+        prompt += nodes[1..].iter().flat_map(|node| node.events.try_iter()).filter(is_it).count();
+        sleep(Duration::from_millis(600));
+        nodes.iter().for_each(|node| node.events.try_iter().for_each(drop));
+    }
+    // Without parity against runs, about 250 of these 300 would come in one hop.
+    println!("{slowest:.0} Mbit/s, {prompt} prompt");
+    assert!(prompt >= 280, "{prompt}");
+}
+
+#[test]
+fn a_bottleneck_with_hardly_a_queue_is_still_found() {
+    let queue = Some(Duration::from_millis(2));
+    let nodes = consortium(Conditions { mbit_s: Some(100), queue, ..wan(30, 1.0) });
+    let flows: Vec<_> = (1..N).map(|to| (0, to)).collect();
+    saturate(&nodes, &flows, 6);
+    let [before, _] = nodes[0].impairment.traffic();
+    let mbit_s = saturate(&nodes, &flows, 6);
+    let loss = nodes[0].impairment.traffic()[0].loss_percent_since(before);
+    println!("{loss:.1}% lost, {mbit_s:.1} Mbit/s");
+    assert!(loss < 25.0 && mbit_s > 25.0, "{loss}% lost, {mbit_s} Mbit/s");
+}
+
+#[test]
+fn new_work_finds_at_once_whether_a_bad_spell_has_ended() {
+    let nodes = consortium(Conditions { mbit_s: Some(1), ..wan(30, 1.0) });
+    let flows: Vec<_> = (1..N).map(|to| (0, to)).collect();
+    for (mbit_s, budgets) in [(Some(1), 0.0..2.0), (None, 100.0..1001.0)] {
+        saturate(&nodes, &flows, 15);
+        assert!(nodes[0].network.uplink_mbit_s() < 2.0);
+        nodes[0].impairment.set(Conditions { mbit_s, ..wan(30, 1.0) });
+        nodes[0].network.expect_transfers();
+        saturate(&nodes, &flows, if mbit_s.is_some() { 8 } else { 2 });
+        let budget = nodes[0].network.uplink_mbit_s();
+        assert!(budgets.contains(&budget), "{budget} Mbit/s");
+    }
+}
+
 /// Four nodes of 20 Mbit/s, on paths whose delay is drawn for each packet.
 fn jittery(delay_ms: u64, packet_jitter_ms: u64, loss_percent: f64) -> Vec<Node> {
     let cluster = Cluster::new();

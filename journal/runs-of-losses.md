@@ -1,0 +1,49 @@
+# Losses in runs, and the way back from a bad spell
+
+All figures were measured on one 32-core machine whose load stood between 80 and 220, with a build in which only the network and the mathematics were optimised. Bytes and the virtual-time tests mean more than seconds.
+
+## The problem
+
+A stress test gave each link runs of 20 losses, which any packet started with a chance of 1%. That loses a sixth of all packets. Nights of 10 s then took from 18 s to over four minutes. Another narrowed one uplink to 128 kbit/s and restored it, and the next receipt took 57 s in place of 4.
+
+The lab now has such losses. With them, seven banks with 20,000 cells on the standard WAN took 16.7 s plainly, and none of three nights with runs had ended after 130 s.
+
+## The causes
+
+1. **Runs passed for congestion.** The test of loss assumed independent losses, so one run of 20 in a report of 60 frames was beyond doubt. Each cut brought the next run no later, counted in frames, so caps sank towards their floor. The estimate of a link's usual loss left out every report that lost over a quarter, which is every short report with a run in it.
+2. **Parity was sized for independent losses.** A small message has three frames, so one in six was lost whole, and so were its first resends.
+
+## What was tried
+
+| Option | Result |
+| --- | --- |
+| Widen the test's variance by the mean length of a run | Not built. Four other tests of loss would each have needed the same correction |
+| **Take excused losses off each sample before any rule sees it** | Built. No rule changed |
+| Excuse any run that shows no queue, up to a quarter of all frames | Nights were cured. But a bottleneck of 100 Mbit/s with a queue of 2 ms then lost 40% of all packets, where it had lost 2.4 to 3.9%. I had guessed that the old rule tolerated about as much there |
+| Also demand that a quarter of recent runs end within a burst | A queue drops the tail of what was sent together, and a path's run ends anywhere. That bottleneck lost 3 to 14%, in 18 runs |
+| **Demand two fifths, and forget the usual runs otherwise** | Chosen. It lost 2.6 to 7.7% in 17 runs and 11.7% in one, at 47 to 82 Mbit/s, against 65 before. That is the price |
+| **Parity that outlasts one run, or two in a long block** | Chosen. 299 or 300 of 300 small messages came in one hop, against 247 |
+
+A peer can claim runs that it does not have, and would then get 22 frames for each small message. So this parity is paced at a quarter of the budget, split among the links.
+
+In virtual time, the slowest of six links with runs kept 280 to 810 Mbit/s after six seconds, where two of three runs without the excuses had sunk to 16 and 33. I did not time whole nights with the excuses alone or the parity alone.
+
+| Whole nights on the standard WAN, seconds | Plain | With runs, before | With runs, now |
+| --- | --- | --- | --- |
+| 4 banks, 2,000 cells, ten nights | 14.1 to 15.0 | 29 to 40 | 15.6 to 19.2, before the test of bursts' ends |
+| 7 banks, 20,000 cells | 16.7 before; 17.3 and 18.0 now | Over 130, three times | 23.7, 24.1, 26.8, 28.1 |
+| Their MB sent | 70.0 before; 70.3 and 70.7 now | | 108 |
+
+The imitation counts a run in packets, so copies that leave together outlast it. On a path whose bursts last a time, they would help less, and the excuses would be the main gain.
+
+## After a bad spell
+
+A log of the narrowed node showed its budget at the floor of 256 kbit/s for the whole 40 s after its uplink was back. The floor was above the true rate, so the caps had sunk to theirs, 8 kB/s. A link reports every 16 frames, which then takes three seconds. A cap rises only on frames sent since its last change, and doubles only after five such steps. And the budget rises only while it holds data back, which it did not.
+
+| Option | Why |
+| --- | --- |
+| Report more often at low rates | Not built. Caps and budget would still take turns, for about 15 s (calculated) |
+| Infer a wider path from two frames that arrive together | Not built. A policer passes both at its line's rate |
+| **Start afresh before new work** | Chosen. A budget under 2 Mbit/s returns to the ceiling when a night is approved or a book submitted, and the sounding that follows a start finds the rate |
+
+An overshoot is dropped before the bottleneck, so a link that is still narrow pays one queue of padding. A transfer that is under way when the spell ends still climbs by trials.
