@@ -1,5 +1,8 @@
 //! Looks for what would keep a bank from finishing a night.
 
+pub mod firewall;
+mod network;
+
 use crate::{
     context::{Context, aligned, listed, printable},
     failure::Kind,
@@ -69,6 +72,7 @@ pub fn run(context: &Context) -> Result<()> {
             Ok(status) => {
                 found.node(&status);
                 found.links(&status);
+                found.network(&context.folder().config()?, &status);
                 found.paths(&status);
                 let skews = status.peers.iter().filter_map(|p| Some((&*p.name, p.clock_skew_ms?)));
                 found.clocks(&skews.collect::<Vec<_>>());
@@ -318,12 +322,7 @@ impl Findings {
 
     fn links(&mut self, status: &Status) {
         for peer in status.peers.iter().filter(|peer| !peer.up) {
-            let cause = peer.last_error.as_deref().unwrap_or("it has not answered yet");
-            self.add(
-                Severity::Problem,
-                &peer.name,
-                format!("no link to {}: {cause}", peer.address),
-            );
+            self.add(Severity::Problem, &peer.name, network::describe_outage(peer));
         }
         for peer in &status.peers {
             if let Some(release) = peer.release.as_ref().filter(|own| **own != status.release) {
@@ -399,7 +398,10 @@ impl Findings {
     fn buffers(&mut self, status: &Status) {
         let wanted = SocketBuffers::RECOMMENDED as u64;
         let smaller = status.receive_buffer_bytes.min(status.send_buffer_bytes);
-        if smaller >= wanted {
+        if smaller == 0 {
+            // The node has no UDP socket.
+            return;
+        } else if smaller >= wanted {
             return self.add(Severity::Ok, "socket", format!("buffers of {} KiB", smaller >> 10));
         }
         let advice = format!(

@@ -9,7 +9,8 @@ use std::{
     path::{self, Path, PathBuf},
     sync::Arc,
 };
-use tidewater_folder::{RecoveryKeys, RecoverySecrets, advice_to_move, release};
+use tidewater_folder::{RecoveryKeys, RecoverySecrets, advice_to_move, port_of, release};
+use tidewater_net::NO_ADDRESS;
 use tidewater_node::{Config, Folder};
 use tidewater_protocol::release_number;
 
@@ -19,12 +20,15 @@ pub struct Init {
     /// The bank's name, as results will show it
     #[arg(long, value_parser = name)]
     name: String,
-    /// The UDP address that the other banks dial
+    /// The address that the other banks dial, over UDP and else TCP; `none` if this bank only dials out
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     address: Address,
     /// The UDP socket to listen on [default: every interface, at the port of --address]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// The --inside address of this bank's gateway, which the node then dials; repeat it for a spare
+    #[arg(long, value_name = "HOST:PORT", value_parser = gateway)]
+    gateway: Vec<String>,
     /// Also serve the API on this TCP port, with TLS [default: only on the folder's Unix sockets]
     #[arg(long, value_name = "IP:PORT")]
     api: Option<SocketAddr>,
@@ -57,8 +61,8 @@ impl Init {
         let keys = keys.collect::<Result<Vec<_>>>()?;
         let keys = (!keys.is_empty()).then(|| RecoveryKeys::new(keys)).transpose();
         let keys = keys.map_err(|cause| refused(&cause))?;
-        let Self { api, plain, key_command, .. } = self;
-        let config = Config { listen, api, plain, key_command, ..Config::default() };
+        let Self { api, plain, key_command, gateway: gateways, .. } = self;
+        let config = Config { listen, gateways, api, plain, key_command, ..Config::default() };
         let folder = context.folder();
         let is_repeat = folder.card_path().try_exists()?;
         let needs_key = keys.is_none() && folder.recovery_keys()?.is_none();
@@ -93,6 +97,7 @@ impl Init {
                 ("--name", card.name != self.name),
                 ("--address", card.address != self.address.text && !had_address && !is_as_first),
                 ("--listen", self.listen.is_some_and(|it| it != own.listen)),
+                ("--gateway", !config.gateways.is_empty() && config.gateways != own.gateways),
                 ("--api", api.is_some() && (api, plain) != (own.api, own.plain)),
                 (
                     "--key-command",
@@ -280,15 +285,14 @@ impl Address {
 }
 
 fn address(text: &str) -> Result<Address, &'static str> {
-    let is_host = |host: &str| match host.parse::<IpAddr>() {
-        Ok(ip) => ip.is_ipv4() && !ip.is_unspecified(),
-        Err(_) if host.starts_with('[') => text.parse::<SocketAddr>().is_ok(),
-        Err(_) => host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c)),
-    };
-    let split = text.rsplit_once(':').filter(|(host, _)| !host.is_empty() && is_host(host));
-    let port = split.and_then(|(_, port)| port.parse().ok()).filter(|port| *port != 0);
+    // A bank that only dials out listens at any port.
+    let port = if text == NO_ADDRESS { Some(0) } else { port_of(text) };
     port.map(|port| Address { text: text.into(), port })
         .ok_or("give a host and port that other banks can dial, such as mpc.bank.example:7400")
+}
+
+fn gateway(text: &str) -> Result<String, &'static str> {
+    port_of(text).map(|_| text.into()).ok_or("give a host and port, such as dmz.bank.internal:8443")
 }
 
 /// Parses the name of a bank or a consortium. Names are labels in CSV files, which are trimmed.

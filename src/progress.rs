@@ -203,7 +203,9 @@ fn describe_peer(peer: &Peer) -> Vec<String> {
             let narrow = peer.blocked_mtu.map(|mtu| format!(", but drops packets of {mtu} bytes"));
             let narrow = narrow.unwrap_or_default();
             let rtt_ms = peer.rtt_ms.unwrap_or(0.);
-            format!("up{narrow}, round trip {rtt_ms:.0} ms, lag {} ms", peer.lag_ms)
+            let path = peer.path.as_ref().filter(|path| *path != "udp");
+            let path = path.map(|path| format!(" by {path}")).unwrap_or_default();
+            format!("up{path}{narrow}, round trip {rtt_ms:.0} ms, lag {} ms", peer.lag_ms)
         }
         (false, Some(error)) => format!("down: {error}"),
         (false, None) => "down".into(),

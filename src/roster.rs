@@ -180,7 +180,8 @@ impl ChangeRoster {
     }
 }
 
-fn read_cards(paths: &[PathBuf]) -> Result<Vec<Card>> {
+/// Reads card files, and checks their names.
+pub fn read_cards(paths: &[PathBuf]) -> Result<Vec<Card>> {
     let read = |path: &PathBuf| {
         let card = read_card(path)?;
         let refuse = |cause| Kind::Invalid.because(format!("{}: {cause}", path.display()));

@@ -16,12 +16,17 @@ fn ignore_hangups() {
     unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
 }
 
-/// Runs the node. With `--json` its log is JSON.
-pub fn run(context: Context) -> ExitCode {
+/// Readies the process to run for long, with many files open and a log.
+pub fn become_a_service(context: &Context) {
     ignore_hangups();
     let most = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
     tidewater_node::init_logs(context.json);
+}
+
+/// Runs the node. With `--json` its log is JSON.
+pub fn run(context: Context) -> ExitCode {
+    become_a_service(&context);
     let mut exit = tidewater_node::run(&context.folder()).map_err(|error| classify(error.into()));
     if let Ok(Exit::Upgraded(release)) = exit {
         // The process keeps its id, so a service manager sees no exit.

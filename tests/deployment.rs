@@ -132,10 +132,18 @@ fn the_sample_configuration_states_the_defaults() {
 
 #[test]
 fn the_service_runs_a_valid_command() {
-    let unit = include_str!("../deploy/tidewater.service");
-    let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
-    assert!(command.args(line.split(' ').skip(1)).arg("--help").output().unwrap().status.success());
+    for unit in [
+        include_str!("../deploy/tidewater.service"),
+        include_str!("../deploy/tidewater-gateway.service"),
+    ] {
+        let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
+        let line = line.replace("${LISTEN}", "0.0.0.0:443").replace("${INSIDE}", "10.1.0.5:8443");
+        let line = line.replace("$NEXT_CARD", "--card next.json");
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        assert!(
+            command.args(line.split(' ').skip(1)).arg("--help").output().unwrap().status.success()
+        );
+    }
 }
 
 #[test]

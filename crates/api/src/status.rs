@@ -80,7 +80,17 @@ pub struct Status {
     pub bytes_sent: u64,
     /// The rate that this node has found its uplink to carry, in Mbit/s.
     pub uplink_mbit_s: f64,
-    /// The size of the UDP socket's receive buffer, which `net.core.rmem_max` caps on Linux.
+    /// Why the node can use none of its gateways.
+    #[serde(default)]
+    pub gateway_error: Option<String>,
+    /// How many members' doors answer, while the node has no port of its own and some link needs a tunnel.
+    #[serde(default)]
+    pub doors_answering: Option<usize>,
+    /// The congestion control of the last TCP connection that the node dialled, such as `bbr`.
+    #[serde(default)]
+    pub tcp_congestion_control: Option<String>,
+    /// The size of the UDP socket's receive buffer, which `net.core.rmem_max` caps on Linux. It is 0 if
+    /// the node has no such socket.
     pub receive_buffer_bytes: u64,
     /// The size of its send buffer, which `net.core.wmem_max` caps.
     pub send_buffer_bytes: u64,
@@ -192,6 +202,16 @@ pub struct Peer {
     pub address: String,
     /// Whether the link is up. This node's own entry always is.
     pub up: bool,
+    /// How the link travels from this node, while it is up: `udp`, `gateway`, `tcp`, or `relay` and the
+    /// name of the member whose door it passes.
+    #[serde(default)]
+    pub path: Option<String>,
+    /// Why no tunnel opens at its door, while this node wants one.
+    #[serde(default)]
+    pub door_error: Option<String>,
+    /// The bytes a second that its tunnel lately carried, while data waited for it.
+    #[serde(default)]
+    pub tcp_bytes_per_s: Option<f64>,
     /// Its release, as it said when the link last came up.
     pub release: Option<String>,
     /// The link's round trip in milliseconds, while it is up.

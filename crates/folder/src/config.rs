@@ -1,5 +1,6 @@
 //! The configuration file, `node.toml`.
 
+use crate::network::{NetworkConfig, port_of};
 use ipnet::IpNet;
 use jiff::{Span, SpanRelativeTo};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,10 @@ use std::{
 pub struct Config {
     /// The UDP socket for peers. The address that they dial is on the bank's card.
     pub listen: SocketAddr,
+    /// The inside `host:port` of the bank's gateway, and of any spares. With one, the node opens no
+    /// socket for peers, and `listen` only says whether they are dialled over IPv6.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub gateways: Vec<String>,
     /// A TCP socket for the API, beside the Unix sockets. With port 0 the node picks one, and notes it
     /// in its folder.
     pub api: Option<SocketAddr>,
@@ -67,6 +72,9 @@ pub struct Config {
     /// it may end although a result or a handover is under way. Only the converter acts on it.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub may_interrupt: BTreeSet<String>,
+    /// How it uses TCP where UDP fails.
+    #[serde(skip_serializing_if = "NetworkConfig::is_default")]
+    pub network: NetworkConfig,
     /// Addresses to dial instead of those on the cards, by member's name.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub addresses: BTreeMap<String, String>,
@@ -129,6 +137,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             listen: ([0, 0, 0, 0], 7400).into(),
+            gateways: Vec::new(),
             api: None,
             plain: false,
             mbit_s: 1000,
@@ -144,6 +153,7 @@ impl Default for Config {
             disk_mib: None,
             hold: BTreeSet::new(),
             may_interrupt: BTreeSet::new(),
+            network: NetworkConfig::default(),
             addresses: BTreeMap::new(),
         }
     }
@@ -155,6 +165,12 @@ impl Config {
         if self.mbit_s == 0 {
             return Err("mbit_s must be at least 1");
         }
+        if self.gateways.iter().any(|gateway| port_of(gateway).is_none()) {
+            return Err(
+                "each of `gateways` must be a host and port, such as \"dmz.bank.internal:8443\"",
+            );
+        }
+        self.network.check(!self.gateways.is_empty())?;
         if self.compute_threads > 256 {
             return Err("compute_threads must be 0 to 256");
         }

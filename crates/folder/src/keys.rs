@@ -142,7 +142,7 @@ impl Folder {
     /// What `key_command` prints, if there is one.
     fn fetch_keys(&self) -> Result<Vec<Secrets>, Error> {
         let Some(command) = self.config()?.key_command else { return Ok(Vec::new()) };
-        secrets::check_author(&self.config_path())?;
+        secrets::check_author(&self.config_path(), "key_command")?;
         secrets::fetch_keys(&command, &self.path)
     }
 

@@ -26,6 +26,7 @@ pub mod config;
 mod error;
 pub mod files;
 mod keys;
+mod network;
 mod recovery;
 pub mod release;
 pub mod secrets;
@@ -34,6 +35,7 @@ mod settings;
 pub use config::Config;
 pub use error::Error;
 pub use keys::{read_key, write_key};
+pub use network::{NetworkConfig, port_of};
 pub use recovery::{RecoveryKey, RecoveryKeys, RecoverySecrets, advice_to_move};
 
 use crate::secrets::{GROUP, GROUP_WRITE, read_secret};

@@ -25,8 +25,8 @@ pub const GROUP_WRITE: u32 = 0o020;
 const OTHERS: u32 = 0o007;
 const OTHERS_WRITE: u32 = 0o002;
 
-/// How long `key_command` may take, and how much it may print.
-const COMMAND_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a command such as `key_command` may take, and how much it may print.
+pub(crate) const COMMAND_PATIENCE: Duration = Duration::from_secs(60);
 const COMMAND_BYTES: usize = 16 << 10;
 
 /// Takes these rights from a file's group, if this user owns the file and may change it. A
@@ -91,13 +91,15 @@ pub fn check_not_public(path: &Path) -> Result<(), Error> {
 }
 
 /// Refuses to run a command from a file that another user could have written.
-pub fn check_author(settings: &Path) -> Result<(), Error> {
+pub fn check_author(settings: &Path, setting: &str) -> Result<(), Error> {
     withdraw(settings, GROUP_WRITE);
     let file = fs::metadata(settings).map_err(|cause| Error::io(settings, cause))?;
     let is_ours = [0, geteuid().as_raw()].contains(&file.uid());
     if !is_ours || file.mode() & (GROUP_WRITE | OTHERS_WRITE) != 0 {
-        let cause = "another user can change it, so its key_command is not run. Run this as the \
-                     file's owner, or run chmod 600 on it";
+        let cause = format!(
+            "another user can change it, so its {setting} is not run. Run this as the file's owner, or \
+             run chmod 600 on it"
+        );
         return Err(Error::file(settings, cause));
     }
     Ok(())
@@ -118,7 +120,11 @@ pub fn fetch_keys(command: &str, folder: &Path) -> Result<Vec<Secrets>, Error> {
 }
 
 /// What a command prints. Its errors are dropped, since they may quote a secret.
-fn run(command: &str, folder: &Path, patience: Duration) -> Result<Zeroizing<Vec<u8>>, String> {
+pub(crate) fn run(
+    command: &str,
+    folder: &Path,
+    patience: Duration,
+) -> Result<Zeroizing<Vec<u8>>, String> {
     let mut shell = Command::new("/bin/sh");
     shell.args(["-c", command]).current_dir(folder);
     shell.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null());

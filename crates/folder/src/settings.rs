@@ -11,7 +11,12 @@ impl Folder {
         if !files::exists(&path)? {
             return Err(Error::file(&self.path, "it has no node.toml, so it is no bank's folder"));
         }
-        parse_config(&files::read_text(&path)?).map_err(|cause| Error::file(path, cause))
+        let parsed = parse_config(&files::read_text(&path)?);
+        let mut config = parsed.map_err(|cause| Error::file(&path, cause))?;
+        if config.network.proxy_credentials_command.is_some() {
+            config.network.source = path;
+        }
+        Ok(config)
     }
 
     /// Replaces the settings. A running node reads them at its next start.

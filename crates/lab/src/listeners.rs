@@ -70,7 +70,9 @@ fn stand_in(run: &Run, host: usize, night: usize) -> Option<Party> {
 fn shared_port(run: &Run, bank: Party) -> Option<u16> {
     let needs_one = |host| (0..run.nights).any(|night| stand_in(run, host, night).is_some());
     let is_shared = (0..run.hosts.names.len()).any(needs_one);
-    run.hosts.port_of(bank).filter(|_| is_shared)
+    // Where there are doors, they have the banks' own numbers.
+    let has_doors = run.scenario.banks.iter().any(|link| link.path != crate::scenario::Path::Udp);
+    run.hosts.port_of(if has_doors { run.committee().n + bank } else { bank }).filter(|_| is_shared)
 }
 
 /// Every host works out the same key. It is no secret, as none of the lab's books is.

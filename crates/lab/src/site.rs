@@ -118,9 +118,11 @@ impl Site {
                 clear_results(&results)?;
             }
             fs::write(&log, "").with_context(|| format!("cannot write {}", log.display()))?;
-            let _claim = Claim::new(1)?;
-            let filers = _claim.address();
-            let port = hosts.port_of(bank).unwrap_or(filers.port());
+            // A door takes the peers' port in TCP, so filers have the next.
+            let _claim = Claim::new(2)?;
+            let first = _claim.address();
+            let filers = (first.ip(), first.port() + 1).into();
+            let port = hosts.port_of(bank).unwrap_or(first.port());
             let home = folder.join("node");
             let backup = folder.join("backup");
             let listen = (hosts.listen, port).into();

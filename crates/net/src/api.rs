@@ -3,8 +3,9 @@
 use crate::Permit;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
-use std::{collections::BTreeSet, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fmt, io, net::SocketAddr, sync::Arc, time::Duration};
 use tidewater_base::{Digest, Identity, Party, PartySet, PublicKey, Roster};
+use zeroize::Zeroizing;
 
 /// The longest message, head and body together.
 pub const MAX_MESSAGE: usize = (1 << 20) + 4096;
@@ -49,6 +50,71 @@ pub struct Config {
     pub mbit_s: u32,
     /// The largest IP packet that every path carries, at least 1,280. `None` discovers it.
     pub mtu: Option<u16>,
+    /// What the bank's network lets the node do.
+    pub access: Access,
+}
+
+/// How a node reaches its peers, and is reached. The default is its own UDP port, and no door.
+#[derive(Clone, Debug, Default)]
+pub struct Access {
+    /// The node opens no UDP port, and tries no UDP but its gateway's.
+    pub no_udp: bool,
+    /// A TCP port at which members may open tunnels.
+    pub door: Option<SocketAddr>,
+    /// The proxy for every tunnel that the node dials.
+    pub proxy: Option<Proxy>,
+    /// The inside `host:port` of the bank's gateway, and of any spares. With one, the node opens no UDP port.
+    pub gateways: Vec<String>,
+}
+
+impl Access {
+    /// Whether links can use UDP, be it the gateway's.
+    pub(crate) fn has_udp(&self) -> bool {
+        !self.no_udp || !self.gateways.is_empty()
+    }
+}
+
+/// Gives `user:password`, or says why it cannot. It may block.
+pub type ProxyCredentials = Arc<dyn Fn() -> Result<Zeroizing<String>, String> + Send + Sync>;
+
+/// An HTTP proxy through which every tunnel is dialled.
+#[derive(Clone)]
+pub struct Proxy {
+    /// Its `host:port`.
+    pub address: String,
+    /// For Basic authentication.
+    pub credentials: Option<ProxyCredentials>,
+}
+
+impl fmt::Debug for Proxy {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Proxy").field("address", &self.address).finish_non_exhaustive()
+    }
+}
+
+/// What a port has found out about its ways over TCP.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct AccessStatus {
+    /// Why no gateway can be used.
+    pub gateway_error: Option<String>,
+    /// How many members' doors answer, while this node depends on them to be called.
+    pub doors: Option<usize>,
+    /// The congestion control that the last tunnel got which this node dialled.
+    pub congestion_control: Option<String>,
+}
+
+/// The address on the card of a member that only dials out.
+pub const NO_ADDRESS: &str = "none";
+
+/// A node to dial.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Member {
+    /// Its bank's name.
+    pub name: String,
+    /// Its `host:port`, for both UDP and TCP.
+    pub address: String,
+    /// The key that it is known by.
+    pub link_key: PublicKey,
 }
 
 /// A node's place in one roster.
@@ -79,10 +145,8 @@ impl Membership {
 pub struct StandIn {
     /// That member.
     pub party: Party,
-    /// The key that it proves.
-    pub link_key: PublicKey,
-    /// Its `host:port`.
-    pub address: String,
+    /// The node that stands in.
+    pub member: Member,
 }
 
 /// What a port tells those who ask.
@@ -99,8 +163,11 @@ pub struct NoticeBoard {
 pub(crate) struct Question {
     pub address: SocketAddr,
     pub roster: Digest,
-    pub reply: Box<dyn Fn(Bytes) + Send>,
+    pub reply: Reply,
 }
+
+/// Takes a notice's bytes.
+pub(crate) type Reply = Arc<dyn Fn(Bytes) + Send + Sync>;
 
 /// Why the network did not start.
 #[derive(Debug, thiserror::Error)]
@@ -111,6 +178,9 @@ pub enum StartError {
     /// The socket could not be opened.
     #[error("cannot listen on UDP {0}: {1}")]
     Listen(SocketAddr, io::Error),
+    /// A door's socket could not be opened.
+    #[error("cannot listen on TCP {0}: {1}")]
+    Door(SocketAddr, io::Error),
     /// The system refused a thread or a file descriptor.
     #[error("cannot start the network: {0}")]
     System(#[from] io::Error),
@@ -136,11 +206,41 @@ pub enum Event {
     },
 }
 
+/// How a link's packets travel from this node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Path {
+    /// As UDP.
+    Udp,
+    /// Over TCP to the bank's own gateway, and from there as UDP.
+    Gateway,
+    /// In a tunnel from one of the two to the other's door.
+    Tcp,
+    /// In a tunnel through this member's door.
+    Relay(String),
+}
+
+impl fmt::Display for Path {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Udp => formatter.write_str("udp"),
+            Self::Gateway => formatter.write_str("gateway"),
+            Self::Tcp => formatter.write_str("tcp"),
+            Self::Relay(name) => write!(formatter, "relay {name}"),
+        }
+    }
+}
+
 /// The state of the link to one party.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct PeerStatus {
     /// Whether messages flow. A node has no link to itself.
     pub up: bool,
+    /// How they travel, while the link is up.
+    pub path: Option<Path>,
+    /// Why no tunnel opens at the peer's door, while one is wanted.
+    pub door_error: Option<String>,
+    /// The bytes a second that a tunnel lately carried while data waited for it.
+    pub tunnel_rate: Option<f64>,
     /// The smoothed round trip, while the link is up.
     pub rtt: Option<Duration>,
     /// How long ago any packet last came from the peer, while the link is up. An idle link has
@@ -177,6 +277,9 @@ pub enum LinkError {
     /// Nothing answers.
     #[error("it does not answer: the node is down, or UDP is blocked on the way")]
     Unreachable,
+    /// There is no UDP to try, and no tunnel opens for this reason.
+    #[error("{0}")]
+    NoTunnel(String),
     /// Another node answers at its address.
     #[error("the node at its address does not hold its link key")]
     WrongKey,
@@ -194,7 +297,7 @@ pub enum LinkError {
     Closed(String),
 }
 
-/// A socket's buffer sizes in bytes, as the kernel reports them.
+/// A socket's buffer sizes in bytes, as the kernel reports them. They are 0 if there is no UDP socket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SocketBuffers {
     /// Capped by `net.core.rmem_max` on Linux.

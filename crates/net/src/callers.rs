@@ -7,6 +7,7 @@
 //! Once four handshakes for each member are under way, a caller must prove its address, and each
 //! address gets four. Beyond sixteen for each member, only the members' own addresses are answered.
 
+use crate::udp::is_made_up;
 use std::{
     collections::HashMap,
     net::{IpAddr, Ipv6Addr},
@@ -58,7 +59,7 @@ impl Callers {
     /// Answers a call, and counts it if it is accepted.
     pub fn answer(&mut self, ip: IpAddr, proven: bool) -> CallAnswer {
         if self.open >= BUSY * self.members {
-            let members = self.known.get(&holder(ip)).copied().unwrap_or(0);
+            let members = self.known.get(&holder(ip)).copied().unwrap_or(is_made_up(ip).into());
             let calls = self.proven.get(&holder(ip)).copied().unwrap_or(0);
             // Members may share an address, and a stranger's counts as one member's.
             let has_had_its_share = calls >= PER_ADDRESS * members.max(1);
@@ -81,9 +82,10 @@ impl Callers {
     }
 }
 
-/// One host commonly has a whole /64 of IPv6 addresses.
-fn holder(ip: IpAddr) -> IpAddr {
+/// One host commonly has a whole /64 of IPv6 addresses. A made-up address is one member's.
+pub(crate) fn holder(ip: IpAddr) -> IpAddr {
     match ip.to_canonical() {
+        ip if is_made_up(ip) => ip,
         IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
         ip => ip,
     }

@@ -2,8 +2,8 @@
 
 use crate::{
     Config, Lane,
+    api::{Member, Question, Reply},
     callers::{CallAnswer, Callers},
-    impairment::Impairment,
     link::{Link, Wire},
     mesh::Mesh,
     notices::Notices,
@@ -11,22 +11,27 @@ use crate::{
     parity::{Frame, whole_packets},
     rest::Rest,
     scheduler::{self, Scheduler},
+    settings::TUNNEL_AFTER,
     shared::{MeshCommand, MeshId, PortState},
     socket::Socket,
     switchboard::Switchboard,
-    udp::{ReceiveBuffer, Route, Udp},
+    tunnel::Directory,
+    twin::RunId,
+    udp::{ReceiveBuffer, Route, is_made_up},
 };
 use bytes::BytesMut;
+use ed25519_dalek::SigningKey;
 use mio::{Events, Poll};
 use quinn_proto::{DatagramEvent, Incoming as Call, Transmit};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     mem,
     ops::ControlFlow,
     sync::{Arc, atomic::Ordering},
     thread,
     time::{Duration, Instant},
 };
+use tidewater_base::{Digest, PublicKey};
 
 /// How often peers are dialled and their figures refreshed.
 const TICK: Duration = Duration::from_millis(250);
@@ -38,6 +43,9 @@ const MAX_RECEIVING: Duration = Duration::from_millis(10);
 const FULL_FRAME: usize = 1200;
 /// How long farewells may wait in the imitated network.
 const LINGER: Duration = Duration::from_secs(1);
+
+/// The node stays parked at doors for this long after a link last needed a tunnel.
+const PARKING: Duration = Duration::from_secs(60);
 
 /// Where a driver reads the time.
 #[derive(Clone, Copy, PartialEq)]
@@ -70,20 +78,24 @@ pub(crate) struct Driver {
     next_tick: Instant,
     next_review: Instant,
     rest: Rest,
+    opened: Instant,
+    /// The key of the posted notices, and those that may ask for them.
+    posted: Option<(SigningKey, BTreeSet<PublicKey>)>,
+    /// When a link last needed a tunnel, if one lately did.
+    needed_tunnels: Option<Instant>,
 }
 
 impl Driver {
     pub fn new(
         config: Config,
-        impairment: Option<Impairment>,
-        udp: Udp,
+        socket: Socket,
+        run: RunId,
         shared: Arc<PortState>,
         now: Instant,
     ) -> Self {
         let budget = bytes_per_second(config.mbit_s);
-        let socket = Socket::new(udp, impairment, now);
         Self {
-            board: Switchboard::new(Wire::new(socket, Pacer::new(now, budget))),
+            board: Switchboard::new(Wire::new(socket, Pacer::new(now, budget)), run),
             meshes: BTreeMap::new(),
             callers: Callers::default(),
             notices: Notices::default(),
@@ -94,6 +106,9 @@ impl Driver {
             next_tick: now,
             next_review: now,
             rest: Rest::default(),
+            opened: now,
+            posted: None,
+            needed_tunnels: None,
         }
     }
 
@@ -118,9 +133,27 @@ impl Driver {
     pub fn step(&mut self, clock: Clock, inbox: &mut ReceiveBuffer) -> (Instant, Option<Instant>) {
         self.board.wire.socket.advance(clock.now());
         let until = clock.now() + MAX_RECEIVING;
-        while self.board.wire.socket.udp.is_readable() && clock.now() < until {
+        while self.is_readable() && clock.now() < until {
             self.board.wire.socket.udp.receive(inbox);
-            self.dispatch(clock, inbox);
+            let now = clock.now();
+            // Only a tunnel may speak from a made-up address.
+            for (route, datagrams) in
+                inbox.bursts(now).filter(|(route, _)| !is_made_up(route.remote.ip()))
+            {
+                self.dispatch(clock, now, route, datagrams);
+            }
+            let deliveries = self.board.wire.socket.tunnels.take();
+            for run in deliveries.chunk_by(|one, next| one.remote == next.remote) {
+                let datagrams = run.iter().flat_map(|delivery| {
+                    delivery.bytes.chunks(delivery.segment).map(|datagram| (delivery.at, datagram))
+                });
+                self.dispatch(
+                    clock,
+                    clock.now(),
+                    Route { remote: run[0].remote, local: None },
+                    datagrams,
+                );
+            }
         }
         let now = clock.now();
         self.board.wire.socket.advance(now);
@@ -129,40 +162,50 @@ impl Driver {
             return (now, None);
         }
         let wake = self.turn(clock, now);
-        (now, Some(if self.board.wire.socket.udp.is_readable() { now } else { wake }))
+        (now, Some(if self.is_readable() { now } else { wake }))
+    }
+
+    fn is_readable(&self) -> bool {
+        self.board.wire.socket.udp.is_readable() || self.board.wire.socket.tunnels.has_deliveries()
     }
 
     /// Takes packets through the parity layer to their connections.
-    fn dispatch(&mut self, clock: Clock, inbox: &ReceiveBuffer) {
-        let now = clock.now();
+    fn dispatch<'a>(
+        &mut self,
+        clock: Clock,
+        now: Instant,
+        route: Route,
+        datagrams: impl Iterator<Item = (Instant, &'a [u8])>,
+    ) {
         let mut packets = Vec::new();
-        for (route, datagrams) in inbox.bursts(now) {
-            // A burst is nearly always one link's.
-            let mut known = None;
-            for (at, datagram) in datagrams {
-                let at = if clock == Clock::Real { at } else { now };
-                let Some(at) = self.board.wire.socket.admit(datagram.len(), at) else { continue };
-                self.board.wire.intake.count(now, datagram.len());
-                if datagram.len() >= FULL_FRAME {
-                    self.rest.stir(now);
-                }
-                let Some((frame, shard)) = Frame::parse(datagram) else {
-                    packets.push(datagram.into());
-                    continue;
-                };
-                if known.as_ref().is_none_or(|(tag, _)| *tag != frame.tag) {
-                    let chosen = self.board.chosen.get(&(route.remote, frame.tag));
-                    known = Some((frame.tag, chosen.and_then(|&id| self.board.links.get_mut(id))));
-                }
-                match &mut known {
-                    Some((_, Some(link))) => link.receive(now, at, frame, shard, &mut packets),
-                    // QUIC answers these with a reset.
-                    _ if frame.is_plain() => packets.extend(whole_packets(shard)),
-                    _ => {}
-                }
+        // A burst is nearly always one link's.
+        let mut known = None;
+        for (at, datagram) in datagrams {
+            let at = if clock == Clock::Real { at } else { now };
+            let Some(at) = self.board.wire.socket.admit(datagram.len(), at) else { continue };
+            self.board.wire.intake.count(now, datagram.len());
+            if datagram.len() >= FULL_FRAME {
+                self.rest.stir(now);
             }
-            self.hand_over(now, route, &mut packets);
+            let Some((frame, shard)) = Frame::parse(datagram) else {
+                packets.push(datagram.into());
+                continue;
+            };
+            if known.as_ref().is_none_or(|(tag, _)| *tag != frame.tag) {
+                let chosen = self.board.chosen.get(&(route.remote, frame.tag));
+                known = Some((frame.tag, chosen.and_then(|&id| self.board.links.get_mut(id))));
+            }
+            match &mut known {
+                Some((_, Some(link))) if link.stage.is_chosen() => {
+                    link.receive(now, at, frame, shard, &mut packets)
+                }
+                // QUIC answers these with a reset.
+                _ if frame.is_plain() => packets.extend(whole_packets(shard)),
+                Some((_, Some(link))) => link.hear_trial(),
+                _ => {}
+            }
         }
+        self.hand_over(now, route, &mut packets);
     }
 
     /// Lets go the packets that have waited long enough for a missing one.
@@ -250,8 +293,16 @@ impl Driver {
         let commands = mem::take(&mut queue.commands);
         let close = queue.close;
         let (board, questions) = (queue.board.take(), mem::take(&mut queue.questions));
+        let tunnelled_questions = mem::take(&mut queue.tunnelled_questions);
         drop(queue);
-        board.into_iter().for_each(|board| self.notices.post(board));
+        if let Some(board) = board {
+            self.posted = Some((board.link_key.clone(), board.readers.clone()));
+            self.notices.post(board);
+            self.publish();
+        }
+        for (member, roster, reply) in tunnelled_questions {
+            self.ask_through_tunnel(now, &member, roster, reply);
+        }
         for question in questions {
             self.notices.ask(now, question, &mut self.board);
             self.notices_due = Some(now);
@@ -282,14 +333,43 @@ impl Driver {
                     );
                     self.review(now);
                 }
-                (MeshCommand::StandIns(all), Some(mesh)) => mesh.set_stand_ins(&all),
-                (MeshCommand::Retire, Some(mesh)) => {
-                    mesh.retire(now, "the roster is retired", board)
+                (MeshCommand::StandIns(all), Some(mesh)) => {
+                    mesh.set_stand_ins(all);
+                    self.publish();
                 }
-                (MeshCommand::Leave, Some(_)) => self.leave(now, |mesh| mesh.id == id),
+                (MeshCommand::Retire, Some(mesh)) => {
+                    mesh.retire(now, "the roster is retired", board);
+                    self.publish();
+                }
+                (MeshCommand::Leave, Some(_)) => {
+                    self.leave(now, |mesh| mesh.id == id);
+                    self.publish();
+                }
             }
         }
         if close { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    /// Asks for a notice over TCP, unless UDP is still to have its chance.
+    fn ask_through_tunnel(&self, now: Instant, member: &Member, roster: Digest, reply: Reply) {
+        let Some((secret, _)) = &self.posted else { return };
+        if !self.config.access.has_udp() || now - self.opened >= TUNNEL_AFTER {
+            let (own, shared) = (PublicKey(secret.verifying_key().to_bytes()), self.shared.clone());
+            let ask = move |address| shared.ask(Question { address, roster, reply });
+            self.board.wire.socket.tunnels.reach(own, member, ask);
+        }
+    }
+
+    /// Tells the tunnels who this node is, and whom it knows.
+    fn publish(&self) {
+        let needs_tunnels = self.needed_tunnels.is_some();
+        let mut directory = Directory { needs_tunnels, ..Directory::default() };
+        self.meshes.values().rev().for_each(|mesh| mesh.enter(&mut directory));
+        if let Some((secret, readers)) = &self.posted {
+            directory.add_secret(secret);
+            directory.former.extend(readers);
+        }
+        self.board.wire.socket.tunnels.publish(directory);
     }
 
     fn join(&mut self, now: Instant, mesh: Mesh) {
@@ -297,6 +377,7 @@ impl Driver {
         self.board.endpoint.set_server_config(Some(mesh.server.clone()));
         self.meshes.insert(mesh.id, mesh);
         self.next_tick = now;
+        self.publish();
     }
 
     fn leave(&mut self, now: Instant, which: impl Fn(&Mesh) -> bool) {
@@ -324,9 +405,17 @@ impl Driver {
     fn tick(&mut self, now: Instant) {
         self.next_tick = now + TICK;
         self.review(now);
+        let was_needed = self.needed_tunnels.is_some();
+        self.needed_tunnels.take_if(|needed| now - *needed > PARKING);
         for mesh in self.meshes.values_mut() {
             mesh.tick(now, &mut self.board);
+            if mesh.tend_paths(now, &mut self.board) {
+                self.needed_tunnels = Some(now);
+            }
             scheduler::rank(now, mesh.id, mesh.me, mesh.committee(), &mut self.board.links);
+        }
+        if self.needed_tunnels.is_some() != was_needed {
+            self.publish();
         }
         let links = || self.board.links.iter().map(|(_, link)| link);
         let nearest = links().filter(|link| link.is_up()).map(|link| link.least_rtt()).min();
@@ -372,5 +461,6 @@ impl Driver {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             self.board.wire.socket.advance(Instant::now());
         }
+        self.board.wire.socket.tunnels.close();
     }
 }

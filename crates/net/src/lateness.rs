@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-const LATE: Duration = Duration::from_millis(12);
+pub(crate) const LATE: Duration = Duration::from_millis(12);
 const REMEMBERED: usize = 64;
 
 /// Spans of the times at which such packets were made.
@@ -33,6 +33,13 @@ impl Lateness {
             }
         }
         self.left = Some(now);
+    }
+
+    /// Notes that the packets made from one time to another were late. A span that starts alike is replaced.
+    pub fn note_span(&mut self, from: Instant, to: Instant) {
+        self.spans.pop_front_if(|(start, _)| *start == from);
+        self.spans.truncate(REMEMBERED - 1);
+        self.spans.push_front((from, to));
     }
 
     pub fn covers(&self, made: Instant) -> bool {

@@ -10,6 +10,8 @@
 //! packets that repair losses before QUIC notices them; and the imitation of a bad network, which tests
 //! turn on through the feature `impairment`.
 //!
+//! Where a bank's network passes no UDP, the same packets travel over TCP: see the module `tunnel`.
+//!
 //! # Bounds for each peer
 //!
 //! | | Bound for each peer |
@@ -39,7 +41,7 @@
 //! - If t+1 peers have narrow downlinks, the node takes that for its own uplink.
 //! - In the urgent lanes, nodes pick the same receivers first. A downlink much narrower than its
 //!   peers' uplinks will lose packets until their links to it have slowed down.
-//! - One thread does all of a node's network work.
+//! - One thread does all of a node's network work, and one more serves its tunnels.
 
 mod api;
 mod batching;
@@ -71,12 +73,14 @@ mod shared;
 mod socket;
 mod switchboard;
 mod tls;
+mod tunnel;
 mod twin;
 mod udp;
 
 pub use api::{
-    Config, Event, Lane, LinkError, MAX_MESSAGE, Membership, NoticeBoard, PeerStatus,
-    SocketBuffers, StandIn, StartError,
+    Access, AccessStatus, Config, Event, Lane, LinkError, MAX_MESSAGE, Member, Membership,
+    NO_ADDRESS, NoticeBoard, Path, PeerStatus, Proxy, ProxyCredentials, SocketBuffers, StandIn,
+    StartError,
 };
 pub use ed25519_dalek::SigningKey;
 #[cfg(feature = "impairment")]
@@ -87,3 +91,4 @@ pub use lockstep::Lockstep;
 pub use meter::Permit;
 pub use network::{Network, Port};
 pub use tls::seed_tls;
+pub use tunnel::{Gateway, GatewayConfig};

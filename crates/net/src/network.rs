@@ -2,13 +2,16 @@
 
 use crate::{
     Config, Event, Lane, MAX_MESSAGE, Membership, PeerStatus, SocketBuffers, StartError,
-    api::{NoticeBoard, Question},
+    api::{AccessStatus, Member, NO_ADDRESS, NoticeBoard, Question, Reply},
     driver::Driver,
     impairment::Impairment,
     outgoing::QueuedMessage,
     pacer::{bytes_per_second, mbit_s},
     settings::MIN_MTU,
     shared::{JoinRequest, MeshCommand, MeshId, PeerGauges, PortState},
+    socket::Socket,
+    tunnel::Tunnels,
+    twin::RunId,
     udp::Udp,
 };
 use bytes::Bytes;
@@ -37,6 +40,8 @@ struct OpenPort {
     shared: Arc<PortState>,
     buffers: SocketBuffers,
     ipv6: bool,
+    has_udp: bool,
+    tunnels: Arc<Tunnels>,
     joinings: AtomicU64,
     /// Its sender is dropped once the socket is closed.
     running: watch::Receiver<()>,
@@ -88,15 +93,31 @@ impl Port {
             return Err(StartError::Config("the MTU must be at least 1280"));
         }
         let poll = Poll::new()?;
-        let udp = Udp::bind(config.listen, config.members.saturating_sub(1), poll.registry())
-            .map_err(|error| StartError::Listen(config.listen, error))?;
+        let udp = match config.access.no_udp || !config.access.gateways.is_empty() {
+            true => Udp::default(),
+            false => Udp::bind(config.listen, config.members.saturating_sub(1), poll.registry())
+                .map_err(|error| StartError::Listen(config.listen, error))?,
+        };
         let buffers = udp.buffers()?;
         let waker = Waker::new(poll.registry(), WAKER)?;
         let shared = Arc::new(PortState::new(waker, bytes_per_second(config.mbit_s)));
         let ipv6 = config.listen.is_ipv6();
-        let driver = Driver::new(config, impairment, udp, shared.clone(), now);
+        let has_udp = config.access.has_udp();
+        let (run, woken) = (RunId::new(), shared.clone());
+        let tunnels =
+            Arc::new(Tunnels::open(&config, run.0, Arc::new(move || woken.wake_for_packets()))?);
+        let socket = Socket::new(udp, tunnels.clone(), impairment, now);
+        let driver = Driver::new(config, socket, run, shared.clone(), now);
         let (alive, running) = watch::channel(());
-        let open = OpenPort { shared, buffers, ipv6, joinings: AtomicU64::new(0), running };
+        let open = OpenPort {
+            shared,
+            buffers,
+            ipv6,
+            has_udp,
+            tunnels,
+            joinings: AtomicU64::new(0),
+            running,
+        };
         Ok((Self(Arc::new(open)), Unstarted { driver, poll, alive }))
     }
 
@@ -126,10 +147,21 @@ impl Port {
         self.0.shared.wake();
     }
 
-    /// Asks the node at this `host:port` for its notice since a roster, with the key of the posted board.
+    /// Asks a member for its notice since a roster, with the key of the posted board.
     /// If one comes, `reply` gets its untrusted bytes on the network's thread.
-    pub fn ask(&self, address: String, roster: Digest, reply: impl Fn(Bytes) + Send + 'static) {
+    pub fn ask(
+        &self,
+        member: Member,
+        roster: Digest,
+        reply: impl Fn(Bytes) + Send + Sync + 'static,
+    ) {
         let (shared, ipv6) = (self.0.shared.clone(), self.0.ipv6);
+        let (address, reply): (_, Reply) = (member.address.clone(), Arc::new(reply));
+        shared.queue.lock().tunnelled_questions.push((member, roster, reply.clone()));
+        shared.wake();
+        if !self.0.has_udp || address == NO_ADDRESS {
+            return;
+        }
         let usable = move |address| match address {
             SocketAddr::V4(v4) if ipv6 => Some((v4.ip().to_ipv6_mapped(), v4.port()).into()),
             address => Some(address).filter(|it| it.is_ipv6() == ipv6),
@@ -138,11 +170,14 @@ impl Port {
         drop(thread::Builder::new().name("resolver".into()).spawn(move || {
             let found = address.to_socket_addrs().into_iter().flatten().filter_map(usable);
             if let Some(address) = found.choose(&mut rand::rng()) {
-                let question = Question { address, roster, reply: Box::new(reply) };
-                shared.queue.lock().questions.push(question);
-                shared.wake();
+                shared.ask(Question { address, roster, reply });
             }
         }));
+    }
+
+    /// What the port has found out about its ways over TCP.
+    pub fn access(&self) -> AccessStatus {
+        self.0.tunnels.status()
     }
 
     /// Says goodbye to every peer of every roster, drops what is queued, and returns once the port

@@ -6,7 +6,7 @@
 //! the caller takes it from any key: the member may have rotated its own meanwhile.
 
 use crate::{
-    api::{NoticeBoard, Question},
+    api::{NoticeBoard, Question, Reply},
     switchboard::Switchboard,
     tls::{Credentials, peer_key},
 };
@@ -51,7 +51,7 @@ struct Exchange {
     /// What is left to send, once that is known.
     unsent: Option<Bytes>,
     /// The caller has one.
-    reply: Option<Box<dyn Fn(Bytes) + Send>>,
+    reply: Option<Reply>,
     is_proven: bool,
 }
 
@@ -93,6 +93,7 @@ impl Notices {
     /// Up to half of the questions go to refused callers instead. So strangers draw no more packets than were due anyway.
     pub fn ask(&mut self, now: Instant, mut question: Question, board: &mut Switchboard) {
         let Some(posted) = &self.posted else { return };
+        board.wire.socket.tunnels.list(question.address);
         if rand::random() {
             let caller = std::mem::take(&mut self.refused).into_iter().choose(&mut rand::rng());
             question.address = caller.unwrap_or(question.address);

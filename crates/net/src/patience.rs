@@ -26,6 +26,9 @@ impl Patience {
         Self(dials.max(1).ilog2() as u8)
     }
 
+    /// That of a connection in a tunnel, where TCP may take seconds to resend a segment.
+    pub const TUNNELLED: Self = Self(1);
+
     /// Whether to give up a connection of this age, which has been silent for so long.
     pub fn is_over(self, age: Duration, silence: Duration) -> bool {
         let factor = 2u32.saturating_pow(self.0.into());

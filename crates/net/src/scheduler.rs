@@ -247,7 +247,7 @@ impl Scheduler {
                         self.sounding.transferred(bytes);
                     }
                     self.note_served(turn, place);
-                    if link.wants(turn) {
+                    if link.wants(turn) && link.has_room(turn) {
                         turns.push(Reverse((self.place(now, turn, link), id)));
                     }
                     continue;
@@ -287,7 +287,7 @@ impl Scheduler {
         turn: Turn,
         links: &mut Links,
     ) -> BinaryHeap<Reverse<(QueuePlace, usize)>> {
-        let wanting = links.find_busy(|link| link.wants(turn));
+        let wanting = links.find_busy(|link| link.wants(turn) && link.has_room(turn));
         if let Turn::Lane(lane) = turn
             && wanting.is_empty()
         {

@@ -24,6 +24,8 @@ const DATAGRAMS: usize = 4096;
 
 /// Silence after which a peer is down. A pause of 3 s just before a keep-alive stays below it.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long UDP has to bring a link up, before a tunnel is tried too.
+pub(crate) const TUNNEL_AFTER: Duration = Duration::from_secs(3);
 const KEEP_ALIVE: Duration = Duration::from_millis(1500);
 
 pub(crate) fn endpoint() -> Arc<EndpointConfig> {

@@ -2,7 +2,7 @@
 
 use crate::{
     Event, Lane, Membership, PeerStatus,
-    api::{NoticeBoard, Question},
+    api::{Member, NoticeBoard, Question, Reply},
     layout::StreamLayout,
     meter::Meter,
     outgoing::QueuedMessage,
@@ -16,7 +16,7 @@ use std::{
     thread::Thread,
     time::Instant,
 };
-use tidewater_base::Party;
+use tidewater_base::{Digest, Party};
 use tokio::sync::watch;
 
 /// Names one joining of a roster. It is never used again.
@@ -52,6 +52,8 @@ pub(crate) struct PeerGauges {
     pub heard: Mutex<Instant>,
     /// When the peer last said that another node has our key.
     pub twin_seen: Mutex<Option<Instant>>,
+    /// Why no tunnel opens at its door, while one is wanted.
+    pub door_error: Mutex<Option<String>>,
     pub queued: [Arc<Meter>; Lane::ALL.len()],
     pub unhandled: [Arc<Meter>; Lane::ALL.len()],
 }
@@ -63,6 +65,7 @@ impl PeerGauges {
             status.silent = now - *self.heard.lock();
         }
         status.sees_twin = self.twin_seen.lock().is_some_and(|at| now - at < crate::twin::MEMORY);
+        status.door_error = self.door_error.lock().clone();
         status
     }
 
@@ -76,6 +79,8 @@ pub(crate) struct CommandQueue {
     pub commands: Vec<(MeshId, MeshCommand)>,
     pub board: Option<NoticeBoard>,
     pub questions: Vec<Question>,
+    /// Questions that are to go through tunnels, each with its roster.
+    pub tunnelled_questions: Vec<(Member, Digest, Reply)>,
     pub close: bool,
 }
 
@@ -109,6 +114,7 @@ impl PortState {
             status: Mutex::default(),
             heard: Mutex::new(Instant::now()),
             twin_seen: Mutex::default(),
+            door_error: Mutex::default(),
             queued: Lane::ALL.map(|_| meter(usize::MAX)),
             unhandled: Lane::ALL.map(|lane| meter(StreamLayout::new(n).allowance(lane))),
         };
@@ -127,14 +133,24 @@ impl PortState {
         }
     }
 
+    pub fn ask(&self, question: Question) {
+        self.queue.lock().questions.push(question);
+        self.wake();
+    }
+
     pub fn close(&self) {
         self.queue.lock().close = true;
         self.wake();
     }
 
-    pub fn wake(&self) {
+    /// Wakes the thread as a packet on its socket would, which ends no nap.
+    pub fn wake_for_packets(&self) {
         // A failed wake-up only delays the driver until its next tick.
         let _ = self.waker.wake();
+    }
+
+    pub fn wake(&self) {
+        self.wake_for_packets();
         if let Some(thread) = self.thread.get() {
             thread.unpark();
         }

@@ -5,10 +5,10 @@ use crate::{
     impairment::{Imitation, Impairment},
     lateness::Lateness,
     pacer::PACKET_OVERHEAD,
-    udp::{Route, Udp},
+    tunnel::Tunnels,
+    udp::{Route, Sender, Udp, is_made_up},
 };
-use quinn_udp::Transmit;
-use std::{collections::BTreeMap, mem, time::Instant};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Instant};
 
 /// The kernel refuses a longer send, however it is segmented.
 pub(crate) const MAX_BATCH: usize = 65_507;
@@ -24,6 +24,8 @@ struct PacketBatch {
 
 pub(crate) struct Socket {
     pub udp: Udp,
+    sender: Option<Sender>,
+    pub tunnels: Arc<Tunnels>,
     batching: Batching,
     imitation: Option<Imitation>,
     open: Option<PacketBatch>,
@@ -39,10 +41,17 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub fn new(udp: Udp, impairment: Option<Impairment>, now: Instant) -> Self {
+    pub fn new(
+        udp: Udp,
+        tunnels: Arc<Tunnels>,
+        impairment: Option<Impairment>,
+        now: Instant,
+    ) -> Self {
         Self {
             batching: Batching::new(udp.max_segments()),
+            sender: udp.sender(),
             udp,
+            tunnels,
             imitation: impairment.map(|handle| Imitation::new(handle, now)),
             open: None,
             delayed: BTreeMap::new(),
@@ -69,7 +78,7 @@ impl Socket {
         while let Some(entry) = self.delayed.first_entry().filter(|entry| entry.key().0 <= now) {
             let ((due, _), batch) = entry.remove_entry();
             self.lateness.note(batch.made, due, now);
-            self.transmit(batch);
+            self.transmit(batch, due);
         }
     }
 
@@ -113,7 +122,7 @@ impl Socket {
     pub fn flush(&mut self) {
         let Some(mut batch) = self.open.take() else { return };
         match self.imitation.as_mut().map(Imitation::arrival).filter(|&due| due > self.now) {
-            None => self.transmit(batch),
+            None => self.transmit(batch, self.now),
             Some(due) => {
                 if batch.bytes.len() < MAX_BATCH / 2 {
                     let snug = batch.bytes.clone();
@@ -125,22 +134,16 @@ impl Socket {
         }
     }
 
-    fn transmit(&mut self, batch: PacketBatch) {
-        let send = |contents: &[u8]| {
-            self.udp.send(&Transmit {
-                destination: batch.route.remote,
-                ecn: None,
-                contents,
-                segment_size: Some(batch.segment),
-                src_ip: batch.route.local,
-            })
-        };
-        // A full buffer or a missing route is a loss like any other, and is repaired the same way.
-        let sent = self.batching.send(self.now, &batch.bytes, batch.segment, send);
-        if let Err(error) = sent {
-            tracing::trace!(%error, to = %batch.route.remote, "the kernel refused a packet");
+    fn transmit(&mut self, batch: PacketBatch, due: Instant) {
+        let PacketBatch { route, made, segment, bytes } = batch;
+        if is_made_up(route.remote.ip()) {
+            self.tunnels.pipe_at(route.remote).inspect(|pipe| pipe.send(&bytes, segment));
+        } else if let Some(sender) = &self.sender {
+            sender.send_batch(self.now, &mut self.batching, route, &bytes, segment);
+        } else {
+            self.tunnels.send_by_gateway(route.remote, &bytes, segment, [made, due]);
         }
-        self.recycle(batch.bytes);
+        self.recycle(bytes);
     }
 
     fn recycle(&mut self, mut bytes: Vec<u8>) {

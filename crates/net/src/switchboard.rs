@@ -16,7 +16,7 @@ use std::{collections::HashMap, net::SocketAddr, time::Instant};
 pub(crate) struct Switchboard {
     pub endpoint: Endpoint,
     pub links: Links,
-    /// The chosen connections, by the peer's address and the tag on their frames.
+    /// The authenticated connections, by the peer's address and the tag on their frames.
     pub chosen: HashMap<(SocketAddr, u32), usize>,
     pub wire: Wire,
     /// Where the endpoint builds a packet that belongs to no connection.
@@ -25,14 +25,14 @@ pub(crate) struct Switchboard {
 }
 
 impl Switchboard {
-    pub fn new(wire: Wire) -> Self {
+    pub fn new(wire: Wire, run: RunId) -> Self {
         Self {
             endpoint: Endpoint::new(settings::endpoint(), None, true, None),
             links: Links::default(),
             chosen: HashMap::new(),
             wire,
             reply: Vec::new(),
-            run: RunId::new(),
+            run,
         }
     }
 

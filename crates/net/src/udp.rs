@@ -9,7 +9,7 @@
 //! peer that does not acknowledge is probed four times a second, so anything that did not fit is
 //! resent within about two round trips of its return.
 
-use crate::SocketBuffers;
+use crate::{SocketBuffers, batching::Batching};
 use mio::{Interest, Registry, Token, net::UdpSocket};
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Type};
@@ -18,6 +18,7 @@ use std::{
     io::{self, IoSliceMut},
     iter,
     net::{IpAddr, SocketAddr},
+    sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -25,7 +26,16 @@ use std::{
 const WANTED_BUFFER: usize = 32 << 20;
 const MAX_SOCKETS: usize = 48;
 const PEERS_PER_SOCKET: usize = 2;
+/// As many packets as Linux sends at once, which a gateway can then pass on whole.
+const BATCH_WITHOUT_SOCKET: usize = 64;
 const RECEIVE_SLOT: usize = 1 << 16;
+
+/// The first half of the addresses that stand for tunnels. No network carries `100::/64` (RFC 6666).
+pub(crate) const MADE_UP: u128 = 0x100 << 112;
+
+pub(crate) fn is_made_up(ip: IpAddr) -> bool {
+    matches!(ip, IpAddr::V6(ip) if ip.to_bits() >> 64 == MADE_UP >> 64)
+}
 
 /// What UDP and the IP version of this address take of each packet.
 pub(crate) fn headers(ip: IpAddr) -> usize {
@@ -75,9 +85,41 @@ fn ask_for_buffer(set_size: impl Fn(usize) -> io::Result<()>) {
     }
 }
 
+/// Sends from a port, on any thread.
+pub(crate) struct Sender(Arc<BoundSocket>);
+
+impl Sender {
+    /// Sends packets of `segment` bytes each, but for the last, in one system call if it can.
+    pub fn send_batch(
+        &self,
+        now: Instant,
+        batching: &mut Batching,
+        route: Route,
+        bytes: &[u8],
+        segment: usize,
+    ) {
+        let send = |contents: &[u8]| {
+            let transmit = Transmit {
+                destination: route.remote,
+                ecn: None,
+                contents,
+                segment_size: Some(segment),
+                src_ip: route.local,
+            };
+            self.0.state.try_send((&self.0.udp).into(), &transmit)
+        };
+        // A full buffer or a missing route is a loss like any other, and is repaired the same way.
+        if let Err(error) = batching.send(now, bytes, segment, send) {
+            tracing::trace!(%error, to = %route.remote, "the kernel refused a packet");
+        }
+    }
+}
+
+/// The default has no socket, for a node that has no UDP of its own.
+#[derive(Default)]
 pub(crate) struct Udp {
     /// Each is registered under its position. The first does the sending.
-    members: Vec<BoundSocket>,
+    members: Vec<Arc<BoundSocket>>,
     readable: VecDeque<usize>,
 }
 
@@ -94,21 +136,24 @@ impl Udp {
         for (index, member) in members.iter_mut().enumerate() {
             registry.register(&mut member.udp, Token(index), Interest::READABLE)?;
         }
-        Ok(Self { members, readable: VecDeque::new() })
+        Ok(Self { members: members.into_iter().map(Arc::new).collect(), readable: VecDeque::new() })
     }
 
     pub fn buffers(&self) -> io::Result<SocketBuffers> {
-        let socket = socket2::SockRef::from(&self.members[0].udp);
+        let Some(first) = self.members.first() else {
+            return Ok(SocketBuffers { receive: 0, send: 0 });
+        };
+        let socket = socket2::SockRef::from(&first.udp);
         Ok(SocketBuffers { receive: socket.recv_buffer_size()?, send: socket.send_buffer_size()? })
     }
 
     /// How many packets one send may hold. It is only good before the first, see [`crate::batching`].
     pub fn max_segments(&self) -> usize {
-        self.members[0].state.max_gso_segments()
+        self.members.first().map_or(BATCH_WITHOUT_SOCKET, |first| first.state.max_gso_segments())
     }
 
-    pub fn send(&self, transmit: &Transmit<'_>) -> io::Result<()> {
-        self.members[0].state.try_send((&self.members[0].udp).into(), transmit)
+    pub fn sender(&self) -> Option<Sender> {
+        self.members.first().cloned().map(Sender)
     }
 
     /// Notes an event, if it is for one of the sockets.
@@ -129,7 +174,7 @@ impl Udp {
         let mut slots = inbox.space.chunks_mut(RECEIVE_SLOT).map(IoSliceMut::new);
         let mut slots: [_; BATCH_SIZE] =
             std::array::from_fn(|_| slots.next().expect("space for every slot"));
-        let BoundSocket { udp, state } = &self.members[index];
+        let BoundSocket { udp, state } = &*self.members[index];
         let received = state.recv(udp.into(), &mut slots, &mut inbox.meta);
         inbox.filled = *received.as_ref().unwrap_or(&0);
         let failed = received.is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock);

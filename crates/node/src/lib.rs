@@ -112,5 +112,5 @@ pub use tokens::check_tokens;
 pub use config::{Config, FilersConfig, Tls};
 pub use tidewater_api as api;
 pub use tidewater_client::{Client, ClientError};
-pub use tidewater_folder::Folder;
+pub use tidewater_folder::{Folder, NetworkConfig};
 pub use tidewater_protocol::RELEASE;

@@ -45,6 +45,7 @@ pub(crate) fn status(view: &NodeView) -> Result<Status, Problem> {
     };
     let now_unix_ms = unix_ms();
     let orders = view.scheduled(now_unix_ms / 1000);
+    let access = service.network.port().access();
     Ok(Status {
         release: crate::api::VERSION.to_owned(),
         now_unix_ms,
@@ -74,6 +75,9 @@ pub(crate) fn status(view: &NodeView) -> Result<Status, Problem> {
         filers_certificate: view.filers_certificate.clone(),
         bytes_sent: service.network.bytes_sent(),
         uplink_mbit_s: service.network.uplink_mbit_s(),
+        gateway_error: access.gateway_error,
+        doors_answering: access.doors,
+        tcp_congestion_control: access.congestion_control,
         receive_buffer_bytes: service.network.socket_buffers().receive as u64,
         send_buffer_bytes: service.network.socket_buffers().send as u64,
         results: view.results.len() as u64,
@@ -211,6 +215,9 @@ fn peer(
         } else {
             link.release.clone()
         },
+        path: link.path.as_ref().map(ToString::to_string),
+        door_error: link.door_error.clone(),
+        tcp_bytes_per_s: link.tunnel_rate,
         rtt_ms: link.rtt.map(|rtt| rtt.as_micros() as f64 / 1000.0),
         clock_skew_ms: link.clock_skew_ms,
         packets_sent: link.packets_sent,

@@ -2,6 +2,7 @@
 
 use super::{
     Event,
+    frontage::Frontage,
     strike::{Strike, Trigger},
 };
 use crate::{
@@ -37,6 +38,7 @@ pub(super) struct Keeper<'a> {
     run: &'a Run<'a>,
     place: &'a Place,
     pub rig: Rig,
+    frontage: Frontage,
     night: usize,
     submitting: bool,
     strikes: Vec<Strike>,
@@ -60,6 +62,7 @@ impl<'a> Keeper<'a> {
             run,
             place,
             rig,
+            frontage: Frontage::default(),
             night: 0,
             submitting: false,
             strikes: Vec::new(),
@@ -92,7 +95,7 @@ impl<'a> Keeper<'a> {
         let least = if link.told { 0 } else { Config::default().mbit_s };
         let folder = self.place.home.parent().expect("it lies in the bank's folder");
         let listener = || listeners::config(self.run, self.place, folder);
-        let config = Config {
+        let mut config = Config {
             listen: self.place.listen,
             api: Some(([127, 0, 0, 1], 0).into()),
             plain: true,
@@ -102,6 +105,7 @@ impl<'a> Keeper<'a> {
             filers: (self.run.seats() > 0).then(listener).transpose()?,
             ..Config::default()
         };
+        self.frontage.configure(self.run, self.place, &mut config)?;
         self.rig.create(bank_name(self.place.bank), self.place.address.clone(), config)
     }
 
@@ -113,6 +117,7 @@ impl<'a> Keeper<'a> {
             Event::Notice(_, Notice::Harmed(harm, keys)) => self.note_harm(harm, &keys),
             Event::Notice(life, _) if life != self.rig.life() => {}
             Event::Notice(_, Notice::Created(card)) => {
+                self.frontage.open(self.place, &card)?;
                 self.run.board.bank(self.place.bank, |facts| facts.card = Some(card))
             }
             Event::Notice(life, Notice::Reached(wires)) => {

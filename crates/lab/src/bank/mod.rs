@@ -6,6 +6,7 @@
 
 mod clerk;
 mod collect;
+mod frontage;
 mod keeper;
 mod session;
 mod strike;

@@ -65,6 +65,21 @@ pub(crate) struct Link {
     pub down_mbit_s: Option<f64>,
     /// Its node is configured with `mbit_s`, and need not learn it.
     pub told: bool,
+    pub path: Path,
+}
+
+/// How a bank's node reaches its peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Path {
+    #[default]
+    Udp,
+    /// It has a door, and no UDP.
+    Tcp,
+    /// It only dials out, through a proxy.
+    Proxy,
+    /// It only dials its gateway.
+    Gateway,
 }
 
 /// Several banks are cut off at once.
@@ -93,6 +108,11 @@ pub(crate) struct Extent {
 }
 
 impl Scenario {
+    /// Whether some links cannot be UDP, at either end's node or gateway.
+    pub fn has_tunnels(&self) -> bool {
+        self.banks.iter().any(|link| matches!(link.path, Path::Tcp | Path::Proxy))
+    }
+
     /// The built-in scenario of this name, or else the one in this file.
     pub fn load(name: &str, extent: &Extent) -> Result<Self> {
         if let Some(scenario) = builtin::named(name, extent) {

@@ -1,6 +1,6 @@
 //! Refuses a scenario that names no bank of the run, or whose figures are out of range.
 
-use super::{Extent, Oddity, Scenario};
+use super::{Extent, Oddity, Path, Scenario};
 use crate::{
     cleartext::cents,
     fault::{Cue, Kind},
@@ -20,6 +20,10 @@ impl Scenario {
             bail!("there is no bank {bank}: the banks are 0 to {}", n - 1);
         }
         ensure!(self.mtu.is_none_or(|mtu| mtu >= 1280), "mtu must be at least 1280");
+        ensure!(
+            (0..n).any(|bank| self.link(bank).path != Path::Proxy),
+            "banks whose path is \"proxy\" meet at another's door, so not all can have that path"
+        );
         for link in &self.banks {
             within("delay_ms", link.delay_ms, 0.0, LONGEST_S * 1e3)?;
             within("packet_jitter_ms", link.packet_jitter_ms, 0.0, LONGEST_S * 1e3)?;

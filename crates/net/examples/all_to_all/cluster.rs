@@ -74,6 +74,7 @@ impl Cluster {
                 members: n,
                 mbit_s: settings["budget"] as u32,
                 mtu: Some(settings["mtu"] as u16).filter(|&mtu| mtu > 0),
+                access: Default::default(),
             };
             let (sender, arrivals) = channel();
             let breaks = breaks.clone();

@@ -66,7 +66,13 @@ impl Pair {
         let now = Instant::now();
         let member = |party: usize| Membership::new(&identities[party], Vec::new(), RULES);
         let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
-        let config = Config { listen: address(1), members: N, mbit_s: 1000, mtu: Some(9000) };
+        let config = Config {
+            listen: address(1),
+            members: N,
+            mbit_s: 1000,
+            mtu: Some(9000),
+            access: Default::default(),
+        };
         let transport = settings::transport(settings::link(&config, MeshId(0), N));
         let side = |port, server| Side {
             endpoint: Endpoint::new(settings::endpoint(), server, false, None),

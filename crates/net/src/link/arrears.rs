@@ -96,6 +96,9 @@ pub(super) struct Arrears {
     /// The least round trip ever, and of late.
     pub least_rtt: Option<Duration>,
     pub recent_rtt: Least<Duration>,
+    /// The bytes of data that were acknowledged, and when any was last lost.
+    pub acked: u64,
+    pub lost_at: Option<Instant>,
 }
 
 impl Arrears {
@@ -107,6 +110,8 @@ impl Arrears {
             clock: now,
             least_rtt: None,
             recent_rtt: Least::default(),
+            acked: 0,
+            lost_at: None,
         }
     }
 
@@ -158,7 +163,7 @@ impl Arrears {
                         Some(self.least_rtt.map_or(round_trip, |it| it.min(round_trip)));
                     self.recent_rtt.add(now, round_trip);
                     if let Ok(place) = self.flying.binary_search_by_key(&sent, |it| it.sent) {
-                        self.flying[place].unacked = 0;
+                        self.acked += std::mem::take(&mut self.flying[place].unacked) as u64;
                     }
                 }
                 PacketFate::Lost { sent } => {
@@ -171,6 +176,7 @@ impl Arrears {
         }
         let acked = self.flying.iter().take_while(|packet| packet.unacked == 0).count();
         self.flying.drain(..acked);
+        self.lost_at = (lost > 0).then_some(now).or(self.lost_at);
         lost
     }
 

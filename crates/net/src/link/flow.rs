@@ -136,7 +136,8 @@ mod tests {
         let now = Instant::now();
         let round_trip = Duration::from_millis(100);
         let listen = ([127, 0, 0, 1], 1).into();
-        let config = Config { listen, members: 4, mbit_s: 1000, mtu: None };
+        let config =
+            Config { listen, members: 4, mbit_s: 1000, mtu: None, access: Default::default() };
         let mut flow = Flow::new(now, settings::link(&config, MeshId(0), 4));
         let mut sent = 0;
         let mut arrived = 0;

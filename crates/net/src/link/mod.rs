@@ -1,6 +1,7 @@
 //! One QUIC connection, from its handshake on, with the queues and rates that belong to it.
 
 mod arrears;
+mod carrying;
 mod causes;
 mod chores;
 mod clocks;
@@ -13,6 +14,7 @@ mod outages;
 mod sending;
 mod settings;
 mod stage;
+mod way;
 mod wire;
 
 pub(crate) use arrears::FateRecorder;
@@ -41,6 +43,7 @@ use framing::Framing;
 use quinn_proto::{Connection, Event, StreamEvent};
 use std::time::{Duration, Instant};
 use tidewater_base::{Party, PartySet, codec};
+use way::{Trial, Way};
 
 /// A peer that has missed a keep-alive is asked for a word at every tick. Its uplink may be dropping most
 /// packets, and QUIC alone would give it only two more chances before the link ends.
@@ -64,6 +67,8 @@ pub(crate) struct Link {
     pub began: Instant,
     pub heard: Instant,
     pub stage: Stage,
+    pub way: Way,
+    pub trial: Trial,
     /// QUIC may have events for us, or messages wait for the peer's allowance to free up.
     pub needs_attention: bool,
     pub chores: Chores,
@@ -94,6 +99,8 @@ impl Link {
             began: now,
             heard: now,
             stage: Stage::Candidate,
+            way: Way::Udp,
+            trial: Trial::default(),
             needs_attention: true,
             chores: Chores::new(now),
             rank: Rank::default(),
@@ -148,7 +155,7 @@ impl Link {
 
     /// Whether the path's delay has been read, so that a queue would show.
     pub fn knows_delay(&self) -> bool {
-        self.is_up() && self.flow.gauge.has_reading()
+        self.is_up() && !self.is_tunnelled() && self.flow.gauge.has_reading()
     }
 
     /// Whether a transfer has lately got through.
@@ -203,7 +210,7 @@ impl Link {
                 || self.framing.size.is_due(now)
                 || self.feedback.outages.is_due(now, unreached)
                 || self.feedback.clocks.is_due(now)
-                || self.feedback.reporter.is_new(self.flow.rate(budget)))
+                || self.feedback.reporter.is_new(self.expected_rate(budget)))
     }
 
     fn needs_probe(&self, now: Instant) -> bool {
@@ -228,7 +235,9 @@ impl Link {
 
     /// Decides which large transfers must wait for a report.
     fn hold_back(&mut self, now: Instant) {
-        self.flow.review_hold(now, self.rtt(), self.framing.size.len);
+        if !self.is_tunnelled() {
+            self.flow.review_hold(now, self.rtt(), self.framing.size.len);
+        }
     }
 
     /// Probes the peer or the path, and tells the peer of a new rate, the time, and whom we cannot reach.
@@ -246,7 +255,7 @@ impl Link {
         // apart during a stall, and after it too, as it takes the stall for a long round trip.
         if self.needs_probe(now) {
             self.ask_for_report(now);
-        } else if self.feedback.reporter.is_new(self.flow.rate(wire.budget.rate)) {
+        } else if self.feedback.reporter.is_new(self.expected_rate(wire.budget.rate)) {
             self.feedback.reporter.owe(now);
         }
         if self.framing.size.is_due(now) {
@@ -291,7 +300,13 @@ impl Link {
         self.feedback.hear(now, report);
         self.flow.cap.downlink = report.intake as f64;
         self.framing.size.confirm(report.longest_probe.into());
-        let sample = self.flow.gauge.take(now, report, self.rtt(), &wire.socket.lateness);
+        let (rtt, gauge) = (self.rtt(), &mut self.flow.gauge);
+        let sample = match &self.way {
+            Way::Udp => gauge.take(now, report, rtt, &wire.socket.lateness),
+            Way::Gateway(leg) => gauge.take(now, report, rtt, &leg.lateness.lock()),
+            // TCP's stalls look like a full queue, and would take the link's cap and the node's budget down.
+            Way::Tunnel(..) => gauge.take(now, report, rtt, &wire.socket.lateness).and(None),
+        };
         if let Some(sample) = sample {
             if sample.is_heavy_loss() {
                 tracing::trace!(party = self.party, ?sample, "heavy loss");
@@ -330,7 +345,9 @@ impl Link {
         status.rtt = Some(path.rtt.max(self.least_rtt()));
         status.packets_sent = path.sent_packets;
         status.packets_lost = path.lost_packets;
-        status.mbit_s = mbit_s(self.flow.rate(budget));
+        status.mbit_s = mbit_s(self.expected_rate(budget));
+        status.path = Some(self.way.path(status.path.take()));
+        status.tunnel_rate = self.way.tunnel_rate();
         status.incoming_mbit_s = self.feedback.incoming_rate.map(mbit_s);
         status.clock_skew_ms = self.feedback.clocks.skew_ms(now, self.least_rtt());
         status.unreached = self.feedback.outages.theirs(now);
@@ -353,7 +370,8 @@ mod tests {
     /// A link that has sent 40 frames, and has just heard that these many got through.
     fn after_a_report(now: Instant, arrived: u32) -> Link {
         let listen = ([127, 0, 0, 1], 1).into();
-        let config = Config { listen, members: 4, mbit_s: 1000, mtu: None };
+        let config =
+            Config { listen, members: 4, mbit_s: 1000, mtu: None, access: Default::default() };
         let own = settings::link(&config, MeshId(0), 4);
         let tls = Credentials::new(&SigningKey::from_bytes(&[1; 32]), b"test".into());
         let mut client = ClientConfig::new(tls.client(None));

@@ -97,7 +97,9 @@ impl Link {
             let node = [node_spent, wire.budget.spent];
             let is_open = self.framing.parity.is_open();
             self.flow.gauge.sent(Burst { end, at: now, is_data, is_open, link, node });
-            self.flow.ballot.sent(end.wrapping_sub(first));
+            if !self.is_tunnelled() {
+                self.flow.ballot.sent(end.wrapping_sub(first));
+            }
             self.hold_back(now);
         }
         if let Turn::Lane(_) = turn {
@@ -147,7 +149,7 @@ impl Link {
     /// Says whether the link's stint goes on.
     fn send_frames(&mut self, now: Instant, turn: Turn, wire: &mut Wire) -> bool {
         let rate = self.flow.rate(wire.budget.rate);
-        let reporting = self.queue_report(now, rate, wire);
+        let reporting = self.queue_report(now, self.expected_rate(wire.budget.rate), wire);
         let built = match turn {
             Turn::Lane(lane) => self.build_data(now, lane, rate, wire),
             Turn::Padding | Turn::Chores => self.build_chores(now, reporting, rate, wire),
@@ -300,6 +302,8 @@ impl Link {
     /// Puts a burst's packets into frames, and hands those to the socket.
     fn emit(&mut self, now: Instant, built: Built, wire: &mut Wire) {
         let Built { packets, guard, to_come } = built;
+        // TCP loses nothing, so parity would be wasted.
+        let guard = if self.is_tunnelled() && guard != Guard::Loose { Guard::Bare } else { guard };
         let route = self.route();
         let frame_len = self.framing.size.len;
         let first = self.framing.parity.block();

@@ -2,7 +2,7 @@
 
 use super::Mesh;
 use crate::{
-    LinkError, StandIn, link::Link, patience::Patience, shared::MeshCommand,
+    LinkError, NO_ADDRESS, StandIn, link::Link, patience::Patience, shared::MeshCommand,
     switchboard::Switchboard,
 };
 use quinn_proto::{ClientConfig, ConnectionHandle, ConnectionId, Incoming as Call, Transmit};
@@ -17,7 +17,9 @@ use tidewater_base::Party;
 
 /// A further dial starts this often. The one before stays alive, and each tries again after 1 s and
 /// 3 s, so no gap is longer than 2 s.
-const REDIAL: Duration = Duration::from_secs(4);
+pub(super) const REDIAL: Duration = Duration::from_secs(4);
+/// While a link is tunnelled, that time doubles so often.
+const TRIAL_DOUBLINGS: u32 = 4;
 /// A call's first connection id begins with this much of the roster's fingerprint. Its patience comes next.
 const ROSTER_MARK: usize = 10;
 
@@ -26,30 +28,40 @@ impl Mesh {
     pub(super) fn redial(&mut self, now: Instant, board: &mut Switchboard) {
         for party in 0..self.peers.len() {
             let peer = &self.peers[party];
-            if party != self.me && self.lacks(party) && !peer.resolving && peer.next_dial <= now {
+            if party != self.me
+                && self.wants_udp(party, board)
+                && !peer.resolving
+                && peer.next_dial <= now
+            {
                 self.resolve(now, party, board);
             }
         }
     }
 
-    pub fn set_stand_ins(&mut self, all: &[StandIn]) {
-        self.tls.stand_ins = all.iter().map(|it| (it.party, it.link_key)).collect();
+    pub fn set_stand_ins(&mut self, all: Vec<StandIn>) {
+        self.tls.stand_ins = all.iter().map(|one| (one.party, one.member.link_key)).collect();
         for (party, peer) in self.peers.iter_mut().enumerate() {
-            let own = all.iter().filter(|it| it.party == party && it.address != peer.address);
-            peer.stand_ins = own.map(|it| it.address.clone()).collect();
+            let own = all.iter().filter(|one| one.party == party && one.member != peer.member);
+            peer.stand_ins = own.map(|one| one.member.clone()).collect();
         }
     }
 
-    fn lacks(&self, party: Party) -> bool {
-        !self.retired && self.peers[party].link.is_none()
+    /// Whether the party has no link, or only a tunnelled one, and UDP may be tried.
+    fn wants_udp(&self, party: Party, board: &Switchboard) -> bool {
+        let link = self.peers[party].link.and_then(|id| board.links.get(id));
+        self.has_udp && !self.retired && link.is_none_or(Link::is_tunnelled)
     }
 
     fn resolve(&mut self, now: Instant, party: Party, board: &mut Switchboard) {
         let peer = &mut self.peers[party];
-        peer.next_dial = now + REDIAL;
+        peer.udp_trials = if peer.link.is_some() { peer.udp_trials.saturating_add(1) } else { 0 };
+        peer.next_dial = now + REDIAL * (1 << peer.udp_trials.min(TRIAL_DOUBLINGS));
         // By chance, so that each gets its share of the patient dials.
         let turn = rand::random::<u32>() as usize % (peer.stand_ins.len() + 1);
-        let name = peer.stand_ins.get(turn).unwrap_or(&peer.address).clone();
+        let name = peer.stand_ins.get(turn).unwrap_or(&peer.member).address.clone();
+        if name == NO_ADDRESS {
+            return;
+        }
         if let Ok(address) = name.parse() {
             return self.dial(now, party, Ok(vec![address]), board);
         }
@@ -72,11 +84,14 @@ impl Mesh {
         board: &mut Switchboard,
     ) {
         self.peers[party].resolving = false;
-        if !self.lacks(party) {
+        if !self.wants_udp(party, board) {
             return;
         }
         let dialled = self.connect(now, party, found, board);
-        if let Err(reason) = dialled {
+        if let Err(reason) = dialled
+            && self.peers[party].link.is_none()
+            && self.pipe_to(party, board).is_none()
+        {
             self.gauges[party].status.lock().last_error = Some(LinkError::Unresolved(reason));
         }
     }
@@ -96,7 +111,7 @@ impl Mesh {
         let turn = peer.dials.checked_rem(found.len());
         let mut address = found[turn.ok_or("it has no IPv4 address, and we listen on IPv4")?];
         peer.dials += 1;
-        peer.vain_dials += 1;
+        peer.vain_dials += u32::from(peer.link.is_none());
         peer.ip = Some(address.ip());
         if self.ipv6
             && let IpAddr::V4(ip) = address.ip()
@@ -123,9 +138,9 @@ impl Mesh {
         config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&first_id)));
         let dialled = board.endpoint.connect(now, config, address, "tidewater");
         let (ConnectionHandle(id), connection) = dialled.map_err(|error| error.to_string())?;
-        board
-            .links
-            .insert(id, Link::new(connection, Some(party), self.link_settings, now).with(patience));
+        let mut link = Link::new(connection, Some(party), self.link_settings, now).with(patience);
+        link.find_way(now, &board.wire);
+        board.links.insert(id, link);
         Ok(id)
     }
 
@@ -155,7 +170,8 @@ impl Mesh {
         let patience = asked.min(self.patience_for_callers(board));
         match board.endpoint.accept(call, now, &mut board.reply, Some(self.server.clone())) {
             Ok((ConnectionHandle(id), connection)) => {
-                let link = Link::new(connection, None, self.link_settings, now);
+                let mut link = Link::new(connection, None, self.link_settings, now);
+                link.find_way(now, &board.wire);
                 board.links.insert(id, link.proven(proven).with(patience));
                 None
             }

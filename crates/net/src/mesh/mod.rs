@@ -10,24 +10,27 @@
 
 mod choosing;
 mod dialling;
+mod paths;
 
 use crate::{
-    Config, Event, Lane, LinkError, PeerStatus,
+    Config, Event, Lane, LinkError, Member, PeerStatus,
     link::{Link, LinkSettings},
     outgoing::QueuedMessage,
+    patience::Patience,
     settings::{self, IDLE_TIMEOUT},
     shared::{JoinRequest, MeshId, PeerGauges, PortState, Sink},
     switchboard::Switchboard,
     tls::Tls,
     twin::{self, Displaced, Greeted, RunId},
 };
+use ed25519_dalek::SigningKey;
 use quinn_proto::{ConnectionHandle, ServerConfig, TransportConfig};
 use std::{
     net::IpAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
-use tidewater_base::{Committee, Digest, Party, PartySet};
+use tidewater_base::{Card, Committee, Digest, Party, PartySet};
 use tokio::sync::watch;
 
 /// How long a caller has to prove its address, which takes it a round trip.
@@ -37,9 +40,15 @@ const ADDRESS_PROOF: Duration = Duration::from_secs(3600);
 const MAX_BACKLOG: usize = 512 << 20;
 
 struct Contact {
-    address: String,
-    /// The other addresses at which its stand-ins are.
-    stand_ins: Vec<String>,
+    member: Member,
+    /// The other nodes that may answer in its place.
+    stand_ins: Vec<Member>,
+    /// Since when it has had no link over UDP that is known to work.
+    without_udp: Option<Instant>,
+    /// When it was last dialled through a tunnel.
+    tunnel_dialled: Option<Instant>,
+    /// How often UDP has been tried since its tunnelled link came up.
+    udp_trials: u32,
     /// Where it was last dialled.
     ip: Option<IpAddr>,
     /// The connection that this end has chosen.
@@ -72,6 +81,8 @@ pub(crate) struct Mesh {
     /// How often the clock had jumped at the last tick.
     clock_jumps: u64,
     ipv6: bool,
+    has_udp: bool,
+    link_key: SigningKey,
     link_settings: LinkSettings,
     tls: Tls,
     transport: Arc<TransportConfig>,
@@ -93,9 +104,12 @@ impl Mesh {
             .transport_config(transport.clone())
             .migration(false)
             .retry_token_lifetime(ADDRESS_PROOF);
-        let peer = |address| Contact {
-            address,
+        let peer = |(card, address): (&Card, String)| Contact {
+            member: Member { name: card.name.clone(), address, link_key: card.link_key },
             stand_ins: Vec::new(),
+            without_udp: None,
+            tunnel_dialled: None,
+            udp_trials: 0,
             ip: None,
             link: None,
             run: None,
@@ -113,11 +127,13 @@ impl Mesh {
             roster: membership.roster.id(),
             me: membership.me,
             server: Arc::new(server),
-            peers: membership.addresses.into_iter().map(peer).collect(),
+            peers: membership.roster.cards().iter().zip(membership.addresses).map(peer).collect(),
             retired: false,
             vain_calls: 0,
             clock_jumps: tidewater_clock::jumps(),
             ipv6: config.listen.is_ipv6(),
+            has_udp: config.access.has_udp(),
+            link_key: membership.link_key,
             link_settings,
             tls,
             transport,
@@ -185,7 +201,10 @@ impl Mesh {
             }
         }
         let is_dead = |link: &Link| match link.is_up() {
-            true => now - link.heard > IDLE_TIMEOUT + link.least_rtt(),
+            true => now - link.heard > link.timeout() + link.least_rtt(),
+            false if link.is_tunnelled() => {
+                Patience::TUNNELLED.is_over(now - link.began, now - link.heard)
+            }
             false => link.patience.is_over(now - link.began, now - link.heard),
         };
         for id in board.links.find(|link| link.mesh == self.id && is_dead(link)) {
@@ -249,6 +268,7 @@ impl Mesh {
         }
         if connected {
             link.party = self.tls.peer(link.connection.crypto_session());
+            link.find_way(now, &board.wire);
         }
         let Some(party) = link.party.filter(|_| !link.connection.is_handshaking()) else {
             return Ok(());
@@ -282,13 +302,21 @@ impl Mesh {
         if self.peers[party].link.is_some() {
             return;
         }
+        // What a dial through a tunnel has found says more than that UDP is still blocked.
+        if error == LinkError::Unreachable
+            && !was_up
+            && !link.is_tunnelled()
+            && self.pipe_to(party, board).is_some()
+        {
+            return;
+        }
         if was_up {
             tracing::debug!(party, %error, "link down");
             self.peers[party].next_dial = now;
         }
         let mut status = self.gauges[party].status.lock();
         if error == LinkError::WrongRules && status.last_error.as_ref() != Some(&error) {
-            tracing::warn!(party, address = self.peers[party].address, "no link: {error}");
+            tracing::warn!(party, address = self.peers[party].member.address, "no link: {error}");
         }
         *status = PeerStatus { last_error: Some(error), ..PeerStatus::default() };
         // The sink may read the status and the backlog, which counts the link's queues.

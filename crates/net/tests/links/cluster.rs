@@ -12,7 +12,7 @@ use std::{
 };
 use tidewater_base::{Digest, Identity, Party};
 use tidewater_net::{
-    Conditions, Config, Event, Impairment, Lane, Membership, Network, Permit, Port,
+    Access, Conditions, Config, Event, Impairment, Lane, Member, Membership, Network, Permit, Port,
 };
 
 pub const PATIENCE: Duration = Duration::from_secs(30);
@@ -94,6 +94,17 @@ impl Cluster {
             members: self.addresses.len(),
             mbit_s: 1000,
             mtu: self.mtu,
+            access: Access::default(),
+        }
+    }
+
+    /// A party, as the others dial it.
+    pub fn callee(&self, party: Party) -> Member {
+        let card = &self.identities[party].roster.cards()[party];
+        Member {
+            name: card.name.clone(),
+            address: self.addresses[party].clone(),
+            link_key: card.link_key,
         }
     }
 

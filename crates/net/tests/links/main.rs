@@ -3,6 +3,8 @@
 mod cluster;
 mod delivery;
 mod lifecycle;
+mod mocks;
 mod notices;
 mod rates;
 mod rosters;
+mod tunnels;

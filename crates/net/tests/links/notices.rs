@@ -9,7 +9,14 @@ use tidewater_net::{Config, Membership, Network, NoticeBoard, Port};
 /// A node under rules of its own, whose notice is the caller's roster, repeated so often.
 fn node(cluster: &Cluster, party: usize, key_of: &Identity, repeats: usize) -> Network {
     let (own, listen) = (&cluster.identities[party], cluster.addresses[party].parse().unwrap());
-    let port = Port::open(Config { listen, members: 4, mbit_s: 100, mtu: None }).unwrap();
+    let port = Port::open(Config {
+        listen,
+        members: 4,
+        mbit_s: 100,
+        mtu: None,
+        access: Default::default(),
+    })
+    .unwrap();
     port.post(NoticeBoard {
         link_key: key_of.secrets.link_key(),
         readers: own.roster.cards().iter().map(|card| card.link_key).collect(),
@@ -22,7 +29,7 @@ fn node(cluster: &Cluster, party: usize, key_of: &Identity, repeats: usize) -> N
 /// What comes, if anything does before the exchange is over.
 fn ask(cluster: &Cluster, from: &Network, to: usize) -> Option<Bytes> {
     let (reply, notices) = mpsc::channel();
-    from.port().ask(cluster.addresses[to].clone(), Digest([7; 32]), move |it| drop(reply.send(it)));
+    from.port().ask(cluster.callee(to), Digest([7; 32]), move |it| drop(reply.send(it)));
     let notice = notices.recv_timeout(PATIENCE + Duration::from_secs(30));
     assert_ne!(notice, Err(mpsc::RecvTimeoutError::Timeout));
     notice.ok()

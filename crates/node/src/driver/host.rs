@@ -1,9 +1,11 @@
-//! What a node's rosters share: its settings, its release and its one UDP port.
+//! What a node's rosters share: its settings, its release and its one port.
 
 use crate::{Config, Error, Folder, hooks::Hooks};
 use std::{sync::Arc, thread, time::Duration};
 use tidewater_base::{Card, Digest, Identity, Party, Release, Roster};
-use tidewater_net::{Event, Membership, Network, Port, SigningKey};
+use tidewater_net::{
+    Access, Event, Member, Membership, Network, Port, Proxy, ProxyCredentials, SigningKey,
+};
 use tidewater_store::{Owner, Store};
 
 pub(crate) struct Host {
@@ -47,9 +49,9 @@ impl Host {
         addresses(&self.config, roster)
     }
 
-    /// The same for one.
-    pub fn address(&self, card: &Card) -> String {
-        address(&self.config, card)
+    /// The node to dial for this card.
+    pub fn member(&self, card: &Card) -> Member {
+        member(&self.config, card)
     }
 
     /// Links up with a roster's members, as the party that has this link key.
@@ -67,15 +69,28 @@ impl Host {
 
 /// The settings of a node's port, among this many members.
 pub(crate) fn port_settings(config: &Config, members: usize) -> tidewater_net::Config {
-    tidewater_net::Config { listen: config.listen, members, mbit_s: config.mbit_s, mtu: config.mtu }
+    let network = &config.network;
+    let credentials = network.proxy_credentials_command.is_some().then(|| {
+        let network = network.clone();
+        Arc::new(move || network.proxy_credentials()) as ProxyCredentials
+    });
+    let access = Access {
+        no_udp: !network.udp,
+        door: network.door(),
+        proxy: network.proxy().map(|address| Proxy { address: address.into(), credentials }),
+        gateways: config.gateways.clone(),
+    };
+    let Config { listen, mbit_s, mtu, .. } = *config;
+    tidewater_net::Config { listen, members, mbit_s, mtu, access }
 }
 
-pub(crate) fn addresses(config: &Config, roster: &Roster) -> Vec<String> {
-    roster.cards().iter().map(|card| address(config, card)).collect()
+fn addresses(config: &Config, roster: &Roster) -> Vec<String> {
+    roster.cards().iter().map(|card| member(config, card).address).collect()
 }
 
-fn address(config: &Config, card: &Card) -> String {
-    config.addresses.get(&card.name).unwrap_or(&card.address).clone()
+pub(crate) fn member(config: &Config, card: &Card) -> Member {
+    let address = config.addresses.get(&card.name).unwrap_or(&card.address).clone();
+    Member { name: card.name.clone(), address, link_key: card.link_key }
 }
 
 /// What the party with this link key needs to link up with a roster's members.

@@ -25,7 +25,7 @@ mod throttle;
 pub(crate) use self::{
     candidate::CandidateRoster,
     engine::EngineSeat,
-    host::{Host, addresses, port_settings},
+    host::{Host, member, port_settings},
     library::{Call, start_library},
 };
 

@@ -77,11 +77,8 @@ impl LeftRoster {
     /// Has the links and the engine count on the members of the newest roster, and on their keys.
     fn turn_to_newest(&self, node: &NodeState) {
         let service = &self.running.service;
-        let stand_in = |(party, card): (Party, &Card)| StandIn {
-            party,
-            link_key: card.link_key,
-            address: node.host.address(card),
-        };
+        let stand_in =
+            |(party, card): (Party, &Card)| StandIn { party, member: node.host.member(card) };
         let all = stand_ins(&service.identity.roster, self.places, self.newest());
         service.tell(Input::Lineage(self.rosters.clone()));
         service.tell(Input::Successor(self.newest().clone()));

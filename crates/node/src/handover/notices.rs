@@ -3,7 +3,7 @@
 use crate::{
     Config, Folder,
     api::{Epoch, Notice, verify_lineage},
-    driver::{addresses, port_settings},
+    driver::{member, port_settings},
     hub::Hub,
 };
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use std::{
     sync::{Arc, mpsc},
     time::Duration,
 };
-use tidewater_base::{Committee, Digest, DiskError, Identity, Roster, fresh_entropy};
+use tidewater_base::{Card, Committee, Digest, DiskError, Identity, Roster, fresh_entropy};
 use tidewater_net::{NoticeBoard, Port};
 use tidewater_protocol::{ledger::Lasting, membership::STATES};
 
@@ -60,9 +60,9 @@ fn board_of(
 }
 
 /// One of these, by a chance that liars cannot steer.
-pub(super) fn any(addresses: &[String]) -> Option<String> {
+pub(super) fn any<'a>(cards: &[&'a Card]) -> Option<&'a Card> {
     let chance = usize::from_le_bytes(*fresh_entropy().first_chunk()?);
-    Some(addresses[chance.checked_rem(addresses.len())?].clone())
+    Some(cards[chance.checked_rem(cards.len())?])
 }
 
 /// The epoch in a notice that a quorum of this roster has handed over to.
@@ -91,10 +91,12 @@ pub(super) fn ask_as(own: &Identity, config: &Config, roster: &Roster) -> Option
 
 /// The same on a port that is open, and has a board.
 pub(super) fn ask_on(port: &Port, config: &Config, roster: &Roster) -> Option<Epoch> {
-    let (addresses, (replies, notices)) = (addresses(config, roster), mpsc::channel());
+    let (cards, (replies, notices)) = (Vec::from_iter(roster.cards()), mpsc::channel());
     (0..QUESTIONS).find_map(|_| {
         let replies = replies.clone();
-        port.ask(any(&addresses)?, roster.id(), move |notice| drop(replies.send(notice)));
+        port.ask(member(config, any(&cards)?), roster.id(), move |notice| {
+            drop(replies.send(notice))
+        });
         successor_in(&notices.recv_timeout(PERIOD).ok()?, roster)
     })
 }

@@ -56,12 +56,14 @@ impl NodeState {
         // A leaver's links tell it nothing of later rosters, which a member without a link may have left.
         let asks_all = service.has_left && peers.iter().any(|peer| !links[peer].up);
         let asked = peers.iter().filter(|peer| asks_all || !links[*peer].up);
-        let mut addresses = Vec::from_iter(asked.map(|peer| service.addresses[peer].clone()));
+        let mut cards = Vec::from_iter(asked.map(|peer| &service.identity.roster.cards()[peer]));
         if asks_all {
-            addresses.extend(self.host.addresses(since));
+            cards.extend(since.cards());
         }
-        if let Some(address) = notices::any(&addresses) {
-            self.host.port.ask(address, since.id(), move |notice| ear.answer(notice));
+        if let Some(card) = notices::any(&cards) {
+            self.host
+                .port
+                .ask(self.host.member(card), since.id(), move |notice| ear.answer(notice));
         }
     }
 

@@ -211,6 +211,10 @@ fn peers(page: &mut Page, status: &Status) {
     each("peer_proven_lies", "Lies proven against it.", &|one| {
         Some(status.liars.iter().filter(|lie| lie.bank == one.name).count() as f64)
     });
+    let paths = status.peers.iter().filter_map(|one| {
+        Some((vec![("peer", one.name.clone()), ("path", one.path.clone()?)], 1.0))
+    });
+    page.family("peer_path", "1 for the path that the link takes, while it is up.", paths);
     let refused = status.peers.iter().flat_map(|one| {
         let labels = |reason: &String| vec![("peer", one.name.clone()), ("reason", reason.clone())];
         one.refused_votes.iter().map(move |(reason, count)| (labels(reason), *count as f64))

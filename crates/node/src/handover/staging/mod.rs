@@ -20,6 +20,7 @@
 //! - The ways to get it: `GET /v1/notice?since=FINGERPRINT` at a listener, with a filer's pass. And
 //!   plain QUIC on the peers' port, for any past or present member's link key. Each second, a node
 //!   asks one member that it has no link to, or one that has called it for an unknown roster.
+//! - All that is said at a door or a gateway, since the notice may have to pass one.
 
 mod child;
 mod contract;

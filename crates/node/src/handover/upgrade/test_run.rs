@@ -52,11 +52,22 @@ pub fn test_run(
         room?;
         check_archive(&own_folder)
     });
+    let network = real.network.for_scratch().map_err(Error::start)?;
     let Config {
-        listen, mbit_s, mtu, compute_threads, keep_positions, memory_mib, addresses, ..
+        listen,
+        gateways,
+        mbit_s,
+        mtu,
+        compute_threads,
+        keep_positions,
+        memory_mib,
+        addresses,
+        ..
     } = real;
     let config = Config {
         listen,
+        gateways,
+        network,
         mbit_s,
         mtu,
         compute_threads,

@@ -1,0 +1,267 @@
+//! A TCP port that accepts tunnels from members, for a node or for its gateway.
+//!
+//! A door never dials, so it can reach nothing but the members that have come to it. It joins a
+//! caller's tunnel to one that the callee has parked, and copies their messages unread. It holds one
+//! message for each direction, so a tunnel that is not read stops the other.
+
+use super::{
+    slots::Slots,
+    stream::{self, OPENING, Tunnel},
+    wire::{Challenge, Guests, Hello, Key, Reply, Request},
+};
+use crate::callers::holder;
+use futures_util::{Sink, SinkExt, Stream, StreamExt};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    io,
+    net::IpAddr,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::{Notify, oneshot},
+    time::{Instant, sleep, sleep_until, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_tungstenite::tungstenite::{self, Message};
+
+/// The connections at once, on each port, that have yet to prove a key.
+const MAX_STRANGERS: usize = 512;
+/// The tunnels that one key may have parked, or have to the owner. A restarted node's old ones may linger.
+const PER_KEY: usize = 8;
+/// The joined tunnels from one member to another.
+const PER_PAIR: usize = 2;
+/// How long a call waits for its callee to park a tunnel.
+const AWAITING_PARKED: Duration = Duration::from_secs(5);
+/// A parked tunnel is pinged this often, which keeps proxies from ending it.
+const PING: Duration = Duration::from_secs(20);
+/// A tunnel that has been silent for this long is dead.
+pub(super) const SILENCE: Duration = Duration::from_secs(50);
+
+/// Takes over a tunnel that was admitted under this key.
+pub(super) type Taker = Box<dyn Fn(Key, Tunnel) + Send + Sync>;
+
+/// Whose door it is.
+pub(super) enum Owner {
+    /// A node in this process, which takes its calls itself.
+    Node(Taker),
+    /// A node that has one of these keys, and dials the inside port. The gateway takes its legs.
+    BehindGateway(BTreeSet<Key>, Taker),
+}
+
+/// Which of a gateway's ports a caller came to. A node's door is outside.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Side {
+    Outside,
+    Inside,
+}
+
+/// Asks the task that holds a parked tunnel to hand it over.
+type Claim = oneshot::Sender<oneshot::Sender<Tunnel>>;
+/// A member, or else the owner.
+type Callee = Option<Key>;
+
+pub(super) struct Door {
+    owner: Owner,
+    tls: TlsAcceptor,
+    /// The owner's names, and whom it admits.
+    rules: Mutex<(BTreeSet<String>, Guests)>,
+    parked: Mutex<BTreeMap<Callee, VecDeque<Claim>>>,
+    newly_parked: Notify,
+    joined: Slots<(Key, Callee)>,
+    /// When all that was relayed for others is paid for.
+    relay_free_at: Mutex<Instant>,
+}
+
+impl Door {
+    pub fn new(owner: Owner) -> io::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            owner,
+            tls: stream::acceptor()?,
+            rules: Mutex::default(),
+            parked: Mutex::default(),
+            newly_parked: Notify::new(),
+            joined: Slots::default(),
+            relay_free_at: Instant::now().into(),
+        }))
+    }
+
+    /// Admits these guests from now on, and ends what others have under way.
+    pub fn admit(&self, names: BTreeSet<String>, guests: Guests) {
+        let is_member = |key: &Key| guests.members.contains(key);
+        self.parked.lock().retain(|callee, _| callee.as_ref().is_none_or(is_member));
+        self.joined.retain(|(caller, callee)| match callee {
+            Some(callee) => is_member(caller) && is_member(callee),
+            None => guests.has(caller),
+        });
+        *self.rules.lock() = (names, guests);
+    }
+
+    /// Answers the callers at a port, for as long as it is polled.
+    pub async fn serve(self: Arc<Self>, listener: TcpListener, side: Side) {
+        let strangers = Slots::<IpAddr>::default();
+        loop {
+            let Ok((tcp, from)) = listener.accept().await else {
+                // The process has no file descriptor to spare.
+                sleep(Duration::from_millis(100)).await;
+                continue;
+            };
+            let greeting = timeout(OPENING, self.clone().greet(tcp, side));
+            strangers.spawn(holder(from.ip()), MAX_STRANGERS, greeting);
+            strangers.trim(MAX_STRANGERS);
+        }
+    }
+
+    async fn greet(self: Arc<Self>, tcp: TcpStream, side: Side) -> Option<()> {
+        let mut tunnel = stream::accept(&self.tls, tcp).await?;
+        let challenge = Challenge(rand::random());
+        stream::say(&mut tunnel, &challenge).await?;
+        let hello: Hello = stream::hear(&mut tunnel).await?;
+        let reply = self.judge(&hello, challenge, side);
+        if reply != Reply::Admitted {
+            tracing::debug!(?reply, "the door refused a caller");
+            return refuse(tunnel, reply).await;
+        }
+        match (hello.request, &self.owner) {
+            (Request::Call, Owner::Node(take)) | (Request::Udp, Owner::BehindGateway(_, take)) => {
+                stream::say(&mut tunnel, &reply).await?;
+                take(hello.key, tunnel);
+            }
+            (Request::Park, _) => {
+                stream::say(&mut tunnel, &reply).await?;
+                self.park((side == Side::Outside).then_some(hello.key), tunnel);
+            }
+            (Request::Relay(callee), _) => {
+                let joining = self.clone().join(tunnel, Some(callee));
+                self.joined.spawn((hello.key, Some(callee)), PER_PAIR, joining);
+            }
+            (Request::Call, _) => {
+                self.joined.spawn((hello.key, None), PER_KEY, self.clone().join(tunnel, None));
+            }
+            (Request::Udp, Owner::Node(_)) => {}
+        }
+        Some(())
+    }
+
+    fn judge(&self, hello: &Hello, challenge: Challenge, side: Side) -> Reply {
+        let (names, guests) = &*self.rules.lock();
+        let is_member = |key| guests.members.contains(key);
+        let (is_known, is_for_us, is_allowed) = match (side, &self.owner) {
+            (Side::Inside, Owner::BehindGateway(keys, _)) => (
+                keys.contains(&hello.key),
+                hello.is_for(None, challenge),
+                matches!(hello.request, Request::Park | Request::Udp),
+            ),
+            _ if hello.request == Request::Udp => return Reply::Forbidden,
+            _ => (
+                guests.has(&hello.key),
+                names.iter().any(|name| hello.is_for(Some(name), challenge)),
+                match &hello.request {
+                    Request::Relay(callee) => is_member(&hello.key) && is_member(callee),
+                    Request::Park => is_member(&hello.key),
+                    Request::Call | Request::Udp => true,
+                },
+            ),
+        };
+        match (is_known, is_for_us, is_allowed) {
+            (false, ..) => Reply::Stranger,
+            (_, false, _) => Reply::WrongDoor,
+            (.., false) => Reply::Forbidden,
+            _ => Reply::Admitted,
+        }
+    }
+
+    fn park(&self, callee: Callee, tunnel: Tunnel) {
+        let (claim, claimed) = oneshot::channel();
+        let mut parked = self.parked.lock();
+        let claims = parked.entry(callee).or_default();
+        claims.retain(|claim| !claim.is_closed());
+        claims.push_front(claim);
+        claims.truncate(PER_KEY);
+        tokio::spawn(hold(tunnel, claimed));
+        self.newly_parked.notify_waiters();
+    }
+
+    /// The callee's newest parked tunnel, as soon as there is one.
+    async fn unpark(&self, callee: Callee) -> Tunnel {
+        loop {
+            let newly_parked = self.newly_parked.notified();
+            let claim = self.parked.lock().get_mut(&callee).and_then(VecDeque::pop_front);
+            let Some(claim) = claim else {
+                newly_parked.await;
+                continue;
+            };
+            let (taker, taken) = oneshot::channel();
+            drop(claim.send(taker));
+            if let Ok(tunnel) = taken.await {
+                return tunnel;
+            }
+        }
+    }
+
+    async fn join(self: Arc<Self>, mut caller: Tunnel, callee: Callee) -> Option<()> {
+        let Ok(parked) = timeout(AWAITING_PARKED, self.unpark(callee)).await else {
+            return refuse(caller, Reply::Absent).await;
+        };
+        stream::say(&mut caller, &Reply::Admitted).await?;
+        let ((to_caller, from_caller), (to_callee, from_callee)) = (caller.split(), parked.split());
+        let is_for_others = callee.is_some();
+        tokio::select! {
+            ended = self.copy(from_caller, to_callee, is_for_others) => ended,
+            ended = self.copy(from_callee, to_caller, is_for_others) => ended,
+        }
+    }
+
+    async fn copy(
+        &self,
+        mut from: impl Stream<Item = tungstenite::Result<Message>> + Unpin,
+        mut to: impl Sink<Message> + Unpin,
+        is_for_others: bool,
+    ) -> Option<()> {
+        loop {
+            let message = timeout(SILENCE, stream::next_message(&mut from)).await.ok()??;
+            if let Some(turn) = is_for_others.then(|| self.pay(message.len())).flatten() {
+                sleep_until(turn).await;
+            }
+            timeout(SILENCE, to.send(Message::Binary(message))).await.ok()?.ok()?;
+        }
+    }
+
+    /// Charges a message to the rate for relaying, and says when it may go, unless that is now.
+    fn pay(&self, bytes: usize) -> Option<Instant> {
+        /// Timers are coarse, so a message may run this far ahead of the rate.
+        const LEAD: Duration = Duration::from_millis(5);
+        let (now, rate) = (Instant::now(), self.rules.lock().1.relay_rate.max(1));
+        let mut free_at = self.relay_free_at.lock();
+        let start = now.max(*free_at);
+        *free_at = start + Duration::from_secs_f64(bytes as f64 / rate as f64);
+        (start > now + LEAD).then(|| start - LEAD)
+    }
+}
+
+/// Gives a refusal. Closing with the caller's offer unread would reset the connection, and lose the reply.
+async fn refuse(mut tunnel: Tunnel, reply: Reply) -> Option<()> {
+    stream::say(&mut tunnel, &reply).await?;
+    timeout(OPENING, stream::next_message(&mut tunnel)).await.ok()?.map(drop)
+}
+
+/// Keeps a parked tunnel alive until it is claimed, pushed out or dead.
+async fn hold(
+    mut tunnel: Tunnel,
+    mut claimed: oneshot::Receiver<oneshot::Sender<Tunnel>>,
+) -> Option<()> {
+    let mut pings = tokio::time::interval_at(Instant::now() + PING, PING);
+    let mut heard = Instant::now();
+    loop {
+        tokio::select! {
+            taker = &mut claimed => return taker.ok()?.send(tunnel).ok(),
+            message = tunnel.next() => heard = message?.ok()?.is_pong().then(Instant::now)?,
+            _ = pings.tick() => {
+                let ping = tunnel.send(Message::Ping(Default::default()));
+                timeout(SILENCE.checked_sub(heard.elapsed())?, ping).await.ok()?.ok()?;
+            }
+        }
+    }
+}

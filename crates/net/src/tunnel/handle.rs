@@ -1,0 +1,198 @@
+//! A port's tunnels, as the network's thread sees them.
+
+use super::{
+    calling::Calls,
+    dialler::Dialler,
+    directory::Directory,
+    door::{Door, Owner, Side},
+    inbox::{Delivery, Inbox},
+    legs::{Leg, Legs},
+    meeting::Station,
+    outlet::Wake,
+    parking,
+    pipe::{Pipe, Pipes},
+    stream,
+};
+use crate::api::{AccessStatus, Config, Member, StartError};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeSet,
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+use tidewater_base::PublicKey;
+use tokio::{
+    net::TcpListener,
+    runtime::{Handle, Runtime},
+    sync::watch,
+};
+
+/// A door spends at most one part in this many of the node's rate on relaying for others.
+const RELAY_SHARE: u64 = 4;
+/// The tunnels that are kept parked at a gateway, for peers that call at once.
+const PARKED_AT_GATEWAY: usize = 4;
+/// The meetings at once that one caller at the node's own door may begin.
+const MEETINGS: usize = 4;
+/// How long farewells may take to be written.
+const LINGER: Duration = Duration::from_millis(500);
+
+pub(crate) struct Tunnels {
+    station: Arc<Station>,
+    calls: Arc<Calls>,
+    door: Option<Arc<Door>>,
+    legs: Option<Arc<Legs>>,
+    relay_rate: u64,
+    runtime: Mutex<Option<Runtime>>,
+}
+
+impl Tunnels {
+    /// Opens the door, and starts to dial the gateway, if there are such.
+    pub fn open(config: &Config, run: [u8; 8], wake: Wake) -> Result<Self, StartError> {
+        let access = &config.access;
+        let relay_rate = crate::pacer::bytes_per_second(config.mbit_s) as u64 / RELAY_SHARE;
+        let legs = (!access.gateways.is_empty()).then(|| {
+            let ipv6 = config.listen.is_ipv6();
+            Arc::new(Legs::new(access.gateways.clone(), config.members, ipv6, relay_rate, &wake))
+        });
+        let station = Arc::new(Station {
+            run,
+            dialler: Dialler::new(access.proxy.clone()),
+            directory: watch::Sender::default(),
+            pipes: Arc::new(Pipes::new(Inbox::new(wake))),
+            doors: Mutex::default(),
+            answering: Default::default(),
+        });
+        let callee = station.clone();
+        let take = move |caller, tunnel| callee.answer(Some(caller), MEETINGS, tunnel, None);
+        let door = access.door.map(|_| Door::new(Owner::Node(Box::new(take)))).transpose()?;
+        let calls = Arc::new(Calls::new(station.clone()));
+        let tunnels = Self { station, calls, door, legs, relay_rate, runtime: Mutex::default() };
+        if let Some((address, door)) = access.door.zip(tunnels.door.clone()) {
+            let listener =
+                stream::listen(address).map_err(|error| StartError::Door(address, error))?;
+            let runtime = tunnels.runtime()?;
+            let _context = runtime.enter();
+            runtime.spawn(door.serve(TcpListener::from_std(listener)?, Side::Outside));
+        }
+        if let Some(legs) = &tunnels.legs {
+            let (runtime, station) = (tunnels.runtime()?, &tunnels.station);
+            for place in 0..legs.legs.len() {
+                runtime.spawn(legs.clone().keep(station.clone(), place));
+            }
+            for address in access.gateways.iter().flat_map(|address| [address; PARKED_AT_GATEWAY]) {
+                runtime.spawn(parking::at_gateway(station.clone(), address.clone()));
+            }
+        }
+        Ok(tunnels)
+    }
+
+    /// The tunnels' thread, which is started now if it does not run yet.
+    fn runtime(&self) -> io::Result<Handle> {
+        let mut kept = self.runtime.lock();
+        if let Some(runtime) = &*kept {
+            return Ok(runtime.handle().clone());
+        }
+        let runtime = kept.insert(stream::runtime(1)?);
+        if self.door.is_none() && self.legs.is_none() {
+            runtime.spawn(parking::at_members(self.station.clone()));
+        }
+        Ok(runtime.handle().clone())
+    }
+
+    pub fn publish(&self, directory: Directory) {
+        if let Some(door) = &self.door {
+            door.admit(directory.names.clone(), directory.guests(self.relay_rate));
+        }
+        self.station.directory.send_replace(directory);
+    }
+
+    /// Has a tunnel opened from this key to a member, and says why its door last failed. The wish must be
+    /// repeated for as long as it holds. Unless `may_relay`, only a direct tunnel is of use.
+    pub fn want(&self, own: PublicKey, member: &Member, may_relay: bool) -> Option<String> {
+        match self.runtime() {
+            Ok(runtime) => self.calls.want(&runtime, (own.0, member), may_relay, None),
+            Err(error) => Some(format!("cannot start a thread for tunnels: {error}")),
+        }
+    }
+
+    /// Gives `ask` the address of a pipe to this member, if there is one or the next call makes one.
+    pub fn reach(
+        &self,
+        own: PublicKey,
+        member: &Member,
+        ask: impl FnOnce(SocketAddr) + Send + 'static,
+    ) {
+        if let Some(pipe) = self.pipe_between(own, &[member.link_key]) {
+            ask(pipe.address);
+        } else if let Ok(runtime) = self.runtime() {
+            let asker = Box::new(|pipe: &Pipe| ask(pipe.address));
+            self.calls.want(&runtime, (own.0, member), false, Some(asker));
+        }
+    }
+
+    /// Of the pipes from this key to any of those, the one that has the newest tunnel.
+    pub fn pipe_between(&self, own: PublicKey, peers: &[PublicKey]) -> Option<Arc<Pipe>> {
+        self.station.pipes.between(own, peers)
+    }
+
+    pub fn pipe_at(&self, address: SocketAddr) -> Option<Arc<Pipe>> {
+        self.station.pipes.at(address)
+    }
+
+    /// Lets the gateway, if there is one, send to a member's address for a while. Returns the leg for it.
+    pub fn list(&self, remote: SocketAddr) -> Option<Arc<Leg>> {
+        Some(self.legs.as_ref().filter(|_| !crate::udp::is_made_up(remote.ip()))?.list(remote))
+    }
+
+    /// Has the gateway send datagrams that were `made` at one time and were due to leave at another.
+    pub fn send_by_gateway(
+        &self,
+        remote: SocketAddr,
+        bytes: &[u8],
+        segment: usize,
+        [made, due]: [Instant; 2],
+    ) {
+        self.legs.iter().for_each(|legs| legs.send(remote, bytes, segment, made, due));
+    }
+
+    pub fn take(&self) -> Vec<Delivery> {
+        self.station.pipes.inbox.take()
+    }
+
+    pub fn has_deliveries(&self) -> bool {
+        !self.station.pipes.inbox.is_empty()
+    }
+
+    pub fn status(&self) -> AccessStatus {
+        let parks = self.door.is_none() && self.legs.is_none();
+        let parks = parks && self.station.directory.borrow().needs_tunnels;
+        let doors = self.station.doors.lock();
+        let doors = BTreeSet::from_iter(doors.keys().map(|(_, door)| &door.name));
+        AccessStatus {
+            gateway_error: self.legs.as_ref().and_then(|legs| legs.error()),
+            doors: parks.then_some(doors.len()),
+            congestion_control: self.station.dialler.congestion_control.lock().clone(),
+        }
+    }
+
+    /// Lets farewells leave, and then ends every tunnel and frees the door's port.
+    pub fn close(&self) {
+        let began = Instant::now();
+        let is_drained =
+            || self.station.pipes.are_drained() && self.legs.iter().all(|legs| legs.are_drained());
+        while !is_drained() && began.elapsed() < LINGER {
+            thread::sleep(Duration::from_millis(2));
+        }
+        self.runtime.lock().take().into_iter().for_each(stream::stop);
+        self.station.directory.send_replace(Directory::default());
+    }
+}
+
+impl Drop for Tunnels {
+    fn drop(&mut self) {
+        self.runtime.get_mut().take().into_iter().for_each(stream::stop);
+    }
+}

@@ -1,0 +1,129 @@
+//! Keeps tunnels parked at doors, so that a node with no open port can be called.
+//!
+//! A node behind a gateway parks there. One that has neither a gateway nor a door parks at every
+//! member's door, but only while some link needs a tunnel.
+
+use super::{
+    dialler::Destination,
+    door::SILENCE,
+    meeting::Station,
+    stream::Tunnel,
+    wire::{self, Key, Request},
+};
+use crate::api::{Member, NO_ADDRESS};
+use ed25519_dalek::SigningKey;
+use futures_util::StreamExt;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{
+    task::AbortHandle,
+    time::{sleep, timeout},
+};
+use tokio_tungstenite::tungstenite::Message;
+
+/// The pause after a failure. It doubles each time, up to the longest. Most members may have no door at all.
+const PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// A door can make a node park no more often than this.
+const SPACING: Duration = Duration::from_millis(20);
+/// The meetings at once that calls through one door may begin.
+const MEETINGS: usize = 32;
+
+/// Parks at the doors that the directory calls for, as it changes.
+pub(super) async fn at_members(station: Arc<Station>) {
+    let mut changes = station.directory.subscribe();
+    let mut tasks = BTreeMap::<(Key, Member), AbortHandle>::new();
+    loop {
+        let wanted = {
+            let directory = changes.borrow_and_update();
+            let members = directory.members.iter().filter(|_| directory.needs_tunnels);
+            let doors = members.filter(|(_, member)| member.address != NO_ADDRESS);
+            BTreeSet::from_iter(doors.map(|(own, member)| (own.0, member.clone())))
+        };
+        for (id, task) in tasks.extract_if(.., |id, _| !wanted.contains(id)) {
+            task.abort();
+            station.doors.lock().remove(&id);
+        }
+        for id in wanted {
+            let start = || tokio::spawn(at_member(station.clone(), id.clone())).abort_handle();
+            tasks.entry(id.clone()).or_insert_with(start);
+        }
+        if changes.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn at_member(station: Arc<Station>, id: (Key, Member)) -> Option<()> {
+    let (own, Member { name, address, link_key }) = &id;
+    let secret = station.directory.borrow().secret(own)?.clone();
+    let door = Destination { address, owner: Some(name) };
+    let mut pause = PAUSE;
+    loop {
+        let began = Instant::now();
+        match station.dialler.open(door, &secret, Request::Park, None).await {
+            Ok(tunnel) => {
+                station.doors.lock().entry(id.clone()).or_insert(began.elapsed());
+                pause = PAUSE;
+                await_call(&station, Some(link_key.0), tunnel).await;
+            }
+            Err(_) => {
+                station.doors.lock().remove(&id);
+                // A new tunnel may be to this very door, which has only now been opened.
+                let opened = station.pipes.opened.notified();
+                sleep(PAUSE).await;
+                drop(timeout(pause - PAUSE, opened).await);
+                pause = (2 * pause).min(LONGEST_PAUSE);
+            }
+        }
+    }
+}
+
+/// Keeps one tunnel parked at the bank's own gateway.
+pub(super) async fn at_gateway(station: Arc<Station>, address: String) {
+    loop {
+        match open_at_gateway(&station, &address, Request::Park).await {
+            Ok(tunnel) => await_call(&station, None, tunnel).await,
+            Err(_) => sleep(PAUSE).await,
+        }
+    }
+}
+
+/// Opens a tunnel at the gateway. During a rotation it may have the card of only one of the node's keys.
+pub(super) async fn open_at_gateway(
+    station: &Station,
+    address: &str,
+    request: Request,
+) -> Result<Tunnel, String> {
+    let mut changes = station.directory.subscribe();
+    let directory = changes.wait_for(|directory| !directory.secrets.is_empty()).await;
+    let secrets: Vec<SigningKey> = directory.expect("the station has the sender").secrets.clone();
+    let mut error = String::new();
+    for secret in &secrets {
+        match station
+            .dialler
+            .open(Destination { address, owner: None }, secret, request, None)
+            .await
+        {
+            Ok(tunnel) => return Ok(tunnel),
+            Err(cause) => error = cause,
+        }
+    }
+    Err(error)
+}
+
+/// Returns once the tunnel has been called or has died.
+async fn await_call(station: &Arc<Station>, door: Option<Key>, mut tunnel: Tunnel) {
+    while let Ok(Some(Ok(message))) = timeout(SILENCE, tunnel.next()).await {
+        if let Message::Binary(bytes) = message {
+            if let Some(offer) = wire::decode(&bytes) {
+                station.answer(door, MEETINGS, tunnel, Some(offer));
+            }
+            break;
+        }
+    }
+    sleep(SPACING).await;
+}

@@ -1,0 +1,325 @@
+//! What doors and gateways do for callers that speak the wire by hand.
+
+use super::{
+    dialler::{Destination, Dialler},
+    directory::Directory,
+    door::{Door, Owner, Side},
+    gateway::{Gateway, GatewayConfig},
+    inbox::Inbox,
+    meeting::Station,
+    pipe::Pipes,
+    stream::{self, Tunnel},
+    wire::{self, *},
+};
+use crate::api::Member;
+use ed25519_dalek::SigningKey;
+use futures_util::SinkExt;
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+use tidewater_base::{Identity, PublicKey};
+use tokio::{
+    net::{TcpListener, TcpStream, UdpSocket},
+    time::{sleep, timeout},
+};
+use tokio_tungstenite::tungstenite::Message;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+/// Keys 1 and 2 are members', and 3 is that of a bank that has left.
+const FORMER: u8 = 3;
+const STRANGER: u8 = 4;
+
+fn secret(number: u8) -> SigningKey {
+    SigningKey::from_bytes(&[number; 32])
+}
+
+fn key(number: u8) -> Key {
+    key_of(&secret(number))
+}
+
+fn guests() -> Guests {
+    Guests { members: [key(1), key(2)].into(), former: [key(FORMER)].into(), relay_rate: 1 << 30 }
+}
+
+async fn serve(door: &Arc<Door>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(door.clone().serve(listener, Side::Outside));
+    address
+}
+
+/// Alder's door, and its address.
+async fn door() -> (Arc<Door>, String) {
+    let door = Door::new(Owner::Node(Box::new(|_, _| {}))).unwrap();
+    door.admit(["alder".into()].into(), guests());
+    let address = serve(&door).await;
+    (door, address)
+}
+
+async fn knock(address: &str) -> (Tunnel, Challenge) {
+    let tcp = TcpStream::connect(address).await.unwrap();
+    stream::tune(&tcp);
+    let mut tunnel = stream::connect(tcp, address).await.unwrap();
+    let challenge = stream::hear(&mut tunnel).await.unwrap();
+    (tunnel, challenge)
+}
+
+async fn reply(tunnel: &mut Tunnel, hello: Hello) -> Reply {
+    stream::say(tunnel, &hello).await.unwrap();
+    stream::hear(tunnel).await.unwrap()
+}
+
+async fn request(
+    address: &str,
+    owner: Option<&str>,
+    secret: &SigningKey,
+    request: Request,
+) -> (Tunnel, Reply) {
+    let (mut tunnel, challenge) = knock(address).await;
+    let reply = reply(&mut tunnel, Hello::new(secret, owner, challenge, request)).await;
+    (tunnel, reply)
+}
+
+/// Member 1's tunnel and member 2's, joined at alder's door.
+async fn joined(address: &str) -> [Tunnel; 2] {
+    let (parked, _) = request(address, Some("alder"), &secret(2), Request::Park).await;
+    let (caller, reply) = request(address, Some("alder"), &secret(1), Request::Relay(key(2))).await;
+    assert_eq!(reply, Reply::Admitted);
+    [caller, parked]
+}
+
+#[test]
+fn the_golden_greeting_holds() {
+    let hex = |bytes: Vec<u8>| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    let challenge = Challenge([9; 32]);
+    let hello = |owner, request| hex(encode(&Hello::new(&secret(1), owner, challenge, request)));
+    let introduction = |number| Introduction { key: key(number), run: [number; 8], nonce: [7; 32] };
+    let offer = Offer {
+        caller: introduction(1),
+        name: "birch".into(),
+        key: key(2),
+        relay: Some("alder".into()),
+    };
+    let callee = introduction(2);
+    let answer =
+        Answer { signature: offer.sign(Role::Callee, &callee, &secret(2)), callee: callee.clone() };
+    let replies =
+        [Reply::Admitted, Reply::Stranger, Reply::WrongDoor, Reply::Forbidden, Reply::Absent];
+    let run = |remote: &str| Run { remote: remote.parse().unwrap(), segment: 1472, len: 3000 };
+    let mut datagram = Vec::new();
+    put_datagram(&mut datagram, b"abc");
+    let lines = [
+        ("path", PATH.into()),
+        ("longest message", MAX_MESSAGE.to_string()),
+        ("challenge", hex(encode(&challenge))),
+        ("call", hello(Some("alder"), Request::Call)),
+        ("relay", hello(Some("alder"), Request::Relay(key(2)))),
+        ("park", hello(Some("alder"), Request::Park)),
+        ("udp", hello(None, Request::Udp)),
+        ("replies", hex(encode(&replies))),
+        ("offer", hex(encode(&offer))),
+        ("answer", hex(encode(&answer))),
+        ("caller's signature", hex(encode(&offer.sign(Role::Caller, &callee, &secret(1))))),
+        ("datagram", hex(datagram)),
+        (
+            "out",
+            hex(encode(&Record::Out {
+                run: run("192.0.2.1:443"),
+                is_member: true,
+                made: 300,
+                left: 400,
+            })),
+        ),
+        ("in", hex(encode(&Record::In { run: run("[2001:db8::1]:443"), arrived: 500 }))),
+        ("late", hex(encode(&Record::Late { from: 300, to: 400 }))),
+        ("guests", hex(encode(&Record::Guests(guests())))),
+    ];
+    let now = String::from_iter(lines.map(|(name, value)| format!("{name}: {value}\n")));
+    let golden = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/golden/frozen/door.txt");
+    assert_eq!(now, std::fs::read_to_string(golden).unwrap());
+}
+
+#[tokio::test]
+async fn a_door_serves_members_and_lets_a_former_one_only_call_its_owner() {
+    let (_door, address) = door().await;
+    for (caller, asked, expected) in [
+        (1, Request::Call, Reply::Admitted),
+        (1, Request::Park, Reply::Admitted),
+        (1, Request::Udp, Reply::Forbidden),
+        (1, Request::Relay(key(FORMER)), Reply::Forbidden),
+        (FORMER, Request::Call, Reply::Admitted),
+        (FORMER, Request::Park, Reply::Forbidden),
+        (FORMER, Request::Relay(key(1)), Reply::Forbidden),
+        (STRANGER, Request::Call, Reply::Stranger),
+        (STRANGER, Request::Park, Reply::Stranger),
+        (STRANGER, Request::Relay(key(1)), Reply::Stranger),
+    ] {
+        let (_, reply) = request(&address, Some("alder"), &secret(caller), asked).await;
+        assert_eq!(reply, expected, "{caller} asks {asked:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_hello_counts_only_at_its_door_for_its_challenge_and_its_request() {
+    let (_door, address) = door().await;
+    let (_, earlier) = knock(&address).await;
+    let hello = |owner, challenge| Hello::new(&secret(1), Some(owner), challenge, Request::Call);
+    let (mut tunnel, _) = knock(&address).await;
+    assert_eq!(reply(&mut tunnel, hello("alder", earlier)).await, Reply::WrongDoor);
+    // Birch's door has passed alder's challenge on as its own.
+    let (mut tunnel, challenge) = knock(&address).await;
+    assert_eq!(reply(&mut tunnel, hello("birch", challenge)).await, Reply::WrongDoor);
+    let (mut tunnel, challenge) = knock(&address).await;
+    let mut altered = hello("alder", challenge);
+    altered.request = Request::Park;
+    assert_eq!(reply(&mut tunnel, altered).await, Reply::WrongDoor);
+}
+
+#[tokio::test]
+async fn a_member_that_leaves_loses_the_tunnel_that_was_relayed_for_it() {
+    let (door, address) = door().await;
+    let [mut caller, mut parked] = joined(&address).await;
+    stream::say(&mut caller, &7u8).await.unwrap();
+    assert_eq!(stream::hear(&mut parked).await, Some(7u8));
+    door.admit(["alder".into()].into(), Guests { members: [key(2)].into(), ..guests() });
+    assert_eq!(timeout(PATIENCE, stream::next_message(&mut parked)).await, Ok(None));
+}
+
+/// What the door holds itself is one message and a buffer of TLS. The rest is in four sockets' buffers.
+#[tokio::test]
+async fn a_tunnel_that_is_never_read_stops_its_sender() {
+    let (_door, address) = door().await;
+    let [mut caller, _unread] = joined(&address).await;
+    let mut sent = 0;
+    while timeout(Duration::from_secs(1), caller.send(Message::binary(vec![0; 64 << 10])))
+        .await
+        .is_ok()
+    {
+        sent += 64 << 10;
+        assert!(sent < 16 << 20);
+    }
+}
+
+#[tokio::test]
+async fn a_door_relays_no_faster_than_its_rate() {
+    let (door, address) = door().await;
+    door.admit(["alder".into()].into(), Guests { relay_rate: 200_000, ..guests() });
+    let [mut caller, mut parked] = joined(&address).await;
+    let began = std::time::Instant::now();
+    for _ in 0..6 {
+        caller.send(Message::binary(vec![0; 20_000])).await.unwrap();
+        stream::next_message(&mut parked).await.unwrap();
+    }
+    assert!(began.elapsed() > Duration::from_millis(490));
+}
+
+/// Birch's station, which has key 2 and knows alder, whose key is 1, and cedar, whose key is 5.
+fn birch() -> Arc<Station> {
+    let member = |name: &str, number| {
+        (
+            PublicKey(key(2)),
+            Member { name: name.into(), address: String::new(), link_key: PublicKey(key(number)) },
+        )
+    };
+    let directory = Directory {
+        names: ["birch".into()].into(),
+        secrets: vec![secret(2)],
+        members: [member("alder", 1), member("cedar", 5)].into(),
+        ..Directory::default()
+    };
+    Arc::new(Station {
+        run: [2; 8],
+        dialler: Dialler::new(None),
+        directory: tokio::sync::watch::Sender::new(directory),
+        pipes: Arc::new(Pipes::new(Inbox::new(Arc::new(|| {})))),
+        doors: Default::default(),
+        answering: Default::default(),
+    })
+}
+
+#[tokio::test]
+async fn a_member_cannot_put_a_tunnel_in_anothers_place() {
+    let birch = birch();
+    let callee = birch.clone();
+    let door = Door::new(Owner::Node(Box::new(move |caller, tunnel| {
+        callee.answer(Some(caller), 4, tunnel, None)
+    })))
+    .unwrap();
+    door.admit(["birch".into()].into(), birch.directory.borrow().guests(1));
+    let address = serve(&door).await;
+    // Cedar comes to birch's door with its own key, and then speaks for alder.
+    let meet = async |signed: &Offer, shown: &Offer, signer: u8| {
+        let door = Destination { address: &address, owner: Some("birch") };
+        let mut tunnel =
+            birch.dialler.open(door, &secret(5), Request::Call, Some(shown)).await.ok()?;
+        let Answer { callee, .. } = stream::hear(&mut tunnel).await?;
+        stream::say(&mut tunnel, &signed.sign(Role::Caller, &callee, &secret(signer))).await?;
+        let opened = birch.pipes.opened.notified();
+        tokio::select! {
+            () = opened => Some(tunnel),
+            _ = stream::next_message(&mut tunnel) => None,
+        }
+    };
+    let caller = Introduction { key: key(1), run: [1; 8], nonce: [0; 32] };
+    let direct = Offer { caller, name: "birch".into(), key: key(2), relay: None };
+    let _working = meet(&direct, &direct, 1).await.unwrap();
+    let pipe = birch.pipes.between(PublicKey(key(2)), &[PublicKey(key(1))]).unwrap();
+    let opened = pipe.opened();
+
+    let to_cedar = Offer { name: "cedar".into(), ..direct.clone() };
+    let relayed = Offer { relay: Some("cedar".into()), ..direct.clone() };
+    for (signed, shown, signer) in [
+        (&direct, &direct, 5),
+        (&to_cedar, &to_cedar, 1),
+        (&to_cedar, &direct, 1),
+        (&relayed, &direct, 1),
+    ] {
+        assert!(meet(signed, shown, signer).await.is_none());
+    }
+    // Even a true call through a relay does not displace a direct tunnel.
+    let _relayed = meet(&relayed, &relayed, 1).await.unwrap();
+    assert!(pipe.is_direct() && pipe.opened() == opened);
+}
+
+#[tokio::test]
+async fn a_gateway_sends_only_for_its_owner_and_only_to_members_or_in_answer() {
+    let owner = Identity::for_tests(4, 1).remove(0);
+    let (card, own) = (owner.roster.cards()[0].clone(), owner.secrets.link_key());
+    let first = tidewater_ports::free_ports(2);
+    let [listen, inside] = [first, first + 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+    let name = card.name.clone();
+    let _gateway = Gateway::start(GatewayConfig { cards: vec![card], listen, inside }).unwrap();
+    let [outside, inside] = [listen, inside].map(|address| address.to_string());
+    let (mut leg, reply) = request(&inside, None, &own, Request::Udp).await;
+    assert_eq!(reply, Reply::Admitted);
+    stream::say(&mut leg, &Record::Guests(guests())).await.unwrap();
+    while request(&outside, Some(&name), &secret(1), Request::Park).await.1 != Reply::Admitted {
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(request(&outside, Some(&name), &secret(1), Request::Udp).await.1, Reply::Forbidden);
+    assert_eq!(request(&outside, None, &own, Request::Udp).await.1, Reply::Forbidden);
+    assert_eq!(request(&inside, None, &secret(1), Request::Udp).await.1, Reply::Stranger);
+
+    let (member, unlisted) = (
+        UdpSocket::bind("127.0.0.1:0").await.unwrap(),
+        UdpSocket::bind("127.0.0.1:0").await.unwrap(),
+    );
+    let out = |to: &UdpSocket, is_member, byte: u8| {
+        let run = Run { remote: to.local_addr().unwrap(), segment: 1, len: 1 };
+        Message::binary(
+            [encode(&Record::Out { run, is_member, made: 0, left: 0 }), vec![byte]].concat(),
+        )
+    };
+    let received = async |socket: &UdpSocket| {
+        let mut byte = [0];
+        timeout(PATIENCE, socket.recv(&mut byte)).await.unwrap().unwrap();
+        byte[0]
+    };
+    leg.send(out(&unlisted, false, 1)).await.unwrap();
+    leg.send(out(&member, true, 2)).await.unwrap();
+    assert_eq!(received(&member).await, 2);
+    unlisted.send_to(b"call", listen).await.unwrap();
+    while !wire::records(&stream::next_message(&mut leg).await.unwrap())
+        .any(|(_, bytes)| bytes == b"call")
+    {}
+    leg.send(out(&unlisted, false, 3)).await.unwrap();
+    assert_eq!(received(&unlisted).await, 3);
+}

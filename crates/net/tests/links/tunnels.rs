@@ -1,0 +1,387 @@
+//! Links over TCP: at doors, through proxies and relays, and behind gateways.
+
+use crate::{
+    cluster::{Cluster, Node, eventually, pattern, start, wan},
+    mocks::{Habits, Middlebox, Rule, udp_firewall},
+};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, Mutex, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+use tidewater_base::{Digest, Party};
+use tidewater_net::{
+    Access, Conditions, Config, Event, Gateway, GatewayConfig, Lane, Membership, NO_ADDRESS,
+    NoticeBoard, Path, Port, Proxy,
+};
+
+const LOGIN: &str = "Basic YW5uYTpodXNo";
+
+impl Cluster {
+    fn socket(&self, party: Party) -> SocketAddr {
+        self.addresses[party].parse().unwrap()
+    }
+
+    fn host(&self) -> String {
+        self.socket(0).ip().to_string()
+    }
+
+    /// A further address on the cluster's host.
+    fn spare(&self, number: u16) -> SocketAddr {
+        (self.socket(0).ip(), 7800 + number).into()
+    }
+
+    fn with(&self, party: Party, access: Access) -> Node {
+        start(self.member(party), Config { access, ..self.config(party) }, Conditions::default())
+    }
+
+    fn door(&self, party: Party) -> Access {
+        Access { door: Some(self.socket(party)), ..Access::default() }
+    }
+
+    /// A party's gateway, whose inside port has this number.
+    fn gateway(&self, party: Party, card_of: Party, inside: u16) -> Gateway {
+        let cards = vec![self.identities[0].roster.cards()[card_of].clone()];
+        let (listen, inside) = (self.socket(party), self.spare(inside));
+        Gateway::start(GatewayConfig { cards, listen, inside }).unwrap()
+    }
+}
+
+fn outbound() -> Access {
+    Access { no_udp: true, ..Access::default() }
+}
+
+fn behind(gateways: &[SocketAddr]) -> Access {
+    Access { gateways: gateways.iter().map(ToString::to_string).collect(), ..Access::default() }
+}
+
+fn through(proxy: &Middlebox, login: &Arc<Mutex<&'static str>>) -> Access {
+    let login = login.clone();
+    let credentials = Arc::new(move || Ok(login.lock().unwrap().to_string().into()));
+    let proxy = Proxy { address: proxy.address.to_string(), credentials: Some(credentials) };
+    Access { proxy: Some(proxy), ..outbound() }
+}
+
+impl Node {
+    fn path(&self, to: Party) -> Option<Path> {
+        self.network.peers()[to].path.clone()
+    }
+
+    fn awaits(&self, to: Party, path: Path) {
+        eventually(&format!("the path {path} to {to}"), || self.path(to).as_ref() == Some(&path));
+    }
+
+    /// Takes so many messages, and fails if a link breaks first.
+    fn receives(&self, count: usize) {
+        let mut left = count;
+        while left > 0 {
+            match self.event() {
+                Event::Message { bytes, .. } => {
+                    assert!(bytes == pattern(bytes.len()));
+                    left -= 1;
+                }
+                Event::Up(_) => {}
+                Event::Down(party) => panic!("the link to {party} broke"),
+            }
+        }
+    }
+
+    fn sends(&self, to: Party, count: usize) {
+        (0..count).for_each(|extra| self.send(to, Lane::Bulk, pattern(500_000 + extra)));
+    }
+
+    fn forget_events(&self) {
+        self.events.try_iter().for_each(drop);
+    }
+}
+
+fn exchange([(a, first), (b, second)]: [(Party, &Node); 2]) {
+    eventually("a link", || first.path(b).is_some() && second.path(a).is_some());
+    first.sends(b, 8);
+    second.sends(a, 8);
+    first.receives(8);
+    second.receives(8);
+}
+
+#[test]
+fn with_udp_open_no_door_is_called() {
+    let cluster = Cluster::new();
+    let proxy = Middlebox::start(&cluster.host(), None);
+    let access = |party| Access {
+        no_udp: false,
+        door: cluster.door(party).door,
+        ..through(&proxy, &Arc::default())
+    };
+    let nodes = [0, 1, 2, 3].map(|party| cluster.with(party, access(party)));
+    for (party, node) in nodes.iter().enumerate() {
+        (0..4).filter(|other| *other != party).for_each(|other| node.awaits(other, Path::Udp));
+    }
+    thread::sleep(Duration::from_secs(5));
+    assert_eq!(proxy.seen(), 0);
+}
+
+#[test]
+fn a_link_moves_to_tcp_and_back_and_shows_no_twin() {
+    let cluster = Cluster::new();
+    // Party 1 is dialled through a firewall, and cannot itself reach party 0.
+    let hidden = cluster.spare(0);
+    let rule = udp_firewall(cluster.socket(1), hidden, |_| false);
+    let mut membership = cluster.member(1);
+    membership.addresses[0] = NO_ADDRESS.into();
+    let config = Config { listen: hidden, access: cluster.door(1), ..cluster.config(1) };
+    let (a, b) =
+        (cluster.with(0, Access::default()), start(membership, config, Conditions::default()));
+    for (passes, path) in
+        [((|_| false) as Rule, Path::Tcp), (|_| true, Path::Udp), (|_| false, Path::Tcp)]
+    {
+        // Data is under way as the link moves.
+        a.sends(1, 8);
+        *rule.lock().unwrap() = passes;
+        a.awaits(1, path.clone());
+        b.awaits(0, path);
+    }
+    [&a, &b].into_iter().for_each(Node::forget_events);
+    exchange([(0, &a), (1, &b)]);
+    assert!(!a.network.peers()[1].sees_twin && !b.network.peers()[0].sees_twin);
+}
+
+#[test]
+fn behind_a_firewall_that_passes_only_real_quic_the_link_stays_on_tcp() {
+    let cluster = Cluster::new();
+    let hidden = cluster.spare(0);
+    udp_firewall(cluster.socket(1), hidden, |datagram| datagram[0] >= 64);
+    let mut membership = cluster.member(1);
+    membership.addresses[0] = NO_ADDRESS.into();
+    let config = Config { listen: hidden, access: cluster.door(1), ..cluster.config(1) };
+    let (a, b) =
+        (cluster.with(0, Access::default()), start(membership, config, Conditions::default()));
+    // The handshake passes, so the first link is over UDP.
+    a.awaits(1, Path::Udp);
+    a.awaits(1, Path::Tcp);
+    b.awaits(0, Path::Tcp);
+    thread::sleep(Duration::from_millis(100));
+    [&a, &b].into_iter().for_each(Node::forget_events);
+    // UDP is tried twice more in this time.
+    thread::sleep(Duration::from_secs(14));
+    exchange([(0, &a), (1, &b)]);
+    assert_eq!(a.path(1), Some(Path::Tcp));
+}
+
+#[test]
+fn a_proxy_that_ends_or_freezes_tunnels_breaks_no_link() {
+    let cluster = Cluster::new();
+    let proxy = Middlebox::start(&cluster.host(), None);
+    let a = cluster.with(0, through(&proxy, &Arc::default()));
+    let b = cluster.with(1, cluster.door(1));
+    exchange([(0, &a), (1, &b)]);
+    for _ in 0..3 {
+        a.sends(1, 8);
+        assert!(proxy.cut() > 0);
+        b.receives(8);
+    }
+    proxy.set(Habits { frozen: true, ..Habits::default() });
+    a.sends(1, 8);
+    assert!(b.events.recv_timeout(Duration::from_secs(20)).is_err());
+    proxy.set(Habits::default());
+    b.receives(8);
+    exchange([(0, &a), (1, &b)]);
+}
+
+#[test]
+fn a_wrong_credential_is_named_and_a_changed_one_is_fetched() {
+    let cluster = Cluster::new();
+    let proxy = Middlebox::start(&cluster.host(), None);
+    proxy.set(Habits { login: Some(LOGIN), ..Habits::default() });
+    let login = Arc::new(Mutex::new("anna:wrong"));
+    let (a, b) = (cluster.with(0, through(&proxy, &login)), cluster.with(1, cluster.door(1)));
+    let error =
+        || a.network.peers()[1].last_error.as_ref().map(ToString::to_string).unwrap_or_default();
+    eventually("the refusal", || error().contains("answered 407"));
+    assert!(
+        error().contains(&proxy.address.to_string()) && !error().contains("wrong"),
+        "{}",
+        error()
+    );
+    *login.lock().unwrap() = "anna:hush";
+    exchange([(0, &a), (1, &b)]);
+}
+
+#[test]
+fn two_members_without_doors_meet_at_a_third_and_then_at_the_next() {
+    let cluster = Cluster::new();
+    let [a, b] = [0, 1].map(|party| cluster.with(party, outbound()));
+    let name = |party: Party| Path::Relay(cluster.callee(party).name);
+    let first = cluster.with(2, cluster.door(2));
+    a.awaits(1, name(2));
+    exchange([(0, &a), (1, &b)]);
+    let _second = cluster.with(3, cluster.door(3));
+    eventually("both doors", || {
+        [&a, &b].iter().all(|node| node.network.port().access().doors == Some(2))
+    });
+    first.close();
+    a.awaits(1, name(3));
+    b.awaits(0, name(3));
+    a.sends(1, 2);
+    let is_from_a =
+        |event: &Event| matches!(event, Event::Message { from: 0, .. } | Event::Down(0));
+    let next = std::iter::repeat_with(|| b.event()).find(is_from_a);
+    assert!(matches!(next, Some(Event::Message { .. })), "{next:?}");
+}
+
+#[test]
+fn a_relay_that_trickles_is_given_up() {
+    let cluster = Cluster::new();
+    let slow = Middlebox::start(&cluster.host(), Some(cluster.socket(2)));
+    let node = |party| {
+        let mut membership = cluster.member(party);
+        membership.addresses[2] = slow.address.to_string();
+        start(
+            membership,
+            Config { access: outbound(), ..cluster.config(party) },
+            Conditions::default(),
+        )
+    };
+    let ([a, b], _liar) = ([0, 1].map(node), cluster.with(2, cluster.door(2)));
+    a.awaits(1, Path::Relay(cluster.callee(2).name));
+    let _honest = cluster.with(3, cluster.door(3));
+    eventually("both doors", || {
+        [&a, &b].iter().all(|node| node.network.port().access().doors == Some(2))
+    });
+    // Often enough to keep the link alive, and far too slowly for the data.
+    slow.set(Habits { stall: Duration::from_secs(5), ..Habits::default() });
+    a.sends(1, 8);
+    b.receives(8);
+    a.awaits(1, Path::Relay(cluster.callee(3).name));
+}
+
+#[test]
+fn stalling_tunnels_to_more_than_t_peers_leave_the_budget_alone() {
+    let cluster = Cluster::new();
+    let proxy = Middlebox::start(&cluster.host(), None);
+    proxy.set(Habits { stall: Duration::from_millis(150), ..Habits::default() });
+    let sender = cluster.with(0, cluster.door(0));
+    let peers = [1, 2, 3].map(|party| cluster.with(party, through(&proxy, &Arc::default())));
+    (1..4).for_each(|party| sender.awaits(party, Path::Tcp));
+    (1..4).for_each(|party| sender.sends(party, 6));
+    for peer in &peers {
+        peer.receives(6);
+        assert_eq!(sender.network.uplink_mbit_s(), 1000.0);
+    }
+}
+
+#[test]
+fn a_twin_behind_a_proxy_is_named() {
+    let cluster = Cluster::new();
+    let proxy = Middlebox::start(&cluster.host(), None);
+    let _witness = cluster.with(0, cluster.door(0));
+    let twins = [1, 1].map(|party| cluster.with(party, through(&proxy, &Arc::default())));
+    eventually("the twin", || twins.iter().any(|twin| twin.network.peers()[0].sees_twin));
+}
+
+#[test]
+fn nodes_behind_gateways_link_to_each_other_and_to_every_other_kind() {
+    let cluster = Cluster::new();
+    let _gateways = [cluster.gateway(0, 0, 0), cluster.gateway(1, 1, 1)];
+    // The first gateway of party 1 is down.
+    let accesses = [
+        behind(&[cluster.spare(0)]),
+        behind(&[cluster.spare(9), cluster.spare(1)]),
+        Access::default(),
+        outbound(),
+    ];
+    let nodes = Vec::from_iter(
+        accesses.into_iter().enumerate().map(|(party, access)| cluster.with(party, access)),
+    );
+    for (to, path) in [(1, Path::Gateway), (2, Path::Gateway), (3, Path::Tcp)] {
+        nodes[0].awaits(to, path);
+        thread::sleep(Duration::from_millis(500));
+        nodes.iter().for_each(Node::forget_events);
+        exchange([(0, &nodes[0]), (to, &nodes[to])]);
+    }
+    // Neither of these has a door, so they meet at a gateway.
+    eventually("a relay", || matches!(nodes[2].path(3), Some(Path::Relay(_))));
+    assert_eq!(nodes[1].network.port().access().gateway_error, None);
+}
+
+#[test]
+fn a_gateway_that_is_wrong_is_named_and_one_that_restarts_is_used_again() {
+    let cluster = Cluster::new();
+    let (a, b) = (cluster.with(0, behind(&[cluster.spare(0)])), cluster.with(1, Access::default()));
+    let says = |node: &Node, text: &str| {
+        eventually(text, || {
+            node.network.port().access().gateway_error.is_some_and(|error| error.contains(text))
+        });
+    };
+    says(&a, &format!("TCP to {} failed", cluster.spare(0)));
+    let other = cluster.gateway(0, 2, 0);
+    says(&a, "has another bank's card");
+    says(&cluster.with(2, behind(&[cluster.socket(0)])), "not a gateway's --inside address");
+    drop(other);
+    let gateway = cluster.gateway(0, 0, 0);
+    exchange([(0, &a), (1, &b)]);
+    drop(gateway);
+    let _gateway = cluster.gateway(0, 0, 0);
+    exchange([(0, &a), (1, &b)]);
+}
+
+/// Without the stamps, the delay that the legs add shows on every link at once, as a full uplink's would.
+#[test]
+fn a_slow_way_to_the_gateway_does_not_cut_the_budget() {
+    let cluster = Cluster::new();
+    let _gateway = cluster.gateway(0, 0, 0);
+    let way = Middlebox::start(&cluster.host(), Some(cluster.spare(0)));
+    let config = Config { access: behind(&[way.address]), ..cluster.config(0) };
+    let sender = start(cluster.member(0), config, wan(20, 0.0));
+    let peers = [1, 2, 3].map(|party| cluster.start(party, wan(20, 0.0)));
+    (1..4).for_each(|party| sender.awaits(party, Path::Gateway));
+    thread::sleep(Duration::from_secs(1));
+    way.set(Habits { stall: Duration::from_millis(20), ..Habits::default() });
+    (1..4).for_each(|party| sender.sends(party, 10));
+    peers.iter().for_each(|peer| peer.receives(10));
+    assert_eq!(sender.network.uplink_mbit_s(), 1000.0);
+}
+
+#[test]
+fn a_node_that_serves_no_roster_gets_a_notice_at_a_door_and_through_gateways() {
+    let cluster = Cluster::new();
+    let _gateways = [cluster.gateway(0, 0, 0), cluster.gateway(2, 2, 2)];
+    let open = |party: Party, access| {
+        let own = &cluster.identities[party];
+        let port = Port::open(Config { access, ..cluster.config(party) }).unwrap();
+        port.post(NoticeBoard {
+            link_key: own.secrets.link_key(),
+            readers: own.roster.cards().iter().map(|card| card.link_key).collect(),
+            notice: Box::new(|_| pattern(900_000)),
+        });
+        port
+    };
+    // They are retired, so they dial nobody.
+    let _givers =
+        [(1, Access { no_udp: true, ..cluster.door(1) }), (2, behind(&[cluster.spare(2)]))].map(
+            |(party, access)| {
+                let membership =
+                    Membership { rules: Digest([party as u8; 32]), ..cluster.member(party) };
+                let network = open(party, access).join(membership, drop).unwrap();
+                network.retire();
+                network
+            },
+        );
+    let askers = [open(0, behind(&[cluster.spare(0)])), open(3, outbound())];
+    for (asker, giver) in askers.iter().flat_map(|asker| [(asker, 1), (asker, 2)]) {
+        let ((reply, notices), began) = (mpsc::channel(), Instant::now());
+        let notice = loop {
+            let reply = reply.clone();
+            asker.ask(cluster.callee(giver), Digest([7; 32]), move |notice| {
+                drop(reply.send(notice))
+            });
+            match notices.recv_timeout(Duration::from_secs(1)) {
+                Ok(notice) => break notice,
+                Err(_) => {
+                    assert!(began.elapsed() < crate::cluster::PATIENCE, "no notice from {giver}")
+                }
+            }
+        };
+        assert!(notice == pattern(900_000));
+    }
+}

@@ -1,0 +1,91 @@
+//! Says how each link travels, and what keeps it from a better path.
+
+use super::{Findings, Severity};
+use tidewater_node::{
+    Config,
+    api::{Peer, Status},
+};
+
+impl Findings {
+    pub(super) fn network(&mut self, config: &Config, status: &Status) {
+        match &status.gateway_error {
+            Some(cause) => {
+                self.add(Severity::Problem, "gateway", format!("cannot be used: {cause}"))
+            }
+            None if config.gateways.is_empty() => {}
+            None => self.add(Severity::Ok, "gateway", "carries this node's UDP"),
+        }
+        let on = |path: &str| {
+            let peers = status.peers.iter().filter(|peer| peer.path.as_deref() == Some(path));
+            Vec::from_iter(peers.map(|peer| peer.name.as_str()))
+        };
+        for (path, how) in [("udp", "over UDP"), ("gateway", "through the gateway")] {
+            if !on(path).is_empty() {
+                self.add(Severity::Ok, "path", format!("{how} to {}", on(path).join(", ")));
+            }
+        }
+        let has_udp = config.network.udp || !config.gateways.is_empty();
+        let tunnelled =
+            status.peers.iter().filter_map(|peer| Some((peer, describe_tunnel(peer, has_udp)?)));
+        let tunnelled = Vec::from_iter(tunnelled);
+        for (peer, message) in &tunnelled {
+            self.add(Severity::Warning, &peer.name, message);
+        }
+        let t = status.peers.len() - status.quorum;
+        if tunnelled.len() > t {
+            let advice = format!(
+                "{} members are reached over TCP, which is more than the {t} that a night can do without, \
+                 so every night waits for them",
+                tunnelled.len()
+            );
+            self.add(Severity::Warning, "tcp", advice);
+        }
+        // Behind a proxy, it is the proxy's kernel that sends over the long path.
+        let sends_itself = !tunnelled.is_empty() && config.network.proxy.is_none();
+        if let Some(name) =
+            status.tcp_congestion_control.as_ref().filter(|name| sends_itself && *name != "bbr")
+        {
+            let advice = format!(
+                "uses {name}, which is slow on a long path; add bbr to net.ipv4.tcp_allowed_congestion_control, \
+                 or run a gateway"
+            );
+            self.add(Severity::Warning, "tcp", advice);
+        }
+        let is_relayed =
+            |peer: &Peer| peer.path.as_ref().is_some_and(|path| path.starts_with("relay"));
+        let lacks_link = status.peers.iter().any(|peer| !peer.up);
+        let needs_relays = !config.network.udp && lacks_link || status.peers.iter().any(is_relayed);
+        if let Some(doors) = status.doors_answering.filter(|doors| needs_relays && *doors <= t) {
+            let advice = format!(
+                "only {doors} answer, and {} are needed to be sure of meeting the other members that only \
+                 dial out; ask for more doors, or run a gateway",
+                t + 1
+            );
+            self.add(Severity::Problem, "doors", advice);
+        }
+    }
+}
+
+/// Says why a link goes over TCP, if it does.
+fn describe_tunnel(peer: &Peer, has_udp: bool) -> Option<String> {
+    let path = peer.path.as_deref()?;
+    let through = match path.strip_prefix("relay ") {
+        Some(relay) => format!(" through {relay}'s door"),
+        None => (path == "tcp").then(String::new)?,
+    };
+    let cause = match has_udp {
+        false => "node.toml has `udp = false`".into(),
+        true if peer.address == tidewater_net::NO_ADDRESS => "it only dials out".into(),
+        true => format!("UDP to {} does not get through", peer.address),
+    };
+    let rate = peer.tcp_bytes_per_s.map(|rate| format!("; it carries {:.2} MB/s", rate / 1e6));
+    Some(format!("is reached over TCP{through}, since {cause}{}", rate.unwrap_or_default()))
+}
+
+/// Says why there is no link, on each path that was tried.
+pub(super) fn describe_outage(peer: &Peer) -> String {
+    let cause = peer.last_error.as_deref().unwrap_or("it has not answered yet");
+    let door = peer.door_error.as_ref().filter(|door| *door != cause);
+    let door = door.map(|door| format!(". No tunnel opens either: {door}")).unwrap_or_default();
+    format!("no link to {}: {cause}{door}", peer.address)
+}

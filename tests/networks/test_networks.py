@@ -1,0 +1,132 @@
+"""Small versions of the nights that `night.py` times, over real TCP and Debian's squid."""
+
+import csv
+import io
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from consortium import PATIENCE, each, soon, start
+from night import found, night, spread
+from releases import NEXT, SEVEN, Package, approve, release_of, stage, wait
+from sites import LOGIN, PORT, PROXY, Conditions, Sites
+
+NEAR = Conditions(least_ms=10, most_ms=40)
+
+
+@pytest.fixture
+def root() -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(prefix="tidewater-") as folder:
+        yield Path(folder)
+        for log in sorted(Path(folder).glob("*.log")):
+            print(f"== {log.name}", *log.read_text().splitlines()[-15:], sep="\n")
+
+
+@pytest.mark.parametrize(
+    ("count", "way", "cc", "paths"),
+    [
+        (0, "direct", "bbr", {"udp": 12}),
+        (4, "gateway", "cubic", {"gateway": 12}),
+        (4, "direct", "bbr", {"tcp": 12}),
+        (4, "direct", "cubic", {"tcp": 12}),
+        (2, "proxy", "cubic", {"udp": 2, "tcp": 8, "relay": 2}),
+    ],
+)
+def test_each_bank_finds_its_path_and_the_night_is_exact(
+    root: Path, count: int, way: str, cc: str, paths: dict[str, int]
+) -> None:
+    with Sites(root, spread(4, count, way), Conditions(**{**vars(NEAR), "cc": cc})) as sites:
+        figures = night(sites, found(sites, cells=500), "night")
+    assert figures["exact"] and figures["paths"] == paths, figures
+
+
+def test_a_squid_that_ends_old_connections_breaks_no_link(
+    root: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("TIDEWATER_LOG", "tidewater_net=debug,info")
+    lifetime_s = 10
+    conditions = Conditions(**{**vars(NEAR), "lifetime_s": lifetime_s})
+    with Sites(root, ["proxy", "proxy", "gateway", "udp"], conditions) as sites:
+        books = found(sites, cells=500)
+        before = [bank.log.read_text() for bank in sites.banks]
+        began, nights = time.monotonic(), 0
+        while time.monotonic() < began + 2.5 * lifetime_s:
+            nights += 1
+            assert night(sites, books, f"night-{nights}")["exact"]
+        since = [
+            bank.log.read_text()[len(old) :] for bank, old in zip(sites.banks, before, strict=True)
+        ]
+    assert since[0].count("called a door") >= 4
+    assert not any("link down" in log for log in since)
+
+
+def test_doctor_names_each_path_and_what_blocks_it(root: Path) -> None:
+    with Sites(root, ["proxy", "gateway", "udp", "udp"], NEAR) as sites:
+        found(sites, cells=10)
+        proxied, gated, plain, _ = sites.banks
+        assert f"is reached over TCP, since UDP to 10.0.0.1:{PORT}" in plain.ok("doctor")
+        assert "over UDP to bank-001, bank-003" in plain.ok("doctor")
+        assert "through the gateway to bank-002, bank-003" in gated.ok("doctor")
+
+        for bank in proxied, gated:
+            bank.kill()
+            (bank.folder / "login").write_text("anna:mistaken\n")
+            bank.start()
+        refusal = f"the proxy 127.0.0.1:{PROXY} answered 407"
+        for bank in proxied, gated:
+            assert soon(lambda bank=bank: refusal in bank.run("doctor").stdout, PATIENCE)
+            assert "mistaken" not in bank.log.read_text() + bank.run("doctor").stdout
+            (bank.folder / "login").write_text(LOGIN)
+        assert soon(lambda: all(all(bank.paths().values()) for bank in sites.banks), PATIENCE)
+
+        gated.kill()
+        flows = csv.DictReader(io.StringIO(gated.ok("doctor", "--firewall")))
+        needed = {(f["from"], f["to"], f["protocol"]) for f in flows if f["needed"] == "true"}
+    assert needed == {
+        ("node", f"127.0.0.1:{PROXY}", "tcp"),
+        ("proxy", "10.0.1.2:8443", "tcp"),
+        ("members", f"10.0.1.2:{PORT}", "udp"),
+        *(("gateway", f"10.0.{site}.1:{PORT}", "udp") for site in (0, 2, 3)),
+    }
+
+
+def test_seven_banks_with_no_udp_and_no_open_port_do_all_that_a_consortium_does(
+    root: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    package = Package(root)
+    monkeypatch.setenv("PATH", str(package.link.parent), prepend=":")
+    ways = ["gateway", "proxy", "gateway", "proxy", "gateway", "gateway", "proxy", "proxy"]
+    with Sites(root, ways, NEAR) as sites:
+        alder, birch, cedar, *_ = nodes = sites.found(SEVEN)
+        sites.night("first", nodes)
+        for bank in sites.banks:
+            listening = sites.spawn(*bank.enter, "ss", "-Hltn", stdout=-1).communicate()[0]
+            assert [line.split()[3] for line in listening.decode().splitlines()] == [
+                f"127.0.0.1:{PROXY}"
+            ]
+
+        for bank in birch, cedar:
+            bank.lose_disk()
+        start([birch, cedar])
+        each(lambda bank: bank.ok("result", "first", "--wait"), [birch, cedar])
+
+        members = sites.replace(nodes[-1], "hazel", nodes)
+        sites.night("second", members)
+
+        # These two miss the switch, and must hear of it by a notice.
+        package.install(NEXT)
+        stage(members)
+        approve(members, "--test-only")
+        wait(members)
+        assert "has passed" in alder.ok("upgrade", "status")
+        for bank in birch, cedar:
+            bank.kill()
+        others = [bank for bank in members if bank.process]
+        approve(others, "--revision", 2, "--need", 5)
+        wait(others)
+        start([birch, cedar])
+        assert soon(lambda: release_of(birch) == release_of(cedar) == NEXT, PATIENCE)
+        sites.night("third", members)
+        assert all("udp" not in bank.paths().values() for bank in sites.banks if bank in members)
