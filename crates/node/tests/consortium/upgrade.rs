@@ -258,7 +258,7 @@ fn a_bank_that_still_fetches_results_from_before_the_upgrade_only_joins_others_a
     eventually("it joins another's approval", || approve(away, "next").is_ok());
     assert_eq!(code(approve(away, "fresh")), Code::Unavailable);
     approve(away, "missed-too").unwrap_err();
-    assert!(!names(away).contains(&"missed-too".into()));
+    assert_eq!(code(away.client().table_csv("missed-too", "own")), Code::Unavailable);
 
     is_slow.store(false, Relaxed);
     away.ready();
