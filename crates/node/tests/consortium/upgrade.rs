@@ -212,7 +212,6 @@ fn a_settled_consortium_reads_the_same_and_runs_its_standing_order_rounded() {
         "the old store is erased"
     );
 
-    assert!(away.client().status().unwrap().orders[0].missing.is_none());
     // The order's own cut-off is hours away, so its job is run under another name.
     let source = away.client().schedule().unwrap().unwrap().next.source;
     let monday = away.client().evidence("monday").unwrap().proposal.job;

@@ -127,3 +127,22 @@ pub(super) fn lineage(folder: &Folder, archive: &mut dyn Disk) -> Result<Vec<Epo
 pub(super) fn last_roster(epochs: &[Epoch]) -> Result<Roster, DiskError> {
     epochs.last().expect("there is an epoch").roster.roster().map_err(DiskError)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_base::{Identity, MemoryDisk, Upgrade};
+
+    #[test]
+    fn a_flag_day_that_was_never_certified_here_is_not_part_of_the_lineage() {
+        let left = Identity::for_tests(4, 0).remove(0).roster;
+        let derived = left.upgraded(Upgrade { from: 4, to: 6 });
+        let epochs =
+            [&*left, &derived].map(|roster| Epoch { roster: roster.into(), succession: None });
+        for saved in [&epochs[..], &epochs[..1]] {
+            let archive = &mut MemoryDisk::default();
+            EPOCHS.put(archive, &(), &saved.to_vec());
+            assert_eq!(saved_epochs(archive), epochs[..1]);
+        }
+    }
+}
