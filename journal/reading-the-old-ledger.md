@@ -1,5 +1,7 @@
 # Reading the old ledger at an upgrade
 
+**Since release 7,** only the converter has this code. See [old-releases](old-releases.md).
+
 **Problem.** Release 5 imports each bank's orders and tokens once. A disk of release 4 may hold some that a restore brought back, and only
 that release's ledger says which. The plan was to "read the old ledger", and my first guess was that it is a table. It is not: the log keeps a
 snapshot about every 128 rounds, and the blocks since.

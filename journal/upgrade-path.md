@@ -1,5 +1,7 @@
 # One way into every release
 
+**Since release 7,** only the converter has this code. See [old-releases](old-releases.md).
+
 This holds for the step to 0.4.0. Later releases are [staged](staged-upgrades.md).
 
 ## Problem

@@ -1,5 +1,7 @@
 # The upgrade
 
+**Since release 7,** only the converter has this code. See [old-releases](old-releases.md).
+
 > **Since then.** [A later entry](upgrade-path.md) makes this the path of every release, and moves the point after which a bank cannot go
 > back.
 
