@@ -35,7 +35,7 @@ What is signed or stored stays readable: evidence, records, the pads and program
 - **Refusing a hold in the probe would have shut a restored backup out.** The converter starts such a node from release 5's state, which may give it a hold, and no quorum is left to end that. So the probe passes over leftovers once the folder proves that a quorum has switched.
 - **A conversion must not fail,** since it runs after the choice. If a held series crosses all the same, it loses its tables and waits for new reviews. To let the unmeasured publication stand, or older tables stand in for it, could have given a wrong night.
 - **Release 6's `choose` does not demand a coin,** though its honest nodes wait for one. An assertion in release 7 would have stopped every node after the point of no return. So a state without a coin still leads to a founding, and release 7's own ledger chooses no release without one.
-- **A bank that has left never sees its flag day certified.** Its archive ends with a roster that it has only derived. The conversion drops that one, and follows the proven epochs.
+- **A bank that has left never sees its flag day certified.** Its archive ends with a roster that it has only derived. The conversion drops that one, and follows the proven epochs. The converter itself does not follow them from there, so such a bank must name release 7 in its folder. A trial with version 0.3.0's binary showed both.
 
 ## The tests
 
