@@ -69,6 +69,19 @@ groups:
         expr: tidewater_records_used_ratio > 0.75
         labels: {severity: warning}
         annotations: {summary: "The bank's records near their cap, where the node refuses books. Shorten keep_results."}
+      - alert: TidewaterOwnKeyWouldGo
+        expr: tidewater_own_key_would_go == 1
+        labels: {severity: critical}
+        annotations: {summary: "Other members approve a roster without this bank's key. Run tidewater proposals."}
+      - alert: TidewaterTimetableDiffers
+        expr: tidewater_timetables_differing > 0
+        labels: {severity: warning}
+        annotations: {summary: "An order's timetable differs from the other members', so this bank would miss a night. Run tidewater status."}
+      - alert: TidewaterVoteAwaited
+        expr: tidewater_awaiting_changes > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "A roster or an upgrade awaits this bank's vote. Run tidewater proposals."}
       - alert: TidewaterRefusedTokens
         expr: increase(tidewater_refused_tokens_total[10m]) > 10
         labels: {severity: warning}

@@ -1,7 +1,7 @@
-//! Tokens, the status page, and the audit log of who did what.
+//! Tokens, and the status page.
 
-use crate::context::{Context, Meant, Numbered, aligned, listed, word_parser};
-use crate::failure::Kind;
+use crate::context::{Context, Meant, Numbered, aligned, listed, utc, word_parser, write_file};
+use crate::failure::{self, Kind};
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
@@ -12,9 +12,13 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
+use tidewater_base::Digest;
 use tidewater_node::{
     ClientError, Page,
-    api::{AuditEntry, Code, FOLDER_TOKEN, Grant, ListedToken, NewToken, Right, word},
+    api::{
+        Code, FOLDER_TOKEN, Grant, ListedToken, NewToken, Right, TokenRequest, new_token,
+        token_digest, word,
+    },
 };
 use tidewater_tables::{DraftFile, Readers};
 
@@ -22,18 +26,12 @@ use tidewater_tables::{DraftFile, Readers};
 #[derive(Subcommand)]
 pub enum TokenCommand {
     /// Make a token and print it this once; with a higher --revision, it replaces one of that name
-    New {
-        /// What the audit log will call it; `token` is the one in the folder's file of that name
-        name: String,
-        /// What it may do [default: only see the status and the metrics]
-        #[arg(long, value_name = "RIGHTS", value_delimiter = ',')]
-        #[arg(value_parser = word_parser::<Right>(&["read", "file", "approve"]))]
-        allow: Vec<Right>,
-        /// Save it in this file instead
+    New(MakeToken),
+    /// Make a secret of your own, and print the digest that the owner gives to `token new --digest`
+    Secret {
+        /// The new file for the secret
         #[arg(long, value_name = "FILE")]
-        out: Option<PathBuf>,
-        #[command(flatten)]
-        numbered: Numbered,
+        out: PathBuf,
     },
     /// List the tokens
     List,
@@ -50,27 +48,10 @@ impl TokenCommand {
     /// Runs the command.
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::New { name, allow, out, numbered } => {
-                let new = NewToken::fresh(Grant { name, rights: allow.into_iter().collect() });
-                let name = &new.grant.name;
-                // The node saves the folder's own.
-                let own = (name == FOLDER_TOKEN).then(|| context.folder().token_path());
-                let made = match (&out, &own) {
-                    (Some(path), _) => save_new_token(context, &numbered, &new, path)?,
-                    (None, saved) => give(context, &numbered, &new, saved.as_deref(), || ())?,
-                };
-                let Some(path) = out.or(own) else { return context.print(&made, &made.token) };
-                let text = format!("The token {name} is in {}.", path.display());
-                context.print(&json!({ "grant": made.grant }), text)
-            }
+            Self::New(new) => new.run(context),
+            Self::Secret { out } => make_secret(context, &out),
             Self::List => {
                 let tokens = context.ask(|node| node.tokens())?;
-                let row = |ListedToken { name, rights, revision }: &ListedToken| {
-                    let rights = ["status".into()].into_iter().chain(rights.iter().map(word));
-                    let revision = revision.map(|revision| format!("revision {revision}"));
-                    let revision = revision.unwrap_or("not seen in the ledger".into());
-                    vec![name.clone(), revision, listed(&rights.collect::<Vec<_>>())]
-                };
                 context.print(&tokens, aligned(&Vec::from_iter(tokens.iter().map(row))))
             }
             Self::Revoke { name, meant } => {
@@ -81,21 +62,112 @@ impl TokenCommand {
     }
 }
 
+/// The arguments of `token new`.
+#[derive(Args)]
+pub struct MakeToken {
+    /// What the audit log will call it; `token` is the one in the folder's file of that name
+    name: String,
+    /// What it may do [default: only see the status and the metrics]
+    #[arg(long, value_name = "RIGHTS", value_delimiter = ',')]
+    #[arg(value_parser = word_parser::<Right>(&["read", "file", "approve"]))]
+    allow: Vec<Right>,
+    /// Whose it is. Only a person's token can confirm a change
+    #[arg(long, value_name = "WHO")]
+    person: Option<String>,
+    /// How long it lasts, in s, m, h or d, such as 30d [default: until it is revoked]
+    #[arg(long, value_name = "PERIOD", value_parser = period)]
+    expires: Option<u64>,
+    /// The subject of a client certificate that it needs too, such as CN=Anna,O=Alder
+    #[arg(long, value_name = "NAME")]
+    subject: Option<String>,
+    /// Take the secret that its holder has made with `token secret`, which printed this digest
+    #[arg(long, value_name = "DIGEST", value_parser = crate::terms::digest, conflicts_with = "out")]
+    digest: Option<Digest>,
+    /// Save it in this file instead
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    numbered: Numbered,
+}
+
+impl MakeToken {
+    fn run(self, context: &Context) -> Result<()> {
+        let Self { name, allow, person, expires, subject, digest, out, numbered } = self;
+        let grant = Grant { name, rights: allow.into_iter().collect() };
+        let (Grant { name, rights }, token) = (grant.clone(), digest.is_none().then(new_token));
+        let new =
+            TokenRequest { name, rights, token, digest, person, expires_in_s: expires, subject };
+        let name = &new.name;
+        // The node saves the folder's own.
+        let own = (name == FOLDER_TOKEN).then(|| context.folder().token_path());
+        let made = match (&out, &own) {
+            (Some(path), _) => save_new_token(context, &numbered, &new, path),
+            (None, saved) => give(context, &numbered, &new, saved.as_deref(), || ()),
+        };
+        let path = out.or(own);
+        if let Some(pending) = made.as_ref().err().and_then(failure::pending) {
+            // No second run could print this secret, which works once the token is confirmed.
+            let secret = new.token.clone().filter(|_| path.is_none());
+            let value = json!({ "grant": grant, "token": secret, "pending": pending });
+            context.print(&value, secret.unwrap_or(pending.to_string()))?;
+        }
+        let made = made?;
+        let text = match path {
+            Some(path) => format!("The token {name} is in {}.", path.display()),
+            None if digest.is_some() => format!("The token {name} is in force."),
+            None => return context.print(&made, &made.token),
+        };
+        context.print(&json!({ "grant": made.grant }), text)
+    }
+}
+
+/// Parses a period such as `30d`, into seconds.
+fn period(text: &str) -> Result<u64, &'static str> {
+    let units = [("s", 1), ("m", 60), ("h", 3600), ("d", 86_400)];
+    let in_unit =
+        |(unit, seconds)| text.strip_suffix(unit)?.parse::<u64>().ok()?.checked_mul(seconds);
+    units.into_iter().find_map(in_unit).ok_or("give a whole number and s, m, h or d, such as 30d")
+}
+
+fn row(token: &ListedToken) -> Vec<String> {
+    let rights = ["status".into()].into_iter().chain(token.rights.iter().map(word));
+    let revision = token.revision.map(|revision| format!("revision {revision}"));
+    vec![
+        token.name.clone(),
+        revision.unwrap_or("not seen in the ledger".into()),
+        listed(&Vec::from_iter(rights)),
+        token.person.as_ref().map(|person| format!("of {person}")).unwrap_or_default(),
+        token.expires_unix_s.map(|at| format!("until {}", utc(at))).unwrap_or_default(),
+        token.subject.as_ref().map(|subject| format!("with {subject}")).unwrap_or_default(),
+    ]
+}
+
+/// Makes a secret that nobody else sees. A file that exists may be a token in use, so it is never replaced.
+fn make_secret(context: &Context, out: &Path) -> Result<()> {
+    if out.try_exists()? {
+        return Err(Kind::Invalid.because(format!("{} exists; name a new file", out.display())));
+    }
+    let secret = new_token();
+    write_file(out, format!("{secret}\n").as_bytes(), Readers::Owner)?;
+    let digest = token_digest(&secret);
+    context.print(&json!({ "digest": digest }), digest.to_string())
+}
+
 /// Gives the node a token. If an earlier run has `saved` the one that stands, this run is its repeat.
 /// `on_pending` is called if the node has taken the new one, and waits for the ledger.
 fn give(
     context: &Context,
     numbered: &Numbered,
-    new: &NewToken,
+    new: &TokenRequest,
     saved: Option<&Path>,
     on_pending: impl Fn(),
 ) -> Result<NewToken> {
     let saved = saved.filter(|path| path.is_file()).and_then(|path| fs::read_to_string(path).ok());
-    let saved = saved.map(|text| NewToken { token: text.trim().into(), ..new.clone() });
-    numbered.decide(context, |node| match (node.set_token(new), &saved) {
-        (Err(taken), Some(saved)) if taken.code() == Some(Code::Taken) => {
-            node.set_token(saved).map_err(|error| if error.is_transient() { error } else { taken })
-        }
+    let saved = saved.map(|text| TokenRequest { token: Some(text.trim().into()), ..new.clone() });
+    numbered.decide(context, |node| match (node.request_token(new), &saved) {
+        (Err(taken), Some(saved)) if taken.code() == Some(Code::Taken) => node
+            .request_token(saved)
+            .map_err(|error| if error.is_transient() { error } else { taken }),
         (Err(pending), _) if pending.code() == Some(Code::Pending) => {
             on_pending();
             Err(pending)
@@ -108,7 +180,7 @@ fn give(
 fn save_new_token(
     context: &Context,
     numbered: &Numbered,
-    new: &NewToken,
+    new: &TokenRequest,
     path: &Path,
 ) -> Result<NewToken> {
     // A node that never answers has no new token, so no secret is left behind for it.
@@ -118,19 +190,26 @@ fn save_new_token(
         _ => Ok(()),
     })?;
     let numbered = &Numbered { patience: numbered.patience.since(start), ..*numbered };
-    let draft = DraftFile::write(path, format!("{}\n", new.token).as_bytes(), Readers::Owner)
+    let secret = new.token.as_deref().unwrap_or_default();
+    let draft = DraftFile::write(path, format!("{secret}\n").as_bytes(), Readers::Owner)
         .with_context(|| format!("cannot write {}, so no token was changed", path.display()))?;
     let draft = RefCell::new(draft);
     let given = give(context, numbered, new, Some(path), || drop(draft.borrow_mut().commit()));
     let mut draft = draft.into_inner();
     let failure = match given {
-        Ok(made) if made.token != new.token => return Ok(made),
+        Ok(made) if made.token != secret => return Ok(made),
         Ok(made) => match draft.commit() {
             Ok(()) => return Ok(made),
             Err(cause) => {
                 anyhow::Error::from(cause).context(format!("cannot write {}", path.display()))
             }
         },
+        // The token in that file works until the new one is confirmed.
+        Err(cause) if Kind::of(&cause) == Kind::Unconfirmed => {
+            let kept = if path.exists() || draft.commit().is_err() { draft.keep() } else { None };
+            let place = kept.as_deref().unwrap_or(path).display();
+            return Err(cause.context(format!("the new secret is in {place}")));
+        }
         Err(cause) if matches!(Kind::of(&cause), Kind::Unavailable | Kind::Timeout) => cause,
         Err(cause) => return Err(cause),
     };
@@ -158,26 +237,5 @@ pub fn serve_page(context: &Context) -> Result<()> {
     context.print(&json!({ "url": url }), text)?;
     loop {
         thread::park();
-    }
-}
-
-/// The arguments of `audit`.
-#[derive(Args)]
-pub struct ShowAudit {
-    /// How many of the newest lines to show
-    #[arg(long, value_name = "N", default_value_t = 100)]
-    last: usize,
-}
-
-impl ShowAudit {
-    /// Prints the lines, oldest first.
-    pub fn run(self, context: &Context) -> Result<()> {
-        let entries = context.ask(|node| node.audit(self.last))?;
-        let row = |AuditEntry { time, who, from, request, status, detail }| {
-            let who = who.unwrap_or("(wrong token)".into());
-            let from = from.unwrap_or_default();
-            vec![time, who, from, request, status.to_string(), detail.unwrap_or_default()]
-        };
-        context.print(&entries, aligned(&entries.iter().cloned().map(row).collect::<Vec<_>>()))
     }
 }

@@ -257,6 +257,9 @@ impl Findings {
         if let Some(advice) = status.handover.as_ref().and_then(crate::roster::other_times) {
             self.add(Severity::Warning, "roster", advice);
         }
+        for warning in &status.awaiting.warnings {
+            self.add(Severity::Problem, "proposals", warning);
+        }
         self.results(status);
         for liar in &status.liars {
             let proof = format!("has lied: {} ({})", word(liar.offence), liar.evidence);

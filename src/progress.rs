@@ -166,6 +166,7 @@ fn describe_status(status: &Status) -> String {
         let own = status.last_contribution.map(|own| format!("; this bank: {}", word(own)));
         ("Last result", format!("{}{}", last.name, own.unwrap_or_default()))
     }));
+    facts.extend(crate::proposals::in_status(&status.awaiting));
     facts.extend(status.handover.iter().map(|handover| {
         let awaited = handover.waiting_for.join(", ");
         let waiting = if awaited.is_empty() { awaited } else { format!(", waiting for {awaited}") };

@@ -1,7 +1,7 @@
 //! Making rosters, and changing the one in service.
 
 use crate::{
-    approve::moment,
+    approve::{confirm, moment},
     context::{Context, Meant, Numbered, Patience, aligned, listed, parse_json, utc, write_json},
     failure::Kind,
     founding,
@@ -11,8 +11,10 @@ use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use std::{
+    io::{self, IsTerminal},
     path::{Path, PathBuf},
     thread,
+    time::Duration,
 };
 use tidewater_base::{Card, Digest, Roster};
 use tidewater_commands::fingerprint;
@@ -20,8 +22,8 @@ use tidewater_folder::files::{read_card, read_roster};
 use tidewater_node::{
     Client, ClientError,
     api::{
-        Epoch, HandoverStatus, Readiness, RosterChange, RosterFile, Status, check_stayers,
-        verify_lineage,
+        Epoch, HandoverStatus, Readiness, RosterChange, RosterDifference, RosterFile, Status,
+        check_stayers, verify_lineage,
     },
 };
 use tidewater_protocol::membership::{LAPSE, PATIENCE_S};
@@ -50,8 +52,8 @@ pub enum RosterCommand {
     Change(ChangeRoster),
     /// Vote to hand the consortium over to the next roster
     Approve {
-        /// The next roster's file
-        roster: PathBuf,
+        /// The next roster's file [default: the one that `proposals` lists with this fingerprint]
+        roster: Option<PathBuf>,
         /// Its fingerprint, as the other banks have confirmed it over another channel
         #[arg(long)]
         fingerprint: String,
@@ -61,6 +63,9 @@ pub enum RosterCommand {
         /// Agree that a change of members ends every kept night
         #[arg(long)]
         forget_kept: bool,
+        /// Approve without asking. With a file, only a terminal is asked
+        #[arg(long, short)]
+        yes: bool,
         #[command(flatten)]
         numbered: Numbered,
     },
@@ -129,9 +134,15 @@ impl RosterCommand {
                 context.print(&json!({ "fingerprint": id }), id.to_string())
             }
             Self::Change(change) => change.run(context),
-            Self::Approve { roster: path, fingerprint, force, forget_kept, numbered } => {
-                let roster = read_confirmed(&path, &fingerprint)?;
-                approve(context, &roster, read_time(&path)?, force, forget_kept, &numbered)
+            Self::Approve { roster: path, fingerprint, force, forget_kept, yes, numbered } => {
+                let (roster, at_unix_s) = match &path {
+                    Some(path) => (read_confirmed(path, &fingerprint)?, read_time(path)?),
+                    None => fetch_proposed(context, &fingerprint, &numbered.patience)?,
+                };
+                // Whoever has made a script carry the file and its fingerprint has seen the change.
+                let is_script = path.is_some() && (context.json || !io::stdin().is_terminal());
+                confirm(context, &preview(context, &roster, at_unix_s), yes || is_script)?;
+                approve(context, &roster, at_unix_s, force, forget_kept, &numbered)
             }
             Self::Withdraw(withdrawal) => withdraw(context, &withdrawal),
             Self::Wait { roster, patience } => {
@@ -222,6 +233,9 @@ fn show(context: &Context, roster: &Roster, at_unix_s: Option<u64>) -> Result<()
     let members = aligned(&roster.cards().iter().map(row).collect::<Vec<_>>());
     let follows = roster.predecessor().map(|id| format!("Follows      {id}\n")).unwrap_or_default();
     let time = at_unix_s.map(|at| format!("Takes over   {}\n", utc(at))).unwrap_or_default();
+    let changes = changes_in(context.folder().roster().ok(), roster);
+    let changed =
+        String::from_iter(changes.iter().flat_map(RosterDifference::lines).map(|line| line + "\n"));
     let name = roster.name();
     let n = committee.n;
     let t = committee.t();
@@ -231,13 +245,49 @@ fn show(context: &Context, roster: &Roster, at_unix_s: Option<u64>) -> Result<()
             "fingerprint": id,
             "tolerates": t,
             "quorum": quorum,
+            "changes": changes,
             "roster": RosterFile { at_unix_s, ..RosterFile::from(roster) },
         }),
         format!(
             "{name}: {n} members, of which {t} may fail or lie; a quorum is {quorum}\n\
-             {members}{follows}{time}Fingerprint  {id}"
+             {members}{changed}{follows}{time}Fingerprint  {id}"
         ),
     )
+}
+
+/// How a roster differs from `current`, if it follows that.
+fn changes_in(current: Option<Roster>, next: &Roster) -> Option<RosterDifference> {
+    let current = current.filter(|current| next.predecessor() == Some(current.id()))?;
+    Some(RosterDifference::between(&current, next))
+}
+
+/// What a vote for a roster would change. The node says so, as the command may run on another host.
+fn preview(context: &Context, next: &Roster, at_unix_s: Option<u64>) -> String {
+    let of_node = || {
+        let epochs = context.client().ok()?.within(Duration::from_secs(10)).rosters().ok()?;
+        epochs.last()?.roster.roster().ok()
+    };
+    let own = context.is_owner().then(|| context.folder().roster().ok()).flatten();
+    let unknown = || vec!["It is not known to follow the roster in service.".into()];
+    let changes = changes_in(own.or_else(of_node), next);
+    let mut lines = changes.map_or_else(unknown, |changes| changes.lines());
+    lines.extend(at_unix_s.map(|at| format!("It takes over at {}.", utc(at))));
+    format!("Roster {}\n  {}\n", next.id(), lines.join("\n  "))
+}
+
+/// The roster with this fingerprint that other members approve, with the time that most of them name. A repeat
+/// finds the one that this bank has approved, also once it serves.
+fn fetch_proposed(
+    context: &Context,
+    fingerprint: &str,
+    patience: &Patience,
+) -> Result<(Roster, Option<u64>)> {
+    let given = String::from_iter(fingerprint.split_whitespace()).to_ascii_lowercase();
+    let id = crate::terms::digest(&given).map_err(|cause| Kind::Invalid.because(cause))?;
+    let file = context.decide(patience, |node| node.proposed_roster(id))?;
+    let roster = file.roster().ok().filter(|roster| roster.id() == id);
+    let unsound = || Kind::Unsound.because("the node has given a roster with another fingerprint");
+    Ok((roster.ok_or_else(unsound)?, file.at_unix_s))
 }
 
 /// The time that a roster's file names.

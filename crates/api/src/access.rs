@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use tidewater_base::Digest;
 use utoipa::ToSchema;
 
 /// What a token starts with. The digit is the version of its format.
@@ -14,6 +15,11 @@ pub use tidewater_protocol::decisions::FOLDER_TOKEN;
 /// A random token.
 pub fn new_token() -> String {
     format!("{TOKEN_PREFIX}{}", hex::encode(tidewater_base::fresh_entropy()))
+}
+
+/// What a node keeps of a token's secret. Nobody can work the secret out from it.
+pub fn token_digest(secret: &str) -> Digest {
+    Digest::of("tidewater 1 api token", secret)
 }
 
 /// What a token may do. Every token may also see the status and the metrics.
@@ -43,6 +49,15 @@ pub struct ListedToken {
     /// Its revision in the ledger. Null until the node has seen it there, and the token then gets only
     /// the status and the metrics.
     pub revision: Option<u64>,
+    /// Whose it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub person: Option<String>,
+    /// When it ends, in seconds since the Unix epoch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_unix_s: Option<u64>,
+    /// The subject of the client certificate that it needs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub subject: Option<String>,
 }
 
 /// A named token's rights.
@@ -61,7 +76,7 @@ pub struct Grant {
 pub struct NewToken {
     /// Its name and rights.
     pub grant: Grant,
-    /// The secret.
+    /// The secret. It is empty if the request gave only its digest.
     pub token: String,
 }
 
@@ -73,7 +88,7 @@ impl NewToken {
 }
 
 /// Asks for a named token.
-#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TokenRequest {
     /// What the audit log calls it.
@@ -85,6 +100,19 @@ pub struct TokenRequest {
     /// request be repeated.
     #[serde(default)]
     pub token: Option<String>,
+    /// In place of the secret, its digest, as `tidewater token secret` prints it. Only its holder then knows the secret.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub digest: Option<Digest>,
+    /// Whose it is. Only a person's token can confirm a change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub person: Option<String>,
+    /// How long it lasts, in seconds. By default, until it is revoked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_in_s: Option<u64>,
+    /// The subject of a client certificate that it needs too, as in `CN=Anna,O=Alder`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub subject: Option<String>,
 }
 
 /// One line of the audit log.
@@ -95,6 +123,9 @@ pub struct AuditEntry {
     /// The token's name, `owner`, `schedule` or `keep_results`.
     /// Null for a wrong token.
     pub who: Option<String>,
+    /// Whose token that is.
+    #[serde(default)]
+    pub person: Option<String>,
     /// The caller's address, or `socket`.
     pub from: Option<String>,
     /// The method and the path.
@@ -103,4 +134,7 @@ pub struct AuditEntry {
     pub status: u16,
     /// What it did, such as the version of a book or the digest of the approved terms.
     pub detail: Option<String>,
+    /// Its place in the log's chain, from 1. A line from before version 0.6.0 has none.
+    #[serde(default)]
+    pub number: Option<u64>,
 }

@@ -40,6 +40,10 @@ pub struct Problem {
     /// Set if a book is refused that may have been filed before, and may count.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub may_count: Option<Doubt>,
+    /// The digest that another person must confirm, if the code is `unconfirmed`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub pending: Option<Box<tidewater_base::Digest>>,
 }
 
 /// For how long a node cannot tell whether a book counts.
@@ -74,6 +78,10 @@ pub enum Code {
     Pending,
     /// The session is sealed, cancelled or finished (409).
     Closed,
+    /// The bank's policy forbids it (409).
+    Policy,
+    /// Nothing has changed, as another person must confirm the request first (428).
+    Unconfirmed,
     /// The body is over the limit (413).
     TooLarge,
     /// The release to be staged has failed its check (422).
@@ -94,6 +102,7 @@ impl Problem {
             receipt: None,
             release: None,
             may_count: None,
+            pending: None,
         }
     }
 

@@ -3,8 +3,10 @@
 //! Banks are named as on their cards. Amounts are decimal text, never floating point.
 
 mod access;
+mod awaiting;
 mod books;
 mod common;
+mod control;
 mod decisions;
 mod edition;
 pub mod exact;
@@ -31,8 +33,10 @@ mod upgrade;
 mod warnings;
 
 pub use access::*;
+pub use awaiting::*;
 pub use books::*;
 pub use common::*;
+pub use control::*;
 pub use decisions::*;
 pub use edition::*;
 pub use files::*;

@@ -58,6 +58,9 @@ pub struct Status {
     pub owed_parts: Vec<OwedParts>,
     /// The terms that await a quorum of approvals, with who has approved them.
     pub proposals: Vec<super::Proposed>,
+    /// The rosters and upgrades that await this bank's vote, and what it is warned of.
+    #[serde(default)]
+    pub awaiting: super::Awaiting,
     /// Every member in roster order, this one included.
     pub peers: Vec<Peer>,
     /// Proven lies. Nobody is here for being slow.

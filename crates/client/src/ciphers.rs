@@ -18,3 +18,8 @@ pub fn validity(certificate: &[u8]) -> Option<RangeInclusive<u64>> {
     let to = validity.not_after.to_unix_duration();
     Some(from.as_secs()..=to.as_secs())
 }
+
+/// The subject of a certificate in DER form, spelled as RFC 4514 says, as in `CN=Anna,O=Alder`.
+pub fn subject(certificate: &[u8]) -> Option<String> {
+    Some(Certificate::from_der(certificate).ok()?.tbs_certificate().subject().to_string())
+}

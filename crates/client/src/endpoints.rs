@@ -369,8 +369,12 @@ impl Client {
     /// The same with the caller's secret, so that the request can be repeated.
     pub fn set_token(&self, NewToken { grant, token }: &NewToken) -> Result<NewToken> {
         let Grant { name, rights } = grant.clone();
-        let request = TokenRequest { name, rights, token: Some(token.clone()) };
-        self.send_json(self.decision(Method::POST, "/v1/tokens"), &request)
+        self.request_token(&TokenRequest {
+            name,
+            rights,
+            token: Some(token.clone()),
+            ..Default::default()
+        })
     }
 
     /// Ends a named token.

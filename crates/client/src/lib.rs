@@ -1,6 +1,7 @@
 //! A blocking client for the HTTP API.
 
 pub mod ciphers;
+mod control;
 mod endpoints;
 mod http;
 mod proxy;

@@ -16,8 +16,9 @@ use tokio_rustls::rustls::{
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
         verify_server_name,
     },
-    pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::ParsedCertificate,
+    sign::{CertifiedKey, SingleCertAndKey},
 };
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, Either, LazyBuffers, NextTimeout, Transport,
@@ -43,6 +44,17 @@ impl Trusting {
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(Verifier { trusted, usual }))
             .with_no_client_auth();
+        Ok(Self(config.into()))
+    }
+
+    /// The same, which shows a client certificate. The PEM file has it, any intermediate ones, and its key.
+    pub fn showing(self, pem: &[u8]) -> Result<Self, &'static str> {
+        let unusable = "the client certificate's file must hold a certificate and its private key, in PEM form";
+        let chain = CertificateDer::pem_slice_iter(pem).flatten().collect();
+        let key = PrivateKeyDer::from_pem_slice(pem).map_err(|_| unusable)?;
+        let own = CertifiedKey::from_der(chain, key, &ciphers()).map_err(|_| unusable)?;
+        let mut config = Arc::unwrap_or_clone(self.0);
+        config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(own));
         Ok(Self(config.into()))
     }
 }

@@ -47,6 +47,9 @@ pub struct Context {
     /// Trust the certificates in this PEM file for --url or --via [default: the system's]
     #[arg(long, global = true, value_name = "FILE", env = "TIDEWATER_CA")]
     ca: Option<PathBuf>,
+    /// Show the client certificate in this PEM file, which has its key too, at --url
+    #[arg(long, global = true, value_name = "FILE", env = "TIDEWATER_CLIENT_CERT")]
+    client_cert: Option<PathBuf>,
     /// Print JSON, one value a line, and any error as JSON on standard error
     #[arg(long, global = true)]
     pub json: bool,
@@ -320,7 +323,26 @@ impl Context {
             return Ok(token.map_or_else(owner, |token| Client::for_token(&folder, &token)));
         };
         let own = || folder.token().context("name a token's file with --token-file");
+        if let Some(path) = &self.client_cert {
+            let lacks = || {
+                Kind::Invalid.because(
+                    "--client-cert needs --ca, with the node's certificate or its authority",
+                )
+            };
+            let (ca, own_pem) = (self.authorities()?.ok_or_else(lacks)?, read_secret(path)?);
+            return Ok(Client::certified(
+                url,
+                &token.map_or_else(own, Ok)?,
+                &ca,
+                own_pem.as_bytes(),
+            )?);
+        }
         Ok(Client::remote(url, &token.map_or_else(own, Ok)?, self.authorities()?.as_deref())?)
+    }
+
+    /// Whether the command runs as the owner, and so can read the bank's folder.
+    pub fn is_owner(&self) -> bool {
+        self.url.is_none() && self.token_file.is_none()
     }
 
     /// The certificates to trust, unless they are the system's.

@@ -17,7 +17,7 @@ Exit codes:
   0  done
   1  failed for a reason not listed here
   2  an argument or file is invalid
-  3  not yet: the node, the night or its result is not ready; try again
+  3  not yet: the node, the night or its result is not ready; try again. Or a second person must confirm
   4  the node refused, or the book came too late
   5  --timeout passed first
   6  a verification or a check failed
@@ -35,6 +35,8 @@ pub enum Kind {
     Timeout,
     Unsound,
     Outdated,
+    /// It shares its exit code with `Unavailable`, but trying again does not help.
+    Unconfirmed,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -58,6 +60,7 @@ impl Kind {
                     Self::Failed
                 }
                 Some(Code::Invalid | Code::TooLarge) => Self::Invalid,
+                Some(Code::Unconfirmed) => Self::Unconfirmed,
                 Some(Code::CheckFailed) => Self::Unsound,
                 Some(_) => Self::Refused,
                 None => Self::Failed,
@@ -109,6 +112,9 @@ pub fn report_as(error: &anyhow::Error, is_json: bool) -> ExitCode {
         if let Some(problem) = taken {
             (json["error"], json["revision"]) = (json!(problem.code), json!(problem.revision));
         }
+        if let Some(digest) = pending(error) {
+            json["pending"] = json!(digest);
+        }
         json.to_string()
     } else {
         format!("error: {}", printable(&message))
@@ -119,5 +125,16 @@ pub fn report_as(error: &anyhow::Error, is_json: bool) -> ExitCode {
 
 /// The exit code for an error.
 pub fn exit_code(error: &anyhow::Error) -> ExitCode {
-    ExitCode::from(Kind::of(error) as u8)
+    ExitCode::from(match Kind::of(error) {
+        Kind::Unconfirmed => Kind::Unavailable as u8,
+        kind => kind as u8,
+    })
+}
+
+/// The digest that a second person must confirm, if that is all that a command lacks.
+pub fn pending(error: &anyhow::Error) -> Option<tidewater_base::Digest> {
+    match error.downcast_ref() {
+        Some(ClientError::Refused(problem)) => problem.pending.as_deref().copied(),
+        _ => None,
+    }
 }

@@ -1,5 +1,6 @@
 //! The configuration file, `node.toml`.
 
+use crate::Policy;
 use crate::network::{NetworkConfig, port_of};
 use ipnet::IpNet;
 use jiff::{Span, SpanRelativeTo};
@@ -78,6 +79,9 @@ pub struct Config {
     /// Addresses to dial instead of those on the cards, by member's name.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub addresses: BTreeMap<String, String>,
+    /// Limits on what the bank approves and files for.
+    #[serde(skip_serializing_if = "Policy::is_empty")]
+    pub policy: Policy,
 }
 
 /// PEM files, named from the bank's folder. They are read again when they change.
@@ -155,6 +159,7 @@ impl Default for Config {
             may_interrupt: BTreeSet::new(),
             network: NetworkConfig::default(),
             addresses: BTreeMap::new(),
+            policy: Policy::default(),
         }
     }
 }
@@ -162,6 +167,7 @@ impl Default for Config {
 impl Config {
     /// Says what is wrong with the settings, if anything is.
     pub fn check(&self) -> Result<(), &'static str> {
+        self.policy.check()?;
         if self.mbit_s == 0 {
             return Err("mbit_s must be at least 1");
         }
@@ -179,6 +185,9 @@ impl Config {
         }
         if self.plain && !self.api.is_some_and(|api| api.ip().is_loopback()) {
             return Err("`plain` needs an `api` on loopback, such as 127.0.0.1:7401");
+        }
+        if self.policy.client_ca.is_some() && (self.api.is_none() || self.plain) {
+            return Err("`client_ca` in [policy] needs an `api` port that speaks TLS");
         }
         if self.plain && self.tls.is_some() {
             return Err("the port speaks either plain HTTP or TLS; remove `plain` or [tls]");

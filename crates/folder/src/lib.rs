@@ -14,6 +14,8 @@
 //! | `token` | The token of that name, which has every right of a token. |
 //! | `tokens.json` | The names, rights and digests of other tokens. |
 //! | `audit.log` | Who did what through the API. |
+//! | `audit.head`, `data/audit.head` | The node's signed word on which of that log's lines is the last. |
+//! | `waiting/` | The changes that wait for a second person. |
 //! | `admin.sock`, `api.sock` | The API's Unix sockets, for the owner and for tokens, while the node runs. |
 //! | `endpoint` | The address that the API's port last listened on, if it has one. |
 //! | `api.crt`, `api.key` | The certificate that the node has made for that port, and its key. |
@@ -27,6 +29,7 @@ mod error;
 pub mod files;
 mod keys;
 mod network;
+mod policy;
 mod recovery;
 pub mod release;
 pub mod secrets;
@@ -36,6 +39,7 @@ pub use config::Config;
 pub use error::Error;
 pub use keys::{read_key, write_key};
 pub use network::{NetworkConfig, port_of};
+pub use policy::Policy;
 pub use recovery::{RecoveryKey, RecoveryKeys, RecoverySecrets, advice_to_move};
 
 use crate::secrets::{GROUP, GROUP_WRITE, read_secret};

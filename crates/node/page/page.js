@@ -2,6 +2,7 @@
 
 import { ask, onEnd } from "./api.js";
 import { onFirstAnswer } from "./details.js";
+import { showProposals } from "./proposals.js";
 import { followResults } from "./report.js";
 import { byId, utc } from "./shared.js";
 import { show } from "./status.js";
@@ -19,7 +20,7 @@ function showFault(fault) {
 // What the tab's title says, for a reader who is looking at another.
 function alarms(status) {
   const isStalled = status.stall || status.sessions.some((session) => session.stall);
-  return [isStalled && "Stalled", lacksAReceipt(status) && "No receipt"];
+  return [isStalled && "Stalled", lacksAReceipt(status) && "No receipt", status.awaiting.warnings.length > 0 && "Warning"];
 }
 
 // `last` is the newest status that the page has had.
@@ -36,7 +37,9 @@ async function refresh(last) {
   const draw = () => show(status, Boolean(error));
   draw();
   onFirstAnswer(draw);
-  if (!error) followResults(status.results);
+  if (error) return;
+  followResults(status.results);
+  showProposals(status);
 }
 
 // No figure stays behind, as none can be kept true.

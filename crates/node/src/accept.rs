@@ -60,6 +60,8 @@ pub(crate) struct Caller {
     pub address: String,
     /// Whether it is of the node's own user, on the owner's socket.
     pub is_owner: bool,
+    /// The subject of its client certificate, if the port has asked for one and found it valid.
+    pub subject: Option<String>,
     trusted: Arc<AtomicBool>,
     /// The name of the token that it showed last.
     token: Arc<Mutex<Option<String>>>,
@@ -73,6 +75,7 @@ impl Caller {
         Self {
             address,
             is_owner: false,
+            subject: None,
             trusted: Arc::default(),
             token: Arc::default(),
             kept: Arc::default(),
@@ -217,7 +220,9 @@ async fn converse_securely(
     let first = *timeout_at(deadline, stream.fill_buf()).await.ok()?.ok()?.first()?;
     if first == TLS_HANDSHAKE {
         let secured = timeout_at(deadline, tls.accept(stream)).await.ok()?.ok()?;
-        converse(secured, app, caller, bounds).await;
+        let shown = secured.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let subject = shown.and_then(|certificate| crate::ciphers::subject(certificate));
+        converse(secured, app, Caller { subject, ..caller }, bounds).await;
     } else {
         let advice = match bounds.is_public {
             true => "this port speaks TLS; use https://",

@@ -6,19 +6,20 @@
 //! crash keeps it out of the audit log.
 
 use crate::{
-    api::{AuditEntry, Code, Grant, Problem, Right},
+    api::{AuditEntry, Code, Problem, Right},
     archive::Archive,
     audit::AuditLog,
+    control::gate::Gate,
 };
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     pin::pin,
     sync::{
         Arc, Mutex, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
 };
-use tidewater_base::{Disk, DiskError, Revision, Table};
+use tidewater_base::{Digest, Disk, DiskError, Revision, Table};
 use tokio::sync::watch;
 
 /// The changes that have begun and have no line in the audit log yet, each as such a line.
@@ -29,14 +30,24 @@ pub(crate) const UNCONFIRMED: &str = "the node stopped; this may have taken effe
 
 tokio::task_local!(static CURRENT: Arc<Authorization>);
 
+/// A token that a request has come with.
+#[derive(Clone)]
+pub(crate) struct HeldToken {
+    pub name: String,
+    pub rights: BTreeSet<Right>,
+    pub person: Option<String>,
+    /// What the ledger knows it by.
+    pub value: Digest,
+}
+
 /// The holder of a valid token.
 #[derive(Clone)]
 pub(crate) enum TokenHolder {
     /// It is the node's own user, on the owner's socket, and may do anything.
     Owner,
-    Named(Grant),
+    Named(HeldToken),
     /// It has a token that is on the disk, and that the node has yet to see in the ledger.
-    Unconfirmed(Grant),
+    Unconfirmed(HeldToken),
 }
 
 /// The changes that are under way, each with the name of its token.
@@ -94,6 +105,8 @@ pub(crate) struct Authorization {
     entry: AuditEntry,
     /// Whose token it came with, if anyone's.
     holder: Option<TokenHolder>,
+    /// What holds it back, if it needs more persons than one.
+    gate: Option<Arc<Gate>>,
     admit: Arc<dyn Fn() -> Result<(), Problem> + Send + Sync>,
     /// Its number among the changes, once it is about to make one.
     number: OnceLock<u64>,
@@ -110,6 +123,7 @@ impl Authorization {
         changes: Arc<Changes>,
         entry: AuditEntry,
         holder: Option<TokenHolder>,
+        needs_persons: bool,
         admit: impl Fn() -> Result<(), Problem> + Send + Sync + 'static,
     ) -> Arc<Self> {
         let (number, exercised, subject, effect) = Default::default();
@@ -117,6 +131,7 @@ impl Authorization {
             changes,
             entry,
             holder,
+            gate: needs_persons.then(Arc::default),
             admit: Arc::new(admit),
             number,
             exercised,
@@ -173,6 +188,7 @@ impl Authorization {
         if self.exercised.get().is_some() {
             return Ok(());
         }
+        self.gate.iter().try_for_each(|gate| gate.check())?;
         // Listed before the check, so that a revocation either fails the check or waits.
         let changes = &self.changes;
         let number = *self.number.get_or_init(|| changes.next.fetch_add(1, Ordering::Relaxed));
@@ -228,11 +244,18 @@ pub(crate) fn token() -> Option<String> {
         .filter(|_| !is_owner())
 }
 
-/// Whether the request in hand is the owner's.
+/// Whether the request in hand is the owner's. A confirmed one is that of whoever asked for it.
 pub(crate) fn is_owner() -> bool {
-    CURRENT
-        .try_with(|authorization| matches!(authorization.holder, Some(TokenHolder::Owner)))
-        .unwrap_or_default()
+    let is_owner = |authorization: &Arc<Authorization>| {
+        let confirmed = authorization.gate.as_ref().and_then(|gate| gate.is_asked_by_owner());
+        confirmed.unwrap_or(matches!(authorization.holder, Some(TokenHolder::Owner)))
+    };
+    CURRENT.try_with(is_owner).unwrap_or_default()
+}
+
+/// The gate of the request in hand and its sender, if it needs more persons than one.
+pub(crate) fn gate() -> Option<(Arc<Gate>, TokenHolder)> {
+    CURRENT.try_with(|own| own.gate.clone().zip(own.holder.clone())).ok().flatten()
 }
 
 /// Refuses a token the revisions that are the owner's, so that none can block a correction.

@@ -45,6 +45,7 @@
 //! - `books/`: Files the bank's own books, keeps a record of each, and says whether it counted.
 //! - `results/`, `records/`: Reads results, keeps the bank's reports, and makes the records of its
 //!   positions and orders.
+//! - `control/`: The bank's policy, its second person, and what awaits its vote.
 //! - `listener/`: The filers' listener.
 //! - `server/`: The API's handlers.
 //!
@@ -58,6 +59,7 @@ mod archive;
 mod audit;
 mod authorization;
 mod books;
+mod control;
 mod driver;
 mod error;
 mod fates;
@@ -97,6 +99,7 @@ use api::{RosterFile, filing, names};
 use tidewater_client::{ciphers, socket};
 use tidewater_folder::{self as folder, config, files, secrets};
 
+pub use audit::verify_audit_log;
 pub use error::{Error, Exit};
 pub use handover::staging::{TestEvent, TestOrder};
 pub use handover::upgrade::{probe, test_run};
@@ -112,5 +115,5 @@ pub use tokens::check_tokens;
 pub use config::{Config, FilersConfig, Tls};
 pub use tidewater_api as api;
 pub use tidewater_client::{Client, ClientError};
-pub use tidewater_folder::{Folder, NetworkConfig};
+pub use tidewater_folder::{Folder, NetworkConfig, Policy};
 pub use tidewater_protocol::RELEASE;

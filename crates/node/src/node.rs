@@ -142,7 +142,6 @@ impl Node {
         if obey_signals {
             stop_on_signals(&runtime, &hub, &is_signalled).map_err(Error::start)?;
         }
-        runtime.block_on(hub.changes.audit_unfinished(&hub.audit))?;
         let listeners = runtime.block_on(server::Listeners::open(folder, &hub.config))?;
         let api_address = listeners.address();
         let filers = config.filers.as_ref().map(|own| Listener::start(&hub, own)).transpose()?;
@@ -156,6 +155,7 @@ impl Node {
         runtime.spawn(crate::results::discard_old(hub.clone()));
         runtime.spawn(upgrade::interrupted::tend(hub.clone()));
         runtime.spawn(crate::records::keep(hub.clone()));
+        runtime.spawn(crate::control::keep(hub.clone()));
         runtime.spawn(scrub::keep(hub.clone()));
         runtime.spawn(staging::keep(hub.clone()));
 

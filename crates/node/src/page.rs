@@ -26,13 +26,14 @@ use tokio::{
 };
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/page.css", "text/css; charset=utf-8", include_str!("../page/page.css")),
     ("/api.js", SCRIPT, include_str!("../page/api.js")),
     ("/details.js", SCRIPT, include_str!("../page/details.js")),
     ("/findings.js", SCRIPT, include_str!("../page/findings.js")),
     ("/page.js", SCRIPT, include_str!("../page/page.js")),
+    ("/proposals.js", SCRIPT, include_str!("../page/proposals.js")),
     ("/report.js", SCRIPT, include_str!("../page/report.js")),
     ("/shared.js", SCRIPT, include_str!("../page/shared.js")),
     ("/status.js", SCRIPT, include_str!("../page/status.js")),

@@ -233,6 +233,7 @@ fn prepare(hub: &Hub, proposal: &Proposal) -> Result<(), Problem> {
     let view = hub.view();
     let service = view.service()?;
     let name = proposal.name.clone();
+    crate::control::policy::check(&hub.config.policy, &name, &proposal.job)?;
     let is_earlier = view.result(&name).is_some_and(|it| it.roster != service.identity.roster.id());
     if is_earlier || view.ran_earlier(&name) {
         let message = format!("an earlier roster ran a session named {name:?}; pick a new name");

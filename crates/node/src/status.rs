@@ -65,6 +65,7 @@ pub(crate) fn status(view: &NodeView) -> Result<Status, Problem> {
         sessions: view.engine.sessions.iter().map(|status| session(service, status)).collect(),
         owed_parts: view.engine.annexes.iter().map(owed).collect(),
         proposals: terms::proposed(view, service),
+        awaiting: crate::control::awaiting::status(view, service),
         peers,
         liars: lies().map(liar).collect(),
         debtors: names(service, view.engine.debts.keys().copied()),

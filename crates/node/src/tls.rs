@@ -14,7 +14,7 @@ use std::{
     fs,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     ops::RangeInclusive,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
@@ -22,8 +22,9 @@ use tidewater_base::Digest;
 use tokio_rustls::{
     TlsAcceptor,
     rustls::{
-        ServerConfig,
+        RootCertStore, ServerConfig,
         pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+        server::{WebPkiClientVerifier, danger::ClientCertVerifier},
     },
 };
 use zeroize::Zeroizing;
@@ -39,6 +40,8 @@ pub(crate) struct Certified {
 struct PemFiles {
     certificate: PathBuf,
     key: PathBuf,
+    /// Checks the clients' certificates, if the port asks for any.
+    clients: Arc<dyn ClientCertVerifier>,
 }
 
 struct Pair {
@@ -78,7 +81,11 @@ impl Certified {
     /// A certificate that is out of date does not stop the node, since its peers do not use it.
     pub fn open(folder: &Folder, tls: &Tls) -> Result<Self, Error> {
         let certificate = folder.path().join(&tls.certificate);
-        let files = PemFiles { certificate, key: folder.path().join(&tls.key) };
+        let files = PemFiles {
+            certificate,
+            key: folder.path().join(&tls.key),
+            clients: WebPkiClientVerifier::no_client_auth(),
+        };
         Ok(Self { pair: files.load(&files.read()?)?, files, refusal: None })
     }
 
@@ -96,6 +103,18 @@ impl Certified {
             tracing::info!(path = %path.display(), "made a certificate for the API's clients to trust");
         }
         Self::open(folder, &tls)
+    }
+
+    /// The same, which asks each client for a certificate from one of the authorities in this PEM file. A client
+    /// may show none, since only some tokens need one.
+    pub fn asking_clients(mut self, authorities: &Path) -> Result<Self, Error> {
+        let pem = fs::read(authorities).map_err(|cause| Error::io(authorities, cause))?;
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&pem).flatten());
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), ciphers());
+        self.files.clients = (verifier.allow_unauthenticated().build())
+            .map_err(|_| Error::file(authorities, "it holds no certificate in PEM form"))?;
+        Ok(Self { pair: self.files.load(&self.files.read()?)?, ..self })
     }
 
     pub fn acceptor(&self) -> TlsAcceptor {
@@ -176,7 +195,11 @@ impl PemFiles {
             .map_err(|_| Error::file(&self.key, "it holds no private key in PEM form"))?;
         let config = ServerConfig::builder_with_provider(ciphers())
             .with_safe_default_protocol_versions()
-            .and_then(|config| config.with_no_client_auth().with_single_cert(chain, secret))
+            .and_then(|config| {
+                config
+                    .with_client_cert_verifier(self.clients.clone())
+                    .with_single_cert(chain, secret)
+            })
             .map_err(|cause| Error::file(&self.certificate, cause))?;
         Ok(Pair { digest: pem.digest(), valid, acceptor: Arc::new(config).into() })
     }

@@ -8,8 +8,11 @@
 
 use crate::{
     Error, Folder,
-    api::{Code, FOLDER_TOKEN, FORMAT, Grant, ListedToken, NewToken, Problem, Right},
-    authorization::{self, TokenHolder},
+    api::{
+        Code, FOLDER_TOKEN, FORMAT, Grant, ListedToken, Problem, Right, TokenRequest, token_digest,
+    },
+    authorization::{self, HeldToken, TokenHolder},
+    control::{clocks::clocks_s, expiry::Expiry},
     files::{self, Versioned},
     hub::{Hub, NodeView, blocking},
 };
@@ -17,7 +20,10 @@ use serde::{Deserialize, Serialize};
 use std::{path::PathBuf, sync::Arc, time::Duration};
 use subtle::ConstantTimeEq;
 use tidewater_base::{Digest, Revision};
-use tidewater_protocol::decisions::{Command, Decision, OwnDecisions, Subject, Value};
+use tidewater_protocol::{
+    Refusal,
+    decisions::{Command, Decision, OwnDecisions, Subject, Value},
+};
 use tidewater_tables::{DraftFile, Readers};
 use tokio::{
     sync::watch,
@@ -50,6 +56,23 @@ struct Token {
     /// Keeps other members from testing guesses at the secret. The file `token` has no place for one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     salt: Option<Digest>,
+    #[serde(default, skip_serializing_if = "Holding::is_unbound")]
+    holding: Holding,
+}
+
+/// Who may use a token, and until when.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Holding {
+    person: Option<String>,
+    /// That of the client certificate which it needs.
+    subject: Option<String>,
+    expiry: Option<Expiry>,
+}
+
+impl Holding {
+    fn is_unbound(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// What the ledger says of a token that is on the disk.
@@ -63,11 +86,11 @@ enum Listing {
 
 impl Token {
     fn new(grant: Grant, secret: &str) -> Self {
-        Self { grant, digest: digest(secret), salt: None }
+        Self { grant, digest: token_digest(secret), salt: None, holding: Holding::default() }
     }
 
-    /// Salts it as any earlier request for it was salted, so that a retry is a repeat.
-    fn salted(self, hub: &Hub) -> Result<Self, Problem> {
+    /// Gives it the salt and the expiry of any earlier request for it, so that a retry is a repeat.
+    fn salted(mut self, hub: &Hub) -> Result<Self, Problem> {
         let view = hub.view();
         let listed = view.engine.decisions.latest(&self.subject()).and_then(Decision::in_force);
         if self.grant.name == FOLDER_TOKEN || listed == Some(self.value()) {
@@ -76,6 +99,11 @@ impl Token {
         let is_same = |it: &Self| it.grant.name == self.grant.name && it.digest == self.digest;
         let saved = others(&hub.folder).map_err(unusable)?.into_iter().find(is_same);
         let salt = view.service()?.identity.secrets.derive("tidewater 6 token salt", &self.digest);
+        let asked = |expiry: Option<Expiry>| expiry.map(|own| (own.lifetime_s, own.revision));
+        let earlier = saved.as_ref().and_then(|saved| saved.holding.expiry);
+        if asked(earlier) == asked(self.holding.expiry) {
+            self.holding.expiry = earlier;
+        }
         Ok(Self { salt: saved.map_or(Some(Digest(salt)), |it| it.salt), ..self })
     }
 
@@ -86,7 +114,20 @@ impl Token {
     /// The ledger's half. It depends on no key, so a rotation ends no token.
     fn value(&self) -> Digest {
         let plain = Digest::of("tidewater 5 token", &(&self.grant, self.digest));
+        let plain = match self.holding.is_unbound() {
+            true => plain,
+            false => Digest::of("tidewater 7 held token", &(plain, &self.holding)),
+        };
         self.salt.map_or(plain, |salt| Digest::of("tidewater 6 salted token", &(plain, salt)))
+    }
+
+    fn has_expired(&self, hub: &Hub) -> bool {
+        self.holding.expiry.is_some_and(|expiry| expiry.has_passed(hub, &self.grant.name))
+    }
+
+    fn held(self) -> HeldToken {
+        let (value, Grant { name, rights }) = (self.value(), self.grant);
+        HeldToken { name, rights, person: self.holding.person, value }
     }
 
     fn listing(&self, decisions: Option<&OwnDecisions>) -> Listing {
@@ -106,10 +147,6 @@ impl Token {
             _ => Listing::Ended,
         }
     }
-}
-
-fn digest(secret: &str) -> Digest {
-    Digest::of("tidewater 1 api token", secret)
 }
 
 pub(crate) fn path_in(folder: &Folder) -> PathBuf {
@@ -148,28 +185,75 @@ fn unusable(cause: impl Into<Error>) -> Problem {
     crate::error::folder_problem(cause, Code::Conflict)
 }
 
-/// Whose secret this is.
-pub(crate) fn holder(hub: &Hub, secret: Option<&str>) -> Result<TokenHolder, Problem> {
+/// Whose secret this is. `subject` is that of the client certificate which came with it.
+pub(crate) fn holder(
+    hub: &Hub,
+    secret: Option<&str>,
+    subject: Option<&str>,
+) -> Result<TokenHolder, Problem> {
     let wrong = |advice: &str| {
         Problem::new(
             Code::Unauthorized,
             format_args!("send `Authorization: Bearer <token>`{advice}"),
         )
     };
-    let found = secret.map_or(Ok(None), |secret| find(&hub.folder, digest(secret)));
+    let found = secret.map_or(Ok(None), |secret| find(&hub.folder, token_digest(secret)));
     let found = found.map_err(|cause| {
         tracing::warn!(%cause, "a token cannot be checked");
         Problem::new(Code::Unavailable, "this node cannot check tokens now, and its log says why")
     })?;
     let token = found.ok_or_else(|| wrong(", with a token that `tidewater token list` shows"))?;
+    let name = &token.grant.name;
+    if token.has_expired(hub) {
+        let cause = format!(
+            "the token {name:?} has expired; the owner can make another with `tidewater token new {name} --revision N`"
+        );
+        return Err(Problem::new(Code::Unauthorized, cause));
+    }
+    if token.holding.subject.as_deref().is_some_and(|needed| Some(needed) != subject) {
+        let shown = subject.map_or("none".into(), |subject| format!("that of {subject:?}"));
+        let cause = format!(
+            "the token {name:?} needs its holder's client certificate, and came with {shown}; use the \
+             API's port, with --client-cert"
+        );
+        return Err(Problem::new(Code::Unauthorized, cause));
+    }
     match token.listing(hub.view().confirmed.as_ref()) {
-        Listing::InForce(_) => Ok(TokenHolder::Named(token.grant)),
-        Listing::Unknown => Ok(TokenHolder::Unconfirmed(token.grant)),
+        Listing::InForce(_) => Ok(TokenHolder::Named(token.held())),
+        Listing::Unknown => Ok(TokenHolder::Unconfirmed(token.held())),
         Listing::Ended => Err(wrong(&format!(
             " with another token, as the ledger does not list this one; the owner can make one with \
              `tidewater token new {} --revision N`",
             token.grant.name
         ))),
+    }
+}
+
+/// Whether the token that the ledger knows by this value is still in force.
+pub(crate) fn is_in_force(hub: &Hub, value: Digest) -> Result<bool, Problem> {
+    let mut tokens = on_disk(&hub.folder).map_err(unusable)?.into_iter();
+    let token = tokens.find(|token| token.value() == value && !token.has_expired(hub));
+    match token.map(|token| token.listing(hub.view().confirmed.as_ref())) {
+        Some(Listing::InForce(_)) => Ok(true),
+        Some(Listing::Unknown) => Err(Refusal::CatchingUp.into()),
+        Some(Listing::Ended) | None => Ok(false),
+    }
+}
+
+/// Refuses a revision that the ledger is sure to, so that no second person is troubled with it.
+pub(crate) fn check_revision_is_free(
+    hub: &Hub,
+    name: &str,
+    digest: Digest,
+    revision: Revision,
+) -> Result<(), Problem> {
+    let subject = Subject::Token(name.into());
+    let is_repeat = find(&hub.folder, digest).map_err(unusable)?.is_some();
+    match hub.view().engine.decisions.latest(&subject) {
+        Some(standing) if standing.revision >= revision && !is_repeat => {
+            Err(Refusal::Overruled(subject, standing.into()).into())
+        }
+        _ => Ok(()),
     }
 }
 
@@ -225,11 +309,15 @@ pub(crate) fn list(hub: &Hub) -> Result<Vec<ListedToken>, Problem> {
     let decisions = hub.view().confirmed;
     let listed = |token: Token| {
         let revision = match token.listing(decisions.as_ref()) {
+            Listing::Ended => return None,
+            _ if token.has_expired(hub) => return None,
             Listing::InForce(revision) => Some(revision.get()),
             Listing::Unknown => None,
-            Listing::Ended => return None,
         };
-        Some(ListedToken { name: token.grant.name, rights: token.grant.rights, revision })
+        let (Grant { name, rights }, Holding { person, subject, expiry }) =
+            (token.grant, token.holding);
+        let expires_unix_s = expiry.map(|expiry| expiry.unix_s);
+        Some(ListedToken { name, rights, revision, person, expires_unix_s, subject })
     };
     Ok(on_disk(&hub.folder).map_err(unusable)?.into_iter().filter_map(listed).collect())
 }
@@ -239,22 +327,29 @@ pub(crate) fn first(hub: &Hub) -> Result<Option<Digest>, Problem> {
     Ok(folder_token(&hub.folder).map_err(unusable)?.map(|token| token.value()))
 }
 
-/// Makes a token in place of any with that name, and waits for the ledger to list it.
+/// Makes a token in place of any with that name, and waits for the ledger to list it. `digest` is its secret's.
 pub(crate) async fn grant(
     hub: &Arc<Hub>,
-    new: NewToken,
+    TokenRequest { name, rights, token: secret, person, expires_in_s, subject, .. }: TokenRequest,
+    digest: Digest,
     revision: Revision,
     wait: Duration,
 ) -> Result<(), Problem> {
     let deadline = Instant::now() + wait;
-    let token = Token::new(new.grant, &new.token).salted(hub)?;
+    let [now_s, _] = clocks_s(&hub.view());
+    let expiry =
+        expires_in_s.map(|lifetime_s| Expiry { unix_s: now_s + lifetime_s, lifetime_s, revision });
+    let holding = Holding { person, subject, expiry };
+    let token = Token { grant: Grant { name, rights }, digest, salt: None, holding }.salted(hub)?;
     let start = Command::Start(token.subject(), revision, Value::Digest(token.value()));
     {
         // The engine says whether the revision is free, and the files must change in its order. They are
         // drafted first, so that one which cannot be written ends no token.
         let _alone = hub.changing_tokens.lock().await;
         let (folder, own) = (hub.folder.clone(), token.clone());
-        let mut draft = blocking(move || draft(&folder, own, &new.token).map_err(unusable)).await?;
+        let mut draft =
+            blocking(move || draft(&folder, own, &secret.unwrap_or_default()).map_err(unusable))
+                .await?;
         hub.view().service()?.command(start.clone().into()).await?;
         blocking(move || draft.commit().map_err(|it| Problem::new(Code::Unavailable, it))).await?;
     }

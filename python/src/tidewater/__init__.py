@@ -13,6 +13,7 @@ from ._errors import (
     TakenError,
     TidewaterError,
     UnavailableError,
+    UnconfirmedError,
     UnsoundError,
 )
 from ._files import BookReading, Reading
@@ -45,6 +46,7 @@ __all__ = [
     "TidewaterError",
     "Totals",
     "UnavailableError",
+    "UnconfirmedError",
     "UnsoundError",
     "verify",
 ]

@@ -22,7 +22,7 @@ FILES = {
 }
 """The media types of the answers that are no JSON, or too large to parse twice."""
 
-LISTS = "GET /v1/(decisions|schedules|kept|results|records|tokens|audit)"
+LISTS = "GET /v1/(decisions|schedules|kept|results|records|tokens|audit|confirmations)"
 
 FIELDS = {
     "GET /v1/status": {"readiness"},
@@ -32,6 +32,11 @@ FIELDS = {
     "GET /v1/series/[^/]+/publications/[^/]+": {"differences"},
     "GET /v1/tonight/[^/]+": {"name"},
     "POST /v1/tokens": {"grant"},
+    "(GET|POST) /v1/confirmations/[^/]+": {"summary"},
+    "GET /v1/proposals": {"rosters"},
+    "GET /v1/proposals/rosters/[^/]+": {"members"},
+    "POST /v1/rosters": {"successor"},
+    "GET /v1/audit/verify": {"faults"},
     f"GET {_SESSION}": {"running", "delivered"},
     f"POST {_SESSION}/terms": {"rivals"},
     f"POST {_SESSION}/check": {"totals"},

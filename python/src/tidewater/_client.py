@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import json
 import math
-import secrets
 import time
 import uuid
 import warnings
@@ -17,6 +16,7 @@ from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias, Unpack
 from urllib.parse import quote, urlencode
 
+from ._control import Control
 from ._errors import (
     CatalogueWarning,
     InvalidError,
@@ -40,7 +40,7 @@ Json: TypeAlias = dict[str, Any]
 _UNSEALED = ("approving", "open")
 
 
-class Client:
+class Client(Control):
     """A bank's own node. Every request is safe to repeat.
 
     A `timeout` is in seconds, and `None` waits for ever. Passing it raises `TimeoutError`. A
@@ -48,10 +48,17 @@ class Client:
     `cancel`, returns only once the ledger has it.
     """
 
-    def __init__(self, url: str, token: str, *, ca: StrPath | None = None) -> None:
-        """`url` is like `https://node:7401`, and `ca` is a PEM file to trust for it."""
+    def __init__(
+        self, url: str, token: str, *, ca: StrPath | None = None, client_cert: StrPath | None = None
+    ) -> None:
+        """`url` is like `https://node:7401`, and `ca` is a PEM file to trust for it.
+
+        `client_cert` is a PEM file with the certificate that the token needs, and its key.
+        """
         address = safe_address(url)
         trusted = trusting(ca) if address.scheme == "https" else None
+        if trusted and client_cert is not None:
+            trusted.load_cert_chain(client_cert)
         self._line = Line(address, token.strip(), trusted)
 
     @classmethod
@@ -663,34 +670,6 @@ class Client:
         replace_result(Path(folder), name, [*parts, certificate])
         if padded:
             raise RefusedError(padded.code, f"all is saved but the private tables: {padded}")
-
-    def new_token(
-        self,
-        name: str,
-        *rights: Literal["read", "file", "approve"],
-        revision: int | None = None,
-        timeout: float | None = None,
-    ) -> str:
-        """Makes a token, in place of one with that name and a lower `revision`."""
-        # The secret is made here, so that this call's own retries are repeats.
-        request = {"name": name, "rights": rights, "token": f"tw1_{secrets.token_hex(32)}"}
-        made = self._line.decide("POST", "/v1/tokens", request, revision=revision, timeout=timeout)
-        return str(made["token"])
-
-    def tokens(self) -> list[Json]:
-        """The tokens, with their rights and revisions."""
-        return list(self._line.ask("GET", "/v1/tokens"))
-
-    def revoke_token(
-        self, name: str, *, revision: int | None = None, timeout: float | None = None
-    ) -> None:
-        """Ends a token at once, and waits until no restore can revive it."""
-        path = f"/v1/tokens/{quote(name, safe='')}"
-        self._line.revoke(name, path, revision, timeout)
-
-    def audit(self, last: int = 100) -> list[Json]:
-        """The newest lines of the audit log, oldest first."""
-        return list(self._line.ask("GET", f"/v1/audit?last={last}"))
 
     def _delivered(self, session: str, timeout: float | None) -> str:
         result = self.wait(session, timeout=timeout)["delivered"]

@@ -28,6 +28,18 @@ class TakenError(RefusedError):
         self.revision = revision
 
 
+class UnconfirmedError(TidewaterError):
+    """Nothing has changed, as another person must `confirm` this `digest` first.
+
+    After `new_token`, `token` is the secret, which works once it is confirmed.
+    """
+
+    def __init__(self, message: str, digest: str) -> None:
+        super().__init__(message)
+        self.digest = digest
+        self.token: str | None = None
+
+
 class UnavailableError(TidewaterError, ConnectionError):
     """The node is not running or not ready. The request is safe to send again."""
 
@@ -37,7 +49,7 @@ class NotYetError(UnavailableError):
 
 
 class UnsoundError(TidewaterError):
-    """A receipt, a certificate or a result does not verify."""
+    """A receipt, a certificate, a result or the audit log does not verify."""
 
 
 class CatalogueWarning(UserWarning):

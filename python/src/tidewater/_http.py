@@ -27,6 +27,7 @@ from ._errors import (
     TakenError,
     TidewaterError,
     UnavailableError,
+    UnconfirmedError,
 )
 
 _ANSWER_S = 120.0
@@ -317,6 +318,8 @@ def _refusal(status: int, content: bytes) -> TidewaterError:
         return NotYetError(message)
     if problem.get("may_count"):
         return TidewaterError(message)
+    if code == "unconfirmed":
+        return UnconfirmedError(message, problem["pending"])
     if code == "taken":
         return TakenError(message, problem["revision"])
     return _Busy(message) if code in ("unavailable", "pending") else RefusedError(code, message)

@@ -60,10 +60,12 @@ impl EngineSeat {
     pub(super) fn new(
         identity: &Identity,
         mut disk: EngineDisk<WriteBehind>,
+        policy: crate::Policy,
         hooks: &mut Hooks,
     ) -> Self {
-        let engine =
+        let mut engine =
             Engine::new(identity.clone(), hooks.limits.clone(), fresh_entropy(), &mut disk);
+        engine.deal_books_only_if(move |job| policy.objection_to(job).is_none());
         let conduct = match &mut hooks.conduct {
             Some(wrap) => wrap(engine, identity),
             None => Box::new(engine),

@@ -10,6 +10,7 @@
 
 mod approval;
 mod consent;
+mod hearsay;
 mod later;
 mod left;
 mod lineage;

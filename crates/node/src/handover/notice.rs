@@ -1,6 +1,9 @@
-//! What nodes tell each other of rosters. It all carries its own proof, so no peer is trusted.
+//! What nodes tell each other of rosters, which carries its own proof, and of their timetables. No peer is trusted.
 
-use crate::api::{Epoch, RosterFile, filing::SignedBulletin};
+use crate::{
+    api::{Epoch, RosterFile, filing::SignedBulletin},
+    control::timetables::SharedTimetable,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Party, codec};
@@ -26,12 +29,14 @@ pub(crate) enum Notice {
     WantLineage(Digest),
     /// The last of those epochs, oldest first.
     Lineage(Vec<Epoch>),
-    /// A request for the file of this successor, from a member that has approved it and lost its disk.
+    /// A request for the file of this successor, from a member that has yet to vote on it, or has lost its disk.
     WantRoster(Digest),
     /// That file.
     Roster(RosterFile),
     /// What the sender tells outsiders of itself.
     Bulletin(SignedBulletin),
+    /// The timetables of the sender's orders, which only ever lead to a warning.
+    Timetables { timetables: Vec<SharedTimetable>, wants_theirs: bool },
 }
 
 pub(crate) fn is_notice(bytes: &[u8]) -> bool {

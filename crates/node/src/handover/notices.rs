@@ -11,7 +11,7 @@ use std::{
     sync::{Arc, mpsc},
     time::Duration,
 };
-use tidewater_base::{Card, Committee, Digest, DiskError, Identity, Roster, fresh_entropy};
+use tidewater_base::{Committee, Digest, DiskError, Identity, Roster, fresh_entropy};
 use tidewater_net::{NoticeBoard, Port};
 use tidewater_protocol::{ledger::Lasting, membership::STATES};
 
@@ -60,9 +60,9 @@ fn board_of(
 }
 
 /// One of these, by a chance that liars cannot steer.
-pub(super) fn any<'a>(cards: &[&'a Card]) -> Option<&'a Card> {
+pub(super) fn any<T: Copy>(choices: &[T]) -> Option<T> {
     let chance = usize::from_le_bytes(*fresh_entropy().first_chunk()?);
-    Some(cards[chance.checked_rem(cards.len())?])
+    Some(choices[chance.checked_rem(choices.len())?])
 }
 
 /// The epoch in a notice that a quorum of this roster has handed over to.

@@ -3,6 +3,7 @@
 use super::{
     approval::{proven, regain},
     consent::Consent,
+    hearsay::Hearsay,
     lineage::Lineage,
     notices, retired,
     state::NodeState,
@@ -82,6 +83,7 @@ pub(super) struct ServingRoster {
     /// Whether the engine has been told that this node stays behind.
     is_outdated: bool,
     consent: Consent,
+    hearsay: Hearsay,
     tester: Tester,
     herald: Herald,
     /// When a member was last asked for its notice.
@@ -134,6 +136,7 @@ impl ServingRoster {
             has_old_keys: true,
             is_outdated: false,
             consent: Consent::default(),
+            hearsay: Hearsay::default(),
             tester,
             herald: Herald::default(),
             asked: Instant::now(),
@@ -241,6 +244,7 @@ impl ServingRoster {
             self.tell_all(&Notice::WantRoster(own.successor));
         }
         self.tell_of_readiness(node, view);
+        self.hearsay.advance(&node.hub, view, &self.running.service);
         if !self.has_begun && view.engine.active {
             self.has_begun = true;
             // It may only now have the state that this epoch starts from.
@@ -429,6 +433,9 @@ impl ServingRoster {
 
     fn greet(&self, peer: Party) {
         self.herald.greet(self.service(), peer);
+        if let Some(timetables) = self.hearsay.timetables(true) {
+            timetables.send(&self.service().network, [peer]);
+        }
         if let Some(first) = self.lineage.open_end() {
             Notice::WantLineage(first).send(&self.service().network, [peer]);
         }
@@ -449,6 +456,7 @@ impl ServingRoster {
             (Notice::WantRoster(id), _) => {
                 Some(Notice::Roster(view.approved(*id)?.epoch.roster.clone()))
             }
+            (Notice::Timetables { wants_theirs: true, .. }, _) => self.hearsay.timetables(false),
             (Notice::WantLineage(first), _) => self.lineage.leading_to(*first).map(Notice::lineage),
             _ => None,
         }
@@ -481,9 +489,13 @@ impl ServingRoster {
                     next.informed.insert(from);
                 }
             }
-            Notice::Roster(file) if self.asked_for_file.is_some() => {
-                regain(node, self.service(), &file)?
+            Notice::Roster(file) => {
+                self.hearsay.hear_roster(&node.hub, &self.running.service, &file);
+                if self.asked_for_file.is_some() {
+                    regain(node, self.service(), &file)?
+                }
             }
+            Notice::Timetables { timetables, .. } => self.hearsay.hear_timetables(from, timetables),
             Notice::Lineage(earlier) => return Ok(self.lineage.extended(earlier)),
             _ => {}
         }

@@ -31,6 +31,7 @@ enum Role {
 impl Role {
     /// Starts to serve the last roster of a lineage, or an earlier one's results if that is the bank's last.
     fn start(node: &mut NodeState, lineage: Lineage, place: Identity) -> Result<Self, Error> {
+        node.hub.audit.sign_with(&place.secrets);
         node.host.port.post(notices::board(&node.hub, &place)?);
         Ok(match place.roster.id() == lineage.current().id() {
             true => Self::Member(ServingRoster::start(node, lineage, place)?.into()),
@@ -58,6 +59,8 @@ impl Supervisor {
                 last.map_or_else(|| hub.folder.identity(), Ok)?
             }
         };
+        hub.audit.sign_with(&identity.secrets);
+        runtime.block_on(hub.changes.audit_unfinished(&hub.audit))?;
         let host = Host::open(config, hooks, own, identity.committee().n)?;
         let (ears, news) = mpsc::unbounded_channel();
         let hub = hub.clone();

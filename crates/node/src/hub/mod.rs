@@ -23,10 +23,11 @@ use crate::{
 };
 use bulletins::Bulletins;
 use std::{
+    collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
-use tidewater_base::{Disk, DiskError, Roster};
+use tidewater_base::{Disk, DiskError, Revision, Roster};
 use tidewater_protocol::Resources;
 use tokio::sync::watch;
 
@@ -38,6 +39,10 @@ pub(crate) struct Hub {
     pub config: Config,
     pub audit: Arc<AuditLog>,
     pub changes: Arc<Changes>,
+    /// The tokens that this process has seen expire, by name and revision. Each says whether its ending is saved.
+    pub expired_tokens: Mutex<BTreeMap<(String, Revision), bool>>,
+    /// Held while a change that waits for a second person is read and written again.
+    pub confirming: tokio::sync::Mutex<()>,
     pub recent: Recent,
     pub bulletins: Bulletins,
     pub changing_tokens: tokio::sync::Mutex<()>,
@@ -89,6 +94,8 @@ impl Hub {
             kept: KeptStore::at(folder.kept_path()),
             audit: AuditLog::new(&folder),
             changes: Changes::new(archive.clone(), on_failure).into(),
+            expired_tokens: Mutex::default(),
+            confirming: Default::default(),
             recent: Recent::default(),
             bulletins: Bulletins::default(),
             changing_tokens: Default::default(),

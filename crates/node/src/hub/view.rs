@@ -48,6 +48,8 @@ pub(crate) struct NodeView {
     pub orders: OrdersView,
     /// The successor of the roster in service that this bank last approved.
     pub successor: Option<Arc<Approved>>,
+    /// What the other members have told it of their rosters and timetables.
+    pub heard: Arc<crate::control::heard::Heard>,
     /// The proven epochs after the last that this node has switched to.
     pub later: Arc<Vec<Arc<Approved>>>,
     /// Its founding, while this node takes part in that.

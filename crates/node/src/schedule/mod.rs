@@ -14,9 +14,9 @@ mod summary;
 
 pub(crate) use clocks::agreed_unix_ms;
 pub(crate) use orders::{save, set};
-pub(crate) use request::{counts_its_tables, read_order};
+pub(crate) use request::{JobSource, counts_its_tables, read_order};
 pub(crate) use sources::{build, job_of, standing_terms, tables};
-pub(crate) use summary::{check_consent, explain, likely_job, preview};
+pub(crate) use summary::{check_consent, explain, likely_job, preview, reviewed_job};
 
 use crate::{
     api::Scheduled,

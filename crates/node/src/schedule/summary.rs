@@ -50,7 +50,7 @@ fn given_job(order: &Standing) -> Arc<Job> {
 }
 
 /// The job that a bank confirms when it sets an order: on the tables that it reviews, if it gives any.
-pub(super) fn reviewed_job(hub: &Hub, order: &Standing, view: &NodeView) -> Arc<Job> {
+pub(crate) fn reviewed_job(hub: &Hub, order: &Standing, view: &NodeView) -> Arc<Job> {
     if order.gives_tables { given_job(order) } else { likely_job(hub, order, view) }
 }
 

@@ -1,11 +1,15 @@
 //! Admits requests by their tokens, audits them, and manages the tokens.
 
-use super::wire::{LedgerWait, Meant, Numbered, parse};
+use super::{
+    confirmations::needs_persons,
+    wire::{LedgerWait, Meant, Numbered, parse},
+};
 use crate::{
     accept::Caller,
     api::MIN_TOKEN,
     api::*,
     authorization::{self, Authorization, TokenHolder},
+    control::{changes, expiry},
     hub::{Hub, blocking, parsing},
     names::is_plain_name,
     tokens::{self, OWNER, RESERVED, TokenNews},
@@ -20,8 +24,11 @@ use axum::{
 use bytes::Bytes;
 use serde::Deserialize;
 use std::sync::Arc;
+use tidewater_base::Digest;
 use utoipa::IntoParams;
 
+/// The longest that a token with an expiry may last.
+const MAX_LIFETIME_S: u64 = 3660 * 86_400;
 const AS_OWNER: &str =
     "run the command as the node's user with no --url or --token-file, or use admin.sock";
 
@@ -88,13 +95,14 @@ fn identify(
     hub: &Hub,
     is_owner: bool,
     offered: Option<&HeaderValue>,
+    subject: Option<&str>,
 ) -> Result<TokenHolder, Problem> {
     if is_owner && offered.is_none() {
         return Ok(TokenHolder::Owner);
     }
     let offered = offered.and_then(|value| value.to_str().ok()?.split_once(' '));
     let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    tokens::holder(hub, offered.map(|(_, token)| token.trim_start()))
+    tokens::holder(hub, offered.map(|(_, token)| token.trim_start()), subject)
 }
 
 /// Refuses a stranger before the body is read, and notes what others do.
@@ -104,10 +112,14 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     let route = request.extensions().get().map_or("", MatchedPath::as_str).to_owned();
     let offered = request.headers().get(header::AUTHORIZATION).cloned();
     let is_owner = caller.is_some_and(|caller| caller.is_owner);
-    let mut holder = identify(&hub, is_owner, offered.as_ref());
+    let subject = caller.and_then(|caller| caller.subject.clone());
+    let mut holder = identify(&hub, is_owner, offered.as_ref(), subject.as_deref());
     if matches!(holder, Ok(TokenHolder::Unconfirmed(_))) && needs(&method, &route).is_some() {
         tokens::await_first(&hub).await;
-        holder = identify(&hub, is_owner, offered.as_ref());
+        holder = identify(&hub, is_owner, offered.as_ref(), subject.as_deref());
+    }
+    if holder.is_err() {
+        expiry::save_seen(&hub).await;
     }
     // A stranger's path could be anything, even its token.
     let path = if holder.is_ok() && !route.is_empty() { request.uri().path() } else { &route };
@@ -119,6 +131,10 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
             TokenHolder::Owner => OWNER.into(),
             TokenHolder::Named(grant) | TokenHolder::Unconfirmed(grant) => grant.name.clone(),
         }),
+        person: match &holder {
+            Ok(TokenHolder::Named(held) | TokenHolder::Unconfirmed(held)) => held.person.clone(),
+            Ok(TokenHolder::Owner) | Err(_) => None,
+        },
         from: caller.map(|caller| caller.address.clone()),
         request: format!("{method:.16} {path:.256}"),
         ..AuditEntry::default()
@@ -143,9 +159,15 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     // A wrong token leaves its line even while none can be checked.
     let is_known = holder.is_ok();
     let (own, news) = (hub.clone(), TokenNews::of(&hub, entry.who.clone().unwrap_or_default()));
+    let is_gated = hub.config.policy.persons_needed() > 1 && needs_persons(&method, &route);
     let authorization =
-        Authorization::new(hub.changes.clone(), entry.clone(), holder.ok(), move || {
-            admit(&own, &identify(&own, is_owner, offered.as_ref())?, &method, &route)
+        Authorization::new(hub.changes.clone(), entry.clone(), holder.ok(), is_gated, move || {
+            admit(
+                &own,
+                &identify(&own, is_owner, offered.as_ref(), subject.as_deref())?,
+                &method,
+                &route,
+            )
         });
     let answer = async move {
         let response = match admitted {
@@ -197,24 +219,69 @@ pub(super) async fn new_token(
     Query(wait): Query<LedgerWait>,
     body: Bytes,
 ) -> Result<Json<NewToken>, Problem> {
-    let TokenRequest { name, mut rights, token } = blocking(move || parse(&body)).await?;
-    let token = token.unwrap_or_else(crate::api::new_token);
-    if token.len() < MIN_TOKEN || !token.bytes().all(|b| b.is_ascii_graphic()) {
-        let cause = format!("a token is at least {MIN_TOKEN} ASCII characters, without spaces");
-        return Err(Problem::invalid(cause));
-    }
-    check_name(&name)?;
-    if name == FOLDER_TOKEN {
-        if (1..Right::ALL.len()).contains(&rights.len()) {
+    let mut request: TokenRequest = blocking(move || parse(&body)).await?;
+    check_name(&request.name)?;
+    check_holding(&hub, &request)?;
+    let (secret, digest) = match (request.token.clone(), request.digest) {
+        (Some(_), Some(_)) => return Err(Problem::invalid("give `token` or `digest`, not both")),
+        (None, Some(digest)) => (String::new(), digest),
+        (secret, None) => {
+            let secret = secret.unwrap_or_else(crate::api::new_token);
+            if secret.len() < MIN_TOKEN || !secret.bytes().all(|b| b.is_ascii_graphic()) {
+                let cause =
+                    format!("a token is at least {MIN_TOKEN} ASCII characters, without spaces");
+                return Err(Problem::invalid(cause));
+            }
+            let digest = token_digest(&secret);
+            (secret, digest)
+        }
+    };
+    if request.name == FOLDER_TOKEN {
+        if (1..Right::ALL.len()).contains(&request.rights.len()) {
             return Err(Problem::invalid("the token `token` has every right; choose another name"));
         }
-        rights = Right::ALL.into();
+        request.rights = Right::ALL.into();
     }
-    let (revision, words) = (numbered.revision()?, Vec::from_iter(rights.iter().map(word)));
-    authorization::describe(format_args!("{name} may [{}], revision {revision}", words.join(", ")));
-    let new = NewToken { grant: Grant { name, rights }, token };
-    tokens::grant(&hub, new.clone(), revision, wait.duration()?).await?;
-    Ok(Json(new))
+    let revision = numbered.revision()?;
+    changes::token(&hub, &request, digest, revision).await?;
+    let grant = Grant { name: request.name.clone(), rights: request.rights.clone() };
+    let words = Vec::from_iter(grant.rights.iter().map(word)).join(", ");
+    let whose = request.person.as_ref().map(|person| format!(", for {person}")).unwrap_or_default();
+    authorization::describe(format_args!(
+        "{} may [{words}], revision {revision}{whose}",
+        grant.name
+    ));
+    request.token = Some(secret.clone());
+    tokens::grant(&hub, request, digest, revision, wait.duration()?).await?;
+    Ok(Json(NewToken { grant, token: secret }))
+}
+
+/// Checks a new token's person, lifetime and certificate.
+fn check_holding(hub: &Hub, request: &TokenRequest) -> Result<(), Problem> {
+    let TokenRequest { name, digest, person, expires_in_s, subject, .. } = request;
+    let is_bound =
+        digest.is_some() || person.is_some() || expires_in_s.is_some() || subject.is_some();
+    let is_a_person = |person: &str| {
+        is_plain_name(&person.replace('@', "."))
+            && !RESERVED.contains(&&*person.to_ascii_lowercase())
+    };
+    let cause = if name == FOLDER_TOKEN && is_bound {
+        "the token `token` is just a secret in the folder, with no person, expiry or certificate; choose another name"
+    } else if person.as_deref().is_some_and(|person| !is_a_person(person)) {
+        "a person's name is 1 to 64 letters, digits, dots, dashes, underscores and `@`, and not `owner`, \
+         `schedule` or `keep_results`"
+    } else if expires_in_s.is_some_and(|seconds| !(1..=MAX_LIFETIME_S).contains(&seconds)) {
+        "a token lasts from a second to 3,660 days"
+    } else if subject.is_some() && hub.config.policy.client_ca.is_none() {
+        "a token can need a certificate only once [policy] in node.toml has `client_ca`"
+    } else if subject.as_ref().is_some_and(|subject| {
+        !subject.contains('=') || subject.len() > 1024 || subject.contains(char::is_control)
+    }) {
+        "give the certificate's subject as `openssl x509 -noout -subject -nameopt RFC2253,-esc_msb` prints it, as in CN=Anna,O=Alder"
+    } else {
+        return Ok(());
+    };
+    Err(Problem::invalid(cause))
 }
 
 fn check_name(name: &str) -> Result<(), Problem> {
@@ -254,4 +321,25 @@ pub(super) async fn audit(
 ) -> Result<Json<Vec<AuditEntry>>, Problem> {
     let unusable = |cause| Problem::new(Code::Conflict, cause);
     parsing(move || hub.audit.last(last.unwrap_or(100)).map(Json).map_err(unusable)).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Extent {
+    /// The number of the first entry that the folder should still have: 1 by default.
+    from: Option<u64>,
+    /// The digest of a line that the log must have.
+    #[param(value_type = Option<String>)]
+    expect: Option<Digest>,
+}
+
+/// Check that no line of the audit log was changed or removed, also in its rotated files.
+#[utoipa::path(get, path = "/v1/audit/verify", params(Extent),
+    responses((status = OK, body = AuditCheck, description = "The log is sound if this lists no faults.")))]
+pub(super) async fn verify_audit(
+    State(hub): State<Arc<Hub>>,
+    Query(Extent { from, expect }): Query<Extent>,
+) -> Result<Json<AuditCheck>, Problem> {
+    let check = move || crate::verify_audit_log(&hub.folder, from.unwrap_or(1), expect);
+    parsing(move || check().map(Json).map_err(|cause| Problem::new(Code::Conflict, cause))).await
 }

@@ -96,6 +96,10 @@ impl Port {
             Some(given) => Some(Certified::open(folder, given)?),
             None => Some(Certified::self_made(folder, api.ip())?),
         };
+        let tls = match (tls, &config.policy.client_ca) {
+            (Some(tls), Some(staff)) => Some(tls.asking_clients(&folder.path().join(staff))?),
+            (tls, _) => tls,
+        };
         let refuse = |cause| {
             Error::Start(format!("cannot listen on TCP {api}: {cause}; change `api` in node.toml"))
         };

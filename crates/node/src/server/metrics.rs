@@ -1,7 +1,7 @@
 //! Metrics in Prometheus's text format. They restate the status, so the two cannot disagree.
 
 use crate::{
-    api::{Contribution, Peer, Problem, Readiness, Session, Status, Stock, word},
+    api::{Awaiting, Contribution, Peer, Problem, Readiness, Session, Status, Stock, word},
     hub::{Hub, NodeView},
     loaded::Brief,
     logs,
@@ -79,6 +79,24 @@ fn node(page: &mut Page, status: &Status) {
             certificate.refused.is_some().into(),
         );
     }
+    let Awaiting { rosters, upgrades, timetables, .. } = &status.awaiting;
+    let changes = (rosters.len() + upgrades.len()) as f64;
+    one(
+        "awaiting_changes",
+        "Rosters and upgrades that others approve, and this bank does not.",
+        changes,
+    );
+    let drops_own_key = rosters.iter().any(|roster| roster.drops_own_key);
+    one(
+        "own_key_would_go",
+        "1 if such a roster removes or replaces this bank's key.",
+        drops_own_key.into(),
+    );
+    one(
+        "timetables_differing",
+        "Orders for which more than t members have other nights.",
+        timetables.len() as f64,
+    );
     let interrupted = status.interrupted.len() as f64;
     one("interrupted_sessions", "Sessions that an upgrade interrupted.", interrupted);
     let refused =

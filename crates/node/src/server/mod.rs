@@ -3,12 +3,14 @@
 mod access;
 mod bodies;
 mod books;
+mod confirmations;
 mod connections;
 mod decisions;
 mod description;
 mod forgetting;
 mod layouts;
 mod metrics;
+mod policy;
 mod readers;
 mod records;
 mod reports;
@@ -32,7 +34,7 @@ use crate::{
     hub::Hub,
 };
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::DefaultBodyLimit,
     middleware::{from_fn, from_fn_with_state, map_response},
     routing::get,
@@ -44,9 +46,13 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 /// Serves the API for as long as the runtime lives.
 pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
     let (guarded, description) = endpoints();
+    let guarded = guarded.layer(DefaultBodyLimit::disable());
+    let handlers = confirmations::Handlers(guarded.clone().with_state(hub.clone()));
     let app = guarded
-        .layer(DefaultBodyLimit::disable())
+        .layer(Extension(handlers))
+        .layer(from_fn(confirmations::keep_request))
         .layer(from_fn_with_state(readers::ResultReaders::new(hub.clone()), readers::ration))
+        .layer(from_fn_with_state(hub.clone(), policy::hold_books_back))
         .layer(from_fn(access::confirm))
         .layer(from_fn(bodies::receive))
         .layer(from_fn_with_state(hub.clone(), access::guard))
@@ -67,6 +73,8 @@ async fn no_page() -> Problem {
 fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
     let (router, description) = OpenApiRouter::with_openapi(description::Description::openapi())
         .routes(routes!(status::status))
+        .routes(routes!(status::proposals))
+        .routes(routes!(status::proposed_roster))
         .routes(routes!(metrics::metrics))
         .routes(routes!(sessions::preview))
         .routes(routes!(sessions::approve))
@@ -112,6 +120,9 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(access::tokens, access::new_token))
         .routes(routes!(access::revoke_token))
         .routes(routes!(access::audit))
+        .routes(routes!(access::verify_audit))
+        .routes(routes!(confirmations::confirmations))
+        .routes(routes!(confirmations::confirmation, confirmations::confirm, confirmations::reject))
         .routes(routes!(decisions::decisions))
         .routes(routes!(status::withdraw))
         .routes(routes!(upgrade::stage, upgrade::unstage))

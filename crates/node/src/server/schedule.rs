@@ -132,12 +132,14 @@ pub(super) async fn set_schedule(
     let (own, at_first) = (hub.clone(), hub.view().engine.decisions.clone());
     let (order, source) = parsing(move || {
         let (order, source) = read_order(&own, parse_order(&body)?)?;
+        crate::control::policy::check(&own.config.policy, &order.timetable.prefix, &order.job)?;
         if !source.changes_only_holidays() {
             schedule::check_consent(&own, &order, consent.allow_unaggregated)?;
         }
         Ok((order, source))
     })
     .await?;
+    crate::control::changes::order(&hub, &order, &source, revision).await?;
     let earlier = hub.view().newest_order(&order.timetable.prefix).cloned();
     authorization::describe(format_args!(
         "the order for {}, revision {revision}",

@@ -53,10 +53,12 @@ pub(super) async fn publish(
         let PublishRequest { program, holidays } = parse(&body)?;
         let job = proposals::job_in(currency.as_deref(), program, &banks)?;
         check_program_currency(&job.source, currency.as_deref()).map_err(Problem::invalid)?;
-        Publication::of(revision, &job, &holidays).map_err(Problem::invalid)
+        Ok((Publication::of(revision, &job, &holidays).map_err(Problem::invalid)?, job))
     });
+    let (made, job) = made.await?;
+    crate::control::changes::publication(&hub, &prefix, job, &made).await?;
     authorization::describe(format_args!("revision {revision} of {prefix}"));
-    publications::publish(&hub, &prefix, made.await?, wait).await?;
+    publications::publish(&hub, &prefix, made, wait).await?;
     let state = hub.view().series_state(&prefix)?;
     Ok(Json(state))
 }
@@ -111,6 +113,7 @@ pub(super) async fn review(
             "another publication has this revision; read it again",
         ));
     }
+    crate::control::changes::review(&hub, &prefix, terms, &now).await?;
     authorization::describe(format_args!("revision {revision} of {prefix}, with digest {digest}"));
     publications::review(&hub, &prefix, [terms, digest], wait).await?;
     Ok(StatusCode::NO_CONTENT)

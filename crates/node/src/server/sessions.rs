@@ -68,11 +68,13 @@ pub(super) async fn approve(
         let cause = "the terms have changed since they were shown, so nothing was approved; read them again";
         return Err(Problem::new(Code::Conflict, cause));
     }
+    crate::control::policy::check(&hub.config.policy, &proposal.name, &proposal.job)?;
     preview.check_aggregated(consent.allow_unaggregated)?;
     if caution.unless_warned == Some(true) && !preview.warnings.is_empty() {
         authorization::describe("nothing, as there were warnings");
         return Ok(Json(preview));
     }
+    crate::control::changes::approval(&hub, &preview, revision).await?;
     let name = &preview.name;
     let job = proposal.job.clone();
     authorization::describe(format_args!(

@@ -8,7 +8,7 @@ use crate::{
 };
 use axum::{
     Json,
-    extract::{Query, State},
+    extract::{Path, Query, State},
     http::StatusCode,
 };
 use bytes::Bytes;
@@ -37,6 +37,23 @@ pub(super) async fn status(
         })
     };
     crate::status::status(&hub.view_when(wait.duration()?, ready).await).map(Json)
+}
+
+/// List the terms, rosters and upgrades that others have approved and this bank has not, with what each changes.
+#[utoipa::path(get, path = "/v1/proposals",
+    responses((status = OK, body = Proposals, description = "Nothing is approved.")))]
+pub(super) async fn proposals(State(hub): State<Arc<Hub>>) -> Result<Json<Proposals>, Problem> {
+    crate::control::awaiting::proposals(&hub).await.map(Json)
+}
+
+/// Give the file of a roster that some member approves, which `POST /v1/rosters` takes as `roster`.
+#[utoipa::path(get, path = "/v1/proposals/rosters/{fingerprint}", params(("fingerprint" = String, Path)),
+    responses((status = OK, body = RosterFile, description = "With the time that most approvals name.")))]
+pub(super) async fn proposed_roster(
+    State(hub): State<Arc<Hub>>,
+    Path(fingerprint): Path<tidewater_base::Digest>,
+) -> Result<Json<RosterFile>, Problem> {
+    crate::control::awaiting::roster_file(&hub.view(), fingerprint).map(Json)
 }
 
 /// List the consortium's rosters, oldest first.
@@ -75,6 +92,7 @@ pub(super) async fn hand_over(
         force,
         forget_kept,
     };
+    crate::control::changes::roster(&hub, &next, &how).await?;
     authorization::exercise().await?;
     let change = handover::approve(&hub, next, how).await?;
     Ok(Json(change))

@@ -26,6 +26,7 @@ pub(super) async fn stage(
     body: Bytes,
 ) -> Result<Json<Manifest>, Problem> {
     let StagingRequest { release } = blocking(move || parse(&body)).await?;
+    crate::control::changes::staging(&hub, release).await?;
     authorization::describe(format_args!("release {release}"));
     authorization::exercise().await?;
     let staged = staging::stage(&hub, release, wait.duration()?).await?;
@@ -53,6 +54,7 @@ pub(super) async fn approve_upgrade(
     body: Bytes,
 ) -> Result<Json<Manifest>, Problem> {
     let request: UpgradeRequest = blocking(move || parse(&body)).await?;
+    crate::control::changes::upgrade(&hub, &request, numbered.revision()?).await?;
     authorization::describe(format_args!("release {} at {}", request.release, request.at_unix_s));
     let approved = staging::approve(&hub, request, numbered.revision()?, wait.duration()?).await?;
     Ok(Json(approved))

@@ -14,7 +14,7 @@ use crate::{
 use std::sync::{Arc, Mutex, mpsc};
 use tidewater_base::{Disk, Identity, Party};
 use tidewater_net::{Network, Permit};
-use tidewater_protocol::{Command, Engine, Input, Refusal, Reply, archive::Place};
+use tidewater_protocol::{Command, Engine, Input, Refusal, Reply, archive::Place, series};
 use tidewater_store::Durable;
 use tokio::sync::oneshot;
 
@@ -116,7 +116,11 @@ impl Service {
 
     pub async fn command_with(&self, command: Command, rider: Rider) -> Result<Reply, Problem> {
         self.check_membership()?;
-        authorization::exercise().await?;
+        // Fetching a document changes nothing, and is needed to show a change to a second person.
+        let is_change = !matches!(command, Command::Series(series::Command::Seek(_)));
+        if is_change {
+            authorization::exercise().await?;
+        }
         let ((answer, answered), is_ending) = (oneshot::channel(), command.ending().is_some());
         self.tell_engine(EngineWork::Command(command, rider, answer));
         let answer =
@@ -125,7 +129,9 @@ impl Service {
             authorization::note("it is saved until the node has caught up");
         }
         let reply = answer.map_err(|_| Problem::interrupted())??;
-        authorization::note("it took effect");
+        if is_change {
+            authorization::note("it took effect");
+        }
         Ok(reply)
     }
 

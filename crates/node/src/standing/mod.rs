@@ -70,7 +70,7 @@ impl Remark {
 
     /// The error that the order's terms were refused.
     pub fn refusal(problem: &Problem) -> Self {
-        let unquoted = (problem.code == Code::Invalid).then(|| {
+        let unquoted = matches!(problem.code, Code::Invalid | Code::Policy).then(|| {
             "this node refuses its terms; a token with the right `read` is told why".into()
         });
         Self { unquoted, ..Self::error(problem.message.clone()) }

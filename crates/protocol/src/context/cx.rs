@@ -54,6 +54,8 @@ pub(crate) struct Io {
     pub new_receipts: Vec<Receipt>,
     /// Only for liars: figures need not keep their bounds. Nothing sets it without the feature `hooks`.
     pub deals_unchecked: bool,
+    /// Whether the bank's policy lets its book go to a job.
+    pub may_deal_book: Box<dyn Fn(&tidewater_program::Job) -> bool + Send + Sync>,
     pub votes: Vec<Vote>,
     pub chores: Vec<Chore>,
     pub wake: Option<Duration>,
@@ -128,6 +130,7 @@ impl Io {
             unrecorded: BTreeSet::new(),
             new_receipts: Vec::new(),
             deals_unchecked: false,
+            may_deal_book: Box::new(|_| true),
             votes: Vec::new(),
             chores: Vec::new(),
             wake: None,

@@ -199,6 +199,14 @@ impl Engine {
         }
     }
 
+    /// Keeps the bank's books from every job that fails this test, also if they were approved and saved before.
+    pub fn deal_books_only_if(
+        &mut self,
+        is_allowed: impl Fn(&tidewater_program::Job) -> bool + Send + Sync + 'static,
+    ) {
+        self.shared.io.may_deal_book = Box::new(is_allowed);
+    }
+
     /// Lets figures through that break their bounds, so that a test can play a bank that cheats.
     /// A proof that fails shows such figures to everyone.
     #[cfg(feature = "hooks")]

@@ -97,6 +97,7 @@ impl Dealer {
         require(is_pending || cx.ledger.has_disk_for_book(cx.committee, session))?;
 
         let Some((.., dealt)) = done.filter(|done| (done.0, done.1) == (purpose, book)) else {
+            require((cx.io.may_deal_book)(plan.job()))?;
             let input = Input::new(cx.identity, session, plan, purpose, filings.figures(cx.disk)?);
             let seeded = before
                 .map_or_else(|| seeding::choose(cx, &input.shape, holdouts), |(seeded, _)| seeded);

@@ -1,17 +1,22 @@
 //! The audit log: a line of JSON for each change, each reading of a result and each refused token.
 
+mod chain;
+mod verify;
+
+pub use verify::verify_audit_log;
+
 use crate::{Folder, api::AuditEntry};
+use chain::{Writer, path_in};
 use std::{
     fs::File,
-    io::{self, Read, Seek, SeekFrom, Write},
-    os::unix::fs::{FileExt, OpenOptionsExt},
-    path::PathBuf,
+    io::{self, Read, Seek, SeekFrom},
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering},
     },
     time::{Duration, Instant},
 };
+use tidewater_base::Secrets;
 
 /// Anyone can send a wrong token, so only this many a minute get a line each.
 const STRANGERS_A_MINUTE: u64 = 60;
@@ -19,7 +24,8 @@ const STRANGERS_A_MINUTE: u64 = 60;
 const TAIL_BYTES: u64 = 16 << 20;
 
 pub(crate) struct AuditLog {
-    path: PathBuf,
+    folder: Folder,
+    writer: Mutex<Option<Writer>>,
     minute: Mutex<Minute>,
     /// Lines that could not be written.
     pub lost: AtomicU64,
@@ -41,9 +47,9 @@ impl Minute {
 
 impl AuditLog {
     pub fn new(folder: &Folder) -> Arc<Self> {
-        let path = folder.path().join("audit.log");
+        let (folder, writer) = (folder.clone(), Mutex::default());
         let minute = Mutex::new(Minute::starting_now());
-        Arc::new(Self { path, minute, lost: 0.into(), refused: 0.into() })
+        Arc::new(Self { folder, writer, minute, lost: 0.into(), refused: 0.into() })
     }
 
     /// Writes a line. A full disk costs the line, and not the bank's night.
@@ -59,9 +65,8 @@ impl AuditLog {
                 _ => return,
             }
         }
-        entry.time = format!("{:.3}", jiff::Timestamp::UNIX_EPOCH + tidewater_clock::unix());
         let audit = self.clone();
-        let written = tokio::task::spawn_blocking(move || audit.append(&entry)).await;
+        let written = tokio::task::spawn_blocking(move || audit.append(entry)).await;
         if let Ok(Err(cause)) = written {
             self.lost.fetch_add(1, Ordering::Relaxed);
             tracing::warn!(%cause, "a line of the audit log is lost");
@@ -77,23 +82,23 @@ impl AuditLog {
         minute.strangers
     }
 
-    /// The file is opened anew each time, so it can be rotated by renaming it.
-    fn append(&self, entry: &AuditEntry) -> io::Result<()> {
-        let mut options = File::options();
-        let mut file = options.read(true).append(true).create(true).mode(0o600).open(&self.path)?;
-        // A full disk or a power loss may have torn the last line, which must not take this one along.
-        let mut last = [b'\n'];
-        file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
-        let start = if last == [b'\n'] { "" } else { "\n" };
-        file.write_all(format!("{start}{}\n", serde_json::to_string(entry)?).as_bytes())?;
-        if entry.request.starts_with("GET") { Ok(()) } else { file.sync_data() }
+    /// Has the lines signed with this key from now on. The node gives one before it serves any request.
+    pub fn sign_with(&self, secrets: &Secrets) {
+        let writer = Writer::new(self.folder.clone(), secrets.clone());
+        *self.writer.lock().expect("the lock is not poisoned") = Some(writer);
+    }
+
+    fn append(&self, mut entry: AuditEntry) -> io::Result<()> {
+        let mut writer = self.writer.lock().expect("the lock is not poisoned");
+        entry.time = format!("{:.3}", jiff::Timestamp::UNIX_EPOCH + tidewater_clock::unix());
+        writer.as_mut().ok_or(io::Error::other("the node has no key yet"))?.append(entry)
     }
 
     /// The newest lines, oldest first.
     pub fn last(&self, count: usize) -> io::Result<Vec<AuditEntry>> {
-        let mut tail = Vec::new();
-        if self.path.try_exists()? {
-            let mut file = File::open(&self.path)?;
+        let (mut tail, path) = (Vec::new(), path_in(&self.folder));
+        if path.try_exists()? {
+            let mut file = File::open(&path)?;
             file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(TAIL_BYTES)))?;
             file.take(TAIL_BYTES).read_to_end(&mut tail)?;
         }
