@@ -86,6 +86,13 @@ impl World {
         drop(self.command(party, start.into()));
     }
 
+    /// Has a bank withdraw the approval of a roster or release that its node shows.
+    pub(crate) fn withdraw_change(&mut self, party: Party) -> bool {
+        let last = self.status(party).and_then(|own| own.decisions.latest(&Subject::Roster));
+        let ending = decisions::Command::end(Subject::Roster, last.map(|last| last.revision));
+        self.command(party, ending.into()).is_ok()
+    }
+
     pub(crate) fn keeps_disk(&self, party: Party) -> bool {
         let mut steps = self.scenario.plots.iter().flatten();
         !steps.any(|step| matches!(step, crate::Step::Lose(whose, _) if *whose == party))
@@ -105,7 +112,7 @@ impl World {
                     drop(self.command(party, Command::Founded(change.successor).into()))
                 }
                 (false, Some(HandoverPhase::Founding | HandoverPhase::Proposed)) => {
-                    drop(self.command(party, decisions::Command::End(Subject::Roster).into()))
+                    self.withdraw_change(party);
                 }
                 _ => {}
             }

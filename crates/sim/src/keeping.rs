@@ -29,13 +29,16 @@ pub struct Keeping {
     pub earlier: Option<u32>,
     /// Whether it only reads. Of its program, only the lanes and the private output then count.
     pub is_query: bool,
+    /// Whether its lanes have labels. Only then can it read, or be read by, a night with another number of them.
+    pub has_labels: bool,
 }
 
 impl Scenario {
     /// Adds a query on the nights that lie so far back. It follows the last.
     pub fn add_query(&mut self, reads: &[usize], earlier: Option<u32>) {
         let mut query = self.nights[self.nights.len() - reads[0]].clone();
-        query.kept = Keeping { seconds: None, reads: reads.into(), earlier, is_query: true };
+        query.kept =
+            Keeping { seconds: None, reads: reads.into(), earlier, is_query: true, ..query.kept };
         (query.cutoff, query.follows) = (tidewater_protocol::Cutoff::Manual, true);
         (query.filers, query.readers, query.fate) = (Vec::new(), 0, crate::Fate::Wanted);
         query.banks.iter_mut().for_each(|bank| bank.books.clear());
@@ -47,6 +50,10 @@ impl Scenario {
         let crate::Night { kept, program, .. } = &self.nights[night];
         if kept.is_query {
             job.source = format!("axis lane = {}\n", program.lanes);
+        }
+        if kept.has_labels {
+            job.source = job.source.replacen(&format!("lane = {}", program.lanes), "lane", 1);
+            job.axes.insert("lane".into(), (0..program.lanes).map(|at| at.to_string()).collect());
         }
         job.source.extend(kept.seconds.map(|it| format!("keep for {it} seconds\n{KEEPS}")));
         if kept.reads.is_empty() {

@@ -41,9 +41,7 @@ impl Upgraders {
             }
             drop(world.command(party, Command::Tested(change.digest(), Finding::Passed).into()));
             if self.doubted.insert(party) && dice.random_bool(0.5) {
-                let withdrawn =
-                    world.command(party, decisions::Command::End(Subject::Roster).into());
-                tally.add("withdrawals that race the choice", withdrawn.is_ok().into());
+                tally.add("withdrawals that race the choice", world.withdraw_change(party).into());
             }
         }
     }

@@ -7,6 +7,7 @@ impl Draw {
     pub(super) fn add_kept(&mut self, scenario: &mut Scenario) {
         for (at, night) in scenario.nights.iter_mut().enumerate() {
             night.kept.seconds = Some(self.pick(&[1, 60, 86_400, 86_400, 86_400, 86_400]));
+            night.kept.has_labels = true;
             if at > 0 && night.filers.is_empty() && night.program.lanes <= 100 && self.one_in(2) {
                 night.kept.reads = vec![1];
             }

@@ -203,9 +203,12 @@ impl World {
     }
 
     fn end(&mut self, party: Party, subject: Subject) {
-        // A job that cancels names the approval that it means.
+        // A job names the approval or the order that it means. Only a token ends without that.
         let sent = self.deciders[party].starts.iter().filter(|(other, _)| *other == subject);
-        let meant = sent.map(|(_, revision)| *revision).max().filter(|_| subject.night().is_some());
+        let meant = sent
+            .map(|(_, revision)| *revision)
+            .max()
+            .filter(|_| !matches!(subject, Subject::Token(_)));
         match self.request(party, decisions::Command::end(subject.clone(), meant).into()) {
             Ok(Reply::Posted(_, ending)) => {
                 _ = self.deciders[party].ended_here.insert(subject, ending.revision)
