@@ -1,24 +1,20 @@
-//! Which nights a session reads. All of it comes from the ledger, so banks' terms agree.
+//! Binds a session's terms to the kept nights that it reads. Those are named, or they are the [newest](super::newest)
+//! of a series.
 
-use super::{
-    nights::description,
-    sorting::{Facts, in_order},
-};
+use super::{newest::newest, nights::description};
 use crate::{
-    api::{Code, Nights, Problem, Program, Scheduled, cutoff_unix_s},
-    hub::{Hub, NodeView, unix_ms},
+    api::{Code, Nights, Problem, Program},
+    hub::{Hub, NodeView},
     names::check_name,
-    series::{Series, is_night_of, utc_date},
-    standing::LOOK_BACK_S,
 };
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 use tidewater_base::Digest;
 use tidewater_program::{
     Job, declarations,
     kept::{Description, Last, Read, bind, stand_in},
     limits::MAX_NIGHTS,
 };
-use tidewater_protocol::{Cutoff, Ending, Proposal};
+use tidewater_protocol::Proposal;
 
 /// Says that a program that names no series reads this one.
 pub(crate) fn name_series(program: &mut Program, prefix: &str) {
@@ -71,89 +67,6 @@ pub(crate) fn chosen(view: &NodeView, proposal: &Proposal) -> Vec<(String, Optio
 
 fn named(proposal: &Proposal) -> Vec<String> {
     Read::all_of(&proposal.job).into_iter().map(|read| read.night).collect()
-}
-
-/// A night that is forgotten keeps its place, and so does one that is still to open. An older one would otherwise
-/// pass for it.
-fn newest(view: &NodeView, proposal: &Proposal, last: &Last) -> Vec<String> {
-    let t = view.service.as_ref().map_or(0, |it| it.identity.committee().t());
-    let own_s = cutoff_unix_s(proposal.cutoff).unwrap_or_else(|| unix_ms() / 1000 + 1);
-    let scheduled = scheduled(view, &last.series, own_s);
-    let cutoff_of = |name: &str| {
-        let offered = view.engine.approvals.iter().find(|it| it.name == name && it.by.len() > t);
-        let cutoff = view.kept(name).map(|it| it.cutoff).or(offered.map(|it| it.cutoff));
-        cutoff.or(view.session(name).map(|it| it.cutoff))
-    };
-    let own = &*proposal.name;
-    // An order's night has its own day in its name. Another name's date says nothing.
-    let own_date = Series::of(own).date.filter(|date| {
-        proposal.cutoff != Cutoff::Manual && **date >= *utc_date(own_s.saturating_sub(86_400))
-    });
-    let kept_time = |name: &str| view.kept(name)?.time;
-    let is_earlier = |name: &str| match cutoff_of(name) {
-        Some(Cutoff::At(cutoff_s)) => cutoff_s < own_s,
-        // A name with no time may be its day's last.
-        _ if is_night_of(own, &last.series) => {
-            name < own || name.strip_prefix(own).is_some_and(|time| time.starts_with('-'))
-        }
-        Some(Cutoff::Manual) if kept_time(name).is_none() => {
-            own_date.is_none_or(|date| Series::of(name).date <= Some(date))
-        }
-        _ => true,
-    };
-    let is_meant = |name: &&String| {
-        is_night_of(name, &last.series)
-            && *name != own
-            && is_earlier(name)
-            && view.engine.names.ending(name) != Some(Ending::Cancelled)
-    };
-    let (used, kept) = (&view.engine.names, view.engine.kept.iter().map(|it| &it.name));
-    let opened = used.opened().chain(used.earlier().plain.keys()).chain(kept);
-    let opened = BTreeSet::from_iter(opened.filter(is_meant));
-    let expected = view.engine.series.decisions.expected(t);
-    let expected = expected.filter(|name| cutoff_of(name).and_then(cutoff_unix_s).is_some());
-    let now_s = unix_ms() / 1000;
-    let due = scheduled.iter().filter(|it| it.approval_unix_s <= now_s).map(|it| &it.name);
-    let to_come = BTreeSet::from_iter(expected.chain(due).filter(is_meant));
-    // Only results tell of the nights whose names the ledger has as digests, and a newcomer may lack them.
-    let delivered = BTreeSet::from_iter(view.results.iter().map(|it| &it.name).filter(is_meant));
-
-    let sealed = view.in_seal_order();
-    let facts = |name: &str| {
-        let by_order = || scheduled.iter().find(|it| it.name == name).map(|it| it.cutoff_unix_s);
-        let cutoff_s = cutoff_of(name).map_or_else(by_order, cutoff_unix_s);
-        let is_ahead = view.session(name).is_some() || !used.contains(name);
-        let seal = sealed.iter().rposition(|it| it.name == name);
-        let seal = seal.or(is_ahead.then_some(usize::MAX));
-        Facts { cutoff_s, time_s: cutoff_s.or(kept_time(name)), seal }
-    };
-    let all = opened.iter().chain(&to_come).chain(&delivered).copied();
-    let mut nights = in_order(all, &last.series, facts);
-    let past = nights.iter().rposition(|it| opened.contains(it)).map_or(0, |at| at + 1);
-    let later = nights.split_off(past).into_iter().map(|it| to_come.contains(it).then_some(it));
-    nights.retain(|it| opened.contains(it) || delivered.contains(it));
-    let nights = nights.into_iter().map(|it| opened.contains(it).then_some(it));
-    let mut nights = nights.chain(later).rev();
-    let night = |at| nights.next().flatten().cloned().unwrap_or(Read::none(at).night);
-    let mut names = Vec::from_iter((0..last.count).rev().map(night));
-    names.reverse();
-    names
-}
-
-/// The nights that this bank's order has had or will have before this time, but for those that too many banks have called off.
-/// The ledger knows none that is not due yet, that awaits its tables, or that an outage kept every bank from approving.
-pub(crate) fn scheduled(view: &NodeView, prefix: &str, before_s: u64) -> Vec<Scheduled> {
-    // One whose change is on its way counts too, or a reader would not wait in that moment.
-    let order = view.given_orders().remove(prefix);
-    let Some((order, service)) = order.zip(view.service.as_ref()) else { return Vec::new() };
-    let since_s = (order.since_unix_ms / 1000).max(before_s.saturating_sub(LOOK_BACK_S));
-    let mut nights = order.due_between(since_s, before_s);
-    nights.retain(|night| {
-        night.cutoff_unix_s < before_s
-            && view.engine.series.decisions.refusers(&night.name)
-                <= service.identity.committee().t()
-    });
-    nights
 }
 
 /// A series' night with the nights that it reads. One that it cannot read is missing, so that it runs all

@@ -1,11 +1,14 @@
 //! The names that standing orders give their sessions, and which sessions belong together by them.
 
+mod sorting;
+
+pub(crate) use sorting::Timing;
+
 use jiff::{
     Timestamp,
     civil::{Date, Time},
     tz::Offset,
 };
-use std::collections::BTreeMap;
 
 /// Where the digits of `YYYY-MM-DD` and of `-HHMMSS` or `-HHMM` are.
 const DATE: &str = "0000-00-00";
@@ -29,11 +32,6 @@ pub(crate) fn date_in(name: &str, prefix: &str) -> Option<Date> {
 /// Whether an order with this prefix could give a night this very name, under some timetable.
 pub(crate) fn is_night_of(name: &str, prefix: &str) -> bool {
     night_in(name, prefix).is_some()
-}
-
-/// Whether such a name has a time of day.
-pub(crate) fn has_time(name: &str, prefix: &str) -> bool {
-    night_in(name, prefix).is_some_and(|(_, time)| time.is_some())
 }
 
 /// A day as names spell it.
@@ -94,20 +92,6 @@ impl<'a> Series<'a> {
 
     pub fn is_with(self, other: Self) -> bool {
         self.prefix == other.prefix && self.date.is_some() == other.date.is_some()
-    }
-
-    /// What sorts these sessions, which are in the order of their seals, by their cut-offs. A rerun keeps its
-    /// night's. A night with no time in its name follows those of its day that were sealed before it.
-    pub fn cutoffs(
-        all: impl IntoIterator<Item = Self>,
-    ) -> Vec<(Option<&'a str>, Option<&'a str>, bool)> {
-        let (mut latest, mut untimed) = (BTreeMap::<_, Option<&str>>::new(), BTreeMap::new());
-        let cutoff = |Self { date, time, .. }| {
-            let latest = latest.entry(date).or_default();
-            *latest = time.max(*latest);
-            (date, time.or_else(|| *untimed.entry(date).or_insert(*latest)), time.is_none())
-        };
-        all.into_iter().map(cutoff).collect()
     }
 }
 
