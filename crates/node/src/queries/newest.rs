@@ -25,8 +25,10 @@ pub(super) fn newest(view: &NodeView, reader: &Proposal, last: &Last) -> Vec<Str
     names
 }
 
-/// The nights that this bank's order has had or will have before this time, but for those that too many banks have called off.
+/// The nights that this bank's order has had or will have before this time, but for those that a quorum has cancelled.
 /// The ledger knows none that is not due yet, that awaits its tables, or that an outage kept every bank from approving.
+///
+/// Fewer votes to cancel can keep a night from opening too, but one bank that changes its mind then lets it run.
 pub(crate) fn scheduled(view: &NodeView, prefix: &str, before_s: u64) -> Vec<Scheduled> {
     // One whose change is on its way counts too, or a reader would not wait in that moment.
     let order = view.given_orders().remove(prefix);
@@ -36,7 +38,7 @@ pub(crate) fn scheduled(view: &NodeView, prefix: &str, before_s: u64) -> Vec<Sch
     nights.retain(|night| {
         night.cutoff_unix_s < before_s
             && view.engine.series.decisions.refusers(&night.name)
-                <= service.identity.committee().t()
+                < service.identity.committee().quorum()
     });
     nights
 }
