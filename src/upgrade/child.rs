@@ -11,6 +11,7 @@ use std::{
     path::Path,
     process, thread,
 };
+use tidewater_node::Probed;
 
 fn say(value: &impl Serialize) -> Result<()> {
     write_out((serde_json::to_string(value)? + "\n").as_bytes())
@@ -24,11 +25,13 @@ pub fn probe(context: &Context, state_on_stdin: bool) -> Result<()> {
     let checked = match state_on_stdin || context.folder().config_path().exists() {
         true => tidewater_node::probe(&context.folder(), state_on_stdin.then_some(&state)),
         // Outside a bank's folder it only says what it is.
-        false => tidewater_protocol::this_manifest().map(|it| (it, Vec::new())).map_err(Into::into),
+        false => tidewater_protocol::this_manifest()
+            .map(|manifest| (Probed { manifest, conditions: Vec::new() }, Vec::new()))
+            .map_err(Into::into),
     };
-    let (manifest, advice) = checked.map_err(|cause| Kind::Unsound.because(cause))?;
+    let (probed, advice) = checked.map_err(|cause| Kind::Unsound.because(cause))?;
     advice.iter().for_each(|line| eprintln!("{line}"));
-    say(&manifest)
+    say(&probed)
 }
 
 pub fn test_run(context: &Context, scratch: &Path) -> Result<()> {

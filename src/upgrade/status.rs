@@ -121,5 +121,8 @@ fn describe_approval(status: &Status, approval: &UpgradeApproval) -> Vec<String>
     if !approval.sessions.is_empty() && approval.at_unix_s <= status.now_unix_ms / 1000 {
         lines.push(format!("In the way, with receipts that stand: {}", listed(&approval.sessions)));
     }
+    lines.extend(
+        approval.obstacles.iter().map(|cause| format!("In the way of the switch: {cause}")),
+    );
     lines
 }

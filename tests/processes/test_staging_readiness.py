@@ -21,6 +21,7 @@ from releases import (
     stage,
     wait,
 )
+from test_kept import ask, await_kept, keep
 from test_small_disks import disk_for
 
 PASS = """echo '{"event": "passed"}'"""
@@ -243,3 +244,58 @@ def test_a_newcomer_whose_card_is_from_the_last_release_joins_on_this_one(
     assert release_of(elm) == OWN
     elm.start()
     switch(roster, nodes, [*nodes, elm])
+
+
+def asking_for(package: Package, condition: str) -> None:
+    """Installs a next release whose check names this condition of its switch."""
+    name = f"""sed 's/"conditions":.[^]]*]/"conditions":["{condition}"]/'"""
+    package.wrap(NEXT, probe=f'said=$($real "$@") || exit; echo "$said" | {name}')
+
+
+def test_a_release_that_needs_an_unknown_condition_is_not_staged(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, *_ = consortium.found()
+    asking_for(package, "full-moon")
+    refused = alder.answer("upgrade", "stage", NEXT)
+    assert refused.returncode == 6 and '"full-moon"' in refused.stderr
+    assert not (alder.folder / "staged.json").exists()
+
+
+def waits_for(nodes: Sequence[Node], cause: str) -> None:
+    """The test run passes, and yet the old release goes on. Each of these nodes names the cause."""
+    old = release_of(nodes[0])
+
+    def has_waited(node: Node) -> bool:
+        # A node that is back from its test run has no approval until it has read its log.
+        approval = node.json("upgrade", "status")["approval"] or {"state": None, "findings": {}}
+        assert release_of(node) == old and approval["state"] != "chosen", "it has not waited"
+        return list(approval["findings"].values()).count("passed") >= 3
+
+    assert soon(lambda: all(map(has_waited, nodes)), PATIENCE)
+    for node in nodes:
+        assert cause in node.ok("upgrade", "status")
+
+
+@pytest.mark.parametrize("ends_by", ["return", "forget", None])
+def test_a_release_may_ask_that_every_member_hold_every_kept_night(
+    consortium: Consortium, package: Package, ends_by: str | None
+) -> None:
+    *quorum, late = nodes = consortium.found()
+    asking_for(package, "kept-shares") if ends_by else package.install(NEXT)
+    stage(nodes)
+    late.kill()
+    keep(consortium, "monday", quorum)
+    consortium.finish("monday", quorum)
+    await_kept(quorum, ["monday"])
+    approve(quorum, "--need", 3)
+    if ends_by:
+        waits_for(quorum, "kept night monday. Start the nodes of dogwood,")
+    if ends_by == "forget":
+        each(lambda node: node.ok("forget", "monday"), quorum)
+    elif ends_by == "return":
+        late.start()
+    wait(nodes if ends_by == "return" else quorum)
+    if ends_by == "return":
+        quorum[0].kill()
+        assert ask(consortium, "query", "monday", nodes[1:])[0] == "acme/fx,600.00"

@@ -65,6 +65,9 @@ pub struct UpgradeApproval {
     pub findings: BTreeMap<String, Finding>,
     /// The sessions that are in the way, or were when it lapsed.
     pub sessions: Vec<String>,
+    /// What now keeps members from voting for the switch, each in a sentence with its remedy.
+    #[serde(default)]
+    pub obstacles: Vec<String>,
 }
 
 /// How far an upgrade has come.

@@ -101,7 +101,7 @@ use tidewater_folder::{self as folder, config, files, secrets};
 
 pub use audit::verify_audit_log;
 pub use error::{Error, Exit};
-pub use handover::staging::{TestEvent, TestOrder};
+pub use handover::staging::{Probed, TestEvent, TestOrder};
 pub use handover::upgrade::{probe, test_run};
 #[cfg(feature = "hooks")]
 pub use hooks::{ConductFactory, Hooks, LogFilter, LogFilterFactory};

@@ -46,6 +46,9 @@ pub enum Input {
     Left(PartySet),
     /// A quorum has switched to a release that this party has yet to follow, so its ledger will hear of no expiry.
     Outdated,
+    /// The staged release, if its check has not asked that every member hold every kept night at the switch. Each
+    /// start of the engine needs this again.
+    Ungated(Option<tidewater_base::Manifest>),
     /// The change into this epoch, whose certificate the driver has checked. Without it, an engine whose
     /// roster follows an epoch reads nothing of the log.
     Begin(Box<crate::EpochChange>),

@@ -4,6 +4,7 @@ use crate::{Dice, Step, Tally, World, ms, network::up_to, plot::Plot, set};
 use rand::Rng;
 use tidewater_base::{PartySet, Revision};
 use tidewater_protocol::{
+    Input,
     decisions::{self, Subject, Value},
     membership::{Change, Command, Finding},
 };
@@ -28,6 +29,10 @@ impl Upgraders {
                 drop(world.command(party, stage.into()));
             }
             let Some(progress) = status.upgrades.progress else { continue };
+            // The simulator's releases all deal alike. A party forgets that when it restarts.
+            if !progress.obstacles.is_empty() {
+                world.tell(party, Input::Ungated(Some(terms.to)));
+            }
             if !self.tested.contains(party) {
                 // One that a fault has kept from being called was in the run all the same.
                 if progress.is_called || !self.tested.is_empty() {

@@ -89,6 +89,8 @@ pub(crate) struct ReleaseView {
     pub is_checking: bool,
     /// What the last check said although it passed, or why it came to no verdict.
     pub check_said: Option<String>,
+    /// Whether the last check that passed asked for the gate before the switch.
+    pub needs_gate: bool,
     /// Whether the owner gave the staging to this very process, so that it is no backup's.
     pub is_owners_word: bool,
     /// Why the node has ended that staging.

@@ -52,6 +52,8 @@ pub(crate) struct Io {
     pub unrecorded: BTreeSet<Digest>,
     /// This bank's receipts that have yet to be made records.
     pub new_receipts: Vec<Receipt>,
+    /// The staged release, if it is known to need no [gate](crate::membership::Obstacle).
+    pub ungated: Option<tidewater_base::Manifest>,
     /// Only for liars: figures need not keep their bounds. Nothing sets it without the feature `hooks`.
     pub deals_unchecked: bool,
     /// Whether the bank's policy lets its book go to a job.
@@ -129,6 +131,7 @@ impl Io {
             has_records: false,
             unrecorded: BTreeSet::new(),
             new_receipts: Vec::new(),
+            ungated: None,
             deals_unchecked: false,
             may_deal_book: Box::new(|_| true),
             votes: Vec::new(),

@@ -29,6 +29,7 @@ use crate::{
     },
     ledger::Session,
     member::{desk::Desk, proposals::Proposals},
+    membership::freezes_bases,
     preprocessing::{stock::Stockroom, tape::Tape},
     results::Results,
     session::Request,
@@ -394,7 +395,7 @@ impl KeptWork {
         self.tasks.dealer.is_paused =
             !may_begin && spare.is_some_and(|lot| lot.dealings.len() <= cx.committee.t());
         self.tasks.advance_lots(cx, session, None);
-        if !cx.ledger.is_closed() {
+        if !cx.ledger.is_closed() && (night.is_forgotten || !freezes_bases(cx)) {
             if let Some(lot) = filers.spare.filter(|_| may_begin && !filers.cuts.contains(cx.me)) {
                 cx.motion(session, filers::Motion::Cut(lot));
             }

@@ -648,6 +648,7 @@ impl Conduct for Engine {
                 self.tasks.records.set_lineage(disk, &rosters);
                 self.tasks.results.roots.set_lineage(rosters);
             }
+            Input::Ungated(release) => self.shared.io.ungated = release,
             Input::Seek(proposal) => self.tasks.proposals.seek(proposal),
             Input::LinkDown(peer) => {
                 self.lose_link(clock, peer);

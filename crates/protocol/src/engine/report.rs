@@ -74,7 +74,7 @@ impl Engine {
             debts: ledger.overdue_debts(self.shared.identity.committee()),
             lag_ms: lag.iter().map(|lag| lag.as_millis() as u64).collect(),
             rejected_votes: self.rejected.clone(),
-            upgrades: ledger.upgrades(&self.shared.identity),
+            upgrades: ledger.upgrades(&self.shared.identity, self.shared.io.ungated),
             handover: tasks.membership.status(
                 ledger,
                 self.shared.identity.committee(),

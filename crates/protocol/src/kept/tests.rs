@@ -30,6 +30,8 @@ fn query(night: &str, earlier: Option<u32>) -> KeptTerms {
     KeptTerms { keeps: None, reads, is_query: true }
 }
 
+mod gate;
+
 impl Bench {
     fn terms_with(&self, name: &str, kept: KeptTerms) -> Terms {
         Terms { name: name.into(), kept: kept.into(), ..self.session().terms.clone() }

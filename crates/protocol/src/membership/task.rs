@@ -2,10 +2,8 @@
 //! signatures on that.
 
 use super::{
-    Approval, Change, Command, Copies, Endings, Finding, Handover, HandoverPhase, Key, Request,
-    STATES, Stage, Vote,
-    holding::{PATIENCE_S, Patience},
-    keys::Keys,
+    Approval, Change, Command, Copies, Endings, Finding, Handover, HandoverPhase, Key, PATIENCE_S,
+    Request, STATES, Stage, Vote, holding::Patience, keys::Keys,
 };
 use crate::{
     Attested, EpochChange, Ledger,
@@ -127,6 +125,7 @@ impl Membership {
             cx.decide(ending).expect("that revision stands");
             return cx.again();
         }
+        let obstacles = cx.ledger.obstacles(cx.committee, own.change, cx.io.ungated);
         // An ending cannot be undone, so this clock alone only lowers the stage.
         let has_lapsed = if is_over && !cx.links.is_clock_doubted {
             cx.after(&mut self.over, cx.wait(Wait::Clocks))
@@ -137,7 +136,7 @@ impl Membership {
         if has_lapsed || own.has_lapsed(cx.ledger.record.sealed) {
             let in_the_way = cx.ledger.sessions_awaited(cx.committee).map(|it| &it.terms.name);
             let (successor, in_the_way) = (own.change.successor, Vec::from_iter(in_the_way));
-            tracing::warn!(%successor, ?in_the_way, "the approval of a roster or release has lapsed");
+            tracing::warn!(%successor, ?in_the_way, ?obstacles, "the approval of a roster or release has lapsed");
             cx.decide(ending).expect("that revision stands");
             return cx.again();
         }
@@ -153,6 +152,7 @@ impl Membership {
                 Stage::Founded
             }
             _ if !self.is_due(cx, own) => Stage::Near,
+            _ if !obstacles.is_empty() => Stage::Near,
             Some(_) | None => Stage::Ready,
         };
         let stage = self.steadied(cx, own, stage);

@@ -1,6 +1,6 @@
 //! What the ledger shows of the next release.
 
-use super::{Change, Stage, TestEnd, TestRun};
+use super::{Change, Obstacle, Stage, TestEnd, TestRun};
 use crate::{
     Ledger,
     decisions::{Decision, Subject, UpgradeTerms},
@@ -29,6 +29,8 @@ pub struct UpgradeProgress {
     pub approvers: PartySet,
     /// The open sessions that the choice would wait for.
     pub in_the_way: Vec<String>,
+    /// What keeps members from voting for it, as things stand now.
+    pub obstacles: Vec<Obstacle>,
     /// Whether the ledger has chosen it.
     pub is_chosen: bool,
     /// Whether this party is to make the test run, once its time has come.
@@ -36,11 +38,14 @@ pub struct UpgradeProgress {
 }
 
 impl Ledger {
-    pub(crate) fn upgrades(&self, own: &Identity) -> Upgrades {
-        Upgrades { staged: self.stagings(&own.roster).collect(), progress: self.progress(own) }
+    pub(crate) fn upgrades(&self, own: &Identity, ungated: Option<Manifest>) -> Upgrades {
+        Upgrades {
+            staged: self.stagings(&own.roster).collect(),
+            progress: self.progress(own, ungated),
+        }
     }
 
-    fn progress(&self, own: &Identity) -> Option<UpgradeProgress> {
+    fn progress(&self, own: &Identity, ungated: Option<Manifest>) -> Option<UpgradeProgress> {
         let (run, committee) = (self.foremost_run(own)?, own.committee());
         let terms = run.change.upgrade?;
         let approvers = self.handovers.voters(run.change, Stage::Approved);
@@ -56,6 +61,7 @@ impl Ledger {
             terms,
             approvers,
             in_the_way: awaited.map(|session| session.terms.name.clone()).collect(),
+            obstacles: self.obstacles(committee, run.change, ungated),
             is_chosen: self.successor == Some(run.change.successor),
             is_called: is_open && is_wanted && has_numbers,
             run,

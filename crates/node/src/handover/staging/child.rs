@@ -1,5 +1,6 @@
 //! Another release's binary, as a child of this node.
 
+use super::contract::{CONDITIONS, CONDITIONS_VARIABLE};
 use rustix::process::{Pid, Signal, kill_process_group};
 use std::{ffi::OsStr, io, path::Path, process::Stdio};
 use tokio::process::{self, ChildStderr, ChildStdin, ChildStdout, Command};
@@ -17,7 +18,7 @@ impl Child {
         arguments: Vec<&OsStr>,
     ) -> io::Result<(Self, ChildStdin, ChildStdout, ChildStderr)> {
         let mut command = Command::new(binary);
-        command.args(arguments).process_group(0);
+        command.args(arguments).env(CONDITIONS_VARIABLE, CONDITIONS.join(",")).process_group(0);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         #[cfg(target_os = "linux")]
         end_with_parent(&mut command);

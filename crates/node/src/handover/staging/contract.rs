@@ -2,12 +2,23 @@
 //!
 //! | Command | Standard input | Standard output | Exit |
 //! | --- | --- | --- | --- |
-//! | [`probe`] | The encoded lasting state | A [`Manifest`](tidewater_base::Manifest) | 0, or 6. Standard error has the cause, or any advice |
+//! | [`probe`] | The encoded lasting state | A [`Probed`] | 0, or 6. Standard error has the cause, or any advice |
 //! | [`test_run`] | A [`TestOrder`] on one line. The run stops when the input ends | A [`TestEvent`] on each line | The same |
+//!
+//! Both are told the [`CONDITIONS`] that this build can keep to before it votes for a switch. The probe finds them in the
+//! environment variable [`CONDITIONS_VARIABLE`], with commas between them. Its output names those that its release
+//! needs. The node keeps to these, and refuses to stage a release that names one which it does not know.
 
 use serde::{Deserialize, Serialize};
 use std::{ffi::OsStr, path::Path};
-use tidewater_base::Digest;
+use tidewater_base::{Digest, Manifest};
+
+/// The condition that every member holds every kept night, which the [gate](tidewater_protocol::membership::Obstacle) sees to.
+pub(crate) const KEPT_SHARES: &str = "kept-shares";
+/// The conditions that this build can keep to.
+pub(super) const CONDITIONS: [&str; 1] = [KEPT_SHARES];
+/// An earlier build would not know to set an argument, and a probe that predates it would refuse one.
+pub(super) const CONDITIONS_VARIABLE: &str = "TIDEWATER_SWITCH_CONDITIONS";
 
 /// The arguments that check a folder.
 pub(super) fn probe(folder: &Path) -> Vec<&OsStr> {
@@ -21,6 +32,23 @@ pub(super) fn test_run<'a>(folder: &'a Path, scratch: &'a Path) -> Vec<&'a OsStr
     [&words[..], &[folder.as_ref(), "--scratch".as_ref(), scratch.as_ref()]].concat()
 }
 
+/// The conditions that the node which has started this probe can keep to.
+pub(crate) fn callers_conditions() -> Vec<String> {
+    let named = std::env::var(CONDITIONS_VARIABLE).unwrap_or_default();
+    named.split_terminator(',').map(String::from).collect()
+}
+
+/// What a release says of itself once it has passed its check.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probed {
+    /// The release.
+    #[serde(flatten)]
+    pub manifest: Manifest,
+    /// The conditions that must hold when the folder's release ends.
+    #[serde(default)]
+    pub conditions: Vec<String>,
+}
+
 /// What a test run is to do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TestOrder {
@@ -32,6 +60,9 @@ pub struct TestOrder {
     pub series: Vec<String>,
     /// How long it has.
     pub seconds: u64,
+    /// The conditions that the node can keep to before it votes for the switch. Versions 0.4.0, 0.4.1 and 0.5.0 name none.
+    #[serde(default)]
+    pub conditions: Vec<String>,
 }
 
 /// How far a test run has come.
@@ -49,7 +80,6 @@ mod tests {
     use super::*;
     use serde::de::DeserializeOwned;
     use serde_json::{Value, json};
-    use tidewater_base::Manifest;
 
     fn is_kept<T: Serialize + DeserializeOwned>(golden: &Value) -> bool {
         let mut grown = golden.clone();
@@ -65,7 +95,8 @@ mod tests {
         let (checks, runs) = (&golden["probe"], &golden["test-run"]);
         assert_eq!(words(probe("FOLDER".as_ref())), checks["arguments"]);
         assert_eq!(words(test_run("FOLDER".as_ref(), "SCRATCH".as_ref())), runs["arguments"]);
-        assert!(is_kept::<Manifest>(&checks["output"]) && is_kept::<TestOrder>(&runs["input"]));
+        assert!(is_kept::<Probed>(&checks["output"]) && is_kept::<TestOrder>(&runs["input"]));
+        assert_eq!(checks["environment"], json!([CONDITIONS_VARIABLE]));
         assert_eq!(json!([TestEvent::Linked, TestEvent::Passed]), runs["output"]);
         assert!(is_kept::<TestEvent>(&runs["output"][1]));
     }

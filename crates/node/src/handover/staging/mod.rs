@@ -29,7 +29,8 @@ mod staged;
 mod status;
 mod testing;
 
-pub use contract::{TestEvent, TestOrder};
+pub(crate) use contract::{KEPT_SHARES, callers_conditions};
+pub use contract::{Probed, TestEvent, TestOrder};
 pub(crate) use orders::{approve, stage, unstage};
 pub(crate) use staged::{Staged, forget, keep};
 pub(crate) use status::{planned, status};

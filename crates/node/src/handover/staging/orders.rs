@@ -45,7 +45,10 @@ pub(crate) async fn stage(hub: &Hub, release: u32, wait: Duration) -> Result<Man
     });
     let is_repeat = hub.view().engine.decisions.pending(&Subject::Staging).is_some();
     let checked = match known.filter(|_| is_repeat) {
-        Some((manifest, stamp)) => Checked { manifest, stamp, said: hub.view().release.check_said },
+        Some((manifest, stamp)) => {
+            let last = hub.view().release;
+            Checked { manifest, stamp, said: last.check_said, needs_gate: last.needs_gate }
+        }
         None => probe(hub, release, state(hub).await?).await?,
     };
     let manifest = checked.manifest;

@@ -3,7 +3,10 @@
 //! Only the disk lets the node run another binary, and only the owner writes that. The ledger can end a
 //! staging, so that no backup brings it back, but never starts one.
 
-use super::{child::Child, contract};
+use super::{
+    child::Child,
+    contract::{self, CONDITIONS, KEPT_SHARES, Probed},
+};
 use crate::{
     Folder,
     api::{Code, FORMAT, Problem},
@@ -102,12 +105,15 @@ pub(super) struct Checked {
     pub stamp: Stamp,
     /// What it has for the owner to do before the switch.
     pub said: Option<String>,
+    /// Whether it needs every member to hold every kept night at the switch.
+    pub needs_gate: bool,
 }
 
 impl Checked {
     pub fn show_in(self, view: &mut NodeView) {
         view.release.set_staged(Some((self.manifest, self.stamp)), None);
         view.release.check_said = self.said;
+        view.release.needs_gate = self.needs_gate;
     }
 }
 
@@ -141,18 +147,27 @@ pub(super) async fn probe(hub: &Hub, release: u32, state: Bytes) -> Result<Check
     let status = status.map_err(|cause| unfinished(&cause))?;
     let was_killed =
         [Signal::KILL, Signal::TERM].iter().any(|it| status.signal() == Some(it.as_raw()));
-    match serde_json::from_str::<Manifest>(&output) {
+    match serde_json::from_str::<Probed>(&output) {
         _ if was_killed => Err(unfinished(&status)),
         _ if !status.success() => {
             let cause = errors.trim().trim_start_matches("error: ");
             Err(failed(&format_args!("{cause:.2000} ({status})")))
         }
-        Ok(manifest) if manifest.release == release => {
+        Ok(Probed { manifest, conditions }) if manifest.release == release => {
+            if let Some(unknown) =
+                conditions.iter().find(|name| !CONDITIONS.contains(&name.as_str()))
+            {
+                return Err(failed(&format_args!(
+                    "its switch needs the condition {unknown:.64?}, which this build does not know. Restart \
+                     the node on the build of this release that the new package has, and stage again"
+                )));
+            }
+            let needs_gate = conditions.iter().any(|name| name == KEPT_SHARES);
             let said = Some(format!("{:.2000}", errors.trim())).filter(|it| !it.is_empty());
-            Ok(Checked { manifest, stamp, said })
+            Ok(Checked { manifest, stamp, said, needs_gate })
         }
         Ok(other) => {
-            Err(failed(&format_args!("{} is release {}", binary.display(), other.release)))
+            Err(failed(&format_args!("{} is release {}", binary.display(), other.manifest.release)))
         }
         Err(cause) => Err(failed(&format_args!("it does not say what it is: {cause}"))),
     }

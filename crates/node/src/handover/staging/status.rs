@@ -6,7 +6,7 @@ use crate::{
     service::{Service, names},
 };
 use tidewater_base::{Committee, Manifest};
-use tidewater_protocol::membership::{TestEnd, UpgradeProgress};
+use tidewater_protocol::membership::{Obstacle, TestEnd, UpgradeProgress};
 
 /// Those that are not ready count among the t, so by default they may use up only a third of that.
 pub(super) fn default_need(committee: Committee) -> usize {
@@ -64,6 +64,8 @@ fn approval(service: &Service, progress: &UpgradeProgress) -> UpgradeApproval {
         Some(TestEnd::Lapsed(sessions)) => (UpgradeState::Lapsed, sessions.clone()),
     };
     let findings = &progress.run.findings;
+    let is_awaited = matches!(state, UpgradeState::Pending | UpgradeState::Lapsed);
+    let obstacles = progress.obstacles.iter().filter(|_| is_awaited);
     UpgradeApproval {
         at_unix_s: progress.run.change.at.unwrap_or_default(),
         test_only: progress.terms.test_only,
@@ -74,6 +76,24 @@ fn approval(service: &Service, progress: &UpgradeProgress) -> UpgradeApproval {
             .zip(findings.values().copied())
             .collect(),
         sessions,
+        obstacles: obstacles.map(|obstacle| explain(service, obstacle)).collect(),
+    }
+}
+
+fn explain(service: &Service, obstacle: &Obstacle) -> String {
+    match obstacle {
+        Obstacle::LacksHolders(night, members) => format!(
+            "Not every member holds the kept night {night}. Start the nodes of {}, and let them catch up. \
+             Otherwise wait until the night expires, or have a quorum run `tidewater forget {night}`.",
+            names(service, members.iter()).join(", ")
+        ),
+        Obstacle::IsFolding(night) => {
+            format!("The members are sharing the kept night {night} anew. That ends by itself.")
+        }
+        Obstacle::MayKeep(night) => format!(
+            "The session {night} keeps values, and could end during the switch. Let it finish, or have a \
+             quorum cancel it."
+        ),
     }
 }
 

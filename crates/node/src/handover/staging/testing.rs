@@ -19,7 +19,7 @@ use std::{
 };
 use tidewater_base::{Digest, Manifest, Table};
 use tidewater_protocol::{
-    Ledger,
+    Input, Ledger,
     decisions::Subject,
     membership::{Command, Finding, PATIENCE_S},
 };
@@ -44,6 +44,8 @@ const AFTER_PASSING: Duration = Duration::from_secs(75);
 pub(crate) struct Tester {
     tested: Option<(Digest, Finding)>,
     is_told: bool,
+    /// The release that the engine has been told needs no gate.
+    ungated: Option<Manifest>,
     /// The approval that calls this node, and since when.
     called: Option<(Digest, Instant)>,
 }
@@ -51,7 +53,7 @@ pub(crate) struct Tester {
 impl Tester {
     pub fn load(hub: &Hub) -> Result<Self, Error> {
         let tested = hub.archive.transact(|disk| TESTED.get(disk, &()))?;
-        Ok(Self { tested, is_told: false, called: None })
+        Ok(Self { tested, is_told: false, ungated: None, called: None })
     }
 
     /// Whether the owner has staged exactly this release, and its binary is still the one that was checked.
@@ -75,12 +77,18 @@ impl Tester {
         (!awaits_check).then_some((approval, Finding::Interrupted))
     }
 
-    /// Tells the engine of the last run, and returns the next once it is due.
+    /// Tells the engine whether the gate applies and how the last run went, and returns the next once it is due.
     pub async fn advance(
         &mut self,
         view: &NodeView,
         service: &Service,
     ) -> Option<(u32, TestOrder)> {
+        if let Some((staged, _)) = view.release.staged {
+            let ungated = (!view.release.needs_gate).then_some(staged);
+            if std::mem::replace(&mut self.ungated, ungated) != ungated {
+                service.tell(Input::Ungated(ungated));
+            }
+        }
         if !view.engine.active {
             return None;
         }
@@ -109,7 +117,8 @@ impl Tester {
         let series = service.query(move |engine, _| series(engine.ledger(), quorum)).await.ok()?;
         let staged = upgrades.staged.iter().filter(|(_, own)| **own == to);
         let members = names(service, staged.map(|(party, _)| *party));
-        Some((to.release, TestOrder { approval, members, series, seconds }))
+        let conditions = contract::CONDITIONS.map(String::from).into();
+        Some((to.release, TestOrder { approval, members, series, seconds, conditions }))
     }
 
     /// Runs a release's binary until it ends, its time is up or the node must stop. The port must be free.

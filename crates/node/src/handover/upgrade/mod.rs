@@ -6,6 +6,7 @@
 //! A folder from before the [converter](tidewater_folder::release::CONVERTER) is refused, with the step that
 //! brings it this far. The sessions that such a conversion [interrupted] may still be waiting.
 
+mod conditions;
 mod copy;
 mod earlier;
 pub(crate) mod interrupted;

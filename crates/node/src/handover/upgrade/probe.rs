@@ -1,15 +1,19 @@
 //! What this release checks of itself, when a node of an earlier one stages it.
 
 use super::{
-    copy, earlier_release,
+    conditions, copy, earlier_release,
     succession::{draft, last_roster, lineage, lineage_to},
 };
 use crate::{
-    Error, Folder, RosterFile, archive::disk_name, proposals, resources, series::is_night_of,
+    Error, Folder, RosterFile,
+    archive::disk_name,
+    handover::staging::{Probed, callers_conditions},
+    proposals, resources,
+    series::is_night_of,
     standing::store,
 };
 use std::collections::BTreeMap;
-use tidewater_base::{Disk, Manifest, Roster};
+use tidewater_base::{Disk, Roster};
 use tidewater_protocol::{
     Cutoff, Ledger, Proposal,
     archive::{CERTIFICATES, PROPOSALS, listing},
@@ -26,10 +30,11 @@ const READS: usize = 5;
 /// Rehearses this release's rules, converts the archive and the encoded lasting state in memory, and compiles
 /// each series' job. The folder's node may be running, and nothing that it reads is changed. It also gives
 /// what the owner may have to do before the switch.
-pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Manifest, Vec<String>), Error> {
+pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<String>), Error> {
     let (manifest, config, roster) = (this_manifest()?, folder.config()?, folder.roster()?);
     if let Some(state) = state {
         check_state(folder, &roster, state)?;
+        check_conditions(folder, &callers_conditions(), Lasting::decode(state).as_ref())?;
     }
     let (resources, banks) =
         (resources::measure(folder, &config, &roster), RosterFile::from(&roster).names());
@@ -39,22 +44,39 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Manifest, Vec<Str
         let refused = |cause| Error::Start(format!("the series {prefix:?} would not run: {cause}"));
         proposals::check_resources(&night, &banks, &resources).map_err(refused)?;
     }
-    Ok((manifest, Vec::from_iter(advise_on_dates(folder)?)))
+    let conditions = conditions::needed_of(owner(folder)?);
+    Ok((Probed { manifest, conditions }, Vec::from_iter(advise_on_dates(folder)?)))
 }
 
 /// Refuses a state that this release cannot read, or cannot carry over whole.
 fn check_state(folder: &Folder, roster: &Roster, state: &[u8]) -> Result<(), Error> {
     if let Some(leftover) = Leftover::find(state) {
-        // Once a quorum has switched, this node's state may be an old one, and nothing can change it.
-        let old = || draft(folder, owner(folder)?);
-        let proof = || lineage_to(this_release()?, folder, &mut old()?, &|_| None);
-        if leftover == Leftover::Switch || reread(proof)?.is_none() {
+        if leftover == Leftover::Switch || !has_switched(folder)? {
             return Err(Error::start(leftover));
         }
     }
     let unread = || Error::start("this release cannot read the ledger's lasting state");
     Ledger::starting_from(roster, Lasting::decode(state).ok_or_else(unread)?);
     Ok(())
+}
+
+/// Refuses a node that could vote for the switch in a state that this release cannot take over.
+pub(super) fn check_conditions(
+    folder: &Folder,
+    can_keep: &[String],
+    state: Option<&Lasting>,
+) -> Result<(), Error> {
+    let (earlier, kept) = (owner(folder)?, state.map(|state| &state.kept));
+    let checked =
+        reread(|| conditions::check(earlier, can_keep, kept, &mut draft(folder, earlier)?));
+    if checked.is_err() && has_switched(folder)? { Ok(()) } else { checked }
+}
+
+/// Whether the folder proves that a quorum has switched to this release. The node's state may then be an old one,
+/// which nothing can change, and it has no vote left.
+fn has_switched(folder: &Folder) -> Result<bool, Error> {
+    let old = || draft(folder, owner(folder)?);
+    Ok(reread(|| lineage_to(this_release()?, folder, &mut old()?, &|_| None))?.is_some())
 }
 
 /// Only a book shows whether its dates need an order, so this cannot refuse.

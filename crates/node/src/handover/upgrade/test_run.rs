@@ -3,7 +3,7 @@
 //! It is an ordinary node in a scratch folder, driven through its API. It has the bank's key and port, under a
 //! fingerprint of its own, so nothing that it signs or deals means anything to a real roster.
 
-use super::probe::{check_archive, check_room, nights};
+use super::probe::{check_archive, check_conditions, check_room, nights};
 use crate::{
     Client, ClientError, Config, Error, Folder, Node,
     api::{Code, Milestone, Phase, Program, Readiness, SessionRequest, Status},
@@ -47,9 +47,10 @@ pub fn test_run(
     }
     // The disk and the staging may have changed since the probe.
     let (room, is_a_nodes) = (check_room(folder), scratch.starts_with(folder.data_path()));
-    let own_folder = folder.clone();
+    let (own_folder, can_keep) = (folder.clone(), order.conditions.clone());
     let check = thread::spawn(move || {
         room?;
+        check_conditions(&own_folder, &can_keep, None)?;
         check_archive(&own_folder)
     });
     let network = real.network.for_scratch().map_err(Error::start)?;

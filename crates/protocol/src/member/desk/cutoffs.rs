@@ -9,6 +9,7 @@ use crate::{
     },
     decisions::{self, Subject, Value},
     ledger::Session,
+    membership::freezes_bases,
     session::Motion,
 };
 use std::{collections::BTreeMap, time::Duration};
@@ -179,7 +180,9 @@ impl Desk {
             is_due = has_voted || times.query.are_over(cx, session);
         }
         times = times.next(cx.now(), is_due);
+        let is_frozen = session.terms.kept.keeps.is_some() && freezes_bases(cx);
         match (is_due, has_voted) {
+            (_, false) if is_frozen => {}
             (true, false) => cx.motion(session, Motion::Seal(closing.cutoff)),
             // A wrong clock cast it. Passing errors at different banks must not add up to a quorum.
             (false, true) => cx.motion(session, Motion::Unseal(closing.cutoff)),

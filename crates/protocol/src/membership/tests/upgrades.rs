@@ -42,7 +42,7 @@ fn due(change: Change) -> Bench {
 }
 
 fn progress(bench: &Bench, me: Party) -> UpgradeProgress {
-    bench.ledger.upgrades(&bench.members[me]).progress.unwrap()
+    bench.ledger.upgrades(&bench.members[me], None).progress.unwrap()
 }
 
 #[test]
