@@ -103,13 +103,53 @@ def test_a_restore_after_the_switch_brings_no_staging_back(
     wait([dogwood])
 
 
-def test_after_a_restart_it_tells_a_token_which_release_it_needs(
+def test_an_outdated_node_serves_its_results_to_a_token_after_a_restart(
+    consortium: Consortium, package: Package
+) -> None:
+    *others, dogwood = nodes = consortium.found()
+    token = dogwood.token("read")
+    consortium.night("monday", nodes)
+    switch_releases(package, others)
+    assert is_outdated(dogwood)
+    dogwood.kill()
+    dogwood.start()
+    assert is_outdated(dogwood)
+    dogwood.ok("--token-file", token, "result", "monday")
+
+
+@pytest.mark.parametrize("revokes", ["before", "after"])
+def test_a_backup_of_an_outdated_node_revives_no_token(
+    consortium: Consortium, package: Package, revokes: str
+) -> None:
+    *others, dogwood = nodes = consortium.found()
+    read = ["--token-file", dogwood.token("read"), "result", "monday"]
+    consortium.night("monday", nodes)
+    back_up(dogwood)
+    start([dogwood])
+    dogwood.ok(*read)
+    if revokes == "before":
+        dogwood.ok("token", "revoke", "weak")
+    switch_releases(package, others)
+    if revokes == "after":
+        stage([dogwood])
+        wait([dogwood])
+        dogwood.ok("token", "revoke", "weak")
+    restore(dogwood)
+    dogwood.start()
+    assert is_outdated(dogwood)
+    assert dogwood.run(*read).returncode == {"before": 4, "after": 7}[revokes]
+    if revokes == "before":
+        dogwood.ok("--token-file", dogwood.folder / "token", "result", "monday")
+
+
+def test_without_a_quorums_word_it_tells_a_token_which_release_it_needs(
     consortium: Consortium, package: Package
 ) -> None:
     *others, dogwood = nodes = consortium.found()
     token = ["--token-file", dogwood.token("read", "file")]
     consortium.night("monday", nodes)
     switch_releases(package, others)
+    others[0].kill()
     dogwood.kill()
     dogwood.start()
     assert is_outdated(dogwood)

@@ -20,6 +20,9 @@ pub struct Notice {
     /// For a member whose roster an upgrade has just ended: the lasting state that the transfer names, abridged, in hex.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub state: Option<String>,
+    /// For the same: the members that have made no block and changed no token since, on this member's word alone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absent: Vec<String>,
 }
 
 /// An [`Epoch`] that may gain fields.
@@ -51,7 +54,7 @@ impl Notice {
         let certified = epochs.take_while(|(at, epoch)| *at == 0 || epoch.succession.is_some());
         let epochs =
             certified.map(|(_, Epoch { roster, succession })| Entry { roster, succession });
-        Self { epochs: epochs.collect(), planned, state: None }
+        Self { epochs: epochs.collect(), planned, state: None, absent: Vec::new() }
     }
 
     /// Its epochs, of which nothing is proven.
@@ -138,7 +141,9 @@ mod tests {
     fn the_golden_notice_is_written_alike_and_verifies_with_fields_added() {
         let (epochs, ids) = lineage(7, 3);
         let planned = Planned { manifest: epochs[2].new_release().unwrap(), at_unix_s: Some(4) };
-        let mut json = serde_json::to_value(Notice::since(ids[0], &epochs, Some(planned))).unwrap();
+        let absent = vec!["bank-003".to_owned()];
+        let notice = Notice { absent, ..Notice::since(ids[0], &epochs, Some(planned)) };
+        let mut json = serde_json::to_value(notice).unwrap();
         assert_eq!(
             json,
             serde_json::from_slice::<serde_json::Value>(&std::fs::read(GOLDEN).unwrap()).unwrap()

@@ -166,8 +166,8 @@ pub(crate) struct Question {
     pub reply: Reply,
 }
 
-/// Takes a notice's bytes.
-pub(crate) type Reply = Arc<dyn Fn(Bytes) + Send + Sync>;
+/// Takes a notice, with the link key that its sender has proven.
+pub(crate) type Reply = Arc<dyn Fn(Bytes, PublicKey) + Send + Sync>;
 
 /// Why the network did not start.
 #[derive(Debug, thiserror::Error)]

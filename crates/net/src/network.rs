@@ -26,7 +26,7 @@ use std::{
     thread,
     time::Instant,
 };
-use tidewater_base::{Digest, Party};
+use tidewater_base::{Digest, Party, PublicKey};
 use tokio::sync::watch;
 
 const WAKER: Token = Token(usize::MAX);
@@ -148,12 +148,12 @@ impl Port {
     }
 
     /// Asks a member for its notice since a roster, with the key of the posted board.
-    /// If one comes, `reply` gets its untrusted bytes on the network's thread.
+    /// If one comes, `reply` gets its untrusted bytes on the network's thread, with the link key that the sender has proven.
     pub fn ask(
         &self,
         member: Member,
         roster: Digest,
-        reply: impl Fn(Bytes) + Send + Sync + 'static,
+        reply: impl Fn(Bytes, PublicKey) + Send + Sync + 'static,
     ) {
         let (shared, ipv6) = (self.0.shared.clone(), self.0.ipv6);
         let (address, reply): (_, Reply) = (member.address.clone(), Arc::new(reply));

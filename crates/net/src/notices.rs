@@ -174,7 +174,8 @@ impl Exchange {
         }
         let Some(stream) = self.stream else { return Some(()) };
         if self.reply.is_some() && self.read(stream, MAX_NOTICE)? {
-            self.reply.as_ref()?(std::mem::take(&mut self.heard).into());
+            let key = peer_key(self.connection.crypto_session())?;
+            self.reply.as_ref()?(std::mem::take(&mut self.heard).into(), key);
             return None;
         }
         if self.unsent.is_none() && self.read(stream, MAX_QUESTION)? {

@@ -304,6 +304,12 @@ pub(crate) async fn await_first(hub: &Hub) {
     hub.view_when(SETTLING, is_settled).await;
 }
 
+/// Gives an outdated node a moment to hear from the others that its bank's tokens stand.
+pub(crate) async fn await_witnesses(hub: &Hub) {
+    let is_settled = |view: &NodeView| view.confirmed.is_some() || view.check_release().is_ok();
+    hub.view_when(SETTLING, is_settled).await;
+}
+
 /// The tokens that have not ended.
 pub(crate) fn list(hub: &Hub) -> Result<Vec<ListedToken>, Problem> {
     let decisions = hub.view().confirmed;

@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, PATIENCE};
 use bytes::Bytes;
 use std::{sync::mpsc, time::Duration};
-use tidewater_base::{Digest, Identity};
+use tidewater_base::{Digest, Identity, PublicKey};
 use tidewater_net::{Config, Membership, Network, NoticeBoard, Port};
 
 /// A node under rules of its own, whose notice is the caller's roster, repeated so often.
@@ -27,9 +27,11 @@ fn node(cluster: &Cluster, party: usize, key_of: &Identity, repeats: usize) -> N
 }
 
 /// What comes, if anything does before the exchange is over.
-fn ask(cluster: &Cluster, from: &Network, to: usize) -> Option<Bytes> {
+fn ask(cluster: &Cluster, from: &Network, to: usize) -> Option<(Bytes, PublicKey)> {
     let (reply, notices) = mpsc::channel();
-    from.port().ask(cluster.callee(to), Digest([7; 32]), move |it| drop(reply.send(it)));
+    from.port().ask(cluster.callee(to), Digest([7; 32]), move |notice, key| {
+        drop(reply.send((notice, key)))
+    });
     let notice = notices.recv_timeout(PATIENCE + Duration::from_secs(30));
     assert_ne!(notice, Err(mpsc::RecvTimeoutError::Timeout));
     notice.ok()
@@ -40,7 +42,8 @@ fn a_member_under_other_rules_gets_the_notice_from_any_key_and_a_stranger_gets_n
     let (cluster, strangers) = (Cluster::new(), Identity::for_tests(4, 99));
     let member = node(&cluster, 0, &cluster.identities[0], 1);
     let stranger = node(&cluster, 1, &strangers[1], 30_000);
-    assert_eq!(ask(&cluster, &member, 1), Some(vec![7; 960_000].into()));
+    let key = strangers[1].roster.cards()[1].link_key;
+    assert_eq!(ask(&cluster, &member, 1), Some((vec![7; 960_000].into(), key)));
     assert_eq!(ask(&cluster, &stranger, 0), None);
     assert!(member.peers().iter().all(|peer| !peer.up));
 }

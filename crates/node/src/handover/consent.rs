@@ -9,20 +9,21 @@ use crate::{
     handover::staging::{self, Staged},
     hub::{Hub, NodeView},
 };
+use std::sync::Arc;
 use tidewater_base::{Committee, DiskError};
 use tidewater_protocol::{
     AnyTransfer, EpochChange,
-    decisions::{Decision, Subject},
+    decisions::{Row, Subject},
     ledger::Lasting,
     membership::STATES,
 };
 
-/// What a node has found out about its bank's last decision on its staging.
-#[derive(Clone, Copy, Default)]
+/// What a node has found out about its bank's last decisions under the old release.
+#[derive(Default)]
 pub(super) enum Consent {
     #[default]
     Awaited,
-    Read(Option<Decision>),
+    Read(Arc<Row>),
     /// No member can give the state.
     Unknowable,
 }
@@ -51,12 +52,12 @@ impl Consent {
 
     fn read(upgrade: &Epoch, abridged: &[u8], bank: &str) -> Option<Self> {
         let decisions = Lasting::decisions_in(abridged, change_into(upgrade)?.state)?;
-        Some(Self::Read(decisions.get(bank, &Subject::Staging)))
+        Some(Self::Read(decisions.of(bank)))
     }
 
     /// Takes the state from an untrusted notice, or the proof that members have gone on and erased it.
     pub fn hear(&mut self, upgrade: &Epoch, notice: &[u8], bank: &str) {
-        let (Self::Awaited, Ok(mut notice)) = (*self, serde_json::from_slice::<Notice>(notice))
+        let (Self::Awaited, Ok(mut notice)) = (&*self, serde_json::from_slice::<Notice>(notice))
         else {
             return;
         };
@@ -73,22 +74,24 @@ impl Consent {
     }
 
     /// Whether the folder's staging is known to be its owner's last word. One that is not, or never will be, is ended.
-    pub fn is_given(self, hub: &Hub, view: &NodeView) -> bool {
+    pub fn is_given(&self, hub: &Hub, view: &NodeView) -> bool {
         if view.release.is_owners_word {
             return true;
         }
         // The owner may be staging just now.
         let Ok(_turn) = hub.staging.try_lock() else { return false };
         let Ok(Some(staged)) = Staged::read(&hub.folder) else { return false };
-        let seen = view.confirmed.as_ref().map(|own| Self::Read(own.latest(&Subject::Staging)));
-        let cause = match seen.unwrap_or(self) {
+        let last = match (&view.confirmed, self) {
+            (Some(own), _) => Some(own.latest(&Subject::Staging)),
+            (None, Self::Read(row)) => Some(row.get(&Subject::Staging)),
+            (None, Self::Awaited) => return false,
+            (None, Self::Unknowable) => None,
+        };
+        let cause = match last {
             _ if hub.view().release.is_owners_word => return true,
-            Self::Awaited => return false,
-            Self::Read(last) if !last.is_some_and(|it| staged.is_ended_by(it)) => return true,
-            Self::Read(_) => "staged.json is from before this bank unstaged the release",
-            Self::Unknowable => {
-                "it missed the switch, and no member can show that the staging still stood"
-            }
+            Some(last) if !last.is_some_and(|it| staged.is_ended_by(it)) => return true,
+            Some(_) => "staged.json is from before this bank unstaged the release",
+            None => "it missed the switch, and no member can show that the staging still stood",
         };
         // If the file stays, this is tried again.
         drop(staging::forget(hub, Some(cause.into())));

@@ -102,7 +102,7 @@ impl LeftRoster {
                 tokio::select! {
                     () = node.hub.ended() => break Ok(None),
                     Some((roster, news)) = news.recv() => match news {
-                        RosterNews::Answer(notice) if needed.is_none() => {
+                        RosterNews::Answer(notice, _) if needed.is_none() => {
                             if let Err(cause) = hear(node, self.newest(), &notice) {
                                 break Err(cause);
                             }

@@ -24,6 +24,7 @@ pub(crate) mod staging;
 mod state;
 mod supervisor;
 pub(crate) mod upgrade;
+mod witnesses;
 
 pub(crate) use approval::{Approving, approve, check_time, chosen, decide, status, withdraw};
 pub(crate) use notices::ask_around;

@@ -6,7 +6,7 @@ use crate::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Digest, Party, codec};
+use tidewater_base::{Digest, Party, PublicKey, codec};
 use tidewater_dkg::Charter;
 use tidewater_log::coin::Dealt;
 use tidewater_net::{Lane, MAX_MESSAGE, Network, Permit};
@@ -76,8 +76,8 @@ pub(crate) enum RosterNews {
     Up(Party),
     Notice(Party, Bytes, Permit),
     Founded(Charter, Dealt),
-    /// What some node has answered to a question for its [notice](crate::api::Notice).
-    Answer(Bytes),
+    /// What some node has answered to a question for its [notice](crate::api::Notice), with its link key.
+    Answer(Bytes, PublicKey),
 }
 
 /// Passes one roster's news to the supervisor. The network's permits bound its queue.
@@ -100,8 +100,8 @@ impl RosterEar {
         self.tell(RosterNews::Founded(charter, dealt));
     }
 
-    pub fn answer(&self, notice: Bytes) {
-        self.tell(RosterNews::Answer(notice));
+    pub fn answer(&self, notice: Bytes, key: PublicKey) {
+        self.tell(RosterNews::Answer(notice, key));
     }
 
     // A supervisor that has ended has also ended the node.

@@ -1,5 +1,6 @@
 //! The notice on the peers' port. Two releases get no link, so this is how a node hears of an upgrade that it missed.
 
+use super::witnesses::absent;
 use crate::{
     Config, Folder,
     api::{Epoch, Notice, verify_lineage},
@@ -38,14 +39,21 @@ pub(super) fn board(hub: &Hub, own: &Identity) -> Result<NoticeBoard, DiskError>
         let state = Lasting::abridge(&STATES.salvage_bytes(disk, &between)?);
         (state.len() <= MAX_STATE).then(|| (between.0, state.into()))
     })?;
-    Ok(board_of(own, epochs, state))
+    let before = state.as_ref().and_then(|(_, state)| Some(Lasting::decode(state)?.decisions));
+    let views = hub.watch();
+    let absent = move |roster| {
+        let view = views.borrow().clone();
+        before.as_ref().map(|before| absent(&view, roster, before)).unwrap_or_default()
+    };
+    Ok(board_of(own, epochs, state, absent))
 }
 
-/// The state is for those that ask under the roster that left it.
+/// The state, and who has been absent since, are for those that ask under the roster that left it.
 fn board_of(
     own: &Identity,
     epochs: Arc<Vec<Epoch>>,
     state: Option<(Digest, Bytes)>,
+    absent: impl Fn(Digest) -> Vec<String> + Send + 'static,
 ) -> NoticeBoard {
     let cards = epochs.iter().flat_map(|epoch| &epoch.roster.members);
     NoticeBoard {
@@ -53,7 +61,9 @@ fn board_of(
         readers: cards.map(|card| card.link_key).collect(),
         notice: Box::new(move |roster| {
             let mut notice = Notice::since(roster, &epochs, None);
-            notice.state = state.as_ref().filter(|it| it.0 == roster).map(|it| hex::encode(&it.1));
+            if let Some((_, state)) = state.as_ref().filter(|(ended, _)| *ended == roster) {
+                (notice.state, notice.absent) = (Some(hex::encode(state)), absent(roster));
+            }
             serde_json::to_vec(&notice).expect("a notice has text keys").into()
         }),
     }
@@ -83,7 +93,7 @@ pub(crate) fn ask_around(folder: &Folder, roster: &Roster) -> Option<Epoch> {
 pub(super) fn ask_as(own: &Identity, config: &Config, roster: &Roster) -> Option<Epoch> {
     let runtime = tokio::runtime::Builder::new_current_thread().build().ok()?;
     let port = Port::open(port_settings(config, 1)).ok()?;
-    port.post(board_of(own, Arc::default(), None));
+    port.post(board_of(own, Arc::default(), None, |_| Vec::new()));
     let next = ask_on(&port, config, roster);
     runtime.block_on(port.close());
     next
@@ -94,7 +104,7 @@ pub(super) fn ask_on(port: &Port, config: &Config, roster: &Roster) -> Option<Ep
     let (cards, (replies, notices)) = (Vec::from_iter(roster.cards()), mpsc::channel());
     (0..QUESTIONS).find_map(|_| {
         let replies = replies.clone();
-        port.ask(member(config, any(&cards)?), roster.id(), move |notice| {
+        port.ask(member(config, any(&cards)?), roster.id(), move |notice, _| {
             drop(replies.send(notice))
         });
         successor_in(&notices.recv_timeout(PERIOD).ok()?, roster)

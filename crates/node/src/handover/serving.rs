@@ -8,6 +8,7 @@ use super::{
     notices, retired,
     state::NodeState,
     upgrade::erase_converted,
+    witnesses::Witnesses,
 };
 use crate::{
     Error,
@@ -84,6 +85,7 @@ pub(super) struct ServingRoster {
     is_outdated: bool,
     consent: Consent,
     hearsay: Hearsay,
+    witnesses: Witnesses,
     tester: Tester,
     herald: Herald,
     /// When a member was last asked for its notice.
@@ -137,6 +139,7 @@ impl ServingRoster {
             is_outdated: false,
             consent: Consent::default(),
             hearsay: Hearsay::default(),
+            witnesses: Witnesses::default(),
             tester,
             herald: Herald::default(),
             asked: Instant::now(),
@@ -226,6 +229,7 @@ impl ServingRoster {
             if !view.release.expects_verdict() && !std::mem::replace(&mut self.is_outdated, true) {
                 self.service().tell(tidewater_protocol::Input::Outdated);
             }
+            self.confirm_tokens(node, view);
             return Ok(None);
         }
         let due = node.runtime.block_on(self.tester.advance(view, &self.running.service));
@@ -260,6 +264,22 @@ impl ServingRoster {
             self.service().tell(tidewater_protocol::Input::KeysErased);
         }
         Ok(None)
+    }
+
+    /// Lets an outdated node that has never caught up take its bank's tokens, once it is sure that they stand.
+    fn confirm_tokens(&mut self, node: &NodeState, view: &NodeView) {
+        let service = &self.running.service;
+        match &self.consent {
+            _ if view.confirmed.is_some() => {}
+            Consent::Read(row) if self.witnesses.are_enough(&service.identity) => {
+                node.hub
+                    .update(|view| view.confirmed = Some(view.engine.decisions.on(row.clone())));
+            }
+            Consent::Read(_) | Consent::Awaited => {
+                self.witnesses.ask(&node.host, &node.ear(service.identity.roster.id()), service)
+            }
+            Consent::Unknowable => {}
+        }
     }
 
     fn ask_for_notice(&mut self, node: &NodeState) {
@@ -399,10 +419,11 @@ impl ServingRoster {
                 self.tell_all(&Notice::Charter(roster, charter.clone()));
                 self.charter = Some((roster, charter));
             }
-            RosterNews::Answer(notice) => {
+            RosterNews::Answer(notice, key) => {
                 if let Some(epoch) = notices::successor_in(&notice, self.lineage.current()) {
                     self.learn(node, &epoch)?;
                     self.consent.hear(&epoch, &notice, &self.bank());
+                    self.witnesses.hear(&self.running.service.identity, &notice, key);
                 }
             }
             _ if roster != self.lineage.current().id() => {}

@@ -61,9 +61,9 @@ impl NodeState {
             cards.extend(since.cards());
         }
         if let Some(card) = notices::any(&cards) {
-            self.host
-                .port
-                .ask(self.host.member(card), since.id(), move |notice| ear.answer(notice));
+            self.host.port.ask(self.host.member(card), since.id(), move |notice, key| {
+                ear.answer(notice, key)
+            });
         }
     }
 

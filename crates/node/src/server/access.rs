@@ -116,6 +116,7 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     let mut holder = identify(&hub, is_owner, offered.as_ref(), subject.as_deref());
     if matches!(holder, Ok(TokenHolder::Unconfirmed(_))) && needs(&method, &route).is_some() {
         tokens::await_first(&hub).await;
+        tokens::await_witnesses(&hub).await;
         holder = identify(&hub, is_owner, offered.as_ref(), subject.as_deref());
     }
     if holder.is_err() {

@@ -26,6 +26,11 @@ impl OwnDecisions {
         Arc::ptr_eq(&self.row, &other.row) && Arc::ptr_eq(&self.pending, &other.pending)
     }
 
+    /// What is on its way, over another row of the bank's that is known to be the current one.
+    pub fn on(&self, row: Arc<Row>) -> Self {
+        Self { row, pending: self.pending.clone() }
+    }
+
     /// The decision that the ledger has.
     pub fn logged(&self, subject: &Subject) -> Option<Decision> {
         self.row.get(subject)

@@ -16,7 +16,8 @@
 //! - `upgrade probe` and `upgrade test-run`: Their arguments, JSON and exit codes.
 //! - The *notice*: Up to eight rosters with their signed transfers, from the one before the
 //!   caller's. Each transfer has `release`, `rulebook`, `version` and `clients_from`, the oldest
-//!   release whose clients are served. On the peers' port, the lasting state may come with an upgrade.
+//!   release whose clients are served. On the peers' port, the lasting state may come with an upgrade,
+//!   and then `absent`: the members that have not followed it.
 //! - The ways to get it: `GET /v1/notice?since=FINGERPRINT` at a listener, with a filer's pass. And
 //!   plain QUIC on the peers' port, for any past or present member's link key. Each second, a node
 //!   asks one member that it has no link to, or one that has called it for an unknown roster.
