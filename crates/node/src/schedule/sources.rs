@@ -7,7 +7,7 @@ use crate::{
 };
 use std::sync::Arc;
 use tidewater_base::{Digest, Revision};
-use tidewater_program::Job;
+use tidewater_program::{Job, library::level};
 use tidewater_protocol::{
     Refusal,
     series::{Document, Series, Signer, StandingTerms, TermsId, Version, split},
@@ -100,6 +100,10 @@ impl Source {
                 if !is_named && (*terms.job != split(&order.job).0 || terms.cold != order.cold) {
                     let cause = "a quorum's orders have another program; set the order again";
                     return Err(Problem::new(Code::Conflict, cause));
+                }
+                if let Some(digests) = tables.filter(|_| level(&job).is_none()) {
+                    let [published, reviewed] = digests.map(|digest| self::tables(hub, digest));
+                    terms.check_scale(&published?, &reviewed?).map_err(Problem::invalid)?;
                 }
                 Ok((terms, job))
             }

@@ -178,6 +178,22 @@ impl StandingTerms {
         stand_in(&mut job).map(|()| job)
     }
 
+    /// Refuses a version whose numbers come from tables of release 5. Those name no declarations, so the publisher's
+    /// copy of the program may have read them at another scale. The clearing job's tables have only one.
+    pub fn check_scale(&self, published: &Job, reviewed: &Job) -> Result<(), String> {
+        let is_bare = |tables: &Job| tables.source.is_empty() && !tables.params.is_empty();
+        if level(&self.job).is_some() || !(is_bare(published) || is_bare(reviewed)) {
+            return Ok(());
+        }
+        let numbers = unbound(self.build(published, reviewed)?).params;
+        if is_bare(if numbers == published.params { published } else { reviewed }) {
+            let cause = "its tables are from version 0.4, which may have read their numbers at a wrong \
+                         scale; have the publisher publish them again, with a higher revision";
+            return Err(cause.into());
+        }
+        Ok(())
+    }
+
     /// Why published tables need a review, if they do. Changes count from the baseline's job.
     pub(super) fn measure(&self, [published, reviewed, baseline]: [&Job; 3]) -> Result<(), String> {
         let Some(publishing) = &self.publishing else { return Ok(()) };

@@ -18,6 +18,7 @@ use tidewater_protocol::{
     Cutoff, Ledger, Proposal,
     archive::{CERTIFICATES, PROPOSALS, listing},
     ledger::{Lasting, Leftover},
+    series::{Document, StandingTerms},
     this_manifest, this_release,
 };
 use tidewater_tables::Layout;
@@ -32,9 +33,11 @@ const READS: usize = 5;
 /// what the owner may have to do before the switch.
 pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<String>), Error> {
     let (manifest, config, roster) = (this_manifest()?, folder.config()?, folder.roster()?);
+    let mut advice = Vec::new();
     if let Some(state) = state {
-        check_state(folder, &roster, state)?;
-        check_conditions(folder, &callers_conditions(), Lasting::decode(state).as_ref())?;
+        let state = check_state(folder, &roster, state)?;
+        check_conditions(folder, &callers_conditions(), Some(&state))?;
+        advice.extend(advise_on_scales(folder, &state)?);
     }
     let (resources, banks) =
         (resources::measure(folder, &config, &roster), RosterFile::from(&roster).names());
@@ -44,20 +47,22 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<Strin
         let refused = |cause| Error::Start(format!("the series {prefix:?} would not run: {cause}"));
         proposals::check_resources(&night, &banks, &resources).map_err(refused)?;
     }
+    advice.extend(advise_on_dates(folder)?);
     let conditions = conditions::needed_of(owner(folder)?);
-    Ok((Probed { manifest, conditions }, Vec::from_iter(advise_on_dates(folder)?)))
+    Ok((Probed { manifest, conditions }, advice))
 }
 
 /// Refuses a state that this release cannot read, or cannot carry over whole.
-fn check_state(folder: &Folder, roster: &Roster, state: &[u8]) -> Result<(), Error> {
+fn check_state(folder: &Folder, roster: &Roster, state: &[u8]) -> Result<Lasting, Error> {
     if let Some(leftover) = Leftover::find(state) {
         if leftover == Leftover::Switch || !has_switched(folder)? {
             return Err(Error::start(leftover));
         }
     }
     let unread = || Error::start("this release cannot read the ledger's lasting state");
-    Ledger::starting_from(roster, Lasting::decode(state).ok_or_else(unread)?);
-    Ok(())
+    let state = Lasting::decode(state).ok_or_else(unread)?;
+    Ledger::starting_from(roster, state.clone());
+    Ok(state)
 }
 
 /// Refuses a node that could vote for the switch in a state that this release cannot take over.
@@ -77,6 +82,20 @@ pub(super) fn check_conditions(
 fn has_switched(folder: &Folder) -> Result<bool, Error> {
     let old = || draft(folder, owner(folder)?);
     Ok(reread(|| lineage_to(this_release()?, folder, &mut old()?, &|_| None))?.is_some())
+}
+
+/// Names each series whose nights would wait after the switch, until its tables are published again.
+fn advise_on_scales(folder: &Folder, state: &Lasting) -> Result<Vec<String>, Error> {
+    let archive = &mut reread(|| draft(folder, owner(folder)?))?;
+    let advice = state.series.iter().filter_map(|(prefix, series)| {
+        let terms: StandingTerms = Document::load(archive, series.terms.digest)?.read().ok()?;
+        let digests = series.version.as_ref()?.tables();
+        let [published, reviewed] =
+            digests.map(|digest| Document::load(archive, digest)?.tables().ok());
+        let cause = terms.check_scale(&published?, &reviewed?).err()?;
+        Some(format!("this release approves no night of the series {prefix}, as {cause}"))
+    });
+    Ok(advice.collect())
 }
 
 /// Only a book shows whether its dates need an order, so this cannot refuse.

@@ -39,3 +39,17 @@ fn release_5_signed_the_same_for_tables_at_a_wrong_scale_as_for_sound_ones() {
     assert_ne!(misread[0], sound[0]);
     assert_eq!([misread[1], sound[1]], digests(&tables(USUAL, 0)));
 }
+
+#[test]
+fn no_night_runs_on_numbers_that_name_no_scale() {
+    let own = |raised| split(&as_own(tables(USUAL, raised))).1;
+    let bare = |raised| split(&tables(USUAL, raised)).1;
+    let program = as_own(tables(USUAL, 0));
+    let check = |allow, published: &Job, reviewed: &Job| {
+        terms_of(&program, allow).check_scale(published, reviewed).is_ok()
+    };
+    assert!(!check("limit", &bare(0), &bare(0)) && !check("limit", &bare(1), &own(0)));
+    assert!(check("limit", &own(0), &bare(0)) && check("limit", &own(1), &bare(0)));
+    assert!(!check("", &own(1), &bare(0)), "the reviewed tables stand in for those");
+    assert_eq!(terms(Disclosure::Groups, "limits").check_scale(&bare(1), &bare(0)), Ok(()));
+}
