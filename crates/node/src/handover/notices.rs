@@ -37,7 +37,7 @@ pub(super) fn board(hub: &Hub, own: &Identity) -> Result<NoticeBoard, DiskError>
     let state = hub.archive.transact(|disk| {
         let between = signed.map(|it| (it.roster, it.statement.successor()))?;
         let state = Lasting::abridge(&STATES.salvage_bytes(disk, &between)?);
-        (state.len() <= MAX_STATE).then(|| (between.0, state.into()))
+        (state.len() <= MAX_STATE).then(|| (between.0, Bytes::from(state)))
     })?;
     let before = state.as_ref().and_then(|(_, state)| Some(Lasting::decode(state)?.decisions));
     let views = hub.watch();

@@ -5,7 +5,8 @@
 //! decision was in a block that a quorum had. If a quorum of the others each say that the bank has been absent since
 //! the switch, an honest one of them would have seen that block, and so there is none.
 
-use crate::{api::Notice, driver::Host, hub::NodeView, notice::RosterEar, service::Service};
+use super::notice::RosterEar;
+use crate::{api::Notice, driver::Host, hub::NodeView, service::Service};
 use std::time::{Duration, Instant};
 use tidewater_base::{Digest, Identity, PartySet, PublicKey};
 use tidewater_log::others;
