@@ -54,10 +54,10 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<Strin
 
 /// Refuses a state that this release cannot read, or cannot carry over whole.
 fn check_state(folder: &Folder, roster: &Roster, state: &[u8]) -> Result<Lasting, Error> {
-    if let Some(leftover) = Leftover::find(state) {
-        if leftover == Leftover::Switch || !has_switched(folder)? {
-            return Err(Error::start(leftover));
-        }
+    if let Some(leftover) = Leftover::find(state)
+        && (leftover == Leftover::Switch || !has_switched(folder)?)
+    {
+        return Err(Error::start(leftover));
     }
     let unread = || Error::start("this release cannot read the ledger's lasting state");
     let state = Lasting::decode(state).ok_or_else(unread)?;
