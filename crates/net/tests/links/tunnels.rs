@@ -372,7 +372,7 @@ fn a_node_that_serves_no_roster_gets_a_notice_at_a_door_and_through_gateways() {
         let ((reply, notices), began) = (mpsc::channel(), Instant::now());
         let notice = loop {
             let reply = reply.clone();
-            asker.ask(cluster.callee(giver), Digest([7; 32]), move |notice| {
+            asker.ask(cluster.callee(giver), Digest([7; 32]), move |notice, _| {
                 drop(reply.send(notice))
             });
             match notices.recv_timeout(Duration::from_secs(1)) {
