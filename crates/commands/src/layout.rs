@@ -7,10 +7,13 @@ use crate::{
 };
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use std::path::PathBuf;
+use std::{
+    io::{IsTerminal, stderr, stdin},
+    path::PathBuf,
+};
 use tidewater_api::NewLayout;
 use tidewater_tables::{
-    Controls, Draft, Layout, Readers, draft_layout, is_clearing, plan_of_sample,
+    Controls, Draft, Layout, Question, Readers, draft_layout, is_clearing, plan_of_sample,
 };
 
 /// The `layout` commands.
@@ -41,6 +44,10 @@ pub struct New {
     /// Save the layout in this file
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+    /// Confirm that the amounts are in the currency, without being asked. A script needs this only if the
+    /// sample may say otherwise
+    #[arg(long)]
+    yes: bool,
     #[command(flatten)]
     format: BookFormat,
     /// The sheet of the catalogue's or the tables' workbook
@@ -82,8 +89,12 @@ impl New {
         for (option, value) in currency.map(|code| ("currency", code)).into_iter().chain(ranges) {
             layout.set(option, value).map_err(|cause| Kind::Invalid.because(cause))?;
         }
-        let Draft { text, doubts, sample } =
+        let Draft { text, doubts, question, sample } =
             draft_layout(&plan, &banks, files, layout, self.totals)?;
+        // A sample that is refused says so first.
+        if let Some(question) = question.filter(|_| !self.yes && sample.is_ok()) {
+            confirm(context, &question)?;
+        }
         write_file(&self.out, text.as_bytes(), Readers::Owner)?;
         let path = self.out.display();
         if !context.json {
@@ -102,5 +113,22 @@ impl New {
                 "{read}Saved {path}. Compare these totals with the accounts before you use it."
             ),
         )
+    }
+}
+
+/// Has a person confirm the currency. With nobody at hand, only a doubt stops the command.
+fn confirm(context: &Context, Question { text, doubt }: &Question) -> Result<()> {
+    if context.json || !stdin().is_terminal() || !stderr().is_terminal() {
+        let refuse =
+            |doubt| Kind::Invalid.because(format!("{doubt}; add --yes to confirm that they are"));
+        return doubt.as_ref().map_or(Ok(()), |doubt| Err(refuse(doubt)));
+    }
+    doubt.iter().for_each(|doubt| eprintln!("note: {}", printable(doubt)));
+    eprint!("{} [y/N] ", printable(text));
+    let mut answer = String::new();
+    stdin().read_line(&mut answer)?;
+    match answer.trim().to_lowercase().as_str() {
+        "y" | "yes" => Ok(()),
+        _ => Err(Kind::Failed.because("no layout was saved")),
     }
 }

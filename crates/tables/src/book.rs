@@ -11,6 +11,7 @@ use crate::{
     is_clearing,
     job::{columns, map_columns},
     keys::Keys,
+    layout::{Seen, Shape},
     roles::{all_of, check_roles},
     rows::{Rows, check_cut, check_split, ends_in_quotes},
     sheet::outside::{check_above, check_unread, is_set_apart},
@@ -29,6 +30,8 @@ pub struct Book {
     pub totals: Vec<Totals>,
     /// The rows that were set aside, if the options ask for them.
     pub rejects: Option<Rejects>,
+    /// What each table with rows has shown of its shape.
+    pub seen: Vec<Seen>,
 }
 
 /// What a book is read for.
@@ -64,8 +67,8 @@ pub fn read_book_for(
     let mut currency = plan.declarations().currency.clone();
     for file in &mut files {
         let own = file.reading.layout.take().map(|text| Layout::parse("the layout", &text));
-        let layout = own.transpose()?.or_else(|| occasion.layout.cloned());
-        if let Some(layout) = &layout {
+        let mut layout = own.transpose()?.or_else(|| occasion.layout.cloned());
+        if let Some(layout) = &mut layout {
             layout.check_terms(plan.declarations()).map_err(|cause| file.error(cause))?;
             layout.apply(&mut file.reading);
         }
@@ -152,6 +155,7 @@ fn read(
         layout.iter().try_for_each(|it| own.try_for_each(|sheet| check_end(it, sheet.text)))?;
     }
 
+    let unpinned = Shape::default();
     let wants_rejects = files.iter().any(|file| file.reading.rejects);
     let rejects = wants_rejects.then(|| Rejects::new(inputs));
     let mut book = Book { rejects, ..Book::default() };
@@ -186,11 +190,18 @@ fn read(
                 }
             }
             unread_sheets.extend_from_slice(&sheet.text.hidden);
-            let read = entries.add(part, &mut book.rejects)?;
+            let own = files.iter().position(|file| ptr::eq(file, sheet.text.source));
+            let shape = own.and_then(|at| layouts[at].as_ref()).map_or(&unpinned, |own| &own.shape);
+            let read = entries.add(part, shape, &mut book.rejects)?;
+            // A nil return may be a bare header.
+            if read.rows > 0 {
+                shape.check(sheet, &read.seen, demands.vouches_for(sheet))?;
+                book.seen.push(read.seen);
+            }
             if !demands.vouches_for(sheet) {
                 let beside = parts.iter().flatten().filter(|own| ptr::eq(own.text, sheet.text));
                 let needed: Vec<_> = beside.flat_map(|own| own.places.concat()).collect();
-                check_split(sheet, &needed, &public_places(sheet.text))?;
+                check_split(sheet, &needed, &public_places(sheet.text), shape.code_digits())?;
                 check_cut(sheet)?;
                 check_above(sheet, |rows| may_be_whole_entry(rows, axes, read.rows))?;
             }
@@ -239,8 +250,8 @@ fn read(
     Ok(book)
 }
 
-/// A folder that holds all files, such as `date=2030-01-31`, needs no role under a layout, whose sample
-/// has shown whether it matters. Nor does any in a book that was filed.
+/// A layout of version 0.5 gives no role to a folder around the whole book, such as `date=2030-01-31`,
+/// and its job must keep running. No folder needs one in a book that was filed.
 fn excuse_outer_columns(
     texts: &mut [Text],
     files: &[Source],
@@ -252,9 +263,9 @@ fn excuse_outer_columns(
         let own = folder_columns(&file.name);
         shared.retain(|column| own.contains(column));
     }
-    let has_layout = layouts.iter().all(Option::is_some);
+    let is_old = layouts.iter().all(|own| own.as_ref().is_some_and(|own| !own.shape.is_pinned()));
     let is_excused =
-        |name: &String| was_filed || (has_layout && shared.iter().any(|(own, _)| own == name));
+        |name: &String| was_filed || (is_old && shared.iter().any(|(own, _)| own == name));
     texts.iter_mut().for_each(|text| text.outer_columns.retain(|name| !is_excused(name)));
 }
 

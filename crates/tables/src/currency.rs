@@ -1,12 +1,15 @@
 //! Holds what a file and its options say of the amounts' currency against the one that they must have.
 
 mod iso;
+mod question;
 
 pub(crate) use iso::is_same_money;
+pub use question::Question;
+pub(crate) use question::question;
 
 use crate::{
     Error, Reading,
-    sheet::Sheet,
+    sheet::{Sheet, ignores},
     words::{is_currency, is_currency_sign, is_same_text, words},
 };
 
@@ -94,16 +97,19 @@ const NAMES: [(&str, &str); 14] = [
     ("zloty", "PLN"),
 ];
 
-/// The codes of less traded currencies, but for those that are also words, such as `ALL` and `TOP`.
-const RARE_CODES: &str = "AFN AOA AWG AZN BBD BDT BHD BIF BMD BND BSD BTN BWP BYN BZD CRC CVE DJF DOP \
-    DZD ETB FJD FKP GHS GIP GMD GNF GTQ GYD HNL HTG IQD JMD JOD KES KGS KHR KMF KPW KYD KZT LAK LBP \
-    LKR LRD LYD MGA MKD MMK MRU MUR MVR MWK MZN NAD NIO NPR OMR PGK PKR PYG RSD RWF SBD SDG SRD \
-    SYP SZL TJS TND TTD TZS UGX UYU UZS VES VUV XAF XCD XOF XPF YER ZMW ZWG";
+/// The codes that are also words, and so are not looked for in names.
+const WORDS: [&str; 14] = [
+    "ALL", "AMD", "BAM", "BOB", "CDF", "CUP", "ERN", "GEL", "MAD", "MDL", "MNT", "MOP", "SOS",
+    "TOP",
+];
 
 /// What a code may be run together with. Any word would not do: `entry` and `valeur` end in codes.
 const AMOUNTS: &str = "amount amounts amt asset assets bal balance base credit debit delta ead equiv \
     equivalent exposure gross liabilities liability market mtm mv net nominal notional npv pnl \
     position principal pv total value";
+
+/// What the name of a column of currencies ends with.
+const COLUMNS: [&str; 7] = ["ccy", "currency", "curr", "crncy", "devise", "moneda", "w\u{e4}hrung"];
 
 /// Multiples, which may be run together with a code in capitals, as in `TEUR` and `EURm`.
 const UNITS: [&str; 8] = ["t", "k", "m", "mm", "mn", "mio", "b", "bn"];
@@ -245,16 +251,21 @@ fn names_it(text: &str, code: &str) -> Option<bool> {
     .then_some(false)
 }
 
+/// Whether a column's name says that it holds currencies, as `TradeCcy` and `currency_code` do.
+fn is_currency_column(name: &str) -> bool {
+    let name = words(name).concat();
+    let bare = name.trim_end_matches(char::is_numeric);
+    let bare =
+        ["code", "cd", "id", "iso"].iter().fold(bare, |rest, end| rest.trim_end_matches(end));
+    bare == "cur" || COLUMNS.iter().any(|own| bare.ends_with(own))
+}
+
 /// Whether a value that all rows have in a column is this currency, if it is any.
 fn holds_it(column: &str, value: &str, code: &str) -> Option<bool> {
-    const COLUMNS: [&str; 7] =
-        ["ccy", "currency", "curr", "crncy", "devise", "moneda", "w\u{e4}hrung"];
-    let column = words(column).concat();
-    let bare = column.trim_end_matches(char::is_numeric);
-    let bare = ["code", "cd", "id", "iso"].iter().fold(bare, |it, end| it.trim_end_matches(end));
     let is_code = value.len() == 3 && value.bytes().all(|byte| byte.is_ascii_alphabetic());
-    let is_its_code = is_code && COLUMNS.iter().any(|it| bare.ends_with(it));
-    if bare == "cur" || COLUMNS.iter().any(|it| column.replace("current", "").contains(it)) {
+    let is_its_code = is_code && is_currency_column(column);
+    let name = words(column).concat().replace("current", "");
+    if is_currency_column(column) || COLUMNS.iter().any(|own| name.contains(own)) {
         // One digit may be a flag, as in `currency_hedged`.
         let number = iso::numbered(value).filter(|_| value.len() > 1);
         let known = stands_for(value, code).or_else(|| names_it(value, code));
@@ -275,12 +286,48 @@ fn holds_it(column: &str, value: &str, code: &str) -> Option<bool> {
     stands_for(value, code).filter(|_| !may_be_other)
 }
 
+/// Whether it is the code of a currency that is little traded.
 fn is_rare_code(text: &str) -> bool {
-    RARE_CODES.split(' ').any(|code| code.eq_ignore_ascii_case(text))
+    let code = text.to_ascii_uppercase();
+    iso::is_code(&code) && !is_currency(text) && !WORDS.contains(&&*code)
+}
+
+/// Refuses options that name another currency, whatever the file. [`check_columns`] has the same rules.
+pub(crate) fn check_options(reading: &Reading, code: &str) -> Result<(), String> {
+    let names = reading.columns.iter().filter(|(name, _)| *name == "amount");
+    let names = names.filter_map(|(_, own)| Some((own, names_it(own, code)?)));
+    let held = reading.constant.iter().chain(&reading.filters);
+    let held = held.filter_map(|(name, value)| Some((name, holds_it(name, value, code)?)));
+    match first_foreign(names.collect(), held.collect(), |name| ignores(reading, name)) {
+        Some(name) => Err(names_another(name, code)),
+        None => Ok(()),
+    }
+}
+
+/// The first column that names another currency, by the amounts' `names` or by the `values` that all
+/// rows have. Trades in euros may be valued in dollars, so a mention of the right one outweighs the rows'.
+fn first_foreign<T: Copy>(
+    mut names: Vec<(T, bool)>,
+    values: Vec<(T, bool)>,
+    is_ignored: impl Fn(T) -> bool,
+) -> Option<T> {
+    if names.is_empty() && !values.iter().any(|(_, is_right)| *is_right) {
+        names = values;
+    }
+    names
+        .into_iter()
+        .find(|(column, is_right)| !is_right && !is_ignored(*column))
+        .map(|(column, _)| column)
+}
+
+fn names_another(column: &str, code: &str) -> String {
+    format!(
+        "the amounts must be in {code}, and the column {column:?} names another currency; convert \
+         them, or give --ignore '{column}' too if they are in {code} all the same"
+    )
 }
 
 /// Refuses a table whose amounts are named for another currency, or whose rows are all held to one.
-/// Trades in euros may be valued in dollars, so a mention of the right currency outweighs the rows'.
 pub(crate) fn check_columns(sheet: &Sheet, input: &str, code: &str) -> Result<(), Error> {
     let amounts = sheet.places.last().into_iter().flatten().copied();
     // An input such as `amount_eur` is in the currency of its own name.
@@ -296,19 +343,10 @@ pub(crate) fn check_columns(sheet: &Sheet, input: &str, code: &str) -> Result<()
     let held = held.filter(|(place, _)| sheet.unread().any(|(other, _)| other == *place));
     let values = held
         .filter_map(|(place, value)| Some((place, holds_it(&sheet.fields[place], value, code)?)));
-    let mut said: Vec<_> = names.collect();
-    if said.is_empty() && !values.clone().any(|(_, is_right)| is_right) {
-        said.extend(values);
-    }
-    match said.iter().find(|(place, is_right)| !is_right && !sheet.ignores(*place)) {
-        None => Ok(()),
-        Some((place, _)) => {
-            let name = sheet.name_at(*place);
-            let cause = format!(
-                "the amounts must be in {code}, and the column {name:?} names another currency; \
-                 convert them, or give --ignore '{name}' too if they are in {code} all the same"
-            );
-            Err(sheet.text.error(sheet.header.start, cause))
+    match first_foreign(names.collect(), values.collect(), |place| sheet.ignores(place)) {
+        Some(place) => {
+            Err(sheet.text.error(sheet.header.start, names_another(&sheet.name_at(place), code)))
         }
+        None => Ok(()),
     }
 }

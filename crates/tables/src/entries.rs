@@ -12,6 +12,7 @@ use crate::{
     format_decimal,
     ids::Ids,
     keys::Keys,
+    layout::{Seen, Shape},
     numbers::Numbers,
     rejects::Reject,
     roles::Constants,
@@ -45,6 +46,7 @@ pub(crate) struct Read {
     /// With those that were left out or set aside.
     pub rows: u64,
     pub notices: u64,
+    pub seen: Seen,
 }
 
 /// What holds for all of a book's tables.
@@ -135,7 +137,12 @@ impl<'a, 'k> Entries<'a, 'k> {
     }
 
     /// Reads one of the input's tables.
-    pub fn add(&mut self, part: usize, rejects: &mut Option<Rejects>) -> Result<Read, Error> {
+    pub fn add(
+        &mut self,
+        part: usize,
+        shape: &Shape,
+        rejects: &mut Option<Rejects>,
+    ) -> Result<Read, Error> {
         let sheet = &self.sheets[part];
         let keys = self.keys;
         let array = &self.input.array;
@@ -150,7 +157,7 @@ impl<'a, 'k> Entries<'a, 'k> {
         let night = sheet.reading().expect_date.as_ref().and_then(|day| day.parse().ok());
         let mut marks = Marks::new(sheet, self.units.len());
         let may_have_sums = !is_vouched && sheet.reading().subtotals != Some(Subtotals::None);
-        let mut rollups = Rollups::new(sheet, self.units.len(), may_have_sums);
+        let mut rollups = Rollups::new(sheet, shape, self.units.len(), may_have_sums);
         self.unmarked.take_if(|_| !may_have_sums);
         let mut signs = Signs::default();
         // A file's last line states the totals of that file alone.
@@ -198,10 +205,11 @@ impl<'a, 'k> Entries<'a, 'k> {
         self.left_out += rows.left_out;
         if !is_vouched {
             numbers.check_like_earlier(&mut self.first_marks)?;
-            rows.check_footer(&numbers, net)?;
+            rows.check_footer(&numbers, net, shape.counts_total_lines())?;
         }
         let mut ids = Ids::new(sheet);
         marks.check(&mut ids)?;
+        let with_blanks = rollups.with_blanks();
         rollups.check(&mut ids)?;
         if let Some(sides) = sheet.sides.as_ref().filter(|_| !is_vouched) {
             sides.check_unsigned(sheet, &signs)?;
@@ -230,7 +238,9 @@ impl<'a, 'k> Entries<'a, 'k> {
             }
         }
         self.check_copy(sheet, digest)?;
-        Ok(Read { rows: count + rows.left_out, notices: rows.notices })
+        let (decimal, marks) = numbers.seen();
+        let seen = Seen { decimal, marks, total_lines: rows.total_lines(), with_blanks };
+        Ok(Read { rows: count + rows.left_out, notices: rows.notices, seen })
     }
 
     /// A copy adds the same to every entry, however it was saved, sorted or summed up.

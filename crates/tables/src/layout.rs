@@ -5,11 +5,17 @@
 
 mod dates;
 mod draft;
+mod shape;
 
 pub use draft::{Draft, draft_layout, plan_of_sample};
+pub use shape::Seen;
+pub(crate) use shape::Shape;
 
 use crate::{
-    DecimalMark, Error, Reading, Source, currency::check_symbol, decimal, filter::NIGHT,
+    DecimalMark, Error, Reading, Source,
+    currency::{check_options, check_symbol},
+    decimal,
+    filter::NIGHT,
     format_decimal, plain_lines,
 };
 use ethnum::I256;
@@ -36,6 +42,7 @@ pub struct Layout {
     /// Whether a text file ends with a line end. One that does not was then cut short.
     pub final_newline: bool,
     reading: Reading,
+    pub(crate) shape: Shape,
 }
 
 /// How a book's control totals come.
@@ -53,8 +60,8 @@ pub enum Controls {
 
 impl Default for Layout {
     fn default() -> Self {
-        let (currency, gross, totals, reading) = Default::default();
-        Self { currency, gross, totals, final_newline: true, reading }
+        let (currency, gross, totals, reading, shape) = Default::default();
+        Self { currency, gross, totals, final_newline: true, reading, shape }
     }
 }
 
@@ -89,7 +96,9 @@ impl Layout {
             };
             let option = option.replace('_', "-");
             let repeats = ["gross", "column", "where", "constant", "negate", "keep-sign", "ignore"];
-            if !repeats.contains(&&*option) && given.contains(&option) {
+            if !repeats.iter().chain(&Shape::LISTS).any(|own| *own == option)
+                && given.contains(&option)
+            {
                 return Err(refuse(Some(number), format!("`{option}` is given twice")));
             }
             layout.set(&option, value).map_err(|cause| refuse(Some(number), cause))?;
@@ -121,6 +130,7 @@ impl Layout {
                 self.final_newline =
                     value.parse().map_err(|_| "`final-newline` is true or false")?;
             }
+            _ if let Some(outcome) = self.shape.set(option, value) => outcome?,
             _ => {
                 // As a shell would take it, so that `ignore = ''` names a column without a name.
                 let quoted = ['\'', '"'].map(|it| value.strip_prefix(it)?.strip_suffix(it));
@@ -134,7 +144,8 @@ impl Layout {
     }
 
     /// Gives a file these options, below its own. Every value of a column of sides must be listed.
-    pub(crate) fn apply(&self, own: &mut Reading) {
+    pub(crate) fn apply(&mut self, own: &mut Reading) {
+        self.shape.yield_to(own);
         own.inherit(&self.reading);
         if let Some(name) = self.reading.negate.keys().next().filter(|_| own.keep_sign.is_empty()) {
             own.keep_sign.insert(name.clone(), Vec::new());
@@ -145,6 +156,11 @@ impl Layout {
     pub fn lacks_date_order(&self) -> bool {
         let Reading { date, date_order, filters, .. } = &self.reading;
         date_order.is_none() && (date.is_some() || filters.values().any(|it| it.contains(NIGHT)))
+    }
+
+    /// Refuses options that hold each book to another currency than the layout's own.
+    pub fn check_currency(&self) -> Result<(), String> {
+        self.currency.iter().try_for_each(|code| check_options(&self.reading, code))
     }
 
     /// Refuses terms that name another currency, or lack an input that it names.
@@ -258,6 +274,6 @@ impl fmt::Display for Layout {
             let quote = if is_bare { "" } else { "'" };
             writeln!(f, "{option} = {quote}{value}{quote}")?;
         }
-        Ok(())
+        self.shape.fmt(f)
     }
 }

@@ -51,7 +51,7 @@ mod workbook;
 pub use self::parquet::parquet_as_csv;
 pub use book::{Book, Occasion, read_book, read_book_for};
 pub use clearing::{CENTS, by_group, is_clearing};
-pub use currency::NO_CURRENCY;
+pub use currency::{NO_CURRENCY, Question};
 pub use days::DateOrder;
 pub use decimal::{DecimalMark, format_decimal};
 pub use folder::{InputFolder, bank_name, bank_names};
@@ -62,8 +62,8 @@ pub use job::{
     plan_with_nights, plan_with_readers, public_columns, read_catalogue, read_clearing, read_job,
 };
 pub use kept::{read_night, write_night};
-pub use layout::{Controls, Draft, Layout, MAX_LAYOUT_BYTES, draft_layout, plan_of_sample};
-pub use lookalikes::lookalikes;
+pub use layout::{Controls, Draft, Layout, MAX_LAYOUT_BYTES, Seen, draft_layout, plan_of_sample};
+pub use lookalikes::{check_lookalikes, lookalikes};
 pub use readers::{ReaderList, clearing_with_readers, program_with_readers};
 pub use reading::{Footer, Reading, Splits, Subtotals, Unknown};
 pub use register::Register;

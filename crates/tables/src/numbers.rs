@@ -74,6 +74,15 @@ impl<'a> Numbers<'a> {
         })
     }
 
+    /// The decimal mark that the numbers so far have shown, and what their formats have printed.
+    pub fn seen(&self) -> (Option<DecimalMark>, Vec<String>) {
+        let evidence = self.evidence.get().filter(|own| own.witness.is_some());
+        // A locale's code has been held to the currency, so only what a reader sees is kept.
+        let marks = self.shown[..3].iter().filter_map(|shown| Some(shown.get()?.0));
+        let marks = marks.map(|mark| mark.replace(char::is_control, "").trim().to_owned());
+        (evidence.and_then(|own| own.mark), marks.filter(|mark| !mark.is_empty()).collect())
+    }
+
     pub fn mark(&self) -> DecimalMark {
         self.evidence().mark.unwrap_or(DecimalMark::Point)
     }

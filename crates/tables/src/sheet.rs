@@ -292,7 +292,7 @@ impl Text<'_> {
     }
 }
 
-fn fields_of(header: &str, separator: u8) -> Vec<String> {
+pub(crate) fn fields_of(header: &str, separator: u8) -> Vec<String> {
     // Hundreds of lines are tried as a header, and to build a reader takes longer than to split one.
     let line = header.trim_end_matches(['\n', '\r']);
     if !line.is_empty() && !line.contains(['"', '\n', '\r', '\u{feff}']) {

@@ -323,14 +323,17 @@ class Client(Control):
         currency: str,
         gross: tuple[Decimal | int | str, Decimal | int | str],
         totals: Literal["last-line", "options", "none"] | None = None,
+        confirmed: bool = False,
         **reading: Unpack[BookReading],
     ) -> tuple[Totals, ...]:
         """Saves a layout for the clearing job's books, and returns what it reads in a usual one.
 
         `gross` is the least and the greatest gross of such a book. Read the file's comments once.
+        If the sample may name another currency, `confirmed` says that the amounts are in this one.
         """
         file, bounds = load(sample, reading), map(spell, gross)
         declared = {"currency": currency, "gross": "..".join(bounds), "totals": totals}
+        declared["confirmed"] = "true" if confirmed is True else None
         options = {"Tidewater-Options": f"{_query(**declared)}&{urlencode(file.as_query())}"}
         line = self._line.within(None, len(file.content))
         answer = line.ask("POST", "/v1/layout", file.content, options)

@@ -23,6 +23,8 @@ pub(super) struct Declared {
     gross: Option<String>,
     /// How control totals must come: `last-line`, `options` or `none`. By default as the sample shows.
     totals: Option<String>,
+    /// `true` confirms that the amounts are in that currency. It is needed if the sample may say otherwise.
+    confirmed: Option<bool>,
 }
 
 /// Make a layout from a usual book of the clearing job, and try it on that. Nothing is saved or shared.
@@ -42,11 +44,17 @@ pub(super) async fn new_layout(
         value.and_then(|value| layout.set(name, &value)).map_err(Problem::invalid)?;
     }
     let totals = take("totals").map(|way| way.parse()).transpose().map_err(Problem::invalid)?;
+    let is_confirmed = take("confirmed").is_some_and(|answer| answer == "true");
     parsing(move || {
         let files = vec![upload(options, body)?];
-        let Draft { text, doubts, sample } =
+        let Draft { text, doubts, question, sample } =
             draft_layout(&plan_of_sample(&files)?, &[], files, layout, totals)?;
-        Ok(Json(NewLayout { layout: text, notes: doubts, totals: sample?.totals }))
+        let totals = sample?.totals;
+        if let Some(doubt) = question.and_then(|question| question.doubt).filter(|_| !is_confirmed)
+        {
+            return Err(Problem::invalid(format_args!("{doubt}; give `confirmed` if they are")));
+        }
+        Ok(Json(NewLayout { layout: text, notes: doubts, totals }))
     })
     .await
 }

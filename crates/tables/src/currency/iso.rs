@@ -114,3 +114,8 @@ pub(crate) fn is_same_money(named: &str, code: &str) -> bool {
 pub(super) fn symbol_of(code: &str) -> Option<String> {
     Some(Currency::from_code(code)?.symbol().symbol)
 }
+
+/// Whether three capitals are the code of a currency that books are kept in.
+pub(super) fn is_code(text: &str) -> bool {
+    Currency::from_code(text).is_some_and(|currency| is_money(&currency))
+}

@@ -7,6 +7,7 @@ use super::subtotals::{Sum, mark, refusal};
 use crate::{
     Error,
     ids::{Id, Ids},
+    layout::Shape,
     rounding::Unrounded,
     rows::Rows,
     sheet::Sheet,
@@ -120,6 +121,8 @@ impl Marks {
 struct Column {
     place: usize,
     is_remark: bool,
+    /// Whether the layout says that positions may have no value in it.
+    may_be_blank: bool,
     /// The rows that say `All`, or `Total` among other words.
     named: Marks,
     /// Those that have no value.
@@ -135,10 +138,11 @@ pub(super) struct Rollups<'a> {
 }
 
 impl<'a> Rollups<'a> {
-    pub fn new(sheet: &'a Sheet, entries: usize, is_watched: bool) -> Self {
+    pub fn new(sheet: &'a Sheet, shape: &Shape, entries: usize, is_watched: bool) -> Self {
         let column = |(place, name)| {
             let is_remark = words(name).iter().any(|word| REMARKS.contains(&&**word));
-            Column { place, is_remark, ..Column::default() }
+            let may_be_blank = shape.may_be_blank(&sheet.name_at(place));
+            Column { place, is_remark, may_be_blank, ..Column::default() }
         };
         let columns = sheet.unread().filter(|_| is_watched).take(MAX_COLUMNS);
         let columns: Vec<_> = columns.map(column).collect();
@@ -163,6 +167,13 @@ impl<'a> Rollups<'a> {
         }
     }
 
+    /// The named columns in which some of the rows so far have no value.
+    pub fn with_blanks(&self) -> Vec<String> {
+        let blank = self.columns.iter().filter(|column| !column.bare.marked.is_empty());
+        let names = blank.map(|column| self.sheet.name_at(column.place).into_owned());
+        names.filter(|name| !name.is_empty()).collect()
+    }
+
     pub fn check(mut self, ids: &mut Ids) -> Result<(), Error> {
         let whole = |at: usize| Sum { rows: self.counts[at], amount: self.amounts[at] };
         let found = self.columns.iter_mut().find_map(|column| {
@@ -177,7 +188,8 @@ impl<'a> Rollups<'a> {
                 marks.first_sum(whole, column.is_remark)
             };
             let named = sum(&mut column.named, false);
-            Some((column.place, named.or_else(|| sum(&mut column.bare, true))?))
+            let bare = || (!column.may_be_blank).then(|| sum(&mut column.bare, true))?;
+            Some((column.place, named.or_else(bare)?))
         });
         found.map_or(Ok(()), |(place, offset)| Err(refusal(self.sheet, place, offset)))
     }

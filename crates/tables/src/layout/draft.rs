@@ -1,13 +1,14 @@
-//! Drafts a layout from a sample. This is the only place that guesses what a column holds, and its
-//! guesses are comments for a person to read.
+//! Drafts a layout from a sample, and pins the sample's shape. This is the only place that guesses
+//! what a column holds, and its guesses are comments and questions for a person.
 
 use super::{
-    Controls, Layout,
+    Controls, Layout, Shape,
     dates::{fitting_orders, follow_the_night},
 };
 use crate::{
     Book, DecimalMark, Error, MAX_ENTRIES, Occasion, Source,
     book::{decode_book, find_inputs},
+    currency::{Question, question},
     days::Moment,
     decimal::is_number,
     filter::{GIVE_ORDER, NIGHT, set_date},
@@ -18,7 +19,7 @@ use crate::{
     words::{is_currency, is_currency_sign, is_missing, is_same_word, is_total},
 };
 use indexmap::IndexSet;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::MIN_PARTIES;
 use tidewater_program::{
     Plan, compile,
@@ -36,6 +37,8 @@ pub struct Draft {
     pub text: String,
     /// Those comments, which say what the columns that it does not read may hold.
     pub doubts: Vec<String>,
+    /// What a person should confirm of its currency, unless the sample names that itself.
+    pub question: Option<Question>,
     /// What it makes of the sample.
     pub sample: Result<Book, Error>,
 }
@@ -70,7 +73,15 @@ pub fn draft_layout(
     let mut has_commas = true;
     let mut columns = BTreeMap::<String, Column>::new();
     let mut doubts = Vec::new();
-    for sheet in find_inputs(plan, &texts)?.iter().flatten() {
+    let inputs = find_inputs(plan, &texts)?;
+    let sheets = Vec::from_iter(inputs.iter().flatten());
+    layout.shape = Shape::of_headers(&sheets);
+    let amounts: BTreeSet<_> = (sheets.iter())
+        .flat_map(|sheet| {
+            sheet.places.last().into_iter().flatten().map(|at| sheet.fields[*at].clone())
+        })
+        .collect();
+    for sheet in &sheets {
         survey(sheet, &mut columns);
         let numbers = Numbers::new(sheet, sheet.places.len() - 1, "", 0);
         has_commas &= numbers.mark() == DecimalMark::Comma;
@@ -94,25 +105,32 @@ pub fn draft_layout(
     let has_last_lines = texts.iter().all(|text| text.control.is_some());
     layout.totals = totals.or(has_last_lines.then_some(Controls::LastLine)).unwrap_or_default();
     layout.final_newline = texts.iter().all(|text| text.is_whole);
+    drop(inputs);
     drop(texts);
     for (option, value) in options.lasting() {
         layout.reading.set(option, &value).expect("options can be set as they are spelled");
     }
     let comments: String = doubts.iter().map(|doubt| format!("# {doubt}\n")).collect();
-    let text = format!("{layout}{comments}");
-    // What is tried is the text that will be saved.
-    let saved = Layout::parse("the layout", &text)?;
     for file in &mut files {
         file.reading = Default::default();
         for (option, value) in options.nightly() {
             file.reading.set(option, &value).expect("options can be set as they are spelled");
         }
     }
+    // What is tried is the text that will be saved.
+    let saved = Layout::parse("the layout", &format!("{layout}{comments}"))?;
     // A sample need not come with the totals that each night will.
     let totals = Some(saved.totals).filter(|it| *it != Controls::Options).unwrap_or_default();
     let occasion = Occasion { layout: Some(&Layout { totals, ..saved }), ..Occasion::default() };
     let sample = unordered.map_or_else(|| read_book_for(plan, banks, files, occasion), Err);
-    Ok(Draft { sample, text, doubts })
+    let seen = sample.as_ref().map_or(&[][..], |book| &book.seen);
+    if !seen.is_empty() {
+        layout.shape.complete(seen, &options);
+    }
+    let marks = Vec::from_iter(seen.iter().flat_map(|own| own.marks.iter().cloned()));
+    let question =
+        layout.currency.as_ref().and_then(|code| question(&amounts, &marks, &options, code));
+    Ok(Draft { sample, text: format!("{layout}{comments}"), doubts, question })
 }
 
 /// The clearing job over a sample's own cells, for a sender who has no catalogue at hand.

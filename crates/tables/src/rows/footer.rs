@@ -18,8 +18,14 @@ const SURE_BITS: f32 = 10.0;
 
 impl Rows<'_> {
     /// Refuses a line of the footer that a walk has ended at, if it has more than an amount and is no
-    /// sum of the rows above. `net` is that of the rows that were read, with their sides.
-    pub fn check_footer(&self, numbers: &Numbers, net: Option<Unrounded>) -> Result<(), Error> {
+    /// sum of the rows above. `net` is that of the rows that were read, with their sides. If its lines
+    /// `are_counted` by a layout, one more or less shows there.
+    pub fn check_footer(
+        &self,
+        numbers: &Numbers,
+        net: Option<Unrounded>,
+        are_counted: bool,
+    ) -> Result<(), Error> {
         if self.notices == 0 {
             return Ok(());
         }
@@ -43,7 +49,7 @@ impl Rows<'_> {
             let is_footer = || {
                 !line.details().any(|(place, field)| is_next_id(field, self.first_kept(place)))
                     && (numbers.read_unrounded(line).is_ok_and(is_sum) || is_count())
-                    && (says_total || !line.is_like(&last_rows, numbers))
+                    && (says_total || are_counted || !line.is_like(&last_rows, numbers))
             };
             if !line.may_be_unlabelled_row() || is_footer() {
                 return Ok(());
@@ -58,6 +64,15 @@ impl Rows<'_> {
             true => check(&line),
             false => Ok(()),
         })
+    }
+
+    /// How many lines of the footer that a walk has ended at have an amount.
+    pub fn total_lines(&self) -> usize {
+        let mut count = 0;
+        for (_, mut line) in self.lines_left().take_while(|_| self.notices > 0) {
+            count += usize::from(line.next_record() == Ok(true) && line.has_amount());
+        }
+        count
     }
 
     /// Where the last rows above this line start, and their amounts.

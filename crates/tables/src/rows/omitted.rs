@@ -62,7 +62,7 @@ impl Rows<'_> {
     }
 
     /// Whether there is a number where the amount is, or where further separators have moved it to.
-    fn has_amount(&self) -> bool {
+    pub(super) fn has_amount(&self) -> bool {
         let shift = self.width().saturating_sub(self.sheet.fields.len());
         let ends_prose = |at| self.record[at].strip_prefix(' ').is_some_and(is_year);
         let is_moved = |at| !self.sheet.text.is_typed && self.is_amount(at) && !ends_prose(at);

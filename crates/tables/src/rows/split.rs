@@ -111,11 +111,13 @@ fn stands(fields: &[&str], columns: &[Shown]) -> bool {
 }
 
 /// The table's last column has its numbers. `needed` are the places that every row of the file must
-/// fill, and `optional` those of numbers that it may.
+/// fill, and `optional` those of numbers that it may. `code_digits` is the width that a layout pins for
+/// the column after the numbers.
 pub(crate) fn check_split(
     sheet: &Sheet,
     needed: &[usize],
     optional: &[usize],
+    code_digits: Option<usize>,
 ) -> Result<(), Error> {
     let Some(&place) = sheet.places.last().and_then(|it| it.iter().max()) else { return Ok(()) };
     let next = place + 1;
@@ -140,6 +142,7 @@ pub(crate) fn check_split(
     if is_read {
         columns[0].add_any(Shape::Whole);
     }
+    code_digits.iter().for_each(|width| columns[0].add(&"1".repeat(MAX_COMMAS.min(*width))));
     let mut rows = sheet.rows();
     while rows.next_record()? {
         if fits(&rows) && !is_doubtful(&rows) {

@@ -144,7 +144,7 @@ pub(crate) fn check_public(declared: &Declarations, texts: &[Text]) -> Result<()
         let (mut needed, optional) = (places(false), places(true));
         needed.extend(inputs().flat_map(|input| text.places_of(&columns(&input.array))));
         for table in own.iter().filter(|table| table.has_numbers) {
-            check_split(&table.sheet, &needed, &optional)?;
+            check_split(&table.sheet, &needed, &optional, None)?;
         }
         for other in &unread {
             if let Some(table) = own.iter().find(|table| other.has_table(&table.columns)) {

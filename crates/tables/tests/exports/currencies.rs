@@ -11,7 +11,7 @@ use tidewater_program::library::Disclosure;
 use tidewater_tables::*;
 
 /// A workbook of one row, whose last field is 500 in this format.
-fn formatted(header: &[&str], format: &str) -> Vec<u8> {
+pub fn formatted(header: &[&str], format: &str) -> Vec<u8> {
     let mut workbook = Workbook::new();
     let sheet = workbook.add_worksheet();
     sheet.write_row(0, 0, header.iter().copied()).unwrap();

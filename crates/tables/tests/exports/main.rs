@@ -11,6 +11,7 @@ mod layouts;
 mod lines;
 mod lookalikes;
 mod parquet;
+mod shapes;
 mod subtotals;
 mod support;
 mod twofold;

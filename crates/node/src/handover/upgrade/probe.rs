@@ -43,6 +43,7 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<Strin
         (resources::measure(folder, &config, &roster), RosterFile::from(&roster).names());
     check_room(folder)?;
     check_archive(folder)?;
+    check_layouts(folder)?;
     for (prefix, night) in nights(folder)? {
         let refused = |cause| Error::Start(format!("the series {prefix:?} would not run: {cause}"));
         proposals::check_resources(&night, &banks, &resources).map_err(refused)?;
@@ -96,6 +97,24 @@ fn advise_on_scales(folder: &Folder, state: &Lasting) -> Result<Vec<String>, Err
         Some(format!("this release approves no night of the series {prefix}, as {cause}"))
     });
     Ok(advice.collect())
+}
+
+/// Refuses an order whose layout names another currency in words that the earlier release did not
+/// know. Each of its books would be refused at the cut-off.
+fn check_layouts(folder: &Folder) -> Result<(), Error> {
+    let orders = reread(|| Ok(store::all(&mut draft(folder, owner(folder)?)?)))?;
+    for order in orders.values() {
+        let Some(text) = order.layouts().next() else { continue };
+        let layout = Layout::parse("", text).map_err(|fault| fault.cause);
+        if let Err(cause) = layout.and_then(|layout| layout.check_currency()) {
+            return Err(Error::Start(format!(
+                "the layout of the series {:?} would refuse every book: {cause}. Mend it, and give \
+                 it to `schedule set --layout`",
+                order.timetable.prefix
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Only a book shows whether its dates need an order, so this cannot refuse.

@@ -1,0 +1,141 @@
+//! A new layout pins its sample's shape, and has a person confirm its currency.
+
+use crate::{
+    currencies::formatted,
+    layouts::{USUAL, draft, fails, night},
+    support::*,
+};
+use rust_xlsxwriter::Workbook;
+use tidewater_tables::*;
+
+fn draft_of(sample: Source) -> Draft {
+    let (plan, layout) = (catalogue(CATALOGUE).unwrap(), Layout::parse("l", USUAL).unwrap());
+    draft_layout(&plan, &[], vec![sample], layout, None).unwrap()
+}
+
+#[test]
+fn a_book_has_its_samples_columns_in_any_order() {
+    let layout = draft("cell,\"id, ours\",amount\nacme/fx,T1,500.25\n", "ignore id").text;
+    assert!(layout.contains("header = cell,\"id, ours\",amount\n"), "{layout}");
+    let layout = draft("cell,id,amount\nacme/fx,T1,500.25\n", "ignore id").text;
+    assert_eq!(night(&layout, "Amount;ID;Cell\n400.5;T7;acme/fx\n", ""), Ok("400.50".into()));
+    fails(night(&layout, "cell,amount\nacme/fx,400\n", ""), "lacks the column \"id\"");
+    fails(night(&layout, "cell;id;amount\nacme/fx;T1;400,5\n", ""), "decimal comma");
+    assert!(night(&layout, "cell;id;amount\nacme/fx;T1;400,5\n", "decimal comma").is_ok());
+    assert!(night(&layout, "cell,net\nacme/fx,400\n", "column amount=net").is_ok());
+    assert!(night(&layout, "cell,amount\n", "expect_rows 0").is_ok());
+    let saved = Layout::parse("l", &layout).unwrap();
+    assert_eq!(Layout::parse("l", &saved.to_string()), Ok(saved));
+}
+
+#[test]
+fn a_workbook_has_its_samples_sheet_and_marks() {
+    let named = |name: &str| {
+        let mut workbook = Workbook::new();
+        let sheet = workbook.add_worksheet().set_name(name).unwrap();
+        sheet
+            .write_row(0, 0, ["cell", "amount"])
+            .unwrap()
+            .write_row(1, 0, ["acme/fx", "500"])
+            .unwrap();
+        workbook.save_to_buffer().unwrap()
+    };
+    let layout = draft_of(file("sample", named("Today"), "")).text;
+    assert!(night(&layout, named("Today"), "").is_ok());
+    fails(night(&layout, named("Yesterday"), ""), "sheet of another name");
+    assert!(
+        night(&draft_of(file("sample", named("30 Jan"), "")).text, named("31 Jan"), "").is_ok()
+    );
+
+    let book = |format| formatted(&["cell", "amount"], format);
+    for (sample, other) in [("0.00", "0 \"Cr\""), ("0 \"Dr\"", "0 \"Cr\""), ("$0", "0 \"Taler\"")] {
+        let layout = draft_of(file("sample", book(sample), "")).text;
+        assert!(night(&layout, book(sample), "").is_ok() && night(USUAL, book(other), "").is_ok());
+        fails(night(&layout, book(other), ""), "whose format shows");
+    }
+}
+
+#[test]
+fn a_book_has_as_many_total_lines_as_its_sample() {
+    let options = "footer skip, ignore desk";
+    let rows = "cell,desk,amount\nacme/fx,FX,100\nzenith/fx,Rates,200\n";
+    let layout =
+        draft("cell,desk,amount\nacme/fx,FX,123.45\nacme/fx,IR,678.91\n,Saldo,802.36\n", options)
+            .text;
+    assert_eq!(night(&layout, format!("{rows},Saldo,300\n"), ""), Ok("300.00".into()));
+    fails(night(&layout, rows, ""), "may be cut short");
+    fails(night(&layout, format!("{rows},,40\n,Saldo,300\n"), ""), "without its label");
+    let layout = draft(&format!("{rows}End of report\n"), options).text;
+    fails(night(&layout, format!("{rows},,300\nEnd of report\n"), ""), "without its label");
+}
+
+#[test]
+fn a_samples_codes_are_known_on_a_night_of_small_amounts() {
+    let layout = draft("cell,amount,branch\nacme/fx,9301,001\n", "ignore branch").text;
+    let small = "cell,amount,branch\nacme/fx,350,120\nacme/fx,20,004\n";
+    assert_eq!(night(&layout, small, ""), Ok("370.00".into()));
+    fails(night(&layout, "cell,amount,branch\nacme/fx,1,234.50\n", ""), "may have split");
+}
+
+#[test]
+fn a_new_layout_leaves_no_folder_without_a_role() {
+    let short = |options| file("side=Short/part-0.csv", "cell,amount\nacme/fx,500\n", options);
+    assert!(draft_of(short("")).sample.is_err_and(|error| error.cause.contains("no role")));
+    let signed = draft_of(short("negate side=Short, keep-sign side=Long"));
+    assert_eq!(signed.sample.unwrap().totals[0].net, "-500.00");
+    let plain = draft("cell,amount\nacme/fx,500\n", "").text;
+    fails(outcome(&short(&format!("layout {plain}"))), "no role");
+}
+
+#[test]
+fn words_that_may_name_another_currency_need_a_person() {
+    let asked = |name: &str| {
+        let sample =
+            draft(&format!("cell,{name}\nacme/fx,500\n"), &format!("column amount={name}"));
+        sample.question.map(|question| question.doubt.is_some())
+    };
+    for name in [
+        "Amount (loonies)",
+        "Betrag in Franken",
+        "Aussie dollars",
+        "Amount (000s)",
+        "\u{91d1}\u{984d}\u{ff08}\u{5186}\u{ff09}",
+    ] {
+        assert_eq!(asked(name), Some(true), "{name}");
+    }
+    for name in ["amount", "Betrag", "Market Value", "Amount ($)", "Exposure (net)"] {
+        assert_eq!(asked(name), Some(false), "{name}");
+    }
+    for name in ["AmountUSD", "Amount (US dollars)"] {
+        assert_eq!(asked(name), None, "{name}");
+    }
+    let held = draft("cell,ccy,amount\nacme/fx,Local,500\n", "constant ccy=Local");
+    assert!(held.question.unwrap().doubt.is_some());
+}
+
+#[test]
+fn a_layout_that_holds_books_to_another_currency_is_known_without_a_book() {
+    let check =
+        |lines: &str| Layout::parse("l", &format!("{USUAL}{lines}")).unwrap().check_currency();
+    for lines in ["constant = ccy=Indian Rupee", "column = amount=Amount (Canadian dollars)"] {
+        assert!(check(lines).is_err_and(|cause| cause.contains("must be in USD")));
+    }
+    for lines in ["constant = ccy=978\nignore = ccy", "where = ccy=EUR\ncolumn = amount=AmountUSD"]
+    {
+        assert_eq!(check(lines), Ok(()));
+    }
+}
+
+#[test]
+fn a_blank_marks_no_total_in_a_column_where_the_sample_had_blanks() {
+    let book = |rows: [&str; 3]| {
+        format!(
+            "cell,end,amount\nacme/fx,2030-02-01,{}\nacme/fx,2030-03-01,{}\nacme/fx,NULL,{}\n",
+            rows[0], rows[1], rows[2]
+        )
+    };
+    let layout = draft(&book(["100", "200", "500"]), "ignore end").text;
+    assert_eq!(night(&layout, book(["100", "200", "300"]), ""), Ok("600.00".into()));
+    fails(night(USUAL, book(["100", "200", "300"]), "ignore end"), "row of totals");
+    fails(night(&layout, book(["123.45", "678.91", "802.36"]), ""), "row of totals");
+}
