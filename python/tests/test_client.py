@@ -127,17 +127,19 @@ def test_a_catalogue_may_be_utf16(node: Client, tmp_path: Path) -> None:
     assert node.approve("draft", tmp_path / "wide.csv") == node.approve("draft", CATALOGUE)
 
 
-def test_groups_that_look_alike_give_a_warning_before_the_approval(node: Client) -> None:
+def test_groups_that_look_alike_are_refused_unless_they_are_allowed(node: Client) -> None:
     twins = CATALOGUE.assign(group=["g", "G", "h"])
     with warnings.catch_warnings(action="error"), pytest.raises(CatalogueWarning):
-        node.approve("twins", twins)
+        node.approve("twins", twins, allow_lookalikes=True)
     with warnings.catch_warnings(action="error"), pytest.raises(CatalogueWarning):
-        node.set_schedule("twins", twins, cutoff="17:00 UTC")
+        node.set_schedule("twins", twins, cutoff="17:00 UTC", allow_lookalikes=True)
     assert node.schedule("twins") is None
     with pytest.raises(RefusedError, match="approved no session"):
         node.check("twins", book(1))
-    with pytest.warns(CatalogueWarning, match='"g" and group "G" look alike'):
+    with pytest.raises(InvalidError, match='"g" and group "G" look alike'):
         node.approve("twins", twins)
+    with pytest.warns(CatalogueWarning, match='"g" and group "G" look alike'):
+        node.approve("twins", twins, allow_lookalikes=True)
     assert node.check("twins", book(1))[0].rows == 1
 
 

@@ -326,3 +326,39 @@ def test_saving_to_a_pipe_writes_into_it(node: Client, tmp_path: Path) -> None:
         node.check("files", frame, unknown="set-aside", rejects=pipe)
         assert b"new,2.00" in end.read()
     assert pipe.is_fifo()
+
+
+def test_a_doubtful_currency_needs_a_confirmation(node: Client, tmp_path: Path) -> None:
+    book, out = tmp_path / "book.csv", tmp_path / "layout.txt"
+    book.write_text("cell,Amount (loonies)\nx,500\n")
+    new = partial(node.new_layout, book, out, currency="CAD", gross=(100, 999))
+    with pytest.raises(InvalidError, match="may say that the amounts are not in CAD"):
+        new(columns={"amount": "Amount (loonies)"})
+    command = ["tidewater", "layout", "new", str(book), "--column=amount=Amount (loonies)"]
+    command += ["--currency=CAD", "--gross=100..999", f"--out={out}"]
+    run = partial(subprocess.run, stdin=subprocess.DEVNULL, capture_output=True, check=False)
+    assert run(command).returncode == 2 and not out.exists()
+    for answer, code in [(b"n\n", 1), (b"y\n", 0)]:
+        keyboard, terminal = os.openpty()
+        os.write(keyboard, answer)
+        asked = subprocess.run(command, stdin=terminal, stderr=terminal, check=False)
+        assert b"[y/N]" in os.read(keyboard, 4096)
+        assert (asked.returncode, out.exists()) == (code, code == 0)
+        os.close(keyboard)
+        os.close(terminal)
+    assert run([*command, "--yes"]).returncode == 0
+    assert new(columns={"amount": "Amount (loonies)"}, confirmed=True)[0].net == 500
+
+
+def test_the_columns_in_a_frames_folders_are_read(node: Client, tmp_path: Path) -> None:
+    node.approve("parts", pandas.DataFrame({"cell": ["x"], "group": ["g"], "limit": [5]}))
+    frame = pandas.DataFrame(
+        {"cell": ["x", "x"], "side": ["Long", "Short"], "amount": [907.25, 420.6]}
+    )
+    frame.to_parquet(tmp_path / "book", partition_cols=["side"])
+    parts = sorted(tmp_path.glob("book/*/*"))
+    with parts[0].open("rb") as long, parts[1].open("rb") as short:
+        for files in [parts, [long, short], [part.read_bytes() for part in parts]]:
+            with pytest.raises(InvalidError, match="no role"):
+                node.check("parts", *files)
+    assert str(node.check("parts", *parts, negate={"side": "Short"})[0].net) == "486.65"

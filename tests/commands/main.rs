@@ -329,10 +329,11 @@ fn a_book_of_several_files_sets_rows_aside_and_meets_its_control_totals() {
 }
 
 #[test]
-fn groups_that_look_alike_are_pointed_out() {
+fn groups_that_look_alike_are_refused_unless_they_are_allowed() {
     let desk = Desk::new();
     desk.write("catalogue.csv", "cell,group,limit\nx,g,1\ny,G,1\n");
-    let (code, _, stderr) = desk.run("check book.csv --catalogue catalogue.csv");
+    desk.fails("check book.csv --catalogue catalogue.csv", 2, "--allow-lookalikes");
+    let (code, _, stderr) = desk.run("check book.csv --catalogue catalogue.csv --allow-lookalikes");
     assert!(code == Some(0) && stderr.contains(r#""g" and group "G" look alike"#), "{stderr}");
 }
 

@@ -171,8 +171,22 @@ def test_tables_that_await_reviews_outlast_every_disk(series: Series) -> None:
 def test_a_bank_confirms_the_summary_of_the_tables_that_it_gives(series: Series) -> None:
     series.follow(*series.consortium.clearing)
     today = series.consortium.write("today.csv", CATALOGUE + "acme/ir,Acme,1\n")
-    done = series.nodes[1].answer(*series.command("--follow", "alder", "--catalogue", today))
+    terms = ["--follow", "alder", "--catalogue", today, "--allow-lookalikes"]
+    done = series.nodes[1].answer(*series.command(*terms))
     assert "amount[cell: 3]" in done.stdout and "look alike" in done.stderr
+
+
+@pytest.mark.parametrize("allowed", [False, True])
+def test_a_publisher_adds_a_group_that_looks_like_another_only_if_the_terms_allow(
+    series: Series, allowed: bool
+) -> None:
+    series.follow(*series.consortium.clearing, *["--allow-lookalikes"] * allowed)
+    today = series.consortium.write("today.csv", CATALOGUE + "acme/ir,Acme,1\n")
+    done = series.publish("--catalogue", today)
+    assert ("look alike" in done.stderr and done.returncode == 2) != allowed, done
+    if not allowed:
+        order = series.alder.answer(*series.command("--follow", "alder", "--catalogue", today))
+        assert order.returncode == 2 and "--allow-lookalikes" in order.stderr, order
 
 
 def test_a_program_with_another_parameter_comes_with_its_tables(series: Series) -> None:

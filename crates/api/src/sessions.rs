@@ -36,6 +36,9 @@ pub enum Program {
         /// The MiB of stock that a cold session makes ahead, from 352, which is the default, to 65,536.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         window_mib: Option<u32>,
+        /// Lets groups that only look alike, such as `acme` and `Acme`, count as two. It is part of the terms.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        allow_lookalikes: bool,
         /// The readers, who run no node, with columns `reader,key,gets`. Each gets `public` or `nets`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         readers: Option<TextFile>,

@@ -17,8 +17,8 @@ use tidewater_program::{
 };
 use tidewater_tables::{
     DateOrder, DecimalMark, Footer, Layout, Reading, Rounding, Source, Splits, Subtotals, Unknown,
-    check_limits_currency, check_program_currency, clearing_with_readers, lookalikes,
-    plan_with_readers, public_columns, read_clearing, read_job,
+    check_limits_currency, check_lookalikes, check_program_currency, clearing_with_readers,
+    lookalikes, plan_with_readers, public_columns, read_clearing, read_job,
 };
 
 /// The clearing job over a catalogue, or any program with its tables.
@@ -47,6 +47,9 @@ pub struct JobArgs {
     /// The MiB of stock that the clearing job makes ahead if it is cold [default: 352]
     #[arg(long, value_name = "MIB", requires = "catalogue", conflicts_with = "program", value_parser = window_parser())]
     window: Option<u32>,
+    /// Let groups that only look alike, such as acme and Acme, count as two. It is part of the terms
+    #[arg(long, conflicts_with = "program")]
+    allow_lookalikes: bool,
     /// Keep the cells' nets and the banks' positions as shares for this long, such as 7d. A quorum can then
     /// run any program on them
     // It is off because a bank cannot hold its figures back from those. See `journal/queries.md`.
@@ -76,7 +79,8 @@ fn window_parser() -> clap::builder::RangedI64ValueParser<u32> {
 
 impl JobArgs {
     /// The options that are a series' standing terms, whoever gives its tables.
-    pub const TERMS: [&str; 9] = [
+    pub const TERMS: [&str; 10] = [
+        "allow_lookalikes",
         "disclose",
         "currency",
         "window",
@@ -92,6 +96,7 @@ impl JobArgs {
     pub fn has_terms(&self) -> bool {
         self.disclose.is_some()
             || self.window.is_some()
+            || self.allow_lookalikes
             || self.readers.is_some()
             || self.filer_report.is_some()
             || self.keep.is_some()
@@ -120,6 +125,7 @@ impl JobArgs {
                     register,
                     currency: self.currency.clone(),
                     window_mib: self.window,
+                    allow_lookalikes: self.allow_lookalikes,
                     readers,
                     filer_report: self.filer_report.unwrap_or_default(),
                     keep: self.keep,
@@ -164,7 +170,7 @@ impl JobArgs {
 
     /// Reads the job's files, and compiles it for these banks.
     pub fn plan(&self, banks: &[String], format: &Format) -> Result<Plan> {
-        self.load(format)?.plan(banks, self.currency.as_deref())
+        self.plan_for(&mut [], banks, format)
     }
 
     /// The same beside a book, whose files give up each `--column` that only the job's tables have.
@@ -181,7 +187,11 @@ impl JobArgs {
                 }
             }
         }
-        job.plan(banks, self.currency.as_deref())
+        let plan = job.plan(banks, self.currency.as_deref())?;
+        check_lookalikes(plan.declarations(), plan.job(), Vec::new)
+            .map_err(|cause| Kind::Invalid.because(cause))?;
+        warn_of_lookalikes(&plan);
+        Ok(plan)
     }
 }
 
@@ -216,6 +226,8 @@ impl JobFiles<'_> {
             let level = args.disclose.unwrap_or_default();
             let mut job = read_clearing(main, register.as_ref(), level, currency)?;
             job.source = tidewater_program::library::with_window(&job.source, args.window);
+            job.source =
+                tidewater_program::library::with_lookalikes(&job.source, args.allow_lookalikes);
             let job = with_report(with_keep(job, args.keep), args.filer_report.unwrap_or_default());
             let job = clearing_with_readers(job, readers.as_ref())?;
             // The program is ours, so only the catalogue can be at fault.
@@ -224,7 +236,6 @@ impl JobFiles<'_> {
         } else {
             plan_with_readers(main, banks, tables, readers.as_ref())?
         };
-        warn_of_lookalikes(&plan);
         Ok(plan)
     }
 }

@@ -22,7 +22,7 @@ use tidewater_api::names::is_plain_name;
 use tidewater_base::{Digest, Secrets, fresh_entropy};
 use tidewater_folder::Error;
 use tidewater_program::{
-    library::{split_currency, split_outsiders, split_window},
+    library::{split_outsiders, split_window, without_heading},
     reviews::unguarded,
 };
 
@@ -45,7 +45,7 @@ impl Pins {
     /// Nor has it what the clearing job gives to outsiders or keeps: a filer [allows](Filer::allow) those apart.
     pub fn program(source: &str) -> Digest {
         let source = &split_outsiders(source).0;
-        let plain = unguarded(split_window(split_currency(source).1).0);
+        let plain = unguarded(split_window(without_heading(source)).0);
         Digest::of("tidewater 1 pinned program", &plain)
     }
 

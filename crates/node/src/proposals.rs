@@ -27,6 +27,7 @@ pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Proble
             register,
             currency,
             window_mib,
+            allow_lookalikes,
             readers,
             filer_report,
             keep,
@@ -40,7 +41,8 @@ pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Proble
                 disclose.unwrap_or_default(),
                 currency,
             )?;
-            let job = Job { source: library::with_window(&job.source, window_mib), ..job };
+            let source = library::with_window(&job.source, window_mib);
+            let job = Job { source: library::with_lookalikes(&source, allow_lookalikes), ..job };
             let job = library::with_keep(job, keep);
             clearing_with_readers(library::with_report(job, filer_report), readers?.as_ref())
         }

@@ -175,7 +175,7 @@ pub(crate) async fn await_currency(
 
 /// Keeps a publication's tables for the other members, and posts it. Its sender looks at what comes of it.
 pub(crate) async fn carry(
-    hub: &Hub,
+    hub: &Arc<Hub>,
     prefix: &str,
     signed: Signed,
     tables: Document,
@@ -205,6 +205,14 @@ pub(crate) async fn carry(
     if blocking(move || Ok(copy.digest())).await? != signed.publication.tables {
         return Err(Problem::invalid("these are not the tables that it names"));
     }
+    let (own, name, terms, copy) =
+        (hub.clone(), prefix.to_owned(), series.terms.digest, tables.clone());
+    blocking(move || {
+        // The ledger says what is wrong with tables that cannot be read.
+        let Ok(given) = copy.tables() else { return Ok(()) };
+        crate::schedule::check_groups(&own, &name, &standing_terms(&own, terms)?.job.source, &given)
+    })
+    .await?;
     service.command(Command::Keep(tables).into()).await?;
     service.command(Command::Cast(prefix.into(), Vote::Publish(signed)).into()).await.map(drop)
 }
@@ -241,7 +249,7 @@ async fn insist<F: Future<Output = Result<(), Problem>>>(
 
 /// Publishes as a member, and waits until that is in force.
 pub(crate) async fn publish(
-    hub: &Hub,
+    hub: &Arc<Hub>,
     prefix: &str,
     (publication, tables): (tidewater_protocol::series::Publication, Document),
     wait: Duration,

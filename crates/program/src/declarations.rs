@@ -21,6 +21,8 @@ pub struct Declarations {
     pub currency: Option<String>,
     /// The MiB of stock that a cold session makes ahead, if the program says.
     pub window_mib: Option<u32>,
+    /// Whether groups that only look alike, such as `acme` and `Acme`, may count as two.
+    pub allows_lookalikes: bool,
     /// The declared axes. The built-in `bank` and `peer`, with one position per bank, are left out.
     pub axes: Vec<AxisDeclaration>,
     /// The public maps from one axis to another.
@@ -93,6 +95,7 @@ impl Declarations {
                 }
                 StatementKind::Currency(code) => all.currency = Some(code.clone()),
                 StatementKind::Window(mib) => all.window_mib = Some(*mib),
+                StatementKind::AllowLookalikes => all.allows_lookalikes = true,
                 StatementKind::Map(map) => all.maps.push(map.clone()),
                 StatementKind::Param(param) => all.params.push(param.clone()),
                 StatementKind::Input(input) => {

@@ -14,6 +14,8 @@ pub const GROSS_BOUND: i128 = 9_000_000_000_000_000;
 /// The same for a filer's book.
 pub const FILER_GROSS_BOUND: i128 = 90_000_000_000_000;
 
+const ALLOW_LOOKALIKES: &str = "allow lookalikes\n\n";
+
 /// The example programs, by name.
 pub const EXAMPLES: [(&str, &str); 9] = [
     ("auction", include_str!("../programs/auction.tw")),
@@ -93,7 +95,20 @@ pub fn source_at(level: Disclosure, job: &Job) -> String {
     let source = reviews::guarded(source, job);
     let source = with_outsiders(&source, &split_outsiders(&job.source).1);
     let source = with_window(&source, split_window(&job.source).1);
-    with_currency(&source, split_currency(&job.source).0)
+    let source = with_currency(&source, split_currency(&job.source).0);
+    with_lookalikes(&source, split_currency(&job.source).1.starts_with(ALLOW_LOOKALIKES))
+}
+
+/// A clearing job's text that allows groups which only look alike, or else does not.
+pub fn with_lookalikes(source: &str, allows: bool) -> String {
+    let statement = if allows { ALLOW_LOOKALIKES } else { "" };
+    with_currency(&format!("{statement}{}", without_heading(source)), split_currency(source).0)
+}
+
+/// A program's text without what [`with_currency`] and [`with_lookalikes`] put before it.
+pub fn without_heading(source: &str) -> &str {
+    let rest = split_currency(source).1;
+    rest.strip_prefix(ALLOW_LOOKALIKES).unwrap_or(rest)
 }
 
 /// A program's text with this window, in place of any that this function gave it.
@@ -145,7 +160,7 @@ fn clearing_text(disclosure: Disclosure, has_group_limit: bool, has_filers: bool
 /// What an output means, if the source is the clearing job's and the name does not say.
 pub(crate) fn meaning(source: &str, output: &str) -> Option<&'static str> {
     let source = &split_outsiders(source).0;
-    let source = reviews::unguarded(split_window(split_currency(source).1).0);
+    let source = reviews::unguarded(split_window(without_heading(source)).0);
     let is_at =
         |level| [false, true].into_iter().any(|limit| source == clearing_source(level, limit));
     match output {

@@ -224,3 +224,23 @@ fn no_identifier_is_written_as_a_formula() {
     assert_eq!(csv(&parts)[1], "cells: cell,alert\nx;'=2+3;y,0\n");
     assert_eq!(tables[1].rows().next().unwrap()[0].as_deref(), Some("=1+1"));
 }
+
+#[test]
+fn new_groups_that_look_alike_need_the_terms_to_allow_them() {
+    let job = |groups: &[&str]| {
+        let rows = groups.iter().zip(0..).map(|(group, cell)| format!("{cell},{group},1\n"));
+        let text = format!("cell,group,limit\n{}", String::from_iter(rows));
+        read_clearing(&Source::new("c", text), None, Disclosure::Groups, Some("USD")).unwrap()
+    };
+    let check = |job: &tidewater_program::Job, in_force| {
+        check_lookalikes(&tidewater_program::declarations(&job.source).unwrap(), job, || in_force)
+    };
+    let mut twins = job(&["acme", "Acme"]);
+    assert!(check(&twins, vec![job(&["acme"])]).unwrap_err().contains("--allow-lookalikes"));
+    assert_eq!(check(&twins, vec![twins.clone()]), Ok(()));
+    assert!(check(&job(&["acme", "Acme", "ACME"]), vec![twins.clone()]).is_err());
+    twins.source = tidewater_program::library::with_lookalikes(&twins.source, true);
+    assert_eq!(check(&twins, Vec::new()), Ok(()));
+    assert_eq!(tidewater_program::library::level(&twins), Some(Disclosure::Groups));
+    assert!(compile(Arc::new(twins), 4).unwrap().explain().contains("count as two"));
+}

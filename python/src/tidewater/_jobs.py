@@ -18,6 +18,8 @@ class Job(Reading, total=False):
     """The currency of its limits and books, such as `USD`. A new series needs one."""
     window_mib: int
     """The MiB of stock that it makes ahead if it is cold: 352 by default."""
+    allow_lookalikes: bool
+    """Lets its groups that only look alike, such as `acme` and `Acme`, count as two."""
     register: Data
     """The clearing job's filers, with the columns `filer,key`."""
     filer_report: Literal["none", "alerts", "public"]
@@ -79,6 +81,8 @@ def describe_job(catalogue: Data | None, job: Job, *, published: bool = False) -
             others["keep"] = job.pop("keep")
         if "window_mib" in job:
             others["window_mib"] = job.pop("window_mib")
+        if job.pop("allow_lookalikes", False) is True:
+            others["allow_lookalikes"] = True
         if "register" in job:
             others["register"] = load(job.pop("register"), ignored).as_json()
         if catalogue is not None:
@@ -90,6 +94,8 @@ def describe_job(catalogue: Data | None, job: Job, *, published: bool = False) -
         raise TypeError("a register or a currency goes with a catalogue")
     if "window_mib" in job:
         raise TypeError("a window goes with a catalogue")
+    if "allow_lookalikes" in job:
+        raise TypeError("allow_lookalikes goes with a catalogue; a program says `allow lookalikes`")
     if "filer_report" in job:
         raise TypeError("filer_report goes with a catalogue; a program says `to filers`")
     if "keep" in job:

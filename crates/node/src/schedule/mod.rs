@@ -5,6 +5,7 @@
 mod clocks;
 mod endings;
 mod keeping;
+mod lookalikes;
 mod night;
 mod orders;
 mod request;
@@ -13,6 +14,7 @@ mod status;
 mod summary;
 
 pub(crate) use clocks::agreed_unix_ms;
+pub(crate) use lookalikes::check_groups;
 pub(crate) use orders::{save, set};
 pub(crate) use request::{JobSource, counts_its_tables, read_order};
 pub(crate) use sources::{build, job_of, standing_terms, tables};

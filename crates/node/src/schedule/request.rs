@@ -244,7 +244,9 @@ pub(crate) fn read_order(
             // An order that names no currency keeps the one that it had.
             let before = view.newest_order(&timetable.prefix).or(earlier.as_ref());
             let had = before.and_then(|it| split_currency(&it.job.source).0);
-            (proposals::job_in(had, program, &banks).map_err(&blame)?, has_publisher)
+            let job = proposals::job_in(had, program, &banks).map_err(&blame)?;
+            super::check_groups(hub, &timetable.prefix, &job.source, &job)?;
+            (job, has_publisher)
         }
     };
     // It would read the same nights for ever, and name no count of its own earlier reads.

@@ -173,6 +173,7 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         }
         let banks = view.service()?.banks();
         let cutoff = cutoff_unix_s.map_or(Cutoff::Manual, Cutoff::At);
+        let is_own_job = !matches!(program, Program::Interrupted(_) | Program::Order(_));
         let (job, cold, rerun_of) = match program {
             Program::Interrupted(old) => {
                 let terms = interrupted::terms(&hub, &old, &name)?;
@@ -185,6 +186,13 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         let is_by_order = is_by_order(&hub, &view, &proposal);
         let proposal = queries::resolved_by_hand(&hub, &view, proposal, is_by_order)?;
         let mut preview = proposals::preview(&proposal, &banks)?;
+        // A late bank must be able to match terms that others have approved.
+        let is_approved = terms::opened(&view, &proposal.name) == Some(preview.proposal)
+            || view.engine.approvals.iter().any(|other| other.proposal == preview.proposal);
+        if is_own_job && !is_approved {
+            let (prefix, job) = (Series::of(&proposal.name).stem(), &proposal.job);
+            crate::schedule::check_groups(&hub, prefix, &job.source, job)?;
+        }
         queries::inform(&hub, &proposal, &mut preview)?;
         if rerun_of.is_some() {
             preview.warnings.push(interrupted::WARNING.into());

@@ -68,6 +68,7 @@ impl Market {
             keep: None,
             currency: None,
             window_mib: None,
+            allow_lookalikes: false,
             readers: None,
             filer_report: Default::default(),
             catalogue: TextFile::new("catalogue.csv", CATALOGUE),

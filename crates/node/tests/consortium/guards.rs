@@ -121,10 +121,18 @@ fn a_bad_proposal_is_refused_with_its_cause() {
 }
 
 #[test]
-fn a_preview_warns_of_groups_that_look_alike() {
+fn a_preview_refuses_groups_that_look_alike_or_warns_of_allowed_ones() {
     let consortium = lone_node();
     let client = consortium.banks[0].client();
-    let warnings = |catalogue: &str| client.preview(&clearing("a", catalogue)).unwrap().warnings;
+    let unallowed = client.preview(&clearing("a", "cell,group,limit\nx,acme,1\ny,ACME,1\n"));
+    assert!(refusal(unallowed).message.contains("--allow-lookalikes"));
+    let warnings = |catalogue: &str| {
+        let mut request = clearing("a", catalogue);
+        if let Program::Clearing { allow_lookalikes, .. } = &mut request.program {
+            *allow_lookalikes = true;
+        }
+        client.preview(&request).unwrap().warnings
+    };
     assert_eq!(warnings(CATALOGUE), [""; 0]);
     assert_eq!(
         warnings("cell,group,limit\nx,acme,1\ny,ACME,1\n"),

@@ -245,6 +245,7 @@ pub fn clearing(name: &str, catalogue: &str) -> SessionRequest {
         register: None,
         currency: dollars(),
         window_mib: None,
+        allow_lookalikes: false,
         readers: None,
         filer_report: Default::default(),
     };

@@ -53,6 +53,7 @@ fn the_upgrade_drafts_a_layout_from_the_note_of_the_last_book() {
         register: None,
         currency: None,
         window_mib: None,
+        allow_lookalikes: false,
         readers: None,
         filer_report: Default::default(),
     };

@@ -40,6 +40,7 @@ impl Counter {
             keep: None,
             currency: None,
             window_mib: None,
+            allow_lookalikes: false,
             readers: None,
             filer_report: Default::default(),
             catalogue: TextFile::new("catalogue.csv", CATALOGUE),

@@ -21,6 +21,7 @@ fn daily(cutoff: u64) -> ScheduleRequest {
         register: None,
         currency: dollars(),
         window_mib: None,
+        allow_lookalikes: false,
         readers: None,
         filer_report: Default::default(),
     };

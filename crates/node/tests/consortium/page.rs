@@ -47,6 +47,7 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
         register: None,
         currency: None,
         window_mib: None,
+        allow_lookalikes: false,
         readers: None,
         filer_report: Default::default(),
     };

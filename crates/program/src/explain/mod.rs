@@ -19,6 +19,9 @@ impl Plan {
         let mut lines = Vec::from_iter(currency.map(|code| format!("All amounts are in {code}.")));
         let window = self.declarations().window_mib;
         lines.extend(window.map(|mib| format!("If cold, it makes {mib} MiB of stock ahead.")));
+        if self.declarations().allows_lookalikes {
+            lines.push("Groups that only look alike count as two.".into());
+        }
         lines.extend(self.describe_reads());
         lines.push(match self.declarations().is_query() {
             true => "Nobody submits anything. Approving or refusing changes no figure.".into(),

@@ -200,9 +200,10 @@ impl<'a> Lowering<'a> {
         match kind {
             StatementKind::Function(function) => self
                 .define(&function.name, Binding::Function { function, horizon: self.names.len() }),
-            StatementKind::Currency(_) | StatementKind::Window(_) | StatementKind::KeepFor(_) => {
-                Ok(())
-            }
+            StatementKind::AllowLookalikes
+            | StatementKind::Currency(_)
+            | StatementKind::Window(_)
+            | StatementKind::KeepFor(_) => Ok(()),
             StatementKind::Keep(keep) => self.keep(keep),
             StatementKind::Kept(kept) => self.kept(kept),
             StatementKind::Axis(axis) => self.axis(axis),

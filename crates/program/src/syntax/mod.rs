@@ -37,6 +37,7 @@ pub(crate) struct Statement {
 pub(crate) enum StatementKind {
     Currency(String),
     Window(u32),
+    AllowLookalikes,
     Axis(AxisDeclaration),
     Map(MapDeclaration),
     Param(ArrayDeclaration),

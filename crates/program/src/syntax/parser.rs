@@ -169,6 +169,10 @@ impl<'a> Parser<'a> {
         let kind = match self.peek() {
             Token::Text("currency") => StatementKind::Currency(self.after_keyword(Self::currency)?),
             Token::Text("window") => StatementKind::Window(self.after_keyword(Self::window)?),
+            Token::Text("allow") => {
+                self.after_keyword(|parser| parser.expect("lookalikes"))?;
+                StatementKind::AllowLookalikes
+            }
             Token::Text("axis") => StatementKind::Axis(self.after_keyword(Self::axis)?),
             Token::Text("function") => StatementKind::Function(self.after_keyword(Self::function)?),
             Token::Text("map") => StatementKind::Map(self.after_keyword(Self::map)?),
