@@ -99,7 +99,7 @@ fn words_that_may_name_another_currency_need_a_person() {
         "Betrag in Franken",
         "Aussie dollars",
         "Amount (000s)",
-        "\u{91d1}\u{984d}\u{ff08}\u{5186}\u{ff09}",
+        "\u{91d1}\u{989d}\u{ff08}\u{4eba}\u{6c11}\u{5e01}\u{ff09}",
     ] {
         assert_eq!(asked(name), Some(true), "{name}");
     }
