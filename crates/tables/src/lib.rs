@@ -62,7 +62,7 @@ pub use job::{
     plan_with_nights, plan_with_readers, public_columns, read_catalogue, read_clearing, read_job,
 };
 pub use kept::{read_night, write_night};
-pub use layout::{Controls, Draft, Layout, MAX_LAYOUT_BYTES, draft_layout, plan_of_sample};
+pub use layout::{Controls, Draft, Layout, MAX_LAYOUT_BYTES, Seen, draft_layout, plan_of_sample};
 pub use lookalikes::{check_lookalikes, lookalikes};
 pub use readers::{ReaderList, clearing_with_readers, program_with_readers};
 pub use reading::{Footer, Reading, Splits, Subtotals, Unknown};
