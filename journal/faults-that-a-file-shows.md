@@ -1,5 +1,7 @@
 # A file that shows its fault is refused
 
+> **Since then.** Unmarked subtotals are found [in any run of rows](subtotals.md).
+
 ## Problem
 
 [Layouts](layouts.md) ended all guesses at what a column means. Four checks went with them that were no such guesses, but arithmetic on the

@@ -1,6 +1,6 @@
 # A file means what its sender declares
 
-> **Since then.** The checks for subtotals, signed amounts and split numbers are back: see [faults that a file shows](faults-that-a-file-shows.md).
+> **Since then.** A layout also [pins its sample's shape](pinned-layouts.md). The checks for subtotals, signed amounts and split numbers are back: see [faults that a file shows](faults-that-a-file-shows.md).
 
 ## Problem
 

@@ -10,7 +10,8 @@ fuzz_target!(init: let_readers_catch(), |input: &str| {
     let (text, book) = input.split_once('\0').unwrap_or((input, "cell,amount\na,5\n"));
     let Ok(layout) = Layout::parse("layout", text) else { return };
     assert_eq!(Layout::parse("layout", &layout.to_string()).as_ref(), Ok(&layout));
-    let files = vec![Source::new("book", book)];
+    // Some books are a part of a table that has the column `x` in its folders.
+    let files = vec![Source::new(["book", "x=s/book"][book.len() % 2], book)];
     let session = Some("night-2030-01-31");
     let occasion = Occasion { session, layout: Some(&layout), was_filed: false };
     if let Ok(book) = read_book_for(&PLAN, &[], files.clone(), occasion) {

@@ -6,8 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from clock import Clock
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
+from releases import OWN, Package, switch_to
 from steps import DAY, HOUR, call, everyone, secret_of, warnings
 from test_recovery import recover, wipe
+from test_staging_readiness import found_on_the_last_release
 
 import tidewater
 
@@ -508,3 +510,29 @@ def test_a_job_that_is_started_again_never_gets_a_newer_layout(
     again = alder.answer(*submit)
     assert (again.returncode, "no longer has" in again.stderr) == (INVALID, True), again
     assert "net 300.00" in alder.ok(*submit, "--revision", 2)
+
+
+def test_the_last_releases_layouts_and_groups_keep_running_or_staging_names_the_step(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, birch, *_ = nodes = found_on_the_last_release(consortium, package)
+    twins = consortium.write("twins.csv", CATALOGUE + "acme/ir,Acme,1\n")
+    cutoff = time.time() + 3600
+    night = f"night-{utc('%F', cutoff)}"
+    terms = [*order("night", cutoff, 120, None), "--catalogue", twins, "--currency", "USD"]
+    usual = ["--layout", consortium.write("usual.txt", USUAL)]
+    rupees = consortium.write("rupees.txt", USUAL + "constant = ccy=Indian Rupee\n")
+    each(lambda node: node.ok(*terms, *usual), nodes[1:])
+    alder.ok(*terms, "--layout", rupees)
+    refused = alder.answer("upgrade", "stage", OWN)
+    assert refused.returncode != 0 and "schedule set --layout" in refused.stderr, refused
+    alder.ok(*terms, *usual, "--revision", 2)
+
+    switch_to(OWN, nodes)
+    birch.ok("watch", night, "--until", "open")
+    (folder := consortium.root / "date=today").mkdir()
+    birch.ok("check", consortium.book("400.00").rename(folder / "book.csv"), "--session", night)
+    birch.ok(*terms, *usual, "--revision", 2)
+    third = consortium.write("third.csv", twins.read_text() + "acme/eq,ACME,1\n")
+    terms[terms.index(twins)] = third
+    assert "--allow-lookalikes" in birch.answer(*terms, *usual, "--revision", 3).stderr

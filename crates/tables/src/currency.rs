@@ -288,9 +288,12 @@ fn holds_it(column: &str, value: &str, code: &str) -> Option<bool> {
     }
     // A desk may be called `Euro` or `Sterling`, but not `Euros` or `Rupiah`.
     let noun = value.to_lowercase();
-    let is_plural = noun.ends_with('s') && noun != "marks";
+    let is_plural = noun.len() > 3 && noun.ends_with('s') && noun != "marks";
     let is_long = noun.len() > 5 && !["sterling", "dollar"].contains(&&*noun);
-    if (is_plural || is_long) && iso::noun_stands_for(&noun, code) == Some(false) {
+    if (is_plural || is_long || !noun.is_ascii())
+        && noun.chars().all(char::is_alphabetic)
+        && rules_out(&noun, code)
+    {
         return Some(false);
     }
     // `Ron` may be a trader, and `FR` a country.

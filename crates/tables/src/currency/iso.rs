@@ -68,6 +68,7 @@ pub(super) fn named_in(text: &str) -> Vec<&'static str> {
         let before = noun.and_then(|at| words.get(at.checked_sub(1)?));
         (has_sign || noun.is_some())
             && (words.iter().any(qualifies)
+                || (name.nouns.len() > 1 && name.nouns.iter().all(|own| words.contains(own)))
                 || before.or(before_sign.as_ref().filter(|_| has_sign)).is_some_and(abbreviates))
     };
     NAMES.iter().filter(is_named).map(|name| name.currency.code()).collect()

@@ -287,5 +287,8 @@ fn without_a_layout_a_column_of_currencies_must_be_known_to_have_the_right_one()
         assert!(read("ccy", value, ", ignore ccy").is_ok());
     }
     assert!(["Dollar", "dollars", "$", "US Dollar"].iter().all(|own| read("ccy", own, "").is_ok()));
-    assert!(read("Valuta", "Rupiah", "").is_err() && read("desk", "Euro", "").is_ok());
+    for value in ["Rupiah", "Pound Sterling", "Renminbi", "\u{5186}"] {
+        assert!(read("Valuta", value, "").is_err(), "{value}");
+    }
+    assert!(read("desk", "Euro", "").is_ok());
 }

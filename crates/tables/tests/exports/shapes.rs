@@ -84,7 +84,8 @@ fn a_new_layout_leaves_no_folder_without_a_role() {
     let signed = draft_of(short("negate side=Short, keep-sign side=Long"));
     assert_eq!(signed.sample.unwrap().totals[0].net, "-500.00");
     let plain = draft("cell,amount\nacme/fx,500\n", "").text;
-    fails(outcome(&short(&format!("layout {plain}"))), "no role");
+    let read = read_book(&catalogue(CATALOGUE).unwrap(), &[], &[short(&format!("layout {plain}"))]);
+    assert!(read.is_err_and(|error| error.cause.contains("no role")));
 }
 
 #[test]

@@ -1,0 +1,61 @@
+# A subtotal is known by its digits, and weighed against chance
+
+## Problem
+
+Version 0.5.0 certified 13,534.10 where 6,767.05 was right, because each desk ended in a row called `Result`. It compared only a cell's first or last row with
+all its others, and needed a known word for anything else. It also refused sound books: deposits of 5m, 5m and 10m with one `NULL`, or the ticker `ALL`.
+
+## Options
+
+| Option | Against | |
+| --- | --- | --- |
+| More words | There is no end of languages and labels | Lost |
+| Demand control totals | It stops every job, and teaches totals that are computed from the file | Lost |
+| Refuse any row that sums a run | Round trades do so all the time, and so do cents among a thousand rows | Lost |
+| Pin in the layout that the sample has no subtotals | A person does not notice that the sample doubles too, and a report's settings change later | Lost |
+| Find every such row, and refuse those that chance does not explain | It needs a model of chance | **Chosen** |
+
+`entries/runs.rs` finds the rows in linear time, with running sums in a small table. It looks in the file's order and in each cell's, above and below.
+Each find is worth the bits of its amount that are left after what it shares with its rows, so round amounts and multiples of one price are worth little.
+`entries/unmarked.rs` sets those bits against the number of rows that had the chance: all rows, the cells, the rows with a word where others have ids, or the rows
+that share a label. `ids.rs` excuses a row that has an id of its own.
+
+Ids were the hard part. A subtotal has a row number if the export numbers its lines, and a quantity that no other row has. So a frame's index is no id,
+nor is a number that sums its neighbours, and 1, 2, 3 excuses a row only while no other column marks it.
+
+## Numbers
+
+Seeded random books of 3 to 1,000 rows went through `check` of both versions, 200 of each kind. `cargo run -p tidewater-tables --example chance` makes books of
+the same kinds, 2,000 of each, and gave the last column.
+
+| Sound books that were refused | 0.5.0 | Now |
+| --- | --- | --- |
+| Round amounts, ids, some `NULL`s | 5.5% | 0 |
+| Round amounts, ids, some blanks | 1% | 0 |
+| Round amounts, no ids, some `NULL`s or blanks | 2 to 3% | 0.8% |
+| Round amounts, and a tenth of the ids are `MANUAL` | 0 | 0.15% |
+| Whole amounts before padded codes | 18% | 2% |
+| Five other kinds without ids: round, whole, small, lots of one price, cents | 0 of the four that were tried | 0 |
+
+| Books with subtotals that were read | 0.5.0 | Now, with ids | With a label | With no other column |
+| --- | --- | --- | --- | --- |
+| Cents, for each desk | 100% | 0 | 0 | 0 |
+| Whole amounts near 1,000, for each desk | 100% | 0 | 0.05% | 2.6% |
+| Round millions, for each desk | 100% | 0 | 20% | 100% |
+| Cents, for one desk of up to 150 | 100% | 0.25% | 0.6% | 25% |
+
+The refused books with padded codes have only amounts under 1,000, and are the very files that `1,234` without quotes makes. Those with blanks equal round
+subtotals that must stay refused. A new layout settles both, by `code-digits` and `may-be-blank`: see [pinned layouts](pinned-layouts.md).
+
+## Wrong guesses
+
+- The first bar was 9 bits and one more for each doubling of the rows, up to 20. It missed 75% of single unmarked subtotals, and 8.5% of unmarked whole ones. Bars down to a
+  flat 9 bits refused at most one more sound book in 4,000 of each kind without ids, so the bar now rises by a fifth of a bit, up to 12.
+- The largest factor that a sum shares with any one row was meant to discount lots of one price. Long runs share small factors by luck, which cost real subtotals
+  about four bits. Passing over factors below 512 took the missed single subtotals from 37% to 25%.
+- One round sum under a word among ids was first enough. That refused 1.2% of the sound books with `MANUAL`. It must now be one of several, or total its cell.
+- The trial itself took 7 ms a book, four fifths of it in building CSV readers for lines that might be headers. A line without quotes is now just split.
+
+## Cost
+
+COST
