@@ -24,7 +24,7 @@ use crate::{
 use bulletins::Bulletins;
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::Duration,
 };
 use tidewater_base::{Disk, DiskError, Revision, Roster};
@@ -50,6 +50,8 @@ pub(crate) struct Hub {
     pub ordering: tokio::sync::Mutex<()>,
     /// Held while the staging is checked or changed.
     pub staging: tokio::sync::Mutex<()>,
+    /// Set in a test run, whose jobs are terms in force although its own ledger is new.
+    pub is_test_run: OnceLock<()>,
     sealer: Mutex<Arc<AgeSealer>>,
     writing: Mutex<()>,
     view: watch::Sender<NodeView>,
@@ -102,6 +104,7 @@ impl Hub {
             folder,
             archive,
             ordering: Default::default(),
+            is_test_run: OnceLock::new(),
             staging: Default::default(),
             writing: Mutex::default(),
             view,

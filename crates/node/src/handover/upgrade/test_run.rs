@@ -82,6 +82,7 @@ pub fn test_run(
     scratch.set_roster(&test_roster(&own.roster, order.approval))?;
 
     let run = Run { node: Node::start(&scratch)?, client: Client::for_folder(&scratch), order };
+    run.node.hub().is_test_run.get_or_init(|| ());
     run.until(|status| Ok(status.readiness >= Readiness::Active))?;
     tell(TestEvent::Linked);
     for prefix in &order.series {
