@@ -58,4 +58,14 @@ subtotals that must stay refused. A new layout settles both, by `code-digits` an
 
 ## Cost
 
-COST
+These are seconds of CPU for a million rows with a desk and an id, against 200,000 cells, the least of three runs on a busy machine. The new reader was built
+with debug assertions and 0.5.0 without, which alone costs about 60%. So compare the last column, which is what `--subtotals none` saves.
+
+| Book | Version | Whole run | The checks for subtotals |
+| --- | --- | --- | --- |
+| Cents, in random order | 0.5.0 | 2.65 | 1.33 |
+| | Now | 3.69 | 1.53 |
+| Round amounts, sorted by cell | 0.5.0 | 1.27 | 0.28 |
+| | Now | 2.31 | 0.64 |
+
+The checks hold about 75 MB for a million rows, and no more for a longer book, which is judged a million rows at a time. A book with one row for each cell is not searched.
