@@ -358,7 +358,8 @@ def test_the_columns_in_a_frames_folders_are_read(node: Client, tmp_path: Path) 
     frame.to_parquet(tmp_path / "book", partition_cols=["side"])
     parts = sorted(tmp_path.glob("book/*/*"))
     with parts[0].open("rb") as long, parts[1].open("rb") as short:
-        for files in [parts, [long, short], [part.read_bytes() for part in parts]]:
+        ways: list[list[Any]] = [parts, [long, short], [part.read_bytes() for part in parts]]
+        for files in ways:
             with pytest.raises(InvalidError, match="no role"):
                 node.check("parts", *files)
     assert str(node.check("parts", *parts, negate={"side": "Short"})[0].net) == "486.65"
