@@ -46,4 +46,6 @@ A log of the narrowed node showed its budget at the floor of 256 kbit/s for the 
 | Infer a wider path from two frames that arrive together | Not built. A policer passes both at its line's rate |
 | **Start afresh before new work** | Chosen. A budget under 2 Mbit/s returns to the ceiling when a night is approved or a book submitted, and the sounding that follows a start finds the rate |
 
+With 8,000 cells and an uplink back from 128 kbit/s, the next receipt took 2.7 s, against 115 s without this (one run each, side by side). During the spell a receipt took 220 s, against 197.
+
 An overshoot is dropped before the bottleneck, so a link that is still narrow pays one queue of padding. A transfer that is under way when the spell ends still climbs by trials.

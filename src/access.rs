@@ -223,7 +223,7 @@ fn save_new_token(
 }
 
 /// Serves the status page until the process is ended.
-pub fn serve_page(context: &Context) -> Result<()> {
+pub fn serve_page(context: &Context, port: u16) -> Result<()> {
     // The page outlasts a node that is away, but nothing mends a wrong token or certificate.
     let node = context.client()?;
     if let Err(error) = node.clone().within(Duration::from_secs(10)).status()
@@ -231,7 +231,7 @@ pub fn serve_page(context: &Context) -> Result<()> {
     {
         return Err(error.into());
     }
-    let page = Page::serve(node)?;
+    let page = Page::serve(node, port)?;
     let url = page.url();
     let text = format!("Open {url}\nShow that address to nobody. It works until you press Ctrl-C.");
     context.print(&json!({ "url": url }), text)?;

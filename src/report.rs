@@ -26,7 +26,7 @@ pub struct ShowReport {
     session: String,
     /// Which rows [default: breaches, and all of a group or in a workbook]
     #[arg(long, value_name = "ROWS")]
-    #[arg(value_parser = word_parser::<Show>(&["breaches", "own", "changes", "groups", "all"]))]
+    #[arg(value_parser = word_parser::<Show>(&["breaches", "current", "own", "changes", "groups", "all"]))]
     show: Option<Show>,
     /// Only this group, with every cell of it in which this bank has a position
     #[arg(long, value_name = "NAME")]
@@ -107,8 +107,8 @@ pub fn describe(report: &Report) -> String {
     }
     if let Some(Elsewhere { other_rows, cells_within_limit }) = report.elsewhere {
         let found = format!(
-            "{} rows, {other_rows} more under --show all, and {cells_within_limit} cells within \
-             their limits",
+            "{} rows. --show all adds {other_rows} more, and {cells_within_limit} cells within their \
+             limits",
             report.matching
         );
         facts.push(vec!["Found".into(), found]);

@@ -17,6 +17,9 @@ pub struct Report {
     pub summary: ResultSummary,
     /// This bank.
     pub bank: String,
+    /// The currency of its amounts, if the terms name one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub currency: Option<String>,
     /// What became of its book.
     pub contribution: Contribution,
     /// The night that it is compared with.
@@ -52,7 +55,7 @@ pub struct Report {
 pub struct Elsewhere {
     /// Rows that `show` leaves out.
     pub other_rows: u64,
-    /// Cells of the catalogue that have no row, since they are within their limits.
+    /// Cells that are within their limits, and so have a row only under `all`.
     pub cells_within_limit: u64,
 }
 
@@ -136,13 +139,15 @@ pub enum Show {
     /// The breaches, and those that have ended.
     #[default]
     Breaches,
-    /// Those of them in which this bank has a position.
+    /// Only the rows that are in breach on this night.
+    Current,
+    /// The breaches, and those that have ended, in which this bank has a position.
     Own,
-    /// Those of them that are new or have ended.
+    /// The breaches that are new or have ended.
     Changes,
     /// Every group.
     Groups,
-    /// Every row.
+    /// Every row. A search then also finds the cells that are within their limits.
     All,
 }
 
@@ -173,7 +178,7 @@ pub struct Selection {
     pub group: Option<String>,
     /// A trend over so many nights, this one included. Whatever matches on one has a row on each.
     pub nights: Option<usize>,
-    /// Only rows whose cell or group has this text, in any letter case.
+    /// Only rows whose cell or group has this text, in any letter case, and with or without accents.
     pub search: Option<String>,
     /// Their order. By default breaches come first, and among them this bank's largest positions.
     pub sort: Option<Sort>,

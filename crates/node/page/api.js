@@ -2,6 +2,13 @@
 
 const ANSWER_MS = 30_000;
 
+// A port that refuses connections for this long, while the browser is online, has lost its command.
+const REFUSED_MS = 10_000;
+const ENDED = "This page has ended. Run `tidewater page` again.";
+
+// What the command puts on each answer. No request carries it, so nobody who takes the port can learn it.
+let seal;
+let refusedSince = null;
 let hasEnded = false;
 let showEnd = () => {};
 
@@ -24,11 +31,15 @@ export async function request(path, read, timeoutMs = ANSWER_MS) {
   let outcome;
   try {
     const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMs) });
+    refusedSince = null;
+    seal ??= response.headers.get("tidewater-page");
+    if (!seal || seal !== response.headers.get("tidewater-page")) end(ENDED);
     if (response.status === 401) end("This page's token is wrong, or has been revoked.");
     outcome = response.ok ? { answer: await read(response) } : { error: await refusal(response) };
   } catch (error) {
-    if (error.name === "TypeError") end("This page has ended. Run `tidewater page` again.");
-    outcome = { error: new Error("it does not answer") };
+    refusedSince = error.name === "TypeError" && navigator.onLine ? refusedSince ?? performance.now() : null;
+    if (refusedSince !== null && performance.now() - refusedSince > REFUSED_MS) end(ENDED);
+    outcome = { error: new Error(navigator.onLine ? "it does not answer" : "this browser is offline") };
   }
   if (hasEnded) return never;
   if (outcome.error) throw outcome.error;

@@ -43,8 +43,8 @@ export function whyUnknown(error) {
   return error.code === "forbidden" ? "this token may not ask which" : `the node cannot say which: ${error.message}`;
 }
 
-// The sessions that this tab saw open, and that are gone without a result.
-export function cancelled({ sessions }) {
+// The sessions that this tab saw open, and that are gone without a result. A later result ends their notices.
+export function cancelled({ sessions, results }) {
   const running = sessions.filter(({ phase }) => phase !== "approving").map(({ name }) => name);
   const seen = new Set([...JSON.parse(sessionStorage.getItem("seen") ?? "[]"), ...running]);
   const gone = [...seen].filter((name) => !sessions.some((session) => session.name === name));
@@ -52,7 +52,10 @@ export function cancelled({ sessions }) {
   for (const name of gone) {
     const entry = detail(sessionPath(name), (progress, error) => progress?.delivered || error?.code === "closed");
     if (entry.answer?.delivered) seen.delete(name);
-    if (entry.error?.lasting) ended.push({ name, cause: entry.error.message });
+    if (!entry.error?.lasting) continue;
+    entry.resultsThen ??= results;
+    if (results > entry.resultsThen) seen.delete(name);
+    else ended.push({ name, cause: entry.error.message });
   }
   sessionStorage.setItem("seen", JSON.stringify([...seen].slice(-10)));
   return ended;

@@ -3,7 +3,6 @@
 import { capital, count, make } from "./shared.js";
 
 const HEAD = ["Group", "Cell", "State", "Limit", "Own position", "Of limit", "Net", "Share"];
-const SHORT_NAME = 40;
 const HIDDEN = { "few-holders": "few holders, or a dominant one", "not-disclosed": "not disclosed", "unreviewed": "not reviewed yet" };
 const CHANGE_TONES = { "new": "bad", "cured": "good", "unconfirmed": "warn", "limit-raised": "warn", "regrouped": "warn" };
 // These are about the choice of rows, and so stand beside them.
@@ -17,7 +16,7 @@ const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" :
 export const warnings = (report) =>
   report.warnings.filter(({ kind }) => !ABOUT_ROWS.includes(kind)).map(({ text }) => make("p.notice.bad", text));
 
-export function summary({ tally, previous, missing_since_previous: missing, joined_since_previous: joined }) {
+export function summary({ tally, currency, previous, missing_since_previous: missing, joined_since_previous: joined }) {
   if (!tally) return make("p", make("strong", "This session has no report."));
   const own = tally.own === null ? ". This bank's positions in them are unknown."
     : `, and this bank has a position in ${count(tally.own)} of them.`;
@@ -28,11 +27,11 @@ export function summary({ tally, previous, missing_since_previous: missing, join
   return make("p",
     make("strong", `${counted(tally.groups, "group")} and ${counted(tally.cells, "cell")} are in breach`), own,
     previous && ` Since ${previous}: ${changes.join(", ")}.`,
-    isUneven && make("strong.warn", " The two nights did not count the same banks."));
+    isUneven && make("strong.warn", " The two nights did not count the same banks."),
+    currency && ` Amounts are in ${currency}.`);
 }
 
-// A column has no room for a long name.
-const name = (label) => make(label.length > SHORT_NAME ? "span.long" : "span", label);
+const name = (label) => make("span", label);
 
 function row(line) {
   const flags = [
@@ -62,15 +61,16 @@ function beyond({ warnings, rows, elsewhere }) {
   if (lack) return lack.text;
   if (elsewhere && rows.length + others + within === 0) return "No cell or group in this night's catalogue has that text in its name.";
   return [
-    rows.length === 0 && "No rows.",
+    rows.length === 0 && "This choice has no rows.",
     others > 0 && `The search finds ${counted(others, "more row")} under "Every group and breach".`,
-    within > 0 && `The search finds ${counted(within, "cell")} within the limit, and such a cell has no row.`,
+    within > 0 && `The search finds ${counted(within, "cell")} within the limit.`,
   ].filter(Boolean).join(" ");
 }
 
-export function findings(report) {
+// `chosen` is the answer for the reader's choice of rows. If that had none, `report` has all that the search finds.
+export function findings(report, chosen) {
   if (!report.tally) return [];
-  const remark = beyond(report);
+  const remark = beyond(chosen);
   return [
     remark && make("p.remark", remark),
     report.rows.length > 0 && make("table",

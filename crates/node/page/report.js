@@ -19,6 +19,8 @@ let offset = 0;
 let matching = 0;
 // The night and filters that those two are of.
 let drawnFor;
+// Whether the rows are all that a search finds, because the reader's choice had none.
+let isWidened = false;
 // Answers to earlier asks are dropped.
 let newestAsk = 0;
 let typing;
@@ -40,11 +42,19 @@ function onClick(id, act) {
   byId(id).addEventListener("click", () => byId(id).ariaDisabled !== "true" && act(byId(id)));
 }
 
-function draw(report) {
+// A name and its figures must be in view together, so a table that is too wide gives way to blocks.
+function fit() {
+  const rows = byId("findings");
+  rows.classList.remove("narrow");
+  rows.classList.toggle("narrow", rows.scrollWidth > rows.clientWidth);
+}
+
+function draw(report, chosen) {
   matching = report.matching;
   fill("summary", [...warnings(report), summary(report)]);
   fill("notes", report.notes.slice(report.warnings.length).map((note) => make("li", note)));
-  fill("findings", findings(report));
+  fill("findings", findings(report, chosen));
+  fit();
   fill("rows", [`${count(offset + 1)} to ${count(offset + report.rows.length)} of ${count(matching)}`]);
   Object.assign(byId("page"), { value: offset / pageRows() + 1, max: Math.ceil(matching / pageRows()) });
   byId("paging").hidden = matching === 0;
@@ -66,11 +76,15 @@ async function load(wanted) {
   const from = selection === drawnFor ? wanted : 0;
   byId("findings").ariaBusy = "true";
   try {
-    const query = new URLSearchParams({ ...filters(), offset: from, limit: pageRows() });
-    const report = await ask(`${path("")}?${query}`);
+    const [url, query] = [path(""), { ...filters(), offset: from, limit: pageRows() }];
+    const chosen = await ask(`${url}?${new URLSearchParams(query)}`);
+    const widens = chosen.matching === 0 && Object.values(chosen.elsewhere ?? {}).some(Boolean);
+    const report = widens ? await ask(`${url}?${new URLSearchParams({ ...query, show: "all" })}`) : chosen;
     if (mine !== newestAsk) return;
-    [offset, drawnFor] = [from, selection];
-    draw(report);
+    const hasTurned = selection === drawnFor && from !== offset;
+    [offset, drawnFor, isWidened] = [from, selection, widens];
+    draw(report, chosen);
+    if (hasTurned && byId("findings").getBoundingClientRect().top < 0) byId("findings").scrollIntoView();
   } catch (error) {
     if (mine !== newestAsk) return;
     drawOnly(make("p.notice.warn", error.lasting ? `No report: ${error.message}.` : `No report from the node: ${error.message}.`));
@@ -156,9 +170,7 @@ export async function followResults(total) {
   if (night !== shown) openNight(night);
 }
 
-const narrow = matchMedia("(max-width: 60rem)");
-narrow.onchange = () => byId("findings").classList.toggle("narrow", narrow.matches);
-narrow.onchange();
+addEventListener("resize", fit);
 restoreChoices();
 byId("night").addEventListener("change", () => {
   remember();
@@ -186,5 +198,5 @@ onClick("show-newer", () => {
 });
 onClick("earlier", () => load(Math.max(offset - pageRows(), 0)));
 onClick("later", () => load(offset + pageRows()));
-onClick("csv", (button) => download(button, ".csv", filters()));
+onClick("csv", (button) => download(button, ".csv", { ...filters(), ...(isWidened && { show: "all" }) }));
 onClick("workbook", (button) => download(button, ".xlsx", {}));

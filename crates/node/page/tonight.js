@@ -21,6 +21,10 @@ export function nights(status) {
 
 const isSealed = ({ phase }) => phase === "evaluating" || phase === "certifying";
 
+// A night whose cut-off has passed is sealed as soon as a quorum is back, so no correction is promised then.
+const isCorrectable = (night, { now_unix_ms }) =>
+  night.approved && !isSealed(night) && (!night.cutoff_unix_s || night.cutoff_unix_s * 1000 > now_unix_ms);
+
 // The tone of something that this bank has yet to do.
 function urgency(night, { now_unix_ms }) {
   if (night.phase === "scheduled" && !night.error) return "plain";
@@ -54,7 +58,7 @@ function filing(night, status, todo) {
     return [["Submitted", todo, `revision ${later.revision} is being dealt`], awaited];
   }
   if (later) return [["Too late", "bad", `revision ${later.revision} does not count`], receipt];
-  if (counted) return [["Filed", "good", night.approved && !isSealed(night) && "it can still be corrected"], receipt];
+  if (counted) return [["Filed", "good", isCorrectable(night, status) && "it can still be corrected"], receipt];
   if (counts) return [["An earlier one counts", "warn", "this node cannot show which"], receipt];
   // Without the right to ask, a book that is being dealt looks like none.
   return [[mayHaveBook && !book ? "None accepted" : "Not filed", todo], receipt];

@@ -3,6 +3,7 @@
 use crate::api::{Alerts, Contribution, Overview, ResultSummary, RosterFile, Warning};
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::HashMap,
     sync::{Arc, Mutex, atomic::AtomicBool},
     time::Instant,
 };
@@ -59,6 +60,8 @@ pub(crate) struct LastRead {
 pub(crate) struct Recent {
     /// Its lock lets only one result be decoded at a time.
     pub result: Mutex<Option<LastRead>>,
+    /// The currency of each result whose report was read, by its index.
+    pub currencies: Mutex<HashMap<u64, Option<String>>>,
     /// Held while a report is worked out.
     pub reporting: Mutex<()>,
     /// Held while positions are taken from a book, which may then be erased.

@@ -2,6 +2,7 @@
 //!
 //! A browser cannot tell who has a port, so it is given no token. It gets an address with a secret
 //! instead, which is worth nothing once this process has ended and another can take its port.
+//! Each answer has a second secret, the *seal*, by which the page knows that the port is still this process's.
 
 use crate::{
     Client, ClientError, Error,
@@ -15,7 +16,7 @@ use axum::{
     extract::State,
     http::{Uri, header::CONTENT_TYPE},
     middleware::map_response,
-    response::{IntoResponse, Response},
+    response::{IntoResponse, Redirect, Response},
     routing::get,
 };
 use std::{net::Ipv4Addr, sync::Arc};
@@ -40,7 +41,7 @@ const FILES: [(&str, &str, &str); 11] = [
     ("/tonight.js", SCRIPT, include_str!("../page/tonight.js")),
 ];
 
-/// The status page, on a random port of loopback. Dropping it ends the page and its secret.
+/// The status page, on a port of loopback. Dropping it ends the page and its secret.
 pub struct Page {
     url: String,
     runtime: Option<Runtime>,
@@ -48,20 +49,23 @@ pub struct Page {
 
 struct Visit {
     secret: String,
+    seal: String,
     node: Client,
 }
 
 impl Page {
-    /// Serves the page in the background. It reads what `node` may read, and changes nothing.
-    pub fn serve(node: Client) -> Result<Self, Error> {
+    /// Serves the page in the background. It reads what `node` may read, and changes nothing. With
+    /// `port` 0 it takes any that is free.
+    pub fn serve(node: Client, port: u16) -> Result<Self, Error> {
         let runtime = runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let runtime = runtime.map_err(Error::start)?;
-        let port = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
-        let port = port.map_err(Error::start)?;
-        let secret = hex::encode(&tidewater_base::fresh_entropy()[..16]);
+        let taken = |cause| Error::start(format_args!("cannot listen on port {port}: {cause}"));
+        let port =
+            runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, port))).map_err(taken)?;
+        let [secret, seal] = [(); 2].map(|()| hex::encode(&tidewater_base::fresh_entropy()[..16]));
         let url = format!("http://{}/{secret}/", port.local_addr().map_err(Error::start)?);
         let app = Router::new().fallback(get(answer)).layer(map_response(finish));
-        let app = app.with_state(Arc::new(Visit { secret, node }));
+        let app = app.with_state(Arc::new(Visit { secret, seal, node }));
         runtime.spawn(async move { accept(port, None, by_address, &app, BOUNDS).await });
         Ok(Self { url, runtime: Some(runtime) })
     }
@@ -90,16 +94,29 @@ async fn answer(
         return Err(Problem::new(Code::Unauthorized, advice));
     };
     caller.trust();
+    let seal = [("tidewater-page", visit.seal.clone())];
+    Ok((seal, part(visit, path, uri.query().unwrap_or_default()).await).into_response())
+}
+
+async fn part(visit: Arc<Visit>, path: &str, query: &str) -> Result<Response, Problem> {
+    // The page names its files relative to a folder.
+    if path.is_empty() {
+        return Ok(Redirect::temporary(&format!("/{}/", visit.secret)).into_response());
+    }
     if let Some((_, kind, text)) = FILES.iter().find(|(own, ..)| *own == path) {
         return Ok(([(CONTENT_TYPE, *kind)], *text).into_response());
     }
     if !path.starts_with("/v1/") || !is_for_tokens(path) {
         return Err(Problem::new(Code::NotFound, "the status page has no such part"));
     }
-    let target = format!("{path}?{}", uri.query().unwrap_or_default());
+    let target = format!("{path}?{query}");
     let relay = move || {
         visit.node.relay(&target).map_err(|error| match error {
             ClientError::Refused(problem) => problem,
+            ClientError::Unreachable { url, .. } => {
+                let cause = format!("it is not running, or cannot be reached at {url}");
+                Problem::new(Code::Unavailable, cause)
+            }
             other => Problem::new(Code::Unavailable, other),
         })
     };

@@ -34,7 +34,7 @@ from ._sending import Sending
 from ._spelling import spell
 from ._values import Night, Report, Result, Submission, Totals, read_report, read_table, read_totals
 
-Show: TypeAlias = Literal["breaches", "own", "changes", "groups", "all"]
+Show: TypeAlias = Literal["breaches", "current", "own", "changes", "groups", "all"]
 Json: TypeAlias = dict[str, Any]
 
 _UNSEALED = ("approving", "open")

@@ -11,8 +11,10 @@ use std::{
     collections::{HashMap, HashSet},
     sync::Arc,
 };
+use tidewater_program::declarations;
 use tidewater_report::{Line, sort_lines};
 use tidewater_tables::{Field, Grid};
+use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
 /// The most rows of a trend, over all its nights. A spreadsheet holds as many.
 const MAX_TREND_ROWS: usize = 1_000_000;
@@ -46,6 +48,7 @@ pub(crate) fn choose(
     }
     let lines = newest.select(hub, wanted)?;
     let mut head = newest.head(wanted, lines.len());
+    head.currency = currency(hub, &newest.summary);
     if newest.brief.is_clearing && !Search::new(wanted).0.is_empty() {
         head.elsewhere = Some(newest.elsewhere(hub, wanted, &lines)?);
     }
@@ -53,6 +56,18 @@ pub(crate) fn choose(
         None => Ok(Chosen { nights: vec![(head, page(lines, wanted))], is_trend: false }),
         Some(nights) => trend(hub, head, lines, nights, wanted, report),
     }
+}
+
+/// The currency in a result's terms. Those are long to read, so each is remembered.
+fn currency(hub: &Hub, summary: &ResultSummary) -> Option<String> {
+    let known = || hub.recent.currencies.lock().expect("the lock is not poisoned");
+    if let Some(currency) = known().get(&summary.index) {
+        return currency.clone();
+    }
+    let loaded = load(hub, summary).ok()?;
+    let currency = declarations(&loaded.record.proposal.job.source).ok()?.currency;
+    known().insert(summary.index, currency.clone());
+    currency
 }
 
 fn page<T>(all: Vec<T>, wanted: &Selection) -> Vec<T> {
@@ -151,6 +166,7 @@ impl WholeReport {
     fn select(&self, hub: &Hub, wanted: &Selection) -> Result<Vec<Line>, Problem> {
         let is_shown = |line: &Line| match wanted.shown() {
             Show::Breaches => line.breach || line.change.is_some(),
+            Show::Current => line.breach,
             Show::Own => (line.breach || line.change.is_some()) && is_own(line),
             Show::Changes => line.change.is_some_and(|change| change != Change::Continuing),
             Show::Groups => line.level() == Level::Group,
@@ -166,6 +182,12 @@ impl WholeReport {
                 group == wanted
                     && self.own.positions.get(Level::Cell, cell).is_some_and(|it| it != 0)
             })?,
+            None if wanted.shown() == Show::All
+                && wanted.group.is_none()
+                && !search.0.is_empty() =>
+            {
+                self.more_cells(hub, |cell, _| search.finds(cell))?
+            }
             None => Vec::new(),
         };
         let mut lines: Vec<_> = self.lines().iter().chain(&held).filter(matches).cloned().collect();
@@ -229,6 +251,7 @@ impl WholeReport {
         Report {
             summary: self.summary.clone(),
             bank: self.bank.clone(),
+            currency: None,
             contribution: self.brief.own,
             missing_since_previous: since.map(|it| it.who.banks.clone()).unwrap_or_default(),
             joined_since_previous: comparison.joined.banks.clone(),
@@ -314,20 +337,27 @@ impl WholeReport {
     }
 }
 
-/// The text to look for, in lower case.
+/// The text to look for, in lower case and without accents.
 struct Search(String);
 
 impl Search {
     fn new(wanted: &Selection) -> Self {
-        Self(wanted.search.as_deref().unwrap_or_default().trim().to_lowercase())
+        Self(plain(wanted.search.as_deref().unwrap_or_default().trim()))
     }
 
     fn finds(&self, label: &str) -> bool {
-        self.0.is_empty() || label.to_lowercase().contains(&self.0)
+        self.0.is_empty() || plain(label).contains(&self.0)
     }
 
     fn finds_line(&self, line: &Line) -> bool {
         line.cell.iter().chain([&line.group]).any(|label| self.finds(label))
+    }
+}
+
+fn plain(text: &str) -> String {
+    match text.is_ascii() {
+        true => text.to_ascii_lowercase(),
+        false => text.to_lowercase().nfd().filter(|letter| !is_combining_mark(*letter)).collect(),
     }
 }
 

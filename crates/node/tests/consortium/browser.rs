@@ -94,7 +94,7 @@ impl Browser {
 
     /// Opens it for whichever node this client reaches.
     pub fn open_page(&self, node: Client) {
-        let page = Page::serve(node).unwrap();
+        let page = Page::serve(node, 0).unwrap();
         self.post("url", json!({"url": page.url()}));
         self.page.set(Some(page));
     }
@@ -110,6 +110,12 @@ impl Browser {
             json!({"width": width, "height": height, "deviceScaleFactor": 1, "mobile": false});
         let command = json!({"cmd": "Emulation.setDeviceMetricsOverride", "params": params});
         self.post("goog/cdp/execute", command);
+    }
+
+    /// Cuts the browser off from every network, or lets it back.
+    pub fn set_offline(&self, offline: bool) {
+        let conditions = json!({"offline": offline, "latency": 0, "throughput": -1});
+        self.post("chromium/network_conditions", json!({"network_conditions": conditions}));
     }
 
     pub fn screenshot(&self, name: &str) {

@@ -30,6 +30,7 @@ mod orders_pending;
 mod orders_restored;
 mod orders_status;
 mod page;
+mod page_faults;
 mod page_report;
 mod proposals;
 mod publishers;

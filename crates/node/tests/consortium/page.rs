@@ -64,6 +64,7 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
     let demand = json!(consortium.banks[0].client().status().unwrap().sessions[0].demand);
     let (kind, _) = demand.as_object().unwrap().iter().find(|(_, count)| **count != 0).unwrap();
     browser.shows("#sessions", &(kind[..1].to_uppercase() + &kind[1..].replace('-', " ")));
+    browser.shows("#sessions", "Stock of secret random values");
     browser.shows("#result", "Absent: bank-006");
     browser.shows("#peers", "bank-006\tdown");
     browser.shows("#liars", "bank-005");
@@ -96,7 +97,7 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
           status.twin_seen_by = ['bank-003'];
           Object.assign(status.sessions[0], { parked: true, abandoning: ['bank-002'] });
           Object.assign(status.peers[1], { blocked_mtu: 1280, refused_votes: { malformed: 2, repeated: 5 } });
-          return Response.json(status);
+          return Response.json(status, response);
         };",
     );
     browser.shows("#notices", "The upgrade interrupted old");
@@ -276,7 +277,7 @@ fn tonight_is_on_the_first_screen_from_approval_to_a_late_correction() {
           const response = await real(path, options);
           if (!path.endsWith('night-2/book')) return response;
           const book = await response.json();
-          return Response.json({ ...book, later: { ...book.later, state: 'late' } });
+          return Response.json({ ...book, later: { ...book.later, state: 'late' } }, response);
         };",
     );
     browser.shows("#tonight .bad", "Too late");
@@ -576,8 +577,10 @@ fn a_cut_off_beyond_the_calendar_does_not_stop_the_page() {
     browser.shows("#sessions", "night");
     browser.script(
         r#"const real = window.fetch;
-        window.fetch = async (...request) => new Response((await (await real(...request)).text())
-          .replace(/"cutoff_unix_s":\d+/g, '"cutoff_unix_s":1e18'));"#,
+        window.fetch = async (...request) => {
+          const response = await real(...request);
+          return new Response((await response.text()).replace(/"cutoff_unix_s":\d+/g, '"cutoff_unix_s":1e18'), response);
+        };"#,
     );
     browser.shows("#tonight", "after the year 9999");
 }
