@@ -21,8 +21,8 @@ use tidewater_base::{Digest, Revision, fresh_entropy};
 use tidewater_node::{
     Client, ClientError,
     api::{
-        Book, BookCheck, Code, OwnBook, Phase, Problem, Progress, Submission, SubmissionState,
-        Submitted, TextFile, parse_key,
+        Book, BookCheck, BookGoal, BookVerdict, Code, NextStep, OwnBook, Phase, Problem, Progress,
+        Submission, SubmissionState, Submitted, TextFile, parse_key, word,
     },
 };
 use tidewater_protocol::Receipt;
@@ -124,10 +124,10 @@ impl Submit {
     pub fn run(self, context: &Context, default: Revision) -> Result<()> {
         let name = &self.session;
         let files = self.book.open()?;
-        let (submitted, submission) =
-            self.file(context, &files, self.revision.unwrap_or(default))?;
-        let mut text = conclude(name, &submission)?;
-        let Submission { revision, version, state, later, receipt, .. } = submission;
+        let (submitted, own) =
+            self.file(context, &files, self.revision.unwrap_or(default), false)?;
+        let mut text = conclude(name, &own);
+        let Submission { revision, version, state, later, receipt, .. } = own;
         if let Some(path) = self.receipt.as_ref().filter(|_| receipt.is_none()) {
             write_json(path, &context.ask(|node| node.certificate(name))?)?;
         }
@@ -149,12 +149,14 @@ impl Submit {
         )
     }
 
-    /// Sends the book until the node keeps it, and follows it until it is settled.
+    /// Sends the book until the node keeps it, and follows it to its receipt. One that is withdrawn or interrupted
+    /// first is sent again only if the job `outlasts_lapses`.
     pub fn file(
         &self,
         context: &Context,
         files: &[Source],
         mut revision: Revision,
+        outlasts_lapses: bool,
     ) -> Result<(Submitted, Submission)> {
         // With a key, the command's own retries are known as repeats, whatever its token.
         let key = self.key.clone().filter(|key| parse_key(key).is_some());
@@ -172,15 +174,12 @@ impl Submit {
                 };
             self.taken.set(Some(revision));
             self.book.save_rejects(&submitted.book)?;
-            match self.follow(context, &submitted, &self.patience.since(start)) {
-                // The node has lost it with its disk. Its revision makes it safe to send again.
-                Err(lost) if code_of(&lost) == Some(Code::NotFound) => {}
-                // Only the answer to a repeat tells whether the other book is another, and stands.
-                Ok(own) if is_overtaken(&own) => {}
-                Err(withdrawn) if code_of(&withdrawn) == Some(Code::Closed) => {
-                    return Err(withdrawn);
-                }
-                own => return Ok((submitted, own.map_err(inconclusive)?)),
+            let verdict =
+                self.follow(context, &submitted, BookGoal::Receipt, &self.patience.since(start))?;
+            // Its revision makes it safe to send again.
+            if verdict.next != NextStep::Resend || verdict.refusal.is_some() && !outlasts_lapses {
+                let own = settle(verdict)?.unwrap_or_else(|| saved(&submitted));
+                return Ok((submitted, own));
             }
             self.patience.pause(start, "the receipt")?;
         }
@@ -238,21 +237,26 @@ impl Submit {
         })
     }
 
-    fn follow(
+    /// Asks for a book's verdict until there is more to do than wait.
+    pub fn follow(
         &self,
         context: &Context,
         submitted: &Submitted,
+        goal: BookGoal,
         patience: &Patience,
-    ) -> Result<Submission> {
-        let name = &self.session;
-        match self.no_wait {
+    ) -> Result<BookVerdict> {
+        let ask = |node: &Client, wait| node.wait_verdict(&self.session, submitted, goal, wait);
+        let verdict = match self.no_wait {
             // A repeat names a submission whose fate may be known.
-            true => context.ask(|node| node.wait_submitted(name, submitted, Duration::ZERO)),
-            false => context.wait(patience, "the receipt", |node, wait| {
-                let submission = node.wait_submitted(name, submitted, wait)?;
-                Ok((submission.state != SubmissionState::Dealing).then_some(submission))
+            true => context.ask(|node| ask(node, Duration::ZERO)),
+            false => context.wait(patience, &format!("the {}", word(goal)), |node, wait| {
+                Ok(Some(ask(node, wait)?).filter(|verdict| verdict.next != NextStep::Wait))
             }),
-        }
+        };
+        // Release 6 refuses so for a night that is called off.
+        verdict.map_err(|error| {
+            if code_of(&error) == Some(Code::Closed) { error } else { inconclusive(error) }
+        })
     }
 
     /// Offers a person the revision after the one that is taken. A script only gets the refusal: if it
@@ -286,12 +290,18 @@ fn problem_of(error: &anyhow::Error) -> Option<&Problem> {
     }
 }
 
-/// Whether another book took its place while it was being dealt.
-fn is_overtaken(own: &Submission) -> bool {
-    match own.state {
-        SubmissionState::Replaced => !own.withdrawn || own.later.is_some(),
-        state => state == SubmissionState::Interrupted && own.later.is_some(),
-    }
+/// Fails with a verdict's refusal, or else gives its submission.
+pub fn settle(verdict: BookVerdict) -> Result<Option<Submission>> {
+    verdict
+        .refusal
+        .map_or(Ok(verdict.submission), |refusal| Err(ClientError::Refused(refusal).into()))
+}
+
+/// A submission of which only the node's first answer is known.
+fn saved(submitted: &Submitted) -> Submission {
+    let (revision, version, id) = (submitted.revision, submitted.version, submitted.id.clone());
+    let state = SubmissionState::Dealing;
+    Submission { revision, version, id, state, withdrawn: false, later: None, receipt: None }
 }
 
 /// Keeps a refusal that says nothing of the book, such as a token's, from passing for the book's.
@@ -319,36 +329,15 @@ fn holds_later_receipt(path: &Path, receipt: &Receipt) -> Result<bool> {
     ))
 }
 
-/// Says where a submission stands.
-pub fn conclude(session: &str, submission: &Submission) -> Result<String> {
-    use SubmissionState::{Accepted, Dealing, Interrupted, Late, Replaced};
-    let subject = format!("{} of the book for {session}", submission.title());
-    let (code, refusal) = match (submission.state, submission.later) {
-        (Accepted, None) if submission.receipt.is_none() => {
-            return Ok(format!(
-                "{subject} counted. The result's certificate stands for its receipt."
-            ));
-        }
-        (Accepted, None) => return Ok(format!("{subject} is accepted.")),
-        (Accepted, Some(_)) => {
-            return Ok(format!("{subject} had its receipt, and a later one corrects it."));
-        }
-        (Dealing, _) => return Ok(format!("{subject} is saved, and not yet accepted.")),
-        (Replaced, _) => (
-            Code::NotYet,
-            "was withdrawn, as the night no longer has the terms that it was read with; submit it again",
-        ),
-        (Interrupted, _) => (
-            Code::NotYet,
-            "has no receipt, as its roster or its session ended first; submit it again, or if the \
-             session has a result, `tidewater receipt` says whether it counted",
-        ),
-        (Late, _) => (
-            Code::Closed,
-            "missed the cut-off, or its night lapsed or was cancelled first; `tidewater receipt` shows if an earlier one counts",
-        ),
+/// Says where a submission stands that has not been refused.
+fn conclude(session: &str, own: &Submission) -> String {
+    let fate = match (own.state, &own.receipt, own.later) {
+        (SubmissionState::Dealing, ..) => "is saved, and not yet accepted.",
+        (_, None, _) => "counted. The result's certificate stands for its receipt.",
+        (_, Some(_), None) => "is accepted.",
+        (_, Some(_), Some(_)) => "had its receipt, and a later one corrects it.",
     };
-    Err(ClientError::Refused(Problem::new(code, format_args!("{subject} {refusal}"))).into())
+    format!("{} of the book for {session} {fate}", own.title())
 }
 
 /// The arguments of `receipt`.

@@ -24,7 +24,7 @@ use std::{
 };
 use tidewater_base::{Digest, Revision, fresh_entropy};
 use tidewater_node::api::{
-    Code, Contribution, Phase, Progress, Report, Selection, Submission, SubmissionState, Warning,
+    BookGoal, Code, Contribution, NextStep, Phase, Progress, Report, Selection, Warning,
     WarningKind, parse_key, word,
 };
 use tidewater_protocol::Receipt;
@@ -134,49 +134,33 @@ impl Job<'_> {
         self.patience.since(self.start)
     }
 
-    /// Files the book, and waits until the result counts it.
+    /// Files the book, and waits until the result counts it. It is sent again whenever its verdict says so.
     fn count(&mut self) -> Result<Vec<Totals>> {
-        let (totals, filed) = self.file()?;
-        loop {
-            let patience = self.left();
-            let reader = ResultReader { context: self.context, patience: Some(&patience) };
-            let own = reader
-                .find(&self.name)
-                .and_then(|_| self.context.insist(&self.left(), |node| node.own_book(&self.name)));
-            // Whether it is another book that counts, or none, only the answer to a repeat tells.
-            match own.map(|own| own.counted) {
-                Ok(Some(counted)) if counted.id == filed.id => self.receipt = counted.receipt,
-                Ok(_) => self.receipt = self.file()?.1.receipt,
-                Err(error) if Kind::of(&error) != Kind::Refused => return Err(error),
-                Err(_) => {
-                    self.file()?;
-                    self.patience.pause(self.start, "the result")?;
-                    continue;
-                }
-            }
-            return Ok(totals);
-        }
-    }
-
-    /// Files the book until it has its receipt: again after a change of terms or of roster.
-    fn file(&mut self) -> Result<(Vec<Totals>, Submission)> {
-        let mut last = None;
         loop {
             self.submit.patience = self.left();
-            let (submitted, own) = self.submit.file(self.context, &self.files, self.revision)?;
-            let has_lapsed = own.withdrawn || own.state == SubmissionState::Interrupted;
-            // The same submission again means that the node has taken no new one.
-            if has_lapsed && last.replace((own.version, own.id.clone())) != last {
-                continue;
-            }
-            books::conclude(&self.name, &own)?;
+            let (submitted, own) =
+                self.submit.file(self.context, &self.files, self.revision, true)?;
             match (&own.receipt, own.later) {
                 (Some(receipt), None) => write_json(&self.out.join(RECEIPT), receipt)?,
                 // The certificate stands for it.
                 (None, None) => result_folder::remove_earlier_receipt(&self.out, own.revision)?,
                 (_, Some(_)) => {}
             }
-            return Ok((submitted.book.totals, own));
+            let verdict =
+                self.submit.follow(self.context, &submitted, BookGoal::Result, &self.left())?;
+            if verdict.next != NextStep::Resend {
+                self.receipt = books::settle(verdict)?.and_then(|own| own.receipt);
+                let patience = self.left();
+                let reader = ResultReader { context: self.context, patience: Some(&patience) };
+                match reader.find(&self.name) {
+                    // The node has been restored since, and does not know the session yet.
+                    Err(error) if code_of(&error) == Some(Code::NotFound) => {}
+                    found => {
+                        return found.map(|_| submitted.book.totals).map_err(books::inconclusive);
+                    }
+                }
+            }
+            self.patience.pause(self.start, "the result")?;
         }
     }
 

@@ -606,7 +606,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [reader-lapses-its-late-night](reader-lapses-its-late-night.md) | A reading series made the night that it reads lapse |
 | [cancel-votes-withdrew-a-carried-nights-book](cancel-votes-withdrew-a-carried-nights-book.md) | Votes to cancel withdrew a book from a night that then ran |
 | [wait-for-a-receipt-broke-off](wait-for-a-receipt-broke-off.md) | A wait for a receipt broke off at a slow node |
-| [open-oldest-report-after-a-lost-disk](open-oldest-report-after-a-lost-disk.md) | After a lost disk the oldest report loses its changes |
+| [oldest-report-after-a-lost-disk](oldest-report-after-a-lost-disk.md) | After a lost disk the oldest report loses its changes |
 | [report-compared-with-a-backups-night](report-compared-with-a-backups-night.md) | A backup's night stood in for a discarded one, and a breach was `cured` |
 | [report-lost-a-late-correction-unwarned](report-lost-a-late-correction-unwarned.md) | After a restore a report lost `late-correction`, with no `damaged-notes` |
 | [open-very-slow-links-miss-the-limits](open-very-slow-links-miss-the-limits.md) | Runs on very slow links miss the simulator's limits |
@@ -618,7 +618,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [layouts-old-layout-reads-a-refiled-book](layouts-old-layout-reads-a-refiled-book.md) | A book that was filed again was read with the layout that the bank had replaced |
 | [layouts-repeat-after-a-lost-disk](layouts-repeat-after-a-lost-disk.md) | After a lost disk, a counted book's job was read without its layout |
 | [leavers-job-denies-its-last-night](leavers-job-denies-its-last-night.md) | A leaver's daily job exited 4 while its last result was still to come |
-| [open-reader-waits-for-a-cancelled-first-night](open-reader-waits-for-a-cancelled-first-night.md) | A reader whose first night is cancelled waits until its timeout |
+| [reader-waits-for-a-cancelled-first-night](reader-waits-for-a-cancelled-first-night.md) | A reader whose first night is cancelled waits until its timeout |
 | [open-short-leads-put-a-change-off](open-short-leads-put-a-change-off.md) | Overlapping nights with short leads put off a change of roster that names no time |
 | [order-forgets-a-refused-night](order-forgets-a-refused-night.md) | An order forgot a night that its node had refused for want of disk |
 | [parked-query-waits-ten-minutes](parked-query-waits-ten-minutes.md) | A parked query waited ten minutes |

@@ -536,3 +536,36 @@ def test_the_last_releases_layouts_and_groups_keep_running_or_staging_names_the_
     third = consortium.write("third.csv", twins.read_text() + "acme/eq,ACME,1\n")
     terms[terms.index(twins)] = third
     assert "--allow-lookalikes" in birch.answer(*terms, *usual, "--revision", 3).stderr
+
+
+@pytest.mark.parametrize(("client", "fault"), [("command", "disk"), ("python", "roster")])
+def test_a_job_that_is_started_again_with_its_key_and_its_file_keeps_its_layout(
+    consortium: Consortium, client: str, fault: str
+) -> None:
+    series = ReplacedLayout(consortium)
+    alder, key, token = series.alder, "ab" * 16, series.alder.token("file")
+    submit = ["--token-file", token, "submit", series.night, series.book, "--key", key]
+    alder.ok(*submit, "--no-wait")
+    series.replace()
+    if fault == "roster":
+        consortium.rotate(series.birch, series.nodes)
+    else:
+        wipe(alder)
+        recover(alder)
+    series.open()
+
+    # Another file is not that book, and another key learns nothing by guessing the file.
+    text, stranger = series.book.read_text(), [*submit[:-1], "cd" * 16]
+    series.book.write_text(text.replace("300", "301"))
+    assert alder.answer(*submit).returncode == INVALID
+    wrong = alder.answer(*stranger)
+    series.book.write_text(text)
+    right = alder.answer(*stranger)
+    assert (right.returncode, right.stderr) == (wrong.returncode, wrong.stderr)
+    if client == "command":
+        assert "net -300.00" in alder.ok(*submit)
+    else:
+        filed = tidewater.Client.from_folder(alder.folder).submit(
+            series.night, series.book, key=key, timeout=PATIENCE
+        )
+        assert str(filed.totals[0].net) == "-300.00"

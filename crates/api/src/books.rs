@@ -1,6 +1,6 @@
 //! Checking and filing books.
 
-use super::TextFile;
+use super::{Problem, TextFile};
 use serde::{Deserialize, Serialize};
 use tidewater_base::Revision;
 use tidewater_protocol::{self as protocol, OwnSubmission, Receipt};
@@ -173,4 +173,56 @@ pub enum SubmissionState {
     Late,
     /// Its roster or session ended before this node had its receipt, and no result here counts it.
     Interrupted,
+}
+
+/// Whether a book counts, and what the job that sent it does next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BookVerdict {
+    /// The answer.
+    pub verdict: Counting,
+    /// Its cause in a word, such as `late`, unless the book has counted.
+    pub reason: Option<String>,
+    /// What to do.
+    pub next: NextStep,
+    /// What a job that goes no further should fail with, if the book has not counted.
+    pub refusal: Option<Problem>,
+    /// The submission with any receipt, unless the node has lost it or cannot vouch for its state.
+    pub submission: Option<Submission>,
+}
+
+/// Whether a book counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Counting {
+    /// The result's certificate names it.
+    Counted,
+    /// It does not count, and will not unless it is filed again.
+    NotCounted,
+    /// That is not settled yet.
+    Pending,
+    /// The node cannot tell without the book itself.
+    Unknown,
+}
+
+/// What a job does about its book's verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum NextStep {
+    /// It asks again.
+    Wait,
+    /// It sends the same book again, with `Tidewater-Resent: true`.
+    Resend,
+    /// It ends, and fails if there is a refusal.
+    Stop,
+}
+
+/// How far a job follows its book.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum BookGoal {
+    /// Until it has its receipt.
+    Receipt,
+    /// Until the result shows whether it counted.
+    #[default]
+    Result,
 }

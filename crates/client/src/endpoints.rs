@@ -125,6 +125,24 @@ impl Client {
         Ok(found)
     }
 
+    /// Whether a book that this client submitted counts, once there is more to do than wait.
+    pub fn wait_verdict(
+        &self,
+        name: &str,
+        own: &Submitted,
+        goal: BookGoal,
+        wait: Duration,
+    ) -> Result<BookVerdict> {
+        let id = own.id.as_ref().map(|id| format!("id={}&", escape(id))).unwrap_or_default();
+        let rest = format!("/submissions/{}/verdict?{id}until={}&", own.version, word(goal));
+        match self.poll(&session(name, rest), wait) {
+            Err(error) if error.code() == Some(Code::NotFound) => {
+                self.verdict_of_release_6(name, own, goal, wait)
+            }
+            verdict => verdict,
+        }
+    }
+
     /// What shows that the receipt of the book that counts is for that book.
     pub fn book_proof(&self, name: &str) -> Result<BookProof> {
         self.get(&session(name, "/proof"))

@@ -5,6 +5,7 @@ mod control;
 mod endpoints;
 mod http;
 mod proxy;
+mod released;
 pub mod socket;
 mod trust;
 

@@ -6,7 +6,6 @@
 use crate::{
     api::{Code, Problem},
     hub::{Hub, NodeView},
-    results,
     series::{Series, date_in},
     standing::{BETWEEN_LAYOUTS, Standing},
 };
@@ -22,7 +21,7 @@ use tidewater_protocol::{
 };
 use tidewater_tables::Layout;
 
-const NAME: &str = "the layout";
+pub(crate) const NAME: &str = "the layout";
 
 /// What the ledger shows of a series.
 #[derive(Clone, Copy, PartialEq)]
@@ -128,96 +127,12 @@ pub(crate) fn declare(
     Ok(order)
 }
 
-fn fits(layout: &str, declared: &Declarations) -> bool {
+pub(crate) fn fits(layout: &str, declared: &Declarations) -> bool {
     Layout::parse(NAME, layout).is_ok_and(|it| it.check_terms(declared).is_ok())
 }
 
-/// What has become of an earlier book of the same revision.
-#[derive(Clone, Copy, Default)]
-pub(crate) enum Earlier {
-    /// There was none.
-    #[default]
-    Nothing,
-    /// It counts, or is being dealt.
-    Standing(Revision),
-    /// It was interrupted, withdrawn or lost with a disk, so this one is filed anew.
-    Lapsed {
-        revision: Revision,
-        /// Whether its job sends it again by itself.
-        is_resent: bool,
-        is_withdrawn: bool,
-    },
-}
-
-/// The layout for a session's book that comes with none. A session of no series needs none.
-///
-/// The order may have a new layout since an earlier book of this revision was read, and the same file may then
-/// give other figures. So a repeat and a resent book get the earlier layout. If the node cannot tell which of
-/// the two is meant, it refuses the book.
-pub(crate) fn of_night(
-    hub: &Hub,
-    view: &NodeView,
-    session: &str,
-    (terms, declared): (Digest, &Declarations),
-    earlier: Earlier,
-) -> Result<Option<Layout>, Problem> {
-    let noted = results::noted_layouts(hub, session)?;
-    let parse = |text: &str| Ok(Some(Layout::parse(NAME, text)?));
-    let present = of_series(view, session);
-    match earlier {
-        Earlier::Standing(revision) => {
-            if let Some((_, text)) = noted.iter().rfind(|(book, _)| *book == (terms, revision)) {
-                return parse(text);
-            }
-        }
-        // A sealed night files nothing.
-        _ if view.is_sealed(session) => {}
-        Earlier::Nothing => {}
-        Earlier::Lapsed { revision, is_resent, is_withdrawn } => {
-            let Some(((first_terms, _), text)) = noted.iter().rfind(|(book, _)| book.1 == revision)
-            else {
-                let present = present?;
-                let is_known = present.is_none()
-                    || has_first_order(view, session)
-                    || results::has_noted_revision(hub, session, revision)?;
-                let cause = "this disk has lost the layout that first read it, and the order has changed \
-                             since it was first set. Run `tidewater recover` if you have not";
-                return if is_known { Ok(present) } else { Err(unclear(revision, cause)) };
-            };
-            // A bank withdraws a book in order to file it in another way.
-            let is_taken_back = is_withdrawn && *first_terms == terms;
-            if is_resent && !is_taken_back && fits(text, declared) {
-                return parse(text);
-            }
-            let present = present?;
-            let is_same = present.as_ref().is_some_and(|layout| layout.to_string() == *text);
-            if is_same || is_taken_back && !is_resent {
-                return Ok(present);
-            }
-            return Err(unclear(
-                revision,
-                "it was first read with a layout that the order no longer has",
-            ));
-        }
-    }
-    match present {
-        Ok(None) | Err(_) if view.result(session).is_some() => {
-            noted.last().map_or(Ok(None), |(_, text)| parse(text))
-        }
-        present => present,
-    }
-}
-
-/// The refusal for a book that two layouts could read.
-fn unclear(revision: Revision, cause: &str) -> Problem {
-    Problem::invalid(format_args!(
-        "revision {revision} of this book was filed before and came to nothing, and {cause}. Give --layout \
-         with the book, or a higher --revision to have the order's present layout read it"
-    ))
-}
-
 /// Whether the order of a session's series has never been replaced, and so has only ever had one layout.
-fn has_first_order(view: &NodeView, session: &str) -> bool {
+pub(crate) fn has_first_order(view: &NodeView, session: &str) -> bool {
     let decision = prefix_of(view, session).and_then(|prefix| view.decision_on(&prefix));
     decision.is_some_and(|order| order.revision <= Revision::FIRST)
 }
@@ -233,7 +148,8 @@ fn prefix_of(view: &NodeView, session: &str) -> Option<String> {
     prefixes.filter(|prefix| date_in(session, prefix).is_some()).max_by_key(String::len)
 }
 
-fn of_series(view: &NodeView, session: &str) -> Result<Option<Layout>, Problem> {
+/// The present layout of a session's series. A session of no series needs none.
+pub(crate) fn of_series(view: &NodeView, session: &str) -> Result<Option<Layout>, Problem> {
     // A restored node's ledger may be as old as its orders.
     if !view.engine.active && Series::of(session).date.is_some() {
         return Err(Refusal::CatchingUp.into());

@@ -1,5 +1,9 @@
 //! What a bank's client and its engine say to each other about the bank's books.
 
+mod verdict;
+
+pub use verdict::{Asked, Awaited, BookNight, BookVerdict, Compared, Exclusion, Lag, Uncertainty};
+
 use crate::Receipt;
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Revision};
@@ -82,6 +86,61 @@ pub struct OwnBooks {
     pub counted: Option<CountedBook>,
     /// Whether this party has that result or a current ledger, and so knows which book counts.
     pub is_sure: bool,
+    /// How far the session has come.
+    pub night: BookNight,
+    /// The revision that the bank's decisions have for its book, whichever disk filed that.
+    pub decided: Option<Revision>,
+    /// Whether that decision is still on its way to the ledger.
+    pub is_unlogged: bool,
+    /// The revision of an input that the ledger has yet to accept, whichever disk dealt it.
+    pub in_flight: Option<Revision>,
+    /// Whether `recover` may bring back what tells the book that counts from others.
+    pub may_recover: bool,
+    /// Whether that book's receipt may still come, if it is missing.
+    pub may_regain_receipt: bool,
+}
+
+impl OwnBooks {
+    /// The book that counts, with its receipt. One that this disk has lost is in no list, as a client may still
+    /// wait for another book of that version.
+    pub fn receipted(&self) -> Option<OwnSubmission> {
+        let receipt = self.counted.as_ref()?.receipt.clone()?;
+        self.listed_as_counted().or_else(|| {
+            let crate::BookAcceptance { version, revision, label, .. } = receipt.statement;
+            let state = Submission::Accepted { receipt };
+            Some(OwnSubmission { version, revision, label, later: None, state })
+        })
+    }
+
+    /// The same, also if it has no receipt.
+    pub fn counting(&self) -> Option<OwnSubmission> {
+        self.receipted().or_else(|| self.listed_as_counted())
+    }
+
+    fn listed_as_counted(&self) -> Option<OwnSubmission> {
+        let version = self.counted.as_ref()?.version?;
+        self.submissions.iter().find(|own| own.version == version).cloned()
+    }
+
+    /// This disk's submissions with one revision, oldest first.
+    pub fn of_revision(
+        &self,
+        revision: Revision,
+    ) -> impl DoubleEndedIterator<Item = &OwnSubmission> {
+        self.submissions.iter().filter(move |own| own.revision == revision)
+    }
+
+    /// The book that counts, if it may have this revision.
+    fn counted_as(&self, revision: Revision) -> Option<&CountedBook> {
+        let fits = |own| [revision, Revision::IMPORTED].contains(&own);
+        self.counted.as_ref().filter(|counted| counted.revision.is_none_or(fits))
+    }
+
+    /// Whether a book of this revision may count, or is being dealt. Another is then a repeat, or is refused.
+    pub fn stands(&self, revision: Revision) -> bool {
+        self.counted_as(revision).is_some()
+            || self.of_revision(revision).any(|own| own.state == Submission::Dealing)
+    }
 }
 
 /// The book that counts.
@@ -95,6 +154,8 @@ pub struct CountedBook {
     pub version: Option<u32>,
     /// Its revision, unless only the certificate is left of it.
     pub revision: Option<Revision>,
+    /// The digest of its label, likewise.
+    pub label: Option<Digest>,
     /// Whether this disk has what tells its figures from others.
     pub is_comparable: bool,
     /// Its receipt, once that is here.

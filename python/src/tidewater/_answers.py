@@ -42,6 +42,7 @@ FIELDS = {
     f"POST {_SESSION}/check": {"totals"},
     f"POST {_SESSION}/submissions": {"book"},
     f"GET {_SESSION}/submissions/[^/]+": {"version"},
+    f"GET {_SESSION}/submissions/[^/]+/verdict": {"verdict", "next"},
     f"GET {_SESSION}/book": {"note"},
     f"GET {_SESSION}/proof": {"posting"},
     f"GET {_RESULT}": {"tables"},

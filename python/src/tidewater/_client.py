@@ -26,9 +26,10 @@ from ._errors import (
     UnavailableError,
 )
 from ._files import BookReading, Data, File, layout_text, load, load_book
-from ._http import RETRY_S, Line, persist, safe_address, trusting
+from ._http import RETRY_S, Line, error_of, persist, safe_address, trusting
 from ._jobs import Job, describe_job
 from ._night import DailyJob
+from ._released import verdict_of_release_6
 from ._saving import Part, StrPath, replace_result, replace_terms, save
 from ._sending import Sending
 from ._spelling import spell
@@ -371,8 +372,8 @@ class Client(Control):
         its columns. `rejects` is a file for the rows that `unknown="set-aside"` leaves out.
         """
         files = load_book((book, *more), reading, rejects)
-        saved, answer = self._file(session, files, revision, Sending(key), timeout, rejects)
-        return self._conclude(session, revision, saved, answer)
+        saved, verdict = self._file(session, files, revision, Sending(key), timeout, rejects)
+        return self._conclude(session, revision, saved, verdict)
 
     def night(
         self,
@@ -404,9 +405,8 @@ class Client(Control):
         timeout: float | None,
         rejects: StrPath | None,
     ) -> tuple[Json, Json]:
-        """Sends a book until the node keeps it. Gives that answer, and what became of the book."""
-        path = f"{_session(session)}/submissions"
-        numbered = f"{path}?{urlencode({'revision': revision})}"
+        """Sends a book until the node keeps it. Gives that answer, and the book's verdict."""
+        numbered = f"{_session(session)}/submissions?{urlencode({'revision': revision})}"
 
         early: NotYetError | None = None
         due, pause = 0.0, 0.1
@@ -442,43 +442,40 @@ class Client(Control):
                     raise
                 saved = persist(send, left())
             sending.note_taken()
-            if answer := self._follow(path, saved, left()):
-                return saved, answer
+            verdict = self._follow(session, saved, "receipt", left())
+            if verdict["verdict"] != "unknown":
+                return saved, verdict
             if not left():
                 raise TimeoutError(f"still waiting for the receipt after {timeout} s")
             passing = UnavailableError
             time.sleep(RETRY_S)
 
-    def _conclude(self, session: str, revision: int, saved: Json, answer: Json) -> Submission:
-        state, subject = answer["state"], f"revision {revision} for {session!r}"
-        if answer["withdrawn"]:
-            cause = "the night no longer has the terms that it was read with"
-            raise NotYetError(f"{subject} was withdrawn, as {cause}; submit it again")
-        if state == "interrupted":
-            raise NotYetError(f"{subject} was interrupted by a change of roster; submit it again")
-        if state != "accepted":
-            raise RefusedError(state, f"{subject} {_fate(answer)}")
-        totals = read_totals(saved["book"])
-        receipt = answer["receipt"] or self._line.ask("GET", f"{_result(session)}/certificate")
-        return Submission(saved["version"], totals, receipt, answer["later"], revision)
+    def _conclude(self, session: str, revision: int, saved: Json, verdict: Json) -> Submission:
+        """The submission of a verdict, unless that has a refusal."""
+        if problem := verdict["refusal"]:
+            if verdict["reason"] in ("late", "abandoned"):
+                raise RefusedError(verdict["reason"], problem["message"])
+            raise error_of(problem)
+        own, totals = verdict["submission"], read_totals(saved["book"])
+        receipt = own["receipt"] or self._line.ask("GET", f"{_result(session)}/certificate")
+        return Submission(saved["version"], totals, receipt, own["later"], revision)
 
-    def _follow(self, path: str, saved: Json, timeout: float | None) -> Json | None:
-        """What became of a submission, or nothing if only the answer to a repeat can tell."""
-
-        def is_settled(answer: Json) -> bool:
-            return bool(answer["id"] != saved["id"] or answer["state"] != "dealing")
-
+    def _follow(self, session: str, saved: Json, until: str, timeout: float | None) -> Json:
+        """A book's verdict, once there is more to do than wait for its receipt or its result."""
+        path = f"{_session(session)}/submissions/{saved['version']}"
+        asked = f"{path}/verdict?{_query(id=saved['id'], until=until)}&"
         try:
-            answer = self._line.poll(f"{path}/{saved['version']}?", is_settled, timeout)
+            try:
+                return dict(self._line.poll(asked, lambda said: said["next"] != "wait", timeout))
+            except RefusedError as refusal:
+                if refusal.code != "not-found":
+                    raise
+            return verdict_of_release_6(self._line, _session(session), saved, until, timeout)
         except RefusedError as refusal:
+            # Release 6 refuses so for a night that is called off.
             if refusal.code == "closed":
                 raise
-            if refusal.code != "not-found":
-                raise TidewaterError(f"the book is saved, and may count: {refusal}") from refusal
-            return None
-        is_replaced = answer["state"] == "replaced" and not answer["withdrawn"]
-        is_followed = answer["state"] in ("replaced", "interrupted") and answer["later"] is not None
-        return None if answer["id"] != saved["id"] or is_replaced or is_followed else dict(answer)
+            raise TidewaterError(f"the book is saved, and may count: {refusal}") from refusal
 
     def receipt(self, session: str, *, proof: StrPath | None = None) -> Json:
         """The receipt of the book that counts. `proof` is a file for what ties it to that book.
@@ -722,12 +719,6 @@ def _query(**given: object) -> str:
 
 def _consent(allow_unaggregated: bool) -> str:
     return f"allow_unaggregated={json.dumps(allow_unaggregated)}"
-
-
-def _fate(submission: Json) -> str:
-    if submission["state"] == "late":
-        return "missed the cut-off, or its night lapsed or was cancelled first"
-    return f"was {submission['state']}"
 
 
 def _unix_s(cutoff: datetime) -> int:

@@ -312,6 +312,12 @@ def _refusal(status: int, content: bytes) -> TidewaterError:
         return InvalidError("a proxy answered 413; raise its limit on bodies to 256 MiB")
     if not isinstance(code, str) or not isinstance(message, str):
         return TidewaterError(f"the answer, HTTP {status}, is not a Tidewater node's")
+    return error_of(problem)
+
+
+def error_of(problem: dict[str, Any]) -> TidewaterError:
+    """The exception for one of the node's refusals."""
+    code, message = problem["code"], problem["message"]
     if code in ("invalid", "too-large"):
         return InvalidError(message)
     if code == "not-yet" or problem.get("may_count") == "passing":

@@ -107,51 +107,45 @@ class DailyJob:
         return persist(lambda _: [step()], self.left())[0]
 
     def count(self, name: str, sending: Sending) -> tuple[Submission, object]:
-        """Files the book, and waits until the result counts it. Gives any receipt too."""
-        submission, filed = self.file(name, sending)
+        """Files the book, and waits until the result counts it. Gives any receipt too.
 
-        def settle(_: float) -> tuple[Submission, object] | None:
-            # Whether it is another book that counts, or none, only the answer to a repeat tells.
-            try:
-                self.node._delivered(name, self.left())
-                counted = self.get(f"/v1/sessions/{quote(name, safe='')}/book")["counted"]
-            except RefusedError as refusal:
-                if refusal.code == "abandoned":
-                    raise
-                self.file(name, sending)
+        The book is sent again whenever its verdict says so.
+        """
+        node = self.node
+
+        def attempt(_: float) -> tuple[Submission, object] | None:
+            saved, verdict = node._file(
+                name, self.files, self.revision, sending, self.left(), self.rejects
+            )
+            if verdict["next"] != "resend":
+                filed = node._conclude(name, self.revision, saved, verdict)
+                self.save_receipt(filed, verdict["submission"]["receipt"])
+                verdict = node._follow(name, saved, "result", self.left())
+            if verdict["next"] == "resend":
                 time.sleep(RETRY_S)
                 return None
-            if counted and counted["id"] == filed["id"]:
-                return replace(submission, later=None), counted["receipt"]
-            repeated, own = self.file(name, sending)
-            return replace(repeated, later=None), own["receipt"]
+            counted = node._conclude(name, self.revision, saved, verdict)
+            try:
+                node.wait(name, timeout=self.left())
+            except RefusedError as refusal:
+                if refusal.code != "not-found":
+                    raise TidewaterError(f"the book for {name} counted: {refusal}") from refusal
+                # The node has been restored since, and does not know the session yet.
+                time.sleep(RETRY_S)
+                return None
+            return replace(counted, later=None), verdict["submission"]["receipt"]
 
-        return persist(settle, self.left())
+        return persist(attempt, self.left())
 
-    def file(self, name: str, sending: Sending) -> tuple[Submission, dict[str, Any]]:
-        """Files the book until it has its receipt: again after a change of terms or of roster."""
-        node, last = self.node, None
-        while True:
-            saved, own = self.insist(
-                lambda: node._file(
-                    name, self.files, self.revision, sending, self.left(), self.rejects
-                )
-            )
-            has_lapsed = own["withdrawn"] or own["state"] == "interrupted"
-            # The same submission again means that the node has taken no new one.
-            if not has_lapsed or last == _identity(own):
-                break
-            last = _identity(own)
-        submission = node._conclude(name, self.revision, saved, own)
+    def save_receipt(self, filed: Submission, receipt: object) -> None:
         path = self.out / "receipt.json"
-        if own["receipt"] is None:
+        if receipt is None:
             # The certificate stands for it.
             with suppress(FileNotFoundError, ValueError, LookupError, TypeError):
                 if json.loads(path.read_bytes())["statement"]["revision"] < self.revision:
                     path.unlink()
-        elif submission.later is None:
-            save(path, _pretty(submission.receipt), private=False)
-        return submission, own
+        elif filed.later is None:
+            save(path, _pretty(receipt), private=False)
 
     def phase(self, name: str) -> str | None:
         running = self.get(f"/v1/sessions/{quote(name, safe='')}").get("running")
@@ -203,10 +197,6 @@ def _with_warnings(saved: bytes, fresh: bytes, news: list[Any]) -> bytes:
         if not any(row.startswith(start) for row in rows):
             rows[1:1] = [row for row in fresh.splitlines(keepends=True) if row.startswith(start)]
     return b"".join(rows)
-
-
-def _identity(submission: dict[str, Any]) -> tuple[str | None, int]:
-    return submission["id"], submission["version"]
 
 
 def _pretty(value: object) -> bytes:

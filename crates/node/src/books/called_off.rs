@@ -37,7 +37,10 @@ pub(crate) async fn check_not_called_off(hub: &Arc<Hub>, name: &str) -> Result<(
     if hub.decide(Command::WithdrawBook(name.to_owned()), Duration::from_secs(5)).await.is_err() {
         return Ok(());
     }
-    authorization::note("the book is withdrawn, as its night did not open");
+    // The audit log has the first if the request is refused for this, and otherwise the second.
+    let effect = "the book is withdrawn, as its night did not open";
+    authorization::note(effect);
+    authorization::describe(effect);
     let message = format!(
         "{name:?} has not opened by its cut-off, and cannot while these banks have cancelled it: {}. \
          The book is withdrawn",

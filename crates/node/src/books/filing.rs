@@ -1,21 +1,21 @@
-//! Hands a book to the engine.
+//! Hands a book and its record to the engine.
 
-use super::OwnBooks;
+use super::{OwnBooks, Reading};
 use crate::{
     api::{Code, Problem, Submission},
     hub::{Hub, blocking},
-    results::{self, Enclosures},
+    results,
 };
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tidewater_base::{Disk, DiskError};
 use tidewater_protocol::{Command, Engine, Offer, Reply, Sender};
 
-/// Files a book or finds the one that it repeats, and keeps what goes with it.
+/// Files a book or finds the one that it repeats, and saves its record.
 pub(crate) async fn submit(
     hub: &Arc<Hub>,
     session: &str,
     offer: Offer,
-    enclosures: Enclosures,
+    reading: Reading,
 ) -> Result<Submission, Problem> {
     let (view, revision) = (hub.view(), offer.revision);
     let service = view.service()?;
@@ -24,23 +24,32 @@ pub(crate) async fn submit(
         false => (offer, None),
     };
     let (own, name) = (hub.clone(), session.to_owned());
-    let reply = match same.clone().filter(|it| view.has_left() && it.revision == revision) {
+    let copy = results::BookCopy::of(hub, session, &offer);
+    let reply = match same.clone().filter(|same| view.has_left() && same.revision == revision) {
         // A leaver's engine takes no command, and a repeat changes nothing.
         Some(repeated) => {
-            let reply = Reply::Submitted(repeated.version);
-            blocking(move || enclosures.save(&own, &name, &repeated)).await.map(|()| reply)
+            let save = move || {
+                copy.map(|copy| copy.save(&own, &name, repeated.version)).transpose()?;
+                own.transact(|disk| {
+                    results::note_book(disk, &name, reading.into_record(&repeated))
+                })?;
+                Ok(Reply::Submitted(repeated.version))
+            };
+            blocking(save).await
         }
         None => {
             let command = Command::Submit { session: name.clone(), offer };
-            let enclose = move |reply: &Reply, engine: &Engine, disk: &mut dyn Disk| {
+            let save = move |reply: &Reply, engine: &Engine, disk: &mut dyn Disk| {
+                let Reply::Submitted(version) = *reply else { return };
                 let mut saved = engine.books(disk, &name).submissions.into_iter();
-                let book =
-                    saved.find(|it| matches!(reply, Reply::Submitted(own) if *own == it.version));
-                if let Some(Err(cause)) = book.map(|it| enclosures.save(&own, &name, &it.into())) {
+                if let Some(book) = saved.find(|book| book.version == version) {
+                    results::note_book(disk, &name, reading.into_record(&book.into()));
+                }
+                if let Some(Err(cause)) = copy.map(|copy| copy.save(&own, &name, version)) {
                     disk.fail(DiskError(cause.message));
                 }
             };
-            service.command_with(command, Box::new(enclose)).await
+            service.command_with(command, Box::new(save)).await
         }
     };
     // A bank that has left refuses a book for that, and not as late.
@@ -63,6 +72,8 @@ pub(crate) async fn submit(
         }
         Err(problem) => return Err(problem),
     };
+    // After a lost disk, the book may come again once its result is here.
+    hub.recent.has_new_positions.fetch_or(hub.view().result(session).is_some(), Relaxed);
     tracing::info!(session, %revision, version, "book submitted");
     OwnBooks::of(hub, session).await?.take(version).ok_or_else(Problem::interrupted)
 }
@@ -78,7 +89,8 @@ async fn compare_with_counted(
         && let Some(counting) = OwnBooks::of(hub, session).await?.counting()
     {
         let (hub, session) = (hub.clone(), session.to_owned());
-        if blocking(move || results::came_with(&hub, &session, &counting, key)).await? {
+        if blocking(move || results::book_records(&hub, &session)).await?.came_with(&counting, key)
+        {
             offer.sender = Sender::Reader;
         }
     }

@@ -4,8 +4,8 @@ use crate::{
     api::{Code, OwnBook, Problem, Submission, SubmissionState},
     hub::{Hub, NodeView},
 };
-use std::sync::Arc;
-use tidewater_protocol::{self as protocol, CountedBook, OwnSubmission};
+use tidewater_base::Revision;
+use tidewater_protocol as protocol;
 
 /// The refusal for the books of a night without a result.
 pub(crate) fn abandoned(name: &str) -> Problem {
@@ -13,7 +13,7 @@ pub(crate) fn abandoned(name: &str) -> Problem {
 }
 
 /// Why the node cannot say which book counts in a session.
-fn doubt(view: &NodeView, name: &str) -> Problem {
+pub(super) fn doubt(view: &NodeView, name: &str) -> Problem {
     let has_ended = view.ending(name).is_some() || view.interruption(name).is_some();
     let may_come = view.session(name).is_some() || (!view.engine.caught_up && !has_ended);
     if may_come { view.behind() } else { view.missing(name) }
@@ -21,32 +21,26 @@ fn doubt(view: &NodeView, name: &str) -> Problem {
 
 /// The engine's [answer](protocol::OwnBooks) on one session, in the API's types.
 pub(crate) struct OwnBooks {
+    pub(super) name: String,
+    pub(super) engine: protocol::OwnBooks,
     submissions: Vec<Submission>,
-    counted: Option<CountedBook>,
     is_sure: bool,
-    may_regain_receipt: bool,
     has_records: bool,
 }
 
 impl OwnBooks {
-    pub async fn of(hub: &Arc<Hub>, name: &str) -> Result<Self, Problem> {
+    pub async fn of(hub: &Hub, name: &str) -> Result<Self, Problem> {
         hub.view().named_result(name)?;
         let (service, session) = (hub.view().service()?.clone(), name.to_owned());
         let asked = service.query(move |engine, disk| {
-            (
-                engine.books(disk, &session),
-                engine.may_regain_receipt(&session),
-                engine.records().is_current(),
-            )
+            (engine.books(disk, &session), engine.records().is_current())
         });
-        let (protocol::OwnBooks { submissions, counted, is_sure }, may_regain_receipt, has_records) =
-            asked.await?;
-        let is_sure = is_sure && is_known(&hub.view(), name);
+        let (engine, has_records) = asked.await?;
         let mut books = Self {
-            submissions: submissions.into_iter().map(Into::into).collect(),
-            counted,
-            is_sure,
-            may_regain_receipt,
+            name: name.to_owned(),
+            submissions: engine.submissions.iter().cloned().map(Into::into).collect(),
+            is_sure: engine.is_sure && is_known(&hub.view(), name),
+            engine,
             has_records,
         };
         // A repeat lists the book that a disk has lost again, but a leaver's engine takes none.
@@ -58,6 +52,11 @@ impl OwnBooks {
             books.submissions.insert(at, counted);
         }
         Ok(books)
+    }
+
+    /// The last submission with this revision.
+    pub fn of_revision(&self, revision: Revision) -> Option<&Submission> {
+        self.submissions.iter().rfind(|own| own.revision == revision)
     }
 
     pub fn take(&self, version: u32) -> Option<Submission> {
@@ -80,21 +79,13 @@ impl OwnBooks {
         }
     }
 
-    /// The book that counts, with its receipt. One that this disk has lost is in no list, as a client
-    /// may still wait for another book of that version.
     fn receipted(&self) -> Option<Submission> {
-        let CountedBook { version, receipt, .. } = self.counted.clone()?;
-        let receipt = receipt?;
-        version.and_then(|version| self.take(version)).or_else(|| {
-            let protocol::BookAcceptance { version, revision, label, .. } = receipt.statement;
-            let state = protocol::Submission::Accepted { receipt };
-            Some(OwnSubmission { version, revision, label, later: None, state }.into())
-        })
+        self.engine.receipted().map(Into::into)
     }
 
-    /// The same, also if only the certificate names it.
+    /// The book that counts, also if only the certificate names it.
     pub fn counting(&self) -> Option<Submission> {
-        self.receipted().or_else(|| self.take(self.counted.as_ref()?.version?))
+        self.engine.counting().map(Into::into)
     }
 
     /// As [`Self::describe`]. But a bank that has left may never get the result, and then gives the last receipt that it has.
@@ -136,12 +127,12 @@ impl OwnBooks {
                 && !matches!(last.state, SubmissionState::Replaced | SubmissionState::Accepted)
         };
         let later = self.submissions.last().filter(is_later).cloned();
-        let mut note = match (&counted, self.counted.as_ref().map(|it| it.revision)) {
+        let mut note = match (&counted, self.engine.counted.as_ref().map(|it| it.revision)) {
             (Some(own), _) => format!("{} of the book for {name} counts", own.title()),
             (None, Some(Some(revision))) => format!(
                 "Revision {revision} of the book for {name} counts, and this node has no receipt for it"
             ),
-            (None, Some(None)) if self.may_regain_receipt => {
+            (None, Some(None)) if self.engine.may_regain_receipt => {
                 format!("A book of this bank's counts in {name}, and its receipt is still to come")
             }
             (None, Some(None)) => format!(
@@ -157,11 +148,11 @@ impl OwnBooks {
             Some((title, SubmissionState::Late)) => note += &format!("; {title} came too late"),
             Some(_) | None => {}
         }
-        let counts = self.counted.is_some();
-        let awaits_receipt = counts && counted.is_none() && self.may_regain_receipt;
+        let counts = self.engine.counted.is_some();
+        let awaits_receipt = counts && counted.is_none() && self.engine.may_regain_receipt;
         Ok(OwnBook {
             counts,
-            revision: self.counted.as_ref().and_then(|it| it.revision),
+            revision: self.engine.counted.as_ref().and_then(|it| it.revision),
             counted,
             later,
             interrupted: None,

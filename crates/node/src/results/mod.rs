@@ -3,7 +3,6 @@
 mod brief;
 mod counted;
 mod cutoffs;
-mod enclosures;
 mod expiry;
 mod explanation;
 mod member;
@@ -20,14 +19,13 @@ pub(crate) use self::{
     brief::{brief, night_before},
     counted::Counted,
     cutoffs::cutoff,
-    enclosures::Enclosures,
     expiry::discard_old,
     member::recover_note,
     noted::{
-        came_with, edition, forget_replaced, has_noted_revision, mark_lost_notes, note_edition,
-        note_refused, noted_layouts, notes_to_seal, replaced_notes,
+        book_records, forget_replaced, known_edition, mark_lost_notes, note_book, note_edition,
+        note_refused, notes_to_seal, replaced_notes,
     },
-    own::mark_lost_positions,
+    own::{BookCopy, mark_lost_positions},
     read::{certificate, load},
     showing::choose,
     warnings::{publication, warnings},

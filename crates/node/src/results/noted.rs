@@ -1,11 +1,14 @@
-//! What no result records of a night: rows that were never filed, a book that came too late, and the
+//! What no result records of a night: how each book was read, a book that came too late, and the
 //! publication behind its tables. The node notes those as they happen, for its [warnings](super::warnings).
 //!
 //! Each note is a record of its own, which never changes. So a node that has lost its disk, or has an
 //! old one, replaces none by noting something else before it has recovered.
 
+mod released;
+
 use crate::{
-    api::{Edition, Problem, Submission},
+    api::{Edition, Problem},
+    books::{BookRecord, BookRecords, ReadWith, SetAside},
     hub::{Hub, unix_ms},
 };
 use serde::{Deserialize, Serialize};
@@ -13,19 +16,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Disk, Revision, Table, codec};
 use tidewater_protocol::name_digest;
 use tidewater_report::{Changes, Sighting};
-use tidewater_tables::Totals;
 
 /// By the digest of the session's name, and by serial. So none replaces one that cannot be read just now.
 const NOTES: Table<(Digest, u64), Sealed> = Table::secret("night-note", 1);
+/// The same for the records of books, which the engine commits with the book. Their serials are apart from the others'.
+const BOOK_NOTES: Table<(Digest, u64), Sealed> = Table::secret("archive/book-record", 1);
+const FIRST_BOOK_SERIAL: u64 = 1 << 63;
 /// What goes with a [`Note::Unconfirmed`], by that note's key. In a record it follows the note, where 0.5.0 does not look.
 const CHANGES: Table<(Digest, u64), Changes> = Table::public("noted-changes", 1);
 /// The notes of refused books that later ones have replaced, until their records are discarded.
 const REPLACED_NOTES: Table<(Digest, u64), ()> = Table::public("replaced-notes", 1);
 /// Those that the disk has failed to give, until the bank's records give that night's back.
 const DAMAGED_NOTES: Table<(Digest, u64), ()> = Table::public("damaged-notes", 1);
-
-/// The digest of a book's terms, and its revision.
-type BookName = (Digest, Revision);
 
 /// The most notes of refused books on one night. Any `file` token can send those, and each note is a record.
 const MAX_REFUSED: usize = 3;
@@ -34,6 +36,7 @@ const MAX_REFUSED: usize = 3;
 pub(super) struct Noted {
     /// Whether the disk has lost some of them.
     pub is_damaged: bool,
+    pub books: BookRecords,
     /// By their serials, which are about the times at which they were made.
     notes: BTreeMap<u64, Note>,
     /// The serials of those that are replaced, and may still have records.
@@ -43,30 +46,20 @@ pub(super) struct Noted {
 /// Peers keep these for years, so variants are only ever added at the end.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum Note {
-    /// A book was filed. Each has a note, so that peers cannot tell which had rows set aside.
-    Filed {
-        /// Its [id](Submission::id).
-        book: Option<String>,
-        revision: Revision,
-        /// For each of its tables.
-        set_aside: Vec<SetAside>,
-    },
+    /// Release 6's part of a book's record: its id, its revision and its rows that were set aside.
+    Filed { book: Option<String>, revision: Revision, set_aside: Vec<SetAside> },
     /// This revision came when the session was closed.
     Refused(Revision),
     /// The terms with this digest are built from this publication.
     Edition(Digest, Edition),
-    /// The [digest](keyed) of a book's id and of the key that it came with.
+    /// Release 6's part of a book's record: the digest of its id and its key.
     Keyed(Digest),
     /// The night before is discarded or soon will be, and this one's report leaves these breaches unconfirmed.
     Unconfirmed(Vec<Sighting>),
-    /// The text of the order's layout that read this book.
-    Layout(BookName, String),
-}
-
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct SetAside {
-    pub rows: u64,
-    pub gross: String,
+    /// Release 6's part of a book's record: its terms, its revision and the text of the order's layout.
+    Layout((Digest, Revision), String),
+    /// A book was filed.
+    Book(BookRecord),
 }
 
 /// A note on the disk, or in a record.
@@ -83,14 +76,18 @@ impl Sealed {
     fn padded(&self, changes: Option<Changes>) -> Vec<u8> {
         const PART_BYTES: usize = 128;
         const LAYOUT_BYTES: usize = 2 << 10;
-        let tables =
-            if let Note::Filed { set_aside, .. } = &self.note { set_aside.len() } else { 1 };
-        let mut encoded = codec::encode(&(self, changes));
-        let layout = match &self.note {
-            Note::Layout(_, text) => text.len().next_multiple_of(LAYOUT_BYTES),
-            _ => 0,
+        let layout = |text: &str| text.len().max(1).next_multiple_of(LAYOUT_BYTES);
+        let (parts, layout) = match &self.note {
+            Note::Book(BookRecord { set_aside, layout: read_with, .. }) => {
+                let text = if let ReadWith::Order(text) = read_with { text } else { "" };
+                (2 + set_aside.len(), layout(text))
+            }
+            Note::Filed { set_aside, .. } => (set_aside.len(), 0),
+            Note::Layout(_, text) => (1, layout(text)),
+            _ => (1, 0),
         };
-        let len = self.session.len() + (1 + tables) * PART_BYTES + layout;
+        let mut encoded = codec::encode(&(self, changes));
+        let len = self.session.len() + (1 + parts) * PART_BYTES + layout;
         encoded.resize(encoded.len().max(len), 0);
         encoded
     }
@@ -99,40 +96,21 @@ impl Sealed {
 impl Noted {
     pub fn read(disk: &mut dyn Disk, session: &str) -> Self {
         let (night, mut notes) = (name_digest(session), BTreeMap::new());
-        for serial in NOTES.keys_under(disk, &night) {
+        for serial in [NOTES, BOOK_NOTES].map(|table| table.keys_under(disk, &night)).concat() {
             notes.extend(read_note(disk, (night, serial)).map(|it| (serial, it.note)));
         }
         let is_damaged =
             DAMAGED_NOTES.keys_under(disk, &night).iter().any(|it| !notes.contains_key(it));
-        Self { is_damaged, notes, replaced: REPLACED_NOTES.keys_under(disk, &night) }
-    }
-
-    /// The rows that were last set aside of a book. The same figures from a file without those rows
-    /// take nothing back, since the bank still holds them.
-    pub fn set_aside(&self, id: &Option<String>) -> &[SetAside] {
-        let mut all = self.notes.values().filter_map(|note| match note {
-            Note::Filed { book, set_aside, .. } if book == id => Some(&set_aside[..]),
-            _ => None,
-        });
-        all.rfind(|tables| has_rows(tables)).unwrap_or_default()
-    }
-
-    /// Whether the book with this id has its note.
-    pub fn has_book(&self, id: &Option<String>) -> bool {
-        self.notes.values().any(|note| matches!(note, Note::Filed { book, .. } if book == id))
+        Self {
+            is_damaged,
+            books: released::book_records(notes.values()),
+            notes,
+            replaced: REPLACED_NOTES.keys_under(disk, &night),
+        }
     }
 
     pub fn has_serial(&self, serial: u64) -> bool {
         self.notes.contains_key(&serial) || self.replaced.contains(&serial)
-    }
-
-    /// The highest revision that was filed.
-    pub fn filed(&self) -> Option<Revision> {
-        let filed = |note: &Note| match note {
-            Note::Filed { revision, .. } => Some(*revision),
-            _ => None,
-        };
-        self.notes.values().filter_map(filed).max()
     }
 
     /// The highest revision that came when the session was closed.
@@ -145,6 +123,7 @@ impl Noted {
     pub fn edition(&self, terms: Digest) -> Option<Edition> {
         self.notes.values().rev().find_map(|note| match note {
             Note::Edition(digest, edition) if *digest == terms => Some(*edition),
+            Note::Book(record) if record.terms == terms => record.publication,
             _ => None,
         })
     }
@@ -165,44 +144,31 @@ impl Noted {
         all.max_by_key(|(_, changes)| changes.is_some())
     }
 
-    /// A serial above those of all its notes.
+    /// A serial above those of all its notes but the books'.
     fn next_serial(&self) -> u64 {
-        self.notes.keys().next_back().map_or(0, |last| last.saturating_add(1)).max(unix_ms())
-    }
-
-    /// The layouts that have read books, oldest first.
-    fn layouts(&self) -> impl DoubleEndedIterator<Item = (BookName, &str)> {
-        self.notes.values().filter_map(|note| match note {
-            Note::Layout(book, text) => Some((*book, &**text)),
-            _ => None,
-        })
-    }
-
-    fn has(&self, note: &Note) -> bool {
-        self.notes.values().any(|known| known == note)
+        let last = self.notes.range(..FIRST_BOOK_SERIAL).next_back();
+        last.map_or(0, |(last, _)| last + 1).max(unix_ms())
     }
 
     fn is_news(&self, note: &Note) -> bool {
         match note {
-            Note::Filed { book, set_aside, .. } if has_rows(set_aside) => {
-                self.set_aside(book) != set_aside
-            }
-            Note::Filed { book, .. } => !self.has(note) && self.set_aside(book).is_empty(),
             Note::Refused(revision) => Some(*revision) > self.refused(),
-            Note::Edition(..) | Note::Keyed(_) | Note::Unconfirmed(_) => !self.has(note),
-            Note::Layout(book, text) => {
-                self.layouts().rfind(|(known, _)| known.1 == book.1) != Some((*book, text))
-            }
+            _ => self.notes.values().all(|known| known != note),
         }
     }
 }
 
-fn has_rows(tables: &[SetAside]) -> bool {
-    tables.iter().any(|table| table.rows > 0)
+fn table_of(serial: u64) -> Table<(Digest, u64), Sealed> {
+    if serial < FIRST_BOOK_SERIAL { NOTES } else { BOOK_NOTES }
+}
+
+/// The keys of all notes.
+fn all_keys(disk: &mut dyn Disk) -> Vec<(Digest, u64)> {
+    [NOTES, BOOK_NOTES].map(|table| table.keys(disk)).concat()
 }
 
 fn read_note(disk: &mut dyn Disk, key: (Digest, u64)) -> Option<Sealed> {
-    let note = NOTES.salvage(disk, &key);
+    let note = table_of(key.1).salvage(disk, &key);
     if note.is_none() {
         DAMAGED_NOTES.put(disk, &key, &());
     }
@@ -210,11 +176,8 @@ fn read_note(disk: &mut dyn Disk, key: (Digest, u64)) -> Option<Sealed> {
 }
 
 fn save(disk: &mut dyn Disk, session: &str, serial: u64, note: Note) {
-    NOTES.put(
-        disk,
-        &(name_digest(session), serial),
-        &Sealed { session: session.into(), serial, note },
-    );
+    let sealed = Sealed { session: session.into(), serial, note };
+    table_of(serial).put(disk, &(name_digest(session), serial), &sealed);
 }
 
 /// Adds a note if it is news. One refused book too many takes the place of the last.
@@ -249,54 +212,21 @@ pub(crate) fn forget_replaced(hub: &Hub, session: &str, serials: &[u64]) -> Resu
     })
 }
 
-/// Notes a book, and those of its rows that were set aside.
-pub(super) fn note_filed(disk: &mut dyn Disk, session: &str, book: &Submission, totals: &[Totals]) {
-    let set_aside = totals.iter().map(|totals| match &totals.set_aside {
-        Some(it) if it.rows > 0 => SetAside { rows: it.rows, gross: it.gross.clone() },
-        _ => SetAside::default(),
-    });
-    let (book, revision) = (book.id.clone(), book.revision);
-    add(disk, session, Note::Filed { book, revision, set_aside: set_aside.collect() });
+/// Saves a book's record if it is news. It uses no table that the engine's disk lacks.
+pub(crate) fn note_book(disk: &mut dyn Disk, session: &str, record: BookRecord) {
+    let night = name_digest(session);
+    let serials = BTreeSet::from_iter(BOOK_NOTES.keys_under(disk, &night));
+    let saved = serials.iter().filter_map(|serial| BOOK_NOTES.salvage(disk, &(night, *serial)));
+    let saved = Vec::from_iter(saved.map(|sealed| sealed.note));
+    if released::book_records(saved.iter()).lack(&record) {
+        let next = serials.last().map_or(0, |last| last.saturating_add(1));
+        save(disk, session, next.max(FIRST_BOOK_SERIAL + unix_ms()), Note::Book(record));
+    }
 }
 
-/// Notes the layout that read a book, so that its job can run again whatever becomes of the order.
-pub(super) fn note_layout(disk: &mut dyn Disk, session: &str, book: BookName, text: String) {
-    add(disk, session, Note::Layout(book, text));
-}
-
-/// Reads those notes, oldest first.
-pub(crate) fn noted_layouts(hub: &Hub, session: &str) -> Result<Vec<(BookName, String)>, Problem> {
-    let noted = hub.transact(|disk| Noted::read(disk, session))?;
-    Ok(noted.layouts().map(|(book, text)| (book, text.to_owned())).collect())
-}
-
-/// Whether a book of this revision or a higher one has its note.
-pub(crate) fn has_noted_revision(
-    hub: &Hub,
-    session: &str,
-    revision: Revision,
-) -> Result<bool, Problem> {
-    Ok(hub.transact(|disk| Noted::read(disk, session))?.filed() >= Some(revision))
-}
-
-fn keyed(book: &Submission, key: [u8; 16]) -> Note {
-    Note::Keyed(Digest::of("tidewater 1 noted key", &(&book.id, key)))
-}
-
-/// Notes a book's key. Its label shows the same, but only until the bank's own key is erased.
-pub(super) fn note_key(disk: &mut dyn Disk, session: &str, book: &Submission, key: [u8; 16]) {
-    add(disk, session, keyed(book, key));
-}
-
-/// Whether a book came with this key, by that note.
-pub(crate) fn came_with(
-    hub: &Hub,
-    session: &str,
-    book: &Submission,
-    key: [u8; 16],
-) -> Result<bool, Problem> {
-    let noted = hub.transact(|disk| Noted::read(disk, session))?;
-    Ok(noted.has(&keyed(book, key)))
+/// The records of a session's books.
+pub(crate) fn book_records(hub: &Hub, session: &str) -> Result<BookRecords, Problem> {
+    hub.transact(|disk| Noted::read(disk, session).books)
 }
 
 /// Notes what a report leaves unconfirmed, and its changes if it has any. Says whether that was news.
@@ -333,15 +263,28 @@ pub(crate) fn note_edition(
 }
 
 /// Reads that note. A bank whose order has not approved the night takes it from the ledger, which forgets it.
-pub(crate) fn edition(hub: &Hub, session: &str, terms: Digest) -> Result<Option<Edition>, Problem> {
-    let noted = hub.transact(|disk| Noted::read(disk, session))?;
-    let noted = noted.edition(terms);
-    let view = hub.view();
-    let mut fixed = view.engine.series.all.values().filter_map(|series| series.night(session));
-    match fixed.find(|night| noted.is_none() && night.proposal == Some(terms)) {
-        Some(night) => note_edition(hub, session, terms, night.into()).map(|()| Some(night.into())),
+pub(super) fn edition(hub: &Hub, session: &str, terms: Digest) -> Result<Option<Edition>, Problem> {
+    let noted = hub.transact(|disk| Noted::read(disk, session))?.edition(terms);
+    match fixed_edition(hub, session, terms).filter(|_| noted.is_none()) {
+        Some(edition) => note_edition(hub, session, terms, edition).map(|()| Some(edition)),
         None => Ok(noted),
     }
+}
+
+/// The same for a book, whose own record then has it.
+pub(crate) fn known_edition(
+    hub: &Hub,
+    session: &str,
+    terms: Digest,
+) -> Result<Option<Edition>, Problem> {
+    let noted = hub.transact(|disk| Noted::read(disk, session))?.edition(terms);
+    Ok(noted.or_else(|| fixed_edition(hub, session, terms)))
+}
+
+fn fixed_edition(hub: &Hub, session: &str, terms: Digest) -> Option<Edition> {
+    let view = hub.view();
+    let mut fixed = view.engine.series.all.values().filter_map(|series| series.night(session));
+    fixed.find(|night| night.proposal == Some(terms)).map(Into::into)
 }
 
 /// What the records of a session's notes hold, each with its serial.
@@ -377,7 +320,7 @@ pub(super) fn take_back(hub: &Hub, encoded: &[u8]) -> Result<Option<String>, Pro
 
 /// Marks the notes that a copy of the archive has left out, as they were damaged.
 pub(crate) fn mark_lost_notes(original: &mut dyn Disk, copy: &mut dyn Disk) {
-    let saved = |disk: &mut dyn Disk| BTreeSet::from_iter(NOTES.keys(disk));
+    let saved = |disk: &mut dyn Disk| BTreeSet::from_iter(all_keys(disk));
     for key in &saved(original) - &saved(copy) {
         DAMAGED_NOTES.put(copy, &key, &());
     }
@@ -386,6 +329,7 @@ pub(crate) fn mark_lost_notes(original: &mut dyn Disk, copy: &mut dyn Disk) {
 /// Erases all that is noted on the session with this digest.
 pub(super) fn forget(disk: &mut dyn Disk, night: &Digest) {
     NOTES.clear_under(disk, night);
+    BOOK_NOTES.clear_under(disk, night);
     CHANGES.clear_under(disk, night);
     REPLACED_NOTES.clear_under(disk, night);
     DAMAGED_NOTES.clear_under(disk, night);
@@ -396,7 +340,7 @@ pub(super) fn forget_ended(hub: &Hub) -> Result<(), Problem> {
     let view = hub.view();
     let delivered = BTreeSet::from_iter(view.results.iter().map(|it| name_digest(&it.name)));
     hub.transact(|disk| {
-        for key @ (night, _) in BTreeMap::from_iter(NOTES.keys(disk)) {
+        for key @ (night, _) in BTreeMap::from_iter(all_keys(disk)) {
             if !delivered.contains(&night)
                 && read_note(disk, key).is_some_and(|it| view.ending(&it.session).is_some())
             {
@@ -409,6 +353,7 @@ pub(super) fn forget_ended(hub: &Hub) -> Result<(), Problem> {
 #[cfg(test)]
 tidewater_golden::pin!(
     table(NOTES),
+    table(BOOK_NOTES),
     table(CHANGES),
     table(REPLACED_NOTES),
     table(DAMAGED_NOTES),
@@ -419,26 +364,59 @@ tidewater_golden::pin!(
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_notes_length_shows_nothing_of_the_rows_set_aside() {
-        let most = SetAside { rows: u64::MAX, gross: "9".repeat(80) };
-        let [none, most] = [SetAside::default(), most].map(|table| {
-            let book = Some(Digest::default().to_string());
-            let note = Note::Filed { book, revision: Revision::FIRST, set_aside: vec![table; 3] };
-            Sealed { session: "night".into(), serial: u64::MAX, note }.padded(None).len()
-        });
-        assert_eq!(none, most);
+    fn len(note: Note) -> usize {
+        Sealed { session: "night".into(), serial: u64::MAX, note }.padded(None).len()
+    }
+
+    fn layout(digits: usize) -> String {
+        format!("{}gross = 1..{}\n", "ignore = desk\n".repeat(30), "9".repeat(digits))
     }
 
     #[test]
-    fn a_notes_length_shows_nothing_of_a_layouts_range() {
-        let [small, large] = [2, 30].map(|digits| {
-            let text =
-                format!("{}gross = 1..{}\n", "ignore = desk\n".repeat(30), "9".repeat(digits));
-            let note = Note::Layout((Digest::default(), Revision::FIRST), text);
-            Sealed { session: "night".into(), serial: u64::MAX, note }.padded(None).len()
-        });
-        assert_eq!(small, large);
+    fn a_records_length_shows_nothing_of_its_book() {
+        let digest = Some(Digest::default());
+        let least = BookRecord { set_aside: vec![SetAside::default(); 3], ..BookRecord::default() };
+        let most = BookRecord {
+            book: digest.map(|digest| digest.to_string()),
+            revision: Revision::new(1 << 53).unwrap(),
+            terms: Digest::default(),
+            key: digest,
+            request: digest,
+            layout: ReadWith::Order(format!("{:2048}", layout(30))),
+            set_aside: vec![SetAside { rows: u64::MAX, gross: "9".repeat(80) }; 3],
+            publication: Some(Edition { revision: u64::MAX, age: u32::MAX, outdated: true }),
+        };
+        assert_eq!(len(Note::Book(least)), len(Note::Book(most)));
+    }
+
+    #[test]
+    fn nor_do_those_of_an_earlier_releases_notes() {
+        let filed = |table| Note::Filed {
+            book: None,
+            revision: Revision::FIRST,
+            set_aside: vec![table; 3],
+        };
+        let most = SetAside { rows: u64::MAX, gross: "9".repeat(80) };
+        assert_eq!(len(filed(SetAside::default())), len(filed(most)));
+        let laid_out = |digits| Note::Layout((Digest::default(), Revision::FIRST), layout(digits));
+        assert_eq!(len(laid_out(2)), len(laid_out(30)));
+    }
+
+    #[test]
+    fn a_repeat_adds_a_record_only_for_other_rows_that_were_set_aside() {
+        let disk = &mut tidewater_base::MemoryDisk::default();
+        let mut file = |book: &str, rows| {
+            let set_aside = vec![SetAside { rows, gross: "1.00".into() }];
+            note_book(
+                disk,
+                "night",
+                BookRecord { book: Some(book.into()), set_aside, ..BookRecord::default() },
+            );
+            Noted::read(disk, "night").books.0.len()
+        };
+        let counts = [("a", 0), ("a", 0), ("a", 2), ("a", 2), ("a", 0), ("b", 0), ("a", 0)];
+        assert_eq!(counts.map(|(book, rows)| file(book, rows)), [1, 1, 2, 2, 2, 3, 4]);
+        assert!(disk.keys("").iter().all(|key| tidewater_protocol::archive::holds(key)));
     }
 
     #[test]

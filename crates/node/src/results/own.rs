@@ -16,8 +16,9 @@ use crate::{
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Disk, Table};
 use tidewater_program::{Status, nets_plain_amounts};
-use tidewater_protocol::{archive::listing, name_digest};
+use tidewater_protocol::{Offer, archive::listing, name_digest};
 use tidewater_report::Positions;
+use tidewater_tables::is_clearing;
 
 /// By the result's index.
 pub(crate) const POSITIONS: Table<u64, Own> = Table::secret("positions", 1);
@@ -32,18 +33,33 @@ pub(crate) struct Own {
     pub was_damaged: bool,
 }
 
-/// Keeps a submitted book. A crash may have left the copy of another, which never got that version.
-pub(super) fn keep_book(
-    disk: &mut dyn Disk,
-    session: &str,
+/// The figures of a book, which its report will need.
+pub(crate) struct BookCopy {
     roster: Digest,
-    version: u32,
-    figures: &Vec<i128>,
-) {
-    let Digest(submission) = Digest::of("tidewater 1 kept book", &(roster, version));
-    let number = submission.first_chunk().expect("a digest is longer than a number");
-    let key = (name_digest(session), u64::from_le_bytes(*number));
-    BOOKS.put(disk, &key, figures);
+    figures: Vec<i128>,
+}
+
+impl BookCopy {
+    /// There is none unless the bank keeps positions, and the session has a report.
+    pub fn of(hub: &Hub, session: &str, offer: &Offer) -> Option<Self> {
+        let view = hub.view();
+        let plan = view.plans.get(session);
+        let is_reported = plan.is_some_and(|(_, plan)| is_clearing(plan.declarations()));
+        // A repeat after the result gives a report the positions that a lost disk took.
+        let is_reported = is_reported || view.result(session).is_some();
+        (is_reported && hub.config.keep_positions)
+            .then(|| Self { roster: offer.roster, figures: offer.figures.clone() })
+    }
+
+    /// Saves it before the engine saves the book. A crash may have left the copy of another, which never got that version.
+    pub fn save(self, hub: &Hub, session: &str, version: u32) -> Result<(), Problem> {
+        // A node needs the most memory from here until the stock is made.
+        drop(hub.recent.result.try_lock().map(|mut last| last.take()));
+        let Digest(submission) = Digest::of("tidewater 1 kept book", &(self.roster, version));
+        let number = submission.first_chunk().expect("a digest is longer than a number");
+        let key = (name_digest(session), u64::from_le_bytes(*number));
+        hub.transact(|disk| BOOKS.put(disk, &key, &self.figures))
+    }
 }
 
 /// Erases the books of sessions that have ended, once any positions are saved or the node `has_given_up`.

@@ -2,14 +2,14 @@
 
 use super::{
     brief::READINGS,
-    noted::{Noted, SetAside, edition},
+    noted::{Noted, edition},
     read::certificate,
 };
 use crate::{
     api::{
         Contribution, Edition, OwnBook, Problem, ResultSummary, Submission, Warning, WarningKind,
     },
-    books::OwnBooks,
+    books::{OwnBooks, SetAside},
     hub::Hub,
     loaded::{Brief, MISSED_ROWS},
 };
@@ -64,12 +64,12 @@ pub(crate) fn warnings(
         }
         let counted = own.counted.as_ref().map_or(Revision::IMPORTED, |own| own.revision);
         let is_unnoted =
-            own.counted.as_ref().is_some_and(|it| it.id.is_some() && !noted.has_book(&it.id));
+            own.counted.as_ref().is_some_and(|it| it.id.is_some() && !noted.books.has(&it.id));
         // Earlier releases did not note every book.
-        lacks_notes |= (is_unnoted || noted.filed() < Some(counted))
+        lacks_notes |= (is_unnoted || noted.books.highest_revision() < Some(counted))
             && view.release_of(summary.roster) >= Some(Release::FIRST_TO_STAGE);
         lacks_notes |= !recorded.iter().all(|serial| noted.has_serial(*serial));
-        let set_aside = own.counted.iter().flat_map(|own| noted.set_aside(&own.id));
+        let set_aside = own.counted.iter().flat_map(|own| noted.books.set_aside(&own.id));
         for SetAside { rows, gross } in set_aside.filter(|table| table.rows > 0) {
             let rows = if *rows == 1 { "1 row".into() } else { format!("{rows} rows") };
             let text = format!(
@@ -132,7 +132,7 @@ fn late_correction(
     // A draft's job that runs again after an upgrade has revision 1, and the book that counts has none.
     let newest = later.as_ref().map_or(standing, |own| own.revision).max(Revision::FIRST);
     // Only a note tells of a book that a lost disk was still dealing at the seal.
-    let filed = noted.filed().filter(|_| counted.is_some());
+    let filed = noted.books.highest_revision().filter(|_| counted.is_some());
     match noted.refused().max(filed).filter(|late| *late > newest) {
         Some(late) => Some(format!("Revision {late}")),
         None => later.map(|own| own.title()),

@@ -98,6 +98,7 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(books::filing::check))
         .routes(routes!(books::filing::submit, books::receipts::submissions))
         .routes(routes!(books::receipts::submission))
+        .routes(routes!(books::receipts::verdict))
         .routes(routes!(books::receipts::own_book))
         .routes(routes!(books::receipts::proof))
         .routes(routes!(books::receipts::saved))

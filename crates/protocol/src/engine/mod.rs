@@ -308,19 +308,20 @@ impl Engine {
     /// This bank's books for a session under any roster, and which of them counts.
     pub fn books(&self, disk: &mut dyn Disk, session: &str) -> OwnBooks {
         let EngineState { identity, ledger, active, .. } = &self.shared;
-        Filings::load(disk, session).report(identity, ledger, &self.tasks.results, *active, disk)
-    }
-
-    /// The revision of this bank's input to a session that the ledger has yet to accept, whichever disk dealt it.
-    pub fn pending_revision(&self, session: &str) -> Option<tidewater_base::Revision> {
-        let open = self.ledger().session_named(session).filter(|it| !it.is_sealed())?;
-        open.pending_of(self.shared.identity.me)?.revision()
-    }
-
-    /// Whether `recover` may bring back what tells a session's counted book from others.
-    pub fn may_recover(&self, session: &str, book: &crate::CountedBook) -> bool {
-        let records = &self.tasks.records;
-        !records.is_current() || records.has_opening(book.roster, session, book.input)
+        let Tasks { records, results, .. } = &self.tasks;
+        let books = Filings::load(disk, session).report(identity, ledger, results, *active, disk);
+        let (decisions, subject) = (self.decisions(), Subject::Book(session.to_owned()));
+        let open = ledger.session_named(session).filter(|open| !open.is_sealed());
+        OwnBooks {
+            decided: decisions.latest(&subject).map(|decision| decision.revision),
+            is_unlogged: decisions.pending(&subject).is_some(),
+            in_flight: open.and_then(|open| open.pending_of(identity.me)?.revision()),
+            may_recover: books.counted.as_ref().is_some_and(|book| {
+                !records.is_current() || records.has_opening(book.roster, session, book.input)
+            }),
+            may_regain_receipt: self.may_regain_receipt(session),
+            ..books
+        }
     }
 
     /// Whether the book that counts in a session has an offer's figures, under any revision.

@@ -79,7 +79,7 @@ mod tests {
         let salvaged = code.split("const ").filter_map(|item| {
             let (constant, value) = item.split_once(';')?.0.split_once(':')?;
             let table = value.split_once("Table::")?.1.split('"').nth(1)?;
-            code.contains(&format!("{constant}.salvage")).then_some(table)
+            (code.contains(&format!("{constant}.salvage")) && !super::holds(table)).then_some(table)
         });
         let mut salvaged = Vec::from_iter(salvaged);
         salvaged.sort_unstable();

@@ -7,9 +7,9 @@ use super::{
 use crate::{
     api::*,
     authorization,
-    books::{self, Evidence},
+    books::{self, Earlier, OwnBooks, Reading},
     hub::{Hub, blocking},
-    layouts, results,
+    results,
     server::{description::FileBytes, wire::Numbered},
 };
 use axum::{
@@ -19,8 +19,8 @@ use axum::{
 };
 use bytes::Bytes;
 use std::sync::Arc;
-use tidewater_base::Digest;
-use tidewater_protocol::{Offer, Refusal, Sender};
+use tidewater_base::{Digest, Revision};
+use tidewater_protocol::{Compared, Offer, Refusal, Sender};
 use utoipa::IntoParams;
 
 /// Check a book against a session that this bank approved. Nothing is saved or shared.
@@ -36,7 +36,7 @@ pub(crate) async fn check(
 ) -> Result<Json<BookCheck>, Problem> {
     let terms = reading_terms(&hub, &name).await?;
     let Read { book, .. } =
-        read(&hub, (&name, layouts::Earlier::default()), terms, options, &headers, body).await?;
+        read(&hub, (&name, Earlier::default(), None), terms, options, &headers, body).await?;
     Ok(Json(BookCheck::of(&book)))
 }
 
@@ -72,10 +72,12 @@ pub(crate) async fn submit(
     options.retain(|(option, _)| !matches!(&**option, "revision" | "proposal" | "roster"));
     let revision = numbered.revision()?;
     let key = headers.get("idempotency-key").and_then(|key| parse_key(key.to_str().ok()?));
-    let evidence = Evidence::of(&hub, &session, revision).await?;
+    let before = OwnBooks::of(&hub, &session).await?;
     let terms = match reading_terms(&hub, &session).await {
         Ok(terms) => terms,
-        Err(refusal) => return Err(evidence.weigh(&hub, refusal, false).await),
+        Err(refusal) => {
+            return Err(weigh(&hub, (&session, revision), before, refusal, Compared::Unread).await?);
+        }
     };
     let ReadingTerms { roster, proposal, .. } = terms;
     let named = [(meant.roster, roster), (meant.proposal, proposal)];
@@ -84,9 +86,10 @@ pub(crate) async fn submit(
     }
     let needs_roster = terms.plan.declarations().has_input_by_member();
     let is_resent = headers.get("tidewater-resent").is_some_and(|it| it == "true");
-    let earlier = evidence.earlier(is_resent);
-    let read = read(&hub, (&session, earlier), terms, options, &headers, body).await;
-    let Read { book, is_bare, layout } = read.map_err(|refusal| evidence.weigh_unread(refusal))?;
+    let earlier = before.earlier(revision, is_resent);
+    let read = read(&hub, (&session, earlier, key), terms, options, &headers, body).await;
+    let Read { book, is_bare, layout, request } =
+        read.map_err(|refusal| before.weigh_unread(&hub.view(), revision, refusal))?;
     // They go by position, and only their sender knows for which terms it put them in order.
     if is_bare && (meant.proposal.is_none() || needs_roster && meant.roster.is_none()) {
         let roster = if needs_roster { "&roster=FINGERPRINT" } else { "" };
@@ -106,8 +109,11 @@ pub(crate) async fn submit(
     let may_repeat = named.iter().all(|(named, _)| named.is_none());
     let outdated = Problem::from(Refusal::OtherTerms(session.clone()));
     authorization::describe(format_args!("revision {revision}"));
-    let enclosures = results::Enclosures::of(&hub, &session, &offer, found.totals.clone(), layout);
-    let filed = books::submit(&hub, &session, offer, enclosures).await.map_err(|problem| {
+    let (own, name) = (hub.clone(), session.clone());
+    let publication = blocking(move || results::known_edition(&own, &name, proposal)).await?;
+    let totals = found.totals.clone();
+    let reading = Reading { terms: proposal, key, request, layout, totals, publication };
+    let filed = books::submit(&hub, &session, offer, reading).await.map_err(|problem| {
         let code = if may_repeat && problem == outdated { Code::NotYet } else { problem.code };
         Problem { code, ..problem }
     });
@@ -117,17 +123,51 @@ pub(crate) async fn submit(
     let Submission { revision, version, id, .. } = match filed {
         Ok(filed) => filed,
         Err(refusal) => {
-            let refusal = evidence.weigh(&hub, refusal, true).await;
-            return Err(match sender {
-                Sender::Blind => evidence.weigh_blind(&hub, refusal, key).await?,
-                _ => refusal,
-            });
+            let compared = match sender {
+                _ if refusal.code == Code::NotFound => Compared::Unread,
+                Sender::Blind if !has_its_key(&hub, &session, revision, key).await? => {
+                    Compared::Withheld
+                }
+                _ => Compared::IfPossible,
+            };
+            return Err(weigh(&hub, (&session, revision), before, refusal, compared).await?);
         }
     };
-    let (own, name) = (hub.clone(), session.clone());
-    let publication = blocking(move || results::edition(&own, &name, proposal)).await?;
     // The book is filed whatever comes of this, and the node tries again.
     drop(crate::records::seal_notes(&hub, &session).await);
     let submitted = Submitted { revision, version, id, book: found, publication };
     Ok(Json(submitted))
+}
+
+/// Whether the session's last book of this revision came with this key.
+async fn has_its_key(
+    hub: &Arc<Hub>,
+    session: &str,
+    revision: Revision,
+    key: Option<[u8; 16]>,
+) -> Result<bool, Problem> {
+    let book = OwnBooks::of(hub, session).await?.of_revision(revision).cloned();
+    let Some((book, key)) = book.zip(key) else { return Ok(false) };
+    let (hub, session) = (hub.clone(), session.to_owned());
+    Ok(blocking(move || results::book_records(&hub, &session)).await?.came_with(&book, key))
+}
+
+/// Adds any doubt to a book's refusal. The book's layout was chosen `before`, and `recover` may have ended since. So
+/// the refusal is final only if the verdict says so both then and now.
+async fn weigh(
+    hub: &Hub,
+    (session, revision): (&str, Revision),
+    before: OwnBooks,
+    mut refusal: Problem,
+    compared: Compared,
+) -> Result<Problem, Problem> {
+    if matches!(refusal.code, Code::Taken | Code::Closed | Code::Conflict | Code::NotFound) {
+        let (now, view) = (OwnBooks::of(hub, session).await?, hub.view());
+        let doubt = |books: &OwnBooks| books.doubt_about(&view, revision, &refusal, compared);
+        if let Some((doubt, cause)) = doubt(&now).or_else(|| doubt(&before)) {
+            refusal.message = format!("this book may count, as {cause}. ({})", refusal.message);
+            refusal.may_count = Some(doubt);
+        }
+    }
+    Ok(refusal)
 }

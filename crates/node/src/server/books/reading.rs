@@ -3,9 +3,9 @@
 use super::options::{Pairs, upload, with_header};
 use crate::{
     api::*,
-    books,
+    books::{self, Earlier, ReadWith, Reading, choose_layout},
     hub::{Hub, parsing},
-    layouts, results,
+    results,
     server::bodies::measure,
 };
 use axum::http::{HeaderMap, header::CONTENT_TYPE};
@@ -20,14 +20,15 @@ use tidewater_tables::{self as tables, Layout, Occasion, Source, read_book_for};
 pub(super) struct Read {
     pub book: tables::Book,
     pub is_bare: bool,
-    /// The order's layout, if that has read a new book.
-    pub layout: Option<String>,
+    pub layout: ReadWith,
+    /// As in the book's record.
+    pub request: Option<Digest>,
 }
 
 /// Parses and checks a book, on a thread of its own.
 pub(super) async fn read(
     hub: &Arc<Hub>,
-    (name, earlier): (&str, layouts::Earlier),
+    (name, earlier, key): (&str, Earlier, Option<[u8; 16]>),
     ReadingTerms { plan, banks, proposal, .. }: ReadingTerms,
     options: Pairs,
     headers: &HeaderMap,
@@ -43,6 +44,7 @@ pub(super) async fn read(
     parsing(move || {
         let stated = upload(options.clone(), Bytes::new())?.reading;
         let layout = stated.layout.map(|text| Layout::parse("the layout", &text)).transpose()?;
+        let request = key.map(|key| Reading::request(key, &body));
         let given = match is_json {
             true => parse_json(&plan, &options, body)?,
             false => Given::Files(vec![upload(options, body)?]),
@@ -54,7 +56,8 @@ pub(super) async fn read(
             (None, Given::Files(files)) if files.iter().all(is_laid_out) => (None, false),
             (None, _) => {
                 let terms = (proposal, plan.declarations());
-                (layouts::of_night(&hub, &view, &session, terms, earlier)?, true)
+                let records = results::book_records(&hub, &session)?;
+                (choose_layout(&view, &session, terms, &records, (earlier, request))?, true)
             }
         };
         let book = match given {
@@ -76,8 +79,12 @@ pub(super) async fn read(
                 tables::Book { figures, ..tables::Book::default() }
             }
         };
-        let layout = layout.filter(|_| is_orders && !was_filed).map(|it| it.to_string());
-        Ok(Read { book, is_bare, layout })
+        let layout = match layout {
+            _ if !is_orders => ReadWith::Own,
+            Some(layout) => ReadWith::Order(layout.to_string()),
+            None => ReadWith::Nothing,
+        };
+        Ok(Read { book, is_bare, layout, request })
     })
     .await
 }

@@ -4,7 +4,7 @@ use crate::{
     api::*,
     books::{self, OwnBooks},
     handover::upgrade::interrupted,
-    hub::{Hub, blocking},
+    hub::{Hub, NodeView, blocking},
     proposals, results,
     server::wire::{Wait, json},
 };
@@ -13,9 +13,9 @@ use axum::{
     extract::{Path, Query, State},
     response::Response,
 };
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tidewater_protocol::{
-    Refusal,
+    Asked, Exclusion, Refusal,
     archive::{OPENINGS, Opening},
 };
 use tokio::time::{Instant, timeout_at};
@@ -73,6 +73,74 @@ pub(crate) async fn submission(
         let woken = timeout_at(deadline, views.changed()).await;
         if woken.is_err() {
             return Ok(Json(found));
+        }
+    }
+}
+
+/// Which book a verdict is about, and how far its job follows it.
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Followed {
+    /// The `id` in the answer to the submission, unless that was null.
+    id: Option<String>,
+    /// Whether the job stops at the receipt, or at the result as by default.
+    #[param(inline)]
+    until: Option<BookGoal>,
+}
+
+/// Say whether a book counts, once its job has more to do than wait, or the wait is over.
+#[utoipa::path(get, path = "/v1/sessions/{name}/submissions/{version}/verdict",
+    params(("name" = String, Path), ("version" = u32, Path), Followed, Wait),
+    responses((status = OK, body = BookVerdict, description = "With the job's next step.")))]
+pub(crate) async fn verdict(
+    State(hub): State<Arc<Hub>>,
+    Path((name, version)): Path<(String, u32)>,
+    Query(Followed { id, until }): Query<Followed>,
+    Query(wait): Query<Wait>,
+) -> Result<Json<BookVerdict>, Problem> {
+    /// Between two looks at a book that has its receipt, unless its session ends first.
+    const PAUSE: Duration = Duration::from_secs(1);
+    let deadline = Instant::now() + wait.duration()?;
+    // The id of an earlier release's book is shorter than a label's digest.
+    let label = match id.as_deref().filter(|id| id.len() != 16) {
+        Some(id) => Some(
+            serde_json::from_value(id.into())
+                .map_err(|_| Problem::invalid("that is no book's id"))?,
+        ),
+        None => None,
+    };
+    let (asked, goal) = (Asked::Filed { label, version }, until.unwrap_or_default());
+    let mut views = hub.watch();
+    loop {
+        let mut verdict = OwnBooks::of(&hub, &name).await?.verdict(&hub.view(), asked, goal);
+        let state = verdict.submission.as_ref().map(|own| own.state);
+        let is_running =
+            |view: &NodeView| view.session(&name).is_some() && view.result(&name).is_none();
+        let has_receipt = state == Some(SubmissionState::Accepted) && is_running(&hub.view());
+        if state == Some(SubmissionState::Dealing)
+            && let Err(refusal) = books::check_not_called_off(&hub, &name).await
+        {
+            if refusal.code != Code::Closed {
+                return Err(refusal);
+            }
+            verdict = BookVerdict {
+                verdict: Counting::NotCounted,
+                reason: Some(word(Exclusion::Cancelled)),
+                next: NextStep::Stop,
+                refusal: Some(refusal),
+                submission: None,
+            };
+        } else if has_receipt && goal == BookGoal::Receipt {
+            // Whoever has the receipt can then count on the book's record.
+            crate::records::secure_notes(&hub, &name).await;
+        }
+        let left = deadline.saturating_duration_since(Instant::now());
+        if verdict.next != NextStep::Wait || left.is_zero() {
+            return Ok(Json(verdict));
+        } else if has_receipt {
+            hub.view_when(left.min(PAUSE), |view| !is_running(view)).await;
+        } else if !matches!(timeout_at(deadline, views.changed()).await, Ok(Ok(()))) {
+            return Ok(Json(verdict));
         }
     }
 }

@@ -4,7 +4,8 @@
 
 use super::{Entry, Filings, State};
 use crate::{
-    BookAcceptance, CountedBook, Ledger, OwnBooks, OwnSubmission, Submission, Usage, Verdict,
+    BookAcceptance, BookNight, CountedBook, Ledger, OwnBooks, OwnSubmission, Submission, Usage,
+    Verdict,
     results::{
         Results,
         archive::{CERTIFICATES, REGAINED},
@@ -27,17 +28,13 @@ impl Filings {
         let is_sure = results.place_of(name).is_some() || (is_current && is_live);
         let counted = self.counted(identity, ledger, results, disk).filter(|_| is_sure);
         let is_lost = counted.as_ref().is_some_and(|counted| counted.entry.is_none());
-        let is_abandoned = |disk: &mut dyn Disk| {
-            let signed =
-                results.place_of(name).and_then(|(_, place)| CERTIFICATES.get(disk, &place));
-            signed.is_some_and(|it| it.statement.outcome == Verdict::abandoned())
-        };
+        let night = night(identity, ledger, results, name, is_current && is_live, disk);
         let mut state_of = |at, own: &Entry| {
             if let Some(counted) = counted.as_ref().filter(|counted| counted.entry == Some(at)) {
                 return match counted.receipt.clone() {
                     Some(receipt) => Submission::Accepted { receipt },
                     None if counted.roster == identity.roster.id() => Submission::Dealing,
-                    None if is_abandoned(disk) => Submission::Interrupted,
+                    None if night == BookNight::Abandoned => Submission::Interrupted,
                     None => Submission::Certified,
                 };
             }
@@ -92,9 +89,38 @@ impl Filings {
             input: counted.input,
             version: counting.map(|at| self.saved.entries[at].number),
             revision: counted.revision,
+            label: counted.label,
             is_comparable: self.commitment_to(disk, &counted).is_some(),
             receipt: counted.receipt,
         });
-        OwnBooks { submissions, counted, is_sure }
+        OwnBooks { submissions, counted, is_sure, night, ..OwnBooks::default() }
+    }
+}
+
+/// How far a session has come. It `is_running` if a current ledger has it, or has not used its name.
+fn night(
+    identity: &Identity,
+    ledger: &Ledger,
+    results: &Results,
+    name: &str,
+    is_running: bool,
+    disk: &mut dyn Disk,
+) -> BookNight {
+    let is_here = ledger.session_named(name).is_some();
+    // An upgrade can free the name of an earlier roster's result.
+    let place = results.place_of(name).map(|(_, place)| place);
+    if let Some(place) = place.filter(|place| !is_here || place.roster == identity.roster.id()) {
+        let signed = CERTIFICATES.get(disk, &place);
+        let is_abandoned =
+            signed.is_some_and(|signed| signed.statement.outcome == Verdict::abandoned());
+        return if is_abandoned { BookNight::Abandoned } else { BookNight::Certified };
+    }
+    match ledger.names.earlier().usage(name) {
+        _ if is_running => BookNight::Running,
+        _ if is_here => BookNight::Unseen,
+        _ if ledger.names.ending(name).is_some() => BookNight::Cancelled,
+        Some(Usage::Interrupted) => BookNight::Cancelled,
+        Some(Usage::Sealed) => BookNight::RanEarlier,
+        _ => BookNight::Unseen,
     }
 }
