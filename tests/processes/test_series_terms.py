@@ -268,6 +268,10 @@ def test_a_bank_that_was_down_is_told_of_older_tables(series: Series) -> None:
     series.clock.set(CUTOFF + 1, others)
     series.alder.ok("result", TONIGHT, "--wait")
     start([absent])
+    # It notes that before anybody asks, since the ledger forgets it.
+    client = tidewater.Client.from_folder(absent.folder)
+    absent.ok("status", "--wait")
+    assert soon(lambda: b'"notes"' in client._line.fetch("GET", "/v1/records"), 60)
     assert "revision 1" in absent.ok("result", TONIGHT, "--wait")
     assert "older-tables" in json.dumps(absent.json("report", TONIGHT))
 

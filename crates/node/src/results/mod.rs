@@ -207,6 +207,13 @@ fn tend(hub: &Arc<Hub>, has_given_up: bool) -> Result<(), Problem> {
             }
         }
     }
+    // A bank that was down has noted no publication for its nights, and the ledger keeps only the last nights'.
+    let fixed = view.engine.series.all.values().flat_map(|series| &series.nights);
+    for result in fixed.filter_map(|night| view.result(&night.name)) {
+        if !result.abandoned && read::has_expired(hub, result) == Ok(false) {
+            drop(publication(hub, result));
+        }
+    }
     own::settle_books(hub, has_given_up)?;
     noted::forget_ended(hub)
 }

@@ -12,7 +12,10 @@ use crate::{
     hub::{Hub, unix_ms},
 };
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering::Relaxed,
+};
 use tidewater_base::{Digest, Disk, Revision, Table, codec};
 use tidewater_protocol::name_digest;
 use tidewater_report::{Changes, Sighting};
@@ -266,7 +269,12 @@ pub(crate) fn note_edition(
 pub(super) fn edition(hub: &Hub, session: &str, terms: Digest) -> Result<Option<Edition>, Problem> {
     let noted = hub.transact(|disk| Noted::read(disk, session))?.edition(terms);
     match fixed_edition(hub, session, terms).filter(|_| noted.is_none()) {
-        Some(edition) => note_edition(hub, session, terms, edition).map(|()| Some(edition)),
+        Some(edition) => {
+            note_edition(hub, session, terms, edition)?;
+            // The result's other records may have been made already.
+            hub.recent.has_new_positions.store(true, Relaxed);
+            Ok(Some(edition))
+        }
         None => Ok(noted),
     }
 }
