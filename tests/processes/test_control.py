@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 import time
 from datetime import timedelta
 from pathlib import Path
@@ -230,3 +231,26 @@ def test_an_upgrade_needs_two_persons_and_its_test_run_ignores_the_policy(
     wait(nodes)
     ask(alder, "token", "new", "job")
     alder.ok("audit", "verify")
+
+
+def test_the_command_and_python_show_a_client_certificate(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    staff, anna = alder.folder / "staff.pem", consortium.root / "anna.pem"
+    make = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-days", "2"]
+    issued = ["-CA", staff, "-CAkey", staff, "-addext", "basicConstraints=CA:false"]
+    for path, options in (
+        (staff, ["-subj", "/CN=Staff"]),
+        (anna, ["-subj", "/O=Alder/CN=Anna", *issued]),
+    ):
+        made = subprocess.run([*make, "-keyout", "-", *options], check=True, capture_output=True)
+        path.touch(0o600)
+        path.write_bytes(made.stdout)
+    alder.configure(plain="false")
+    impose(alder, 'client_ca = "staff.pem"')
+    path = consortium.root / "anna.token"
+    alder.ok("token", "new", "anna", "--subject", "CN=Anna,O=Alder", "--out", path)
+    url, ca = "https://{}:{}".format(*alder.endpoint()), alder.folder / "api.crt"
+    remote = ["--url", url, "--ca", ca, "--token-file", path, "status"]
+    assert alder.run(*remote).returncode == REFUSED
+    alder.ok("--client-cert", anna, *remote)
+    assert tidewater.Client(url, path.read_text(), ca=ca, client_cert=anna).status()

@@ -212,6 +212,7 @@ def test_a_series_and_its_outsiders_go_on_and_nothing_is_lost(
         node.ok("status", "--wait")
         assert old.seen_by(node) == before[nodes.index(node)]
     alder.ok("--token-file", old.root / "ledger.token", "results")
+    assert alder.json("audit", "verify")["unsigned_lines"] >= len(audited.splitlines())
     for token in [old.root / "revoked.token", late_token]:
         assert alder.answer("--token-file", token, "results").returncode == REFUSED
     assert "no standing order" in birch.ok("schedule", "show", "cleared")
