@@ -64,7 +64,7 @@ def test_a_filer_files_a_book_and_gets_its_report(consortium: Consortium) -> Non
         node.configure(filers=f'{{listen = "{(listener := consortium.free_address())}"}}')
         start([node])
         page = page.replace(f"https://filers.{node.folder.name}.example:7402", f"http://{listener}")
-    init, submit, report, approve = page.split("\0")
+    init, night, submit, report, _, approve = page.split("\0")
 
     consortium.write("usual-book.csv", BOOK)
     consortium.write("book.csv", BOOK)
@@ -78,6 +78,8 @@ def test_a_filer_files_a_book_and_gets_its_report(consortium: Consortium) -> Non
     consortium.finish(name, nodes)
     sh(report, root)
     assert "3000000.00" in (root / "report.csv").read_text()
+    sh(f"{night} --session {name}", root)
+    assert (root / "tonight/report.csv").read_text() == (root / "report.csv").read_text()
 
 
 def test_a_host_gets_from_the_package_to_its_first_night(
