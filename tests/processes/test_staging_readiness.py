@@ -267,10 +267,12 @@ def test_a_release_that_needs_an_unknown_condition_is_not_staged(
 
 def waits_for(nodes: Sequence[Node], cause: str) -> None:
     """The test run passes, and yet the old release goes on. Each of these nodes names the cause."""
+    old = release_of(nodes[0])
 
     def has_waited(node: Node) -> bool:
-        approval = node.json("upgrade", "status")["approval"]
-        assert approval and approval["state"] == "pending", "the switch has not waited"
+        # A node that is back from its test run has no approval until it has read its log.
+        approval = node.json("upgrade", "status")["approval"] or {"state": None, "findings": {}}
+        assert release_of(node) == old and approval["state"] != "chosen", "it has not waited"
         return list(approval["findings"].values()).count("passed") >= 3
 
     assert soon(lambda: all(map(has_waited, nodes)), PATIENCE)
