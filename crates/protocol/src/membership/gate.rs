@@ -4,16 +4,16 @@
 //! another way cannot read those, and that member would count among the t for the night. So the gate applies
 //! unless the driver has [said](crate::Input::Ungated) that the next release does not ask for it.
 //!
-//! The ledger chooses a release once a quorum is [`Stage::Ready`]. That vote is each member's own, so a member can
+//! The ledger chooses a release once a quorum is [ready](super::Stage::Ready). That vote is each member's own, so a member can
 //! withhold it without any new rule. It does so while there is an [`Obstacle`], and takes it back if one appears.
-//!
-//! A vote may be stale when it is ordered. So while its own vote stands, a member also casts none that would give a
-//! kept night a new base. Such a base takes a quorum, which shares an honest member with the quorum that is ready.
 
-use super::{Change, PATIENCE_S, Stage, Vote};
-use crate::{Cutoff, Ledger, context::cx::Cx, ledger::Session};
+use super::Change;
+use crate::{Cutoff, Ledger, ledger::Session};
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Committee, Manifest, PartySet};
+
+/// A node withdraws its approval this long after the time of a change, so that the nights which wait can open.
+pub const PATIENCE_S: u64 = 30 * 60;
 
 /// A reason why members do not vote for the switch yet. Each names its night.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,22 +59,7 @@ impl Ledger {
 
 impl Change {
     /// Whether it is a real switch to a release that may need the gate.
-    fn is_gated(&self, ungated: Option<Manifest>) -> bool {
+    pub(super) fn is_gated(&self, ungated: Option<Manifest>) -> bool {
         self.upgrade.is_some_and(|terms| !terms.test_only && Some(terms.to) != ungated)
     }
-}
-
-/// Whether this member must cast no vote that leads to a new base of a kept night. That is so while its vote for a
-/// switch of release is on its way or stands, and once that switch is chosen.
-pub(crate) fn freezes_bases(cx: &Cx) -> bool {
-    let handovers = &cx.ledger.handovers;
-    if cx.ledger.successor.is_some() {
-        let chosen = handovers.of_quorum(cx.committee, Stage::Ready);
-        return chosen.is_some_and(|change| change.is_gated(cx.io.ungated));
-    }
-    handovers.of(cx.me).filter(|own| own.change.is_gated(cx.io.ungated)).is_some_and(|own| {
-        let ready = Vote { revision: own.revision, serial: own.serial, stage: Stage::Ready };
-        own.stage == Stage::Ready
-            || cx.io.unordered.contains_key(&crate::Vote::from(ready).encode())
-    })
 }

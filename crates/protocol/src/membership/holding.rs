@@ -5,7 +5,7 @@
 //! was ready. So an old night that never ends holds none back. A new one does so once: nodes then step back to
 //! [`Stage::Founded`] until a session has opened, and from then on it is an old one.
 
-use super::{Change, Stage};
+use super::{Change, PATIENCE_S, Stage};
 use crate::{
     Cutoff, Ledger, Terms,
     context::{
@@ -16,8 +16,6 @@ use crate::{
 use std::time::Duration;
 use tidewater_base::Committee;
 
-/// A node withdraws its approval this long after the time of a change, so that the nights which wait can open.
-pub const PATIENCE_S: u64 = 30 * 60;
 /// A night opens at least this long before its cut-off, if it was approved by then and a change names no time.
 pub const CLEARANCE_S: u64 = 2 * 3600;
 

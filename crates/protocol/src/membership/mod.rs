@@ -20,6 +20,7 @@
 
 mod coin;
 mod endings;
+mod freeze;
 mod gate;
 mod holding;
 mod keys;
@@ -35,9 +36,9 @@ mod upgrades;
 pub use crate::limits::LAPSE;
 pub use coin::{CoinVote, NextCoin};
 pub(crate) use endings::Endings;
-pub use gate::Obstacle;
-pub(crate) use gate::freezes_bases;
-pub use holding::{CLEARANCE_S, PATIENCE_S};
+pub(crate) use freeze::freezes_bases;
+pub use gate::{Obstacle, PATIENCE_S};
+pub use holding::CLEARANCE_S;
 pub use library::{Library, Readers};
 pub use rules::Vote;
 pub use start::STATES;

@@ -2,10 +2,8 @@
 //! signatures on that.
 
 use super::{
-    Approval, Change, Command, Copies, Endings, Finding, Handover, HandoverPhase, Key, Request,
-    STATES, Stage, Vote,
-    holding::{PATIENCE_S, Patience},
-    keys::Keys,
+    Approval, Change, Command, Copies, Endings, Finding, Handover, HandoverPhase, Key, PATIENCE_S,
+    Request, STATES, Stage, Vote, holding::Patience, keys::Keys,
 };
 use crate::{
     Attested, EpochChange, Ledger,
