@@ -471,19 +471,16 @@ output banks: integer = sum(counted, bank)
 """
 
 
-def test_approvers_are_warned_of_an_axis_of_another_length(consortium: Consortium) -> None:
+def test_a_query_on_an_axis_of_another_length_is_refused(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     job = ["--program", consortium.write("rows.tw", ROWS)]
     consortium.night("monday", nodes, job, consortium.write("x.csv", "x\n7\n"))
-    for length, effect in [
-        (100, ["leaves the rest out"]),
-        (137, []),
-        (200, ["reads the rest as 0"]),
-    ]:
+    for length, code in [(100, 2), (200, 2), (137, 0)]:
         source = f"axis i = {length}\nkept y[i]: integer\noutput total: integer = sum(y)"
-        query = ["--program", consortium.write("q.tw", source), "--read", "monday", "--preview"]
-        warnings = alder.json("approve", "q", *query)["warnings"]
-        assert [it.split(", so it ")[1] for it in warnings if "137 positions" in it] == effect
+        query = ["--program", consortium.write("q.tw", source), "--read", "monday", "--yes"]
+        done = alder.answer("approve", "q", *query)
+        assert done.returncode == code, done
+        assert ("has 137 positions on `i`" in done.stderr) == (code == 2), done
 
 
 def test_a_dry_run_of_a_query_gives_each_banks_private_rows(consortium: Consortium) -> None:

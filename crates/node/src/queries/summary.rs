@@ -86,7 +86,7 @@ fn some<T: AsRef<str>>(labels: impl IntoIterator<Item = T>) -> Option<String> {
     }
 }
 
-/// The labels and positions that only one side has. One that no night has is likely a slip.
+/// The labels that only one side has. One that no night has is likely a slip.
 fn unmatched(job: &Job, nights: &[Night], warnings: &mut Vec<String>) -> Vec<String> {
     let (declared, mut lines) = (declarations(&job.source).unwrap_or_default(), Vec::new());
     for (axis, own) in
@@ -101,9 +101,6 @@ fn unmatched(job: &Job, nights: &[Night], warnings: &mut Vec<String>) -> Vec<Str
         let left = some(theirs.filter(|label| seen.insert(label)));
         lines.extend(left.map(|it| format!("  Its tables leave out their {axis} {it}.")));
     }
-    warnings.extend(nights.iter().flat_map(|(night, description)| {
-        description.other_lengths(&declared).into_iter().map(|it| format!("{} {it}", night.name))
-    }));
     lines
 }
 
