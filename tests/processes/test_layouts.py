@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from clock import Clock
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
-from steps import DAY, HOUR, everyone, warnings
+from steps import DAY, HOUR, call, everyone, secret_of, warnings
 from test_recovery import recover, wipe
 
 import tidewater
@@ -437,3 +437,97 @@ def test_a_late_correction_does_not_take_the_layout_of_the_book_that_counted(
     start([alder])
     alder.ok("result", night, "--wait")
     assert "net 300.00" in alder.ok("submit", night, book)
+
+
+class ReplacedLayout:
+    """Alder alone has an order, so tonight's night waits. Its next layout reverses every sign."""
+
+    def __init__(self, consortium: Consortium) -> None:
+        self.consortium, self.out = consortium, consortium.root / "out"
+        self.alder, self.birch, *_ = self.nodes = consortium.found()
+        self.book = consortium.write("sides.csv", "cell,amount,side\nacme/fx,300.00,S\n")
+        cutoff = time.time() + HOUR
+        self.night = utc("night-%F", cutoff)
+        self.today, self.tomorrow = (
+            order("night", cutoff, 120, consortium.write(f"{short}.txt", f"{USUAL}{sides}"))
+            + consortium.clearing
+            for short, long in ["SB", "BS"]
+            for sides in [f"negate = side={short}\nkeep-sign = side={long}\n"]
+        )
+        self.alder.ok(*self.today)
+
+    def replace(self) -> None:
+        """Waits for alder's book, and then gives its order the other layout."""
+        asked = ["receipt", self.night]
+        assert soon(lambda: "no receipt yet" in self.alder.run(*asked).stderr, PATIENCE)
+        self.alder.ok(*self.tomorrow, "--revision", 2)
+
+    def open(self) -> None:
+        everyone(self.nodes[1:], *self.today)
+
+    def resend(self) -> tuple[int, str]:
+        path = f"/v1/sessions/{self.night}/submissions"
+        text, token = self.book.read_text(), secret_of(self.alder)
+        return call(self.alder, token, "POST", path, text, Tidewater_Resent="true")
+
+
+@pytest.mark.parametrize("client", ["command", "python", "api"])
+def test_a_resent_book_keeps_its_layout_after_a_lost_disk(
+    consortium: Consortium, client: str
+) -> None:
+    series = ReplacedLayout(consortium)
+    alder, night = series.alder, series.night
+
+    def job() -> object:
+        if client == "python":
+            python = tidewater.Client.from_folder(alder.folder)
+            return python.submit(night, series.book, timeout=PATIENCE).totals[0].net
+        wait = ["--no-wait"] if client == "api" else []
+        return alder.json("submit", night, series.book, *wait)["totals"][0]["net"]
+
+    with ThreadPoolExecutor() as pool:
+        net = pool.submit(job)
+        series.replace()
+        wipe(alder)
+        recover(alder)
+        series.open()
+        assert str(net.result()) == "-300.00"
+    if client == "api":
+        alder.ok("watch", night, "--until", "open")
+        assert soon(lambda: series.resend()[0] == 200, PATIENCE)
+        assert '"net":"-300.00"' in series.resend()[1]
+
+
+def test_a_resent_book_whose_layout_no_member_has_is_refused(consortium: Consortium) -> None:
+    series = ReplacedLayout(consortium)
+    alder, *others = series.nodes
+    assert soon(lambda: alder.session(series.night), PATIENCE)
+    each(Node.kill, others)
+    alder.ok("submit", series.night, series.book, "--no-wait")
+    alder.kill()
+    start(others)
+    wipe(alder)
+    recover(alder)
+    alder.ok(*series.tomorrow, "--revision", 2)
+    assert soon(lambda: series.resend()[0] in (200, 400), PATIENCE)
+    status, answer = series.resend()
+    assert (status, "lost the layout" in answer) == (400, True), answer
+
+
+@pytest.mark.parametrize("fault", ["roster", "disk"])
+def test_a_job_that_is_started_again_never_gets_a_newer_layout(
+    consortium: Consortium, fault: str
+) -> None:
+    series = ReplacedLayout(consortium)
+    alder, submit = series.alder, ["submit", series.night, series.book]
+    assert "net -300.00" in alder.ok(*submit, "--no-wait")
+    series.replace()
+    if fault == "roster":
+        consortium.rotate(series.birch, series.nodes)
+    else:
+        wipe(alder)
+        recover(alder)
+    series.open()
+    again = alder.answer(*submit)
+    assert (again.returncode, "no longer has" in again.stderr) == (INVALID, True), again
+    assert "net 300.00" in alder.ok(*submit, "--revision", 2)

@@ -6,6 +6,7 @@
 use crate::{
     api::{Code, Doubt, Problem},
     hub::{Hub, View, blocking},
+    layouts::Earlier,
     own_books,
     results::came_with,
     series::Series,
@@ -24,6 +25,8 @@ pub(crate) struct Evidence {
     may_recover: bool,
     /// Whether this disk has filed one.
     was_filed: bool,
+    /// Whether the bank's decisions say that some disk has.
+    was_decided: bool,
     /// Whether one is being dealt, or waits for its night to open.
     is_dealing: bool,
     /// Whether the bank has withdrawn the last.
@@ -43,12 +46,14 @@ impl Evidence {
             let is_unlogged = engine.decisions().pending(&Subject::Book(session.clone())).is_some();
             let is_on_its_way = engine.pending_revision(&session) == Some(revision)
                 || submissions.iter().any(|own| is_unlogged || own.state == Submission::Dealing);
+            let decided = engine.decisions().latest(&Subject::Book(session.clone()));
             let fits = |it| [revision, Revision::IMPORTED].contains(&it);
             let counted = counted.filter(|it| it.revision.is_none_or(fits));
             Self {
                 may_recover: counted.as_ref().is_some_and(|it| engine.may_recover(&session, it)),
                 counted,
                 was_filed: !submissions.is_empty(),
+                was_decided: decided.is_some_and(|book| book.revision == revision),
                 is_dealing: submissions.iter().any(|own| own.state == Submission::Dealing),
                 is_withdrawn: submissions
                     .last()
@@ -66,10 +71,16 @@ impl Evidence {
         (self.counted.is_some() || self.is_dealing).then_some(self.revision)
     }
 
-    /// Its revision, if a book is to be read as the last of that was. Nobody has decided on what a job
-    /// sends again by itself, so that means what it meant, unless the bank has withdrawn it.
-    pub fn repeated(&self, is_resent: bool) -> Option<Revision> {
-        self.standing().or((is_resent && !self.is_withdrawn).then_some(self.revision))
+    /// What has become of any book that had this revision.
+    pub fn earlier(&self, is_resent: bool) -> Earlier {
+        let Self { revision, is_withdrawn, .. } = *self;
+        match self.standing() {
+            Some(_) => Earlier::Standing(revision),
+            None if is_resent || self.was_filed || self.was_decided => {
+                Earlier::Lapsed { revision, is_resent, is_withdrawn }
+            }
+            None => Earlier::Nothing,
+        }
     }
 
     /// The refusal for a book that could not be read. That says nothing of the one that counts while

@@ -132,17 +132,28 @@ fn fits(layout: &str, declared: &Declarations) -> bool {
     Layout::parse(NAME, layout).is_ok_and(|it| it.check_terms(declared).is_ok())
 }
 
-/// What a book has to do with an earlier one, by that one's revision.
+/// What has become of an earlier book of the same revision.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Earlier {
-    pub repeated: Option<Revision>,
-    /// Its job sends it again by itself.
-    pub resent: Option<Revision>,
+pub(crate) enum Earlier {
+    /// There was none.
+    #[default]
+    Nothing,
+    /// It counts, or is being dealt.
+    Standing(Revision),
+    /// It was interrupted, withdrawn or lost with a disk, so this one is filed anew.
+    Lapsed {
+        revision: Revision,
+        /// Whether its job sends it again by itself.
+        is_resent: bool,
+        is_withdrawn: bool,
+    },
 }
 
 /// The layout for a session's book that comes with none. A session of no series needs none.
-/// One that repeats an earlier one under these `terms` has the layout that read that. So has one that its job sends
-/// again because the terms have changed, if that layout fits them.
+///
+/// The order may have a new layout since an earlier book of this revision was read, and the same file may then
+/// give other figures. So a repeat and a resent book get the earlier layout. If the node cannot tell which of
+/// the two is meant, it refuses the book.
 pub(crate) fn of_night(
     hub: &Hub,
     view: &View,
@@ -150,17 +161,76 @@ pub(crate) fn of_night(
     (terms, declared): (Digest, &Declarations),
     earlier: Earlier,
 ) -> Result<Option<Layout>, Problem> {
-    let noted = results::noted_layout(hub, session, Some(terms).zip(earlier.repeated))?;
-    let is_repeat = noted.as_ref().is_some_and(|((own, revision), text)| match *own == terms {
-        true => earlier.repeated == Some(*revision),
-        false => earlier.resent == Some(*revision) && fits(text, declared),
-    });
-    let noted = noted.map(|(_, text)| Layout::parse(NAME, &text)).transpose()?;
-    match of_series(view, session) {
-        _ if is_repeat => Ok(noted),
-        Ok(None) | Err(_) if view.result(session).is_some() => Ok(noted),
+    let noted = results::noted_layouts(hub, session)?;
+    let parse = |text: &str| Ok(Some(Layout::parse(NAME, text)?));
+    let present = of_series(view, session);
+    match earlier {
+        Earlier::Standing(revision) => {
+            if let Some((_, text)) = noted.iter().rfind(|(book, _)| *book == (terms, revision)) {
+                return parse(text);
+            }
+        }
+        // A sealed night files nothing.
+        _ if view.is_sealed(session) => {}
+        Earlier::Nothing => {}
+        Earlier::Lapsed { revision, is_resent, is_withdrawn } => {
+            let Some(((first_terms, _), text)) = noted.iter().rfind(|(book, _)| book.1 == revision)
+            else {
+                let present = present?;
+                let is_known = present.is_none()
+                    || has_first_order(view, session)
+                    || results::has_noted_revision(hub, session, revision)?;
+                let cause = "this disk has lost the layout that first read it, and the order has changed \
+                             since it was first set. Run `tidewater recover` if you have not";
+                return if is_known { Ok(present) } else { Err(unclear(revision, cause)) };
+            };
+            // A bank withdraws a book in order to file it in another way.
+            let is_taken_back = is_withdrawn && *first_terms == terms;
+            if is_resent && !is_taken_back && fits(text, declared) {
+                return parse(text);
+            }
+            let present = present?;
+            let is_same = present.as_ref().is_some_and(|layout| layout.to_string() == *text);
+            if is_same || is_taken_back && !is_resent {
+                return Ok(present);
+            }
+            return Err(unclear(
+                revision,
+                "it was first read with a layout that the order no longer has",
+            ));
+        }
+    }
+    match present {
+        Ok(None) | Err(_) if view.result(session).is_some() => {
+            noted.last().map_or(Ok(None), |(_, text)| parse(text))
+        }
         present => present,
     }
+}
+
+/// The refusal for a book that two layouts could read.
+fn unclear(revision: Revision, cause: &str) -> Problem {
+    Problem::invalid(format_args!(
+        "revision {revision} of this book was filed before and came to nothing, and {cause}. Give --layout \
+         with the book, or a higher --revision to have the order's present layout read it"
+    ))
+}
+
+/// Whether the order of a session's series has never been replaced, and so has only ever had one layout.
+fn has_first_order(view: &View, session: &str) -> bool {
+    let decision = prefix_of(view, session).and_then(|prefix| view.decision_on(&prefix));
+    decision.is_some_and(|order| order.revision <= Revision::FIRST)
+}
+
+/// The prefix of this bank's order that a session belongs to.
+fn prefix_of(view: &View, session: &str) -> Option<String> {
+    let listed = view.engine.decisions.all().filter_map(|(subject, decision)| match subject {
+        // A cleared order's open nights go on, and the ledger does not show which those are.
+        Subject::Order(prefix) if decision.has_stood() => Some(prefix.clone()),
+        _ => None,
+    });
+    let prefixes = listed.chain(view.given_orders().into_keys());
+    prefixes.filter(|prefix| date_in(session, prefix).is_some()).max_by_key(String::len)
 }
 
 fn of_series(view: &View, session: &str) -> Result<Option<Layout>, Problem> {
@@ -168,14 +238,7 @@ fn of_series(view: &View, session: &str) -> Result<Option<Layout>, Problem> {
     if !view.engine.active && Series::of(session).date.is_some() {
         return Err(Refusal::CatchingUp.into());
     }
-    let listed = view.engine.decisions.all().filter_map(|(subject, decision)| match subject {
-        // A cleared order's open nights go on, and the ledger does not show which those are.
-        Subject::Order(prefix) if decision.has_stood() => Some(prefix.clone()),
-        _ => None,
-    });
-    let prefixes = listed.chain(view.given_orders().into_keys());
-    let ours = prefixes.filter(|prefix| date_in(session, prefix).is_some());
-    let Some(prefix) = ours.max_by_key(String::len) else { return Ok(None) };
+    let Some(prefix) = prefix_of(view, session) else { return Ok(None) };
     let order = match view.decision_on(&prefix) {
         Some(it) => it.value.digest().and_then(|it| view.orders.documents.get(&it)).cloned(),
         None => view.given_orders().remove(&prefix),

@@ -23,10 +23,7 @@ pub(crate) async fn submit(
 ) -> Result<Submission, Problem> {
     let (view, revision) = (hub.view(), offer.revision);
     let service = view.service()?;
-    let is_sealed = view.session(session).map_or(view.result(session).is_some(), |it| {
-        !matches!(it.phase, Phase::Approving | Phase::Open)
-    });
-    let (offer, same) = match is_sealed {
+    let (offer, same) = match view.is_sealed(session) {
         true => compare_with_counted(hub, session, offer).await?,
         false => (offer, None),
     };

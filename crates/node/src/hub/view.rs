@@ -16,7 +16,7 @@ use std::{
 use tidewater_base::{Digest, Manifest, Roster};
 use tidewater_program::Plan;
 use tidewater_protocol::{
-    Accusation, Ending, Refusal, SessionStatus, Status, Usage, decisions::Subject,
+    Accusation, Ending, Phase, Refusal, SessionStatus, Status, Usage, decisions::Subject,
 };
 
 /// An engine that has published nothing for this long is stuck. A sound one does so every second.
@@ -169,6 +169,12 @@ impl View {
 
     pub fn session(&self, name: &str) -> Option<&SessionStatus> {
         self.engine.sessions.iter().find(|session| session.name == name)
+    }
+
+    /// Whether a session takes no more books.
+    pub fn is_sealed(&self, name: &str) -> bool {
+        self.session(name)
+            .map_or(self.result(name).is_some(), |session| session.phase > Phase::Open)
     }
 
     pub fn has_approved(&self, name: &str) -> bool {

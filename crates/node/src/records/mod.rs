@@ -22,6 +22,7 @@ use std::{
 use tidewater_protocol::{
     Engine, Input, Phase,
     archive::{CERTIFICATES, EXPIRED, Place, is_absent},
+    decisions::Subject,
     records::{Bucket, Content, Head, Kind, Tagged},
 };
 use tokio::time::{Instant, sleep};
@@ -179,8 +180,10 @@ async fn seal_positions(
 pub(crate) async fn seal_notes(hub: &Arc<Hub>, name: &str) -> Result<Vec<Tagged>, Problem> {
     let view = hub.view();
     let service = view.service()?;
-    // Nothing would discard the records of a night that never opens.
-    let open = view.session(name).filter(|session| session.phase != Phase::Approving);
+    // The records of a night that never opens stay until the roster changes. So only a book is worth them, since
+    // its job sends it again after a lost disk, and must then find its layout.
+    let has_book = view.engine.decisions.latest(&Subject::Book(name.to_owned())).is_some();
+    let open = view.session(name).filter(|session| has_book || session.phase != Phase::Approving);
     let roster = view.result(name).map(|result| result.roster);
     let Some(roster) = roster.or(open.map(|_| service.identity.roster.id())) else {
         return Ok(Vec::new());

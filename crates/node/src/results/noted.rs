@@ -146,13 +146,12 @@ impl Noted {
         })
     }
 
-    /// The layout that last read this book, or else any book.
-    fn layout(&self, of: Option<BookName>) -> Option<(BookName, &str)> {
-        let mut all = self.notes.values().filter_map(|note| match note {
+    /// The layouts that have read books, oldest first.
+    fn layouts(&self) -> impl DoubleEndedIterator<Item = (BookName, &str)> {
+        self.notes.values().filter_map(|note| match note {
             Note::Layout(book, text) => Some((*book, &**text)),
             _ => None,
-        });
-        all.clone().rfind(|it| Some(it.0) == of).or_else(|| all.next_back())
+        })
     }
 
     fn has(&self, note: &Note) -> bool {
@@ -168,7 +167,9 @@ impl Noted {
             Note::Refused(revision) => Some(*revision) > self.refused(),
             Note::Edition(..) | Note::Keyed(_) => !self.has(note),
             Note::Unconfirmed(_) => self.unconfirmed().is_none(),
-            Note::Layout(book, text) => self.layout(Some(*book)) != Some((*book, text)),
+            Note::Layout(book, text) => {
+                self.layouts().rfind(|(known, _)| known.1 == book.1) != Some((*book, text))
+            }
         }
     }
 }
@@ -223,14 +224,19 @@ pub(super) fn note_layout(disk: &mut dyn Disk, session: &str, book: BookName, te
     add(disk, session, Note::Layout(book, text));
 }
 
-/// Reads that note on this book, or else the last.
-pub(crate) fn noted_layout(
+/// Reads those notes, oldest first.
+pub(crate) fn noted_layouts(hub: &Hub, session: &str) -> Result<Vec<(BookName, String)>, Problem> {
+    let noted = hub.transact(|disk| Noted::read(disk, session))?;
+    Ok(noted.layouts().map(|(book, text)| (book, text.to_owned())).collect())
+}
+
+/// Whether a book of this revision or a higher one has its note.
+pub(crate) fn has_noted_revision(
     hub: &Hub,
     session: &str,
-    book: Option<BookName>,
-) -> Result<Option<(BookName, String)>, Problem> {
-    let noted = hub.transact(|disk| Noted::read(disk, session))?;
-    Ok(noted.layout(book).map(|(book, text)| (book, text.to_owned())))
+    revision: Revision,
+) -> Result<bool, Problem> {
+    Ok(hub.transact(|disk| Noted::read(disk, session))?.filed() >= Some(revision))
 }
 
 fn keyed(book: &Submission, key: [u8; 16]) -> Note {

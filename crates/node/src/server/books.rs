@@ -187,16 +187,8 @@ pub(super) async fn submit(
     }
     let needs_roster = terms.plan.declarations().has_input_by_member();
     let is_resent = headers.get("tidewater-resent").is_some_and(|it| it == "true");
-    let (repeated, resent) = (evidence.repeated(is_resent), is_resent.then_some(revision));
-    let read = read(
-        &hub,
-        (&session, layouts::Earlier { repeated, resent }),
-        terms,
-        options,
-        &headers,
-        body,
-    )
-    .await;
+    let earlier = evidence.earlier(is_resent);
+    let read = read(&hub, (&session, earlier), terms, options, &headers, body).await;
     let Read { book, is_bare, layout } = read.map_err(|refusal| evidence.weigh_unread(refusal))?;
     // They go by position, and only their sender knows for which terms it put them in order.
     if is_bare && (meant.proposal.is_none() || needs_roster && meant.roster.is_none()) {
@@ -287,7 +279,7 @@ pub(super) async fn submission(
         if found.state == SubmissionState::Dealing {
             own_books::check_not_called_off(&hub, &name).await?;
         } else if found.receipt.is_some() && hub.view().session(&name).is_some() {
-            // A book that came before its night opened had no record of its notes then.
+            // Whoever has the receipt can then count on the notes.
             crate::records::secure_notes(&hub, &name).await;
         }
         if found.state != SubmissionState::Dealing || Instant::now() >= deadline {

@@ -50,9 +50,8 @@ impl KeptArray {
     fn other_length(&self, declared: &Declarations) -> Option<String> {
         self.axes.iter().find_map(|(name, kept_len)| {
             let len = declared.axes.iter().find(|axis| axis.name == *name)?.len?;
-            (len != *kept_len).then(|| {
-                format!("has {kept_len} positions on `{name}`, and the program has {len}")
-            })
+            (len != *kept_len)
+                .then(|| format!("has {kept_len} positions on `{name}`, and the program has {len}"))
         })
     }
 }
