@@ -552,3 +552,17 @@ def test_a_parked_query_is_answered_at_once(consortium: Consortium) -> None:
     consortium.open("query", nodes, ["--program", query, "--read", "monday"])
     # It used to wait ten minutes for stock, which only its seal could win it.
     alder.ok("result", "query", "--wait", "--timeout", PATIENCE - 10)
+from steps import await_leaving, propose
+
+
+def test_a_bank_that_leaves_with_a_kept_night_catches_up(consortium: Consortium) -> None:
+    alder, *_, leaver = nodes = consortium.found()
+    consortium.night("monday", nodes, [*consortium.clearing, "--keep", "7d"])
+    await_kept(nodes, ["monday"])
+    consortium.rotate(alder, nodes)
+    roster, newcomers = propose(consortium, alder, [leaver], ["elm"])
+    each(lambda node: node.ok("roster", "approve", *roster, "--forget-kept"), nodes)
+    each(lambda node: node.ok("roster", "wait", roster[0]), [*nodes[:3], *newcomers])
+    await_leaving(leaver)
+    assert soon(lambda: leaver.run("result", "latest", "--timeout", 1).returncode == 0, 60)
+    assert leaver.answer("submit", "tuesday", consortium.book("1.00")).returncode == 4

@@ -11,6 +11,11 @@ impl Engine {
             return vec![Lack::general(what)];
         }
         let tasks = &self.tasks;
+        // A leaver's ledger is the one that its last roster began with. It keeps no shares or terms for that.
+        if self.shared.has_left() {
+            let lacks_results = !tasks.results.is_current(self.ledger());
+            return Vec::from_iter(lacks_results.then(|| Lack::general(Missing::Results)));
+        }
         let awake = self.ledger().sessions.values().filter(|it| !self.shared.io.rest.has(it.id));
         let open = awake.clone().filter(|session| tasks.may_work_on(session));
         let mut lacks: Vec<_> = open.flat_map(|session| self.lacks_in(session)).collect();
