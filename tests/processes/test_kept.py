@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from consortium import PATIENCE, Consortium, Node, each, named, order, soon, start, switch, utc
 from releases import NEXT, Package, approve, stage, wait
+from steps import await_leaving, propose
 from test_readers import admit, fetch, listen
 
 import tidewater
@@ -552,7 +553,6 @@ def test_a_parked_query_is_answered_at_once(consortium: Consortium) -> None:
     consortium.open("query", nodes, ["--program", query, "--read", "monday"])
     # It used to wait ten minutes for stock, which only its seal could win it.
     alder.ok("result", "query", "--wait", "--timeout", PATIENCE - 10)
-from steps import await_leaving, propose
 
 
 def test_a_bank_that_leaves_with_a_kept_night_catches_up(consortium: Consortium) -> None:

@@ -13,8 +13,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Thread
 
+import pytest
 from consortium import PATIENCE, Consortium, Node, each, soon, start
 from releases import LATER, NEXT, Package, approve, release_of, stage, wait
+from steps import everyone, restore
 from test_recovery import rotate_and_erase
 
 INVALID, UNAVAILABLE, REFUSED, TIMEOUT, UNSOUND = 2, 3, 4, 5, 6
@@ -266,10 +268,11 @@ def test_a_newcomer_without_a_copy_sends_a_reader_to_the_others(consortium: Cons
 
     def has_caught_up() -> bool:
         asked = reader.run(*fetch(consortium, "monday", via))
-        is_behind = "is catching up" in asked.stderr
-        assert asked.returncode == UNAVAILABLE, asked
-        assert is_behind or "before it joined" in asked.stderr, asked
-        return not is_behind
+        if asked.returncode == UNAVAILABLE:
+            assert "is catching up" in asked.stderr or "before it joined" in asked.stderr, asked
+            return False
+        assert asked.returncode == REFUSED and "add an older one" in asked.stderr, asked
+        return True
 
     assert soon(has_caught_up, PATIENCE, 4)
     consortium.night("tuesday", members, [*consortium.clearing, *readers])
@@ -366,3 +369,19 @@ def test_a_reader_is_told_that_its_part_is_lost(consortium: Consortium) -> None:
         alder.ok("recover", "--key", alder.folder / "keys" / "recovery.secret")
         lost = reader.run(*fetch(consortium, "monday", via), "--wait", "--timeout", 60)
     assert lost.returncode == REFUSED and "any more" in lost.stderr, lost
+
+
+@pytest.mark.parametrize("has_lost_disk", [False, True])
+def test_a_reader_is_told_that_its_first_night_is_cancelled(
+    consortium: Consortium, has_lost_disk: bool
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    via = listen(consortium, alder)
+    (reader,), readers = admit(consortium, alder, supervisor="nets")
+    consortium.open("monday", nodes, [*consortium.clearing, *readers])
+    everyone(nodes, "watch", "monday", "--until", "open")
+    everyone(nodes, "cancel", "monday")
+    if has_lost_disk:
+        restore(alder)
+    done = reader.run(*fetch(consortium, "monday", via), "--wait", "--timeout", 15)
+    assert (done.returncode, "cancelled" in done.stderr) == (REFUSED, True), done

@@ -1,6 +1,9 @@
 //! The readers that the terms of this member's results have named. It knows them for good.
 
-use crate::{api::Problem, hub::Hub};
+use crate::{
+    api::Problem,
+    hub::{Hub, View},
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use tidewater_base::{Disk, PublicKey, Table, codec};
@@ -50,6 +53,13 @@ pub(crate) fn learn(hub: &Hub) -> Result<KnownReaders, Problem> {
 pub(crate) fn former(disk: &mut dyn Disk) -> Option<BTreeSet<PublicKey>> {
     LISTING.get(disk, &0).filter(|first| EXPIRED.contains(disk, &first.place))?;
     Some(KNOWN_READERS.salvage(disk, &())?.keys).filter(|keys| !keys.is_empty())
+}
+
+/// The readers of the nights that this bank has approved. Such a night may end without a result, and its
+/// readers must then be told so by any member.
+pub(crate) fn expected(view: &View) -> BTreeSet<PublicKey> {
+    let readers = view.plans.values().flat_map(|(_, plan)| Reader::all_of(plan.job()));
+    readers.map(|reader| reader.key.signing).collect()
 }
 
 #[cfg(test)]

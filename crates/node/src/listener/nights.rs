@@ -32,7 +32,7 @@ pub(super) struct Nights {
     known_filers: Arc<BTreeSet<PublicKey>>,
     /// Whether that lacks none. A node that has lost its disk must first fetch their terms and roots.
     is_whole: bool,
-    /// The marks of the readers whose results some bank says it has copied or discarded.
+    /// The marks of the readers that some bank has named in its records, since no result here may name them.
     former_readers: Arc<BTreeSet<Digest>>,
 }
 

@@ -75,12 +75,14 @@ async fn tend(hub: &Arc<Hub>, view: &View, settled: &mut BTreeSet<u64>) -> Resul
         }
         return Ok(());
     }
+    let former = hub.with_archive(|hub| hub.archive.transact(known_readers::former)).await?;
+    let readers = &former.unwrap_or_default() | &known_readers::expected(view);
+    if !readers.is_empty() {
+        service.tell(Input::FormerReaders(readers));
+    }
     orders::tend(hub).await?;
     terms::tend(hub).await?;
     seal_link_keys(hub, service).await?;
-    if let Some(keys) = hub.with_archive(|hub| hub.archive.transact(known_readers::former)).await? {
-        service.tell(Input::FormerReaders(keys));
-    }
     for session in &view.engine.sessions {
         seal_notes(hub, &session.name).await?;
     }
