@@ -77,42 +77,97 @@ pub struct Recollection {
     pub unconfirmed: Vec<Sighting>,
 }
 
+/// How a night's breaches had changed, exactly as its report said. Peers keep these in records, so the layout stays.
+#[derive(Serialize, Deserialize)]
+pub struct Changes {
+    previous: String,
+    changes: Vec<(Breach, Change)>,
+    absences: Vec<Absence>,
+    joined: Contributors,
+    cures: Vec<(String, Vec<u32>)>,
+}
+
+impl Changes {
+    /// The name of the night before.
+    pub fn previous(&self) -> &str {
+        &self.previous
+    }
+}
+
+impl Comparison {
+    /// What only the night before, which has this name, could tell again.
+    pub fn changes(&self, previous: String) -> Changes {
+        let change = |line: &Line| {
+            let change = line.change?;
+            let (group, cell) = (line.group.clone(), line.cell.clone());
+            Some((Breach { group, cell, limit: line.limit, cells: None }, change))
+        };
+        Changes {
+            previous,
+            changes: self.lines.iter().filter_map(change).collect(),
+            absences: self.absences.clone(),
+            joined: self.joined.clone(),
+            cures: self.cures.clone(),
+        }
+    }
+}
+
 impl Night<'_> {
     /// Its lines, each with its change.
     pub fn compare(&self, before: Option<&Before>) -> Comparison {
         self.compare_with(before, before.map_or(&[], |before| before.unconfirmed))
     }
 
-    /// The same once the night before is gone.
+    /// The comparison that gave these changes and left these breaches unconfirmed, once the night before is gone.
+    pub fn restore(&self, changes: Changes, unconfirmed: Vec<Sighting>) -> Comparison {
+        let Changes { changes, absences, joined, cures, .. } = changes;
+        let lines = self.lines_with(&changes, |_, _, said| said);
+        Comparison { lines, absences, joined, cures, unconfirmed }
+    }
+
+    /// The same from what an earlier release knew, or from the unconfirmed breaches alone.
     pub fn recall(&self, known: Recollection) -> Comparison {
         let comparison = self.compare_with(None, &known.unconfirmed);
         if known.previous.is_none() {
             return comparison;
         }
+        // That release saw no alert above 1, and called a breach cured without asking whether the job had changed.
+        let mut lines =
+            self.lines_with(&known.changes, |level, is_breach, said| match (is_breach, said) {
+                (true, Change::New) => Change::New,
+                (true, _) => Change::Continuing,
+                (false, _) if self.is_plain(level) && said != Change::Cured => said,
+                (false, _) => Change::Unconfirmed,
+            });
+        for line in lines.iter_mut().filter(|line| line.change == Some(Change::Removed)) {
+            line.limit = line.limit.filter(|_| self.is_plain(line.level()));
+        }
+        Comparison { lines, absences: known.absences, joined: known.joined, ..comparison }
+    }
+
+    /// Its lines with known changes. `amend` gets each change with its level, and whether its line is a breach.
+    fn lines_with(
+        &self,
+        changes: &[(Breach, Change)],
+        amend: impl Fn(Level, bool, Change) -> Change,
+    ) -> Vec<Line> {
         let mut lines = Vec::new();
         for level in [Level::Group, Level::Cell] {
-            let of_level = known.changes.iter().filter(|(it, _)| it.level() == level);
-            let mut said: HashMap<_, _> = of_level.clone().map(|it| (it.0.label(), it.1)).collect();
-            let is_plain = self.is_plain(level);
+            let of_level = changes.iter().filter(|(breach, _)| breach.level() == level);
+            let mut said: HashMap<_, _> =
+                of_level.clone().map(|(breach, change)| (breach.label(), *change)).collect();
             for (at, label) in self.labels(level).iter().enumerate() {
                 let (said, alert) = (said.remove(&**label), self.alerts(level)[at]);
                 if level == Level::Cell && !is_raised(alert) && said.is_none() {
                     continue;
                 }
-                // That release saw no alert above 1, and called a breach cured without asking whether the job had changed.
-                let change = said.map(|said| match (is_raised(alert), said) {
-                    (true, Change::New) => Change::New,
-                    (true, _) => Change::Continuing,
-                    (false, _) if is_plain && said != Change::Cured => said,
-                    (false, _) => Change::Unconfirmed,
-                });
+                let change = said.map(|said| amend(level, is_raised(alert), said));
                 lines.push(Line { change, ..self.line(level, at) });
             }
-            let gone = of_level.filter(|(it, _)| said.contains_key(it.label()));
-            let gone = gone.map(|(it, _)| it.removed());
-            lines.extend(gone.map(|it| Line { limit: it.limit.filter(|_| is_plain), ..it }));
+            let gone = of_level.filter(|(breach, _)| said.contains_key(breach.label()));
+            lines.extend(gone.map(|(breach, _)| breach.removed()));
         }
-        Comparison { lines, absences: known.absences, joined: known.joined, ..comparison }
+        lines
     }
 
     fn compare_with(&self, before: Option<&Before>, older: &[Sighting]) -> Comparison {

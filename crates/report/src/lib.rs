@@ -9,7 +9,7 @@ mod night;
 mod positions;
 pub mod released;
 
-pub use changes::{Absence, Before, Comparison, Recollection, Sighting};
+pub use changes::{Absence, Before, Changes, Comparison, Recollection, Sighting};
 pub use line::{Change, Hidden, Level, Line, sort_lines};
 pub use night::{Contributors, Night};
 pub use positions::Positions;

@@ -219,6 +219,22 @@ pub(crate) async fn secure_notes(hub: &Arc<Hub>, name: &str) {
     }
 }
 
+/// As [`secure_notes`], and says whether a longer wait may get more of them stored. It does not at a bank that has
+/// left, doubts its recovery key or has no room for them, since that one may need a discard to go on.
+pub(crate) async fn awaits_quorum(hub: &Arc<Hub>, name: &str) -> bool {
+    secure_notes(hub, name).await;
+    let (view, records) = (hub.view(), seal_notes(hub, name).await);
+    let (Ok(service), Ok(records)) = (view.service(), records) else { return true };
+    let is_on_its_way = service.query(move |engine, _| {
+        let own = engine.records();
+        !own.is_current()
+            || records
+                .into_iter()
+                .any(|note| own.has(note) && !own.is_due(note) && !own.is_kept(note))
+    });
+    !service.has_left && is_on_its_way.await.unwrap_or(true)
+}
+
 /// Waits a little for a quorum to store the positions of a result that has just come. Whoever has read
 /// a report can then count on them.
 pub(crate) async fn secure_positions(hub: &Arc<Hub>, name: &str) {

@@ -6,13 +6,13 @@
 use super::{
     brief::{BRIEFS, READINGS},
     cutoffs::cutoff,
-    member::{COMPARED_WITH, INHERITED, REPORTS, note_orphans},
+    member::{COMPARED_WITH, INHERITED, REPORTS, compare_with_expiring, note_orphans},
     noted,
     own::{POSITIONS, STAND_INS},
     read::is_discarded,
 };
 use crate::{
-    api::{AuditEntry, Problem, ResultSummary},
+    api::{AuditEntry, Code, Problem, ResultSummary},
     hub::{Hub, blocking, unix_ms},
     service::TOLERATED_SKEW_MS,
     tokens::KEEP_RESULTS,
@@ -48,8 +48,10 @@ pub(crate) async fn discard_old(hub: Arc<Hub>) {
         let Ok((ripe, returned)) = swept else { return };
         sweeper = returned;
         // What fails now is tried again at the next turn.
-        let ripe = ripe.unwrap_or_default();
-        secure_orphans(&hub, ripe.clone()).await;
+        let mut ripe = ripe.unwrap_or_default();
+        if !secure_orphans(&hub, ripe.clone()).await {
+            ripe.clear();
+        }
         for summary in ripe {
             if sweeper.audited <= summary.index {
                 audit(&hub, &summary).await;
@@ -62,15 +64,26 @@ pub(crate) async fn discard_old(hub: Arc<Hub>) {
     }
 }
 
-/// Leaves with the peers what later reports will no longer find in these results. No discard waits long
-/// for that, since a bank whose records are full needs one to go on.
-async fn secure_orphans(hub: &Arc<Hub>, ripe: Vec<ResultSummary>) {
-    let Some(rest) = ripe.last().map(|last| last.index as usize + 1) else { return };
+/// Leaves with the peers what later reports will no longer find in these results. Says whether those may go.
+async fn secure_orphans(hub: &Arc<Hub>, ripe: Vec<ResultSummary>) -> bool {
+    let Some(rest) = ripe.last().map(|last| last.index as usize + 1) else { return true };
     let own = hub.clone();
-    let orphans = blocking(move || note_orphans(&own, &ripe, &own.view().results[rest..])).await;
-    for night in orphans.unwrap_or_default() {
-        crate::records::secure_notes(hub, &night).await;
+    let noted = blocking(move || {
+        let rest = &own.view().results[rest..];
+        compare_with_expiring(&own, &ripe, rest)?;
+        note_orphans(&own, &ripe, rest)
+    });
+    let orphans = match noted.await {
+        Ok(orphans) => orphans,
+        // A result that this node can never read must not stop all discards.
+        Err(problem) => return problem.code != Code::Unavailable,
+    };
+    for night in orphans {
+        if crate::records::awaits_quorum(hub, &night).await {
+            return false;
+        }
     }
+    true
 }
 
 /// How long a result must have been due.

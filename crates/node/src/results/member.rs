@@ -3,7 +3,7 @@
 
 use super::{
     brief::{brief, previous_cutoff},
-    noted::{Noted, note_unconfirmed, take_back},
+    noted::{Noted, note_comparison, take_back},
     own::{self, Own},
     read::{has_expired, is_discarded, load, read},
     warnings::{publication, warnings},
@@ -19,9 +19,9 @@ use std::{
     collections::HashSet,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
-use tidewater_base::{Disk, Table};
+use tidewater_base::Table;
 use tidewater_program::nets_plain_amounts;
-use tidewater_report::{Before, Comparison, Recollection, sort_lines};
+use tidewater_report::{Before, Comparison, Night, Recollection, sort_lines};
 
 /// By the result's index. A damaged one is made again.
 pub(super) const REPORTS: Table<u64, Kept> = Table::public("comparison", 2);
@@ -51,6 +51,8 @@ pub(crate) struct WholeReport {
     pub brief: Brief,
     /// Its lines have the positions, and the report's order.
     pub kept: Kept,
+    /// The night before, if it is gone and no note tells how the breaches have changed since.
+    pub lost_previous: Option<String>,
     pub own: Own,
     /// Whether its reader may see the positions that have no line.
     pub shows_book: bool,
@@ -77,7 +79,25 @@ pub(crate) fn report(
     lines.iter_mut().for_each(|line| own.positions.fill(line));
     sort_lines(lines);
     let publication = publication(hub, &summary)?;
-    Ok(WholeReport { summary, bank, brief, kept, own, shows_book, warnings, publication })
+    let lost_previous = match brief.is_clearing && kept.previous.is_none() {
+        true => previous_cutoff(hub, &summary.name, |brief| brief.is_none_or(|it| it.is_clearing))?,
+        false => None,
+    };
+    let lost_previous = match lost_previous {
+        Some(night) if has_expired(hub, &night)? => Some(night.name),
+        _ => None,
+    };
+    Ok(WholeReport {
+        summary,
+        bank,
+        brief,
+        kept,
+        lost_previous,
+        own,
+        shows_book,
+        warnings,
+        publication,
+    })
 }
 
 fn may_lack_rows(warnings: &[Warning]) -> bool {
@@ -153,7 +173,7 @@ fn doubt_cures(hub: &Hub, tonight: &ResultSummary, kept: &mut Kept) -> Result<()
 /// A night passes its unconfirmed breaches on to the next. So any earlier reports that this one rests
 /// on are made first, back to one that is saved or whose night has none to pass on.
 pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<Kept, Problem> {
-    forget_outdated(hub)?;
+    follow_awaited(hub)?;
     let saved = |it: &ResultSummary| hub.transact(|disk| REPORTS.salvage(disk, &it.index));
     if let Some(kept) = saved(summary)? {
         return Ok(kept);
@@ -206,8 +226,29 @@ pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<Kept, Problem> 
     Ok(last)
 }
 
-/// Notes the unconfirmed breaches of each night that follows a discarded one, so that they outlast this disk.
-/// It names the nights that have any.
+/// Makes the reports that are compared with these nights, while those are still here. A node that was away has made
+/// only that of its newest result.
+pub(super) fn compare_with_expiring(
+    hub: &Hub,
+    expiring: &[ResultSummary],
+    rest: &[ResultSummary],
+) -> Result<(), Problem> {
+    for night in rest.iter().filter(|night| !night.abandoned) {
+        let series = Series::of(&night.name);
+        if expiring.iter().any(|old| series.is_with(Series::of(&old.name)))
+            && !hub.transact(|disk| COMPARED_WITH.contains(disk, &night.index))?
+            && !has_expired(hub, night)?
+            && brief(hub, night)?.is_clearing
+            && cutoff_before(hub, night)?.is_some_and(|before| expiring.contains(&before))
+        {
+            kept(hub, night)?;
+        }
+    }
+    Ok(())
+}
+
+/// Notes the changes and the unconfirmed breaches of each night that follows a discarded one, so that they outlast
+/// this disk. It names those nights.
 pub(super) fn note_orphans(
     hub: &Hub,
     discarded: &[ResultSummary],
@@ -216,12 +257,16 @@ pub(super) fn note_orphans(
     let mut orphans = Vec::new();
     for night in rest {
         let before = hub.transact(|disk| COMPARED_WITH.salvage(disk, &night.index))?.flatten();
-        if discarded.iter().any(|it| Some(&it.name) == before.as_ref()) && !has_expired(hub, night)?
+        if discarded.iter().any(|old| Some(&old.name) == before.as_ref())
+            && !has_expired(hub, night)?
         {
-            let breaches = kept(hub, night)?.comparison.unconfirmed;
-            if !breaches.is_empty() {
-                note_unconfirmed(hub, &night.name, breaches)?;
-                hub.recent.has_new_positions.store(true, Relaxed);
+            let Kept { previous, comparison, .. } = kept(hub, night)?;
+            let changes = previous.map(|previous| comparison.changes(previous));
+            let breaches = comparison.unconfirmed;
+            if changes.is_some() || !breaches.is_empty() {
+                let is_new =
+                    hub.transact(|disk| note_comparison(disk, &night.name, breaches, changes))?;
+                hub.recent.has_new_positions.fetch_or(is_new, Relaxed);
                 orphans.push(night.name.clone());
             }
         }
@@ -231,41 +276,37 @@ pub(super) fn note_orphans(
 
 /// Takes back a note from its record, and has the reports that lacked it made again.
 pub(crate) fn recover_note(hub: &Hub, encoded: &[u8]) -> Result<(), Problem> {
-    take_back(hub, encoded)?.map_or(Ok(()), |night| forget_since(hub, &night))
+    let night = take_back(hub, encoded)?.and_then(|name| hub.view().result(&name).cloned());
+    night.map_or(Ok(()), |night| forget_since(hub, &night))
 }
 
-/// Has the reports from a night on made again, if its own was made without its unconfirmed breaches.
-fn forget_since(hub: &Hub, night: &str) -> Result<(), Problem> {
+/// Has the reports of a series made again from this night on, as more is known of its night before.
+fn forget_since(hub: &Hub, night: &ResultSummary) -> Result<(), Problem> {
     let _alone = hub.recent.reporting.lock().expect("the lock is not poisoned");
-    let view = hub.view();
-    let Some(first) = view.result(night).map(|it| it.index) else { return Ok(()) };
+    let (view, series) = (hub.view(), Series::of(&night.name));
+    let later = view.results.iter().filter(|result| result.index >= night.index);
+    // Another series' rest on none of these, and their own nights before may be gone.
+    let later = later.filter(|result| series.is_with(Series::of(&result.name)));
     hub.transact(|disk| {
-        if REPORTS.salvage(disk, &first).is_some_and(|it| it.comparison.unconfirmed.is_empty()) {
-            (first..view.results.len() as u64).for_each(|index| REPORTS.remove(disk, &index));
+        later.for_each(|result| REPORTS.remove(disk, &result.index));
+        if AWAITED.contains(disk, &night.index) {
+            COMPARED_WITH.remove(disk, &night.index);
+            AWAITED.remove(disk, &night.index);
         }
     })
 }
 
-/// Has the reports from a night on made again, once the night before that its own lacked is back.
-fn forget_outdated(hub: &Hub) -> Result<(), Problem> {
+/// Does that for each night whose report lacked a night before that is now back.
+fn follow_awaited(hub: &Hub) -> Result<(), Problem> {
     for first in hub.transact(|disk| AWAITED.keys(disk))? {
         let before = hub.transact(|disk| AWAITED.salvage(disk, &first))?;
         let view = hub.view();
-        let at = |index| view.results.iter().find(|it| it.index == index);
+        let at = |index| view.results.iter().find(|result| result.index == index);
         let Some((night, before)) = at(first).zip(before.and_then(at)) else { continue };
         if is_discarded(hub, night)? || is_discarded(hub, before)? {
             hub.transact(|disk| AWAITED.remove(disk, &first))?;
         } else if !has_expired(hub, before)? {
-            let _alone = hub.recent.reporting.lock().expect("the lock is not poisoned");
-            let (view, own) = (hub.view(), Series::of(&night.name));
-            let later = view.results.iter().filter(|it| it.index >= first);
-            // Another series' rest on none of these, and their own nights before may be gone.
-            let later = later.filter(|it| own.is_with(Series::of(&it.name)));
-            hub.transact(|disk| {
-                later.for_each(|it| REPORTS.remove(disk, &it.index));
-                COMPARED_WITH.remove(disk, &first);
-                AWAITED.remove(disk, &first);
-            })?;
+            forget_since(hub, night)?;
         }
     }
     Ok(())
@@ -304,8 +345,8 @@ fn compare(
     let (previous, comparison) = match before {
         Some(before) => (Some(before.name.to_owned()), tonight.compare(Some(&before))),
         None => {
-            let known = hub.transact(|disk| recollect(disk, night))?;
-            (previous.map(|it| it.name).or(known.previous.clone()), tonight.recall(known))
+            let (known, comparison) = recollect(hub, night, &tonight)?;
+            (previous.map(|previous| previous.name).or(known), comparison)
         }
     };
     Ok(Kept {
@@ -319,12 +360,26 @@ fn compare(
     })
 }
 
-fn recollect(disk: &mut dyn Disk, night: &ResultSummary) -> Recollection {
-    let mut known = INHERITED.salvage(disk, &night.index).unwrap_or_default();
-    if let Some(noted) = Noted::read(disk, &night.name).unconfirmed() {
-        known.unconfirmed = noted;
+/// The comparison of a night whose night before is gone, from what was noted of it. Names that night too.
+fn recollect(
+    hub: &Hub,
+    night: &ResultSummary,
+    tonight: &Night,
+) -> Result<(Option<String>, Comparison), Problem> {
+    let (noted, inherited) = hub.transact(|disk| {
+        let noted = Noted::read(disk, &night.name).comparison(disk, &night.name);
+        (noted, INHERITED.salvage(disk, &night.index))
+    })?;
+    let mut known = inherited.unwrap_or_default();
+    match noted {
+        Some((unconfirmed, Some(changes))) => {
+            let previous = changes.previous().to_owned();
+            return Ok((Some(previous), tonight.restore(changes, unconfirmed)));
+        }
+        Some((unconfirmed, None)) => known.unconfirmed = unconfirmed,
+        None => {}
     }
-    known
+    Ok((known.previous.clone(), tonight.recall(known)))
 }
 
 #[cfg(test)]

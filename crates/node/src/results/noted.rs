@@ -12,11 +12,13 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Disk, Revision, Table, codec};
 use tidewater_protocol::name_digest;
-use tidewater_report::Sighting;
+use tidewater_report::{Changes, Sighting};
 use tidewater_tables::Totals;
 
 /// By the digest of the session's name, and by serial. So none replaces one that cannot be read just now.
 const NOTES: Table<(Digest, u64), Sealed> = Table::secret("night-note", 1);
+/// What goes with a [`Note::Unconfirmed`], by that note's key. In a record it follows the note, where 0.5.0 does not look.
+const CHANGES: Table<(Digest, u64), Changes> = Table::public("noted-changes", 1);
 /// Those that the disk has failed to give, until the bank's records give that night's back.
 const DAMAGED_NOTES: Table<(Digest, u64), ()> = Table::public("damaged-notes", 1);
 /// Release 5 kept each night's in one value.
@@ -53,7 +55,7 @@ enum Note {
     Edition(Digest, Edition),
     /// The [digest](keyed) of a book's id and of the key that it came with.
     Keyed(Digest),
-    /// The night before has been discarded, and this one's report leaves these breaches unconfirmed.
+    /// The night before is discarded or soon will be, and this one's report leaves these breaches unconfirmed.
     Unconfirmed(Vec<Sighting>),
     /// The text of the order's layout that read this book.
     Layout(BookName, String),
@@ -75,11 +77,11 @@ struct Sealed {
 
 impl Sealed {
     /// In a length that shows nothing of the rows that were set aside.
-    fn padded(&self) -> Vec<u8> {
+    fn padded(&self, changes: Option<Changes>) -> Vec<u8> {
         const PART_BYTES: usize = 128;
         let tables =
             if let Note::Filed { set_aside, .. } = &self.note { set_aside.len() } else { 1 };
-        let mut encoded = codec::encode(self);
+        let mut encoded = codec::encode(&(self, changes));
         encoded.resize(encoded.len().max(self.session.len() + (1 + tables) * PART_BYTES), 0);
         encoded
     }
@@ -138,12 +140,25 @@ impl Noted {
         })
     }
 
-    /// The unconfirmed breaches that no result shows any more.
-    pub fn unconfirmed(&self) -> Option<Vec<Sighting>> {
-        self.notes.values().find_map(|note| match note {
-            Note::Unconfirmed(breaches) => Some(breaches.clone()),
+    /// The unconfirmed breaches that no result shows any more, and the report's changes if they are noted too.
+    pub fn comparison(
+        &self,
+        disk: &mut dyn Disk,
+        session: &str,
+    ) -> Option<(Vec<Sighting>, Option<Changes>)> {
+        let night = name_digest(session);
+        let all = self.notes.iter().rev().filter_map(|(serial, note)| match note {
+            Note::Unconfirmed(breaches) => {
+                Some((breaches.clone(), CHANGES.salvage(disk, &(night, *serial))))
+            }
             _ => None,
-        })
+        });
+        all.max_by_key(|(_, changes)| changes.is_some())
+    }
+
+    /// A serial above those of all its notes.
+    fn next_serial(&self) -> u64 {
+        self.notes.keys().next_back().map_or(0, |last| last.saturating_add(1)).max(unix_ms())
     }
 
     /// The layouts that have read books, oldest first.
@@ -165,8 +180,7 @@ impl Noted {
             }
             Note::Filed { book, .. } => !self.has(note) && self.set_aside(book).is_empty(),
             Note::Refused(revision) => Some(*revision) > self.refused(),
-            Note::Edition(..) | Note::Keyed(_) => !self.has(note),
-            Note::Unconfirmed(_) => self.unconfirmed().is_none(),
+            Note::Edition(..) | Note::Keyed(_) | Note::Unconfirmed(_) => !self.has(note),
             Note::Layout(book, text) => {
                 self.layouts().rfind(|(known, _)| known.1 == book.1) != Some((*book, text))
             }
@@ -196,12 +210,11 @@ fn save(disk: &mut dyn Disk, session: &str, serial: u64, note: Note) {
 
 /// Adds a note if it is news. One refused book too many takes the place of the last, whose serial it gives.
 fn add(disk: &mut dyn Disk, session: &str, note: Note) -> Option<u64> {
-    let Noted { notes, .. } = Some(Noted::read(disk, session)).filter(|it| it.is_news(&note))?;
+    let noted = Some(Noted::read(disk, session)).filter(|it| it.is_news(&note))?;
     let is_refusal = |note: &Note| matches!(note, Note::Refused(_));
-    let mut refusals = notes.iter().filter(|(_, it)| is_refusal(it) && is_refusal(&note));
+    let mut refusals = noted.notes.iter().filter(|(_, it)| is_refusal(it) && is_refusal(&note));
     let replaced = refusals.nth(MAX_REFUSED - 1).map(|(serial, _)| *serial);
-    let next = notes.keys().next_back().map_or(0, |last| last.saturating_add(1));
-    save(disk, session, next.max(unix_ms()), note);
+    save(disk, session, noted.next_serial(), note);
     replaced.inspect(|serial| NOTES.remove(disk, &(name_digest(session), *serial)))
 }
 
@@ -259,13 +272,22 @@ pub(crate) fn came_with(
     Ok(noted.has(&keyed(book, key)))
 }
 
-/// Notes what a report leaves unconfirmed.
-pub(super) fn note_unconfirmed(
-    hub: &Hub,
+/// Notes what a report leaves unconfirmed, and its changes if it has any. Says whether that was news.
+pub(super) fn note_comparison(
+    disk: &mut dyn Disk,
     session: &str,
     breaches: Vec<Sighting>,
-) -> Result<(), Problem> {
-    note(hub, session, Note::Unconfirmed(breaches))
+    changes: Option<Changes>,
+) -> bool {
+    let noted = Noted::read(disk, session);
+    let known = noted.comparison(disk, session);
+    if known.is_some_and(|(_, known)| known.is_some() || changes.is_none()) {
+        return false;
+    }
+    let serial = noted.next_serial();
+    save(disk, session, serial, Note::Unconfirmed(breaches));
+    changes.iter().for_each(|changes| CHANGES.put(disk, &(name_digest(session), serial), changes));
+    true
 }
 
 /// Notes a book that came after the seal. Gives the serial of the note that this replaces.
@@ -301,23 +323,33 @@ pub(crate) fn edition(hub: &Hub, session: &str, terms: Digest) -> Result<Option<
 
 /// What the records of a session's notes hold, each with its serial.
 pub(crate) fn notes_to_seal(hub: &Hub, session: &str) -> Result<Vec<(u64, Vec<u8>)>, Problem> {
-    let noted = hub.transact(|disk| Noted::read(disk, session))?;
-    let seal = |(serial, note)| (serial, Sealed { session: session.into(), serial, note }.padded());
-    Ok(noted.notes.into_iter().map(seal).collect())
+    hub.transact(|disk| {
+        let notes = Noted::read(disk, session).notes.into_iter();
+        let seal = |(serial, note)| {
+            let changes = CHANGES.salvage(disk, &(name_digest(session), serial));
+            (serial, Sealed { session: session.into(), serial, note }.padded(changes))
+        };
+        notes.map(seal).collect()
+    })
 }
 
-/// Saves a note from a record.
-/// Gives its night, if it has that night's unconfirmed breaches.
+/// Saves a note from a record. Gives its night, if it tells that night's report something new.
 pub(super) fn take_back(hub: &Hub, encoded: &[u8]) -> Result<Option<String>, Problem> {
     let refusal = || Problem::invalid("the record holds no note that this release reads");
-    let (Sealed { session, serial, note }, _) =
+    let (Sealed { session, serial, note }, rest) =
         codec::decode_prefix(encoded).ok_or_else(refusal)?;
-    let has_breaches = matches!(note, Note::Unconfirmed(_));
-    hub.transact(|disk| {
+    // Padding reads as none.
+    let changes = codec::decode_prefix::<Option<Changes>>(rest).and_then(|(changes, _)| changes);
+    let (night, is_comparison) = (name_digest(&session), matches!(note, Note::Unconfirmed(_)));
+    let is_new = hub.transact(|disk| {
+        let is_new = !NOTES.contains(disk, &(night, serial))
+            || changes.is_some() && !CHANGES.contains(disk, &(night, serial));
         save(disk, &session, serial, note);
-        DAMAGED_NOTES.clear_under(disk, &name_digest(&session));
+        changes.iter().for_each(|changes| CHANGES.put(disk, &(night, serial), changes));
+        DAMAGED_NOTES.clear_under(disk, &night);
+        is_new
     })?;
-    Ok(has_breaches.then_some(session))
+    Ok((is_comparison && is_new).then_some(session))
 }
 
 /// Marks the notes that a copy of the archive has left out, as they were damaged.
@@ -347,6 +379,7 @@ pub(crate) fn split_notes(disk: &mut dyn Disk) {
 /// Erases all that is noted on the session with this digest.
 pub(super) fn forget(disk: &mut dyn Disk, night: &Digest) {
     NOTES.clear_under(disk, night);
+    CHANGES.clear_under(disk, night);
     DAMAGED_NOTES.clear_under(disk, night);
 }
 
@@ -368,6 +401,7 @@ pub(super) fn forget_ended(hub: &Hub) -> Result<(), Problem> {
 #[cfg(test)]
 tidewater_golden::pin!(
     table(NOTES),
+    table(CHANGES),
     table(JOINED_NOTES),
     table(DAMAGED_NOTES),
     format::<Sealed>("record-note")
@@ -383,7 +417,7 @@ mod tests {
         let [none, most] = [SetAside::default(), most].map(|table| {
             let book = Some(Digest::default().to_string());
             let note = Note::Filed { book, revision: Revision::FIRST, set_aside: vec![table; 3] };
-            Sealed { session: "night".into(), serial: u64::MAX, note }.padded().len()
+            Sealed { session: "night".into(), serial: u64::MAX, note }.padded(None).len()
         });
         assert_eq!(none, most);
     }

@@ -40,6 +40,12 @@ impl WholeReport {
                 )
             }));
         }
+        notes.extend(self.lost_previous.iter().map(|night| {
+            format!(
+                "The night before, {night}, is gone, so it is unknown which breaches are new or cured. \
+                 After a lost disk, `tidewater recover` may bring that back."
+            )
+        }));
         if let Some(previous) = &kept.previous {
             notes.extend(subjects(&kept.comparison.joined).map(|who| {
                 format!(

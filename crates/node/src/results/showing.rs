@@ -249,6 +249,10 @@ impl WholeReport {
         let positions = &self.own.positions;
         let (kind, text) = match wanted.shown() {
             _ if !self.brief.is_clearing => return None,
+            Show::Changes if self.lost_previous.is_some() => (
+                WarningKind::NoEarlierNight,
+                "The changes are unknown, as the night before is gone.",
+            ),
             Show::Changes if self.kept.previous.is_none() => {
                 (WarningKind::NoEarlierNight, "There is no earlier night to compare with.")
             }
