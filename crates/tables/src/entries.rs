@@ -1,12 +1,13 @@
 //! Adds up the rows of one input, from all the files that have it.
 
 mod rollups;
+mod runs;
 mod subtotals;
 mod unmarked;
 
 use crate::{
     Error, MAX_ERRORS, MAX_FILE_BYTES, Rejects, Rounding, SetAside, Subtotals, Totals, Unknown,
-    control::Sums, currency::check_columns, format_decimal, keys::Keys, numbers::Numbers,
+    control::Sums, currency::check_columns, format_decimal, ids::Ids, keys::Keys, numbers::Numbers,
     rejects::Reject, roles::Constants, rounding::Unrounded, rows::Rows, sheet::Sheet, sides::Signs,
     source::LineCounter, totals::spell,
 };
@@ -14,6 +15,7 @@ use ethnum::I256;
 use foldhash::quality::RandomState;
 use jiff::civil::Date;
 use rollups::Rollups;
+pub(crate) use runs::rarity;
 use std::hash::BuildHasher;
 use subtotals::Marks;
 use tidewater_program::InputDeclaration;
@@ -187,8 +189,9 @@ impl<'a, 'k> Entries<'a, 'k> {
             numbers.check_like_earlier(&mut self.first_marks)?;
             rows.check_footer(&numbers, net)?;
         }
-        marks.check()?;
-        rollups.check()?;
+        let mut ids = Ids::new(sheet);
+        marks.check(&mut ids)?;
+        rollups.check(&mut ids)?;
         if let Some(sides) = sheet.sides.as_ref().filter(|_| !is_vouched) {
             sides.check_unsigned(sheet, &signs)?;
         }
@@ -239,7 +242,8 @@ impl<'a, 'k> Entries<'a, 'k> {
 
     fn add_row(&mut self, position: usize, amount: Unrounded, origin: Origin) -> Result<(), Error> {
         let name = &self.input.array.name;
-        if self.last_rows[position] != Origin::default() {
+        let is_repeat = self.last_rows[position] != Origin::default();
+        if is_repeat {
             if self.input.array.axes.is_empty() {
                 let cause = format!("the {name} is a single number; keep one row");
                 return Err(self.error(origin, cause));
@@ -247,8 +251,9 @@ impl<'a, 'k> Entries<'a, 'k> {
             if self.input.rows.unique {
                 return Err(self.repeated(position, origin));
             }
-            let before = (self.last_rows[position], self.entry(position));
-            self.unmarked.iter_mut().for_each(|it| it.note(position, before, (origin, amount)));
+        }
+        if let Some(unmarked) = &mut self.unmarked {
+            unmarked.note(self.sheets, (origin, position, amount.fine()), is_repeat);
         }
         let old = self.entry(position);
         let new = old.checked_add(amount).ok_or_else(|| self.too_large(origin))?;
@@ -302,7 +307,7 @@ impl<'a, 'k> Entries<'a, 'k> {
             let cause = "every row is unknown, so nothing would be filed; check the columns";
             return Err(self.error(Origin::default(), cause.into()));
         }
-        if let Some(origin) = self.unmarked.as_ref().and_then(Unmarked::first_total) {
+        if let Some(origin) = self.unmarked.take().and_then(|rows| rows.first_total(self.sheets)) {
             let sheet = &self.sheets[origin.part as usize];
             let place = sheet.places[self.input.array.axes.len()][0];
             return Err(subtotals::refusal(sheet, place, origin.offset as usize));

@@ -21,6 +21,7 @@ mod footing;
 mod formats;
 mod grid;
 mod guard;
+mod ids;
 mod job;
 mod kept;
 mod keys;

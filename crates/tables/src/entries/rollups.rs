@@ -6,6 +6,7 @@
 use super::subtotals::{Sum, mark, refusal};
 use crate::{
     Error,
+    ids::{Id, Ids},
     rounding::Unrounded,
     rows::Rows,
     sheet::Sheet,
@@ -153,11 +154,17 @@ impl<'a> Rollups<'a> {
         }
     }
 
-    pub fn check(self) -> Result<(), Error> {
+    pub fn check(mut self, ids: &mut Ids) -> Result<(), Error> {
         let whole = |at: usize| Sum { rows: self.counts[at], amount: self.amounts[at] };
-        let found = self.columns.iter().find_map(|column| {
-            let sum = |marks: &Marks| marks.first_sum(whole, column.is_remark);
-            Some((column.place, sum(&column.named).or_else(|| sum(&column.bare))?))
+        let found = self.columns.iter_mut().find_map(|column| {
+            let mut sum = |marks: &mut Marks, least: Id| {
+                // Ids take another pass, which most tables are spared.
+                marks.first_sum(whole, column.is_remark)?;
+                marks.marked.retain(|own| ![least, Id::Own].contains(&ids.of(own.row.offset)));
+                marks.first_sum(whole, column.is_remark)
+            };
+            let named = sum(&mut column.named, Id::Own);
+            Some((column.place, named.or_else(|| sum(&mut column.bare, Id::Numbered))?))
         });
         found.map_or(Ok(()), |(place, offset)| Err(refusal(self.sheet, place, offset)))
     }

@@ -2,6 +2,7 @@
 
 use crate::{
     Error, Subtotals,
+    ids::{Id, Ids, tally},
     rounding::{FINE, Unrounded},
     rows::Rows,
     sheet::Sheet,
@@ -49,6 +50,8 @@ pub(super) struct Marks<'a> {
     places: Vec<usize>,
     entries: Vec<Sum>,
     marked: HashMap<(usize, usize), Marked>,
+    /// For each of those places, whether all its fields could be tickers, as `ALL` and `SUM` are.
+    has_tickers: Vec<bool>,
 }
 
 /// Whether a field says `Total` or `All`, and if so, whether it says no more. `Total SA` is a firm.
@@ -69,7 +72,8 @@ impl<'a> Marks<'a> {
         let places: Vec<_> =
             sheet.unread().map(|(place, _)| place).filter(|_| is_watched).collect();
         let entries = vec![Sum::default(); if places.is_empty() { 0 } else { entries }];
-        Self { sheet, places, entries, marked: HashMap::default() }
+        let has_tickers = vec![true; places.len()];
+        Self { sheet, places, entries, marked: HashMap::default(), has_tickers }
     }
 
     pub fn note(&mut self, rows: &Rows, position: usize, amount: Unrounded) {
@@ -77,8 +81,12 @@ impl<'a> Marks<'a> {
             return;
         };
         entry.add(amount.fine());
-        for place in self.places.iter().take_while(|place| **place < rows.width()) {
-            let Some(is_bare) = mark(rows.at(*place)) else { continue };
+        let columns = self.places.iter().zip(&mut self.has_tickers);
+        for (place, has_tickers) in columns.take_while(|(place, _)| **place < rows.width()) {
+            let field = rows.at(*place);
+            *has_tickers = *has_tickers && is_ticker(field);
+            let Some(is_bare) = mark(field) else { continue };
+            *has_tickers &= field.len() == 3;
             if self.marked.len() < MAX_MARKED || self.marked.contains_key(&(position, *place)) {
                 let new = Marked { offset: rows.offset, is_bare, sum: Sum::default() };
                 let marked = self.marked.entry((position, *place)).or_insert(new);
@@ -88,15 +96,33 @@ impl<'a> Marks<'a> {
         }
     }
 
-    pub fn check(self) -> Result<(), Error> {
-        let totals = self.marked.iter().filter(|((position, _), Marked { is_bare, sum, .. })| {
-            let all = self.entries[*position];
-            let is_sum = all.amount.abs_diff(sum.amount.wrapping_mul(2)) <= u128::from(all.rows);
-            all.rows > sum.rows && (*is_bare || is_sum)
-        });
-        let first = totals.map(|((_, place), marked)| (marked.offset, *place)).min();
+    pub fn check(self, ids: &mut Ids) -> Result<(), Error> {
+        // A total that is no sum, as one of risk is, stands in most cells. A ticker does not.
+        let marks = tally(self.marked.keys().map(|(_, place)| *place));
+        let cells = self.entries.iter().filter(|entry| entry.rows > 0).count();
+        let is_ticker = |place: &usize| {
+            marks[place] * 2 <= cells
+                && self.places.binary_search(place).is_ok_and(|at| self.has_tickers[at])
+        };
+        let totals =
+            self.marked.iter().filter(|((position, place), Marked { is_bare, sum, .. })| {
+                let all = self.entries[*position];
+                let is_sum =
+                    all.amount.abs_diff(sum.amount.wrapping_mul(2)) <= u128::from(all.rows);
+                all.rows > sum.rows && (is_sum || (*is_bare && !is_ticker(place)))
+            });
+        let mut totals: Vec<_> =
+            totals.map(|((_, place), marked)| (marked.offset, *place)).collect();
+        totals.sort_unstable();
+        let first = totals.into_iter().find(|(offset, _)| ids.of(*offset) != Id::Own);
         first.map_or(Ok(()), |(offset, place)| Err(refusal(self.sheet, place, offset)))
     }
+}
+
+/// Whether a field is like `TRV`, `BRK.B` or `7203`.
+fn is_ticker(field: &str) -> bool {
+    field.len() <= 6
+        && field.bytes().all(|byte| matches!(byte, b'A'..=b'Z' | b'0'..=b'9' | b'-'..=b'/'))
 }
 
 /// The refusal of a row that the column in this place shows to be a total.

@@ -1,87 +1,214 @@
-//! Refuses rows of totals that nothing marks, where their amounts leave no room for chance.
+//! Refuses subtotals that no known word marks, where their amounts leave no room for chance.
 //!
-//! Trades of 1m, 1m and 2m are common. But if the first or last row of most entries is the sum of
-//! the others, and not for being round, then it is their total.
+//! Trades of 1m, 1m and 2m are common, and a long book has some sums by luck even in its cents. So
+//! the rows that [sum a run](super::runs) are weighed against the rows that might have done so: all
+//! rows, the cells with several rows, or the rows that share a label such as `Result`.
+//! `journal/subtotals.md` has the measured rates of both kinds of error.
 
-use super::{Origin, subtotals::Sum};
-use crate::rounding::{FINE, Unrounded};
+use super::{
+    Origin,
+    runs::{Found, significant_bits, sums_of_runs, total_of_all},
+};
+use crate::{
+    ids::{BLOCK_ROWS, Block, Id, tally},
+    sheet::Sheet,
+};
 use foldhash::HashMap;
 
-/// How many entries with several rows are kept. The input is judged by those.
-const MAX_ENTRIES: usize = 1 << 16;
-/// Sums are taken for totals if chance would give them about once in 2 to this power.
-const SURE_BITS: u32 = 10;
+/// How many rows are kept, and judged together.
+const MAX_ROWS: usize = 1 << 20;
+/// How many blocks of those are read again, for their ids and labels. Those with the rarest sums are.
+const MAX_BLOCKS: usize = 8;
+/// Among a few rows, sums are subtotals if chance would give them once in 2 to the first power.
+/// Among more rows the bar rises up to the second, since a long book meets any bar that chance can.
+const SURE_BITS: [f32; 2] = [9.0, 20.0];
+/// A run may lie above or below, and in the file or in the cell.
+const WAYS_BITS: f32 = 2.0;
+/// What it counts for that rows have a word where the others have ids.
+const WORD_BITS: f32 = 8.0;
 
-/// Where a row is, and its [fine](Unrounded::fine) amount.
-type Row = (Origin, i128);
-
-struct Entry {
-    first: Row,
-    /// Those between the first and the last.
-    between: Sum,
-    last: Row,
-    /// The amounts right after the first row, and right before the last.
-    inner: [i128; 2],
-    /// The largest number of units that divides each row.
-    step: u128,
+/// What the amounts say of one row. Each is zero, or the bits of a [`Found`].
+#[derive(Clone, Copy, Default)]
+struct Signs {
+    /// It sums a run of rows.
+    run: f32,
+    /// It sums all other rows of its cell.
+    cell: f32,
+    /// It equals the row before or after it in its cell.
+    repeat: f32,
 }
 
+/// The rows of an input that are not zero.
 #[derive(Default)]
-pub(super) struct Unmarked(HashMap<usize, Entry>);
+pub(super) struct Unmarked {
+    origins: Vec<Origin>,
+    positions: Vec<u32>,
+    /// In [fine](crate::rounding::Unrounded::fine) parts.
+    amounts: Vec<i128>,
+    /// Whether any cell has a second row. A cell's only row has that cell for its id.
+    has_repeats: bool,
+    first_total: Option<Origin>,
+}
 
 impl Unmarked {
-    /// Takes in a row that is not its entry's first. `before` is the entry's last row, and what the
-    /// entry held after that.
-    pub fn note(&mut self, position: usize, before: (Origin, Unrounded), row: (Origin, Unrounded)) {
-        let [before, last] = [before, row].map(|(origin, amount)| (origin, amount.fine()));
-        if let Some(entry) = self.0.get_mut(&position) {
-            entry.between.add(entry.last.1);
-            (entry.inner[1], entry.last) = (entry.last.1, last);
-            entry.step = common_step(entry.step, units(last.1));
-        } else if self.0.len() < MAX_ENTRIES {
-            let inner = [last.1, before.1];
-            let step = common_step(units(before.1), units(last.1));
-            self.0.insert(
-                position,
-                Entry { first: before, between: Sum::default(), last, inner, step },
-            );
+    pub fn note(&mut self, sheets: &[Sheet], row: (Origin, usize, i128), is_repeat: bool) {
+        let (origin, position, amount) = row;
+        if amount == 0 || self.first_total.is_some() {
+            return;
+        }
+        self.origins.push(origin);
+        self.positions.push(position as u32);
+        self.amounts.push(amount);
+        self.has_repeats |= is_repeat;
+        if self.amounts.len() == MAX_ROWS {
+            *self = Self { first_total: self.first_total(sheets), ..Self::default() };
         }
     }
 
-    /// The first row that is a total, if there are such rows.
-    pub fn first_total(&self) -> Option<Origin> {
-        let (mut totals, mut bits, mut misses) = (Vec::new(), 0, 0);
-        for &Entry { first, between, last, inner, step } in self.0.values() {
-            let ends = [(last, first.1, inner[1]), (first, last.1, inner[0])];
-            let total = ends.into_iter().find(|(total, other, _)| {
-                let mut others = between;
-                others.add(*other);
-                total.1 != 0 && others.is(total.1)
-            });
-            let is_equal = |a: i128, b: i128| a.abs_diff(b) < FINE.unsigned_abs();
-            match total {
-                // Two equal rows say nothing either way, also beside a trade and its reversal.
-                Some((total, far, near)) if is_equal(total.1, far) || is_equal(total.1, near) => {}
-                Some((total, ..)) => {
-                    bits +=
-                        units(total.1).checked_div(step).and_then(u128::checked_ilog2).unwrap_or(0);
-                    totals.push(total.0);
-                }
-                None => misses += 1,
+    /// A row that is a subtotal, if there are such rows.
+    pub fn first_total(&self, sheets: &[Sheet]) -> Option<Origin> {
+        if self.first_total.is_some() || !self.has_repeats {
+            return self.first_total;
+        }
+        let (signs, cells) = self.signs();
+        let mut blocks = Vec::new();
+        let mut start = 0;
+        for part in self.origins.chunk_by(|one, other| one.part == other.part) {
+            // Blocks of one size, so that the last has enough rows to compare.
+            for block in part.chunks(part.len().div_ceil(part.len().div_ceil(BLOCK_ROWS))) {
+                let rows = start..start + block.len();
+                let bits = signs[rows.clone()]
+                    .iter()
+                    .map(|own| own.run.max(own.cell).max(own.repeat / 4.0));
+                start = rows.end;
+                blocks.push((bits.map(|bits| bits * bits).sum::<f32>(), rows));
             }
         }
-        totals.iter().copied().min().filter(|_| totals.len() > misses && bits >= SURE_BITS)
+        let others = (self.origins.len().div_ceil(BLOCK_ROWS) as f32).log2();
+        blocks.retain(|(weight, _)| *weight > 0.0);
+        blocks.sort_by(|one, other| other.0.total_cmp(&one.0));
+        // The totals of cells may be spread over all blocks, so they are weighed together.
+        let mut totals = Vec::new();
+        for (_, rows) in blocks.into_iter().take(MAX_BLOCKS) {
+            let origins = &self.origins[rows.clone()];
+            let offsets: Vec<_> = origins.iter().map(|origin| origin.offset as usize).collect();
+            let block = Block::read(&sheets[origins[0].part as usize], &offsets);
+            let signs = &signs[rows.clone()];
+            if let Some(at) = subtotal_in(&block, signs, others) {
+                return Some(origins[at]);
+            }
+            let open = (0..signs.len()).filter(|at| may_be_total(block.ids[*at]));
+            totals.extend(open.map(|at| Found { at: rows.start + at, bits: signs[at].cell }));
+        }
+        beyond_chance(totals, cells, 0.0).map(|at| self.origins[at])
+    }
+
+    /// Each row's signs, and how many cells have enough rows for a total.
+    fn signs(&self) -> (Vec<Signs>, usize) {
+        let mut signs = vec![Signs::default(); self.amounts.len()];
+        let mut by_cell: Vec<_> = self.positions.iter().copied().zip(0u32..).collect();
+        by_cell.sort_unstable();
+        let mut is_alone = vec![false; signs.len()];
+        let (mut cells, mut amounts) = (0, Vec::new());
+        for rows in by_cell.chunk_by(|one, other| one.0 == other.0) {
+            let row = |at: usize| rows[at].1 as usize;
+            is_alone[row(0)] = rows.len() == 1;
+            amounts.clear();
+            amounts.extend((0..rows.len()).map(|at| self.amounts[row(at)]));
+            for at in (1..rows.len()).filter(|at| amounts[at - 1] == amounts[*at]) {
+                let bits = significant_bits(amounts[at]);
+                (signs[row(at - 1)].repeat, signs[row(at)].repeat) = (bits, bits);
+            }
+            if rows.len() < 3 {
+                continue;
+            }
+            cells += 1;
+            if let Some(Found { at, bits }) = total_of_all(&amounts) {
+                signs[row(at)].cell = bits;
+            }
+            // Rows that stand together are covered by the file's order.
+            if row(rows.len() - 1) - row(0) >= rows.len() {
+                let raise = |Found { at, bits }| signs[row(at)].run = bits.max(signs[row(at)].run);
+                sums_of_runs(&amounts, |_| false, raise);
+            }
+        }
+        let is_cut = |at: usize| self.positions[at - 1] != self.positions[at];
+        sums_of_runs(&self.amounts, is_cut, |Found { at, bits }| {
+            if !is_alone[at] {
+                signs[at].run = bits.max(signs[at].run);
+            }
+        });
+        (signs, cells)
     }
 }
 
-/// The size of a fine amount, to the nearest unit.
-fn units(fine: i128) -> u128 {
-    (fine.unsigned_abs() + FINE.unsigned_abs() / 2) / FINE.unsigned_abs()
+fn may_be_total(id: Id) -> bool {
+    !matches!(id, Id::Own | Id::Numbered)
 }
 
-fn common_step(mut step: u128, mut rest: u128) -> u128 {
-    while rest != 0 {
-        (step, rest) = (rest, step % rest);
+/// The first of a block's rows that are subtotals. `others` is the bits for how many blocks there are.
+fn subtotal_in(block: &Block, signs: &[Signs], others: f32) -> Option<usize> {
+    let rows = || 0..signs.len();
+    let sum_at = |at: usize| Found { at, bits: signs[at].run.max(signs[at].cell) };
+    let any_way = |at: usize| Found { at, bits: sum_at(at).bits - WAYS_BITS };
+    let among_all = || {
+        let open: Vec<_> = rows().filter(|at| may_be_total(block.ids[*at])).map(any_way).collect();
+        let tries = open.len();
+        beyond_chance(open, tries, others)
+    };
+    // Only a row that lacks an id is doubted for repeating one other, since equal trades are common.
+    let among_words = || {
+        let words: Vec<_> = rows().filter(|at| block.ids[*at] == Id::Word).collect();
+        let sums = words.iter().filter(|at| sum_at(**at).bits > 0.0).count();
+        let bonus = if sums * 2 > words.len() { WORD_BITS } else { 0.0 };
+        let found =
+            words.iter().map(|&at| Found { at, bits: sum_at(at).bits.max(signs[at].repeat) });
+        beyond_chance(found.collect(), words.len(), others - bonus)
+    };
+    let among_labels = |(_, fields): &(usize, Vec<String>)| {
+        // `FX Ergebnis` and `Rates Ergebnis` share their last word.
+        [str::split_once::<char>, str::rsplit_once::<char>].iter().zip(0..).find_map(
+            |(split, side)| {
+                let label = |at: usize| {
+                    split(&fields[at], ' ')
+                        .map_or(&*fields[at], |(first, last)| [first, last][side])
+                };
+                let counts = tally(rows().map(label));
+                let mut sums = HashMap::<_, Vec<_>>::default();
+                for at in rows().filter(|at| block.ids[*at] != Id::Own && sum_at(*at).bits > 0.0) {
+                    sums.entry(label(at))
+                        .or_default()
+                        .push(Found { at, bits: sum_at(at).bits - 1.0 });
+                }
+                let choices = ((counts.len() * block.columns.len()) as f32).log2();
+                let judge = |(label, found): (&str, Vec<Found>)| {
+                    // Rows that an export has numbered are totals only as a whole kind.
+                    let is_kind = found.len() > 1 && found.len() * 2 > counts[label];
+                    let is_open =
+                        is_kind || found.iter().all(|own| may_be_total(block.ids[own.at]));
+                    beyond_chance(found, counts[label], others + choices).filter(|_| is_open)
+                };
+                sums.into_iter().filter_map(judge).min()
+            },
+        )
+    };
+    among_all().or_else(among_words).or_else(|| block.columns.iter().find_map(among_labels))
+}
+
+/// The first of some sums, if so many of such rarity are too unlikely in this many tries. `choices` is
+/// the bits for the other ways in which the tries could have been chosen.
+fn beyond_chance(mut found: Vec<Found>, tries: usize, choices: f32) -> Option<usize> {
+    found.retain(|own| own.bits > 0.0);
+    found.sort_by(|one, other| other.bits.total_cmp(&one.bits));
+    let bar =
+        (SURE_BITS[0] + (tries as f32).log2() + choices.max(0.0) / 2.0).min(SURE_BITS[1]) + choices;
+    let mut bits = 0.0;
+    for (taken, own) in found.iter().enumerate() {
+        // These terms add up to the ways of choosing so many among the tries.
+        bits += own.bits - (tries.saturating_sub(taken).max(1) as f32 / (taken + 1) as f32).log2();
+        if bits >= bar {
+            return found[..=taken].iter().map(|own| own.at).min();
+        }
     }
-    step
+    None
 }

@@ -3,12 +3,18 @@
 use super::Rows;
 use crate::{
     Error, Rounding,
+    decimal::is_number,
+    entries::rarity,
     filter::{Filter, Match},
+    ids::{BLOCK_ROWS, Block, Id},
     numbers::Numbers,
     rounding::Unrounded,
     words::is_total,
 };
-use std::cell::LazyCell;
+use std::{cell::LazyCell, collections::VecDeque};
+
+/// A line that is filled like a row is a total if chance would give its amount once in 2 to this power.
+const SURE_BITS: f32 = 10.0;
 
 impl Rows<'_> {
     /// Refuses a line of the footer that a walk has ended at, if it has more than an amount and is no
@@ -18,6 +24,7 @@ impl Rows<'_> {
             return Ok(());
         }
         let above = LazyCell::new(|| self.sums_above(numbers));
+        let last_rows = LazyCell::new(|| self.last_rows(numbers));
         let check = |line: &Rows| {
             // Any hedge has the gross of the row that it offsets, and any small amount may be a count.
             let is_label = |it: &str| it.split(' ').count() <= 2 && it.split(' ').any(is_total);
@@ -36,6 +43,7 @@ impl Rows<'_> {
             let is_footer = || {
                 !line.details().any(|(place, field)| is_next_id(field, self.first_kept(place)))
                     && (numbers.read_unrounded(line).is_ok_and(is_sum) || is_count())
+                    && (says_total || !line.is_like(&last_rows, numbers))
             };
             if !line.may_be_unlabelled_row() || is_footer() {
                 return Ok(());
@@ -50,6 +58,50 @@ impl Rows<'_> {
             true => check(&line),
             false => Ok(()),
         })
+    }
+
+    /// Where the last rows above this line start, and their amounts.
+    fn last_rows(&self, numbers: &Numbers) -> (Vec<usize>, Vec<i128>) {
+        let (mut rows, mut last) = (self.sheet.rows(), VecDeque::new());
+        while rows.advance() == Ok(true) && rows.offset < self.offset {
+            let Ok(amount) = numbers.read_unrounded(&rows) else { continue };
+            last.drain(..usize::from(last.len() == BLOCK_ROWS));
+            last.push_back((rows.offset, amount.fine()));
+        }
+        last.into_iter().unzip()
+    }
+
+    /// Whether a line that has the rows' net is one of them all the same. It is if it has an id of its
+    /// own. It may be if it is filled as they all are, and then only its digits can show a total.
+    fn is_like(&self, (offsets, amounts): &(Vec<usize>, Vec<i128>), numbers: &Numbers) -> bool {
+        let block = Block::read(self.sheet, &[&offsets[..], &[self.offset]].concat());
+        match block.ids[offsets.len()] {
+            Id::Own | Id::Numbered => return true,
+            Id::Blank | Id::Word => return false,
+            Id::Unknown => {}
+        }
+        let (mut is_open, mut repeats_a_row) = (false, false);
+        for (place, fields) in &block.columns {
+            let (own, above) = fields.split_last().expect("this line is in the block");
+            if own.is_empty() {
+                if above.iter().all(|field| !field.is_empty()) {
+                    return false;
+                }
+                continue;
+            }
+            // A total may have the latest date or the largest price, but not one row's trader.
+            let has_digit = |field: &String| field.contains(char::is_numeric);
+            let varies = above.iter().any(|field| *field != above[0]);
+            repeats_a_row |= varies && !has_digit(own) && above.contains(own);
+            let kind = |field: &String| {
+                (has_digit(field), is_number(field), has_digit(field) && field.contains([' ', '-']))
+            };
+            is_open |= self.sheet.used_places().all(|used| used != *place)
+                && above.iter().any(|field| kind(field) == kind(own))
+                && (!has_digit(own) || is_number(own) || !above.contains(own));
+        }
+        let amount = numbers.read_unrounded(self).map_or(0, Unrounded::fine);
+        repeats_a_row || (is_open && rarity(amount, amounts, 0) < SURE_BITS)
     }
 
     fn may_be_unlabelled_row(&self) -> bool {

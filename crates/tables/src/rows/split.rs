@@ -61,16 +61,24 @@ impl Shown {
         self.0[shape as usize] != 0
     }
 
-    /// Whether it has this field's shape at about its length, as `99.50` is to `101.25`.
+    /// Whether it has this field's shape at about its length, as `99.50` is to `101.25`. A spreadsheet
+    /// drops the zeros of `403.00`.
     fn has_like(self, field: &str) -> bool {
-        let own = length(field);
-        self.0[Shape::of(field) as usize] & (own >> 1 | own | own << 1) != 0
+        let (own, shape) = (length(field), Shape::of(field));
+        let decimals = if shape == Shape::Whole { self.0[Shape::Decimal as usize] } else { 0 };
+        (self.0[shape as usize] | decimals) & (own >> 1 | own | own << 1) != 0
     }
 
     /// Whether its values of this field's shape are all of one length, as ids are, and far longer.
     fn has_longer_ids(self, field: &str) -> bool {
         let lengths = self.0[Shape::of(field) as usize];
         lengths.is_power_of_two() && lengths > length(field) << 1
+    }
+
+    /// Whether its whole numbers all have this one's width, as the codes `001` and `120` do.
+    fn has_codes_like(self, field: &str) -> bool {
+        field.bytes().all(|byte| byte.is_ascii_digit())
+            && self.0[Shape::Whole as usize] | self.0[Shape::Padded as usize] == length(field)
     }
 
     /// Whether the column has values, and only of another kind: text for a number, or the reverse,
@@ -93,7 +101,10 @@ fn stands(fields: &[&str], columns: &[Shown]) -> bool {
     let clashes =
         |pieces: usize| shapes[pieces..].iter().zip(columns).any(|(it, own)| own.clashes(*it));
     let numbers = shapes.iter().take_while(|shape| shape.is_number()).count();
-    shapes.iter().zip(columns).all(|(shape, own)| *shape == Shape::Blank || own.has(*shape))
+    let is_usual = |((shape, own), field): ((&Shape, &Shown), &&str)| {
+        *shape == Shape::Blank || own.has(*shape) || own.has_codes_like(field)
+    };
+    shapes.iter().zip(columns).zip(fields).all(is_usual)
         || (fields[..numbers].iter().zip(columns).all(|(field, own)| own.has_like(field))
             && !clashes(0)
             && (1..=numbers.min(MAX_COMMAS)).all(clashes))
@@ -199,7 +210,9 @@ impl Rows<'_> {
             // In `12,34,567` only all three pieces are a number.
             for right in (left + 1..self.width()).take(MAX_COMMAS).take_while(|at| is_number(*at)) {
                 joined.extend([",", &self.record[right]]);
-                if decimal::has_mark(&self.without_symbol(joined.trim()), mark)
+                // A number that starts before the amount has moved the amount by its commas.
+                if (left + 1 == next || is_number(next - 1 + right - left))
+                    && decimal::has_mark(&self.without_symbol(joined.trim()), mark)
                     && self.has_unquoted(&joined)
                 {
                     return true;

@@ -10,6 +10,7 @@ mod layouts;
 mod lines;
 mod lookalikes;
 mod parquet;
+mod subtotals;
 mod support;
 mod twofold;
 mod workbooks;

@@ -1,0 +1,142 @@
+//! Finds the rows whose amount is the sum of a run of rows beside them, and says how unlikely each
+//! is to be so by chance. The time is linear in the rows.
+
+use super::subtotals::Sum;
+use crate::rounding::FINE;
+
+/// Runs of up to this many rows are found even if their sum was rounded by itself.
+const SHORT_RUN: usize = 6;
+/// How many rows at each end of a run are looked at for its roundness.
+const SAMPLED: usize = 8;
+/// How many running sums are remembered. A longer run is found if it starts where a cell's rows
+/// do, or after the last sum.
+const MAX_SLOTS: usize = 1 << 14;
+
+/// A row that may be a subtotal.
+#[derive(Clone, Copy)]
+pub(super) struct Found {
+    /// Its place among the amounts.
+    pub at: usize,
+    /// Chance would give such a sum about once in 2 to this power.
+    pub bits: f32,
+}
+
+/// Visits each of `amounts` that sums two or more right above or below it. `is_cut(at)` says whether
+/// a group of rows is known to end before the amount at that place.
+pub(super) fn sums_of_runs(
+    amounts: &[i128],
+    is_cut: impl Fn(usize) -> bool,
+    mut visit: impl FnMut(Found),
+) {
+    sums_below(amounts, &is_cut, &mut visit);
+    let reversed: Vec<_> = amounts.iter().rev().copied().collect();
+    let len = amounts.len();
+    sums_below(
+        &reversed,
+        |at| is_cut(len - at),
+        |own| visit(Found { at: len - 1 - own.at, ..own }),
+    );
+}
+
+/// The same for sums that stand below their rows.
+fn sums_below(amounts: &[i128], is_cut: impl Fn(usize) -> bool, mut visit: impl FnMut(Found)) {
+    let mut running = Vec::with_capacity(amounts.len() + 1);
+    // Where each running sum was last seen. A run adds up to the difference of two such sums.
+    let slots_len = if amounts.len() > SHORT_RUN { (amounts.len() * 64).min(MAX_SLOTS) } else { 1 };
+    let mut slots = vec![0u32; slots_len];
+    let slot = |sum: i128| {
+        let hash = (sum as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        ((hash * slots_len as u64) >> 32) as usize
+    };
+    let (mut sum, mut group, mut after_sum) = (0i128, 0, 0);
+    for (at, &amount) in amounts.iter().enumerate() {
+        running.push(sum);
+        let wanted = sum.wrapping_sub(amount);
+        let fits = |start: &usize| {
+            let rows = at - start;
+            // The first comparison is quick, and nearly always settles it.
+            running[*start].abs_diff(wanted) <= u128::from(rows as u64 * FINE as u64)
+                && rows > 1
+                && Sum { rows: rows as u32, amount: sum.wrapping_sub(running[*start]) }.is(amount)
+        };
+        let known = [group, after_sum, 0].into_iter().find(fits);
+        let any =
+            || (at.saturating_sub(SHORT_RUN)..at).chain([slots[slot(wanted)] as usize]).find(fits);
+        if let Some(start) = known.or_else(any) {
+            let run = &amounts[start..at];
+            // A run that may start anywhere has had a chance at each length.
+            let tries = if known.is_some() { 1.0 } else { (run.len() as f32).sqrt() };
+            let off = running[start].abs_diff(wanted);
+            let bits = rarity(amount, run, off) - tries.log2();
+            if bits > 0.0 {
+                after_sum = at + 1;
+                visit(Found { at, bits });
+            }
+        }
+        slots[slot(sum)] = at as u32;
+        sum = sum.wrapping_add(amount);
+        if at + 1 < amounts.len() && is_cut(at + 1) {
+            group = at + 1;
+        }
+    }
+}
+
+/// The row at either end of a cell's amounts that is their total. If several rows at one end add up
+/// to the others, as sums by desk that were appended do, it is one of those.
+pub(super) fn total_of_all(amounts: &[i128]) -> Option<Found> {
+    let total = amounts.iter().fold(0i128, |sum, amount| sum.wrapping_add(*amount));
+    let (len, mut head) = (amounts.len(), 0i128);
+    let (cut, off) = (1..len).find_map(|cut| {
+        head = head.wrapping_add(amounts[cut - 1]);
+        let tail = total.wrapping_sub(head);
+        let rows = Sum { rows: cut.max(len - cut) as u32, amount: head };
+        (cut * 2 != len && head != 0 && rows.is(tail)).then_some((cut, head.abs_diff(tail)))
+    })?;
+    let (sums, run) = if cut * 2 < len { (0..cut, cut..len) } else { (cut..len, 0..cut) };
+    let tries = if sums.len() == 1 { 1.0 } else { len as f32 };
+    let found = sums.take(SAMPLED).map(|at| Found {
+        at,
+        bits: rarity(amounts[at], &amounts[run.clone()], off) - tries.log2(),
+    });
+    found.max_by(|one, other| one.bits.total_cmp(&other.bits)).filter(|own| own.bits > 0.0)
+}
+
+/// The bits of a sum that chance would have to get right. `off` is by how much it misses its rows.
+///
+/// Round amounts leave few, and so do multiples of one price. A sum that repeats one of its rows,
+/// beside a trade and its reversal, leaves none.
+pub(crate) fn rarity(sum: i128, run: &[i128], off: u128) -> f32 {
+    let (head, tail) = run.split_at(run.len().min(SAMPLED));
+    let own = units(sum.unsigned_abs());
+    let (mut size, mut step) = (own, 2 * units(off) + 1);
+    for row in head.iter().chain(tail.iter().rev().take(SAMPLED)) {
+        size = size.min(units(sum.abs_diff(*row)).saturating_mul(4));
+        step = step.max(common_step(own, units(row.unsigned_abs())));
+        if size <= step {
+            return 0.0;
+        }
+    }
+    (size as f32 / step as f32).log2()
+}
+
+/// The bits of an amount without its last zeros.
+pub(super) fn significant_bits(amount: i128) -> f32 {
+    let own = units(amount.unsigned_abs());
+    (own as f32 / common_step(own, 10u64.pow(19)) as f32).log2()
+}
+
+/// A fine amount to the nearest unit.
+fn units(fine: u128) -> u64 {
+    const UNIT: u64 = FINE as u64;
+    match u64::try_from(fine) {
+        Ok(fine) => fine.saturating_add(UNIT / 2) / UNIT,
+        Err(_) => (fine / u128::from(UNIT)).try_into().unwrap_or(u64::MAX),
+    }
+}
+
+fn common_step(mut step: u64, mut rest: u64) -> u64 {
+    while rest != 0 {
+        (step, rest) = (rest, step % rest);
+    }
+    step
+}
