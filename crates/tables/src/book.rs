@@ -14,7 +14,7 @@ use crate::{
     roles::{all_of, check_roles},
     rows::{Rows, check_cut, check_split, ends_in_quotes},
     sheet::outside::{check_above, check_unread, is_set_apart},
-    sheet::{Sheet, Text, check_filters, decode_for, find, find_all},
+    sheet::{Sheet, Text, check_filters, decode_for, find, find_all, folder_columns},
     words::is_name,
 };
 use std::{ptr, slice};
@@ -97,7 +97,10 @@ pub(crate) fn decode_book<'a>(plan: &Plan, files: &'a [Source]) -> Result<Vec<Te
     let inputs = inputs_as_filed(plan);
     let tables: Vec<_> = inputs.iter().map(|input| columns(&input.array)).collect();
     let mut texts = decode_for(plan.declarations(), files, &tables.concat())?;
-    texts.iter_mut().try_for_each(|text| text.take_control(&tables))?;
+    for text in &mut texts {
+        text.take_control(&tables)?;
+        text.take_folders(&tables.concat())?;
+    }
     Ok(texts)
 }
 
@@ -120,7 +123,8 @@ fn read(
     let labels = Labels { job: plan.job(), declared: plan.declarations(), banks };
     let inputs = &inputs_as_filed(plan);
     let headers: Vec<_> = inputs.iter().map(|input| columns(&input.array)).collect();
-    let texts = decode_book(plan, files)?;
+    let mut texts = decode_book(plan, files)?;
+    excuse_outer_columns(&mut texts, files, layouts, demands.was_filed);
     let parts = find_inputs(plan, &texts)?;
     check_options(&parts)?;
     let is_read = |text: &Text| parts.iter().flatten().any(|sheet| ptr::eq(text, sheet.text));
@@ -233,6 +237,25 @@ fn read(
         Error::in_all(&texts, format!("{} (line {} of the program)", error.cause, error.line))
     })?;
     Ok(book)
+}
+
+/// A folder that holds all files, such as `date=2030-01-31`, needs no role under a layout, whose sample
+/// has shown whether it matters. Nor does any in a book that was filed.
+fn excuse_outer_columns(
+    texts: &mut [Text],
+    files: &[Source],
+    layouts: &[Option<Layout>],
+    was_filed: bool,
+) {
+    let mut shared = files.first().map_or(Vec::new(), |file| folder_columns(&file.name));
+    for file in files {
+        let own = folder_columns(&file.name);
+        shared.retain(|column| own.contains(column));
+    }
+    let has_layout = layouts.iter().all(Option::is_some);
+    let is_excused =
+        |name: &String| was_filed || (has_layout && shared.iter().any(|(own, _)| own == name));
+    texts.iter_mut().for_each(|text| text.outer_columns.retain(|name| !is_excused(name)));
 }
 
 /// Refuses a file that may be cut short, by what its layout says of its end.

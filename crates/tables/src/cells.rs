@@ -86,6 +86,12 @@ impl FieldKinds {
         Self { all, ..Self::default() }
     }
 
+    /// Puts so many columns before those of such a table.
+    pub fn prepend(&mut self, count: usize, kind: FieldKind) {
+        self.all.splice(..0, vec![kind; count]);
+        self.zones.splice(..0, vec![None; count]);
+    }
+
     /// Whether a number in one of these columns is merged with the other.
     pub fn are_merged(&self, row: usize, one: usize, other: usize) -> bool {
         let first = (row as u32, one.min(other) as u32);

@@ -7,9 +7,20 @@ mod unmarked;
 
 use crate::{
     Error, MAX_ERRORS, MAX_FILE_BYTES, Rejects, Rounding, SetAside, Subtotals, Totals, Unknown,
-    control::Sums, currency::check_columns, format_decimal, ids::Ids, keys::Keys, numbers::Numbers,
-    rejects::Reject, roles::Constants, rounding::Unrounded, rows::Rows, sheet::Sheet, sides::Signs,
-    source::LineCounter, totals::spell,
+    control::Sums,
+    currency::check_columns,
+    format_decimal,
+    ids::Ids,
+    keys::Keys,
+    numbers::Numbers,
+    rejects::Reject,
+    roles::Constants,
+    rounding::Unrounded,
+    rows::{Rows, all_left_out},
+    sheet::Sheet,
+    sides::Signs,
+    source::LineCounter,
+    totals::spell,
 };
 use ethnum::I256;
 use foldhash::quality::RandomState;
@@ -306,6 +317,9 @@ impl<'a, 'k> Entries<'a, 'k> {
         if self.rows == 0 && self.aside.rows > 0 {
             let cause = "every row is unknown, so nothing would be filed; check the columns";
             return Err(self.error(Origin::default(), cause.into()));
+        }
+        if self.rows == 0 && self.left_out > 0 {
+            return Err(self.error(Origin::default(), all_left_out(self.left_out)));
         }
         if let Some(origin) = self.unmarked.take().and_then(|rows| rows.first_total(self.sheets)) {
             let sheet = &self.sheets[origin.part as usize];

@@ -59,10 +59,13 @@ impl Room {
 
 /// A Parquet file's table as CSV, unless it unpacks to more than `limit` bytes.
 pub fn parquet_as_csv(source: &Source, limit: usize) -> Result<String, Error> {
-    table(source, limit).map(|(text, _)| text)
+    table(source, limit).map(|(text, ..)| text)
 }
 
-pub(crate) fn table(source: &Source, limit: usize) -> Result<(String, FieldKinds), Error> {
+/// A table's text, its types, and the columns that pandas lists although the file lacks them.
+type Decoded = (String, FieldKinds, Vec<String>);
+
+pub(crate) fn table(source: &Source, limit: usize) -> Result<Decoded, Error> {
     let decoded = guarded(|| decode(&source.bytes, Room { limit, used: 0 }));
     decoded.unwrap_or(Err(Fault::Damaged)).map_err(|fault| match fault {
         Fault::Over(limit, what) => source.error(format!("is over the limit of {limit} {what}")),
@@ -74,7 +77,7 @@ pub(crate) fn table(source: &Source, limit: usize) -> Result<(String, FieldKinds
     })
 }
 
-fn decode(file: &[u8], room: Room) -> Result<(String, FieldKinds), Fault> {
+fn decode(file: &[u8], room: Room) -> Result<Decoded, Fault> {
     let metadata = footer::read(file)?;
     let columns = metadata.file_metadata().schema_descr().columns();
     let rows = usize::try_from(metadata.file_metadata().num_rows()).map_err(|_| Fault::Damaged)?;
@@ -101,7 +104,7 @@ fn decode(file: &[u8], room: Room) -> Result<(String, FieldKinds), Fault> {
     }
     let mut kinds = FieldKinds::of_columns(columns.iter().map(|it| values::kind(it)).collect());
     kinds.zones = table.zones;
-    Ok((table.text, kinds))
+    Ok((table.text, kinds, zones::lost_columns(metadata.file_metadata())))
 }
 
 /// A table while its row groups are read.

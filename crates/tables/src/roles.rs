@@ -8,7 +8,7 @@ use crate::{
     days::{Day, Moment, has_clock, is_same_date, is_same_day},
     filter::GIVE_ORDER,
     rows::{IsLabel, Rows},
-    sheet::{Sheet, fold},
+    sheet::{Sheet, fold, ignores},
     words::is_same_word,
 };
 use jiff::civil::Date;
@@ -33,6 +33,13 @@ pub(crate) fn check_roles(sheet: &Sheet, read: &[usize], is_label: IsLabel) -> R
     for name in filled.iter().map(|at| sheet.name_at(*at).into_owned()) {
         names.extend((!names.contains(&name)).then_some(name));
     }
+    let outer = sheet
+        .text
+        .outer_columns
+        .iter()
+        .filter(|name| is_label.is_some() && !ignores(sheet.reading(), name));
+    let outer: Vec<_> = outer.cloned().collect();
+    names.extend_from_slice(&outer);
     if names.is_empty() {
         return Ok(());
     }
@@ -46,6 +53,8 @@ pub(crate) fn check_roles(sheet: &Sheet, read: &[usize], is_label: IsLabel) -> R
         };
         let shown = if name.is_empty() {
             "one without a name, unless you must put quotes around a value".into()
+        } else if outer.contains(name) {
+            format!("{name:?}, which is read from a folder such as {name}=VALUE in the file's path")
         } else {
             format!("{name:?}")
         };

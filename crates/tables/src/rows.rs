@@ -13,7 +13,11 @@ pub(crate) use shape::ends_in_quotes;
 pub(crate) use split::check_split;
 
 use crate::{
-    Error, MAX_ERRORS, cells::FieldKind, decimal::is_number, sheet::Sheet, source::line_ends,
+    Error, MAX_ERRORS,
+    cells::FieldKind,
+    decimal::is_number,
+    sheet::{Sheet, folder_columns},
+    source::line_ends,
 };
 use csv::{ReaderBuilder, StringRecord};
 use std::{
@@ -44,6 +48,11 @@ pub(crate) fn unquote(field: &str) -> &str {
         Some(inner) if field.starts_with(' ') && !inner.contains('"') => inner.trim(),
         _ => trimmed,
     }
+}
+
+/// Why a table is refused whose filters keep none of so many rows.
+pub(crate) fn all_left_out(count: u64) -> String {
+    format!("--where leaves out all {count} rows; spell its value as the file does")
 }
 
 /// A cursor over the rows that are not blank.
@@ -150,11 +159,11 @@ impl<'a> Rows<'a> {
             }
             kept = true;
         }
-        if !kept && faults.is_empty() && self.left_out > 0 {
-            return Err(self.sheet.text.refusal(format!(
-                "--where leaves out all {} rows; spell its value as the file does",
-                self.left_out
-            )));
+        // A part of a partitioned table may well have none of the wanted rows.
+        let is_part =
+            is_label.is_some() && !folder_columns(&self.sheet.text.source.name).is_empty();
+        if !kept && faults.is_empty() && self.left_out > 0 && !is_part {
+            return Err(self.sheet.text.refusal(all_left_out(self.left_out)));
         }
         Error::any(faults)
     }

@@ -1,9 +1,11 @@
 //! Finds the table in a file as a spreadsheet or ledger saved it.
 
 mod decode;
+mod folders;
 pub(crate) mod outside;
 
 pub(crate) use decode::{decode, decode_for};
+pub(crate) use folders::folder_columns;
 
 use crate::{
     Error, Reading, Source,
@@ -53,6 +55,8 @@ pub(crate) struct Text<'a> {
     pub hidden: Arc<[String]>,
     /// The folded names that the program has in several letter cases.
     pub twins: Arc<[String]>,
+    /// The columns of its table that it lacks, by its folders' names or its writer's note.
+    pub outer_columns: Vec<String>,
 }
 
 /// A line that may be a header, split at one separator.
@@ -299,7 +303,7 @@ fn unwrapped(field: &str) -> String {
     lines.filter(|line| !line.is_empty()).collect::<Vec<_>>().join(" ")
 }
 
-fn ignores(reading: &Reading, column: &str) -> bool {
+pub(crate) fn ignores(reading: &Reading, column: &str) -> bool {
     reading.ignore.iter().any(|name| fold(name) == fold(column))
 }
 

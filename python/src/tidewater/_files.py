@@ -6,7 +6,7 @@ import base64
 import operator
 import os
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import date as Day
 from decimal import Decimal
 from pathlib import Path
@@ -180,7 +180,12 @@ def _open(data: Any, options: dict[str, Any]) -> File:
     if hasattr(type(data), "readline"):
         content = data.read()
         # Its byte-order mark overrides any encoding in a layout.
-        return _open(content.encode("utf-8-sig") if isinstance(content, str) else content, options)
+        file = _open(content.encode("utf-8-sig") if isinstance(content, str) else content, options)
+        # Its folders' names may hold columns.
+        name = getattr(data, "name", None)
+        return (
+            replace(file, name=os.fsdecode(name)) if isinstance(name, str | os.PathLike) else file
+        )
     encode = encode_frame if is_frame(data) else encode_rows
     content, decimal = encode(data, options.get("decimal"))
     return File("the frame", content, options | ({"decimal": decimal} if decimal else {}))

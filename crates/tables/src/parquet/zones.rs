@@ -2,7 +2,7 @@
 //! them. Arrow's note is a schema of its own, which is a FlatBuffer.
 
 use base64::prelude::*;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use jiff::{fmt::temporal::DateTimeParser, tz::TimeZone};
 use parquet::{file::metadata::FileMetaData, schema::types::Type};
 use serde::Deserialize;
@@ -14,8 +14,7 @@ const MAX_NAME: usize = 128;
 
 /// Each column's zone, if the file names one. A name that is not understood gives the unknown zone.
 pub(super) fn read(file: &FileMetaData) -> Vec<Option<TimeZone>> {
-    let notes = || file.key_value_metadata().into_iter().flatten();
-    let note = |key| notes().find(|it| it.key == key).and_then(|it| it.value.as_deref());
+    let note = |key| note(file, key);
     let schema = file.schema_descr();
     if let Some(message) = note("ARROW:schema").and_then(|it| BASE64_STANDARD.decode(it).ok()) {
         // A marker, which old writers leave out, and then the length.
@@ -24,13 +23,28 @@ pub(super) fn read(file: &FileMetaData) -> Vec<Option<TimeZone>> {
         buffer.add_zones(schema.root_schema(), buffer.columns(), &mut zones);
         return zones;
     }
-    let frame: Option<Frame> = note("pandas").and_then(|it| serde_json::from_str(it).ok());
-    let columns = frame.into_iter().flat_map(|frame| frame.columns);
+    let columns = frame_columns(file);
     let named: HashMap<_, _> =
         columns.filter_map(|it| Some((it.field_name?, it.metadata?.timezone?))).collect();
     let of_all = note("org.apache.spark.timeZone");
     let name = |column: &str| named.get(column).map(String::as_str).or(of_all);
     schema.columns().iter().map(|it| zone(name(it.name())?.as_bytes())).collect()
+}
+
+/// The columns that pandas has noted and the file lacks, as it does those of its folders.
+pub(super) fn lost_columns(file: &FileMetaData) -> Vec<String> {
+    let own = HashSet::from_iter(file.schema().get_fields().iter().map(|field| field.name()));
+    let noted = frame_columns(file).filter_map(|column| column.field_name);
+    noted.filter(|name| !own.contains(&**name) && !name.starts_with("__index_level_")).collect()
+}
+
+fn note<'a>(file: &'a FileMetaData, key: &str) -> Option<&'a str> {
+    file.key_value_metadata()?.iter().find(|note| note.key == key)?.value.as_deref()
+}
+
+fn frame_columns(file: &FileMetaData) -> impl Iterator<Item = FrameColumn> {
+    let frame = note(file, "pandas").and_then(|text| serde_json::from_str::<Frame>(text).ok());
+    frame.into_iter().flat_map(|frame| frame.columns)
 }
 
 /// The note of a writer that takes pandas' frames without Arrow.

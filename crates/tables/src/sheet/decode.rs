@@ -56,6 +56,7 @@ pub(crate) fn decode<'a>(files: &'a [Source], columns: &[&str]) -> Result<Vec<Te
             other_controls: Vec::new(),
             hidden: Arc::default(),
             twins: Arc::default(),
+            outer_columns: Vec::new(),
         };
         if workbook::is_workbook(&source.bytes) {
             let sheets = workbook::sheets(source)?;
@@ -68,9 +69,11 @@ pub(crate) fn decode<'a>(files: &'a [Source], columns: &[&str]) -> Result<Vec<Te
             unpacked += sheets.unpacked_len;
             texts.extend(sheets.texts.into_iter().map(text));
         } else if parquet::is_parquet(&source.bytes) {
-            let (content, kinds) = parquet::table(source, MAX_FILE_BYTES)?;
+            let (content, kinds, lost) = parquet::table(source, MAX_FILE_BYTES)?;
             unpacked += content.len();
-            texts.push(typed(content, kinds));
+            // The note of a single file may be left from before a column was dropped.
+            let outer_columns = if files.len() > 1 { lost } else { Vec::new() };
+            texts.push(Text { outer_columns, ..typed(content, kinds) });
         } else {
             let content = with_plain_ends(source.text()?);
             unpacked += content.len();

@@ -6,6 +6,7 @@ mod columns;
 mod currencies;
 mod dates;
 mod doubts;
+mod folders;
 mod layouts;
 mod lines;
 mod lookalikes;
