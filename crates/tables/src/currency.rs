@@ -1,5 +1,9 @@
 //! Holds what a file and its options say of the amounts' currency against the one that they must have.
 
+mod iso;
+
+pub(crate) use iso::is_same_money;
+
 use crate::{
     Error, Reading,
     sheet::Sheet,
@@ -10,7 +14,7 @@ use crate::{
 pub const NO_CURRENCY: &str = "XXX";
 
 /// Signs, and the currencies that each may stand for.
-const SIGNS: [(&str, &str); 33] = [
+const SIGNS: [(&str, &str); 34] = [
     (
         "$",
         "USD ARS AUD BBD BMD BND BRL BSD BZD CAD CLP COP CUP CVE DOP FJD GYD HKD JMD KYD LRD MOP \
@@ -36,6 +40,7 @@ const SIGNS: [(&str, &str); 33] = [
     ("AU$", "AUD"),
     ("C$", "CAD NIO"),
     ("CA$", "CAD"),
+    ("CDN$", "CAD"),
     ("HK$", "HKD"),
     ("MX$", "MXN"),
     ("NT$", "TWD"),
@@ -112,16 +117,45 @@ fn stands_for(mark: &str, code: &str) -> Option<bool> {
     Some(meaning(&SIGNS, mark)?.contains(code))
 }
 
+/// The one currency that a number format names, by its words or by its sign and locale.
+pub(crate) fn named_by_format(printed: &str, sign: &str, locale: &str) -> Option<&'static str> {
+    match iso::named_in(printed)[..] {
+        [only] => Some(only),
+        _ => iso::in_locale(sign, locale),
+    }
+}
+
+/// Whether a text has the noun of this currency, or else of another.
+fn has_its_noun(text: &str, code: &str) -> Option<bool> {
+    // A noun alone, such as `real` or `mark`, is a currency only where a unit would stand.
+    let words = words(text);
+    let is_unit = |at: usize| {
+        let is_plural = words[at].len() > 4 && words[at].ends_with('s') && words[at] != "marks";
+        let is_last = at + 1 == words.len()
+            && !["real", "mark", "marks", "dollar", "gold"].contains(&&*words[at]);
+        is_plural || is_last
+    };
+    (0..words.len())
+        .filter(|at| is_unit(*at))
+        .filter_map(|at| iso::noun_stands_for(&words[at], code))
+        .max()
+}
+
 fn meaning<'a>(table: &[(&str, &'a str)], mark: &str) -> Option<&'a str> {
     table.iter().find(|(own, _)| is_same_text(own, mark)).map(|(_, meant)| *meant)
 }
 
 /// Whether what is printed beside an amount, such as `C$` or `$ CAD`, rules this currency out.
 pub(crate) fn rules_out(mark: &str, code: &str) -> bool {
+    if let Some(is_it) = iso::names_in_full(mark, code) {
+        return !is_it;
+    }
     let parts = mark.split(|c: char| !c.is_alphabetic()).chain(mark.matches(is_currency_sign));
     parts.chain([mark]).any(|part| {
         let known = stands_for(meaning(&NAMES, part).unwrap_or(part), code);
-        known.or(meaning(&PRINTED, part).map(|codes| codes.contains(code))) == Some(false)
+        let printed = || meaning(&PRINTED, part).map(|codes| codes.contains(code));
+        known.or_else(printed).or_else(|| iso::noun_stands_for(&part.to_lowercase(), code))
+            == Some(false)
     })
 }
 
@@ -129,8 +163,19 @@ pub(crate) fn rules_out(mark: &str, code: &str) -> bool {
 pub(crate) fn check_symbol(reading: &Reading, code: Option<&str>) -> Result<(), String> {
     let symbol = reading.symbol.as_deref().unwrap_or_default().trim();
     let is_code = tidewater_program::is_currency_code(symbol);
+    // Letters beside a sign say whose it is, as in `RD$`.
+    let is_qualified = symbol.contains(is_currency_sign) && symbol.contains(char::is_alphabetic);
     let is_other = |code: &&str| {
-        rules_out(symbol, code) || (is_code && stands_for(symbol, code) != Some(true))
+        let letters = symbol.replace(|c: char| !c.is_alphabetic(), "").to_uppercase();
+        let is_own = || {
+            (letters.len() > 1 && code.starts_with(&letters))
+                || names_it(symbol, code) == Some(true)
+                || stands_for(symbol, code) == Some(true)
+                || iso::symbol_of(code).is_some_and(|own| own == symbol)
+        };
+        rules_out(symbol, code)
+            || (is_code && stands_for(symbol, code) != Some(true))
+            || (is_qualified && !is_own())
     };
     match code.filter(is_other) {
         Some(code) => Err(format!("the amounts must be in {code}, and their symbol is {symbol}")),
@@ -185,7 +230,19 @@ fn names_it(text: &str, code: &str) -> Option<bool> {
     let marks = mentions(text, code);
     let is_it = |mark: &String| mark == code || SIGNS.contains(&(mark, code));
     let is_other = |mark: &String| stands_for(mark, code) == Some(false);
-    marks.iter().any(is_it).then_some(true).or(marks.iter().any(is_other).then_some(false))
+    let in_full = iso::names_in_full(text, code);
+    if marks.iter().any(is_it) || in_full == Some(true) {
+        return Some(true);
+    }
+    let in_words = in_full.or_else(|| has_its_noun(text, code));
+    // A number in brackets, as in `Amount (978)`.
+    let mut numbers = text.split(['(', '[']).skip(1).filter_map(|rest| rest.split_once([')', ']']));
+    let by_number =
+        numbers.find_map(|(inner, _)| iso::numbered(inner).filter(|_| inner.len() == 3));
+    (marks.iter().any(is_other)
+        || in_words == Some(false)
+        || by_number.is_some_and(|own| own != code))
+    .then_some(false)
 }
 
 /// Whether a value that all rows have in a column is this currency, if it is any.
@@ -198,11 +255,18 @@ fn holds_it(column: &str, value: &str, code: &str) -> Option<bool> {
     let is_code = value.len() == 3 && value.bytes().all(|byte| byte.is_ascii_alphabetic());
     let is_its_code = is_code && COLUMNS.iter().any(|it| bare.ends_with(it));
     if bare == "cur" || COLUMNS.iter().any(|it| column.replace("current", "").contains(it)) {
+        // One digit may be a flag, as in `currency_hedged`.
+        let number = iso::numbered(value).filter(|_| value.len() > 1);
         let known = stands_for(value, code).or_else(|| names_it(value, code));
+        let known = known.or(number.map(|own| is_same_money(own, code)));
+        let known = known.or_else(|| rules_out(value, code).then_some(false));
         return known.or(is_its_code.then(|| is_same_text(value, code)));
     }
     if let Some(own) = without_unit(&value.to_lowercase(), value) {
         return Some(own == code);
+    }
+    if let Some(is_it) = iso::names_in_full(value, code).filter(|_| words(value).len() <= 3) {
+        return Some(is_it);
     }
     // `Ron` may be a trader, and `FR` a country.
     let may_be_other = value.contains(char::is_lowercase)
@@ -220,7 +284,10 @@ fn is_rare_code(text: &str) -> bool {
 pub(crate) fn check_columns(sheet: &Sheet, input: &str, code: &str) -> Result<(), Error> {
     let amounts = sheet.places.last().into_iter().flatten().copied();
     // An input such as `amount_eur` is in the currency of its own name.
-    let is_asked = |place: usize| mentions(&sheet.fields[place], code) == mentions(input, code);
+    let is_asked = |place: usize| {
+        let name = &sheet.fields[place];
+        mentions(name, code) == mentions(input, code) && names_it(input, code) == Some(false)
+    };
     let names = amounts.filter_map(|place| Some((place, names_it(&sheet.fields[place], code)?)));
     let names = names.filter(|(place, is_right)| *is_right || !is_asked(*place));
     let held = sheet.filters.iter().map(|filter| (filter.place, filter.value));

@@ -93,7 +93,7 @@ pub(crate) struct Entries<'a, 'k> {
     /// The one side that no option names.
     other_side: Option<String>,
     /// The first sign and currency that a table's formats have shown.
-    first_marks: [Option<String>; 2],
+    first_marks: [Option<String>; 3],
     /// Gives each entry its weight in those digests.
     weights: RandomState,
     /// For each table so far, a weighted sum of what it adds to the entries.

@@ -1,6 +1,9 @@
 //! What a workbook's number formats change in the meaning of a number.
 
-use crate::words::{is_currency, is_currency_sign};
+use crate::{
+    currency::named_by_format,
+    words::{is_currency, is_currency_sign},
+};
 use calamine::Style;
 
 /// Marks are compared in every row. No spreadsheet takes a format of nearly so many characters.
@@ -22,6 +25,8 @@ pub(crate) enum NumberFormat {
 pub(crate) struct Marks {
     /// As `$` or `EUR`.
     pub currency: String,
+    /// The one currency that its words or its locale name, as `[$$-1009]` does Canada's.
+    pub code: Option<&'static str>,
     /// Any other letters, a bracket or a minus, as in `400.10 Cr`.
     pub sign: String,
     /// The digits that zeros make up before and after the point, if it has any after.
@@ -53,6 +58,7 @@ impl Marks {
     /// Also gives the pattern of the number itself.
     fn of(code: &str) -> (Self, String) {
         let [mut currency, mut printed, mut digits]: [String; 3] = Default::default();
+        let mut locale = String::new();
         let mut rest = code.chars().take(MAX_CODE);
         while let Some(next) = rest.next() {
             match next {
@@ -64,7 +70,11 @@ impl Marks {
                 // A colour, a condition, or a currency with its locale, as in `[$$-409]`.
                 '[' => {
                     let inner: String = rest.by_ref().take_while(|c| *c != ']').collect();
-                    currency.extend(inner.strip_prefix('$').and_then(|it| it.split('-').next()));
+                    if let Some(inner) = inner.strip_prefix('$') {
+                        let (sign, own) = inner.split_once('-').unwrap_or((inner, ""));
+                        currency += sign;
+                        locale = own.into();
+                    }
                 }
                 _ => {
                     printed.extend(Some(next).filter(|c| !c.is_ascii_alphanumeric()));
@@ -72,7 +82,9 @@ impl Marks {
                 }
             }
         }
+        let words = format!("{printed} {currency}");
         currency.extend(printed.chars().filter(|c| is_currency_sign(*c)));
+        let code = named_by_format(&words, &currency, &locale);
         let mut sign: String =
             printed.matches(|c: char| c.is_alphabetic() || "(-\u{2212}".contains(c)).collect();
         if is_currency(&sign) {
@@ -81,7 +93,7 @@ impl Marks {
         let zeros =
             digits.split_once('.').map(|it| <[_; 2]>::from(it).map(|it| it.matches('0').count()));
         let zeros = zeros.filter(|[_, places]| *places > 0);
-        (Self { currency, sign, zeros }, digits.trim().into())
+        (Self { currency, code, sign, zeros }, digits.trim().into())
     }
 
     /// A stored number with the zeros that it is shown with, if it has places.

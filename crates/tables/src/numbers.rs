@@ -3,7 +3,7 @@
 use crate::{
     DecimalMark, Error,
     cells::{COARSE, FieldKind},
-    currency::rules_out,
+    currency::{is_same_money, rules_out},
     decimal::{self, Flaw},
     formats::Marks,
     rounding::Unrounded,
@@ -19,8 +19,8 @@ pub(crate) struct Numbers<'a> {
     /// Where the number is, and any other that is subtracted from it.
     places: &'a [usize],
     /// The first sign that a format has shown in each of those, and then the first currency in
-    /// either. Each has its row.
-    shown: [OnceCell<(&'a str, usize)>; 3],
+    /// either, by its sign and by its code. Each has its row.
+    shown: [OnceCell<(&'a str, usize)>; 4],
     /// The currency that the numbers must be in.
     currency: Option<&'a str>,
     /// Which of the workbook's [`Marks`] rule that out.
@@ -51,9 +51,12 @@ impl<'a> Numbers<'a> {
 
     /// The same, but a format must not show another currency than this.
     pub fn in_currency(self, currency: Option<&'a str>) -> Self {
-        let is_foreign = |Marks { currency: own, sign, .. }: &Marks| {
+        let is_foreign = |Marks { currency: own, code: named, sign, .. }: &Marks| {
             let printed = [own, sign, &format!("{sign}{own}")];
-            currency.is_some_and(|code| printed.iter().any(|mark| rules_out(mark, code)))
+            currency.is_some_and(|code| match named {
+                Some(named) => !is_same_money(named, code),
+                None => printed.iter().any(|mark| rules_out(mark, code)),
+            })
         };
         let foreign = self.sheet.text.kinds.marks.iter().map(is_foreign).collect();
         Self { currency, foreign, ..self }
@@ -143,7 +146,9 @@ impl<'a> Numbers<'a> {
             FieldKind::Number(place) => place.into(),
             _ => 0,
         };
-        let Some(Marks { currency, sign, .. }) = self.sheet.text.kinds.marks.get(place) else {
+        let Some(Marks { currency, code: named, sign, .. }) =
+            self.sheet.text.kinds.marks.get(place)
+        else {
             return Ok(());
         };
         if let Some(code) = self.currency.filter(|_| self.foreign.get(place) == Some(&true)) {
@@ -152,11 +157,13 @@ impl<'a> Numbers<'a> {
                  the format if that is wrong"
             ));
         }
-        let currency = Some(currency).filter(|own| !own.is_empty());
-        for (what, own, at) in [("sign", Some(sign), part), ("currency", currency, 2)] {
+        let currency = Some(&**currency).filter(|own| !own.is_empty());
+        let shown =
+            [("sign", Some(&**sign), part), ("currency", currency, 2), ("currency", *named, 3)];
+        for (what, own, at) in shown {
             let Some(own) = own else { continue };
             let (first, offset) = self.shown[at].get_or_init(|| (own, rows.offset));
-            if first != own {
+            if *first != own {
                 return Err(format!(
                     "has a format that shows another {what} than that of line {}, and only its bare \
                      number is stored; give all amounts one format, one currency and their own signs",
@@ -169,12 +176,12 @@ impl<'a> Numbers<'a> {
 
     /// Refuses a table whose formats have shown another sign or currency than an earlier table's, as
     /// `Cr` is to `Dr`. `first` has those.
-    pub fn check_like_earlier(&self, first: &mut [Option<String>; 2]) -> Result<(), Error> {
+    pub fn check_like_earlier(&self, first: &mut [Option<String>; 3]) -> Result<(), Error> {
         let sign = self.shown[0].get().filter(|_| !self.sheet.subtracts);
         // Where the terms name it, `$` and `USD` have each been held to that.
         let currency = self.shown[2].get().filter(|_| self.currency.is_none());
-        for ((what, own), first) in [("sign", sign), ("currency", currency)].into_iter().zip(first)
-        {
+        let shown = [("sign", sign), ("currency", currency), ("currency", self.shown[3].get())];
+        for ((what, own), first) in shown.into_iter().zip(first) {
             if let Some((own, offset)) = own.filter(|(own, _)| !own.is_empty())
                 && first.get_or_insert_with(|| own.to_string()) != own
             {

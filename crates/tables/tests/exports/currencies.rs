@@ -3,7 +3,7 @@
 use crate::{
     columns::book,
     layouts::{USUAL, fails, night},
-    support::file,
+    support::{file, outcome},
 };
 use rust_xlsxwriter::{Format, Workbook};
 use tidewater_program::library::Disclosure;
@@ -136,4 +136,105 @@ fn a_catalogue_is_held_to_its_currency_as_a_book_is() {
     assert!(
         read_job(&program, &[], &table("\u{a5}0")).is_err_and(|it| it.cause.contains("in USD"))
     );
+}
+
+/// The net of a book for terms in this currency.
+fn net_in(code: &str, bytes: impl Into<Vec<u8>>, options: &str) -> Result<String, String> {
+    let layout = format!("layout currency = {code}\ngross = 100..9999, {options}");
+    outcome(&file("book", bytes, &layout))
+}
+
+#[test]
+fn a_formats_locale_says_whose_sign_it_is() {
+    for (format, code, other) in [
+        ("[$$-1009]#,##0.00", "CAD", "USD"),
+        ("#,##0.00\\ [$$-C0C]", "CAD", "USD"),
+        ("[$$-C09]0", "AUD", "NZD"),
+        ("[$$-en-SG]0", "SGD", "USD"),
+        ("[$$-409]0", "USD", "CAD"),
+        ("[$$-300A]0", "USD", "MXN"),
+        ("[$-80A]\"$\"0", "MXN", "USD"),
+        ("[$\u{a5}-804]0", "CNY", "JPY"),
+        ("[$\u{a5}-804]0", "CNH", "JPY"),
+        ("[$\u{a5}-411]0", "JPY", "CNY"),
+        ("0 [$kr.-406]", "DKK", "SEK"),
+        ("0 [$kr-41D]", "SEK", "NOK"),
+        ("0 [$\u{20ac}-40C]", "EUR", "USD"),
+        ("0 [$$-407]", "USD", "EUR"),
+        ("0 \"Canadian dollars\"", "CAD", "USD"),
+    ] {
+        let book = formatted(&["cell", "amount"], format);
+        assert_eq!(net_in(code, &*book, ""), Ok("500.00".into()), "{format}");
+        fails(net_in(other, book, ""), "must be in");
+    }
+    let two = |formats: [&str; 2]| {
+        let mut workbook = Workbook::new();
+        let sheet = workbook.add_worksheet();
+        sheet
+            .write_column(0, 0, ["cell", "acme/fx", "zenith/fx"])
+            .unwrap()
+            .write(0, 1, "amount")
+            .unwrap();
+        for (row, format) in (1..).zip(formats) {
+            sheet.write_with_format(row, 1, 250, &Format::new().set_num_format(format)).unwrap();
+        }
+        outcome(&file("book", workbook.save_to_buffer().unwrap(), ""))
+    };
+    fails(two(["[$$-409]0", "[$$-1009]0"]), "another currency");
+    for formats in [["[$$-409]0", "\"$\"0"], ["0 [$\u{20ac}-407]", "0 [$\u{20ac}-40C]"]] {
+        assert_eq!(two(formats), Ok("500.00".into()));
+    }
+}
+
+#[test]
+fn a_currency_is_known_by_its_name_and_number() {
+    let named = |code, name: &str| {
+        net_in(code, format!("cell,{name}\nacme/fx,500\n"), &format!("column amount={name}"))
+    };
+    let held = |code, value: &str| {
+        net_in(code, book("ccy", &format!("{value}:500")), &format!("constant ccy={value}"))
+    };
+    for (words, code) in [
+        ("Canadian dollars", "CAD"),
+        ("dollars canadiens", "CAD"),
+        ("Can$", "CAD"),
+        ("CDN$", "CAD"),
+        ("NZ dollars", "NZD"),
+        ("Hong Kong Dollar", "HKD"),
+        ("Indian Rupee", "INR"),
+        ("rupees", "PKR"),
+        ("Mexican pesos", "MXN"),
+        ("Brazilian real", "BRL"),
+        ("Baht", "THB"),
+        ("pounds", "GBP"),
+        ("Swedish krona", "SEK"),
+        ("CFA francs", "XOF"),
+        ("Korean won", "KRW"),
+        ("Z\u{142}oty", "PLN"),
+        ("978", "EUR"),
+    ] {
+        let name = format!("Amount ({words})");
+        for read in [named("USD", &name), held("USD", words)] {
+            assert!(read.is_err_and(|error| error.contains("must be in USD")), "{words}");
+        }
+        assert!(named(code, &name).is_ok() && held(code, words).is_ok(), "{words}");
+    }
+    fails(held("CAD", "US Dollar"), "must be in CAD");
+    fails(held("USD", "36"), "must be in USD");
+    for name in
+        ["US dollars", "Real amount", "Mark", "Dollar duration", "Canadian exposure", "Net $"]
+    {
+        assert!(named("USD", name).is_ok(), "{name}");
+    }
+    assert!(held("USD", "840").is_ok());
+    let printed = |code, symbol: &str| {
+        net_in(code, format!("cell,amount\nacme/fx,{symbol}500\n"), &format!("symbol {symbol}"))
+    };
+    for (symbol, code) in
+        [("Can$", "CAD"), ("CDN$", "CAD"), ("RD$", "DOP"), ("$U", "UYU"), ("Mex$", "MXN")]
+    {
+        fails(printed("USD", symbol), "must be in USD");
+        assert!(printed(code, symbol).is_ok(), "{symbol}");
+    }
+    assert!(["US$", "$US", "USD$"].iter().all(|symbol| printed("USD", symbol).is_ok()));
 }
