@@ -57,7 +57,7 @@ pub struct Check {
 impl Check {
     /// Reads the book, here or on the bank's own node.
     pub fn run(self, context: &Context) -> Result<()> {
-        let files = self.book.open()?;
+        let mut files = self.book.open()?;
         let book = match (&self.session, &files[..]) {
             (Some(name), [file]) if fits_a_query(file) => {
                 context.ask(|node| node.check_csv(name, file))?
@@ -68,8 +68,11 @@ impl Check {
             }
             (None, _) => {
                 let banks = self.members.names(context)?;
-                let plan =
-                    self.job.plan(&banks, &self.book.format.for_job(self.catalogue_sheet))?;
+                let plan = self.job.plan_for(
+                    &mut files,
+                    &banks,
+                    &self.book.format.for_job(self.catalogue_sheet),
+                )?;
                 BookCheck::of(&read_book(&plan, &banks, &files)?)
             }
         };

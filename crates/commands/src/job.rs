@@ -7,6 +7,7 @@ use crate::{
 use anyhow::{Context as _, Result};
 use clap::Args;
 use std::path::{Path, PathBuf};
+use std::slice;
 use tidewater_api::{Nights, Problem, Program, TextFile};
 use tidewater_base::{MAX_PARTIES, MIN_PARTIES};
 use tidewater_program::{
@@ -17,7 +18,7 @@ use tidewater_program::{
 use tidewater_tables::{
     DateOrder, DecimalMark, Footer, Layout, Reading, Rounding, Source, Splits, Subtotals, Unknown,
     check_limits_currency, check_program_currency, clearing_with_readers, lookalikes,
-    plan_with_readers, read_clearing, read_job,
+    plan_with_readers, public_columns, read_clearing, read_job,
 };
 
 /// The clearing job over a catalogue, or any program with its tables.
@@ -164,6 +165,23 @@ impl JobArgs {
     /// Reads the job's files, and compiles it for these banks.
     pub fn plan(&self, banks: &[String], format: &Format) -> Result<Plan> {
         self.load(format)?.plan(banks, self.currency.as_deref())
+    }
+
+    /// The same beside a book, whose files give up each `--column` that only the job's tables have.
+    pub fn plan_for(&self, book: &mut [Source], banks: &[String], format: &Format) -> Result<Plan> {
+        let mut job = self.load(format)?;
+        let (tables, public) = match self.catalogue {
+            Some(_) => (slice::from_mut(&mut job.main), public_columns(None)),
+            None => (&mut job.tables[..], public_columns(Some(&job.main.text()?))),
+        };
+        for file in book {
+            for (name, column) in file.reading.take_columns(&public) {
+                for table in &mut *tables {
+                    table.reading.columns.insert(name.clone(), column.clone());
+                }
+            }
+        }
+        job.plan(banks, self.currency.as_deref())
     }
 }
 

@@ -65,10 +65,12 @@ impl New {
         {
             return Err(Kind::Invalid.because("--out would overwrite the sample"));
         }
-        let files = self.format.open_all(&self.files)?;
+        let mut files = self.format.open_all(&self.files)?;
         let banks = self.members.names(context)?;
         let plan = match self.job.is_given() {
-            true => self.job.plan(&banks, &self.format.for_job(self.catalogue_sheet))?,
+            true => {
+                self.job.plan_for(&mut files, &banks, &self.format.for_job(self.catalogue_sheet))?
+            }
             false => plan_of_sample(&files)?,
         };
         let currency = self.job.currency.as_ref().or(plan.declarations().currency.as_ref());

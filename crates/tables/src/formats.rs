@@ -8,6 +8,8 @@ use calamine::Style;
 
 /// Marks are compared in every row. No spreadsheet takes a format of nearly so many characters.
 const MAX_CODE: usize = 1024;
+/// The built-in formats that show the viewer's own currency. The library gives them a `$`.
+pub(crate) const LOCAL_FORMATS: [u32; 6] = [5, 6, 7, 8, 42, 44];
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) enum NumberFormat {
@@ -27,6 +29,8 @@ pub(crate) struct Marks {
     pub currency: String,
     /// The one currency that its words or its locale name, as `[$$-1009]` does Canada's.
     pub code: Option<&'static str>,
+    /// Whether that sign only stands in for the viewer's own.
+    pub is_local: bool,
     /// Any other letters, a bracket or a minus, as in `400.10 Cr`.
     pub sign: String,
     /// The digits that zeros make up before and after the point, if it has any after.
@@ -34,8 +38,9 @@ pub(crate) struct Marks {
 }
 
 impl NumberFormat {
-    /// `marks` gains any that are new. The first are none.
-    pub fn of(style: &Style, marks: &mut Vec<Marks>) -> Self {
+    /// `marks` gains any that are new. The first are none. `spelled` are the [`LOCAL_FORMATS`] that
+    /// the workbook gives a code of its own.
+    pub fn of(style: &Style, spelled: &[u32], marks: &mut Vec<Marks>) -> Self {
         let Some(format) = &style.number_format else { return Self::Plain };
         let code = &format.format_code;
         // A sign in quotes or after a backslash is only printed.
@@ -43,7 +48,10 @@ impl NumberFormat {
         if code.split('"').step_by(2).any(scales) {
             return Self::Percent;
         }
-        let (own, digits) = Marks::of(code);
+        let (mut own, digits) = Marks::of(code);
+        own.is_local = format
+            .format_id
+            .is_some_and(|id| LOCAL_FORMATS.contains(&id) && !spelled.contains(&id));
         let zeros = digits.trim_start_matches('#');
         if own == Marks::default() && zeros.len() > 1 && zeros.bytes().all(|byte| byte == b'0') {
             return Self::Padded(zeros.len());
@@ -93,7 +101,7 @@ impl Marks {
         let zeros =
             digits.split_once('.').map(|it| <[_; 2]>::from(it).map(|it| it.matches('0').count()));
         let zeros = zeros.filter(|[_, places]| *places > 0);
-        (Self { currency, code, sign, zeros }, digits.trim().into())
+        (Self { currency, code, is_local: false, sign, zeros }, digits.trim().into())
     }
 
     /// A stored number with the zeros that it is shown with, if it has places.

@@ -59,7 +59,7 @@ pub use grid::{Field, Grid, to_csv, to_xlsx};
 pub use guard::is_decoding;
 pub use job::{
     MAX_ENTRIES, THE_PROGRAM, check_limits_currency, check_program_currency, plain_lines,
-    plan_with_nights, plan_with_readers, read_catalogue, read_clearing, read_job,
+    plan_with_nights, plan_with_readers, public_columns, read_catalogue, read_clearing, read_job,
 };
 pub use kept::{read_night, write_night};
 pub use layout::{Controls, Draft, Layout, MAX_LAYOUT_BYTES, draft_layout, plan_of_sample};

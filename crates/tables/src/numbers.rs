@@ -51,11 +51,11 @@ impl<'a> Numbers<'a> {
 
     /// The same, but a format must not show another currency than this.
     pub fn in_currency(self, currency: Option<&'a str>) -> Self {
-        let is_foreign = |Marks { currency: own, code: named, sign, .. }: &Marks| {
+        let is_foreign = |Marks { currency: own, code: named, is_local, sign, .. }: &Marks| {
             let printed = [own, sign, &format!("{sign}{own}")];
             currency.is_some_and(|code| match named {
                 Some(named) => !is_same_money(named, code),
-                None => printed.iter().any(|mark| rules_out(mark, code)),
+                None => !is_local && printed.iter().any(|mark| rules_out(mark, code)),
             })
         };
         let foreign = self.sheet.text.kinds.marks.iter().map(is_foreign).collect();

@@ -2,10 +2,12 @@
 
 use crate::{
     MAX_FILE_BYTES,
+    formats::LOCAL_FORMATS,
     workbook::arrays::{self, Arrays},
 };
 use foldhash::HashMap;
 use memchr::memmem;
+use quick_xml::events::Event;
 use std::io::{self, Cursor, Read, Write};
 
 /// The most files in the archive, and the most sheets.
@@ -46,6 +48,8 @@ pub(crate) struct Survey {
     pub parts: HashMap<u64, Part>,
     /// About the most memory that its styles take.
     styles_len: usize,
+    /// Those of the [`LOCAL_FORMATS`] whose codes it spells out.
+    pub spelled_formats: Vec<u32>,
     /// The longest path by which one part names another.
     link_len: usize,
     /// At most so many tags begin an element, a shared string and a sheet.
@@ -105,6 +109,7 @@ impl Survey {
         if name.ends_with(b"styles.xml") {
             part.read_to_end(&mut xml)?;
             self.styles_len = self.styles_len.max(styles_len(&xml));
+            self.spelled_formats = spelled_formats(&xml);
         } else if name.ends_with(b".rels") {
             part.read_to_end(&mut xml)?;
             self.link_len = self.link_len.max(name.len() + longest_value(&xml));
@@ -144,6 +149,21 @@ fn goes_on(directory: &[u8]) -> Option<bool> {
     let (record, rest) = directory[end..].split_first_chunk::<22>()?;
     let after_comment = rest.get(u16::from_le_bytes(*record.last_chunk()?).into()..)?;
     Some(after_comment.iter().any(|byte| *byte != 0 && !byte.is_ascii_whitespace()))
+}
+
+fn spelled_formats(xml: &[u8]) -> Vec<u32> {
+    let (mut reader, mut found) = (quick_xml::Reader::from_reader(xml), Vec::new());
+    loop {
+        match reader.read_event() {
+            Ok(Event::Start(tag) | Event::Empty(tag)) if tag.local_name().as_ref() == "numFmt" => {
+                let id = tag.try_get_attribute("numFmtId").ok().flatten();
+                let id = id.and_then(|id| id.value.parse().ok());
+                found.extend(id.filter(|id| LOCAL_FORMATS.contains(id) && !found.contains(id)));
+            }
+            Ok(Event::Eof) | Err(_) => return found,
+            Ok(_) => {}
+        }
+    }
 }
 
 /// The length of the longest attribute.

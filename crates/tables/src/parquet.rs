@@ -80,7 +80,8 @@ pub(crate) fn table(source: &Source, limit: usize) -> Result<Decoded, Error> {
 fn decode(file: &[u8], room: Room) -> Result<Decoded, Fault> {
     let metadata = footer::read(file)?;
     let columns = metadata.file_metadata().schema_descr().columns();
-    let rows = usize::try_from(metadata.file_metadata().num_rows()).map_err(|_| Fault::Damaged)?;
+    let rows: i128 = metadata.row_groups().iter().map(|group| i128::from(group.num_rows())).sum();
+    let rows = usize::try_from(rows).map_err(|_| Fault::Damaged)?;
     // Each field takes a byte at least.
     { room }.take(rows.saturating_mul(columns.len()))?;
     let mut text = String::new();

@@ -312,6 +312,13 @@ impl Reading {
         named.or(self.unknown.map(|_| "unknown")).or(self.nightly().next().map(|(it, _)| it))
     }
 
+    /// Removes what the option `column` says of these columns, and gives that.
+    pub fn take_columns(&mut self, names: &[String]) -> Vec<(String, String)> {
+        self.columns
+            .extract_if(.., |own, _| names.iter().any(|name| fold(name) == fold(own)))
+            .collect()
+    }
+
     /// Whether the options state any control total.
     pub fn has_totals(&self) -> bool {
         self.expect_rows.is_some() || self.expect_net.is_some() || self.expect_gross.is_some()

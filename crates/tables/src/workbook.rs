@@ -86,8 +86,11 @@ fn read(source: &Source, survey: &Survey, meters: &[Meter; 2]) -> Result<Sheets,
     // matter the formulas get a second one, on the thread that looks for merged cells.
     let mut marks = vec![Marks::default()];
     let styled = workbook.worksheet_cells_reader(&names[0]).map_err(|_| damaged(source))?;
-    let formats: Vec<_> =
-        styled.styles().iter().map(|it| NumberFormat::of(it, &mut marks)).collect();
+    let formats: Vec<_> = styled
+        .styles()
+        .iter()
+        .map(|style| NumberFormat::of(style, &survey.spelled_formats, &mut marks))
+        .collect();
     drop(styled);
     let marks: Arc<[_]> = marks.into();
     let is_formatted = formats.iter().any(|format| *format != NumberFormat::Plain);

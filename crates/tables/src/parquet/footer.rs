@@ -30,7 +30,8 @@ pub(super) fn read(file: &[u8]) -> Result<ParquetMetaData, Fault> {
         ParquetMetaDataOptions::new().with_schema(ParquetMetaDataReader::decode_schema(footer)?);
     let metadata = ParquetMetaDataReader::decode_metadata_with_options(footer, Some(&options))?;
     let rows: i128 = metadata.row_groups().iter().map(|group| i128::from(group.num_rows())).sum();
-    if rows != i128::from(metadata.file_metadata().num_rows()) {
+    // Some writers leave the file's own count at zero.
+    if ![0, rows].contains(&metadata.file_metadata().num_rows().into()) {
         return Err(Fault::Damaged);
     }
     check_gaps(body, &metadata)?;
@@ -39,9 +40,14 @@ pub(super) fn read(file: &[u8]) -> Result<ParquetMetaData, Fault> {
 
 /// Where a column's pages are in the file.
 pub(super) fn span(chunk: &ColumnChunkMetaData) -> Option<Range<usize>> {
-    let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
+    let start = dictionary_offset(chunk).unwrap_or(chunk.data_page_offset());
     let start = usize::try_from(start).ok()?;
     Some(start..start.checked_add(chunk.compressed_size().try_into().ok()?)?)
+}
+
+/// Where a column's dictionary is. Some Java writers state 0 if it is absent, or is its first page.
+pub(super) fn dictionary_offset(chunk: &ColumnChunkMetaData) -> Option<i64> {
+    chunk.dictionary_page_offset().filter(|offset| *offset != 0)
 }
 
 /// What comes before the footer, and the footer.

@@ -113,7 +113,9 @@ pub(super) fn open(
     if values != rows {
         return Err(Fault::Damaged);
     }
-    let pages = SerializedPageReader::new(file.clone(), chunk, rows, None)?;
+    let offset = footer::dictionary_offset(chunk);
+    let chunk = chunk.clone().into_builder().set_dictionary_page_offset(offset).build()?;
+    let pages = SerializedPageReader::new(file.clone(), &chunk, rows, None)?;
     let pages = Counted { pages, max_level: column.max_def_level() };
     Ok(Chunk { reader: get_column_reader(column, Box::new(pages)), copies })
 }

@@ -6,6 +6,7 @@ use crate::{
     support::{file, outcome},
 };
 use rust_xlsxwriter::{Format, Workbook};
+use std::io::{Cursor, Write};
 use tidewater_program::library::Disclosure;
 use tidewater_tables::*;
 
@@ -237,4 +238,32 @@ fn a_currency_is_known_by_its_name_and_number() {
         assert!(printed(code, symbol).is_ok(), "{symbol}");
     }
     assert!(["US$", "$US", "USD$"].iter().all(|symbol| printed("USD", symbol).is_ok()));
+}
+
+#[test]
+fn a_built_in_money_format_names_no_currency() {
+    for number in [5, 6, 7, 8, 42, 44] {
+        let mut workbook = Workbook::new();
+        let sheet = workbook.add_worksheet();
+        sheet.write_row(0, 0, ["cell", "amount"]).unwrap().write(1, 0, "acme/fx").unwrap();
+        sheet.write_with_format(1, 1, 500, &Format::new().set_num_format_index(number)).unwrap();
+        let mut packed =
+            zip::ZipArchive::new(Cursor::new(workbook.save_to_buffer().unwrap())).unwrap();
+        // This writer spells the format out, as Excel does. XlsxWriter saves only its number.
+        let mut bare = zip::ZipWriter::new(Cursor::new(Vec::new()));
+        for at in 0..packed.len() {
+            let part = packed.by_index(at).unwrap();
+            let name = String::from_utf8(part.name_raw().into()).unwrap();
+            bare.start_file(name, zip::write::SimpleFileOptions::default()).unwrap();
+            let xml = std::io::read_to_string(part).unwrap();
+            let spelled = xml.find("<numFmts").zip(xml.find("<fonts"));
+            let (start, end) = spelled.unwrap_or_default();
+            write!(bare, "{}{}", &xml[..start], &xml[end..]).unwrap();
+        }
+        assert_eq!(net_in("GBP", bare.finish().unwrap().into_inner(), ""), Ok("500.00".into()));
+    }
+    fails(
+        net_in("GBP", formatted(&["cell", "amount"], "\"$\"#,##0.00_);\\(\"$\"#,##0.00\\)"), ""),
+        "must be in GBP",
+    );
 }

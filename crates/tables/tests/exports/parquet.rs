@@ -112,3 +112,12 @@ fn a_damaged_file_is_read_or_refused() {
     let changes = (0..book.len()).flat_map(|at| [(at, 0), (at, 0x7f)]);
     assert!(changes.filter(is_refused).count() > 100);
 }
+
+#[test]
+fn a_dictionary_offset_of_zero_is_no_position() {
+    let plan = catalogue("cell,group,limit\na,g,5\nb,g,5\n").unwrap();
+    assert_eq!(
+        totals(&plan, include_bytes!("../samples/offset-zero.parquet"), "").unwrap().net,
+        "879.75"
+    );
+}
