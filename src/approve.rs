@@ -24,6 +24,9 @@ pub struct TermsArgs {
     // `SessionRequest::cold` has the figures, and `journal/cold-sessions.md` the decision.
     #[arg(long)]
     pub cold: bool,
+    /// Does nothing yet. Release 7 needs it for an output that is not aggregated, so a job can give it before the switch
+    #[arg(long = "allow-unaggregated")]
+    _allow_unaggregated: bool,
     /// Approve without asking
     #[arg(long, short)]
     yes: bool,
