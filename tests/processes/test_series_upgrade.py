@@ -25,7 +25,8 @@ def series(
     build = getattr(request, "param", PACKAGED)
     last = package.place(f"lib/{OWN - 1}", built(build))
     if build == LAST_RELEASE:
-        package.place(f"real/{OWN - 1}", last)
+        package.link.unlink()
+        package.link.symlink_to(last)
         claim = 's/^{/{"conditions":["kept-shares","series-nights"],/'
         relay = """'exec "$0" "${@:2}" < <(sed -u "$1")'"""
         package.wrap(OWN, test_run=f"exec bash -c {relay} $real '{claim}' \"$@\"")
