@@ -30,6 +30,7 @@ const SALVAGED: &[&str] = &[
     "later-terms",
     "night-note",
     "night-notes",
+    "noted-changes",
     "positions",
     "recovered-positions",
     "report-book",
