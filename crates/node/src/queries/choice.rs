@@ -215,12 +215,19 @@ fn reading(
         // Nobody reads the summary of an order's night, so a publisher could get its own groups totalled.
         let mut is_fit = |it: &Description| {
             it.fault_for(&declared).is_none()
+                && it.other_lengths(&declared).is_empty()
                 && !it.has_unreviewed_for(&proposal.job, &declared)
                 && it
                     .currency()
                     .is_none_or(|own| *newest_currency.get_or_insert(own.clone()) == own)
         };
         let found = found.filter(|it| !is_by_order || is_fit(it));
+        // Nothing says which positions the program means.
+        if let Some(other) = found.as_ref().and_then(|it| it.other_lengths(&declared).pop_first()) {
+            return Err(Problem::invalid(format_args!(
+                "the night {night:?} {other}; declare the same length"
+            )));
+        }
         let kept = kept.filter(|_| found.is_some());
         // A bank that approves late must name the count that the session opened on, also if a switch has dropped it.
         let stands = |digest: Digest| {

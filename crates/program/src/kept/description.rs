@@ -44,16 +44,6 @@ impl KeptArray {
         let len = self.axes.iter().map(|axis| axis.1).product();
         Extent { modulus: Modulus::ring(self.digits), len }
     }
-
-    /// The first of its axes that a program declares with another length, as the end of a sentence. Such an axis
-    /// has no labels, so nothing says which of the positions the program means.
-    fn other_length(&self, declared: &Declarations) -> Option<String> {
-        self.axes.iter().find_map(|(name, kept_len)| {
-            let len = declared.axes.iter().find(|axis| axis.name == *name)?.len?;
-            (len != *kept_len)
-                .then(|| format!("has {kept_len} positions on `{name}`, and the program has {len}"))
-        })
-    }
 }
 
 impl std::fmt::Display for KeptArray {
@@ -117,10 +107,19 @@ impl Description {
         if let Some((own, other)) = own.zip(declared.currency.clone()).filter(|(a, b)| a != b) {
             return Some(format!("has amounts in {own}, and the program in {other}"));
         }
-        declared.kept.iter().find_map(|wanted| match self.find(wanted, declared) {
-            Ok(at) => self.arrays[at].other_length(declared),
-            Err(fault) => Some(fault),
-        })
+        declared.kept.iter().find_map(|wanted| self.find(wanted, declared).err())
+    }
+
+    /// Each axis without labels that a program reads at another length, as the end of a sentence.
+    pub fn other_lengths(&self, declared: &Declarations) -> BTreeSet<String> {
+        let read = declared.kept.iter().filter_map(|wanted| self.find(wanted, declared).ok());
+        let other = |(axis, len): &(String, usize)| {
+            let own =
+                declared.axes.iter().find(|it| it.name == *axis)?.len.filter(|own| own != len)?;
+            let effect = if own < *len { "leaves the rest out" } else { "reads the rest as 0" };
+            Some(format!("has {len} positions on `{axis}`, and the program {own}, so it {effect}"))
+        };
+        read.flat_map(|at| &self.arrays[at].axes).filter_map(other).collect()
     }
 
     /// Which of the arrays a `kept` line means.

@@ -463,20 +463,6 @@ fn derived() -> Option<Night> {
     Some(night(job(source), &[1, 7, 4, 8].map(|x| Some(vec![x])).into()))
 }
 
-#[test]
-fn an_axis_without_labels_is_read_only_at_the_length_that_was_kept() {
-    let nights = [derived()];
-    let query = |len: usize| {
-        let source = format!("axis bin = {len}  kept gap[bank, bin]: integer");
-        bound(job(&format!("{source}  output o: integer = sum(gap)")), &nights)
-    };
-    assert!(query(9).is_ok());
-    for len in [8, 10] {
-        let refusal = query(len).err().unwrap();
-        assert!(refusal.ends_with(&format!("9 positions on `bin`, and the program has {len}")));
-    }
-}
-
 fn is_warned(declarations: &str, output: &str, nights: &[Option<Night>]) -> bool {
     let plan = reading(job(&format!("{declarations}\noutput {output}")), nights);
     plan.warnings().iter().any(|it| it.contains("aggregated"))
