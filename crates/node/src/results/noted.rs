@@ -76,13 +76,20 @@ struct Sealed {
 }
 
 impl Sealed {
-    /// In a length that shows nothing of the rows that were set aside.
+    /// In a length that shows nothing of the rows that were set aside, nor of a layout's range, which would give the size
+    /// of the book away.
     fn padded(&self, changes: Option<Changes>) -> Vec<u8> {
         const PART_BYTES: usize = 128;
+        const LAYOUT_BYTES: usize = 2 << 10;
         let tables =
             if let Note::Filed { set_aside, .. } = &self.note { set_aside.len() } else { 1 };
         let mut encoded = codec::encode(&(self, changes));
-        encoded.resize(encoded.len().max(self.session.len() + (1 + tables) * PART_BYTES), 0);
+        let layout = match &self.note {
+            Note::Layout(_, text) => text.len().next_multiple_of(LAYOUT_BYTES),
+            _ => 0,
+        };
+        let len = self.session.len() + (1 + tables) * PART_BYTES + layout;
+        encoded.resize(encoded.len().max(len), 0);
         encoded
     }
 }
@@ -420,5 +427,16 @@ mod tests {
             Sealed { session: "night".into(), serial: u64::MAX, note }.padded(None).len()
         });
         assert_eq!(none, most);
+    }
+
+    #[test]
+    fn a_notes_length_shows_nothing_of_a_layouts_range() {
+        let [small, large] = [2, 30].map(|digits| {
+            let text =
+                format!("{}gross = 1..{}\n", "ignore = desk\n".repeat(30), "9".repeat(digits));
+            let note = Note::Layout((Digest::default(), Revision::FIRST), text);
+            Sealed { session: "night".into(), serial: u64::MAX, note }.padded(None).len()
+        });
+        assert_eq!(small, large);
     }
 }
