@@ -17,7 +17,8 @@ use clap::Args;
 use serde_json::json;
 use std::{
     fs,
-    io::ErrorKind,
+    io::{self, ErrorKind, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
     time::Instant,
 };
@@ -74,7 +75,8 @@ impl Night {
         let name = session.map_or_else(tonight, Ok)?;
         result_folder::replace(&out, &name, &[])?;
         let files = files?;
-        let submit = Submit::unattended(name.clone(), book, revision, key(&out)?);
+        let key = key(&out).with_context(|| format!("cannot use {}", out.join(KEY).display()))?;
+        let submit = Submit::unattended(name.clone(), book, revision, key);
         let mut job =
             Job { context, name, out, files, revision, submit, patience, start, receipt: None };
         let outcome = job.count();
@@ -224,16 +226,47 @@ fn knows_more(saved: &Report, fresh: &Report) -> bool {
 }
 
 /// The folder's key, with which a node that has lost its disk still knows the book again.
-fn key(folder: &Path) -> Result<String> {
+///
+/// Two first jobs may each add one. The file is only ever appended to, so both then take the first.
+fn key(folder: &Path) -> io::Result<String> {
     let path = folder.join(KEY);
-    let saved = match fs::read_to_string(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-        saved => saved.with_context(|| format!("cannot read {}", path.display()))?,
+    let saved = || match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => io::Result::Ok(None),
+        bytes => {
+            let text = String::from_utf8_lossy(&bytes?).into_owned();
+            Ok(text.lines().map(str::trim).find(|line| parse_key(line).is_some()).map(String::from))
+        }
     };
-    if parse_key(saved.trim()).is_some() {
-        return Ok(saved.trim().to_owned());
+    if let Some(key) = saved()? {
+        return Ok(key);
     }
-    let key = Digest(fresh_entropy()).to_string()[..32].to_owned();
-    write_file(&path, key.as_bytes(), Readers::Owner)?;
-    Ok(key)
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    let mut file = fs::File::options().append(true).create(true).mode(0o600).open(&path)?;
+    file.write_all(format!("\n{}\n", &Digest(fresh_entropy()).to_string()[..32]).as_bytes())?;
+    file.sync_all()?;
+    for entered in folder.canonicalize()?.ancestors().take(2) {
+        // The job may not be allowed to read the folder above.
+        drop(fs::File::open(entered).and_then(|entered| entered.sync_all()));
+    }
+    saved()?.ok_or_else(|| ErrorKind::NotFound.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{collections::BTreeSet, sync::Barrier, thread};
+
+    #[test]
+    fn first_jobs_that_start_together_get_one_key() {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, start) = (root.path().join("out"), Barrier::new(8));
+        let job = || {
+            start.wait();
+            key(&folder).unwrap()
+        };
+        let keys = thread::scope(|scope| {
+            BTreeSet::from_iter([(); 8].map(|()| scope.spawn(job)).map(|job| job.join().unwrap()))
+        });
+        assert_eq!(keys, BTreeSet::from([key(&folder).unwrap()]));
+    }
 }

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import math
+import os
 import re
 import time
 import uuid
@@ -18,7 +19,7 @@ from urllib.parse import quote
 from ._errors import RefusedError, TidewaterError
 from ._files import File
 from ._http import RETRY_S, Line, persist
-from ._saving import StrPath, replace_result, save
+from ._saving import StrPath, replace_result, save, sync_folder
 from ._sending import Sending
 from ._values import Night, Report, Submission, read_report
 
@@ -194,10 +195,21 @@ def _pretty(value: object) -> bytes:
 
 
 def _key(folder: Path) -> str:
-    """The folder's key, with which a node that has lost its disk still knows the book again."""
-    with suppress(FileNotFoundError):
-        if re.fullmatch("[0-9a-fA-F]{32}", key := (folder / ".key").read_text().strip()):
-            return key
-    key = uuid.uuid4().hex
-    save(folder / ".key", key.encode(), private=True)
-    return key
+    """The folder's key, with which a node that has lost its disk still knows the book again.
+
+    Two first jobs may each add one. The file is only ever appended to, so both then take the first.
+    """
+    path = folder / ".key"
+    while True:
+        with suppress(FileNotFoundError):
+            if saved := re.search(rb"(?m)^\s*([0-9a-fA-F]{32})\s*$", path.read_bytes()):
+                return saved[1].decode()
+        folder.mkdir(0o700, parents=True, exist_ok=True)
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        with os.fdopen(descriptor, "wb", 0) as file:
+            file.write(f"\n{uuid.uuid4().hex}\n".encode())
+            os.fsync(file.fileno())
+        for entered in (folder, folder.resolve().parent):
+            # The job may not be allowed to read the folder above.
+            with suppress(OSError):
+                sync_folder(entered)

@@ -52,11 +52,16 @@ def save(path: StrPath, content: bytes, *, private: bool) -> None:
     finally:
         draft.unlink(missing_ok=True)
     for parent in target.parents[: target.parents.index(lasting) + 1]:
-        folder = os.open(parent, os.O_RDONLY)
-        try:
-            os.fsync(folder)
-        finally:
-            os.close(folder)
+        sync_folder(parent)
+
+
+def sync_folder(path: Path) -> None:
+    """Makes the names in a folder durable."""
+    folder = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
 
 
 class Part(NamedTuple):
