@@ -1,7 +1,13 @@
 """What a bank lacks after it has lost `data/`."""
 
-from consortium import Consortium, Node, soon, start
+import time
+
+import pytest
+from consortium import Consortium, Node, order, soon, start
 from expected import expect
+from test_recovery import recover, wipe
+
+import tidewater
 
 
 def has_receipt(node: Node, night: str) -> bool:
@@ -34,3 +40,16 @@ def test_a_receipt_outlasts_a_change_of_roster_and_a_lost_disk(consortium: Conso
     start([alder])
     alder.ok("result", "monday", "--wait")
     expect(soon(lambda: has_receipt(alder, "monday"), 10), "the receipt is lost")
+
+
+def test_an_order_that_the_disk_lacks_is_not_denied(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    alder.ok(*order("night", time.time() + 7200), *consortium.clearing)
+    wipe(alder)
+    client = tidewater.Client.from_folder(alder.folder)
+    for ask in [lambda: client.schedule("night"), client.schedule, client.schedules]:
+        with pytest.raises(tidewater.NotYetError, match="lacks the order for night"):
+            ask()
+    assert client.schedule("other") is None
+    recover(alder)
+    assert len(client.schedules()) == 1

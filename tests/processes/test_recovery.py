@@ -151,7 +151,7 @@ def test_orders_outlast_a_rotation_and_a_lost_disk(consortium: Consortium) -> No
         alder.ok(*order("night", far + 60 * revision), *consortium.clearing, "--revision", revision)
 
     def shown() -> str:
-        return alder.answer("--json", "schedule", "show", "night").stdout
+        return alder.run("--json", "schedule", "show", "night").stdout
 
     before = shown()
 

@@ -241,7 +241,10 @@ class Client:
         return list(self._line.ask("GET", "/v1/schedules"))
 
     def schedule(self, prefix: str | None = None) -> Json | None:
-        """The standing order of a prefix, if any. A bank with one order need not name it."""
+        """The standing order of a prefix, if any. A bank with one order need not name it.
+
+        After a lost disk, it raises `NotYetError` until `recover` has brought the order back.
+        """
         answer = self._line.ask("GET", _schedule(prefix))
         return None if answer is None else dict(answer)
 

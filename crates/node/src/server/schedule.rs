@@ -60,6 +60,29 @@ impl WhichOrder {
     }
 }
 
+/// Refuses to say that the bank has no order for this prefix, or no others, if this disk may only lack them.
+fn check_none_is_missing(view: &View, prefix: Option<&str>) -> Result<(), Problem> {
+    let is_meant = |own: &str| prefix.is_none_or(|prefix| prefix == own);
+    let given = view.given_orders();
+    let mut lost = view.lost_orders();
+    lost.retain(|own| is_meant(own) && !given.contains_key(own));
+    if !lost.is_empty() {
+        let cause = format!(
+            "this disk lacks the order for {}; run `tidewater recover`, or set it again",
+            lost.join(", ")
+        );
+        return Err(Problem::new(Code::NotYet, cause));
+    }
+    let is_cleared = view.engine.decisions.all().any(|(subject, decision)| {
+        matches!(subject, Subject::Order(own) if is_meant(own) && decision.ended)
+    });
+    let has_answer = is_cleared || given.keys().any(|own| is_meant(own));
+    match has_answer || view.engine.active || view.has_left() {
+        true => Ok(()),
+        false => Err(tidewater_protocol::Refusal::CatchingUp.into()),
+    }
+}
+
 fn listed(prefixes: impl IntoIterator<Item = String>) -> String {
     format!("this bank has standing orders for {}", Vec::from_iter(prefixes).join(", "))
 }
@@ -69,6 +92,7 @@ fn listed(prefixes: impl IntoIterator<Item = String>) -> String {
     responses((status = OK, body = Vec<Schedule>, description = "In the order of their prefixes.")))]
 pub(super) async fn schedules(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Schedule>>, Problem> {
     let view = hub.view();
+    check_none_is_missing(&view, None)?;
     let may_read = authorization::has_any(&[Right::Read]);
     let all = blocking(move || {
         view.given_orders().values().map(|own| describe(&hub, own, &view, may_read)).collect()
@@ -84,6 +108,7 @@ pub(super) async fn schedule(
     Query(which): Query<WhichOrder>,
 ) -> Result<Json<Option<Schedule>>, Problem> {
     let view = hub.view();
+    check_none_is_missing(&view, which.prefix.as_deref())?;
     let order = which.find(&view)?;
     let may_read = authorization::has_any(&[Right::Read]);
     blocking(move || order.map(|own| describe(&hub, &own, &view, may_read)).transpose())

@@ -43,7 +43,7 @@ fn own(bank: &Bank) -> BTreeMap<String, String> {
             parts.into_iter().filter_map(|(part, it)| Some((format!("{part} of {night}"), it?))),
         );
     }
-    for order in client.schedules().unwrap() {
+    for order in client.schedules().unwrap_or_default() {
         own.insert(format!("order {}", order.timetable.prefix), format!("{:?}", order.timetable));
     }
     own
