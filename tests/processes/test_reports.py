@@ -19,6 +19,7 @@ from consortium import (
 )
 from steps import (
     REFUSED,
+    await_leaving,
     call,
     everyone,
     open_by_order,
@@ -384,3 +385,12 @@ def test_a_late_correction_is_not_lost_in_silence(consortium: Consortium, has_ba
     assert warnings(alder, "monday") == ["damaged-notes"]
     alder.ok("recover", "--key", alder.folder / "keys/recovery.secret")
     assert warnings(alder, "monday") == ["late-correction"]
+
+
+def test_a_leavers_late_correction_is_in_its_report(consortium: Consortium) -> None:
+    leaver, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    consortium.replace(leaver, "elm", nodes)
+    await_leaving(leaver)
+    assert leaver.answer("correct", "monday", consortium.book("400.00")).returncode == REFUSED
+    assert warnings(leaver, "monday") == ["late-correction"]

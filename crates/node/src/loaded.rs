@@ -3,7 +3,6 @@
 use crate::api::{Alerts, Contribution, Overview, ResultSummary, RosterFile, Warning};
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeMap,
     sync::{Arc, Mutex, atomic::AtomicBool},
     time::Instant,
 };
@@ -66,8 +65,6 @@ pub(crate) struct Recent {
     pub positions: Mutex<()>,
     /// Whether an older result's positions may have come since the records were last looked over.
     pub has_new_positions: AtomicBool,
-    /// By session, the serials of the notes whose records are yet to be discarded.
-    pub replaced_notes: Mutex<BTreeMap<String, Vec<u64>>>,
     /// Held while the orders' records are made.
     pub sealing_orders: tokio::sync::Mutex<()>,
 }

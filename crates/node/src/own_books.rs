@@ -47,20 +47,19 @@ pub(crate) async fn submit(
             service.command_with(command, Box::new(enclose)).await
         }
     };
+    // A bank that has left refuses a book for that, and not as late.
+    let is_leavers_correction = view.has_left()
+        && same.is_none()
+        && OwnBooks::of(hub, session).await?.counting().is_some_and(|own| own.revision < revision);
     let version = match reply {
         Ok(Reply::Submitted(version)) => version,
         Ok(_) => unreachable!("the engine answers a submission with its version"),
         // The figures that count lack no correction.
         Err(closed) if closed.code == Code::Closed && same.is_some() => return Err(closed),
-        Err(closed) if closed.code == Code::Closed => {
+        Err(refusal) if refusal.code == Code::Closed || is_leavers_correction => {
             let (own, name) = (hub.clone(), session.to_owned());
-            if let Some(replaced) =
-                blocking(move || results::note_refused(&own, &name, revision)).await?
-            {
-                let mut notes = hub.recent.replaced_notes.lock().expect("the lock is not poisoned");
-                notes.entry(session.to_owned()).or_default().push(replaced);
-            }
-            return Err(closed);
+            blocking(move || results::note_refused(&own, &name, revision)).await?;
+            return Err(refusal);
         }
         // The night has opened on other terms than the bank's.
         Err(unknown) if unknown.code == Code::NotFound => {

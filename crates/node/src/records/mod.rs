@@ -190,9 +190,11 @@ pub(crate) async fn seal_notes(hub: &Arc<Hub>, name: &str) -> Result<Vec<Tagged>
     let Some(roster) = roster.or(open.map(|_| service.identity.roster.id())) else {
         return Ok(Vec::new());
     };
-    let replaced = hub.recent.replaced_notes.lock().expect("the lock is not poisoned").remove(name);
-    let (bucket, own, name) = (Bucket::of(roster, name), hub.clone(), name.to_owned());
-    let notes = blocking(move || results::notes_to_seal(&own, &name)).await?;
+    let (bucket, own, session) = (Bucket::of(roster, name), hub.clone(), name.to_owned());
+    let (notes, replaced) = blocking(move || {
+        Ok((results::notes_to_seal(&own, &session)?, results::replaced_notes(&own, &session)?))
+    })
+    .await?;
     // Peers see a tag, and could guess a note from its digest.
     let record = move |serial| (bucket, Kind::Note(serial), Default::default());
     let all = notes.iter().map(|(serial, _)| record(*serial)).collect();
@@ -202,7 +204,17 @@ pub(crate) async fn seal_notes(hub: &Arc<Hub>, name: &str) -> Result<Vec<Tagged>
     for (serial, note) in due.await? {
         service.tell(Input::Keep(record(serial), Some(Content::Note(note.into()).into())));
     }
-    replaced.into_iter().flatten().for_each(|it| service.tell(Input::Keep(record(it), None)));
+    if !replaced.is_empty() {
+        replaced.iter().for_each(|serial| service.tell(Input::Keep(record(*serial), None)));
+        // The engine answers once it has saved the above.
+        let discarded = service.query(move |engine, _| {
+            let own = engine.records();
+            let is_discarded = |serial: &u64| own.is_current() && !own.has(record(*serial));
+            Vec::from_iter(replaced.into_iter().filter(is_discarded))
+        });
+        let (own, session, discarded) = (hub.clone(), name.to_owned(), discarded.await?);
+        blocking(move || results::forget_replaced(&own, &session, &discarded)).await?;
+    }
     Ok(all)
 }
 

@@ -24,8 +24,8 @@ pub(crate) use self::{
     expiry::{CONFIRMED, discard_old},
     member::{COMPARED_WITH, INHERITED, recover_note},
     noted::{
-        came_with, edition, has_noted_revision, mark_lost_notes, note_edition, note_refused,
-        noted_layouts, notes_to_seal, split_notes,
+        came_with, edition, forget_replaced, has_noted_revision, mark_lost_notes, note_edition,
+        note_refused, noted_layouts, notes_to_seal, replaced_notes, split_notes,
     },
     own::{Own, POSITIONS, mark_lost_positions},
     read::{certificate, load},

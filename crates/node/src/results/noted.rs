@@ -19,6 +19,8 @@ use tidewater_tables::Totals;
 const NOTES: Table<(Digest, u64), Sealed> = Table::secret("night-note", 1);
 /// What goes with a [`Note::Unconfirmed`], by that note's key. In a record it follows the note, where 0.5.0 does not look.
 const CHANGES: Table<(Digest, u64), Changes> = Table::public("noted-changes", 1);
+/// The notes of refused books that later ones have replaced, until their records are discarded.
+const REPLACED_NOTES: Table<(Digest, u64), ()> = Table::public("replaced-notes", 1);
 /// Those that the disk has failed to give, until the bank's records give that night's back.
 const DAMAGED_NOTES: Table<(Digest, u64), ()> = Table::public("damaged-notes", 1);
 /// Release 5 kept each night's in one value.
@@ -36,6 +38,8 @@ pub(super) struct Noted {
     pub is_damaged: bool,
     /// By their serials, which are about the times at which they were made.
     notes: BTreeMap<u64, Note>,
+    /// The serials of those that are replaced, and may still have records.
+    replaced: Vec<u64>,
 }
 
 /// Peers keep these for years, so variants are only ever added at the end.
@@ -102,7 +106,7 @@ impl Noted {
         }
         let is_damaged =
             DAMAGED_NOTES.keys_under(disk, &night).iter().any(|it| !notes.contains_key(it));
-        Self { is_damaged, notes }
+        Self { is_damaged, notes, replaced: REPLACED_NOTES.keys_under(disk, &night) }
     }
 
     /// The rows that were last set aside of a book. The same figures from a file without those rows
@@ -121,7 +125,7 @@ impl Noted {
     }
 
     pub fn has_serial(&self, serial: u64) -> bool {
-        self.notes.contains_key(&serial)
+        self.notes.contains_key(&serial) || self.replaced.contains(&serial)
     }
 
     /// The highest revision that was filed.
@@ -215,18 +219,36 @@ fn save(disk: &mut dyn Disk, session: &str, serial: u64, note: Note) {
     );
 }
 
-/// Adds a note if it is news. One refused book too many takes the place of the last, whose serial it gives.
-fn add(disk: &mut dyn Disk, session: &str, note: Note) -> Option<u64> {
-    let noted = Some(Noted::read(disk, session)).filter(|it| it.is_news(&note))?;
+/// Adds a note if it is news. One refused book too many takes the place of the last.
+fn add(disk: &mut dyn Disk, session: &str, note: Note) {
+    let noted = Noted::read(disk, session);
+    if !noted.is_news(&note) {
+        return;
+    }
     let is_refusal = |note: &Note| matches!(note, Note::Refused(_));
-    let mut refusals = noted.notes.iter().filter(|(_, it)| is_refusal(it) && is_refusal(&note));
-    let replaced = refusals.nth(MAX_REFUSED - 1).map(|(serial, _)| *serial);
+    let mut refusals = noted.notes.iter().filter(|(_, old)| is_refusal(old) && is_refusal(&note));
+    if let Some((serial, _)) = refusals.nth(MAX_REFUSED - 1) {
+        NOTES.remove(disk, &(name_digest(session), *serial));
+        REPLACED_NOTES.put(disk, &(name_digest(session), *serial), &());
+    }
     save(disk, session, noted.next_serial(), note);
-    replaced.inspect(|serial| NOTES.remove(disk, &(name_digest(session), *serial)))
 }
 
 fn note(hub: &Hub, session: &str, note: Note) -> Result<(), Problem> {
-    hub.transact(|disk| _ = add(disk, session, note))
+    hub.transact(|disk| add(disk, session, note))
+}
+
+/// The serials of a session's notes that are replaced, and may still have records.
+pub(crate) fn replaced_notes(hub: &Hub, session: &str) -> Result<Vec<u64>, Problem> {
+    hub.transact(|disk| REPLACED_NOTES.keys_under(disk, &name_digest(session)))
+}
+
+/// Takes note that these have no records any more.
+pub(crate) fn forget_replaced(hub: &Hub, session: &str, serials: &[u64]) -> Result<(), Problem> {
+    let night = name_digest(session);
+    hub.transact(|disk| {
+        serials.iter().for_each(|serial| REPLACED_NOTES.remove(disk, &(night, *serial)))
+    })
 }
 
 /// Notes a book, and those of its rows that were set aside.
@@ -297,13 +319,9 @@ pub(super) fn note_comparison(
     true
 }
 
-/// Notes a book that came after the seal. Gives the serial of the note that this replaces.
-pub(crate) fn note_refused(
-    hub: &Hub,
-    session: &str,
-    revision: Revision,
-) -> Result<Option<u64>, Problem> {
-    hub.transact(|disk| add(disk, session, Note::Refused(revision)))
+/// Notes a book that came after the seal.
+pub(crate) fn note_refused(hub: &Hub, session: &str, revision: Revision) -> Result<(), Problem> {
+    note(hub, session, Note::Refused(revision))
 }
 
 /// Notes the publication that the session has if it runs on these terms.
@@ -387,6 +405,7 @@ pub(crate) fn split_notes(disk: &mut dyn Disk) {
 pub(super) fn forget(disk: &mut dyn Disk, night: &Digest) {
     NOTES.clear_under(disk, night);
     CHANGES.clear_under(disk, night);
+    REPLACED_NOTES.clear_under(disk, night);
     DAMAGED_NOTES.clear_under(disk, night);
 }
 
@@ -410,6 +429,7 @@ tidewater_golden::pin!(
     table(NOTES),
     table(CHANGES),
     table(JOINED_NOTES),
+    table(REPLACED_NOTES),
     table(DAMAGED_NOTES),
     format::<Sealed>("record-note")
 );
@@ -438,5 +458,18 @@ mod tests {
             Sealed { session: "night".into(), serial: u64::MAX, note }.padded(None).len()
         });
         assert_eq!(small, large);
+    }
+
+    #[test]
+    fn a_replaced_note_is_not_missed_after_a_crash() {
+        let disk = &mut tidewater_base::MemoryDisk::default();
+        let mut serials = BTreeSet::new();
+        for revision in 1..=2 * MAX_REFUSED as u64 {
+            add(disk, "night", Note::Refused(Revision::new(revision).unwrap()));
+            serials.extend(Noted::read(disk, "night").notes.into_keys());
+        }
+        let noted = Noted::read(disk, "night");
+        assert_eq!((serials.len(), noted.notes.len()), (2 * MAX_REFUSED, MAX_REFUSED));
+        assert!(serials.into_iter().all(|serial| noted.has_serial(serial)));
     }
 }
