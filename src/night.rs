@@ -25,7 +25,7 @@ use std::{
 use tidewater_base::{Digest, Revision, fresh_entropy};
 use tidewater_node::api::{
     Code, Contribution, Phase, Progress, Report, Selection, Submission, SubmissionState, Warning,
-    WarningKind, parse_key,
+    WarningKind, parse_key, word,
 };
 use tidewater_protocol::Receipt;
 use tidewater_tables::{Readers, Source, Totals};
@@ -198,19 +198,21 @@ impl Job<'_> {
         let mut report = reader.ask(|node| node.report(name, &all))?;
         let saved = serde_json::from_slice(&fs::read(self.out.join(REPORT)).unwrap_or_default());
         let fuller = saved.ok().filter(|saved| knows_more(saved, &report));
-        let has_rows = fuller.is_some() && self.out.join(REPORT_ROWS).exists();
-        match fuller {
-            Some(saved) => report = saved,
-            None => write_file(&self.out.join(REPORT), &pretty(&report)?, Readers::Owner)?,
+        let saved_rows = fuller.as_ref().and_then(|_| fs::read(self.out.join(REPORT_ROWS)).ok());
+        let mut news = Vec::new();
+        if let Some(saved) = fuller {
+            news = Vec::from_iter(warnings_beyond(&report, &saved).cloned());
+            report = saved;
+            report.notes.splice(..0, news.iter().map(|warning| warning.text.clone()));
+            report.warnings.splice(..0, news.iter().cloned());
         }
         // A program's own table has the first claim on the name.
-        if !has_rows
-            && overview.has_report
-            && !overview.tables.iter().any(|table| table == "report")
-        {
-            let rows = reader.ask(|node| node.report_csv(name, &all))?;
-            write_file(&self.out.join(REPORT_ROWS), &rows, Readers::Owner)?;
+        if overview.has_report && !overview.tables.iter().any(|table| table == "report") {
+            let fresh = reader.ask(|node| node.report_csv(name, &all))?;
+            let rows = saved_rows.map(|saved| with_warnings(&saved, &fresh, &news));
+            write_file(&self.out.join(REPORT_ROWS), &rows.unwrap_or(fresh), Readers::Owner)?;
         }
+        write_file(&self.out.join(REPORT), &pretty(&report)?, Readers::Owner)?;
         report.rows.truncate(SHOWN_ROWS);
         Ok(report)
     }
@@ -219,10 +221,34 @@ impl Job<'_> {
 /// Whether a saved report of the same night has what the node has since lost with its disk.
 fn knows_more(saved: &Report, fresh: &Report) -> bool {
     let has_positions = |report: &Report| report.tally.is_some_and(|tally| tally.own.is_some());
-    let is_lost = |own: &Warning| fresh.warnings.iter().all(|other| other.kind != own.kind);
-    // This one tells of what the saved report lacks.
-    let mut known = saved.warnings.iter().filter(|it| it.kind != WarningKind::DamagedNotes);
-    known.any(is_lost) || has_positions(saved) && !has_positions(fresh)
+    warnings_beyond(saved, fresh).next().is_some()
+        || has_positions(saved) && !has_positions(fresh)
+        || saved.previous.is_some() && fresh.previous.is_none()
+}
+
+/// The warnings of one report whose kinds another lacks. `damaged-notes` only says that some may be missing.
+fn warnings_beyond<'a>(report: &'a Report, other: &'a Report) -> impl Iterator<Item = &'a Warning> {
+    report.warnings.iter().filter(|own| {
+        own.kind != WarningKind::DamagedNotes
+            && other.warnings.iter().all(|warning| warning.kind != own.kind)
+    })
+}
+
+/// A saved report's CSV, with the rows that these warnings have in a fresh one.
+fn with_warnings(saved: &[u8], fresh: &[u8], news: &[Warning]) -> Vec<u8> {
+    let is_line_end = |byte: &u8| *byte == b'\n';
+    let mut rows = Vec::from_iter(saved.split_inclusive(is_line_end));
+    for start in news.iter().map(|warning| format!("warning,{},", word(warning.kind))) {
+        let is_meant = |row: &&[u8]| row.starts_with(start.as_bytes());
+        if !rows.iter().any(is_meant) {
+            let after_header = rows.len().min(1);
+            rows.splice(
+                after_header..after_header,
+                fresh.split_inclusive(is_line_end).filter(is_meant),
+            );
+        }
+    }
+    rows.concat()
 }
 
 /// The folder's key, with which a node that has lost its disk still knows the book again.

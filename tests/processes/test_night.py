@@ -527,3 +527,26 @@ def test_a_rerun_after_a_rotation_and_a_lost_disk_waits_for_recover(
     recover(alder)
     assert again.ends(0).files() == FILES
     job("101.00").ends(REFUSED, "taken")
+
+
+@both
+def test_a_saved_report_that_knows_more_still_gets_a_later_warning(
+    consortium: Consortium, client: str
+) -> None:
+    alder, *others = nodes = consortium.found()
+    book, session = consortium.book("300.00"), ["--session", "monday"]
+    consortium.open("monday", nodes)
+    job = Job(client, alder, book, *session)
+    job.awaits_the_result()
+    consortium.file("monday", others)
+    consortium.finish("monday", nodes)
+    rows = job.ends(0).saved("report.json")["rows"]
+    alder.kill()
+    alder.configure(keep_positions="false")
+    start([alder])
+    for _ in range(2):
+        Job(client, alder, consortium.book("400.00"), *session, "--revision", 2).ends(REFUSED)
+        report, text = job.saved("report.json"), (job.out / "report.csv").read_text()
+        assert [warning["kind"] for warning in report["warnings"]] == ["late-correction"]
+        assert report["rows"] == rows and "300.00" in text
+        assert text.count("\nwarning,late-correction,") == 1

@@ -162,28 +162,47 @@ class DailyJob:
         self.insist(lambda: self.hurried().save_result(name, self.out))
         path = f"/v1/results/{quote(name, safe='')}"
         summary, report = self.get(path), self.get(f"{path}/report")
-        fuller = _fuller_report(self.out, report)
-        if not fuller:
-            save(self.out / "report.json", _pretty(report), private=True)
-        has_rows = fuller and (self.out / "report.csv").exists()
+        fuller, rows, news = _fuller_report(self.out, report), self.out / "report.csv", []
+        if fuller:
+            news = _warnings_beyond(report, fuller)
+            notes = [warning["text"] for warning in news] + fuller["notes"]
+            report = fuller | {"warnings": news + fuller["warnings"], "notes": notes}
         # A program's own table has the first claim on the name.
-        if not has_rows and summary["has_report"] and "report" not in summary["tables"]:
-            self.insist(lambda: self.hurried().save_report(name, self.out / "report.csv"))
-        return read_report(fuller or report)
+        if summary["has_report"] and "report" not in summary["tables"]:
+            fresh = self.insist(lambda: self.hurried()._line.fetch("GET", f"{path}/report.csv"))
+            if fuller and rows.exists():
+                fresh = _with_warnings(rows.read_bytes(), fresh, news)
+            save(rows, fresh, private=True)
+        save(self.out / "report.json", _pretty(report), private=True)
+        return read_report(report)
 
 
 def _fuller_report(folder: Path, fresh: dict[str, Any]) -> dict[str, Any] | None:
     """The saved report of the same night, if it has what the node has since lost with its disk."""
 
     def known(report: dict[str, Any]) -> set[str]:
-        has_positions = (report["tally"] or {}).get("own") is not None
-        kinds = {it["kind"] for it in report["warnings"]} - {"damaged-notes"}
-        return kinds | ({"own"} if has_positions else set())
+        parts = {"own": (report["tally"] or {}).get("own"), "previous": report["previous"]}
+        return {name for name, part in parts.items() if part is not None}
 
     with suppress(OSError, ValueError, LookupError, TypeError):
         saved = dict(json.loads((folder / "report.json").read_bytes()))
-        return saved if known(saved) - known(fresh) else None
+        return saved if known(saved) - known(fresh) or _warnings_beyond(saved, fresh) else None
     return None
+
+
+def _warnings_beyond(report: dict[str, Any], other: dict[str, Any]) -> list[Any]:
+    """Those whose kinds another report lacks. `damaged-notes` only says that some may be lost."""
+    known = {warning["kind"] for warning in other["warnings"]} | {"damaged-notes"}
+    return [warning for warning in report["warnings"] if warning["kind"] not in known]
+
+
+def _with_warnings(saved: bytes, fresh: bytes, news: list[Any]) -> bytes:
+    """A saved report's CSV, with the rows that these warnings have in a fresh one."""
+    rows = saved.splitlines(keepends=True)
+    for start in (f"warning,{warning['kind']},".encode() for warning in news):
+        if not any(row.startswith(start) for row in rows):
+            rows[1:1] = [row for row in fresh.splitlines(keepends=True) if row.startswith(start)]
+    return b"".join(rows)
 
 
 def _identity(submission: dict[str, Any]) -> tuple[str | None, int]:
