@@ -4,10 +4,17 @@ import time
 
 import pytest
 from clock import Clock
-from consortium import Consortium
+from consortium import PATIENCE, Consortium, each, soon
 from steps import DAY, restore
 from test_recovery import recover
-from test_switched_reports import changes, discard_the_first_night, let_ten_days_pass
+from test_switched_reports import (
+    changes,
+    discard_the_first_night,
+    let_ten_days_pass,
+    without_the_last_bank,
+)
+
+import tidewater
 
 
 @pytest.fixture
@@ -46,3 +53,30 @@ def test_the_oldest_report_keeps_its_changes_after_a_lost_disk(
         recover(node)
         report = node.json("report", "night-2", "--show", "all")
         assert (report["previous"], report["rows"]) == ("night-1", said["rows"])
+
+
+def test_a_breach_stays_unconfirmed_if_the_others_have_discarded_its_night_first(
+    consortium: Consortium, clock: Clock
+) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.night("night-1", nodes)
+    let_ten_days_pass(nodes, clock)
+    without_the_last_bank(consortium, "night-2", nodes)
+    client = tidewater.Client.from_folder(alder.folder)
+
+    def notes() -> int:
+        return sum(record["kind"] == "notes" for record in client._line.ask("GET", "/v1/records"))
+
+    assert changes(alder, "night-2") == {"unconfirmed"}
+    before = notes()
+    each(lambda node: node.configure(keep_results='"1s"'), others)
+    clock.set(time.time() - 5 * DAY, nodes)
+    assert soon(lambda: all(it.run("result", "night-1").returncode == 4 for it in others), PATIENCE)
+    each(lambda node: node.configure(keep_results='"400d"'), others)
+    clock.set(time.time(), nodes)
+    assert soon(lambda: notes() > before, 60)
+    alder.ok("recover", "--reseal")
+    restore(alder)
+    recover(alder)
+    assert alder.run("result", "night-1").returncode == 4
+    assert changes(alder, "night-2") == {"unconfirmed"}

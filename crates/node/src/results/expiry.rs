@@ -23,7 +23,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::{Disk, Table};
-use tidewater_protocol::{Input, archive::LISTING, name_digest};
+use tidewater_protocol::{Input, archive::LISTING, name_digest, records::Bucket};
 
 /// How many results have had their time of delivery confirmed, or else replaced.
 pub(crate) const CONFIRMED: Table<(), u64> = Table::public("times-confirmed", 1);
@@ -48,6 +48,7 @@ pub(crate) async fn discard_old(hub: Arc<Hub>) {
         let Ok((ripe, returned)) = swept else { return };
         sweeper = returned;
         // What fails now is tried again at the next turn.
+        drop(sweeper.follow_peers(&hub).await);
         let mut ripe = ripe.unwrap_or_default();
         if !secure_orphans(&hub, ripe.clone()).await {
             ripe.clear();
@@ -97,6 +98,8 @@ struct Sweeper {
     discarded: usize,
     /// For how many of those the nights after them have had their breaches noted.
     noted: usize,
+    /// How many of the oldest results this bank or many others have discarded, with the changes after them noted.
+    scarce: usize,
     /// The discards of the results before this index are in the audit log.
     audited: u64,
     due: Due,
@@ -104,6 +107,31 @@ struct Sweeper {
 }
 
 impl Sweeper {
+    /// Notes the changes after each result that many members have discarded before this bank. If the rest do so too, a
+    /// lost disk does not get that result back.
+    async fn follow_peers(&mut self, hub: &Arc<Hub>) -> Result<(), Problem> {
+        let view = hub.view();
+        let (service, results) = (view.service()?, view.results.clone());
+        let (first, roster) = (self.scarce.max(self.discarded), service.identity.roster.clone());
+        let count = service.query(move |engine, _| {
+            let nights = results.iter().skip(first).map(|old| Bucket::of(old.roster, &old.name));
+            nights
+                .take_while(|night| engine.records().is_discarded_by_many(*night, &roster))
+                .count()
+        });
+        let (count, hub) = (count.await?, hub.clone());
+        if count > 0 {
+            blocking(move || {
+                let (scarce, later) = (&view.results[first..][..count], &view.results[first + 1..]);
+                compare_with_expiring(&hub, scarce, later)?;
+                note_orphans(&hub, scarce, later)
+            })
+            .await?;
+        }
+        self.scarce = first + count;
+        Ok(())
+    }
+
     /// Removes what the node has made from discarded results, and gives those that may go next.
     fn sweep(&mut self, hub: &Hub) -> Result<Vec<ResultSummary>, Problem> {
         let view = hub.view();

@@ -156,6 +156,13 @@ impl Records {
         self.store.held(name.spot(0)).is_some_and(|(_, len)| len > 0)
     }
 
+    /// Whether over t members of this roster have at some time said that they discarded a night's result.
+    pub fn is_discarded_by_many(&self, night: Bucket, roster: &Roster) -> bool {
+        let banks = roster.cards().iter().map(|card| Name::of_bank(&card.name));
+        let discards = banks.map(|bank| Name { bucket: night, bank, kind: Kind::Discard });
+        discards.filter(|name| self.store.held(name.spot(0)).is_some()).count() > self.committee.t()
+    }
+
     /// A head of each whole copy of a night's result, and of only one from each bank.
     pub fn copies(&self, night: Bucket) -> Vec<Head> {
         let names = self.store.copies_from(night).take_while(|name| name.bucket == night);
