@@ -208,6 +208,11 @@ def test_a_bank_that_was_killed_in_mid_night_needs_only_this_release(
     before = old.seen_by(dogwood)
     dogwood.kill()
     old.close(second, ready, NETS)
+    # The switch would wait for its shares of what was kept without it.
+    assert soon(lambda: all(held(node).get(second) for node in ready), PATIENCE)
+    for night in ready[0].json("kept"):
+        if night["state"] == "kept" and "dogwood" not in night["holders"]:
+            each(lambda node, name=night["name"]: node.ok("forget", name), ready)
     stage(ready, OWN)
     old.approve(ready)
     wait(ready, OWN)
@@ -218,7 +223,7 @@ def test_a_bank_that_was_killed_in_mid_night_needs_only_this_release(
     assert table(dogwood, "sealed", "power") == table(ready[0], "sealed", "power")
     assert "dogwood,counted" in table(dogwood, second, "contributors")
     dogwood.ok("receipt", second)
-    assert old.ask(second, nodes) == NETS
+    assert old.ask(old.nights[0], nodes) == NETS
     old.outsiders_have(second, NETS)
 
 
