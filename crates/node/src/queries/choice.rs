@@ -140,7 +140,7 @@ fn newest(view: &View, proposal: &Proposal, last: &Last) -> Vec<String> {
     names
 }
 
-/// The nights that this bank's order has had or will have before this time, but for those that too many banks have called off.
+/// The nights that this bank's order has had or will have before this time, but for those that a quorum has cancelled.
 /// The ledger knows none that is not due yet, that awaits its tables, or that an outage kept every bank from approving.
 pub(crate) fn scheduled(view: &View, prefix: &str, before_s: u64) -> Vec<Scheduled> {
     // One whose change is on its way counts too, or a reader would not wait in that moment.
@@ -151,7 +151,7 @@ pub(crate) fn scheduled(view: &View, prefix: &str, before_s: u64) -> Vec<Schedul
     nights.retain(|night| {
         night.cutoff_unix_s < before_s
             && view.engine.series.decisions.refusers(&night.name)
-                <= service.identity.committee().t()
+                < service.identity.committee().quorum()
     });
     nights
 }
