@@ -5,6 +5,7 @@ import time
 import pytest
 from clock import Clock
 from consortium import Consortium, each, order, start, utc
+from steps import everyone
 from test_carried_nights import TOTAL, kept_night, opened, reads, total
 from test_kept import REFUSED, table
 
@@ -170,3 +171,41 @@ def test_a_query_that_waits_for_its_night_holds_up_no_new_key(consortium: Consor
     nodes.pop().kill()
     consortium.finish("monday", nodes)
     assert table(alder, "query", "mine") == ["alder,1200.00"]
+
+
+def test_a_bank_that_learns_of_tonight_takes_back_its_approval_of_the_night_before(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock, cutoff = Clock(monkeypatch, consortium.root), time.time() + 7200
+    alder, *_ = nodes = consortium.found()
+    consortium.night(EARLIER, nodes, [*consortium.clearing, "--keep", "7d"])
+    reader = utc("rolling-%F", cutoff + 5)
+    for at_bank, node in enumerate(nodes):
+        node.ok(*order("rolling", cutoff + 5, 180, None), *total(consortium), *LAST)
+        # Until t+1 banks have the other order, nothing tells this one of tonight.
+        assert at_bank > 1 or node.session(reader)["approved"]
+        node.ok(*order("nightly", cutoff, 60), *consortium.clearing, "--keep", "1d")
+    clock.set(cutoff - 3000, nodes)
+    opened(nodes, reader)
+    assert reads(alder) == {EARLIER: [], utc("nightly-%F", cutoff): [reader]}
+
+
+@pytest.mark.parametrize("cancellers", [2, 3])
+def test_only_a_quorums_cancelling_lets_a_series_read_the_night_before(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, cancellers: int
+) -> None:
+    clock, cutoff = Clock(monkeypatch, consortium.root), time.time() + 7200
+    alder, *_ = nodes = consortium.found()
+    consortium.night(EARLIER, nodes, [*consortium.clearing, "--keep", "7d"])
+    night, reader = utc("nightly-%F", cutoff), utc("rolling-%F", cutoff + 5)
+    job = [*consortium.clearing, "--keep", "1d"]
+    everyone(nodes, *order("nightly", cutoff, 60), *job)
+    everyone(nodes[:cancellers], "cancel", night)
+    everyone(nodes, *order("rolling", cutoff + 5, 180, None), *total(consortium), *LAST)
+    if cancellers == 2:
+        alder.ok("approve", night, *job, *at(cutoff), "--revision", 2, "--yes")
+        clock.set(cutoff - 3000, nodes)
+    opened(nodes, reader)
+    assert reads(alder) == (
+        {EARLIER: [], night: [reader]} if cancellers == 2 else {EARLIER: [reader]}
+    )

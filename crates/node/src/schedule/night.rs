@@ -169,17 +169,31 @@ impl DueSession {
             };
         };
         let wanted = self.wanted(hub, source).await?;
-        if approved != Some(wanted.digest)
-            && let Some(other) = self.awaited(&view, &wanted, committee, now_s)
-        {
-            (self.has_waited, self.lacking_s) = (true, None);
-            return Ok(Remark::note(format!("it waits for {other} to open, which it reads")));
-        }
         // A liar can name a digest in terms that differ in all else, so each entry counts by itself.
         let support = |digest| {
             let same = offers.clone().filter(|it| it.proposal == digest);
             same.map(|it| it.by.len()).max().unwrap_or(0)
         };
+        // An order overrules no person, and no quorum.
+        let movable = standing.filter(|decision| {
+            decision.revision == Revision::IMPORTED
+                && approved.is_some_and(|own| support(own) < committee.quorum())
+        });
+        // An approval that has given the awaited night its place has had its wait.
+        let has_place = |night: &String| {
+            approved == Some(wanted.digest) && wanted.nights.iter().any(|read| read.0 == *night)
+        };
+        if let Some(other) =
+            self.awaited(&view, &wanted, committee, now_s).filter(|night| !has_place(night))
+        {
+            (self.has_waited, self.lacking_s) = (true, None);
+            // It was given before the bank knew of that night, and such approvals would add up to a quorum.
+            if let Some(stale) = movable {
+                let withdrawal = Command::Amend(Subject::Approval(name), stale, Value::Nothing);
+                view.service()?.command(withdrawal.into()).await?;
+            }
+            return Ok(Remark::note(format!("it waits for {other} to open, which it reads")));
+        }
         if approved != Some(wanted.digest)
             && support(wanted.digest) <= committee.t()
             && let Some(series) = self.unknown_timetable(&view, &wanted, committee, now_s)
@@ -189,9 +203,8 @@ impl DueSession {
         }
         let held = view.session(&name).map(|own| own.proposal);
         if let Some(own) = approved.filter(|own| *own != wanted.digest) {
-            // An order overrules no person, and leaves its own approval only for what a quorum has ordered.
-            let is_by_order = standing.is_some_and(|it| it.revision == Revision::IMPORTED);
-            if !is_by_order || series.is_none() || support(own) >= committee.quorum() {
+            // It leaves its own approval only for what a quorum has ordered.
+            if movable.is_none() || series.is_none() {
                 return Ok(self.remark_on(
                     own,
                     held.is_some(),
