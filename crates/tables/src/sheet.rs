@@ -293,6 +293,11 @@ impl Text<'_> {
 }
 
 fn fields_of(header: &str, separator: u8) -> Vec<String> {
+    // Hundreds of lines are tried as a header, and to build a reader takes longer than to split one.
+    let line = header.trim_end_matches(['\n', '\r']);
+    if !line.is_empty() && !line.contains(['"', '\n', '\r', '\u{feff}']) {
+        return line.split(char::from(separator)).map(unwrapped).collect();
+    }
     let record = reader(header.as_bytes(), separator).into_records().flatten().next();
     record.iter().flatten().map(unwrapped).collect()
 }

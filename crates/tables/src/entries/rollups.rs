@@ -36,6 +36,8 @@ struct Marked {
     row: Row,
     /// Whether the mark says enough where it sums one row. Two equal trades are common.
     is_telling: bool,
+    /// Whether it must cover all of its entry. Round trades beside a blank often add up by chance.
+    must_cover: bool,
     /// The entry's unmarked rows right above it, and right below it.
     above: Sum,
     below: Sum,
@@ -68,7 +70,13 @@ impl Marks {
         let above = std::mem::take(&mut self.run);
         self.is_below = row.amount != 0 && self.marked.len() < room;
         if self.is_below {
-            self.marked.push(Marked { row: *row, is_telling, above, below: Sum::default() });
+            self.marked.push(Marked {
+                row: *row,
+                is_telling,
+                must_cover: false,
+                above,
+                below: Sum::default(),
+            });
         }
     }
 
@@ -87,7 +95,8 @@ impl Marks {
             let amount = all.amount.wrapping_sub(marked.amount);
             let unmarked = Sum { rows: all.rows - marked.rows, amount };
             let sums = [own.above, own.below, earlier, unmarked];
-            let equal = sums.into_iter().filter(|sum| sum.is(own.row.amount));
+            let sums = sums.into_iter().filter(|sum| !own.must_cover || sum.rows >= unmarked.rows);
+            let equal = sums.filter(|sum| sum.is(own.row.amount));
             // Sums by desk may stand anywhere, but together they are the whole entry.
             let together = unmarked.rows > marked.rows && unmarked.is(marked.amount);
             match equal.chain(together.then_some(unmarked)).map(|sum| sum.rows).max() {
@@ -157,14 +166,18 @@ impl<'a> Rollups<'a> {
     pub fn check(mut self, ids: &mut Ids) -> Result<(), Error> {
         let whole = |at: usize| Sum { rows: self.counts[at], amount: self.amounts[at] };
         let found = self.columns.iter_mut().find_map(|column| {
-            let mut sum = |marks: &mut Marks, least: Id| {
+            let mut sum = |marks: &mut Marks, is_bare: bool| {
                 // Ids take another pass, which most tables are spared.
                 marks.first_sum(whole, column.is_remark)?;
-                marks.marked.retain(|own| ![least, Id::Own].contains(&ids.of(own.row.offset)));
+                marks.marked.retain_mut(|own| {
+                    let id = ids.of(own.row.offset);
+                    own.must_cover = is_bare && id == Id::Unknown;
+                    id != Id::Own && !(is_bare && id == Id::Numbered)
+                });
                 marks.first_sum(whole, column.is_remark)
             };
-            let named = sum(&mut column.named, Id::Own);
-            Some((column.place, named.or_else(|| sum(&mut column.bare, Id::Numbered))?))
+            let named = sum(&mut column.named, false);
+            Some((column.place, named.or_else(|| sum(&mut column.bare, true))?))
         });
         found.map_or(Ok(()), |(place, offset)| Err(refusal(self.sheet, place, offset)))
     }

@@ -8,6 +8,8 @@ use crate::rounding::FINE;
 const SHORT_RUN: usize = 6;
 /// How many rows at each end of a run are looked at for its roundness.
 const SAMPLED: usize = 8;
+/// A factor below this, which a sum shares with one of its rows, may be luck.
+const LUCKY_FACTOR: u64 = 512;
 /// How many running sums are remembered. A longer run is found if it starts where a cell's rows
 /// do, or after the last sum.
 const MAX_SLOTS: usize = 1 << 14;
@@ -108,15 +110,21 @@ pub(super) fn total_of_all(amounts: &[i128]) -> Option<Found> {
 pub(crate) fn rarity(sum: i128, run: &[i128], off: u128) -> f32 {
     let (head, tail) = run.split_at(run.len().min(SAMPLED));
     let own = units(sum.unsigned_abs());
-    let (mut size, mut step) = (own, 2 * units(off) + 1);
+    let least = 2 * units(off) + 1;
+    // What divides the sum and all rows, and the most that divides it and any one.
+    let (mut size, mut common, mut step) = (own, own, least);
     for row in head.iter().chain(tail.iter().rev().take(SAMPLED)) {
         size = size.min(units(sum.abs_diff(*row)).saturating_mul(4));
-        step = step.max(common_step(own, units(row.unsigned_abs())));
+        let shared = common_step(own, units(row.unsigned_abs()));
+        (common, step) = (common_step(shared, common), step.max(shared));
         if size <= step {
             return 0.0;
         }
     }
-    (size as f32 / step as f32).log2()
+    // Long numbers share small factors by luck, and those make no sum likelier.
+    let common = common.max(least);
+    let is_luck = step / common < LUCKY_FACTOR && size / common > LUCKY_FACTOR.pow(2);
+    (size as f32 / if is_luck { common } else { step } as f32).log2()
 }
 
 /// The bits of an amount without its last zeros.

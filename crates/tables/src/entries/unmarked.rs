@@ -21,7 +21,9 @@ const MAX_ROWS: usize = 1 << 20;
 const MAX_BLOCKS: usize = 8;
 /// Among a few rows, sums are subtotals if chance would give them once in 2 to the first power.
 /// Among more rows the bar rises up to the second, since a long book meets any bar that chance can.
-const SURE_BITS: [f32; 2] = [9.0, 20.0];
+const SURE_BITS: [f32; 2] = [9.0, 12.0];
+/// By how much it rises when the rows double.
+const RISE: f32 = 0.2;
 /// A run may lie above or below, and in the file or in the cell.
 const WAYS_BITS: f32 = 2.0;
 /// What it counts for that rows have a word where the others have ids.
@@ -160,7 +162,10 @@ fn subtotal_in(block: &Block, signs: &[Signs], others: f32) -> Option<usize> {
     let among_words = || {
         let words: Vec<_> = rows().filter(|at| block.ids[*at] == Id::Word).collect();
         let sums = words.iter().filter(|at| sum_at(**at).bits > 0.0).count();
-        let bonus = if sums * 2 > words.len() { WORD_BITS } else { 0.0 };
+        // One round sum under a word such as `MANUAL` is common in a book of round trades.
+        let is_kind =
+            sums * 2 > words.len() && (sums > 1 || words.iter().any(|at| signs[*at].cell > 0.0));
+        let bonus = if is_kind { WORD_BITS } else { 0.0 };
         let found =
             words.iter().map(|&at| Found { at, bits: sum_at(at).bits.max(signs[at].repeat) });
         beyond_chance(found.collect(), words.len(), others - bonus)
@@ -200,8 +205,8 @@ fn subtotal_in(block: &Block, signs: &[Signs], others: f32) -> Option<usize> {
 fn beyond_chance(mut found: Vec<Found>, tries: usize, choices: f32) -> Option<usize> {
     found.retain(|own| own.bits > 0.0);
     found.sort_by(|one, other| other.bits.total_cmp(&one.bits));
-    let bar =
-        (SURE_BITS[0] + (tries as f32).log2() + choices.max(0.0) / 2.0).min(SURE_BITS[1]) + choices;
+    let size = (tries as f32).log2() + choices.max(0.0);
+    let bar = (SURE_BITS[0] + size * RISE).min(SURE_BITS[1]) + choices;
     let mut bits = 0.0;
     for (taken, own) in found.iter().enumerate() {
         // These terms add up to the ways of choosing so many among the tries.
