@@ -3,7 +3,7 @@
 use crate::{
     Controls, Error, Labels, Layout, Rejects, Source, Totals,
     control::Control,
-    currency::check_symbol,
+    currency::{check_known, check_symbol},
     days::Moment,
     decimal::is_number,
     entries::{Demands, Entries},
@@ -186,6 +186,10 @@ fn read(
                 }
             }
             unread_sheets.extend_from_slice(&sheet.text.hidden);
+            let own = files.iter().position(|file| ptr::eq(file, sheet.text.source));
+            let layout = own.and_then(|at| layouts[at].as_ref());
+            let mut unconfirmed = demands.currency.filter(|_| layout.is_none()).into_iter();
+            unconfirmed.try_for_each(|code| check_known(sheet, code))?;
             let read = entries.add(part, &mut book.rejects)?;
             if !demands.vouches_for(sheet) {
                 let beside = parts.iter().flatten().filter(|own| ptr::eq(own.text, sheet.text));

@@ -235,26 +235,41 @@ fn names_it(text: &str, code: &str) -> Option<bool> {
         return Some(true);
     }
     let in_words = in_full.or_else(|| has_its_noun(text, code));
-    // A number in brackets, as in `Amount (978)`.
-    let mut numbers = text.split(['(', '[']).skip(1).filter_map(|rest| rest.split_once([')', ']']));
-    let by_number =
-        numbers.find_map(|(inner, _)| iso::numbered(inner).filter(|_| inner.len() == 3));
-    (marks.iter().any(is_other)
-        || in_words == Some(false)
-        || by_number.is_some_and(|own| own != code))
-    .then_some(false)
+    // A unit stands in brackets, as in `Amount (978)` and `Amount (Rs)`, or after a comma.
+    let mut units = text.split(['(', '[', ',', '\u{ff08}']).skip(1);
+    let has_other_unit = units.any(|rest| {
+        let unit = rest.split([')', ']', '\u{ff09}']).next().unwrap_or(rest).trim();
+        let number = iso::numbered(unit).filter(|_| unit.len() == 3);
+        let first = unit.split(' ').next().unwrap_or(unit);
+        let is_sign = first.len() > 1 && !first.bytes().all(|byte| byte.is_ascii_uppercase());
+        let printed =
+            || meaning(&PRINTED, first.trim_end_matches('.')).map(|codes| codes.contains(code));
+        number.is_some_and(|own| !is_same_money(own, code))
+            || (is_sign
+                && stands_for(first, code).or_else(printed) == Some(false)
+                && !is_currency(first))
+    });
+    (marks.iter().any(is_other) || in_words == Some(false) || has_other_unit).then_some(false)
+}
+
+/// What the name of a column of currencies ends with.
+const COLUMNS: [&str; 7] = ["ccy", "currency", "curr", "crncy", "devise", "moneda", "w\u{e4}hrung"];
+
+/// Whether a column's name says that it holds currencies, as `TradeCcy` and `currency_code` do.
+fn is_currency_column(name: &str) -> bool {
+    let name = words(name).concat();
+    let bare = name.trim_end_matches(char::is_numeric);
+    let bare =
+        ["code", "cd", "id", "iso"].iter().fold(bare, |rest, end| rest.trim_end_matches(end));
+    bare == "cur" || COLUMNS.iter().any(|own| bare.ends_with(own))
 }
 
 /// Whether a value that all rows have in a column is this currency, if it is any.
 fn holds_it(column: &str, value: &str, code: &str) -> Option<bool> {
-    const COLUMNS: [&str; 7] =
-        ["ccy", "currency", "curr", "crncy", "devise", "moneda", "w\u{e4}hrung"];
-    let column = words(column).concat();
-    let bare = column.trim_end_matches(char::is_numeric);
-    let bare = ["code", "cd", "id", "iso"].iter().fold(bare, |it, end| it.trim_end_matches(end));
     let is_code = value.len() == 3 && value.bytes().all(|byte| byte.is_ascii_alphabetic());
-    let is_its_code = is_code && COLUMNS.iter().any(|it| bare.ends_with(it));
-    if bare == "cur" || COLUMNS.iter().any(|it| column.replace("current", "").contains(it)) {
+    let is_its_code = is_code && is_currency_column(column);
+    let name = words(column).concat().replace("current", "");
+    if is_currency_column(column) || COLUMNS.iter().any(|own| name.contains(own)) {
         // One digit may be a flag, as in `currency_hedged`.
         let number = iso::numbered(value).filter(|_| value.len() > 1);
         let known = stands_for(value, code).or_else(|| names_it(value, code));
@@ -267,6 +282,13 @@ fn holds_it(column: &str, value: &str, code: &str) -> Option<bool> {
     }
     if let Some(is_it) = iso::names_in_full(value, code).filter(|_| words(value).len() <= 3) {
         return Some(is_it);
+    }
+    // A desk may be called `Euro` or `Sterling`, but not `Euros` or `Rupiah`.
+    let noun = value.to_lowercase();
+    let is_plural = noun.ends_with('s') && noun != "marks";
+    let is_long = noun.len() > 5 && !["sterling", "dollar"].contains(&&*noun);
+    if (is_plural || is_long) && iso::noun_stands_for(&noun, code) == Some(false) {
+        return Some(false);
     }
     // `Ron` may be a trader, and `FR` a country.
     let may_be_other = value.contains(char::is_lowercase)
@@ -311,4 +333,31 @@ pub(crate) fn check_columns(sheet: &Sheet, input: &str, code: &str) -> Result<()
             Err(sheet.text.error(sheet.header.start, cause))
         }
     }
+}
+
+/// Refuses a book whose rows are all held to a currency that is not known to be the right one. With a
+/// layout, a person has answered for that.
+pub(crate) fn check_known(sheet: &Sheet, code: &str) -> Result<(), Error> {
+    let mut amounts = sheet.places.last().into_iter().flatten();
+    if amounts.any(|place| names_it(&sheet.fields[*place], code) == Some(true)) {
+        return Ok(());
+    }
+    let held = sheet.filters.iter().map(|filter| (filter.place, filter.value));
+    let is_unknown = |&(place, value): &(usize, &str)| {
+        let name = &sheet.fields[place];
+        is_currency_column(name)
+            && !sheet.ignores(place)
+            && sheet.unread().any(|(other, _)| other == place)
+            && holds_it(name, value, code).is_none()
+            && iso::noun_stands_for(&value.to_lowercase(), code).is_none()
+    };
+    let Some((place, _)) = held.chain(sheet.constants.iter().copied()).find(is_unknown) else {
+        return Ok(());
+    };
+    let name = sheet.name_at(place);
+    let cause = format!(
+        "the amounts must be in {code}, and the value of the column {name:?} is not known to mean \
+         that; give --ignore '{name}' too if it does"
+    );
+    Err(sheet.text.error(sheet.header.start, cause))
 }

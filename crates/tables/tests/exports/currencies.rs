@@ -3,7 +3,7 @@
 use crate::{
     columns::book,
     layouts::{USUAL, fails, night},
-    support::{file, outcome},
+    support::{CATALOGUE, file, outcome, totals},
 };
 use rust_xlsxwriter::{Format, Workbook};
 use std::io::{Cursor, Write};
@@ -207,6 +207,9 @@ fn a_currency_is_known_by_its_name_and_number() {
         ("Mexican pesos", "MXN"),
         ("Brazilian real", "BRL"),
         ("Baht", "THB"),
+        ("Rs", "INR"),
+        ("kr.", "DKK"),
+        ("\u{5186}", "JPY"),
         ("pounds", "GBP"),
         ("Swedish krona", "SEK"),
         ("CFA francs", "XOF"),
@@ -266,4 +269,23 @@ fn a_built_in_money_format_names_no_currency() {
         net_in("GBP", formatted(&["cell", "amount"], "\"$\"#,##0.00_);\\(\"$\"#,##0.00\\)"), ""),
         "must be in GBP",
     );
+}
+
+#[test]
+fn without_a_layout_a_column_of_currencies_must_be_known_to_have_the_right_one() {
+    let job = read_clearing(&Source::new("c", CATALOGUE), None, Disclosure::Cells, Some("USD"));
+    let plan = tidewater_program::compile(job.unwrap().into(), 4).unwrap();
+    let read = |name: &str, value: &str, more: &str| {
+        totals(
+            &plan,
+            book(name, &format!("{value}:500")),
+            &format!("constant {name}={value}{more}"),
+        )
+    };
+    for value in ["Schweizer Franken", "\u{4eba}\u{6c11}\u{5e01}"] {
+        assert!(read("ccy", value, "").is_err_and(|error| error.cause.contains("not known")));
+        assert!(read("ccy", value, ", ignore ccy").is_ok());
+    }
+    assert!(["Dollar", "dollars", "$", "US Dollar"].iter().all(|own| read("ccy", own, "").is_ok()));
+    assert!(read("Valuta", "Rupiah", "").is_err() && read("desk", "Euro", "").is_ok());
 }
