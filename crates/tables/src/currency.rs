@@ -335,8 +335,8 @@ pub(crate) fn check_columns(sheet: &Sheet, input: &str, code: &str) -> Result<()
     }
 }
 
-/// Refuses a book whose rows are all held to a currency that is not known to be the right one. With a
-/// layout, a person has answered for that.
+/// Refuses a book whose rows are all held to a currency that is not known to be the right one. A job
+/// with a layout is spared that, as it must keep running.
 pub(crate) fn check_known(sheet: &Sheet, code: &str) -> Result<(), Error> {
     let mut amounts = sheet.places.last().into_iter().flatten();
     if amounts.any(|place| names_it(&sheet.fields[*place], code) == Some(true)) {
