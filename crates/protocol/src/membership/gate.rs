@@ -1,21 +1,20 @@
 //! The gate before a switch of release: the states that the next release cannot take over.
 //!
-//! The ledger chooses a release once a quorum is [`Stage::Ready`]. That vote is each member's own, so a member can
+//! The ledger chooses a release once a quorum is [ready](super::Stage::Ready). That vote is each member's own, so a member can
 //! withhold it without any new rule. It does so while there is an [`Obstacle`], and takes it back if one appears.
-//!
-//! A vote may be stale when it is ordered. So while its own vote stands, a member also casts none that would give a
-//! kept night a new base. Such a base takes a quorum, which shares an honest member with the quorum that is ready.
 
-use super::{Change, PATIENCE_S, Stage, Vote};
+use super::Change;
 use crate::{
     Cutoff, Ledger,
-    context::cx::Cx,
     decisions::Subject,
     ledger::Session,
     series::{Fixed, Series},
 };
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Committee, PartySet};
+
+/// A node withdraws its approval this long after the time of a change, so that the nights which wait can open.
+pub const PATIENCE_S: u64 = 30 * 60;
 
 /// A reason why members do not vote for the switch yet. Each names its night.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,22 +86,7 @@ fn series_obstacle(series: &Series, night: &Fixed) -> Option<Obstacle> {
 
 impl Change {
     /// Whether it ends this release, and is neither a change of roster nor a mere test.
-    fn switches_release(&self) -> bool {
+    pub(super) fn switches_release(&self) -> bool {
         self.upgrade.is_some_and(|terms| !terms.test_only)
     }
-}
-
-/// Whether this member must cast no vote that leads to a new base of a kept night. That is so while its vote for a
-/// switch of release is on its way or stands, and once that switch is chosen.
-pub(crate) fn freezes_bases(cx: &Cx) -> bool {
-    let handovers = &cx.ledger.handovers;
-    if cx.ledger.successor.is_some() {
-        let chosen = handovers.of_quorum(cx.committee, Stage::Ready);
-        return chosen.is_some_and(|change| change.switches_release());
-    }
-    handovers.of(cx.me).filter(|own| own.change.switches_release()).is_some_and(|own| {
-        let ready = Vote { revision: own.revision, serial: own.serial, stage: Stage::Ready };
-        own.stage == Stage::Ready
-            || cx.io.unordered.contains_key(&crate::Vote::from(ready).encode())
-    })
 }

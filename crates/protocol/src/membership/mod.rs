@@ -21,6 +21,7 @@
 //! the last verdict.
 
 mod endings;
+mod freeze;
 mod gate;
 mod library;
 mod rules;
@@ -33,15 +34,15 @@ mod upgrades;
 
 pub use crate::limits::LAPSE;
 pub(crate) use endings::Endings;
-pub use gate::Obstacle;
-pub(crate) use gate::freezes_bases;
+pub(crate) use freeze::freezes_bases;
+pub use gate::{Obstacle, PATIENCE_S};
 pub use library::{Library, Readers};
 pub use rules::Vote;
 pub use start::STATES;
 pub(crate) use start::Start;
 pub use state::{Approval, Approvals, Change, Finding, Stage, TestEnd, TestRun};
+pub use task::LEAD_S;
 pub(crate) use task::Membership;
-pub use task::{LEAD_S, PATIENCE_S};
 pub use upgrades::{UpgradeProgress, Upgrades};
 
 use crate::{Attested, EpochChange};

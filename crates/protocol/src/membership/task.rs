@@ -2,8 +2,8 @@
 //! signatures on that.
 
 use super::{
-    Approval, Change, Command, Endings, Finding, Handover, HandoverPhase, Request, STATES, Stage,
-    Vote,
+    Approval, Change, Command, Endings, Finding, Handover, HandoverPhase, PATIENCE_S, Request,
+    STATES, Stage, Vote,
 };
 use crate::{
     Attested, EpochChange, Ledger,
@@ -22,8 +22,6 @@ const CERTIFIED: Table<(), Attested<EpochChange>> = Table::public("membership", 
 /// Sessions with a manual cut-off wait from this long before the time of a change. It is a standing
 /// order's usual lead, and so as long as a night is open.
 pub const LEAD_S: u64 = 12 * 3600;
-/// A node withdraws its approval this long after that time, so that the nights which wait can open.
-pub const PATIENCE_S: u64 = 30 * 60;
 
 pub(crate) struct Membership {
     /// What the driver last said of a successor: whether it could serve.
