@@ -257,7 +257,11 @@ impl ServingRoster {
                 node.hub
                     .update(|view| view.confirmed = Some(view.engine.decisions.on(row.clone())));
             }
-            Consent::Read(_) | Consent::Awaited => self.witnesses.ask(node, service),
+            Consent::Read(_) | Consent::Awaited => self.witnesses.ask(
+                &node.host.port,
+                &node.ear(service.identity.roster.id()),
+                service,
+            ),
             Consent::Unknowable => {}
         }
     }

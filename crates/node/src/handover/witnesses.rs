@@ -5,11 +5,11 @@
 //! decision was in a block that a quorum had. If a quorum of the others each say that the bank has been absent since
 //! the switch, an honest one of them would have seen that block, and so there is none.
 
-use super::state::NodeState;
-use crate::{api::Notice, hub::View, service::Service};
+use crate::{api::Notice, hub::View, notice::RosterEar, service::Service};
 use std::time::{Duration, Instant};
 use tidewater_base::{Digest, Identity, PartySet, PublicKey};
 use tidewater_log::others;
+use tidewater_net::Port;
 use tidewater_protocol::{
     decisions::{Decision, Decisions, Subject},
     membership::HandoverPhase,
@@ -44,7 +44,7 @@ impl Witnesses {
     }
 
     /// Asks the members that have not said so yet, if it is time to. If the state is still lacking, it asks all.
-    pub fn ask(&mut self, node: &NodeState, service: &Service) {
+    pub fn ask(&mut self, port: &Port, ear: &RosterEar, service: &Service) {
         if self.asked.is_some_and(|(at, pause)| at.elapsed() < pause) {
             return;
         }
@@ -53,10 +53,8 @@ impl Witnesses {
         let own = &service.identity;
         let done = if self.are_enough(own) { PartySet::default() } else { self.heard };
         for member in (others(own) - done).iter() {
-            let (address, ear) = (service.addresses[member].clone(), node.ear(own.roster.id()));
-            node.host
-                .port
-                .ask(address, own.roster.id(), move |notice, key| ear.answer(notice, key));
+            let (address, ear) = (service.addresses[member].clone(), ear.clone());
+            port.ask(address, own.roster.id(), move |notice, key| ear.answer(notice, key));
         }
     }
 }
