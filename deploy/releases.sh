@@ -2,7 +2,7 @@
 # The caller defines `build ARGUMENT...`, which runs cargo, and `release_of BINARY`.
 umask 022
 # The last build of the release before this one.
-earlier_commit=e4af8e1ee95a191a7323649744b85c2ea34a1933
+earlier_commit=e1267fe9a45697709cec97bd9da77b93476df67e
 repository=$(realpath "$(dirname "$0")/..")
 target=$(realpath -m "${CARGO_TARGET_DIR:-$repository/target}")
 scratch=$(mktemp -d)
