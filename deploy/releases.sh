@@ -2,7 +2,7 @@
 # The caller defines `build ARGUMENT...`, which runs cargo, and `release_of BINARY`.
 umask 022
 # The last build of the release before this one.
-earlier_commit=201c3bce5c8964d15bf533023cdb15e3677c713d
+earlier_commit=1b06cc223f56e8e551be43e91470cf1f4b31f27b
 repository=$(realpath "$(dirname "$0")/..")
 target=$(realpath -m "${CARGO_TARGET_DIR:-$repository/target}")
 scratch=$(mktemp -d)
