@@ -16,14 +16,14 @@ use tidewater_base::{Card, Digest, PartySet, Revision, Roster};
 use tidewater_protocol::{
     Refusal,
     decisions::{self, Subject, Value},
-    membership::{self, Change, Copies, Handover, HandoverPhase, PATIENCE_S},
+    membership::{Change, Copies, Handover, HandoverPhase, PATIENCE_S},
 };
 
 /// The start of the year 9000, well within what a calendar can count to.
 const LAST_TIME_S: u64 = 221_845_392_000;
 /// A change keeps this far from a series' last cut-off, whose night must have ended, and from its next,
 /// whose night must still get its books if the change lapses.
-const CLEARANCE_S: [u64; 2] = [3600, membership::CLEARANCE_S];
+const CLEARANCE_S: [u64; 2] = [3600, 2 * 3600];
 
 /// How an operator approves a roster.
 pub(crate) struct Approving {

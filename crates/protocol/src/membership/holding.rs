@@ -4,6 +4,8 @@
 //! names a time holds back those after that. Any other does so once all that are in its way have opened since it
 //! was ready. So an old night that never ends holds none back. A new one does so once: nodes then step back to
 //! [`Stage::Founded`] until a session has opened, and from then on it is an old one.
+//!
+//! A night must not lose its books by such a wait. So members [postpone](Postponing) its cut-off meanwhile.
 
 use super::{Change, PATIENCE_S, Stage};
 use crate::{
@@ -12,12 +14,15 @@ use crate::{
         cx::{Cx, Timer},
         waits::Wait,
     },
+    decisions::{Command, Subject, Value},
 };
-use std::time::Duration;
-use tidewater_base::Committee;
+use std::{collections::BTreeMap, time::Duration};
+use tidewater_base::{Committee, Revision};
 
-/// A night opens at least this long before its cut-off, if it was approved by then and a change names no time.
-pub const CLEARANCE_S: u64 = 2 * 3600;
+/// The most time to file that a night is left after its wait, if its own cut-off does not leave it more.
+pub(super) const FILING_S: u64 = 2 * 3600;
+/// The least and the most by which a cut-off is postponed at once. Each step is a vote of every member's.
+const STEP_S: [u64; 2] = [5, 60];
 
 impl Ledger {
     /// Whether a session on these terms must wait for the next epoch.
@@ -52,6 +57,15 @@ impl Ledger {
         })
     }
 
+    /// The sessions that a quorum has approved, and that wait once a change that names no time is put off.
+    fn later_sessions(&self, committee: Committee) -> impl Iterator<Item = &Terms> {
+        let approved = self.approvals.iter().filter(move |(_, by)| by.len() >= committee.quorum());
+        let approved = approved.map(|(terms, _)| terms);
+        approved.filter(move |terms| {
+            self.comes_later(committee, terms) && self.miscounted(terms).is_none()
+        })
+    }
+
     /// It lasts when those sessions end, or the next would open before the members are ready.
     pub(super) fn note_putting_off(&mut self, committee: Committee) {
         let Some(oldest) = self.sessions_awaited(committee).map(|it| it.id).next() else { return };
@@ -74,27 +88,62 @@ pub(super) struct Patience {
 impl Patience {
     pub fn is_spent(&mut self, cx: &mut Cx) -> bool {
         let (ledger, committee, now) = (cx.ledger, cx.committee, cx.clock.unix.as_secs());
-        let approved = ledger.approvals.iter().filter(|(_, by)| by.len() >= committee.quorum());
-        let later = approved.filter(|(terms, _)| {
-            ledger.comes_later(committee, terms) && ledger.miscounted(terms).is_none()
-        });
-        let waiting = Vec::from_iter(later.map(|(terms, _)| terms.cutoff));
+        let waiting = Vec::from_iter(ledger.later_sessions(committee).map(|terms| terms.cutoff));
         let opened = ledger.names.opened().len();
         if self.opened != opened || waiting.is_empty() {
             *self = Self { opened, ..Self::default() };
         }
         if !self.is_spent && !waiting.is_empty() && ledger.is_put_off(committee) {
             cx.wake_at(cx.now() + cx.wait(Wait::Clocks));
-            let is_near = |it: &Cutoff| matches!(it, Cutoff::At(at) if *at <= now + CLEARANCE_S);
             let is_ahead = |it: Cutoff| matches!(it, Cutoff::At(at) if at > now);
             let has_aim = ledger.sessions_awaited(committee).any(|it| is_ahead(it.closing.cutoff))
-                && waiting.iter().copied().all(is_ahead);
+                && !waiting.contains(&Cutoff::Manual);
             if has_aim {
                 self.aimless = Timer::default();
             }
-            self.is_spent = waiting.iter().any(is_near)
-                || !has_aim && cx.after(&mut self.aimless, Duration::from_secs(PATIENCE_S));
+            self.is_spent =
+                !has_aim && cx.after(&mut self.aimless, Duration::from_secs(PATIENCE_S));
         }
         self.is_spent
+    }
+}
+
+/// Keeps the cut-offs of the nights that wait as far ahead as they were when the wait began, up to [`FILING_S`].
+///
+/// It casts the bank's vote to extend each, again and again. Those votes count when the night opens, under this
+/// roster or the next. The time that a quorum has asked for then holds, which no liar can put past an honest member's.
+#[derive(Default)]
+pub(super) struct Postponing {
+    /// The seconds that each is to be left. After a restart they follow from the bank's last vote.
+    leads: BTreeMap<String, u64>,
+}
+
+impl Postponing {
+    pub fn advance(&mut self, cx: &mut Cx) {
+        let (ledger, now) = (cx.ledger, cx.clock.unix.as_secs());
+        let before = std::mem::take(&mut self.leads);
+        if !ledger.is_put_off(cx.committee) {
+            return;
+        }
+        for terms in ledger.later_sessions(cx.committee) {
+            let Cutoff::At(first) = ledger.first_cutoff(terms) else { continue };
+            let subject = Subject::Extension(terms.name.clone());
+            let asked = cx.decisions().latest(&subject);
+            let asked = asked.filter(|vote| vote.in_force() == Some(terms.proposal));
+            let cutoff = asked.map_or(first, |vote| first.max(vote.revision.get()));
+            let left = cutoff.saturating_sub(now);
+            let lead = before.get(&terms.name).copied().unwrap_or(left.min(FILING_S));
+            self.leads.insert(terms.name.clone(), lead);
+            let step = (lead / 8).clamp(STEP_S[0], STEP_S[1]);
+            cx.wake_at(cx.now() + Duration::from_secs(step).min(cx.wait(Wait::Clocks)));
+            // A vote cannot be taken back, so a clock that peers disagree with casts none.
+            if left < lead
+                && !cx.links.is_clock_doubted
+                && let Ok(until) = Revision::new(now + lead + step)
+            {
+                // It is refused if this bank has not approved those terms, and the others' votes are then enough.
+                drop(cx.decide(Command::Start(subject, until, Value::Digest(terms.proposal))));
+            }
+        }
     }
 }

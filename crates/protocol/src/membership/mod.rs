@@ -38,7 +38,6 @@ pub use coin::{CoinVote, NextCoin};
 pub(crate) use endings::Endings;
 pub(crate) use freeze::freezes_bases;
 pub use gate::{Obstacle, PATIENCE_S};
-pub use holding::CLEARANCE_S;
 pub use library::{Library, Readers};
 pub use rules::Vote;
 pub use start::STATES;

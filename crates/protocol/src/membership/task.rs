@@ -3,7 +3,9 @@
 
 use super::{
     Approval, Change, Command, Copies, Endings, Finding, Handover, HandoverPhase, Key, PATIENCE_S,
-    Request, STATES, Stage, Vote, holding::Patience, keys::Keys,
+    Request, STATES, Stage, Vote,
+    holding::{Patience, Postponing},
+    keys::Keys,
 };
 use crate::{
     Attested, EpochChange, Ledger,
@@ -32,6 +34,7 @@ pub(crate) struct Membership {
     /// What it last said of a test run, with the digest of that approval.
     tested: Option<(Digest, Finding)>,
     patience: Patience,
+    postponing: Postponing,
     keys: Keys,
     /// What this party signs. It is set only with the saving of the state that it names.
     pub change: Option<EpochChange>,
@@ -51,6 +54,7 @@ impl Membership {
             told: None,
             tested: None,
             patience: Patience::default(),
+            postponing: Postponing::default(),
             keys: Keys::default(),
             change: None,
             over: Timer::default(),
@@ -93,6 +97,7 @@ impl Membership {
         if cx.ledger.successor.is_some() {
             return;
         }
+        self.postponing.advance(cx);
         if let Some((run, (approval, finding))) = cx.ledger.test_run.as_ref().zip(self.tested)
             && !run.findings.contains_key(&cx.me)
             && run.change.digest() == approval

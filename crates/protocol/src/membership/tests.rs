@@ -3,6 +3,7 @@
 mod coin;
 mod upgrades;
 
+use super::holding::FILING_S;
 use super::{Change, Command, LAPSE, LEAD_S, Membership, PATIENCE_S, STATES, Stage, Start, Vote};
 use crate::{
     Cutoff, Ending, Ledger, Offence, Rejected, Usage,
@@ -196,12 +197,44 @@ fn nights_that_overlap_by_hours_put_a_change_that_names_no_time_off_only_once() 
 }
 
 #[test]
-#[should_panic = "the change is put off again"]
 fn nights_with_a_short_lead_put_a_change_that_names_no_time_off_only_once() {
     let (mut bench, mut members) = put_off(Cutoff::At(AT));
     approve(&mut bench, "third", Cutoff::At(AT + 3600));
     [AT - 60, AT].into_iter().for_each(|now| take_turns(&mut bench, &mut members, now));
     assert!(!is_open(&bench, "third"), "the change is put off again");
+}
+
+#[test]
+fn a_night_that_has_waited_opens_with_the_time_to_file_that_it_had() {
+    let (start, end) = (AT - LEAD_S, AT + PATIENCE_S);
+    for (approved, cutoff, left) in [(AT - 60, AT + 540, 600), (start, AT + 60, FILING_S)] {
+        for has_switched in [false, true] {
+            let (mut bench, _) = put_off(Cutoff::At(AT));
+            // Two liars ask for the end of time.
+            let mut members = Vec::from_iter((0..5).map(|me| Member::start(&bench, me)));
+            approve(&mut bench, "third", Cutoff::At(cutoff));
+            let terms = bench.ledger.approvals[0].0.clone();
+            bench.approve_terms(5..7, &terms);
+            let lie =
+                Decision::start(Revision::new(1 << 40).unwrap(), Value::Digest(terms.proposal));
+            assert_eq!(decide(&mut bench, 5..7, Subject::Extension("third".into()), lie), []);
+            for now in [approved, AT, end - 1] {
+                take_turns(&mut bench, &mut members, now);
+            }
+            assert!(!is_open(&bench, "third"));
+            if has_switched {
+                bench.cancel("second", 0..5);
+                take_turns(&mut bench, &mut members, end - 1);
+                let lasting = bench.ledger.lasting().unwrap();
+                bench.ledger = crate::Ledger::starting_from(&bench.members[0].roster, lasting);
+                bench.approve_terms(0..5, &terms);
+            } else {
+                take_turns(&mut bench, &mut members, end);
+            }
+            let opened = bench.ledger.session_named("third").unwrap().closing.cutoff;
+            assert_eq!(opened, Cutoff::At(end - 1 + left + 60));
+        }
+    }
 }
 
 #[test]
@@ -229,7 +262,7 @@ fn a_night_that_never_ends_holds_later_ones_back_once_and_for_a_bounded_time() {
     let (start, tomorrow) = (AT - LEAD_S, Cutoff::At(AT + 86_400));
     for (second, third, end) in [
         (Cutoff::At(AT), tomorrow, AT + PATIENCE_S),
-        (Cutoff::At(AT), Cutoff::At(AT + 60), AT + 60 - super::CLEARANCE_S),
+        (Cutoff::At(AT), Cutoff::At(AT + 60), AT + PATIENCE_S),
         (Cutoff::Manual, Cutoff::Manual, start + PATIENCE_S),
         (Cutoff::Manual, tomorrow, start + PATIENCE_S),
     ] {

@@ -117,7 +117,7 @@ impl Ledger {
     }
 
     /// The cut-off with which a session opens.
-    pub(super) fn first_cutoff(&self, terms: &Terms) -> Cutoff {
+    pub(crate) fn first_cutoff(&self, terms: &Terms) -> Cutoff {
         match (terms.cutoff, self.extended.get(&terms.name)) {
             (Cutoff::At(own), Some((noted, time))) if *noted == terms.proposal => {
                 Cutoff::At(own.max(*time))
