@@ -14,6 +14,7 @@ from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon,
 from expected import expect
 from steps import DAY, HOUR, everyone
 from test_awaited_nights import at
+from test_carried_nights import TOTAL, after
 from test_kept import await_kept, held, table
 
 LARGE = """axis lane = 100000
@@ -65,6 +66,16 @@ def offer(mib: int, members: list[Node]) -> None:
 def catalogue_of(consortium: Consortium, cells: int) -> list[object]:
     rows = "".join(f"c{cell},g{cell % 50},100.00\n" for cell in range(cells))
     return ["--catalogue", consortium.write("large.csv", f"{CATALOGUE}{rows}")]
+
+
+def offer_one_night(job: list[object], nodes: list[Node]) -> None:
+    """Makes the budget the least that this job is admitted to: one night, and another's terms."""
+    offer((nodes[0].json("approve", "x", "--preview", *job)["cost"]["disk_bytes"] >> 20) + 1, nodes)
+
+
+def take_the_spare_room(job: list[object], nodes: list[Node]) -> None:
+    """Has each bank approve a session that no other does, whose terms then stay on its disk."""
+    each(lambda node: node.ok("approve", f"only-{node.folder.name}", *job, "--yes"), nodes)
 
 
 def holiday(consortium: Consortium, name: str, nodes: list[Node], job: list[object]) -> None:
@@ -182,9 +193,10 @@ def test_nights_that_nobody_files_in_stop_no_later_one(consortium: Consortium) -
 
 def test_a_punctual_bank_is_told_that_its_night_may_have_lapsed(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
-    offer(28, nodes)
     job = [*catalogue_of(consortium, 70_000), "--disclose", "cells"]
+    offer_one_night(job, nodes)
     holiday(consortium, "tonight", nodes, job)
+    holiday(consortium, "in-the-spare-room", nodes, job)
     book = consortium.write("book.csv", "cell,amount\nc0,5.00\n")
     with ThreadPoolExecutor() as pool:
         waiting = pool.submit(alder.run, "submit", "tonight", book, "--timeout", PATIENCE)
@@ -295,8 +307,8 @@ def test_an_order_approves_a_night_once_the_extended_one_has_left_the_disk(
     clock = Clock(monkeypatch, consortium.root)
     alder, *_ = nodes = consortium.found()
     job = [*catalogue_of(consortium, 70_000), "--disclose", "cells", "--currency", "USD"]
-    preview = alder.ok("--json", "approve", "probe", "--preview", *job)
-    offer((int(re.findall(r'"disk\w*":(\d+)', preview)[0]) >> 20) + 1, nodes)
+    offer_one_night(job, nodes)
+    take_the_spare_room(job, nodes)
     noon = (time.time() // DAY + 1) * DAY + 12 * HOUR
     first, second = (utc("nightly-%F-%H%M", noon + hours * HOUR) for hours in (0, 1))
     layout = consortium.write("own-layout.txt", "gross = 1..99\ncurrency = USD\n")
@@ -340,9 +352,10 @@ def test_orders_that_split_the_banks_disks_both_run(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     clock = Clock(monkeypatch, consortium.root)
-    alder, *_ = nodes = consortium.found()
+    nodes = consortium.found()
     job = [*catalogue_of(consortium, 70_000), "--disclose", "cells", "--currency", "USD"]
-    offer((alder.json("approve", "x", "--preview", *job)["cost"]["disk_bytes"] >> 20) + 1, nodes)
+    offer_one_night(job, nodes)
+    take_the_spare_room(job, nodes)
     layout = consortium.write("own-layout.txt", "gross = 1..99\ncurrency = USD\n")
     cutoffs = {"early": time.time() + HOUR, "late": time.time() + 2 * HOUR}
     early, late = (utc(f"{prefix}-%F", cutoff) for prefix, cutoff in cutoffs.items())
@@ -383,3 +396,37 @@ def test_a_session_that_a_small_node_leaves_out_holds_up_no_restore(consortium: 
     dogwood.lose_disk()
     start([dogwood])
     assert soon(lambda: held(dogwood) == {"monday": True}, 90)
+
+
+@pytest.mark.parametrize("is_query", [False, True])
+def test_a_late_night_and_the_next_do_not_wait_for_each_other(
+    consortium: Consortium, is_query: bool
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    rows = "".join(f"counterparty-{i}/rates,g{i // 100},1000.00\n" for i in range(40_000))
+    job: list[object] = ["--catalogue", consortium.write("large.csv", CATALOGUE + rows)]
+    job += ["--keep", "1d"] * is_query
+    # The terms alone take over a MiB, so the smaller disk holds the night and no more.
+    mib = (alder.json("approve", "x", "--preview", *job)["cost"]["disk_bytes"] >> 20) + 1
+    offer(mib - 1, nodes)
+    refused = alder.answer("approve", "x", *job, "--yes")
+    assert refused.returncode == 2 and f"about {mib} MiB of disk" in refused.stderr, refused
+    offer(mib, nodes)
+    book = consortium.write("book.csv", "cell,amount\ncounterparty-0/rates,5.00\n")
+    holiday(consortium, "late", nodes, job)
+    if is_query:
+        rows = "".join(f"counterparty-{i}/rates,1000.00\n" for i in range(40_000))
+        limits = consortium.write("limits.csv", f"cell,limit\n{rows}")
+        source = consortium.write("total.tw", TOTAL.format(1) + "param limit[cell]: decimal(2)\n")
+        job = ["--program", source, "--table", limits, "--read", "late", *after(3600)]
+    consortium.open("next", nodes, job)
+    everyone(nodes, "watch", "next", "--until", "open")
+
+    def takes_books() -> bool:
+        return any(it.get("filed") for it in alder.json("status")["sessions"])
+
+    everyone(nodes, "submit", "late", book, "--no-wait")
+    assert soon(lambda: takes_books() or "not hold it" in alder.ok("status"), PATIENCE)
+    if not is_query:
+        everyone(nodes, "submit", "next", book, "--no-wait")
+    assert soon(takes_books, 30), alder.ok("status")

@@ -22,7 +22,7 @@ from releases import (
     wait,
 )
 from test_kept import ask, await_kept, keep
-from test_small_disks import disk_for
+from test_small_disks import catalogue_of, disk_for
 
 PASS = """echo '{"event": "passed"}'"""
 
@@ -299,3 +299,18 @@ def test_a_release_may_ask_that_every_member_hold_every_kept_night(
     if ends_by == "return":
         quorum[0].kill()
         assert ask(consortium, "query", "monday", nodes[1:])[0] == "acme/fx,600.00"
+
+
+def test_a_node_does_not_stage_while_its_disk_holds_a_night_but_not_the_next_ones_terms(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, *_ = found_on_the_last_release(consortium, package)
+    job = [*catalogue_of(consortium, 70_000), "--currency", "USD"]
+    mib = (alder.json("approve", "x", "--preview", *job)["cost"]["disk_bytes"] >> 20) + 1
+    alder.kill()
+    alder.configure(disk_mib=str(mib))
+    start([alder])
+    alder.ok(*order("nightly", time.time() + 7200), *job)
+    refused = alder.answer("upgrade", "stage", OWN)
+    assert refused.returncode and '"nightly" would not run' in refused.stderr, refused
+    assert f"MiB of disk, and this node has {mib}" in refused.stderr

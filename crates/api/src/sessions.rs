@@ -164,7 +164,7 @@ pub struct Cost {
     pub opened: u64,
     /// An estimate of a node's peak memory, in bytes.
     pub memory_bytes: u64,
-    /// An estimate of a node's peak use of its disk, in bytes.
+    /// The disk that a node needs for it, in bytes: an estimate of its peak use, and room for the next night's terms.
     pub disk_bytes: u64,
     /// An estimate of the bytes that a node sends.
     pub sent_bytes: u64,

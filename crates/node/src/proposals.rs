@@ -167,7 +167,7 @@ fn describe(proposal: &Proposal, plan: &Plan) -> Preview {
             layers: cost.layers,
             opened: cost.opened,
             memory_bytes: footprint.memory,
-            disk_bytes: footprint.disk,
+            disk_bytes: footprint.disk_to_approve(),
             sent_bytes: footprint.sent,
             result_bytes: footprint.result,
         },

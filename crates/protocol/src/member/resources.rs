@@ -55,7 +55,7 @@ impl Resources {
         } else if let Some((need, has)) = lacks(memory, self.memory) {
             format!("with liars it needs up to {need} MiB of memory, and this node may use {has}")
         } else {
-            let (need, has) = lacks(needs.disk, self.disk)?;
+            let (need, has) = lacks(needs.disk_to_approve(), self.disk)?;
             format!("it needs about {need} MiB of disk, and this node has {has}; free some")
         })
     }

@@ -5,7 +5,10 @@
 //! has. Until then it opens, and takes each book, only if the whole of it fits beside the others' charges,
 //! with the largest run. So whichever session seals first can run, once the others have
 //! [given their stock up](super::places). And the last to take a book can take them all, so sessions that
-//! are filed for together never wait for each other in a circle. Known issue 157 is the exception.
+//! are filed for together never wait for each other in a circle.
+//!
+//! That must hold also if a night that had no book gets its quorum after all, since its terms then stay. So a session
+//! opens only if it is not [crowded](Ledger::crowding), and leaves no other so that is still awaited.
 //!
 //! A query may have no book at all, so its seal waits as a book would.
 //!
@@ -50,7 +53,7 @@ impl Session {
     }
 
     /// Whether a session on these terms reads what this one keeps.
-    fn is_read_by(&self, terms: &Terms) -> bool {
+    pub(super) fn is_read_by(&self, terms: &Terms) -> bool {
         self.keeps().is_some() && !self.is_abandoned() && terms.reads(&self.terms.name)
     }
 
@@ -148,7 +151,39 @@ impl Ledger {
 
     /// Whether the budget lets a session open on these terms.
     pub fn has_disk_to_open(&self, committee: Committee, terms: &Terms) -> bool {
+        let may_lapse = self.deserted(committee).filter(|night| !night.is_read_by(terms));
         self.excess(committee, terms, terms.cutoff) <= self.held_by_deserted(committee)
+            && self.crowding(committee, terms)
+                <= total(may_lapse.map(|night| night.held(committee)))
+    }
+
+    /// By how much the budget falls short of letting a session on these terms, and each other that is awaited, run whole
+    /// beside the charges that do not end by themselves. Those are the kept nights', and those of the sessions that lack
+    /// a quorum of books.
+    ///
+    /// A night that is past its cut-off is awaited only if a quorum has submitted for it, or these terms read it. Nor
+    /// is one that does not fit even without these terms, as after the budget has fallen. Either would hold up every
+    /// later night.
+    pub(super) fn crowding(&self, committee: Committee, terms: &Terms) -> u64 {
+        let Some(budget) = self.budget.bytes(committee) else { return 0 };
+        let others = self
+            .sessions
+            .values()
+            .filter(|other| other.terms.name != terms.name && !other.is_filled(committee));
+        let lasting =
+            total(others.clone().map(|other| other.charge(committee)).chain([self.kept.charge()]));
+        let is_awaited = |other: &&Session| {
+            !other.is_overdue(committee) || other.is_wanted(committee) || other.is_read_by(terms)
+        };
+        let rests = others
+            .filter(is_awaited)
+            .map(|other| other.terms.disk.whole().saturating_sub(other.charge(committee)));
+        let fitting = rests.filter(|rest| total([lasting, *rest]) <= budget);
+        let for_others = fitting.map(|rest| total([lasting, rest, terms.disk.empty]));
+        // A deserted night that it reads either runs first, or lapses at the reader's cut-off.
+        let read = self.deserted(committee).filter(|night| night.is_read_by(terms));
+        let in_its_way = lasting.saturating_sub(total(read.map(|night| night.held(committee))));
+        for_others.fold(total([in_its_way, terms.disk.whole()]), u64::max).saturating_sub(budget)
     }
 
     /// Whether another whole night would fit, if this session took one more book and none that lacks a quorum ever ended.

@@ -71,7 +71,7 @@ fn nights_in_which_one_bank_files_leave_the_disk_for_one_that_a_quorum_files_in(
 }
 
 #[test]
-fn nights_without_books_lapse_once_a_quorum_has_submitted_for_one_that_needs_their_disk() {
+fn nights_without_books_lapse_once_a_later_one_needs_their_disk() {
     let mut bench = with_budget(NEEDS.whole() + 1);
     for (name, banks) in [("friday", 4), ("saturday", 1), ("sunday", 1)] {
         assert!(opens(&mut bench, name, NOON));
@@ -80,10 +80,43 @@ fn nights_without_books_lapse_once_a_quorum_has_submitted_for_one_that_needs_the
     }
     assert!(opens(&mut bench, "monday", NOON));
     bench.submit("monday", 0..4);
-    assert!(!takes_a_book(&bench, "monday") && bench.ledger.names.ended().count() == 0);
+    assert!(!takes_a_book(&bench, "monday"));
     bench.submit("monday", 4..5);
     assert!(takes_a_book(&bench, "monday") && has_stock(&bench, "monday"));
     assert!(bench.ledger.names.ended().map(|(name, _)| name).eq(["friday", "saturday"]));
+}
+
+#[test]
+fn a_late_night_and_the_next_never_wait_for_each_other() {
+    for spare in [0, NEEDS.empty] {
+        let mut bench = with_budget(NEEDS.whole() + spare);
+        assert!(opens(&mut bench, "late", NOON));
+        bench.cast_in("late", 0..5, Motion::Seal(NOON));
+        assert!(opens(&mut bench, "next", Cutoff::Manual));
+        let has_lapsed = bench.ledger.session_named("late").is_none();
+        assert_eq!(has_lapsed, spare == 0);
+        if !has_lapsed {
+            bench.submit("late", 0..5);
+            assert!(takes_a_book(&bench, "late"));
+        }
+        bench.submit("next", 0..5);
+        assert!(takes_a_book(&bench, "next"));
+    }
+}
+
+#[test]
+fn a_small_session_waits_if_its_terms_leave_an_awaited_night_no_room() {
+    for (is_overdue, may_open) in [(false, false), (true, true)] {
+        let mut bench = with_budget(NEEDS.whole() + 30);
+        assert!(opens(&mut bench, "large", NOON));
+        bench.submit("large", 0..1);
+        bench.file("large", 0..1);
+        bench.cast_in("large", 0..5 * usize::from(is_overdue), Motion::Seal(NOON));
+        let disk = DiskNeeds { empty: 31, full: 31, ..DiskNeeds::default() };
+        let small = Terms { name: "small".into(), disk, ..bench.session().terms.clone() };
+        bench.approve_terms(0..5, &Terms { cutoff: Cutoff::At(1), ..small });
+        assert_eq!(bench.ledger.session_named("small").is_some(), may_open);
+    }
 }
 
 #[test]

@@ -36,6 +36,14 @@ impl Ledger {
         oldest.into_iter().for_each(|id| self.lapse(id));
     }
 
+    /// Ends the oldest of them for as long as a session that has just opened is [crowded](Ledger::crowding).
+    pub(super) fn lapse_for_terms(&mut self, committee: Committee, newcomer: SessionId) {
+        let terms = &self.sessions[&newcomer].terms;
+        let may_go = |night: &Session| !night.is_read_by(terms);
+        let oldest = self.oldest_for(committee, self.crowding(committee, terms), may_go).0;
+        oldest.into_iter().for_each(|id| self.lapse(id));
+    }
+
     /// Ends as many as keep a session from running for which a quorum has submitted, or a query that is due.
     pub(super) fn lapse_for_books(&mut self, committee: Committee) {
         while self.deserted(committee).next().is_some() {

@@ -82,9 +82,11 @@ impl Ledger {
             self.list_night(roster, &session);
             self.names.take(&session.terms.name);
             let (name, proposal) = (session.terms.name.clone(), session.terms.proposal);
-            self.sessions.insert(session.id, session);
+            let id = session.id;
+            self.sessions.insert(id, session);
             self.enact_at_opening(roster, &name, proposal);
             self.note_opening(&name, proposal, committee.t());
+            self.lapse_for_terms(committee, id);
         }
         if self.record.next_id > first_new {
             self.lapse_for_newcomers(committee);

@@ -263,7 +263,10 @@ impl World {
         let earlier = self.ledger().kept.nights.iter().filter(|night| night.name != last.name);
         let kept = kept + earlier.map(|night| night.keeps.charge()).sum::<u64>();
         // Half a run is for the terms of whatever else its bank approves.
-        self.set_disk(party, largest.whole() + largest.run / 2 + others + kept);
+        self.set_disk(
+            party,
+            largest.whole() + (largest.run / 2 + others).max(largest.empty) + kept,
+        );
     }
 
     fn disk_needs(&self) -> Vec<tidewater_program::DiskNeeds> {
@@ -280,6 +283,8 @@ impl World {
         let needs = self.disk_needs();
         let largest = needs.iter().map(|it| it.whole() - it.empty).max().unwrap_or(0);
         let disk = needs.iter().map(|it| it.empty).sum::<u64>() + largest * (100 + percent) / 100;
+        // Each needs room for the terms of another like it.
+        let disk = needs.iter().map(|night| night.whole() + night.empty).fold(disk, u64::max);
         self.nodes.iter_mut().for_each(|node| node.has_archive_apart = true);
         self.allow_refused_approvals();
         (0..self.nodes.len()).for_each(|party| self.set_disk(party, disk));

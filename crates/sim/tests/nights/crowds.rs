@@ -99,11 +99,14 @@ fn memory_for_one_night_is_spent_on_one_ahead_of_the_seals() -> Outcome {
 
 #[test]
 fn a_night_whose_terms_would_not_fit_beside_an_open_one_is_refused() -> Outcome {
-    let mut scenario = crowd(2);
-    scenario.nights[1].banks.iter_mut().for_each(|bank| bank.approves = None);
-    let later = || Command::Approve(scenario.proposal(1), Revision::FIRST);
+    let mut scenario = crowd(3);
+    let unapproved = scenario.nights[1..].iter_mut().flat_map(|night| &mut night.banks);
+    unapproved.for_each(|bank| bank.approves = None);
+    let later = || Command::Approve(scenario.proposal(2), Revision::FIRST);
     let mut world = on_disks(scenario.clone(), set([0]), least_disk(&scenario, 0) - 1);
     world.run_for(seconds(30))?;
+    // The terms of one more night always fit.
+    world.command(0, Command::Approve(scenario.proposal(1), Revision::FIRST)).unwrap();
     let refusal: Refusal = world.command(0, later()).map(drop).unwrap_err();
     assert!(refusal.to_string().contains("beside the sessions that are open"), "{refusal}");
     world.run_until(|world| world.status(0).unwrap().disk_charged == 0)?;

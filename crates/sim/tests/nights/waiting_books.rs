@@ -23,10 +23,13 @@ pub fn needs(scenario: &Scenario) -> DiskNeeds {
     Limits::tiny().compile(&scenario.proposal(0), 4).unwrap().disk_needs(false)
 }
 
-/// The disk for one of its nights, beside the terms of the others and so many of their books.
+/// The disk for one of its nights, beside the terms of the others and so many of their books. No night is admitted
+/// without room for the terms of one more.
 pub fn least_disk(scenario: &Scenario, books: u64) -> u64 {
     let needs = needs(scenario);
-    needs.whole() + (scenario.nights.len() as u64 - 1) * needs.empty + books * needs.banks_book
+    needs.whole()
+        + (scenario.nights.len() as u64 - 1).max(1) * needs.empty
+        + books * needs.banks_book
 }
 
 /// The `small` parties have this disk. If they are two or more, that is the budget.
