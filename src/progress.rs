@@ -229,6 +229,9 @@ fn describe_session(session: &Session) -> String {
     let stock = (100 * made).checked_div(session.demand.total()).unwrap_or(100);
     let mut state = match session.phase {
         Phase::Approving => "awaits a quorum of approvals".into(),
+        Phase::Open if session.passed_over => {
+            "passed over, as nobody has filed; it takes books until it lapses".into()
+        }
         Phase::Open if session.parked => format!("parked until a quorum has filed, {filed} filed"),
         Phase::Open if session.late => format!("open and late, {filed} filed, stock {stock}%"),
         Phase::Open => format!("open, {filed} filed, stock {stock}%"),

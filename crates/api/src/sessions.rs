@@ -293,6 +293,9 @@ pub struct Session {
     /// more, and runs once a quorum has filed.
     #[serde(default)]
     pub parked: bool,
+    /// Whether nobody has filed for it, although a later night has run. It raises no alert, and still takes books until it lapses.
+    #[serde(default)]
+    pub passed_over: bool,
     /// Whether it runs without keeping what its terms say, as there was no room for that.
     #[serde(default)]
     pub not_kept: bool,

@@ -186,6 +186,7 @@ pub(crate) fn session(service: &Service, status: &SessionStatus) -> Session {
         attempt: status.attempt,
         step: status.step,
         parked: status.parked,
+        passed_over: status.passed_over,
         not_kept: status.unkept,
         cancelling: names(service, status.cancelling.iter().copied()),
         abandoning: names(service, status.abandoning.iter().copied()),

@@ -254,6 +254,8 @@ pub struct SessionStatus {
     pub stall: Option<Stall>,
     /// Whether it has given up its place and its stock, until a quorum has filed.
     pub parked: bool,
+    /// Whether nobody has filed for it, although a later night has run.
+    pub passed_over: bool,
     /// Whether it had no room to keep what its terms say.
     pub unkept: bool,
     /// The members whose votes to cancel it stand, until it is sealed.

@@ -164,7 +164,7 @@ fn sessions(page: &mut Page, sessions: &[Session], bank: &String, view: &NodeVie
     };
     let own = sessions
         .iter()
-        .filter(takes_books)
+        .filter(|one| takes_books(one) && !one.passed_over)
         .map(|one| (vec![label(one)], one.filed.contains(bank).into()));
     page.family("session_own_filed", "1 if this bank has an accepted input.", own);
     let cutoffs =

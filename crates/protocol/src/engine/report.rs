@@ -144,6 +144,7 @@ impl Engine {
             step: 0,
             stall: None,
             parked: false,
+            passed_over: false,
             unkept: false,
             cancelling: Vec::new(),
             abandoning: Vec::new(),
@@ -164,6 +165,8 @@ impl Engine {
             Cutoff::At(time) if closing.cutoff != session.terms.cutoff => Some(time),
             Cutoff::At(_) | Cutoff::Manual => None,
         };
+        let passed_over = outlook.ledger.is_passed_over(outlook.committee, session)
+            && !self.tasks.desk.awaits_receipt(session);
         SessionStatus {
             phase,
             extended_to,
@@ -174,8 +177,10 @@ impl Engine {
             lots: session.lots_in_flight().count(),
             attempt: session.online.attempt.number,
             step: progress.map_or(0, |progress| progress.step),
-            stall: self.stall(clock, outlook.of_session(session, phase, moved)),
+            stall: self
+                .stall(clock, outlook.of_session(session, phase, moved).filter(|_| !passed_over)),
             parked: session.is_parked(),
+            passed_over,
             unkept: session.annex.is_denied,
             cancelling: session.cancels.iter().filter(|_| !session.is_sealed()).collect(),
             abandoning: session.abandons.iter().collect(),

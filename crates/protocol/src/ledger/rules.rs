@@ -43,7 +43,11 @@ impl Ledger {
         for id in Vec::from_iter(self.sessions.keys().copied()) {
             let may_seal = self.may_seal(committee, &self.sessions[&id]);
             let env = &mut Env { committee, limits, record: &mut self.record };
-            self.sessions.get_mut(&id).expect("none ends here").settle(env, with_books, may_seal);
+            let session = self.sessions.get_mut(&id).expect("only older ones end here");
+            let was_sealed = session.is_sealed();
+            session.settle(env, with_books, may_seal);
+            let just_sealed = session.is_sealed() && !was_sealed;
+            self.note_overtaking(committee, id, just_sealed);
         }
     }
 

@@ -12,7 +12,9 @@ pub enum Ending {
     #[error("a quorum cancelled it")]
     Cancelled,
     /// With no book, long after its cut-off.
-    #[error("it lapsed, as it had no book when later sessions needed its place or its disk")]
+    #[error(
+        "it lapsed, as it had no book when later sessions needed its place or its disk, or had run for a day"
+    )]
     Lapsed,
     /// By a quorum's votes for a successor roster, under an earlier release.
     #[error(

@@ -1,10 +1,13 @@
 //! The end of sessions that are past their cut-offs with no book, as on a holiday that no order lists.
 //!
-//! Their banks may only be late. So one *lapses* only when a later session needs its place or its disk.
+//! Their banks may only be late, or cut off. So no clock ends one. It *lapses* when a later session needs its place or its
+//! disk, or once later nights have run on time for a day: its banks were then able to file, and did not.
 
+use super::closing::Overtaking;
 use crate::{
-    Ending, MAX_SESSIONS, SessionId,
+    Cutoff, Ending, MAX_SESSIONS, SessionId,
     ledger::{Ledger, Session},
+    limits::OVERTAKING_S,
 };
 use tidewater_base::Committee;
 use tidewater_evidence::End;
@@ -18,16 +21,71 @@ impl Ledger {
             && !session.is_wanted(committee)
     }
 
-    /// Those sessions, oldest first.
+    /// Whether a session is deserted, and liars alone may be all who say that they have a book for it. Otherwise books
+    /// may be waiting at their banks for the disk.
+    fn is_empty(&self, committee: Committee, session: &Session) -> bool {
+        self.is_deserted(committee, session) && session.submitters().len() <= committee.t()
+    }
+
+    /// Whether nobody has filed for a session, although a later night has run. It can still run, but nobody awaits it.
+    pub(crate) fn is_passed_over(&self, committee: Committee, session: &Session) -> bool {
+        let overtaking = session.closing.overtaking.as_ref();
+        overtaking.is_some_and(|later| later.has_run) && self.is_empty(committee, session)
+    }
+
+    /// Follows what a commit has done to a session: that its cut-off has passed, or that it has `just_sealed`, and so
+    /// overtakes earlier ones.
+    pub(crate) fn note_overtaking(
+        &mut self,
+        committee: Committee,
+        id: SessionId,
+        just_sealed: bool,
+    ) {
+        let session = self.sessions.get_mut(&id).expect("it is open");
+        if session.is_overdue(committee) {
+            let fresh =
+                Overtaking { since: self.record.next_id, has_run: false, first_on_time: None };
+            session.closing.overtaking.get_or_insert(fresh);
+        }
+        let Some(sequence) =
+            session.sequence().filter(|_| just_sealed && !session.terms.kept.is_query)
+        else {
+            return;
+        };
+        let on_time = match session.closing.cutoff {
+            Cutoff::At(time) if !session.closing.is_late => Some(time),
+            Cutoff::At(_) | Cutoff::Manual => None,
+        };
+        let mut left_behind = Vec::new();
+        for earlier in self.sessions.values_mut() {
+            let Some(later) = earlier.closing.overtaking.as_mut().filter(|later| id >= later.since)
+            else {
+                continue;
+            };
+            later.has_run = true;
+            if on_time.is_some_and(|time| {
+                time.saturating_sub(*later.first_on_time.get_or_insert(time)) >= OVERTAKING_S
+            }) {
+                left_behind.push(earlier.id);
+            }
+        }
+        left_behind.retain(|earlier| self.is_empty(committee, &self.sessions[earlier]));
+        for earlier in left_behind {
+            self.lapse(earlier);
+            // It ends before this seal, so that the newest result stays the last that has happened.
+            self.record.last_ended.back_mut().expect("it has just ended").sealed = sequence;
+        }
+    }
+
+    /// The deserted sessions, oldest first.
     pub(super) fn deserted(&self, committee: Committee) -> impl Iterator<Item = &Session> {
         self.sessions.values().filter(move |session| self.is_deserted(committee, session))
     }
 
     /// Ends the oldest of them while there are too many sessions, or the budget lacks room for the newcomers' terms.
     pub(super) fn lapse_for_newcomers(&mut self, committee: Committee) {
-        // Books may be waiting at their banks for the disk.
-        let is_empty = |it: &&Session| it.submitters().len() <= committee.t();
-        let empty = self.deserted(committee).filter(is_empty).map(|session| session.id);
+        let empty = self.sessions.values().filter(|session| self.is_empty(committee, session));
+        let empty = empty.map(|session| session.id);
         let excess = self.sessions.len().saturating_sub(MAX_SESSIONS);
         Vec::from_iter(empty.take(excess)).into_iter().for_each(|id| self.lapse(id));
         let budget = self.budget.bytes(committee).unwrap_or(u64::MAX);

@@ -201,3 +201,27 @@ fn epochs_with_an_empty_disk_and_an_abandoned_night_break_no_promise() -> Outcom
     assert!(tally.of("empty disks") > 0 && tally.of("nights abandoned") > 0);
     Ok(())
 }
+
+/// Each night is approved 90 s before its cut-off, and so 30 s before that of the one before.
+#[test]
+fn overlapping_nights_with_a_short_lead_put_a_change_off_once_and_lose_no_time() -> Outcome {
+    for seed in 0..4 {
+        let mut scenario = Scenario::calm(4, seed, &[SUMS; 3]);
+        for (night, cutoff) in scenario.nights.iter_mut().zip([100, 160, 220]) {
+            (night.follows, night.cutoff) = (false, Cutoff::At(cutoff));
+            for bank in &mut night.banks {
+                (bank.approves, bank.books[0].0) =
+                    (Some(seconds(cutoff - 90)), seconds(cutoff - 85));
+            }
+        }
+        let mut world = World::new(scenario);
+        world.reach(0, Milestone::Filed(4))?;
+        approve(&mut world, 0..4);
+        world.run_for(seconds(190) - world.now())?;
+        assert_eq!(tags(&mut world, 1), [1; 4]);
+        assert!(world.session(2).is_none() && world.ledger().successor == Some(NEXT));
+        let (_, cutoff) = world.ledger().lasting().unwrap().extended[&Scenario::name(2)];
+        assert!((240..290).contains(&cutoff), "its cut-off is {cutoff}, with seed {seed}");
+    }
+    Ok(())
+}

@@ -75,3 +75,25 @@ fn an_extension_keeps_the_receipts_and_outlasts_a_lost_disk() -> Outcome {
     assert!(matches!(extend(&mut world, 0, 900), Err(Refusal::Closed(_))));
     Ok(())
 }
+
+#[test]
+fn a_night_that_is_passed_over_reports_no_stall_and_can_still_run() -> Outcome {
+    let mut scenario = Scenario::calm(4, 1, &[SUMS; 2]);
+    for (night, [approved, cutoff, filed]) in
+        scenario.nights.iter_mut().zip([[0, 20, 300], [60, 90, 70]])
+    {
+        (night.follows, night.cutoff) = (false, Cutoff::At(cutoff));
+        for bank in &mut night.banks {
+            (bank.approves, bank.books[0].0) = (Some(seconds(approved)), seconds(filed));
+        }
+    }
+    let mut world = World::new(scenario);
+    for (time, is_passed_over) in [(80, false), (290, true)] {
+        world.run_for(seconds(time) - world.now())?;
+        let first = world.status(0).unwrap().sessions[0].clone();
+        assert_eq!((first.passed_over, first.stall.is_none()), (is_passed_over, is_passed_over));
+    }
+    world.finish()?;
+    assert_eq!(tags(&mut world, 0), [1; 4]);
+    Ok(())
+}

@@ -203,3 +203,21 @@ fn kept_nights_and_their_queries_stay_within_the_disk_that_the_manual_asks_for()
     assert!(kept >= 6);
     Ok(())
 }
+
+/// Nobody files for the first night until its cut-off has passed and the second has opened.
+#[test]
+fn a_late_night_and_the_next_both_run_on_the_disk_that_one_is_admitted_to() -> Outcome {
+    for seed in 0..3 {
+        let mut scenario = Scenario { seed, ..nights(&[(30, 90), (600, 100)]) };
+        scenario.nights[1].banks.iter_mut().for_each(|bank| bank.approves = Some(seconds(60)));
+        let needs = needs(&scenario);
+        let mut world = on_disks(scenario, everyone(4), needs.whole() + needs.empty);
+        world.run_for(seconds(80))?;
+        assert!(world.session(0).is_some() && world.session(1).is_some());
+        for night in 0..2 {
+            run_to_result(&mut world, night)?;
+            assert_eq!(tags(&mut world, night), [1; 4], "with seed {seed}");
+        }
+    }
+    Ok(())
+}
