@@ -221,6 +221,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [python-rows-were-read-unlike-frames](python-rows-were-read-unlike-frames.md) | Python's rows were read unlike the same frame |
 | [query-read-nights-in-the-order-of-opening](query-read-nights-in-the-order-of-opening.md) | A query read nights in the order of their opening |
 | [reader-stopped-waiting-at-a-new-order](reader-stopped-waiting-at-a-new-order.md) | Setting an order again made its reader take the night before |
+| [reader-kept-its-approval-of-an-older-night](reader-kept-its-approval-of-an-older-night.md) | A reader opened on the night before, by approvals that had gone stale |
 | [reader-took-nights-by-their-names](reader-took-nights-by-their-names.md) | A reader took the morning's night, or tomorrow's |
 | [resent-book-lost-its-layout-with-new-terms](resent-book-lost-its-layout-with-new-terms.md) | A change of terms had a waiting job's book read with tomorrow's layout |
 | [rosters-absent-node-lengthens-a-held-night](rosters-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
@@ -619,7 +620,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [layouts-repeat-after-a-lost-disk](layouts-repeat-after-a-lost-disk.md) | After a lost disk, a counted book's job was read without its layout |
 | [leavers-job-denies-its-last-night](leavers-job-denies-its-last-night.md) | A leaver's daily job exited 4 while its last result was still to come |
 | [reader-waits-for-a-cancelled-first-night](reader-waits-for-a-cancelled-first-night.md) | A reader whose first night is cancelled waits until its timeout |
-| [open-short-leads-put-a-change-off](open-short-leads-put-a-change-off.md) | Overlapping nights with short leads put off a change of roster that names no time |
+| [short-leads-put-a-change-off](short-leads-put-a-change-off.md) | Overlapping nights with short leads put off a change of roster that names no time |
 | [order-forgets-a-refused-night](order-forgets-a-refused-night.md) | An order forgot a night that its node had refused for want of disk |
 | [parked-query-waits-ten-minutes](parked-query-waits-ten-minutes.md) | A parked query waited ten minutes |
 | [rotated-key-in-memory](rotated-key-in-memory.md) | A rotated key stayed in the node's memory |
