@@ -96,8 +96,10 @@ impl Traffic {
     }
 }
 
-/// What happens to the packets that the node sends.
+/// What happens to the packets that the node sends. After a staged upgrade it comes from the last
+/// release's lab, which may lack a field.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct LinkState {
     pub delay_ms: f64,
     pub jitter_ms: f64,
