@@ -421,13 +421,15 @@ impl Engine {
                         io.reputation.note_rationed(disk, author);
                     }
                 }
-                if snapshot && let Err(invariant) = ledger.check(identity.committee(), limits) {
+                let is_checked = snapshot || cfg!(debug_assertions);
+                if is_checked && let Err(invariant) = ledger.check(identity.committee(), limits) {
                     tracing::error!(
                         invariant,
                         commit = index,
                         "the ledger has broken an invariant"
                     );
                     self.is_ledger_faulty = true;
+                    debug_assert!(false, "commit {index} has broken an invariant: {invariant}");
                 }
                 let own = votes.iter().filter(|(author, _)| *author == identity.me);
                 let newest_cast = own.filter_map(|(_, vote)| io.unordered.remove(vote)).max();

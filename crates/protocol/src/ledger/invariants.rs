@@ -12,9 +12,9 @@ use tidewater_program::Demand;
 impl Ledger {
     /// The first invariant that is broken, if any.
     ///
-    /// The simulator and the fuzz targets call it after each commit. It visits everything, so an engine calls it
-    /// only at a snapshot. The engine then raises an alert and goes on, since a false alarm would otherwise stop
-    /// all honest parties at once.
+    /// The simulator, the fuzz targets and the engine of a debug build call it after each commit, and panic.
+    /// It visits everything, so a release build calls it only at a snapshot. That raises an alert and goes on,
+    /// since a false alarm would otherwise stop all honest parties at once.
     pub fn check(&self, committee: Committee, limits: &Limits) -> Result<(), &'static str> {
         for party in committee.all().iter() {
             ensure!(self.listed_by(party).count() <= crate::MAX_LISTED_APPROVALS);

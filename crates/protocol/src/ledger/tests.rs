@@ -240,19 +240,21 @@ fn an_ignored_vote_has_a_named_reason() {
 }
 
 #[test]
-fn an_engine_reports_a_broken_invariant_at_the_next_snapshot_and_goes_on() {
-    use crate::{Clock, Conduct, Engine, Input, Limits, Links};
+fn a_broken_invariant_raises_an_alert_and_stops_only_a_debug_build() {
+    use crate::{Clock, Conduct, Engine, Input, Limits};
+    use std::panic::{AssertUnwindSafe, catch_unwind};
     let (clock, disk) = (Clock::default(), &mut tidewater_base::MemoryDisk::default());
     let identity = tidewater_base::Identity::for_tests(4, 0).remove(0);
     let mut engine = Engine::new(identity, Limits::default(), [7; 32], disk);
+    // Returns whether the engine has panicked, and whether it shows the alert.
     let mut commit = |engine: &mut Engine, index, snapshot| {
-        let commit = tidewater_log::Event::Commit { index, votes: Vec::new(), snapshot };
-        engine.handle(clock, disk, Input::Log(commit));
-        assert_eq!(engine.turn(clock, disk, &Links::default()).snapshots.len(), snapshot.into());
-        engine.status(clock).is_ledger_faulty
+        let commit = Input::Log(tidewater_log::Event::Commit { index, votes: vec![], snapshot });
+        let outcome = catch_unwind(AssertUnwindSafe(|| engine.handle(clock, disk, commit)));
+        (outcome.is_err(), engine.status(clock).is_ledger_faulty)
     };
-    assert!(!commit(&mut engine, 1, true));
+    let is_debug = cfg!(debug_assertions);
+    assert_eq!(commit(&mut engine, 1, true), (false, false));
     engine.shared.ledger.record.dealers = 5;
-    assert!(!commit(&mut engine, 2, false));
-    assert!(commit(&mut engine, 3, true));
+    assert_eq!(commit(&mut engine, 2, false), (is_debug, is_debug));
+    assert_eq!(commit(&mut engine, 3, true), (is_debug, true));
 }
