@@ -14,12 +14,13 @@ from typing import Any
 
 import pytest
 from clock import Clock
-from consortium import PATIENCE, RECORDED, Consortium, Node, each, soon, start
+from consortium import PATIENCE, RECORDED, Consortium, Node, each, soon, start, switch
 from releases import (
     LAST_RELEASE,
     OWN,
     PACKAGED,
     RELEASE_FIVE,
+    SEVEN,
     Package,
     built,
     copy_folder,
@@ -268,3 +269,25 @@ def test_release_five_and_its_backup_that_has_missed_both_switches_open_whole(
         restore(dogwood)
         assert soon(lambda: names(dogwood) == names(others[0]), PATIENCE)
         assert_reads_the_same(dogwood)
+
+
+def test_a_bank_that_left_under_release_five_follows_both_switches(
+    consortium: Consortium, package: Package
+) -> None:
+    package.link.unlink()
+    package.link.symlink_to(package.place("lib/5", built(RELEASE_FIVE)))
+    package.place(f"lib/{CONVERTER}", built(PACKAGED))
+    *stayers, elm = nodes = consortium.found(SEVEN[:5])
+    # So the leaver's last roster starts from a lasting state, in the format of release 5.
+    consortium.rotate(stayers[0], nodes)
+    consortium.night("monday", nodes)
+    switch(consortium.propose(stayers[0], "--remove", "elm"), nodes, stayers)
+    for release, revision in [(CONVERTER, 3), (OWN, 4)]:
+        switch_to(release, stayers, "--revision", revision)
+        assert is_outdated(elm)
+        stage([elm], release)
+        wait([elm], release)
+    assert release_of(elm) == OWN
+    assert soon(lambda: elm.run("result", "monday").returncode == 0, PATIENCE)
+    elm.ok("result", "monday", "--out", consortium.root / "monday")
+    elm.ok("verify", consortium.root / "monday")

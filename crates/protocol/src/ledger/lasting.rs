@@ -66,6 +66,11 @@ impl Lasting {
         }
     }
 
+    /// Whether an encoded state is in a format that is older than any which this release reads.
+    pub(crate) fn is_too_old(encoded: &[u8]) -> bool {
+        codec::decode_prefix::<u32>(encoded).is_some_and(|(format, _)| format < released::FORMAT)
+    }
+
     /// The digest of an encoded state.
     pub fn digest_of(encoded: &[u8]) -> Digest {
         Digest::of_bytes(Self::DOMAIN, &Self::abridge(encoded))

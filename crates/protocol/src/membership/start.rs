@@ -80,8 +80,12 @@ impl Start {
     }
 }
 
+/// Reads the state that a change names, if these bytes are that.
+///
+/// A bank that has left still has the state that its last roster began with, whose format may be too old to read.
+/// It reads no log, so it does without the state, as it does after a lost disk.
 fn read(change: &EpochChange, state: &[u8]) -> Option<Lasting> {
-    (Lasting::digest_of(state) == change.state).then(|| {
+    (!Lasting::is_too_old(state) && Lasting::digest_of(state) == change.state).then(|| {
         Lasting::decode(state).expect(
             "an honest member signed for the state, so only a newer release can have made it unreadable",
         )
