@@ -4,6 +4,8 @@ In the recorded folders all four banks hold receipts for the night `open`, and a
 approved `lonely`. `midnight` in `tests/golden/folders/record.py` tells their story.
 """
 
+import subprocess
+
 import pytest
 from consortium import PATIENCE, Consortium, Node, each, soon, start
 from releases import Package, convert
@@ -114,3 +116,19 @@ def test_newcomers_cannot_use_an_interrupted_sessions_name(
 
     for node in members[1:]:
         assert "interrupted by the upgrade" in node.answer(*approve).stderr
+
+
+def test_a_bank_that_leaves_erases_its_book_of_an_interrupted_night(
+    consortium: Consortium, nodes: list[Node]
+) -> None:
+    alder = nodes[0]
+
+    def has_book() -> bool:
+        # The recorded figures 12345, 0 and -50, as the archive encodes them.
+        figures = r"\x03\xf2\xc0\x01\x00\x63"
+        search = ["env", "LC_ALL=C", "grep", "-rqaP", figures, str(alder.folder / "data")]
+        return subprocess.run(search).returncode != 1
+
+    assert has_book()
+    consortium.replace(alder, "elm", nodes)
+    assert soon(lambda: not has_book(), PATIENCE)
