@@ -1,0 +1,68 @@
+# A second reading of the first changes for release 7
+
+The reader was a model that wrote none of these changes. It read those to the protocol, to stored data and to the upgrade path from e7092fd6 to ab3784c4, the three rules for nights that came next, and the gate on the branches of versions 0.4.2 (e1267fe9) and 0.5.1 (0bb641da).
+It looked for lost data, a wrong answer, a leak, honest members that decide differently, and a liar that can stop the consortium. It ran only the tests of its own fixes. Every other verdict comes from reading.
+
+## What was mended
+
+| Find | Cause | Test |
+| --- | --- | --- |
+| A bank that had left could no longer read its results. Its node ended at every start of release 7, and had by then erased release 6's archive | Since 7bb53474 no state of release 5 can be read. But a leaver keeps the state that its last roster began with, and the engine expected to read that. This hit a bank that left under release 5 from any roster but the first. By the code, it also hit one that left in the first change after the switch to release 6. A leaver now does without, as after a lost disk | `test_a_bank_that_left_under_release_five_follows_both_switches`, which failed with that panic |
+| Tests of real nodes passed with a broken invariant of the ledger | 27d74eeb replaced the assertion after each commit by an alert at snapshots. A debug build now has both | `a_broken_invariant_raises_an_alert_and_stops_only_a_debug_build` |
+| Nothing checked that a leaver erases its book of an interrupted night | The test needed the binary of 0.3.0. It now starts from a recorded folder, and passed at once | `test_a_bank_that_leaves_erases_its_book_of_an_interrupted_night` |
+
+## The changes
+
+| Commits | Verdict |
+| --- | --- |
+| 7bb53474, the frozen state | Sound, but for the leaver. The frozen layout equals the one that 866a187b pinned. Each conversion carries every field and cannot fail. The exceptions are a hold and an extension for any terms, which the probe refuses, and a pending import's extent, which nothing reads. A state is abridged by its own format |
+| 347e2221, the deletion of old releases' code | Sound. The variants that moved are in votes, requests and notices, which cross no release. No stored table changed its layout. Two removed tables have a migration, and release 6 had emptied the third. `saved_epochs` drops only an uncertified last roster, and what replaces it needs a quorum's signatures |
+| 52a2d863, and the gate on both branches | Sound. It only withholds a member's own votes. The choice drops every unsealed session, so no withheld seal keeps an epoch from closing. A liar can hold up the switch, as `docs/limits.md` says, and holds nights back only until the approval lapses. On both branches the golden ledgers are unchanged, and the binaries of 0.4.2 and 0.5.1 that the reader had gave the rulebooks of 0.4.0 and 0.5.0 |
+| c7aea8d0, known issue 53 | Sound. The witnesses are a quorum of the others, so one honest witness has any block that was ordered. A member that has chosen a further roster names nobody |
+| 20bc997a, tables at a wrong scale | Sound. It only withholds an approval |
+| 76fd06c8, 2884cdec, b878c8fd and d4ab29cb, the defaults | Sound. An axis of another length is refused when a query is bound, so old results still compile. The statement `allow` takes no name from old programs |
+| 12ccbf91 and 03f92926, reading series | Sound. An order takes back only its own approval, and none that has a quorum |
+| "Hold nights with a short lead", known issue 155 | Sound. No liar can put a cut-off past an honest member's vote, and the wait is bounded |
+| "Open a session only if no night is left without room", known issue 157 | Sound. The rule reads only the ledger, and ends no night that has a receipt |
+| "End a night that nobody files for" | Sound. No clock decides it, and it ends only sessions that are older than the one which is being settled |
+
+## What to watch
+
+None of these was reproduced, and none gives a wrong answer.
+
+- A member that lacks its kept shares still tries the old epoch's dealings after the switch from release 6. `avss/released.rs` says that those must stay readable, and `upgrade/conditions.rs` says that they are not read. Both releases deal alike today. The commit that changes the dealing must drop `former` in the conversion, or show that such dealings are refused.
+- Any later night silences the alerts of an empty one, even a night of another series. So beside an hourly series, a nightly feed that has failed at every bank raises alerts for an hour or two. Its night lapses about a day later.
+- A session with a manual cut-off is always awaited. If a forgotten one leaves the budget less room than a night's terms take, no later night opens until a quorum cancels it.
+- An approver that lies can withhold its vote to postpone a held night. If an honest bank has not approved that night either, it keeps its cut-off and may open late.
+
+## The tests that changed or went
+
+At ab3784c4, or a few commits before it, 133 names of tests were gone. The branch of 0.5.1 still has all but five of them. Those five were rewritten: three for known issues of the switch, one for an axis of another length, and one for an outdated node.
+
+| Tests | Is one as strict left? |
+| --- | --- |
+| The flag day, the inheritance, the trial, imports, and release 5's doubtful series | Yes, on the branch of 0.5.1, which alone has that code. `test_old_folders.py` takes each recorded folder through it. No test here kills a node during a flag day, or has the history rig cross one |
+| Old folders in `crates/node/tests`, which now start converted | Yes, with `test_old_folders.py`. The tests of a laggard now erase its disk. The renewed text of a rerun has only unit tests |
+| `..._gets_its_receipts_from_the_old_copies` | No. It lost three disks, and now loses one. The records that it reads are made by the converter, whose branch keeps the strict test |
+| A name that two rosters have used, an order that passes over an interrupted night, and followers from before standing terms whose limits differ | **No.** This release still has the code, and only the branch of 0.5.1 tests it. They need folders that were never recorded |
+| `an_interrupted_night_is_listed_again_once_its_rerun_is_withdrawn` | Yes, by `an_interrupted_session_is_listed_again_once_its_rerun_is_cancelled` |
+| The bank that was killed in mid-night, whose kept night the others now forget | The gate demands that change. A late holder's shares across a real switch are no longer promised, and the gate has tests of its own |
+| The simulator's upgrades, which lift the gate here and on the branch of 0.5.1 | They are as strict as before, but no simulated liar meets the gate. It has only bench and process tests |
+| The simulator's operators on the branch of 0.4.2, who vote to forget a night | Weaker, as the gate demands. They vote only once all faults have played, and only if a member that lacks the night is not present. The checker then excuses that night alone |
+| The history rig without its flag day | Yes. Every excuse that went was for an old release's nights |
+| Endings that name their revisions, in `orders_pending.rs`, `stale.rs` and the simulator | Yes. An unnumbered ending of a second order is now refused, and that is tested |
+| A newcomer that sends a reader on, and the outdated node without a quorum's word | Yes. The answers changed with the fixes, and each test pins the new one |
+| `own` in `records.rs` and `shown` in `test_recovery.py`, which take a refusal as empty | Yes, as a later comparison still needs the orders |
+| `least_disk`, and the tests that first fill the spare room | Yes. The old least disk is now refused, and the test of known issue 157 checks that |
+| `nights_without_books_lapse_...` | No, by the new rule. Nights without receipts now lapse when a newcomer opens, even if more than t banks have books waiting |
+| `a_night_that_never_ends_holds_later_ones_back_...` | Yes. Its longer wait is the fix of known issue 155, and a new test checks the time that is left to file |
+| `test_last_release.py`, `test_switched_reports.py` and `test_unserved_folders.py` | Yes, and the first two are stricter |
+
+## What was not read
+
+- `crates/net`, with gateways, doors and runs of losses, and `crates/tables` with its changed tests.
+- The policy, persons and the audit chain, but for their lines in the engine and in `handover/`.
+- The page, the commands, Python, the outsiders' proxy, packaging and `.ci/`.
+- The node's side of da970251. The changes to notes and reports (1caba23a, ad43c9df, 8d3cd3c4 and 8e0196bf) were only skimmed.
+- The other fixes that were copied to the branch of 0.5.1, and the bodies of most deleted tests, which were judged by their names and subjects.
+- The rewritten `test_series_upgrade.py`, and the new tests of the gate.
