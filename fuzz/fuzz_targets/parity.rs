@@ -6,10 +6,13 @@ use libfuzzer_sys::fuzz_target;
 use std::time::{Duration, Instant};
 use tidewater_fuzz::Script;
 
-// The module is private to its crate, and needs nothing else from it.
+// The module is private to its crate, and needs only `rate::Least` from it.
 #[path = "../../crates/net/src/parity/mod.rs"]
 #[allow(dead_code, unused_imports, reason = "only the receiving half is fuzzed")]
 mod parity;
+#[path = "../../crates/net/src/rate/least.rs"]
+#[allow(dead_code, reason = "the parity module uses only a part of it")]
+mod rate;
 
 fuzz_target!(|data: &[u8]| {
     let (mut script, mut receiver) = (Script(data), parity::Receiver::default());
