@@ -3,7 +3,7 @@
 //! No list has every name of a currency in every language. So words that stand where a unit would,
 //! and are not known to be the right one, are doubted.
 
-use super::{AMOUNTS, holds_it, is_currency_column, mentions, names_it, stands_for};
+use super::{AMOUNTS, holds_it, is_currency_column, iso, mentions, names_it, stands_for};
 use crate::{Reading, words::words};
 use std::collections::BTreeSet;
 
@@ -32,8 +32,10 @@ pub(crate) fn question(
     let printed = marks.iter().chain(&options.symbol).find(is_unknown);
     let printed = printed.map(|mark| format!("the mark {mark:?}"));
     let mut held = options.constant.iter().chain(&options.filters).filter(|_| !open.is_empty());
-    let held = held
-        .find(|(name, value)| is_currency_column(name) && holds_it(name, value, code).is_none());
+    let held = held.find(|(name, value)| {
+        let may_be_currency = is_currency_column(name) || may_name_another(value, code);
+        may_be_currency && holds_it(name, value, code).is_none()
+    });
     let held = held.map(|(name, value)| format!("the value {value:?} of the column {name:?}"));
     let doubt = named
         .or(printed)
@@ -42,6 +44,13 @@ pub(crate) fn question(
     let names = Vec::from_iter(columns.iter().map(|name| format!("{name:?}"))).join(" and ");
     let text = format!("Are the amounts in {names} in {code}, and not in its thousands or cents?");
     (doubt.is_some() || !open.is_empty()).then_some(Question { text, doubt })
+}
+
+/// Whether a value in a column of any name may be another currency: `036` is a branch's number or
+/// the Australian dollar's.
+fn may_name_another(value: &str, code: &str) -> bool {
+    let number = iso::numbered(value).filter(|_| value.len() == 3);
+    number.is_some_and(|own| !iso::is_same_money(own, code))
 }
 
 /// Whether a column's name has unknown words in brackets, after `in`, or beside a sign or noun that

@@ -112,6 +112,11 @@ fn words_that_may_name_another_currency_need_a_person() {
     }
     let held = draft("cell,ccy,amount\nacme/fx,Local,500\n", "constant ccy=Local");
     assert!(held.question.unwrap().doubt.is_some());
+    for (value, is_doubted) in [("036", true), ("840", false), ("001", false)] {
+        let text = format!("cell,Valuta,amount\nacme/fx,{value},500\n");
+        let held = draft(&text, &format!("constant Valuta={value}"));
+        assert_eq!(held.question.unwrap().doubt.is_some(), is_doubted, "{value}");
+    }
 }
 
 #[test]
