@@ -47,6 +47,22 @@ the same kinds, 2,000 of each, and gave the last column.
 The refused books with padded codes have only amounts under 1,000, and are the very files that `1,234` without quotes makes. Those with blanks equal round
 subtotals that must stay refused. A new layout settles both, by `code-digits` and `may-be-blank`: see [pinned layouts](pinned-layouts.md).
 
+## A second look
+
+A tester, which was a model, found that rising numbers passed for ids. So lines that were numbered from 5 or 1,000 excused every subtotal, even one that said `Total`. So did labels such as `SUB-01` among
+`TRD-1001`. Both now yield to sums of one kind, at a bar that is 4 bits higher. Two more checks spend fewer tries. One asks whether a cell is nothing but runs with their sums, and adds up their bits.
+The other tries only the groups that a column such as the desk makes. Each row below is the gain of one change, in 2,000 books of the example.
+
+| Books with subtotals that were read | Change | Before | After |
+| --- | --- | --- | --- |
+| Cents, for each desk, with a label and lines numbered from 1,000 | Rising numbers | 2,000 | 0 |
+| Whole amounts, for each desk, with no other column | Whole cells | 47 | 0 |
+| Round millions, for each desk, with no other column | Whole cells | 2,000 | 151 |
+| Cents, for one desk, with a column of desks | Groups | 321 | 56 |
+| Cents, for one desk, with no other column | | 494 | 494 |
+
+No more of the 34,000 sound books, of 17 kinds, were refused than before.
+
 ## Wrong guesses
 
 - The first bar was 9 bits and one more for each doubling of the rows, up to 20. It missed 75% of single unmarked subtotals, and 8.5% of unmarked whole ones. Bars down to a

@@ -34,6 +34,8 @@ impl Random {
         match kind {
             "round" => self.pick(&[1, 2, 3, 5, 5, 10, 10, 15, 20, 25, 50]) * 100_000_000,
             "whole" => self.size(1000.0) * 100,
+            "signed" => self.amount("round") * self.pick(&[1, -1]),
+            "few" => self.pick(&[1, 1, 2, 3, 5]) * 100_000_000,
             "small" => 1 + self.below(100_000) as i128,
             "lots" => {
                 self.pick(&[10_137, 9912, -10_137, -9912, 25_055]) * (1 + self.below(9) as i128)
@@ -45,6 +47,8 @@ impl Random {
     fn field(&mut self, column: &str, row: usize) -> String {
         match column {
             "id" => format!("T{row}"),
+            "serial" => (1000 + row).to_string(),
+            "series" => format!("{}-{row}", self.pick(&["FX", "FX", "FX", "IR", "CDS"])),
             "manual" if self.below(10) > 0 => format!("T{row}"),
             "manual" => "MANUAL".into(),
             "end" => self.pick(&["NULL", "2030-01-15", "2030-02-11", "2030-03-18"]).into(),
@@ -89,6 +93,16 @@ fn doubled(random: &mut Random, amounts: &str, columns: &[&str], is_single: bool
             let total = (group / desks, sum, vec![word.to_owned(); columns.len()]);
             rows.insert(if is_above { start } else { rows.len() }, total);
         }
+        // These columns do not mark the subtotals.
+        for (at, (_, _, fields)) in rows.iter_mut().enumerate().skip(start) {
+            for (field, column) in fields.iter_mut().zip(columns) {
+                match *column {
+                    "serial" => *field = (1000 + at).to_string(),
+                    "desk" => *field = format!("desk{}", group % desks),
+                    _ => {}
+                }
+            }
+        }
     }
     rows
 }
@@ -122,6 +136,12 @@ fn main() {
         ("small", &["desk"]),
         ("lots", &["desk"]),
         ("cents", &["desk"]),
+        ("round", &[]),
+        ("signed", &["desk"]),
+        ("few", &["desk"]),
+        ("round", &["serial", "end", "manual"]),
+        ("few", &["serial", "desk"]),
+        ("few", &["series"]),
     ] {
         let refused =
             (0..count).filter(|_| !is_read(&plan, columns, &sound(&mut random, amounts, columns)));
@@ -130,7 +150,7 @@ fn main() {
     for (amounts, is_single) in
         [("cents", false), ("whole", false), ("round", false), ("cents", true)]
     {
-        for columns in [&["id"][..], &["kind"], &[]] {
+        for columns in [&["id"][..], &["kind"], &["serial", "kind"], &["desk"], &[]] {
             let mut book = || doubled(&mut random, amounts, columns, is_single);
             let read = (0..count).filter(|_| is_read(&plan, columns, &book())).count();
             let which = if is_single { "one subtotal" } else { "subtotals" };
