@@ -1,8 +1,5 @@
 //! Losses that come in runs: how a receiver counts them, and how much parity outlasts them.
 
-use crate::rate::Least;
-use std::{cmp::Reverse, time::Instant};
-
 /// So many sources in a row are seldom lost by chance.
 const SHORTEST_RUN: u32 = 4;
 /// A longer gap is an outage or a swamped path.
@@ -39,28 +36,27 @@ pub(super) struct RunCounter {
     pub lost: u32,
     /// The serial number after the last run.
     pub end: u32,
-    longest: Least<Reverse<u8>>,
+    /// The lengths of the last runs, newest first.
+    recent: [u8; 32],
     /// The serial number after the last lost source, and how many in a row were lost up to there.
     open: (u32, u32),
 }
 
 impl RunCounter {
     /// Notes that this source is lost.
-    pub fn lose(&mut self, now: Instant, serial: u32) {
-        if serial != self.open.0 {
-            self.close(now);
-        }
+    pub fn lose(&mut self, serial: u32) {
+        self.settle(serial);
         self.open = (serial.wrapping_add(1), self.open.1.saturating_add(1));
     }
 
     /// Notes that the sources before `serial` have their fates, which ends any run before the last of them.
-    pub fn settle(&mut self, now: Instant, serial: u32) {
+    pub fn settle(&mut self, serial: u32) {
         if serial != self.open.0 {
-            self.close(now);
+            self.close();
         }
     }
 
-    fn close(&mut self, now: Instant) {
+    fn close(&mut self) {
         let len = std::mem::take(&mut self.open.1);
         if len < SHORTEST_RUN {
             return;
@@ -70,12 +66,13 @@ impl RunCounter {
         self.end = self.open.0;
         if len <= LONGEST_RUN.into() && apart >= SHORTEST_RUN {
             self.lost = self.lost.wrapping_add(len);
-            self.longest.add(now, Reverse(len as u8));
+            self.recent.rotate_right(1);
+            self.recent[0] = len as u8;
         }
     }
 
     /// The longest run of late.
     pub fn longest(&self) -> u8 {
-        self.longest.get().map_or(0, |Reverse(len)| len)
+        self.recent.into_iter().fold(0, u8::max)
     }
 }

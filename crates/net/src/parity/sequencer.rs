@@ -160,11 +160,11 @@ impl Sequencer {
             if let Some(fate) = self.fate(serial).filter(|fate| **fate == Fate::Overtaken) {
                 *fate = Fate::Replaced;
                 self.arrived = self.arrived.wrapping_sub(1);
-                self.runs.lose(now, serial);
+                self.runs.lose(serial);
             }
         }
         if self.overtaken.is_empty() {
-            self.runs.settle(now, self.passed);
+            self.runs.settle(self.passed);
         }
     }
 
@@ -183,7 +183,7 @@ impl Sequencer {
         match original {
             Some(true) => {}
             Some(false) => self.overtaken.push_back((now, self.passed)),
-            None => self.runs.lose(now, self.passed),
+            None => self.runs.lose(self.passed),
         }
         self.arrived = self.arrived.wrapping_add(original.is_some().into());
         self.passed = self.passed.wrapping_add(1);
@@ -199,8 +199,7 @@ impl Sequencer {
                 self.fates.rotate_right(gap);
                 // Only the first few matter, since a long gap is no run.
                 let first = self.passed;
-                (0..gap.min(64) as u32)
-                    .for_each(|nth| self.runs.lose(now, first.wrapping_add(nth)));
+                (0..gap.min(64) as u32).for_each(|nth| self.runs.lose(first.wrapping_add(nth)));
                 self.passed = serial;
                 break;
             };

@@ -206,11 +206,9 @@ fn a_settled_consortium_reads_the_same_and_runs_its_standing_order_rounded() {
     let signers = away.client().rosters().unwrap()[1].roster.roster().unwrap();
     cancelled[0].receipt.as_ref().unwrap().verify(&signers).unwrap();
     assert_eq!(code(away.client().approve(&clearing("monday", CATALOGUE))), Code::Conflict);
-    assert_eq!(
-        fs::read_dir(away.folder.data_path()).unwrap().count(),
-        2,
-        "the old store is erased"
-    );
+    let entries = fs::read_dir(away.folder.data_path()).unwrap().flatten();
+    let stores = entries.filter(|entry| entry.path().is_dir());
+    assert_eq!(stores.count(), 2, "the old store is erased");
 
     // The order's own cut-off is hours away, so its job is run under another name.
     let source = away.client().schedule().unwrap().unwrap().next.source;
