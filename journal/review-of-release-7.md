@@ -1,14 +1,14 @@
 # A second reading of the first changes for release 7
 
-The reader was a model that wrote none of these changes. It read those to the protocol, to stored data and to the upgrade path from e7092fd6 to ab3784c4, the three rules for nights that came next, and the gate on the branches of versions 0.4.2 (e1267fe9) and 0.5.1 (0bb641da).
+The reader was a model that wrote none of these changes. It read those to the protocol, to stored data and to the upgrade path from e7092fd6 to 6245a5b0, and the gate on the branches of versions 0.4.2 (e1267fe9) and 0.5.1 (1b06cc22).
 It looked for lost data, a wrong answer, a leak, honest members that decide differently, and a liar that can stop the consortium. It ran only the tests of its own fixes. Every other verdict comes from reading.
 
 ## What was mended
 
 | Find | Cause | Test |
 | --- | --- | --- |
-| A bank that had left could no longer read its results. Its node ended at every start of release 7, and had by then erased release 6's archive | Since 7bb53474 no state of release 5 can be read. But a leaver keeps the state that its last roster began with, and the engine expected to read that. This hit a bank that left under release 5 from any roster but the first. By the code, it also hit one that left in the first change after the switch to release 6. A leaver now does without, as after a lost disk | `test_a_bank_that_left_under_release_five_follows_both_switches`, which failed with that panic |
-| Tests of real nodes passed with a broken invariant of the ledger | 27d74eeb replaced the assertion after each commit by an alert at snapshots. A debug build now has both | `a_broken_invariant_raises_an_alert_and_stops_only_a_debug_build` |
+| A bank that had left could no longer read its results. Its node ended at every start of release 7, and had by then erased release 6's archive | Since 7bb53474 no state of release 5 can be read. But a leaver keeps the state that its last roster began with, and the engine expected to read that. This hit a bank that left under release 5 from any roster but the first. By the code, it also hit one that left in the first change after the switch to release 6. Since 17e2a960 a leaver does without, as after a lost disk | `test_a_bank_that_left_under_release_five_follows_both_switches`, which failed with that panic |
+| Tests of real nodes passed with a broken invariant of the ledger | 27d74eeb replaced the assertion after each commit by an alert at snapshots. Since deccf3bb a debug build has both | `a_broken_invariant_raises_an_alert_and_stops_only_a_debug_build` |
 | Nothing checked that a leaver erases its book of an interrupted night | The test needed the binary of 0.3.0. It now starts from a recorded folder, and passed at once | `test_a_bank_that_leaves_erases_its_book_of_an_interrupted_night` |
 
 ## The changes
@@ -22,9 +22,9 @@ It looked for lost data, a wrong answer, a leak, honest members that decide diff
 | 20bc997a, tables at a wrong scale | Sound. It only withholds an approval |
 | 76fd06c8, 2884cdec, b878c8fd and d4ab29cb, the defaults | Sound. An axis of another length is refused when a query is bound, so old results still compile. The statement `allow` takes no name from old programs |
 | 12ccbf91 and 03f92926, reading series | Sound. An order takes back only its own approval, and none that has a quorum |
-| "Hold nights with a short lead", known issue 155 | Sound. No liar can put a cut-off past an honest member's vote, and the wait is bounded |
-| "Open a session only if no night is left without room", known issue 157 | Sound. The rule reads only the ledger, and ends no night that has a receipt |
-| "End a night that nobody files for" | Sound. No clock decides it, and it ends only sessions that are older than the one which is being settled |
+| 0aa865f7, known issue 155 | Sound. No liar can put a cut-off past an honest member's vote, and the wait is bounded |
+| 8dff9b08, known issue 157 | Sound. The rule reads only the ledger, and ends no night that has a receipt |
+| 492470e1, the end of an empty night | Sound. No clock decides it, and it ends only sessions that are older than the one which is being settled |
 
 ## What to watch
 
@@ -37,7 +37,7 @@ None of these was reproduced, and none gives a wrong answer.
 
 ## The tests that changed or went
 
-At ab3784c4, or a few commits before it, 133 names of tests were gone. The branch of 0.5.1 still has all but five of them. Those five were rewritten: three for known issues of the switch, one for an axis of another length, and one for an outdated node.
+At 1a83ea89, 133 names of tests were gone. The branch of 0.5.1 still has all but five of them. Those five were rewritten: three for known issues of the switch, one for an axis of another length, and one for an outdated node.
 
 | Tests | Is one as strict left? |
 | --- | --- |
@@ -50,10 +50,11 @@ At ab3784c4, or a few commits before it, 133 names of tests were gone. The branc
 | The simulator's upgrades, which lift the gate here and on the branch of 0.5.1 | They are as strict as before, but no simulated liar meets the gate. It has only bench and process tests |
 | The simulator's operators on the branch of 0.4.2, who vote to forget a night | Weaker, as the gate demands. They vote only once all faults have played, and only if a member that lacks the night is not present. The checker then excuses that night alone |
 | The history rig without its flag day | Yes. Every excuse that went was for an old release's nights |
+| The history's recorder, which takes an order that the disk lacks as not listed (035c5f12) | Yes. The node gave that answer itself before 394537c0 |
 | Endings that name their revisions, in `orders_pending.rs`, `stale.rs` and the simulator | Yes. An unnumbered ending of a second order is now refused, and that is tested |
 | A newcomer that sends a reader on, and the outdated node without a quorum's word | Yes. The answers changed with the fixes, and each test pins the new one |
 | `own` in `records.rs` and `shown` in `test_recovery.py`, which take a refusal as empty | Yes, as a later comparison still needs the orders |
-| `least_disk`, and the tests that first fill the spare room | Yes. The old least disk is now refused, and the test of known issue 157 checks that |
+| `least_disk`, the simulator's tight disks, and the tests that first fill the spare room | Yes. They gain at most the room for one night's terms. The old least disk is now refused, and the test of known issue 157 checks that |
 | `nights_without_books_lapse_...` | No, by the new rule. Nights without receipts now lapse when a newcomer opens, even if more than t banks have books waiting |
 | `a_night_that_never_ends_holds_later_ones_back_...` | Yes. Its longer wait is the fix of known issue 155, and a new test checks the time that is left to file |
 | `test_last_release.py`, `test_switched_reports.py` and `test_unserved_folders.py` | Yes, and the first two are stricter |
