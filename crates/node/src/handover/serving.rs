@@ -119,8 +119,11 @@ impl ServingRoster {
         let roster = identity.roster.clone();
         let bank = &roster.cards()[identity.me].name;
         let members = roster.cards().len();
-        let udp = node.host.config.listen;
-        tracing::info!(bank, roster = %roster.id(), members, %udp, "serving");
+        let config = &node.host.config;
+        let udp = (config.network.udp && config.gateways.is_empty()).then_some(config.listen);
+        let [udp, door] = [udp, config.network.door()].map(|at| at.map(tracing::field::display));
+        let gateway = config.gateways.first();
+        tracing::info!(bank, roster = %roster.id(), members, udp, door, gateway, "serving");
         let throttle = Throttle::new(&identity, &Default::default());
         let (ear, tester) = (node.ear(roster.id()), Tester::load(&node.hub)?);
         let running = RunningRoster::start(&node.hub, &mut node.host, identity, Part::Member, ear)?;
