@@ -88,6 +88,7 @@ class Sites(Consortium):
         self.ways, self.conditions = ways, conditions
         self.children: list[subprocess.Popen[bytes]] = []
         self.squids: list[subprocess.Popen[bytes]] = []
+        self.gateways: dict[int, subprocess.Popen[bytes]] = {}
         self.namespaces: dict[tuple[int, int], int] = {}
         self.banks: list[SiteNode] = []
 
@@ -150,12 +151,12 @@ class Sites(Consortium):
         """The share of packets that the busy machine has delivered over 25 ms late."""
         return float((self.root / "late").read_text().split()[-1])
 
-    def start_squid(self, site: int) -> None:
+    def start_squid(self, site: int, host: int = NODE) -> None:
         found = shutil.which("squid")
         assert found, "squid is not on PATH; `.ci/run` unpacks it"
         # Squid gives up root, and must still reach its helper.
         self.root.chmod(0o711)
-        check = self.write(f"check-login-{site}", CHECK_LOGIN)
+        check = self.write(f"check-login-{site}-{host}", CHECK_LOGIN)
         check.chmod(0o755)
         text = SQUID.format(port=PROXY, check=check, lifetime_s=self.conditions.lifetime_s)
         # It may have been unpacked anywhere, so its files are named from its own place.
@@ -169,25 +170,30 @@ class Sites(Consortium):
             "-N",
             "-d1",
             "-n",
-            f"test{os.getpid()}x{site}",
+            f"test{os.getpid()}x{site}x{host}",
             "-f",
-            self.write(f"squid-{site}", text),
+            self.write(f"squid-{site}-{host}", text),
         ]
-        log = self.root / f"squid-{site}.log"
+        log = self.root / f"squid-{site}-{host}.log"
         with log.open("w") as out:
             environment = {**os.environ, "LD_LIBRARY_PATH": libraries}
             squid = self.spawn(
-                *self.enter(site, NODE), found, *options, stderr=out, env=environment
+                *self.enter(site, host), found, *options, stderr=out, env=environment
             )
         self.squids.append(squid)
         soon(lambda: "Accepting HTTP" in log.read_text() or squid.poll() is not None, PATIENCE)
         assert squid.poll() is None, log.read_text()
 
-    def start_gateway(self, site: int, node: Node) -> None:
+    def start_gateway(self, site: int, *cards: Path) -> None:
+        """Starts a site's gateway, in the place of any that runs."""
+        if earlier := self.gateways.get(site):
+            earlier.terminate()
+            assert earlier.wait() == 0
         ports = ["--listen", f"0.0.0.0:{PORT}", "--inside", f"10.0.{site}.{DMZ}:{INSIDE}"]
-        command = [*self.enter(site, DMZ), self.binary, "gateway", "--card", node.card, *ports]
+        command = [*self.enter(site, DMZ), self.binary, "gateway", *ports]
+        command += [f"--card={card}" for card in cards]
         with (self.root / f"gateway-{site}.log").open("a") as log:
-            self.spawn(*command, stdout=log, stderr=log, cwd="/")
+            self.gateways[site] = self.spawn(*command, stdout=log, stderr=log, cwd="/")
 
     def add(self, name: str) -> SiteNode:
         site = len(self.banks)
@@ -207,5 +213,5 @@ class Sites(Consortium):
             network = f'proxy = "http://127.0.0.1:{PROXY}", proxy_credentials_command = "cat login"'
         node.configure(compute_threads="2", mtu="1500", network=f"{{{network}}}")
         if way == "gateway":
-            self.start_gateway(site, node)
+            self.start_gateway(site, node.card)
         return node

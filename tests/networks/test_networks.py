@@ -2,16 +2,18 @@
 
 import csv
 import io
+import shutil
+import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from consortium import PATIENCE, each, soon, start
+from consortium import LAYOUT, PATIENCE, each, soon, start, switch
 from night import found, night, spread
 from releases import NEXT, SEVEN, Package, approve, release_of, stage, wait
-from sites import LOGIN, PORT, PROXY, Conditions, Sites
+from sites import DMZ, LOGIN, PORT, PROXY, Conditions, Sites
 
 NEAR = Conditions(least_ms=10, most_ms=40)
 
@@ -92,6 +94,46 @@ def test_doctor_names_each_path_and_what_blocks_it(root: Path) -> None:
     }
 
 
+def test_banks_rotate_their_keys_behind_a_gateway_and_a_proxy(root: Path) -> None:
+    with Sites(root, ["gateway", "proxy", "proxy", "gateway"], NEAR) as sites:
+        gated, proxied, *_ = nodes = sites.found()
+        old = Path(shutil.copy(gated.card, root / "old.json"))
+        each(lambda bank: bank.ok("rotate-key"), [gated, proxied])
+        sites.start_gateway(0, old, gated.card)
+        switch(
+            sites.propose(gated, "--replace", gated.card, "--replace", proxied.card), nodes, nodes
+        )
+        sites.start_gateway(0, gated.card)
+        sites.night("night", nodes)
+        assert soon(lambda: all(all(bank.paths().values()) for bank in sites.banks), PATIENCE)
+
+
+def night_with_a_filer(sites: Sites) -> None:
+    """The first bank's listener is open only to its DMZ, where a filer reaches it through squid."""
+    carrier, listener = sites.banks[0], "10.0.0.1:7402"
+    key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-keyout", "f.key"]
+    name = ["-subj", "/CN=listener", "-addext", "subjectAltName=IP:10.0.0.1"]
+    command = ["openssl", "req", "-x509", *key, *name, "-out", "f.crt"]
+    subprocess.run(command, cwd=carrier.folder, check=True)
+    tls = '{certificate = "f.crt", key = "f.key"}'
+    carrier.kill()
+    carrier.configure(filers=f'{{listen = "{listener}", address = "{listener}", tls = {tls}}}')
+    start([carrier])
+    sites.start_squid(0, DMZ)
+    fund, pins = sites.adopt("fund"), ["--roster", carrier.json("status")["roster"]]
+    register = fund.ok("filer", "init", "fund", *pins, "--prefix", "night-", "--layout", LAYOUT)
+    job = [*sites.clearing, "--register", sites.write("register.csv", register)]
+    sites.open("night-1", sites.banks, job)
+    file = ["filer", "submit", sites.book("111.00"), "--session", "night-1"]
+    file += ["--via", f"https://{listener}", "--ca", carrier.folder / "f.crt"]
+    file += ["--proxy", f"http://{LOGIN}@127.0.0.1:{PROXY}"]
+    subprocess.run([*sites.enter(0, DMZ), *fund.command(*file)], check=True, timeout=PATIENCE)
+    sites.file("night-1", sites.banks)
+    sites.finish("night-1", sites.banks)
+    carrier.ok("result", "night-1", "--out", sites.root / "night-1")
+    assert "fund,counted" in (sites.root / "night-1/filers.csv").read_text()
+
+
 def test_seven_banks_with_no_udp_and_no_open_port_do_all_that_a_consortium_does(
     root: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -100,17 +142,20 @@ def test_seven_banks_with_no_udp_and_no_open_port_do_all_that_a_consortium_does(
     ways = ["gateway", "proxy", "gateway", "proxy", "gateway", "gateway", "proxy", "proxy"]
     with Sites(root, ways, NEAR) as sites:
         alder, birch, cedar, *_ = nodes = sites.found(SEVEN)
-        sites.night("first", nodes)
         for bank in sites.banks:
-            listening = sites.spawn(*bank.enter, "ss", "-Hltn", stdout=-1).communicate()[0]
+            listening = sites.spawn(
+                *bank.enter, "ss", "-Hltn", stdout=subprocess.PIPE
+            ).communicate()[0]
             assert [line.split()[3] for line in listening.decode().splitlines()] == [
                 f"127.0.0.1:{PROXY}"
             ]
 
+        night_with_a_filer(sites)
+
         for bank in birch, cedar:
             bank.lose_disk()
         start([birch, cedar])
-        each(lambda bank: bank.ok("result", "first", "--wait"), [birch, cedar])
+        each(lambda bank: bank.ok("result", "night-1", "--wait"), [birch, cedar])
 
         members = sites.replace(nodes[-1], "hazel", nodes)
         sites.night("second", members)
