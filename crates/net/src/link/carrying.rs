@@ -3,11 +3,7 @@
 //! A tunnelled link leaves its rate and its losses to TCP. It sends long frames with no parity, as fast
 //! as its tunnel takes them. Its reports move neither its cap nor the node's budget.
 
-use super::{
-    Link, Turn, Wire,
-    frame_size::FrameSize,
-    way::{Progress, Way},
-};
+use super::{Link, Turn, Wire, frame_size::FrameSize, way::Way};
 use crate::{Lane, parity::MAX_FRAME, settings::IDLE_TIMEOUT, tunnel::Pipe};
 use std::{
     sync::Arc,
@@ -30,7 +26,7 @@ impl Link {
             return;
         }
         if let Some(pipe) = tunnels.pipe_at(remote) {
-            self.way = Way::Tunnel(pipe, Progress::default());
+            self.way = Way::Tunnel(pipe, Box::default());
             self.framing.size = FrameSize::fixed(now, MAX_FRAME);
         } else if let Some(leg) = self.party.and_then(|_| tunnels.list(remote)) {
             self.way = Way::Gateway(leg);
@@ -67,14 +63,17 @@ impl Link {
         self.way.tunnel_rate().map_or(allowed, |rate| rate.max(LEAST_RATE).min(allowed))
     }
 
-    /// Measures a tunnel, and says since when data has waited for it.
-    pub fn note_progress(&mut self, now: Instant) -> Option<Instant> {
+    /// Measures a tunnel, and says since when data has waited for it, and how many bytes a second got through.
+    pub fn note_progress(&mut self, now: Instant) -> Option<(Instant, f64)> {
         let is_overdue = self.arrears.unanswered(now) > self.least_rtt() + OVERDUE;
         let is_lossy = self.arrears.lost_at.is_some_and(|at| now - at < self.least_rtt() + OVERDUE);
         let has_data = self.has_data();
-        let Way::Tunnel(_, progress) = &mut self.way else { return None };
-        progress.note(now, has_data || is_overdue || is_lossy, self.arrears.acked);
-        progress.waiting_since
+        let Way::Tunnel(pipe, throughput) = &mut self.way else { return None };
+        let is_backlogged = has_data && !pipe.is_idle();
+        throughput.backlogged.note(now, is_backlogged, self.arrears.acked);
+        let troubled = &mut throughput.troubled;
+        troubled.note(now, is_backlogged || is_overdue || is_lossy, self.arrears.acked);
+        troubled.waiting_since.zip(troubled.rate())
     }
 
     /// Whether frames come from the peer, and long ones reach it.

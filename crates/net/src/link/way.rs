@@ -17,12 +17,21 @@ const RATE_MEMORY: Duration = Duration::from_secs(120);
 pub(crate) enum Way {
     Udp,
     Gateway(Arc<Leg>),
-    Tunnel(Arc<Pipe>, Progress),
+    Tunnel(Arc<Pipe>, Box<Throughput>),
 }
 
-/// How fast a tunnel delivers while data waits for it, by the peer's own acknowledgements.
+/// How fast a tunnel delivers, by the peer's own acknowledgements.
 #[derive(Default)]
-pub(crate) struct Progress {
+pub(crate) struct Throughput {
+    /// While TCP holds data back. This is what the tunnel can carry.
+    pub(super) backlogged: Progress,
+    /// While data is held back, overdue or being lost. A relay that swallows data shows only here.
+    pub(super) troubled: Progress,
+}
+
+/// The rate of delivery while data waits.
+#[derive(Default)]
+pub(super) struct Progress {
     /// Since when data has waited without a break.
     pub waiting_since: Option<Instant>,
     /// The start of the span that is being measured, and the bytes that were acknowledged by then.
@@ -42,6 +51,11 @@ impl Progress {
         }
         self.span.take_if(|_| now - start >= LONGEST_SPAN);
     }
+
+    /// Bytes a second.
+    pub(super) fn rate(&self) -> Option<f64> {
+        self.rate.map(|(rate, _)| rate)
+    }
 }
 
 impl Way {
@@ -55,9 +69,10 @@ impl Way {
         }
     }
 
+    /// The bytes a second that a tunnel has lately been found to carry.
     pub fn tunnel_rate(&self) -> Option<f64> {
-        let Self::Tunnel(_, progress) = self else { return None };
-        progress.rate.map(|(rate, _)| rate)
+        let Self::Tunnel(_, throughput) = self else { return None };
+        throughput.backlogged.rate()
     }
 }
 

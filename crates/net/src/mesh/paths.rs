@@ -72,10 +72,8 @@ impl Mesh {
             }
             let Some(pipe) = link.pipe().filter(|_| link.is_up()).cloned() else { continue };
             pipe.vouch(link.heard);
-            let since = link.note_progress(now);
+            waiting.extend(link.note_progress(now).map(|(since, rate)| (pipe, since, rate)));
             rates.extend(link.way.tunnel_rate());
-            waiting
-                .extend(since.zip(link.way.tunnel_rate()).map(|(since, rate)| (pipe, since, rate)));
         }
         rates.sort_by(f64::total_cmp);
         let median = rates.get(rates.len() / 2).copied().unwrap_or(0.0);

@@ -4,7 +4,11 @@
 //! door, and goes on through the others in an order that no liar can foresee. Either end gives up on a
 //! relay that starves the link. If t+1 members have doors, one is honest, so t liars only cost time.
 
-use super::{meeting::Station, pipe::Pipe, wire::Key};
+use super::{
+    meeting::Station,
+    pipe::{Pipe, RELAY_PATIENCE},
+    wire::Key,
+};
 use crate::api::{Member, NO_ADDRESS};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
@@ -13,7 +17,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, time::timeout};
 
 /// The pause after a call. It doubles with each failure, up to one of the next two.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -98,7 +102,7 @@ impl Calls {
         let has_door = member.address != NO_ADDRESS;
         if has_door && callee.direct.is_due(now) {
             callee.direct.is_busy = true;
-            runtime.spawn(self.clone().call(id.clone(), None));
+            runtime.spawn(self.clone().call(id.clone(), None, Duration::MAX));
         }
         if may_relay {
             let since =
@@ -114,7 +118,11 @@ impl Calls {
                 && let Some(relay) = self.next_relay(&id, callee)
             {
                 callee.relayed.is_busy = true;
-                runtime.spawn(self.clone().call(id, Some(relay)));
+                // A relay may stall a call on purpose. Only once all have failed is the path likely to be slow.
+                let rounds =
+                    callee.relayed.failures as usize / self.station.doors.lock().len().max(1);
+                let patience = RELAY_PATIENCE * (1 << rounds.min(2));
+                runtime.spawn(self.clone().call(id, Some(relay), patience));
             }
         }
         match has_door {
@@ -140,11 +148,14 @@ impl Calls {
         Some(door.clone())
     }
 
-    async fn call(self: Arc<Self>, id: (Key, Member), relay: Option<Member>) {
+    async fn call(self: Arc<Self>, id: (Key, Member), relay: Option<Member>, patience: Duration) {
         let (own, member) = &id;
         let secret = self.station.directory.borrow().secret(own).cloned();
         let outcome = match secret {
-            Some(secret) => self.station.call(&secret, member, relay.as_ref()).await,
+            Some(secret) => {
+                let call = timeout(patience, self.station.call(&secret, member, relay.as_ref()));
+                call.await.unwrap_or_else(|_| Err("the relay took too long".into()))
+            }
             None => Err("this node no longer has the key".into()),
         };
         let error = match &outcome {

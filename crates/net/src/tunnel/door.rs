@@ -35,6 +35,11 @@ const PER_KEY: usize = 8;
 const PER_PAIR: usize = 2;
 /// How long a call waits for its callee to park a tunnel.
 const AWAITING_PARKED: Duration = Duration::from_secs(5);
+/// A caller lets a parked tunnel wait this long for others, for each that it has lately had of that callee.
+/// Otherwise a liar that calls without end would get nearly all of them.
+const COURTESY: Duration = Duration::from_millis(50);
+const MAX_COURTESIES: u32 = 10;
+const LATELY: Duration = Duration::from_secs(120);
 /// A parked tunnel is pinged this often, which keeps proxies from ending it.
 const PING: Duration = Duration::from_secs(20);
 /// A tunnel that has been silent for this long is dead.
@@ -71,6 +76,8 @@ pub(super) struct Door {
     parked: Mutex<BTreeMap<Callee, VecDeque<Claim>>>,
     newly_parked: Notify,
     joined: Slots<(Key, Callee)>,
+    /// How many parked tunnels each caller has lately had of each callee, and when it had the last.
+    served: Mutex<BTreeMap<(Key, Callee), (u32, Instant)>>,
     /// When all that was relayed for others is paid for.
     relay_free_at: Mutex<Instant>,
 }
@@ -84,6 +91,7 @@ impl Door {
             parked: Mutex::default(),
             newly_parked: Notify::new(),
             joined: Slots::default(),
+            served: Mutex::default(),
             relay_free_at: Instant::now().into(),
         }))
     }
@@ -134,11 +142,15 @@ impl Door {
                 self.park((side == Side::Outside).then_some(hello.key), tunnel);
             }
             (Request::Relay(callee), _) => {
-                let joining = self.clone().join(tunnel, Some(callee));
+                let joining = self.clone().join(tunnel, hello.key, Some(callee));
                 self.joined.spawn((hello.key, Some(callee)), PER_PAIR, joining);
             }
             (Request::Call, _) => {
-                self.joined.spawn((hello.key, None), PER_KEY, self.clone().join(tunnel, None));
+                self.joined.spawn(
+                    (hello.key, None),
+                    PER_KEY,
+                    self.clone().join(tunnel, hello.key, None),
+                );
             }
             (Request::Udp, Owner::Node(_)) => {}
         }
@@ -185,8 +197,16 @@ impl Door {
     }
 
     /// The callee's newest parked tunnel, as soon as there is one.
-    async fn unpark(&self, callee: Callee) -> Tunnel {
+    pub async fn unpark(&self, caller: Key, callee: Callee) -> Tunnel {
         loop {
+            let had = {
+                let mut served = self.served.lock();
+                served.retain(|_, (_, last)| last.elapsed() < LATELY);
+                served.get(&(caller, callee)).map_or(0, |(count, _)| *count)
+            };
+            if had > 0 {
+                sleep(COURTESY * had).await;
+            }
             let newly_parked = self.newly_parked.notified();
             let claim = self.parked.lock().get_mut(&callee).and_then(VecDeque::pop_front);
             let Some(claim) = claim else {
@@ -196,13 +216,16 @@ impl Door {
             let (taker, taken) = oneshot::channel();
             drop(claim.send(taker));
             if let Ok(tunnel) = taken.await {
+                self.served
+                    .lock()
+                    .insert((caller, callee), (MAX_COURTESIES.min(had + 1), Instant::now()));
                 return tunnel;
             }
         }
     }
 
-    async fn join(self: Arc<Self>, mut caller: Tunnel, callee: Callee) -> Option<()> {
-        let Ok(parked) = timeout(AWAITING_PARKED, self.unpark(callee)).await else {
+    async fn join(self: Arc<Self>, mut caller: Tunnel, key: Key, callee: Callee) -> Option<()> {
+        let Ok(parked) = timeout(AWAITING_PARKED, self.unpark(key, callee)).await else {
             return refuse(caller, Reply::Absent).await;
         };
         stream::say(&mut caller, &Reply::Admitted).await?;

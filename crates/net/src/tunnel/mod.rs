@@ -26,6 +26,8 @@ mod gateway;
 mod handle;
 mod inbox;
 mod legs;
+#[cfg(test)]
+mod lying_doors;
 mod meeting;
 mod outlet;
 mod parking;

@@ -29,8 +29,10 @@ const PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// A door can make a node park no more often than this.
 const SPACING: Duration = Duration::from_millis(20);
-/// The meetings at once that calls through one door may begin.
+/// The meetings at once that calls through a member's door may begin.
 const MEETINGS: usize = 32;
+/// The same through the bank's own gateway. That bounds each caller's, so this is more than liars can fill.
+const MEETINGS_AT_GATEWAY: usize = 1024;
 
 /// Parks at the doors that the directory calls for, as it changes.
 pub(super) async fn at_members(station: Arc<Station>) {
@@ -120,7 +122,8 @@ async fn await_call(station: &Arc<Station>, door: Option<Key>, mut tunnel: Tunne
     while let Ok(Some(Ok(message))) = timeout(SILENCE, tunnel.next()).await {
         if let Message::Binary(bytes) = message {
             if let Some(offer) = wire::decode(&bytes) {
-                station.answer(door, MEETINGS, tunnel, Some(offer));
+                let limit = if door.is_some() { MEETINGS } else { MEETINGS_AT_GATEWAY };
+                station.answer(door, limit, tunnel, Some(offer));
             }
             break;
         }

@@ -34,7 +34,7 @@ const PER_KEY: usize = 4;
 /// A direct tunnel ends after this long a silence. A link on it would have spoken ten times.
 const DIRECT_PATIENCE: Duration = Duration::from_secs(15);
 /// A relay gets this long to serve a link. That doubles each time that all doors have failed.
-const RELAY_PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const RELAY_PATIENCE: Duration = Duration::from_secs(10);
 const MAX_DOUBLINGS: usize = 5;
 /// Relays' failures are forgotten this long after the last.
 const FAILURE_MEMORY: Duration = Duration::from_secs(900);
@@ -85,6 +85,11 @@ impl Pipe {
     pub fn has_room(&self, is_log: bool) -> bool {
         let most = if is_log { 3 * ENOUGH } else { ENOUGH };
         self.current().is_some_and(|strand| strand.outlet.queued() < most)
+    }
+
+    /// Whether it has a tunnel, and that has written all it was given.
+    pub fn is_idle(&self) -> bool {
+        self.current().is_some_and(|strand| strand.outlet.queued() == 0)
     }
 
     /// Queues datagrams of `segment` bytes each, but for the last.

@@ -49,3 +49,31 @@ impl<K: Ord> Slots<K> {
         ended.flat_map(|(_, tasks)| tasks).for_each(|task| task.abort());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::sync::oneshot;
+
+    #[tokio::test]
+    async fn a_flood_pushes_out_its_own_tasks_and_no_others() {
+        let slots = Slots::default();
+        let start = |caller: &'static str| {
+            let (alive, ended) = oneshot::channel::<()>();
+            slots.spawn(caller, 8, async move {
+                let _alive = alive;
+                std::future::pending::<()>().await
+            });
+            slots.trim(8);
+            ended
+        };
+        let mut all = Vec::from_iter(["member"].into_iter().chain(["flood"; 20]).map(start));
+        for ended in all.drain(1..14) {
+            assert!(ended.await.is_err());
+        }
+        assert!(
+            all.iter_mut()
+                .all(|ended| ended.try_recv() == Err(oneshot::error::TryRecvError::Empty))
+        );
+    }
+}

@@ -183,6 +183,30 @@ async fn a_member_that_leaves_loses_the_tunnel_that_was_relayed_for_it() {
     assert_eq!(timeout(PATIENCE, stream::next_message(&mut parked)).await, Ok(None));
 }
 
+#[tokio::test]
+async fn a_member_that_keeps_calling_does_not_get_every_parked_tunnel() {
+    let (door, address) = door().await;
+    let own = secret(2);
+    let park = || request(&address, Some("alder"), &own, Request::Park);
+    let (greedy, modest, callee) = (key(1), key(5), Some(key(2)));
+    for _ in 0..5 {
+        let _parked = park().await;
+        door.unpark(greedy, callee).await;
+    }
+    let parking = async {
+        sleep(Duration::from_secs(1)).await;
+        let _parked = park().await;
+        sleep(PATIENCE).await;
+    };
+    let winner = tokio::select! {
+        biased;
+        _ = door.unpark(greedy, callee) => Some(greedy),
+        _ = door.unpark(modest, callee) => Some(modest),
+        () = parking => None,
+    };
+    assert_eq!(winner, Some(modest));
+}
+
 /// What the door holds itself is one message and a buffer of TLS. The rest is in four sockets' buffers.
 #[tokio::test]
 async fn a_tunnel_that_is_never_read_stops_its_sender() {

@@ -208,6 +208,33 @@ fn a_wrong_credential_is_named_and_a_changed_one_is_fetched() {
 }
 
 #[test]
+fn a_wrong_address_or_proxy_is_named() {
+    let cluster = Cluster::new();
+    let _other = cluster.with(2, cluster.door(2));
+    let (closed, proxy) = (cluster.spare(0), Middlebox::start(&cluster.host(), None));
+    let by = |address: SocketAddr| Some(Proxy { address: address.to_string(), credentials: None });
+    let others = cluster.socket(2);
+    for (address, proxy, cause) in [
+        (closed, None, format!("TCP to {closed} failed")),
+        (others, None, format!("the door at {others} is not bank-001's")),
+        (
+            closed,
+            by(proxy.address),
+            format!("the proxy {} answered 503 for {closed}", proxy.address),
+        ),
+        (others, by(closed), format!("the proxy is out of reach: TCP to {closed} failed")),
+        (closed, by(others), format!("the proxy {others} gave no answer in HTTP")),
+    ] {
+        let mut membership = cluster.member(0);
+        membership.addresses[1] = address.to_string();
+        let config = Config { access: Access { proxy, ..outbound() }, ..cluster.config(0) };
+        let node = start(membership, config, Conditions::default());
+        let error = || node.network.peers()[1].last_error.as_ref().map(ToString::to_string);
+        eventually(&cause, || error().is_some_and(|error| error.contains(&cause)));
+    }
+}
+
+#[test]
 fn two_members_without_doors_meet_at_a_third_and_then_at_the_next() {
     let cluster = Cluster::new();
     let [a, b] = [0, 1].map(|party| cluster.with(party, outbound()));
@@ -340,6 +367,19 @@ fn a_slow_way_to_the_gateway_does_not_cut_the_budget() {
     (1..4).for_each(|party| sender.sends(party, 10));
     peers.iter().for_each(|peer| peer.receives(10));
     assert_eq!(sender.network.uplink_mbit_s(), 1000.0);
+}
+
+#[test]
+fn a_narrow_uplink_is_still_learnt_behind_a_gateway() {
+    let cluster = Cluster::new();
+    let _gateway = cluster.gateway(0, 0, 0);
+    let config = Config { access: behind(&[cluster.spare(0)]), ..cluster.config(0) };
+    let sender = start(cluster.member(0), config, Conditions { mbit_s: Some(20), ..wan(20, 0.0) });
+    let peers = [1, 2, 3].map(|party| cluster.start(party, wan(20, 0.0)));
+    (1..4).for_each(|party| sender.awaits(party, Path::Gateway));
+    (1..4).for_each(|party| sender.sends(party, 6));
+    peers.iter().for_each(|peer| peer.receives(6));
+    assert!(sender.network.uplink_mbit_s() < 100.0);
 }
 
 #[test]
