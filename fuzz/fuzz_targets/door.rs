@@ -15,7 +15,9 @@ fuzz_target!(|data: &[u8]| {
     if let Some(hello) = wire::decode::<Hello>(data) {
         assert!(!hello.is_for(Some("alder"), Challenge([1; 32])));
     }
-    if let Some((offer, Answer { callee, signature })) = wire::decode::<(Offer, Answer)>(data) {
+    if let Some((mut offer, Answer { callee, signature })) = wire::decode::<(Offer, Answer)>(data) {
+        // A seed may be truly signed, but not for this name.
+        offer.name.push('!');
         let is_signed = |role, signature: &Signature| offer.is_signed(role, &callee, signature);
         assert!(!is_signed(Role::Caller, &signature) && !is_signed(Role::Callee, &signature));
     }
