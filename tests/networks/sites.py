@@ -30,6 +30,12 @@ http_access allow CONNECT wan staff
 http_access deny all
 client_lifetime {lifetime_s} seconds
 connect_timeout 10 seconds
+# Its own files may have been unpacked where only root can read them, and it needs none.
+mime_table /dev/null
+icon_directory /
+error_directory /
+unlinkd_program /bin/true
+logfile_daemon /bin/true
 pid_filename none
 access_log none
 cache_log /dev/null
@@ -159,12 +165,7 @@ class Sites(Consortium):
         check = self.write(f"check-login-{site}-{host}", CHECK_LOGIN)
         check.chmod(0o755)
         text = SQUID.format(port=PROXY, check=check, lifetime_s=self.conditions.lifetime_s)
-        # It may have been unpacked anywhere, so its files are named from its own place.
         usr = Path(found).resolve().parent.parent
-        text += f"mime_table /dev/null\nicon_directory {usr}/share/squid/icons\n"
-        text += f"error_directory {usr}/share/squid/errors/templates\n"
-        text += f"unlinkd_program {usr}/lib/squid/unlinkd\n"
-        text += f"logfile_daemon {usr}/lib/squid/log_file_daemon\n"
         libraries = ":".join(map(str, usr.glob("lib/*-linux-gnu")))
         options = [
             "-N",
