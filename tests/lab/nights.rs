@@ -212,3 +212,15 @@ fn a_night_that_does_not_fit_the_machine_is_refused_before_any_node_starts() {
     assert!(error.contains("does not fit this machine: its 256 nodes need"), "{error}");
     assert!(!scratch.path("out/logs").exists());
 }
+
+#[test]
+fn banks_on_every_path_share_a_night() {
+    let scratch = Scratch::with_books(7);
+    let paths = ["gateway", "gateway", "proxy", "proxy", "tcp"];
+    let link = |(bank, path)| serde_json::json!({ "bank": bank, "path": path });
+    let banks = Vec::from_iter(paths.into_iter().enumerate().map(link));
+    scratch.write("paths.json", serde_json::json!({ "banks": banks }));
+    let said = scratch.succeed("lab night in --scenario paths.json --out out");
+    assert!(said.contains("7 counted") && said.contains("tunnels"), "{said}");
+    assert_eq!(scratch.report()["exact"], true);
+}
