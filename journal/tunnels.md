@@ -1,0 +1,77 @@
+# Tunnels, doors and gateways
+
+## The problem
+
+A member needed UDP to and from all the others, on the host that holds its key. With four of seven banks only dialling out, a consortium was never founded.
+
+## The decision
+
+The QUIC links stay. Where UDP fails, their datagrams travel in a WebSocket over TLS. A bank's own gateway is the recommended set-up, because TCP then covers only the short way to the DMZ. TCP across the WAN is a fallback.
+
+A trial with a plain forwarder came first, and decided these.
+
+| Candidate | Why it lost |
+| --- | --- |
+| Unchanged links through a forwarder | Rate control took TCP's stalls for a queue, and fell to 2 Mbit/s even over BBR. A night was not done in 310 s |
+| A second kind of link, of TLS streams | Bare streams were no faster than tunnelled datagrams: 12 to 14 s for 9.5 MB to each peer, against 8.5 to 9.0. They need lanes, bounds, twins and notices a second time, and cannot become UDP at a gateway |
+| All peers over a few relays, as DERP and iroh do | One connection carries a node's 940 MB, which by calculation takes nine minutes with Cubic at 10 ms and 1% loss. A few relays are also fewer than t+1 |
+| MASQUE or TURN | They send to any address, so the guards would be ours to write anyway |
+| Several connections for a pair | Four with BBR gained nothing, and eight with Cubic broke links |
+
+## Why budgets fell behind gateways
+
+In the trial, budgets behind gateways fell as far as 39 Mbit/s, and nobody knew why. The build has three remedies, so each was switched off in turn. Every row is `night.py --tcp 7 --way gateway --cc cubic`, with the seven budgets after the first night and the second. The load average was 90 to 160.
+
+| Switched off | Budgets after one night, Mbit/s | After two | After the cut-off, s | In total, s |
+| --- | --- | --- | --- | --- |
+| Nothing | All 1,000 | All 1,000 | 3.8, 4.1 | 17.4, 16.8 |
+| Back-pressure from the leg | All 1,000 | All 1,000 | 4.2, 3.9 | 18.9, 16.4 |
+| The gateway's stamps on what arrives | All 1,000 | 238, 348 and five of 1,000 | 3.9, 3.8 | 17.8, 17.1 |
+| The gateway's word on what reached it late | 167 to 443 | 112 to 278 | 3.8, 3.8 | 14.9, 16.8 |
+| All three | 77 to 193 | 21 to 78 | 3.8, 4.5 | 16.3, 22.9 |
+
+**The cause is the delay that TCP adds between the node and its own gateway, mainly on the way out.** A link sends a burst at hundreds of Mbit/s, and the leg lets it through only as its window opens. Every link's one-way delay rises at the same moment. More than t links with a growing delay and no loss is exactly what a full uplink looks like, so the budget is cut, and cut again at the next burst. That the window is the source of the delay is inferred: the experiment shows only that the delay arises on the leg. The way in adds to it, since a receiver no longer has the kernel's time of arrival.
+
+The first guess was the forwarder's queue of 1 MB, and its drops. Back-pressure alone changes nothing here. It stays, because it keeps a slow leg's queue out of the way of urgent lanes.
+
+A real narrow uplink is still learnt, since its queue is beyond the gateway. A test holds that.
+
+## Figures
+
+Seven banks, 20,000 cells, 50 to 400 ms one way and 1% loss, in an unoptimised build. The machine's 32 cores had a load of 80 to 220, and up to 24% of packets were delivered over 25 ms late. Times are seconds, after the cut-off and in total. Every night was exact.
+
+| Set-up | Required | Nights |
+| --- | --- | --- |
+| UDP, with doors open. No link was tunnelled | 3.6 / 18 | 4.5 / 21.0, 3.5 / 15.0, 3.7 / 18.1, 3.5 / 15.4, 3.6 / 15.8 |
+| All behind gateways and squid, Cubic | 5 / 27 | 4.0 / 20.5, 3.8 / 17.3, 3.8 / 17.4, 4.1 / 16.8 |
+| Their least budget | 300 Mbit/s | 1,000 in all four |
+| The same with 1% loss on the leg | | 4.9 / 36.7, 5.8 / 36.9, and every budget at 1,000 |
+| All on TCP, BBR | 12 / 60 | 6.1 / 37.8, 6.5 / 28.7, 5.5 / 44.0, 8.2 / 43.6 |
+| Two behind squid, Cubic | 25 / 110, and 6 for the others | 17.7 / 55.7 and 4.9; **27.1** / 63.9 and **6.2**; 23.0 / 70.5 and 4.8 |
+| Three behind squid, which is t+1 | | 28.2 / 409. The last first link took 10.1 |
+| All on TCP, Cubic | It ends | 18.1 / 575, against a goal of 400 in total |
+| The last first link without UDP | 10 | 8.2 with doors, and 8.5 with a relay |
+| Data through two lying doors, on loopback | 30 | 20 to 23, whether they drop, corrupt or trickle |
+
+Two of the five nights on UDP miss their figure, and so does one of three behind proxies. They were not repeated on an idle machine. On UDP the budgets fell to about 200 Mbit/s, probably since the imitated WAN's lateness is a real queue to them. Behind gateways they did not, because a busy machine makes the legs late too, and those readings are ignored.
+
+In the lab, 16 banks with 50,000 cells took 27.3, 27.0 and 18.9 s behind gateways, and 19.4, 20.1 and 26.3 s on UDP, alternately. The load hides any difference. The tunnels' thread took 0.69 s of CPU for the 175 MiB that a node sent and about as much that it received, beside 1.0 s for the network's thread. Version 0.5.0 took 18.1 s, and sent the same bytes. Nothing has run at 100 members.
+
+## Where the build differs from its design
+
+| Design | Built | Why |
+| --- | --- | --- |
+| A relay is asked for a name | It is asked for a key | A bank that moves to a new folder keeps its name, and its old node could park under it. Only the door's owner and the callee are named, in what is signed |
+| The node sends the gateway a list of addresses | Each run of datagrams says whether its address is a member's | The node is the authority either way. A list on one leg races the first packet on another, and must be sent again after each restart |
+| The gateway answers a stranger with at most three times its bytes | It answers only an address heard in the last minute | QUIC at the node already keeps to three times, and a second count would have starved notices |
+| UDP takes over once the link has been idle for 2 s | It takes over at once | The log is never idle, and a link that is behind gains most. A broken link costs only what was in flight |
+| After a UDP link carries no long frame, the tunnel is preferred for 10 minutes | While a tunnel is open, a UDP connection must carry a long frame each way before it is picked | One rule serves the way back and a firewall that passes only real QUIC, with no timer and no flapping |
+| A member without a door always parks | It parks while some link needs a tunnel | No door is the default, and with UDP open a node should dial no TCP |
+| Notices also go through relays | They use only a member's own door, or a tunnel that is open | One of t+1 doors is honest, and any honest member has the notice |
+
+## What went wrong on the way
+
+- A caller accepts any key at a member's own door, since a member that was left behind does not know the new ones. At first sight that lets a liar forward a call meant for itself to a third member, and sit in a tunnel that both take for direct. So both ends sign the callee's name and the relay's.
+- The rate that a link tells its peer was first measured whenever data was overdue or lost. One loss on an idle tunnel then gave 8 kB/s for two minutes. It is now measured only while TCP holds data back, and the wider measure only judges relays.
+- A member that called without end could take nearly every tunnel that another parked. A door now serves first the caller that it has served least.
+- A liar can stall a call for 10 s, or starve the link for 10 s, or do nearly both. So t liars can cost up to 20t seconds, where 15t was asked.
