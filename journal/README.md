@@ -121,6 +121,8 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [thin-uplinks](thin-uplinks.md) | A node sounds its uplink with padding, and tells a longer route from a queue. | A first night at 10 Mbit/s loses under 1% of its packets in place of 5 to 15%, if it begins after the sounding. | Holds |
 | [packet-trains](packet-trains.md) | The sounding is timed, and repeated before a night. | A night on 10 Mbit/s loses under 5% of its packets, where it lost up to 35%. | Holds |
 | [one-port](one-port.md) | A call names its roster in its first connection id. | A change of roster needs no further port. | Holds |
+| [tunnels](tunnels.md) | Links go over TCP, through doors, proxies and gateways, for banks without UDP. | A bank needs no open port on its node's host. The entry says why budgets fell behind gateways. | Holds |
+| [runs-of-losses](runs-of-losses.md) | A path's own runs of losses are no congestion, and parity outlasts them. A crawling uplink is learnt afresh. | Seven banks' night with bursts takes 24 to 28 s, where it took over 130. | Holds |
 
 ## Liars and faults
 
@@ -155,12 +157,16 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [identity-across-rosters](identity-across-rosters.md) | A book is known by its input's digest, and the next roster recalls the names of ended sessions. | Reports and receipts are right after a handover or a restore. | In part |
 | [results-and-archive](results-and-archive.md) | The engine writes results straight into the archive, which outlives a roster. | A member that was away loses no result, and fetches up to 32 at a time. | In part. See [identity-across-rosters](identity-across-rosters.md) |
 | [staged-upgrades](staged-upgrades.md) | Banks stage the next release when they like, test it together, and the old ledger chooses. | No flag day after 0.4.0, and a binary that fails changes nothing. | Holds |
-| [upgrade](upgrade.md) | An upgrade is a handover to the same cards. | No old vote is replayed. | In part. See [upgrade-path](upgrade-path.md) |
-| [upgrade-path](upgrade-path.md) | Every release upgrades that way, on a copy of the archive. | A changed rule loses no night, and a lone bank can go back. | Up to 0.4.0. See [staged-upgrades](staged-upgrades.md) |
-| [reading-the-old-ledger](reading-the-old-ledger.md) | An upgrade reads the last snapshot and the bank's own votes since, and orders no block again. | A restored order or token is not taken for one in force, once the old node has caught up. | Holds |
+| [upgrade](upgrade.md) | An upgrade is a handover to the same cards. | No old vote is replayed. | Only in the converter. See [old-releases](old-releases.md) |
+| [upgrade-path](upgrade-path.md) | Every release upgrades that way, on a copy of the archive. | A changed rule loses no night, and a lone bank can go back. | Only in the converter. See [old-releases](old-releases.md) |
+| [reading-the-old-ledger](reading-the-old-ledger.md) | An upgrade reads the last snapshot and the bank's own votes since, and orders no block again. | A restored order or token is not taken for one in force, once the old node has caught up. | Only in the converter. See [old-releases](old-releases.md) |
 | [daily-terms](daily-terms.md) | A follower takes only harmless changes on one member's word, and any other on t+1 members'. | The catalogue can change daily, and no one member can regroup cells. | Replaced |
 | [series-in-the-ledger](series-in-the-ledger.md) | The ledger has each series' publications, reviews and version. A night's version is fixed before any order approves it. | One command a day from a secretariat, and no fallback. | Holds |
 | [one-clock](one-clock.md) | The process has one clock, which doubts a jump. | A wrong clock erases no result, and approves no later night. | Holds |
+| [old-releases](old-releases.md) | Release 6's binary converts all older folders, and release 7 takes only release 6's. | About 4,100 fewer lines outside tests, and no flag day, import, trial or hold. | Holds |
+| [switch-gate](switch-gate.md) | A member withholds its vote for a switch in a state that the next release cannot take over. | Four known issues ended. A dead member holds the switch up while a night is kept. | Holds |
+| [empty-nights](empty-nights.md) | A night that nobody files for is passed over, and then lapses. | It leaves no alert on. | Holds |
+| [filers-daily-job](filers-daily-job.md) | Members sign bulletins, from which a filer learns today's night and the listeners. | A filer's night is one command, with no name or address. | Holds |
 
 ## The node: threads, disk and memory
 
@@ -192,6 +198,11 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [members-report](members-report.md) | The node keeps a copy of the book until the result comes, and then only the report's rows. | Each bank sees its own part in a breach. A summary takes 0.02 s in place of 1.3. | In part |
 | [no-false-comfort](no-false-comfort.md) | Each report passes on its unconfirmed breaches, and warns of what no result records. | No absence or regrouping cures a breach. | Holds |
 | [approval-summary](approval-summary.md) | The summary tracks whether a program treats all banks alike. | It warns of a program that publishes one bank's input. | Holds |
+| [subtotals](subtotals.md) | A subtotal is found by its digits in any run of rows, and weighed against chance. A row with its own id is none. | Of books with subtotals in cents for each desk, none is read, where all were. | Holds |
+| [pinned-layouts](pinned-layouts.md) | A layout pins its sample's shape. Folders are columns, and currencies come from ISO 4217. | Three kinds of wrong answer ended. The reader grew by 1,500 lines, and did not shrink. | Holds |
+| [book-record-and-verdict](book-record-and-verdict.md) | Each book has one record and one verdict. | A resent book keeps its layout. The code grew by 620 lines. | Holds |
+| [unsafe-defaults](unsafe-defaults.md) | Five defaults that warned now refuse. | No unattended job passes over those warnings. | Holds |
+| [control](control.md) | A policy, two persons and a signed audit log, all local to a node. | No one token gives a bank's vote. | Holds |
 
 ## Testing
 
