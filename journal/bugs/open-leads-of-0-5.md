@@ -19,7 +19,5 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - On a small disk, a night that is extended after its reader has a quorum's books may get no receipts until its new cut-off. The reader is then blank.
 - `schedule holidays` changes an order, which then tries no night again that its node had refused.
 - `doctor` says that there is room for a fault at a node that has left a kept night out.
-- By reading, a bank that lacks the order of the series that it reads for over ten minutes approves the older night, and keeps that approval. A quorum that does so in turn would open the reader on it.
 - By reading, the alert for a missing night in `status` sorts a day's nights by name, and so may miss an evening on the day that a timetable changes.
-- By reading, if t+1 banks cancel a night before it opens, and one approves it again, its reader may have opened on the night before.
 - For about 0.1 s, as a node comes to believe a jump of its clock, `/v1/tonight` named the next day. It was seen once.
