@@ -81,8 +81,11 @@ impl Client<'_> {
         if self.reruns.orders.contains(&occasion) {
             return Ok(());
         }
-        let orders: Vec<Value> = line.get("schedules")?;
-        let is_listed = orders.iter().any(|order| order["timetable"]["prefix"] == "side");
+        let is_listed = match line.get::<Option<Value>>("schedule?prefix=side") {
+            // The order stands in the ledger, and this disk lacks it until `recover`.
+            Err(error) if code(&error) == "not-yet" => false,
+            order => order?.is_some(),
+        };
         let cutoff = self.reruns.cutoff.get_or_insert_with(|| {
             let hour = (crate::event::now_ms() / 1000 + DAY_S / 2) % DAY_S / 3600;
             format!("{hour:02}:00 UTC")
