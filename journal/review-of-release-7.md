@@ -31,7 +31,7 @@ It looked for lost data, a wrong answer, a leak, honest members that decide diff
 None of these was reproduced, and none gives a wrong answer.
 
 - A member that lacks its kept shares still tries the old epoch's dealings after the switch from release 6. `avss/released.rs` says that those must stay readable, and `upgrade/conditions.rs` says that they are not read. Both releases deal alike today. The commit that changes the dealing must drop `former` in the conversion, or show that such dealings are refused.
-- Any later night silences the alerts of an empty one, even a night of another series. So beside an hourly series, a nightly feed that has failed at every bank raises alerts for an hour or two. Its night lapses about a day later.
+- Any later night silences the alerts of an empty one, even a night of another series. So beside an hourly series, a nightly feed that has failed at every bank raises alerts for an hour or two. Its night lapses about a day later. This was then [fixed](empty-nights.md).
 - A session with a manual cut-off is always awaited. If a forgotten one leaves the budget less room than a night's terms take, no later night opens until a quorum cancels it.
 - An approver that lies can withhold its vote to postpone a held night. If an honest bank has not approved that night either, it keeps its cut-off and may open late.
 

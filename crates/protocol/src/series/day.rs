@@ -21,6 +21,12 @@ impl Day {
         name.strip_prefix(prefix)?.strip_prefix('-')?.get(.."2030-01-31".len())?.parse().ok()
     }
 
+    /// What stands before the first date in a session's name, as the prefix of a series does.
+    pub(crate) fn prefix_in(name: &str) -> Option<&str> {
+        let mut starts = name.match_indices('-').map(|(end, _)| &name[..end]);
+        starts.find(|prefix| Self::of_night(prefix, name).is_some())
+    }
+
     /// How many days after the other it is.
     pub(super) fn since(self, other: Self) -> i32 {
         i32::from(self.0) - i32::from(other.0)

@@ -8,6 +8,7 @@ use crate::{
     Cutoff, Ending, MAX_SESSIONS, SessionId,
     ledger::{Ledger, Session},
     limits::OVERTAKING_S,
+    series::Day,
 };
 use tidewater_base::Committee;
 use tidewater_evidence::End;
@@ -27,7 +28,7 @@ impl Ledger {
         self.is_deserted(committee, session) && session.submitters().len() <= committee.t()
     }
 
-    /// Whether nobody has filed for a session, although a later night has run. It can still run, but nobody awaits it.
+    /// Whether nobody has filed for a session, although a later night of its series has run. It can still run, but nobody awaits it.
     pub(crate) fn is_passed_over(&self, committee: Committee, session: &Session) -> bool {
         let overtaking = session.closing.overtaking.as_ref();
         overtaking.is_some_and(|later| later.has_run) && self.is_empty(committee, session)
@@ -56,13 +57,16 @@ impl Ledger {
             Cutoff::At(time) if !session.closing.is_late => Some(time),
             Cutoff::At(_) | Cutoff::Manual => None,
         };
+        let series = Day::prefix_in(&session.terms.name).map(str::to_owned);
         let mut left_behind = Vec::new();
         for earlier in self.sessions.values_mut() {
             let Some(later) = earlier.closing.overtaking.as_mut().filter(|later| id >= later.since)
             else {
                 continue;
             };
-            later.has_run = true;
+            // Another series has other feeds, so its nights say nothing of this one's.
+            let own = Day::prefix_in(&earlier.terms.name);
+            later.has_run |= own.is_none() || own == series.as_deref();
             if on_time.is_some_and(|time| {
                 time.saturating_sub(*later.first_on_time.get_or_insert(time)) >= OVERTAKING_S
             }) {

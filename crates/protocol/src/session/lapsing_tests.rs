@@ -15,17 +15,21 @@ fn after_a_holiday() -> Bench {
 
 /// Runs a night with its cut-off at this hour, whose books come before that or after it.
 fn run(bench: &mut Bench, hour: u64, is_on_time: bool) {
-    let (name, cutoff) = (format!("at-{hour}"), Cutoff::At(hour * HOUR));
-    bench.approve_until(&name, cutoff, 0..5);
+    run_named(bench, &format!("at-{hour}"), hour, is_on_time);
+}
+
+fn run_named(bench: &mut Bench, name: &str, hour: u64, is_on_time: bool) {
+    let cutoff = Cutoff::At(hour * HOUR);
+    bench.approve_until(name, cutoff, 0..5);
     if is_on_time {
-        bench.file(&name, 0..7);
+        bench.file(name, 0..7);
     }
-    bench.cast_in(&name, 0..5, Motion::Seal(cutoff));
+    bench.cast_in(name, 0..5, Motion::Seal(cutoff));
     if !is_on_time {
-        bench.file(&name, 0..7);
+        bench.file(name, 0..7);
     }
-    assert!(bench.ledger.session_named(&name).unwrap().is_sealed());
-    bench.cast_in(&name, 0..5, Motion::Done);
+    assert!(bench.ledger.session_named(name).unwrap().is_sealed());
+    bench.cast_in(name, 0..5, Motion::Done);
 }
 
 fn has_lapsed(bench: &Bench) -> bool {
@@ -46,6 +50,22 @@ fn an_empty_night_lapses_once_later_ones_have_run_on_time_for_a_day() {
     assert!(has_lapsed(&bench));
     let record = &bench.ledger.record;
     assert_eq!(record.last_ended[0].sealed, record.sealed - 1, "the last result comes after it");
+}
+
+#[test]
+fn the_nights_of_another_series_leave_an_empty_one_its_alerts() {
+    let (mut bench, empty) = (Bench::open(0), "credit-book-1970-01-01");
+    bench.approve_until(empty, Cutoff::At(HOUR), 0..5);
+    bench.cast_in(empty, 0..5, Motion::Seal(Cutoff::At(HOUR)));
+    for (name, hour, silences) in [
+        ("credit-1970-01-01-0200", 2, false),
+        ("by-hand", 3, false),
+        ("credit-book-1970-01-02", 24, true),
+    ] {
+        run_named(&mut bench, name, hour, true);
+        let empty = bench.ledger.session_named(empty).unwrap();
+        assert_eq!(bench.ledger.is_passed_over(bench.committee, empty), silences, "{name}");
+    }
 }
 
 #[test]
