@@ -39,6 +39,9 @@ impl Word {
 
     /// The name of a series' night on the day of `unix_s`, or why it has none. There is no verdict while too
     /// few members agree.
+    ///
+    /// An honest member may have another time zone or a holiday of its own, and t liars could side with it. So
+    /// more than 2t members must not dispute the date, and as many must agree that it has no night.
     fn night(
         &self,
         committee: Committee,
@@ -54,11 +57,18 @@ impl Word {
             ))));
         }
         let is_today = |day: &&SeriesDay| (day.starts_unix_s..day.ends_unix_s).contains(&unix_s);
+        let todays = Vec::from_iter(orders.iter().filter_map(|days| days.iter().find(is_today)));
         let mut camps = BTreeMap::new();
-        for day in orders.iter().filter_map(|days| days.iter().find(is_today)) {
+        for day in &todays {
             *camps.entry((&day.date, &day.nights)).or_insert(0) += 1;
         }
-        camps.retain(|_, members| *members > committee.t());
+        let (t, without_order) = (committee.t(), self.0.len() - orders.len());
+        camps.retain(|(date, nights), members| {
+            let undisputing =
+                without_order + todays.iter().filter(|day| day.date == **date).count();
+            let backers = if nights.is_empty() { without_order + *members } else { undisputing };
+            *members > t && backers > 2 * t
+        });
         // Honest members may differ for a while, as when they change their timetable.
         let ((date, nights), _) = camps.pop_first().filter(|_| camps.is_empty())?;
         Some(match &nights[..] {
@@ -179,7 +189,8 @@ mod tests {
     const NOW: Duration = Duration::from_secs(1_000_000);
 
     /// What a filer makes of seven members' words on today's nights. A `-` says nothing, a `0` has no order, a
-    /// `h` has a holiday, a `2` has two nights, and any other letter names that night.
+    /// `h` has a holiday, a `2` has two nights, and any other letter names that night. A capital does
+    /// so for another date.
     fn verdict(words: &str, change: impl Fn(usize, &mut SignedBulletin)) -> Option<String> {
         let members = Identity::for_tests(7, 0);
         let signed =
@@ -190,7 +201,8 @@ mod tests {
                     night => vec![format!("-{night}")],
                 };
                 let (starts_unix_s, ends_unix_s) = (NOW.as_secs(), NOW.as_secs() + 1);
-                let today = SeriesDay { date: "today".into(), starts_unix_s, ends_unix_s, nights };
+                let date = if word.is_uppercase() { "tomorrow" } else { "today" }.into();
+                let today = SeriesDay { date, starts_unix_s, ends_unix_s, nights };
                 let past =
                     SeriesDay { starts_unix_s: 0, ends_unix_s: starts_unix_s, ..today.clone() };
                 let days = vec![SeriesDay { nights: vec!["-past".into()], ..past }, today];
@@ -220,16 +232,29 @@ mod tests {
         for undecided in ["bb-----", "bbaa---", "hh-----", "0000---", "aaabbb-"] {
             assert_eq!(of(undecided), None, "{undecided}");
         }
-        assert!(of("hhhaa--").unwrap().contains("holiday"));
-        assert!(of("222----").unwrap().ends_with("n-early, n-late"));
+        assert!(of("hhhhhaa").unwrap().contains("holiday"));
+        assert!(of("22222--").unwrap().ends_with("n-early, n-late"));
         assert!(of("00000aa").unwrap().contains("no standing order"));
+    }
+
+    #[test]
+    fn liars_gain_nothing_from_honest_members_with_another_timetable() {
+        let of = |words| verdict(words, |_, _| ());
+        // A lying listener shows only the bulletins that suit it.
+        for undecided in ["BBB----", "BBBBaa-", "hhh----", "hhhhaa-"] {
+            assert_eq!(of(undecided), None, "{undecided}");
+        }
+        // Members with a holiday or with no order still help to name the night when t others are down.
+        for decided in ["aaahh--", "aaa00--", "aaaaaBB", "hhhaaaa"] {
+            assert_eq!(of(decided).unwrap(), "n-a", "{decided}");
+        }
     }
 
     #[test]
     fn a_bulletin_that_is_forged_repeated_or_old_has_no_say() {
         let members = Identity::for_tests(7, 0);
         let third_is = |change: &dyn Fn(&mut SignedBulletin)| {
-            verdict("aaa", |at, signed| {
+            verdict("aaaaa", |at, signed| {
                 if at == 2 {
                     change(signed)
                 }
