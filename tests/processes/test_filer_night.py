@@ -148,6 +148,25 @@ def test_a_filers_night_is_one_command_with_no_name_or_address(
     assert holiday.returncode == REFUSED and "no night on 2030-01-03" in holiday.stderr, holiday
 
 
+def test_the_job_ends_at_the_cut_off_of_a_night_that_cannot_open(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    market = Market(consortium, monkeypatch)
+    fund, *_ = market.funds
+    market.publish(1, 1, *market.via)
+    everyone(market.nodes, "schedule", "review", "night", "--revision", 1, "--yes")
+    everyone(market.nodes, "watch", FIRST, "--until", "open")
+    everyone(market.nodes[:2], "cancel", SECOND)
+
+    # Until its cut-off, those banks may yet approve it.
+    market.clock.set(EVENING + 23 * HOUR, market.nodes)
+    early = fund.run(*market.job(fund, "111.00", "--timeout", 10))
+    assert early.returncode == TIMEOUT, early
+    market.clock.set(EVENING + 26 * HOUR, market.nodes)
+    late = fund.run(*market.job(fund, "111.00", "--timeout", 120))
+    assert late.returncode == REFUSED and "cancelled" in late.stderr, late
+
+
 def test_a_night_that_no_order_stands_for_must_be_named(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     (fund,), register, (*_, book, via, url) = consortium.admit_filers(1, alder)

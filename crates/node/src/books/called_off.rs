@@ -3,7 +3,7 @@
 use crate::{
     api::{Code, Problem, Right, cutoff_unix_s},
     authorization,
-    hub::{Hub, unix_ms},
+    hub::{Hub, NodeView, unix_ms},
     service::Service,
 };
 use std::{sync::Arc, time::Duration};
@@ -47,6 +47,23 @@ pub(crate) async fn check_not_called_off(hub: &Arc<Hub>, name: &str) -> Result<(
         cancelled.join(", ")
     );
     Err(Problem::new(Code::Closed, message))
+}
+
+/// The same for a filer. It has sent no book for a night that has not opened, and knows no cut-off but that
+/// of this member's order.
+pub(crate) async fn check_may_still_open(view: &NodeView, name: &str) -> Result<(), Problem> {
+    let service = view.service()?;
+    let night = view.given_orders().values().find_map(|order| order.named(name));
+    let is_due = night.is_some_and(|night| night.cutoff_unix_s <= unix_ms() / 1000);
+    if !is_due || view.engine.carried.contains_key(name) || !service.clock_agrees() {
+        return Ok(());
+    }
+    if cancellers(service, name, None).await?.len() <= service.identity.committee().t() {
+        return Ok(());
+    }
+    let cause =
+        format!("{name} has not opened by its cut-off, as too many banks have cancelled it");
+    Err(Problem::new(Code::Closed, cause))
 }
 
 /// The banks whose last word on a night is `cancel`, but for those that voted so while it was open on this proposal.

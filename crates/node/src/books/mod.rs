@@ -20,7 +20,7 @@ mod record;
 mod verdict;
 
 pub(crate) use self::{
-    called_off::{cancellers, check_not_called_off},
+    called_off::{cancellers, check_may_still_open, check_not_called_off},
     filing::submit,
     layout::{Earlier, choose_layout},
     listing::{OwnBooks, abandoned},

@@ -3,6 +3,7 @@
 use super::{ended::fetching, reception::Guest};
 use crate::{
     api::{Code, Problem},
+    books::check_may_still_open,
     filing::{Offered, Standing, State, Wanted},
     service::Service,
 };
@@ -75,6 +76,10 @@ pub(super) async fn seat(
         _ if !view.engine.active => return Err(Problem::interrupted()),
         Found::Promise => return Err(fetching()),
         Found::Running(proposal) => running(&guest, &service, proposal, about).await?,
+        Found::Otherwise(State::Unopened) => {
+            check_may_still_open(&view, &name).await?;
+            State::Unopened
+        }
         Found::Otherwise(state) => state,
     };
     Ok(Json(Standing { roster: service.identity.roster.id(), state }))
