@@ -60,3 +60,25 @@ The ledger has every bank's vote on the next roster, but only as a fingerprint. 
 
 The ledger has no timetables. Comparing the cut-offs of others' approvals would warn only twelve hours before the night, and adding the timetable to the standing terms would change every order. So nodes tell each other their timetables on the link.
 They compare a year of nights and not the texts, since London and Lisbon agree, while London and UTC differ only from spring. A warning needs more than t members, so liars cannot raise one.
+
+## A trial by the manual
+
+A model that had not written the code took seven banks, a publisher and twenty filers to a first night, replaced a member, and ran three more nights. All 108 jobs exited 0, and each night's net was right.
+The column for 0.5.0 is counted from its manual, and was not run. Both have only a quorum approve the roster and t+1 banks review, and both count a file once for each firm that must receive it.
+
+| Step | Commands in 0.5.0 | Now | Files by hand in 0.5.0 | Now |
+| --- | --- | --- | --- | --- |
+| Set-up | 89 | 89 | 39 | 39 |
+| Each night, with the filers' proofs and reports | 67 | 27 | 0 | 0 |
+| A new member | 13 | 17 | 6 | 2 |
+| All of it, with four nights | 370 | 214 | 45 | 41 |
+
+A filer's night was three commands, each with the night's name and three addresses. It is one, with neither. All twenty filers had been given only the listener of the member that left, and none had to be told.
+The four further commands for a new member are `proposals`. **The set-up has not become shorter.** Its files are six cards, six rosters, seven cards of the publisher and twenty rows of the register.
+
+The trial changed two rules of `filer night`.
+
+| First rule | What was wrong | Rule now |
+| --- | --- | --- |
+| t+1 bulletins name the night | An honest member may have another time zone or its own holiday. With it, t liars could name tomorrow's night, or a holiday | Also, 2t+1 must not dispute the date, and a holiday needs 2t+1. Asking 2t+1 to name the very night would stall filers when t are down and one more has a holiday |
+| Wait for a night that has not opened | If t+1 banks had cancelled it, a bank's job ended at the cut-off, and a filer's never did | A listener refuses such a night after its cut-off |
