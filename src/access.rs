@@ -94,7 +94,11 @@ impl MakeToken {
     fn run(self, context: &Context) -> Result<()> {
         let Self { name, allow, person, expires, subject, digest, out, numbered } = self;
         let grant = Grant { name, rights: allow.into_iter().collect() };
-        let (Grant { name, rights }, token) = (grant.clone(), digest.is_none().then(new_token));
+        let aside = out.as_ref().map(|path| aside(path, &grant.name, &numbered));
+        let earlier =
+            out.as_ref().zip(aside).and_then(|(path, aside)| waiting_secret(context, path, &aside));
+        let token = digest.is_none().then(|| earlier.unwrap_or_else(new_token));
+        let Grant { name, rights } = grant.clone();
         let new =
             TokenRequest { name, rights, token, digest, person, expires_in_s: expires, subject };
         let name = &new.name;
@@ -119,6 +123,27 @@ impl MakeToken {
         };
         context.print(&json!({ "grant": made.grant }), text)
     }
+}
+
+/// Where a token's secret waits for its confirmation, while `path` has the token that it replaces.
+fn aside(path: &Path, name: &str, numbered: &Numbered) -> PathBuf {
+    path.with_added_extension(format!("{name}-{}", numbered.revision))
+}
+
+fn read_secret(path: &Path) -> Option<String> {
+    let text = path.is_file().then(|| fs::read_to_string(path).ok()).flatten()?;
+    Some(text.trim().into())
+}
+
+/// The secret that an earlier run has saved for a second person to confirm. This run is then its repeat.
+fn waiting_secret(context: &Context, path: &Path, aside: &Path) -> Option<String> {
+    read_secret(aside).or_else(|| {
+        // Any other secret in that file may have been revoked, and must not come back.
+        let secret = read_secret(path)?;
+        let (digest, client) = (token_digest(&secret).to_string(), context.client().ok()?);
+        let waiting = client.within(Duration::from_secs(10)).confirmations().ok()?;
+        waiting.iter().any(|change| change.details.contains(&digest)).then_some(secret)
+    })
 }
 
 /// Parses a period such as `30d`, into seconds.
@@ -162,8 +187,8 @@ fn give(
     saved: Option<&Path>,
     on_pending: impl Fn(),
 ) -> Result<NewToken> {
-    let saved = saved.filter(|path| path.is_file()).and_then(|path| fs::read_to_string(path).ok());
-    let saved = saved.map(|text| TokenRequest { token: Some(text.trim().into()), ..new.clone() });
+    let saved = saved.and_then(read_secret);
+    let saved = saved.map(|secret| TokenRequest { token: Some(secret), ..new.clone() });
     numbered.decide(context, |node| match (node.request_token(new), &saved) {
         (Err(taken), Some(saved)) if taken.code() == Some(Code::Taken) => node
             .request_token(saved)
@@ -195,18 +220,30 @@ fn save_new_token(
         .with_context(|| format!("cannot write {}, so no token was changed", path.display()))?;
     let draft = RefCell::new(draft);
     let given = give(context, numbered, new, Some(path), || drop(draft.borrow_mut().commit()));
-    let mut draft = draft.into_inner();
+    let (mut draft, aside) = (draft.into_inner(), aside(path, &new.name, numbered));
     let failure = match given {
         Ok(made) if made.token != secret => return Ok(made),
         Ok(made) => match draft.commit() {
-            Ok(()) => return Ok(made),
+            Ok(()) => {
+                // Only a token that has waited for a second person has that copy.
+                drop(fs::remove_file(&aside));
+                return Ok(made);
+            }
             Err(cause) => {
                 anyhow::Error::from(cause).context(format!("cannot write {}", path.display()))
             }
         },
         // The token in that file works until the new one is confirmed.
         Err(cause) if Kind::of(&cause) == Kind::Unconfirmed => {
-            let kept = if path.exists() || draft.commit().is_err() { draft.keep() } else { None };
+            if read_secret(path).is_some_and(|old| old != secret) {
+                write_file(&aside, format!("{secret}\n").as_bytes(), Readers::Owner)?;
+                return Err(cause.context(format!(
+                    "the new secret is in {}, and this command moves it to {} if it is run again after the confirmation",
+                    aside.display(),
+                    path.display()
+                )));
+            }
+            let kept = if draft.commit().is_err() { draft.keep() } else { None };
             let place = kept.as_deref().unwrap_or(path).display();
             return Err(cause.context(format!("the new secret is in {place}")));
         }

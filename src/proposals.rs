@@ -6,9 +6,11 @@ use crate::{
     terms::list_differences,
 };
 use anyhow::Result;
-use tidewater_node::api::{Awaiting, ProposedRoster, ProposedTerms, ProposedUpgrade};
+use tidewater_node::api::{
+    Awaiting, ProposedOrder, ProposedRoster, ProposedTerms, ProposedUpgrade, UnreviewedPublication,
+};
 
-/// Lists the terms, rosters and upgrades that others have approved and this bank has not.
+/// Lists the terms, orders, publications, rosters and upgrades that others have approved and this bank has not.
 pub fn list(context: &Context) -> Result<()> {
     let all = context.ask(|node| node.proposals())?;
     let votes = |banks: &[String]| {
@@ -24,6 +26,11 @@ pub fn list(context: &Context) -> Result<()> {
     parts.extend(all.upgrades.iter().map(|upgrade| {
         block(name_upgrade(upgrade), [vec![votes(&upgrade.approved_by)], steps(upgrade)].concat())
     }));
+    parts.extend(all.orders.iter().map(|order| {
+        let title = format!("Standing terms of {}", order.prefix);
+        block(title, vec![votes(&order.approved_by), order_advice(order)])
+    }));
+    parts.extend(all.publications.iter().map(unreviewed));
     parts.extend(all.terms.iter().map(|terms| {
         let cutoff = terms.cutoff_unix_s.map_or("manual".into(), utc);
         let by =
@@ -44,6 +51,30 @@ pub fn list(context: &Context) -> Result<()> {
 
 fn block(title: String, lines: Vec<String>) -> String {
     lines.iter().fold(title, |text, line| format!("{text}\n  {line}"))
+}
+
+fn order_advice(ProposedOrder { prefix, in_force, has_own, .. }: &ProposedOrder) -> String {
+    match (in_force, has_own) {
+        (true, false) => format!(
+            "They are in force. To read and approve them: tidewater schedule set {prefix} --cutoff TIME --layout FILE"
+        ),
+        (true, true) => "They are in force, and this bank's order names others. Ask those banks for their options.".into(),
+        (false, _) => "They are not in force. To approve them, ask those banks for their options.".into(),
+    }
+}
+
+fn unreviewed(publication: &UnreviewedPublication) -> String {
+    let UnreviewedPublication { prefix, revision, reviewed_by, needed, objection } = publication;
+    let lines = vec![
+        format!(
+            "Reviewed by {} of the {needed} needed: {}",
+            reviewed_by.len(),
+            listed(reviewed_by)
+        ),
+        format!("It is not in force: {objection}"),
+        format!("To read and review it: tidewater schedule review {prefix} --revision {revision}"),
+    ];
+    block(format!("Revision {revision} of {prefix}"), lines)
 }
 
 fn name_roster(roster: &ProposedRoster) -> String {

@@ -14,7 +14,7 @@ use std::{
     io::{self, IsTerminal},
     path::{Path, PathBuf},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tidewater_base::{Card, Digest, Roster};
 use tidewater_commands::fingerprint;
@@ -74,7 +74,11 @@ pub enum RosterCommand {
     /// Wait until the node serves a roster
     Wait {
         /// The roster's file
-        roster: PathBuf,
+        #[arg(required_unless_present = "fingerprint")]
+        roster: Option<PathBuf>,
+        /// In place of the file, the fingerprint of a roster that some member approves or that is in service
+        #[arg(long, conflicts_with = "roster")]
+        fingerprint: Option<String>,
         #[command(flatten)]
         patience: Patience,
     },
@@ -145,8 +149,13 @@ impl RosterCommand {
                 approve(context, &roster, at_unix_s, force, forget_kept, &numbered)
             }
             Self::Withdraw(withdrawal) => withdraw(context, &withdrawal),
-            Self::Wait { roster, patience } => {
-                wait(context, &read_roster(&roster)?, read_time(&roster)?, &patience)
+            Self::Wait { roster: path, fingerprint, patience } => {
+                let start = Instant::now();
+                let (roster, at_unix_s) = match &path {
+                    Some(path) => (read_roster(path)?, read_time(path)?),
+                    None => fetch_proposed(context, &fingerprint.unwrap_or_default(), &patience)?,
+                };
+                wait(context, &roster, at_unix_s, &patience.since(start))
             }
             Self::History { out } => {
                 let epochs = context.ask(|node| node.rosters())?;

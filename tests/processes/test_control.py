@@ -115,8 +115,22 @@ def test_two_persons_are_needed_across_a_restart_and_a_restore(consortium: Conso
     renew = ["token", "new", "anna", "--person", "anna", "--revision", 2, "--out", anna[1]]
     digest = ask(alder, *renew)
     alder.ok(*anna, "status")
+    assert ask(alder, *renew) == digest
     alder.ok(*ben, "confirm", digest, "--yes")
     assert alder.run(*anna, "status").returncode == REFUSED
+    alder.ok(*renew)
+    alder.ok(*anna, "status")
+    assert not list(consortium.root.glob("*.anna-2"))
+
+    # A repeat asks for no second token, and a later revision revives no old secret.
+    job = ["token", "new", "job", "--out", path := consortium.root / "job.token"]
+    digest = ask(alder, *job)
+    assert ask(alder, *job) == digest
+    alder.ok(*ben, "confirm", digest, "--yes")
+    alder.ok(*job)
+    alder.ok("--token-file", path, "status")
+    alder.ok(*ben, "confirm", ask(alder, *job, "--revision", 2), "--yes")
+    assert alder.run("--token-file", path, "status").returncode == REFUSED
 
 
 def test_no_clock_or_backup_revives_what_has_expired(
@@ -184,8 +198,26 @@ def test_a_bank_approves_a_roster_with_no_file(consortium: Consortium) -> None:
     birch.ok("roster", "approve", *named, "--yes")
     dogwood.ok("roster", "approve", *named, "--yes")
     client = tidewater.Client.from_folder(cedar.folder)
-    each(lambda node: node.ok("roster", "wait", path), nodes)
+    each(lambda node: node.ok("roster", "wait", *named), nodes)
     assert client.approve_roster(str(named[1]))["successor"] == named[1]
+
+
+def test_proposals_has_standing_terms_and_publications(consortium: Consortium) -> None:
+    alder, birch, cedar, dogwood = consortium.found()
+    when = order("night", time.time() + 7200)
+    for node in (alder, birch, cedar):
+        node.ok(*when, "--publisher", "alder", *consortium.currency)
+    assert soon(lambda: "They are in force" in dogwood.ok("proposals"), PATIENCE)
+    (terms,) = dogwood.json("proposals")["orders"]
+    assert (terms["prefix"], terms["approved_by"]) == ("night", ["alder", "birch", "cedar"])
+    dogwood.ok(*when)
+    assert soon(lambda: not dogwood.json("proposals")["orders"], PATIENCE)
+
+    alder.answer("publish", "night", "--revision", 7, "--catalogue", consortium.catalogue)
+    review = ["schedule", "review", "night", "--revision", "7"]
+    assert soon(lambda: " ".join(review) in dogwood.ok("proposals"), PATIENCE)
+    each(lambda node: node.ok(*review, "--yes"), [birch, cedar])
+    assert soon(lambda: "Nothing awaits" in dogwood.ok("proposals"), PATIENCE)
 
 
 def test_python_asks_and_confirms(consortium: Consortium) -> None:

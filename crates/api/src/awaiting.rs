@@ -12,6 +12,10 @@ pub struct Proposals {
     pub quorum: usize,
     /// The sessions' terms: first those that are open, and then by their votes.
     pub terms: Vec<ProposedTerms>,
+    /// The standing terms that others' orders name, and this bank's does not.
+    pub orders: Vec<ProposedOrder>,
+    /// The publications that wait for reviews, and lack this bank's.
+    pub publications: Vec<UnreviewedPublication>,
     /// The rosters, by their votes.
     pub rosters: Vec<ProposedRoster>,
     /// The upgrades, likewise.
@@ -63,6 +67,34 @@ pub struct ProposedTerms {
     pub forbidden: Option<String>,
     /// Why they have not been read, if so. The five fields before this one then say nothing.
     pub note: Option<String>,
+}
+
+/// A series' standing terms that others' orders name.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ProposedOrder {
+    /// The series' prefix.
+    pub prefix: String,
+    /// Whose orders name them.
+    pub approved_by: Vec<String>,
+    /// Whether they are the last that had a quorum.
+    pub in_force: bool,
+    /// Whether this bank has an order for that prefix, which then names other terms.
+    pub has_own: bool,
+}
+
+/// A series' newest publication, which cannot come into force without reviews.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct UnreviewedPublication {
+    /// The series' prefix.
+    pub prefix: String,
+    /// The publisher's number.
+    pub revision: u64,
+    /// The banks that have reviewed it.
+    pub reviewed_by: Vec<String>,
+    /// How many reviews it needs.
+    pub needed: usize,
+    /// Why it is not in force without them.
+    pub objection: String,
 }
 
 /// A roster that others have approved.

@@ -48,6 +48,14 @@ const terms = (quorum) => ({ name, proposal, approved_by: banks }) => card(`Term
   comparison(details.terms?.find((read) => read.proposal === proposal)),
   command(`approve ${name} --proposal ${proposal}`));
 
+const order = (quorum) => ({ prefix, approved_by: banks, in_force: isInForce }) => card(`Standing terms of ${prefix}`,
+  make("p", votes(banks, quorum)),
+  make("p", `They are ${isInForce ? "" : "not "}in force, and no order of this bank names them.`));
+
+const publication = ({ prefix, revision, reviewed_by: banks, needed, objection }) => card(`Revision ${revision} of ${prefix}`,
+  make("p", `It has ${banks.length} of the ${needed} reviews that it needs, and is not in force: ${objection}`),
+  command(`schedule review ${prefix} --revision ${revision}`));
+
 const confirmation = ({ summary, person, asked_by: token, digest }) => card("Waiting for a second person",
   make("p", `${person ?? token} asks to ${summary}.`), command(`confirm ${digest}`));
 
@@ -78,6 +86,8 @@ export function showProposals(status) {
       ...rosters.map(roster(status.quorum)),
       ...upgrades.map(upgrade(status.quorum)),
       ...unapproved.filter(isListed).map(terms(status.quorum)),
+      ...(details.orders ?? []).map(order(status.quorum)),
+      ...(details.publications ?? []).map(publication),
       ...(details.confirmations ?? []).map(confirmation),
     ];
     byId("awaiting").hidden = parts.length === 0;

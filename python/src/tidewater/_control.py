@@ -22,7 +22,8 @@ class Control:
     def proposals(self) -> Json:
         """The `terms`, `rosters` and `upgrades` that others have approved and this bank has not.
 
-        Each says what it changes, and who has voted. `warnings` must be looked into.
+        Each says what it changes, and who has voted. `orders` has others' standing terms, and
+        `publications` those that await this bank's review. `warnings` must be looked into.
         """
         return dict(self._line.ask("GET", "/v1/proposals"))
 

@@ -1,6 +1,6 @@
 //! What other members have approved and this bank has not, and what it must be warned of.
 
-use super::persons;
+use super::{persons, series};
 use crate::{
     api::{
         Awaiting, Code, Problem, Proposals, Proposed, ProposedRoster, ProposedTerms,
@@ -145,7 +145,19 @@ pub(crate) async fn proposals(hub: &Arc<Hub>) -> Result<Proposals, Problem> {
     }
     let (quorum, confirmations) =
         (service.identity.committee().quorum(), persons::list(hub).await?);
-    Ok(Proposals { quorum, terms, rosters, upgrades, timetables, warnings, confirmations })
+    let (orders, publications) =
+        (series::orders(&view, service), series::publications(&view, service));
+    Ok(Proposals {
+        quorum,
+        terms,
+        orders,
+        publications,
+        rosters,
+        upgrades,
+        timetables,
+        warnings,
+        confirmations,
+    })
 }
 
 /// The file of a roster that some member approves or that is in service, with the time that most approvals name.

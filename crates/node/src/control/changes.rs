@@ -18,7 +18,7 @@ use crate::{
     tokens,
 };
 use serde::Serialize;
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 use tidewater_base::{Digest, Revision};
 use tidewater_program::Job;
 use tidewater_protocol::series::{Document, Publication};
@@ -99,7 +99,11 @@ pub(crate) async fn order(
         let (view, prefix) = (own.view(), &order.timetable.prefix);
         if let Some(before) = holidays_before {
             let after = &order.timetable.holidays;
-            let details = format!("Before  {}\nAfter   {}\n", before.join(", "), after.join(", "));
+            // A request names a day twice if it removes one that the order has.
+            let days = |days: &[String]| {
+                Vec::from_iter(BTreeSet::from_iter(days.iter().map(String::as_str))).join(", ")
+            };
+            let details = format!("Before  {}\nAfter   {}\n", days(&before), days(after));
             let summary = format!("change the holidays of the order {prefix}");
             let change = Change::new(summary, details, &(before, after));
             return Ok(Change { is_repeatable: false, ..change });

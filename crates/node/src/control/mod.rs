@@ -16,6 +16,7 @@ pub(crate) mod gate;
 pub(crate) mod heard;
 pub(crate) mod persons;
 pub(crate) mod policy;
+mod series;
 pub(crate) mod timetables;
 mod waiting;
 

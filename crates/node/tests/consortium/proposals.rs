@@ -82,6 +82,7 @@ fn the_page_shows_what_awaits_the_bank() {
     let markup = "<img src=x>";
     let other = clearing("night-2", &format!("{CATALOGUE}{markup},bolt,1\n"));
     consortium.banks[1].client().approve(&other).unwrap();
+    set(&consortium.banks[0], far(), CATALOGUE, None);
     let roster = swap_last_key(&consortium);
     for text in [
         "This bank's key would go",
@@ -89,6 +90,7 @@ fn the_page_shows_what_awaits_the_bank() {
         "Approved by 2 of the 3 needed: bank-000, bank-001",
         &format!("roster approve --fingerprint {}", roster.id()),
         "Against night-1:",
+        "Standing terms of",
         markup,
         "This bank's policy forbids them",
         "anna asks to approve the session own",
