@@ -14,7 +14,7 @@ use crate::{
 pub const NO_CURRENCY: &str = "XXX";
 
 /// Signs, and the currencies that each may stand for.
-const SIGNS: [(&str, &str); 34] = [
+const SIGNS: [(&str, &str); 35] = [
     (
         "$",
         "USD ARS AUD BBD BMD BND BRL BSD BZD CAD CLP COP CUP CVE DOP FJD GYD HKD JMD KYD LRD MOP \
@@ -41,6 +41,7 @@ const SIGNS: [(&str, &str); 34] = [
     ("C$", "CAD NIO"),
     ("CA$", "CAD"),
     ("CDN$", "CAD"),
+    ("CDN", "CAD"),
     ("HK$", "HKD"),
     ("MX$", "MXN"),
     ("NT$", "TWD"),

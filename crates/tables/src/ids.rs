@@ -28,6 +28,8 @@ pub(crate) enum Id {
     Blank,
     /// It has a word, such as `Result`, where other rows have ids.
     Word,
+    /// It has one of some rising numbers, which may be those of trades or of a report's lines.
+    Rising,
     Own,
 }
 
@@ -36,6 +38,8 @@ pub(crate) struct Block {
     /// Each column's place, and its field in each row.
     pub columns: Vec<(usize, Vec<String>)>,
     pub ids: Vec<Id>,
+    /// Whether each row has a blank or a word in some column of ids.
+    pub lacks_id: Vec<bool>,
 }
 
 impl Block {
@@ -50,15 +54,17 @@ impl Block {
             columns.iter_mut().for_each(|(place, fields)| fields.push(rows.at(*place).into()));
         }
         let mut ids = vec![Id::Unknown; offsets.len()];
+        let mut lacks_id = vec![false; offsets.len()];
         for (place, fields) in &columns {
             // A data frame's index has no name, or one like `__index_level_0__`.
             let name = &sheet.fields[*place];
             let is_index = name.is_empty() || name.starts_with("__") || name == "Unnamed: 0";
-            for (id, own) in ids.iter_mut().zip(ids_in(fields, is_index)) {
-                *id = own.max(*id);
+            for (at, own) in ids_in(fields, is_index).into_iter().enumerate() {
+                ids[at] = own.max(ids[at]);
+                lacks_id[at] |= matches!(own, Id::Blank | Id::Word);
             }
         }
-        Self { columns, ids }
+        Self { columns, ids, lacks_id }
     }
 }
 
@@ -87,6 +93,9 @@ fn ids_in(fields: &[String], is_index: bool) -> Vec<Id> {
         is_counter = numbers.windows(2).all(|pair| pair[1].checked_sub(pair[0]) == Some(1))
             && (numbers[0] <= 2 || (fields.len() == BLOCK_ROWS && lengths.len() > 1));
     }
+    // A number that every row has may be its line's. One that some rows lack is a trade's.
+    let is_rising = count == fields.len() && numbers.as_ref().is_some_and(|all| all.is_sorted());
+    let own = if is_rising { Id::Rising } else { Id::Own };
     let mut seen = 0;
     let id = |(code, field): (&Option<&str>, &String)| {
         let Some(code) = *code else {
@@ -102,7 +111,7 @@ fn ids_in(fields: &[String], is_index: bool) -> Vec<Id> {
         match &numbers {
             _ if is_counter => Id::Numbered,
             Some(numbers) if sums_its_neighbours(numbers, seen - 1) => Id::Unknown,
-            _ if is_alike && repeats[code] == 1 => Id::Own,
+            _ if is_alike && repeats[code] == 1 => own,
             _ => Id::Unknown,
         }
     };

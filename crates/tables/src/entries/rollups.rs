@@ -172,7 +172,12 @@ impl<'a> Rollups<'a> {
                 marks.marked.retain_mut(|own| {
                     let id = ids.of(own.row.offset);
                     own.must_cover = is_bare && id == Id::Unknown;
-                    id != Id::Own && !(is_bare && id == Id::Numbered)
+                    match id {
+                        Id::Own => false,
+                        Id::Rising => !is_bare && own.is_telling,
+                        Id::Numbered => !is_bare,
+                        _ => true,
+                    }
                 });
                 marks.first_sum(whole, column.is_remark)
             };

@@ -3,6 +3,7 @@
 
 use super::subtotals::Sum;
 use crate::rounding::FINE;
+use foldhash::HashMap;
 
 /// Runs of up to this many rows are found even if their sum was rounded by itself.
 const SHORT_RUN: usize = 6;
@@ -101,6 +102,39 @@ pub(super) fn total_of_all(amounts: &[i128]) -> Option<Found> {
         bits: rarity(amounts[at], &amounts[run.clone()], off) - tries.log2(),
     });
     found.max_by(|one, other| one.bits.total_cmp(&other.bits)).filter(|own| own.bits > 0.0)
+}
+
+/// One of a cell's subtotals, if its amounts are nothing but runs that each have their sum, and
+/// perhaps a total. Its bits are those of all the sums, so that many round ones count too.
+pub(super) fn subtotals_throughout(amounts: &[i128]) -> Option<Found> {
+    let reversed: Vec<_> = amounts.iter().rev().copied().collect();
+    let above =
+        || runs_with_sums(&reversed).map(|own| Found { at: amounts.len() - 1 - own.at, ..own });
+    runs_with_sums(amounts).or_else(above)
+}
+
+/// The same for sums that stand below their rows.
+fn runs_with_sums(amounts: &[i128]) -> Option<Found> {
+    // By the running sum, each place above which all rows are such runs, with the running gross and
+    // the bits of those runs.
+    let mut starts = HashMap::from_iter([(0i128, (0, 0u128, 0f32))]);
+    let (mut sum, mut gross, mut found) = (0i128, 0u128, None);
+    for (at, &amount) in amounts.iter().enumerate() {
+        let start = starts.get(&sum.wrapping_sub(amount)).filter(|(start, ..)| *start < at);
+        let of_run = start.map(|&(start, gross_above, bits)| {
+            // Rows that offset each other come near any amount again and again.
+            let tries = gross.wrapping_sub(gross_above) as f32 / amount.unsigned_abs() as f32;
+            bits + rarity(amount, &amounts[start..at], 0) - tries.log2()
+        });
+        let is_total = at + 1 == amounts.len() && sum == amount.wrapping_mul(2);
+        let of_all = found.filter(|_| is_total);
+        found = of_run.map(|bits| Found { at, bits }).or(of_all);
+        (sum, gross) = (sum.wrapping_add(amount), gross.wrapping_add(amount.unsigned_abs()));
+        if let Some(bits) = of_run {
+            starts.insert(sum, (at + 1, gross, bits));
+        }
+    }
+    found.filter(|own| own.bits > 0.0)
 }
 
 /// The bits of a sum that chance would have to get right. `off` is by how much it misses its rows.

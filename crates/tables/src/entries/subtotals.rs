@@ -104,18 +104,22 @@ impl<'a> Marks<'a> {
             marks[place] * 2 <= cells
                 && self.places.binary_search(place).is_ok_and(|at| self.has_tickers[at])
         };
-        let totals =
-            self.marked.iter().filter(|((position, place), Marked { is_bare, sum, .. })| {
-                let all = self.entries[*position];
-                let is_sum =
-                    all.amount.abs_diff(sum.amount.wrapping_mul(2)) <= u128::from(all.rows);
-                all.rows > sum.rows && (is_sum || (*is_bare && !is_ticker(place)))
-            });
-        let mut totals: Vec<_> =
-            totals.map(|((_, place), marked)| (marked.offset, *place)).collect();
+        let totals = self.marked.iter().filter_map(|((position, place), marked)| {
+            let (all, sum) = (self.entries[*position], marked.sum);
+            let is_sum = all.amount.abs_diff(sum.amount.wrapping_mul(2)) <= u128::from(all.rows);
+            let is_total = is_sum || (marked.is_bare && !is_ticker(place));
+            // Among rising numbers, which may be ids, the word alone may be a firm's name.
+            let is_sure = (is_sum && !is_ticker(place)) || marks[place] * 2 > cells.max(2);
+            (all.rows > sum.rows && is_total).then_some((marked.offset, *place, is_sure))
+        });
+        let mut totals: Vec<_> = totals.collect();
         totals.sort_unstable();
-        let first = totals.into_iter().find(|(offset, _)| ids.of(*offset) != Id::Own);
-        first.map_or(Ok(()), |(offset, place)| Err(refusal(self.sheet, place, offset)))
+        let first = totals.into_iter().find(|(offset, _, is_sure)| match ids.of(*offset) {
+            Id::Own => false,
+            Id::Rising => *is_sure,
+            _ => true,
+        });
+        first.map_or(Ok(()), |(offset, place, _)| Err(refusal(self.sheet, place, offset)))
     }
 }
 

@@ -7,13 +7,15 @@
 
 use super::{
     Origin,
-    runs::{Found, significant_bits, sums_of_runs, total_of_all},
+    runs::{Found, significant_bits, subtotals_throughout, sums_of_runs, total_of_all},
 };
 use crate::{
     ids::{BLOCK_ROWS, Block, Id, tally},
     sheet::Sheet,
+    words::is_missing,
 };
 use foldhash::HashMap;
+use std::ops::Range;
 
 /// How many rows are kept, and judged together.
 const MAX_ROWS: usize = 1 << 20;
@@ -28,13 +30,15 @@ const RISE: f32 = 0.2;
 const WAYS_BITS: f32 = 2.0;
 /// What it counts for that rows have a word where the others have ids.
 const WORD_BITS: f32 = 8.0;
+/// By how much the bar rises for rows that seem to have ids.
+const ID_BITS: f32 = 4.0;
 
 /// What the amounts say of one row. Each is zero, or the bits of a [`Found`].
 #[derive(Clone, Copy, Default)]
 struct Signs {
     /// It sums a run of rows.
     run: f32,
-    /// It sums all other rows of its cell.
+    /// It sums all other rows of its cell, or the last of runs that each have their sum.
     cell: f32,
     /// It equals the row before or after it in its cell.
     repeat: f32,
@@ -96,13 +100,33 @@ impl Unmarked {
             let offsets: Vec<_> = origins.iter().map(|origin| origin.offset as usize).collect();
             let block = Block::read(&sheets[origins[0].part as usize], &offsets);
             let signs = &signs[rows.clone()];
-            if let Some(at) = subtotal_in(&block, signs, others) {
+            let of_group = || self.total_of_group(&block, rows.clone(), others);
+            if let Some(at) = subtotal_in(&block, signs, others).or_else(of_group) {
                 return Some(origins[at]);
             }
             let open = (0..signs.len()).filter(|at| may_be_total(block.ids[*at]));
             totals.extend(open.map(|at| Found { at: rows.start + at, bits: signs[at].cell }));
         }
         beyond_chance(totals, cells, 0.0).map(|at| self.origins[at])
+    }
+
+    /// The first of a block's rows that total a group: the rows of a cell that stand together and
+    /// share a value, such as their desk. There are far fewer groups than rows, so chance gives fewer.
+    fn total_of_group(&self, block: &Block, rows: Range<usize>, others: f32) -> Option<usize> {
+        let (amounts, positions) = (&self.amounts[rows.clone()], &self.positions[rows]);
+        let places = Vec::from_iter(0..amounts.len());
+        let choices = others + 1.0 + (block.columns.len() as f32).log2();
+        block.columns.iter().find_map(|(_, fields)| {
+            let key = |at: &usize| (positions[*at], &fields[*at]);
+            let groups = places.chunk_by(|one, other| key(one) == key(other));
+            let groups: Vec<_> = groups.filter(|group| group.len() > 2).collect();
+            let totals = groups.iter().filter_map(|group| {
+                let own = total_of_all(&amounts[group[0]..][..group.len()])?;
+                Some(Found { at: group[own.at], ..own })
+            });
+            let open = totals.filter(|own| may_be_total(block.ids[own.at]));
+            beyond_chance(open.collect(), groups.len(), choices)
+        })
     }
 
     /// Each row's signs, and how many cells have enough rows for a total.
@@ -125,7 +149,10 @@ impl Unmarked {
                 continue;
             }
             cells += 1;
-            if let Some(Found { at, bits }) = total_of_all(&amounts) {
+            let totals = [total_of_all(&amounts), subtotals_throughout(&amounts)];
+            let rarest =
+                totals.into_iter().flatten().max_by(|one, other| one.bits.total_cmp(&other.bits));
+            if let Some(Found { at, bits }) = rarest {
                 signs[row(at)].cell = bits;
             }
             // Rows that stand together are covered by the file's order.
@@ -145,7 +172,7 @@ impl Unmarked {
 }
 
 fn may_be_total(id: Id) -> bool {
-    !matches!(id, Id::Own | Id::Numbered)
+    !matches!(id, Id::Own | Id::Rising | Id::Numbered)
 }
 
 /// The first of a block's rows that are subtotals. `others` is the bits for how many blocks there are.
@@ -189,15 +216,52 @@ fn subtotal_in(block: &Block, signs: &[Signs], others: f32) -> Option<usize> {
                 let judge = |(label, found): (&str, Vec<Found>)| {
                     // Rows that an export has numbered are totals only as a whole kind.
                     let is_kind = found.len() > 1 && found.len() * 2 > counts[label];
-                    let is_open =
-                        is_kind || found.iter().all(|own| may_be_total(block.ids[own.at]));
-                    beyond_chance(found, counts[label], others + choices).filter(|_| is_open)
+                    // One such row is a kind if the column's other labels are shared by several.
+                    let stands_out = counts[label] == 1
+                        && counts.len() * 2 <= signs.len() + 1
+                        && !is_missing(label)
+                        && block.ids[found[0].at] == Id::Numbered;
+                    let is_open = is_kind
+                        || stands_out
+                        || found.iter().all(|own| may_be_total(block.ids[own.at]));
+                    let has_ids =
+                        stands_out || found.iter().any(|own| block.ids[own.at] == Id::Rising);
+                    let choices = others + choices + if has_ids { ID_BITS } else { 0.0 };
+                    beyond_chance(found, counts[label], choices).filter(|_| is_open)
                 };
                 sums.into_iter().filter_map(judge).min()
             },
         )
     };
-    among_all().or_else(among_words).or_else(|| block.columns.iter().find_map(among_labels))
+    // A rising number is a line's if its row lacks the id that the others have too.
+    let among_lines = || {
+        let lines = rows().filter(|at| block.ids[*at] == Id::Rising && block.lacks_id[*at]);
+        let found: Vec<_> = lines.map(sum_at).collect();
+        let tries = found.len();
+        beyond_chance(found, tries, others + ID_BITS)
+    };
+    // `SUB-1` and `SUB-2` are labels, if only they are sums among codes such as `TRD-1`.
+    let among_series = |(_, fields): &(usize, Vec<String>)| {
+        let (mut series, counts) = (HashMap::<_, Vec<_>>::default(), tally(fields.iter()));
+        for at in rows().filter(|at| block.ids[*at] == Id::Own && counts[&fields[*at]] == 1) {
+            if let Some((letters, _)) = fields[at].split_once(char::is_numeric) {
+                series.entry(letters).or_default().push(sum_at(at));
+            }
+        }
+        let choices = others + ID_BITS + ((series.len() * block.columns.len()) as f32).log2();
+        let has_others = series.len() > 1;
+        let judge = |found: Vec<Found>| {
+            let (sums, tries) = (found.iter().filter(|own| own.bits > 0.0).count(), found.len());
+            let is_kind = has_others && sums > 1 && sums * 2 > tries;
+            beyond_chance(found, tries, choices).filter(|_| is_kind)
+        };
+        series.into_values().filter_map(judge).min()
+    };
+    let by_column = |column| among_labels(column).or_else(|| among_series(column));
+    among_all()
+        .or_else(among_words)
+        .or_else(among_lines)
+        .or_else(|| block.columns.iter().find_map(by_column))
 }
 
 /// The first of some sums, if so many of such rarity are too unlikely in this many tries. `choices` is

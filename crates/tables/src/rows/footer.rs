@@ -76,7 +76,7 @@ impl Rows<'_> {
     fn is_like(&self, (offsets, amounts): &(Vec<usize>, Vec<i128>), numbers: &Numbers) -> bool {
         let block = Block::read(self.sheet, &[&offsets[..], &[self.offset]].concat());
         match block.ids[offsets.len()] {
-            Id::Own | Id::Numbered => return true,
+            Id::Own | Id::Rising | Id::Numbered => return true,
             Id::Blank | Id::Word => return false,
             Id::Unknown => {}
         }

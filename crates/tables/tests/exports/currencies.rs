@@ -200,6 +200,7 @@ fn a_currency_is_known_by_its_name_and_number() {
         ("dollars canadiens", "CAD"),
         ("Can$", "CAD"),
         ("CDN$", "CAD"),
+        ("CDN", "CAD"),
         ("NZ dollars", "NZD"),
         ("Hong Kong Dollar", "HKD"),
         ("Indian Rupee", "INR"),

@@ -94,6 +94,69 @@ fn a_row_with_an_id_of_its_own_is_no_subtotal() {
     reads("amount", "100.25|z:200.50", "300.75");
 }
 
+/// Two desks with their subtotals, after these fields of each row.
+fn two_desks(fields: [impl std::fmt::Display; 6]) -> String {
+    let amounts = ["1234.56", "789.01", "2023.57", "4410.17", "333.31", "4743.48"];
+    let rows = fields.iter().zip(amounts).map(|(fields, amount)| format!("{fields},{amount}"));
+    Vec::from_iter(rows).join("|")
+}
+
+#[test]
+fn a_rising_number_does_not_excuse_rows_that_are_marked_as_sums() {
+    for (first, word) in [(5, "Result"), (5, "Subtotal"), (1001, "Total"), (1001, "")] {
+        let labels = ["FX", "FX", word, "IR", "IR", word];
+        let fields = std::array::from_fn(|row| format!("{},{}", first + row, labels[row]));
+        has_totals("line,desk,amount", &two_desks(fields));
+    }
+    has_totals("line,desk,amount", "7,FX,100|8,IR,200|9,Total,300");
+    has_totals("line,desk,amount", "7,FX,100|8,FX,200|9,FX total,300|11,IR,50");
+    has_totals("line,trade,amount", "7,T1,1234.56|8,T2,789.01|9,Result,2023.57");
+    has_totals("line,kind,amount", "1,Deal,1234.56|2,Deal,789.01|3,Result,2023.57|4,Deal,17.10");
+    reads("id,amount", &two_desks([1001, 1002, 1003, 1004, 1005, 1006]), "13534.10");
+    reads("id,firm,amount", "1001,Shell,100|1002,BP,200|1003,Total,250", "550.00");
+    reads("id,desk,amount", "1001,FX,1234.56|1002,FX,789.01|1003,IR,2023.57", "4047.14");
+    reads("id,ref,amount", "1001,T1,100|1002,T2,200|1003,,300", "600.00");
+    reads("id,end,amount", "1,May,1234.56|2,May,789.01|3,NULL,2023.57", "4047.14");
+}
+
+#[test]
+fn labels_that_look_like_ids_are_known_by_their_sums() {
+    for ids in [
+        ["T1", "T2", "S1", "T3", "T4", "S2"],
+        ["TRD-1001", "TRD-1002", "SUB-01", "TRD-1003", "TRD-1004", "SUB-02"],
+        ["TR000001", "TR000002", "ZWSUM001", "TR000003", "TR000004", "ZWSUM002"],
+    ] {
+        has_totals("trade,amount", &two_desks(ids));
+    }
+    reads("trade,amount", &two_desks(["T1", "T2", "T3", "T4", "T5", "T6"]), "13534.10");
+    reads("trade,amount", "T1,100|T2,200|S1,300|T3,50|T4,70|S2,120", "840.00");
+}
+
+#[test]
+fn round_subtotals_are_refused_if_every_run_has_one() {
+    let desks: [&[u32]; 7] =
+        [&[5, 10, 2], &[20, 3], &[1, 25, 50], &[5, 5, 10, 3], &[7], &[3, 5], &[50, 20, 1]];
+    let with_sum = |desk: &&[u32]| [desk, &[desk.iter().sum()][..]].concat();
+    let mut rows: Vec<u32> = desks.iter().flat_map(with_sum).collect();
+    let text = |rows: &[u32]| Vec::from_iter(rows.iter().map(|row| format!("{row}000"))).join("|");
+    has_totals("amount", &text(&rows));
+    has_totals("amount", &text(&[&rows[..], &[225]].concat()));
+    rows.reverse();
+    has_totals("amount", &text(&rows));
+    reads("amount", "5000|5000|10000|2000|3000|5000", "30000.00");
+}
+
+#[test]
+fn one_subtotal_among_many_rows_is_refused_if_it_sums_its_desk() {
+    let mut below = numbers(3);
+    let cents = Vec::from_iter((0..100).map(|_| i128::from(below(9000))));
+    let row = |at: usize, cents: i128| format!("d{},{}", at / 25, format_decimal(cents, 2));
+    let mut rows = Vec::from_iter(cents.iter().enumerate().map(|(at, cents)| row(at, *cents)));
+    reads("desk,amount", &rows.join("|"), &format_decimal(cents.iter().sum(), 2));
+    rows.insert(50, row(25, cents[25..50].iter().sum()));
+    has_totals("desk,amount", &rows.join("|"));
+}
+
 #[test]
 fn a_ticker_is_no_total() {
     for ticker in ["ALL", "SUM"] {
