@@ -76,7 +76,7 @@ The column for 0.5.0 is counted from its manual, and was not run. Both have only
 A filer's night was three commands, each with the night's name and three addresses. It is one, with neither. All twenty filers had been given only the listener of the member that left, and none had to be told.
 The four further commands for a new member are `proposals`. **The set-up has not become shorter.** Its files are six cards, six rosters, seven cards of the publisher and twenty rows of the register.
 
-The trial changed two rules of `filer night`.
+The trial changed two rules of `filer night`. Another model read the first, and found the two tests whose inputs it changed stricter than before.
 
 | First rule | What was wrong | Rule now |
 | --- | --- | --- |

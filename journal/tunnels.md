@@ -57,6 +57,10 @@ Two of the five nights on UDP miss their figure, and so does one of three behind
 
 In the lab, 16 banks with 50,000 cells took 27.3, 27.0 and 18.9 s behind gateways, and 19.4, 20.1 and 26.3 s on UDP, alternately. The load hides any difference. The tunnels' thread took 0.69 s of CPU for the 175 MiB that a node sent and about as much that it received, beside 1.0 s for the network's thread. Version 0.5.0 took 18.1 s, and sent the same bytes. Nothing has run at 100 members.
 
+## Among 100 machines
+
+One machine cannot answer these questions, as a node of 100 sends 940 MB in 25 s. Does a gateway's one host carry 99 links at that rate, with the night at most one and a half times as long as on UDP? And have tunnels and the new rate control made plain UDP slower than version 0.5.0?
+
 ## Where the build differs from its design
 
 | Design | Built | Why |

@@ -48,7 +48,8 @@ def test_a_generated_client_runs_a_night(
         return answer.parsed
 
     catalogue = models.TextFile(name="c.csv", text="cell,group,limit\nx,g,1\n")
-    program = models.ClearingProgram(models.Clearing(catalogue, disclose=models.Disclosure.CELLS))
+    clearing = models.Clearing(catalogue=catalogue, disclose=models.Disclosure.CELLS)
+    program = models.ClearingProgram(clearing)
     book = models.FilesBook([models.TextFile(name="b.csv", text="cell,amount\nx,0.25\n")])
     for folder in folders:
         call(folder, "approve", body=models.SessionRequest("made", program))
