@@ -59,9 +59,19 @@ The other tries only the groups that a column such as the desk makes. Each row b
 | Whole amounts, for each desk, with no other column | Whole cells | 47 | 0 |
 | Round millions, for each desk, with no other column | Whole cells | 2,000 | 151 |
 | Cents, for one desk, with a column of desks | Groups | 321 | 56 |
-| Cents, for one desk, with no other column | | 494 | 494 |
+| Cents, for one desk, with no other column | Sizes | 494 | 233 |
 
 No more of the 34,000 sound books, of 17 kinds, were refused than before.
+
+For the last row, a sum gains bits if few rows have its sign and size. Simply lowering the bar was tried first, on 20,000 books of each kind.
+
+| Bar for a lone sum | Subtotals that were read | Sound books that were refused: cents, whole, under 1,000.00 |
+| --- | --- | --- |
+| As it was | 4,961 | 1, 0, 3 |
+| 2 bits lower | 2,676 | 1, 1, 9 |
+| 4 bits lower | 1,256 | 2, 4, 13 |
+| 6 bits lower | 546 | 3, 18, 18 |
+| By the sum's size, which was chosen | 2,617 | 1, 0, 3 |
 
 ## Wrong guesses
 
