@@ -24,6 +24,10 @@ If the disk is lost before a quorum has the record, the node cannot know the lay
 A job that is started again does not say that it resends. 0.5.1 refuses its book if the layouts differ. Here the record has a digest of the key and the request's body, so the same job with the same file counts as it was first read.
 The key alone would not do: a folder's next run has the same one, and perhaps a file in the new format. The body alone would let a token test guesses of the file.
 
+A tester (a model) then cut the node off, stopped the job, lost the disk and replaced the layout. No member knew of the book, so the job's next run passed for a first one, and a short counted as a long with exit code 0.
+Only the job can know better. So `night` keeps an empty file in its folder from the node's first answer until the receipt, and a run that finds it says `restarted`. The node then acts as if it remembered a lapsed book.
+To say `true` instead would read a new file with the old layout. A further line in `.key` would make 0.5.x replace the key.
+
 ## The record
 
 `BookRecord` has the book's id, terms, key, request, layout, rows set aside and publication. The engine's commit of the book saves it. A table is in that commit only if its name starts with `archive/`, so it has its own, and no migration was needed.

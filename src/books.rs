@@ -22,7 +22,7 @@ use tidewater_node::{
     Client, ClientError,
     api::{
         Book, BookCheck, BookGoal, BookVerdict, Code, NextStep, OwnBook, Phase, Problem, Progress,
-        Submission, SubmissionState, Submitted, TextFile, parse_key, word,
+        Resent, Submission, SubmissionState, Submitted, TextFile, parse_key, word,
     },
 };
 use tidewater_protocol::Receipt;
@@ -110,14 +110,23 @@ pub struct Submit {
     /// The revision as which the node has taken the book from this run.
     #[arg(skip)]
     taken: Cell<Option<Revision>>,
+    /// A file that exists while the node has the book without a receipt. It tells a job's next run so.
+    #[arg(skip)]
+    mark: Option<PathBuf>,
 }
 
 impl Submit {
     /// A submission that waits, and asks nobody for another revision.
-    pub fn unattended(session: String, book: BookArgs, revision: Revision, key: String) -> Self {
+    pub fn unattended(
+        session: String,
+        book: BookArgs,
+        revision: Revision,
+        key: String,
+        mark: PathBuf,
+    ) -> Self {
         let (revision, key, patience) = (Some(revision), Some(key), Patience::default());
-        let taken = Cell::default();
-        Self { session, book, revision, key, receipt: None, no_wait: false, patience, taken }
+        let (taken, mark) = (Cell::default(), Some(mark));
+        Self { session, book, revision, key, receipt: None, no_wait: false, patience, taken, mark }
     }
 
     /// Hands the book to the node, and waits for its receipt.
@@ -173,12 +182,15 @@ impl Submit {
                     }
                 };
             self.taken.set(Some(revision));
+            self.mark.iter().try_for_each(|mark| write_file(mark, b"", Readers::Owner))?;
             self.book.save_rejects(&submitted.book)?;
             let verdict =
                 self.follow(context, &submitted, BookGoal::Receipt, &self.patience.since(start))?;
             // Its revision makes it safe to send again.
             if verdict.next != NextStep::Resend || verdict.refusal.is_some() && !outlasts_lapses {
                 let own = settle(verdict)?.unwrap_or_else(|| saved(&submitted));
+                // A quorum has the book's record now, so a mark that stays does no harm.
+                self.mark.iter().for_each(|mark| drop(fs::remove_file(mark)));
                 return Ok((submitted, own));
             }
             self.patience.pause(start, "the receipt")?;
@@ -197,10 +209,14 @@ impl Submit {
         let bytes = files.iter().map(|file| file.bytes.len()).sum();
         let start = Instant::now();
         let (early, pause) = (Cell::new(None::<(Problem, Instant)>), Cell::new(RESEND[0]));
+        let resent = match &self.mark {
+            _ if self.taken.get() == Some(revision) => Resent::Same,
+            Some(mark) if mark.exists() => Resent::Restarted,
+            _ => Resent::No,
+        };
         let send = |node: &Client| {
             let limit = patience.for_sending(bytes).saturating_sub(start.elapsed());
-            let node = node.clone().within(limit).with_revision(revision);
-            let node = node.resending(self.taken.get() == Some(revision));
+            let node = node.clone().within(limit).with_revision(revision).resending(resent);
             // The wait for a night or for `recover` may take hours, and a book is large.
             if let Some((refusal, due)) = early.take() {
                 let is_early = || match node.session(&self.session) {

@@ -1,7 +1,8 @@
 //! The daily job.
 //!
-//! It keeps no state of its own but a key. Each step asks the node where things stand, and a book is
-//! known again by its revision and that key. So it may be stopped and run again at any point.
+//! It keeps no state of its own but a key, and a mark while its book awaits a receipt. Each step asks the node where
+//! things stand, and a book is known again by its revision and that key.
+//! So it may be stopped and run again at any point.
 
 use crate::{
     book::{self, BookArgs},
@@ -76,7 +77,8 @@ impl Night {
         result_folder::replace(&out, &name, &[])?;
         let files = files?;
         let key = key(&out).with_context(|| format!("cannot use {}", out.join(KEY).display()))?;
-        let submit = Submit::unattended(name.clone(), book, revision, key);
+        let mark = out.join(format!(".filed-{name}-{revision}"));
+        let submit = Submit::unattended(name.clone(), book, revision, key, mark);
         let mut job =
             Job { context, name, out, files, revision, submit, patience, start, receipt: None };
         let outcome = job.count();

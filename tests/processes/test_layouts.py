@@ -8,13 +8,14 @@ from clock import Clock
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
 from releases import OWN, Package, switch_to
 from steps import DAY, HOUR, call, everyone, secret_of, warnings
+from test_night import Job, both
 from test_recovery import recover, wipe
 from test_staging_readiness import found_on_the_last_release
 
 import tidewater
 
 USUAL = "currency = USD\ngross = 100..9999\n"
-INVALID, NOT_YET = 2, 3
+INVALID, NOT_YET, REFUSED, TIMEOUT = 2, 3, 4, 5
 
 
 class Series:
@@ -510,6 +511,37 @@ def test_a_job_that_is_started_again_never_gets_a_newer_layout(
     again = alder.answer(*submit)
     assert (again.returncode, "no longer has" in again.stderr) == (INVALID, True), again
     assert "net 300.00" in alder.ok(*submit, "--revision", 2)
+
+
+@both
+def test_a_daily_job_that_is_started_again_gets_no_newer_layout_if_no_member_has_the_first(
+    consortium: Consortium, client: str
+) -> None:
+    series = ReplacedLayout(consortium)
+    alder, *others = series.nodes
+    job = [client, alder, series.book, "--session", series.night]
+    assert soon(lambda: alder.session(series.night), PATIENCE)
+    each(Node.kill, others)
+    Job(*job, "--timeout", 5).ends(TIMEOUT)
+    alder.kill()
+    start(others)
+    wipe(alder)
+    recover(alder)
+    alder.ok(*series.tomorrow, "--revision", 2)
+    series.open()
+    alder.ok("watch", series.night, "--until", "open")
+    Job(*job, "--timeout", 30).ends(INVALID, "lost the layout")
+
+
+def test_a_corrected_draft_is_taken_under_a_newer_layout_too(consortium: Consortium) -> None:
+    series = ReplacedLayout(consortium)
+    alder, submit = series.alder, ["submit", series.night, series.book]
+    series.open()
+    alder.ok(*submit)
+    alder.ok(*submit, "--revision", 2)
+    alder.ok(*series.tomorrow, "--revision", 2)
+    again = alder.answer(*submit)
+    assert (again.returncode, "revision 2 of the book" in again.stderr) == (REFUSED, True), again
 
 
 def test_the_last_releases_layouts_and_groups_keep_running_or_staging_names_the_step(

@@ -216,6 +216,40 @@ pub enum NextStep {
     Stop,
 }
 
+/// Whether a job knows that the node has taken its book's revision before. The node may have lost all trace of that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Resent {
+    /// It knows of no such book.
+    #[default]
+    No,
+    /// The node took one from an earlier run of the job, whose file may have been another.
+    Restarted,
+    /// The node took this very book, in this run.
+    Same,
+}
+
+impl Resent {
+    /// The name of the header that says so.
+    pub const HEADER: &str = "tidewater-resent";
+
+    /// The header's value, if there is one.
+    pub fn value(self) -> Option<&'static str> {
+        match self {
+            Self::No => None,
+            Self::Restarted => Some("restarted"),
+            Self::Same => Some("true"),
+        }
+    }
+
+    /// What a request with this header, or without one, says.
+    pub fn of(header: Option<&str>) -> Self {
+        [Self::Restarted, Self::Same]
+            .into_iter()
+            .find(|resent| resent.value() == header)
+            .unwrap_or_default()
+    }
+}
+
 /// How far a job follows its book.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]

@@ -62,7 +62,7 @@ class DailyJob:
             # A book that has yet to arrive must not leave the last night in the folder.
             name = session or self.tonight(prefix)
             replace_result(self.out, name, [])
-        sending = Sending(_key(self.out))
+        sending = Sending(_key(self.out), self.out / f".filed-{name}-{self.revision}")
         try:
             submission, receipt = self.count(name, sending)
         except RefusedError as refusal:
@@ -119,6 +119,7 @@ class DailyJob:
             )
             if verdict["next"] != "resend":
                 filed = node._conclude(name, self.revision, saved, verdict)
+                sending.note_receipt()
                 self.save_receipt(filed, verdict["submission"]["receipt"])
                 verdict = node._follow(name, saved, "result", self.left())
             if verdict["next"] == "resend":

@@ -6,7 +6,7 @@
 
 use super::{BookRecord, BookRecords, OwnBooks, ReadWith};
 use crate::{
-    api::Problem,
+    api::{Problem, Resent},
     hub::NodeView,
     layouts::{NAME, fits, has_first_order, of_series},
 };
@@ -21,7 +21,7 @@ pub(crate) enum Earlier {
     /// There was none.
     #[default]
     Nothing,
-    /// It counts, or is being dealt.
+    /// It counts or is being dealt, or its correction counts. So this one is not filed.
     Standing(Revision),
     /// It was interrupted, withdrawn or lost with a disk, so this one is filed anew.
     Lapsed {
@@ -33,13 +33,15 @@ pub(crate) enum Earlier {
 }
 
 impl OwnBooks {
-    pub fn earlier(&self, revision: Revision, is_resent: bool) -> Earlier {
+    pub fn earlier(&self, revision: Revision, resent: Resent) -> Earlier {
         let last = self.engine.of_revision(revision).next_back();
-        if self.engine.stands(revision) {
+        let is_corrected =
+            self.engine.counted.as_ref().is_some_and(|counted| counted.revision > Some(revision));
+        if is_corrected || self.engine.stands(revision) {
             Earlier::Standing(revision)
-        } else if is_resent || last.is_some() || self.engine.decided == Some(revision) {
+        } else if resent != Resent::No || last.is_some() || self.engine.decided == Some(revision) {
             let is_withdrawn = last.is_some_and(|own| own.state == Submission::Withdrawn);
-            Earlier::Lapsed { revision, is_resent, is_withdrawn }
+            Earlier::Lapsed { revision, is_resent: resent == Resent::Same, is_withdrawn }
         } else {
             Earlier::Nothing
         }

@@ -57,7 +57,8 @@ pub(crate) struct MeantFor {
     params(("name" = String, Path), Numbered, MeantFor, FileOptions, OptionsHeader, ("Idempotency-Key" = Option<String>, Header,
         description = "A random UUID. With it a token that lacks the right `read` can repeat its book."),
         ("Tidewater-Resent" = Option<String>, Header,
-        description = "`true` if a job sends again by itself a book that the node had taken. It keeps its layout.")),
+        description = "`true` if a job sends again by itself a book that the node had taken. It keeps its layout. \
+            `restarted` if the node took this revision from an earlier run of the job.")),
     request_body(content((inline(FileBytes) = "application/octet-stream"), (Book = "application/json"))),
     responses((status = OK, body = Submitted, description = "It is on disk. Its receipt comes later.")))]
 pub(crate) async fn submit(
@@ -85,8 +86,9 @@ pub(crate) async fn submit(
         return Err(Refusal::OtherTerms(session).into());
     }
     let needs_roster = terms.plan.declarations().has_input_by_member();
-    let is_resent = headers.get("tidewater-resent").is_some_and(|it| it == "true");
-    let earlier = before.earlier(revision, is_resent);
+    let resent = Resent::of(headers.get(Resent::HEADER).and_then(|value| value.to_str().ok()));
+    // New terms withdraw a book, so this is asked after the terms are known.
+    let earlier = OwnBooks::of(&hub, &session).await?.earlier(revision, resent);
     let read = read(&hub, (&session, earlier, key), terms, options, &headers, body).await;
     let Read { book, is_bare, layout, request } =
         read.map_err(|refusal| before.weigh_unread(&hub.view(), revision, refusal))?;
