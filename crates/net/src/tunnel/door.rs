@@ -5,6 +5,7 @@
 //! message for each direction, so a tunnel that is not read stops the other.
 
 use super::{
+    relaying::Relaying,
     slots::Slots,
     stream::{self, OPENING, Tunnel},
     wire::{Challenge, Guests, Hello, Key, Reply, Request},
@@ -22,7 +23,7 @@ use std::{
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Notify, oneshot},
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_tungstenite::tungstenite::{self, Message};
@@ -78,8 +79,7 @@ pub(super) struct Door {
     joined: Slots<(Key, Callee)>,
     /// How many parked tunnels each caller has lately had of each callee, and when it had the last.
     served: Mutex<BTreeMap<(Key, Callee), (u32, Instant)>>,
-    /// When all that was relayed for others is paid for.
-    relay_free_at: Mutex<Instant>,
+    relaying: Relaying,
 }
 
 impl Door {
@@ -92,7 +92,7 @@ impl Door {
             newly_parked: Notify::new(),
             joined: Slots::default(),
             served: Mutex::default(),
-            relay_free_at: Instant::now().into(),
+            relaying: Relaying::new(),
         }))
     }
 
@@ -104,6 +104,7 @@ impl Door {
             Some(callee) => is_member(caller) && is_member(callee),
             None => guests.has(caller),
         });
+        self.relaying.retain(is_member);
         *self.rules.lock() = (names, guests);
     }
 
@@ -230,37 +231,27 @@ impl Door {
         };
         stream::say(&mut caller, &Reply::Admitted).await?;
         let ((to_caller, from_caller), (to_callee, from_callee)) = (caller.split(), parked.split());
-        let is_for_others = callee.is_some();
         tokio::select! {
-            ended = self.copy(from_caller, to_callee, is_for_others) => ended,
-            ended = self.copy(from_callee, to_caller, is_for_others) => ended,
+            ended = self.copy(from_caller, to_callee, callee.and(Some(key))) => ended,
+            ended = self.copy(from_callee, to_caller, callee) => ended,
         }
     }
 
+    /// Copies one direction of two joined tunnels. The `payer` is the sender, if they are relayed for others.
     async fn copy(
         &self,
         mut from: impl Stream<Item = tungstenite::Result<Message>> + Unpin,
         mut to: impl Sink<Message> + Unpin,
-        is_for_others: bool,
+        payer: Option<Key>,
     ) -> Option<()> {
         loop {
             let message = timeout(SILENCE, stream::next_message(&mut from)).await.ok()??;
-            if let Some(turn) = is_for_others.then(|| self.pay(message.len())).flatten() {
-                sleep_until(turn).await;
+            if let Some(payer) = payer {
+                let rate = self.rules.lock().1.relay_rate;
+                self.relaying.pay(payer, message.len(), rate).await;
             }
             timeout(SILENCE, to.send(Message::Binary(message))).await.ok()?.ok()?;
         }
-    }
-
-    /// Charges a message to the rate for relaying, and says when it may go, unless that is now.
-    fn pay(&self, bytes: usize) -> Option<Instant> {
-        /// Timers are coarse, so a message may run this far ahead of the rate.
-        const LEAD: Duration = Duration::from_millis(5);
-        let (now, rate) = (Instant::now(), self.rules.lock().1.relay_rate.max(1));
-        let mut free_at = self.relay_free_at.lock();
-        let start = now.max(*free_at);
-        *free_at = start + Duration::from_secs_f64(bytes as f64 / rate as f64);
-        (start > now + LEAD).then(|| start - LEAD)
     }
 }
 

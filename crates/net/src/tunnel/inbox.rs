@@ -1,7 +1,6 @@
 //! What tunnels have brought, until the network's thread takes it.
 
 use super::outlet::Wake;
-use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -16,7 +15,8 @@ pub(crate) struct Delivery {
     /// When they count as having arrived.
     pub at: Instant,
     pub segment: usize,
-    pub bytes: Bytes,
+    /// A copy, since a slice would keep its whole message in memory and take room only for itself.
+    pub bytes: Box<[u8]>,
 }
 
 pub(super) struct Inbox {

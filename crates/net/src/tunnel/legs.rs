@@ -227,7 +227,7 @@ impl Legs {
                                 remote: respell(run.remote, self.ipv6),
                                 at: now.checked_sub(hidden).unwrap_or(now),
                                 segment: run.segment.into(),
-                                bytes: message.slice_ref(bytes),
+                                bytes: bytes.into(),
                             };
                             if !is_made_up(delivery.remote.ip()) {
                                 station.pipes.inbox.deliver(&room, delivery).await;

@@ -33,6 +33,7 @@ mod outlet;
 mod parking;
 mod pipe;
 mod proxy;
+mod relaying;
 mod slots;
 mod stream;
 #[cfg(test)]

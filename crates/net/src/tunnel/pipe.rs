@@ -255,7 +255,7 @@ impl Pipes {
                 let at = Instant::now();
                 *strand.heard.lock() = at;
                 for datagram in wire::datagrams(&message).filter(|datagram| !datagram.is_empty()) {
-                    let (segment, bytes) = (datagram.len(), message.slice_ref(datagram));
+                    let (segment, bytes) = (datagram.len(), datagram.into());
                     let delivery = Delivery { remote: pipe.address, at, segment, bytes };
                     self.inbox.deliver(&room, delivery).await;
                 }

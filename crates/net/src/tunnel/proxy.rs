@@ -2,12 +2,12 @@
 
 use crate::api::Proxy;
 use base64::{Engine, engine::general_purpose::STANDARD};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     sync::Mutex,
-    time::Instant,
+    time::{Instant, timeout},
 };
 use zeroize::Zeroizing;
 
@@ -16,18 +16,20 @@ const MAX_HEAD: usize = 16 << 10;
 /// Credentials that were refused or not given are fetched again after this long, as they may have been
 /// changed. Until then they are not tried either, since many failures can lock an account.
 const REFETCH: Duration = Duration::from_secs(10);
+/// How long one connection waits for the credentials. The command goes on, and a later one uses what it prints.
+const FETCHING: Duration = Duration::from_secs(10);
 
 /// The header line with the credentials, or else why there is none to try, and since when.
 type Authorization = Result<Zeroizing<String>, (Instant, String)>;
 
 pub(super) struct ProxyClient {
     pub proxy: Proxy,
-    authorization: Mutex<Option<Authorization>>,
+    authorization: Arc<Mutex<Option<Authorization>>>,
 }
 
 impl ProxyClient {
     pub fn new(proxy: Proxy) -> Self {
-        Self { proxy, authorization: Mutex::default() }
+        Self { proxy, authorization: Arc::default() }
     }
 
     /// Has the proxy join this connection to `target`.
@@ -37,7 +39,10 @@ impl ProxyClient {
             return Err(format!("{target:?} is no host name and port"));
         }
         let proxy = &self.proxy.address;
-        let header = self.header().await?;
+        let header = timeout(FETCHING, self.header()).await.map_err(|_| {
+            let seconds = FETCHING.as_secs();
+            format!("proxy_credentials_command takes over {seconds} s; run it by hand to see why")
+        })??;
         let request = ["CONNECT ", target, " HTTP/1.1\r\nHost: ", target, "\r\n", &header, "\r\n"];
         let request = Zeroizing::new(request.concat());
         let sent = tcp.write_all(request.as_bytes()).await;
@@ -62,15 +67,19 @@ impl ProxyClient {
 
     async fn header(&self) -> Result<Zeroizing<String>, String> {
         let Some(fetch) = self.proxy.credentials.clone() else { return Ok(Zeroizing::default()) };
-        let mut kept = self.authorization.lock().await;
+        let mut kept = self.authorization.clone().lock_owned().await;
         kept.take_if(|kept| kept.as_ref().is_err_and(|(since, _)| since.elapsed() > REFETCH));
         if kept.is_none() {
-            let fetched = tokio::task::spawn_blocking(move || fetch()).await;
-            let header = fetched.map_err(|error| error.to_string())?.map(|credentials| {
-                let encoded = Zeroizing::new(STANDARD.encode(credentials.as_bytes()));
-                Zeroizing::new(["Proxy-Authorization: Basic ", &encoded, "\r\n"].concat())
+            // The lock goes with the command, so no second one starts if this caller gives up.
+            let fetching = tokio::task::spawn_blocking(move || {
+                let header = fetch().map(|credentials| {
+                    let encoded = Zeroizing::new(STANDARD.encode(credentials.as_bytes()));
+                    Zeroizing::new(["Proxy-Authorization: Basic ", &encoded, "\r\n"].concat())
+                });
+                *kept = Some(header.map_err(|cause| (Instant::now(), cause)));
+                kept
             });
-            *kept = Some(header.map_err(|cause| (Instant::now(), cause)));
+            kept = fetching.await.map_err(|error| error.to_string())?;
         }
         kept.clone().expect("it has just been set").map_err(|(_, cause)| cause)
     }

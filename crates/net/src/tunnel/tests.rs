@@ -11,10 +11,17 @@ use super::{
     stream::{self, Tunnel},
     wire::{self, *},
 };
-use crate::api::Member;
+use crate::api::{Member, Proxy, ProxyCredentials};
 use ed25519_dalek::SigningKey;
-use futures_util::SinkExt;
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use futures_util::{SinkExt, StreamExt, stream::FuturesUnordered};
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 use tidewater_base::{Identity, PublicKey};
 use tokio::{
     net::{TcpListener, TcpStream, UdpSocket},
@@ -346,4 +353,54 @@ async fn a_gateway_sends_only_for_its_owner_and_only_to_members_or_in_answer() {
     {}
     leg.send(out(&unlisted, false, 3)).await.unwrap();
     assert_eq!(received(&unlisted).await, 3);
+}
+
+#[tokio::test]
+async fn a_member_with_many_relayed_tunnels_does_not_hold_up_another() {
+    let (door, address) = door().await;
+    let accomplices = 10..26;
+    let members = [1, 2, 5].into_iter().chain(accomplices.clone()).map(key).collect();
+    door.admit(["alder".into()].into(), Guests { members, relay_rate: 100_000, ..guests() });
+    let [mut modest, mut parked] = joined(&address).await;
+    let (mut greedy, mut ends) = (Vec::new(), Vec::new());
+    for callee in accomplices {
+        ends.push(request(&address, Some("alder"), &secret(callee), Request::Park).await.0);
+        let relay = Request::Relay(key(callee));
+        greedy.push(request(&address, Some("alder"), &secret(5), relay).await.0);
+    }
+    for tunnel in &mut greedy {
+        tunnel.send(Message::binary(vec![0; 60_000])).await.unwrap();
+    }
+    let mut arrivals = FuturesUnordered::from_iter(ends.iter_mut().map(stream::next_message));
+    for _ in 0..2 {
+        arrivals.next().await.flatten().unwrap();
+    }
+    modest.send(Message::binary(vec![0; 100])).await.unwrap();
+    let before = arrivals.take_until(stream::next_message(&mut parked)).count().await;
+    assert!(before < 7, "it waited for {before} of the other's messages");
+}
+
+#[tokio::test]
+async fn slow_credentials_are_named_and_fetched_only_once() {
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    let (released, fetches) = (parking_lot::Mutex::new(released), Arc::new(AtomicUsize::new(0)));
+    let counted = fetches.clone();
+    let credentials: ProxyCredentials = Arc::new(move || {
+        counted.fetch_add(1, Ordering::Relaxed);
+        released.lock().recv().unwrap_err();
+        Ok("anna:hush".to_owned().into())
+    });
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = proxy.local_addr().unwrap().to_string();
+    let dialler = Dialler::new(Some(Proxy { address, credentials: Some(credentials) }));
+    let door = Destination { address: "birch.example:443", owner: Some("birch") };
+    let open = async || dialler.open(door, &secret(1), Request::Call, None).await.unwrap_err();
+
+    let cause = open().await;
+    drop(release);
+    assert!(cause.contains("proxy_credentials_command"), "{cause}");
+    drop(proxy.accept().await);
+    let (cause, ()) = tokio::join!(open(), async { drop(proxy.accept().await) });
+    assert!(cause.contains("no answer in HTTP"), "{cause}");
+    assert_eq!(fetches.load(Ordering::Relaxed), 1);
 }
