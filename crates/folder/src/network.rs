@@ -143,6 +143,17 @@ mod tests {
     }
 
     #[test]
+    fn a_line_that_is_no_toml_is_named_and_not_quoted() {
+        let top = tempfile::tempdir().unwrap();
+        let folder =
+            Folder::create(top.path().join("a"), "alder", "a:1", &Config::default()).unwrap();
+        let text = "format = 1\n[network]\nproxy = http://anna:hush@proxy.example:3128\n";
+        std::fs::write(folder.config_path(), text).unwrap();
+        let refusal = folder.config().unwrap_err().to_string();
+        assert!(refusal.contains("line 3") && !refusal.contains("hush"), "{refusal}");
+    }
+
+    #[test]
     fn the_credentials_come_from_the_banks_folder_even_in_a_test_run() {
         let top = tempfile::tempdir().unwrap();
         let network = with("http://proxy.example:3128", Some("cat login"));

@@ -27,8 +27,15 @@ impl Folder {
     }
 }
 
+/// Names the faulty line without quoting it, as a proxy's password may have been written there.
+fn describe_syntax(text: &str, cause: &toml::de::Error) -> String {
+    let start = cause.span().map_or(0, |span| span.start);
+    let line = 1 + text.bytes().take(start).filter(|byte| *byte == b'\n').count();
+    format!("line {line} is not valid TOML: {}", cause.message().trim_end())
+}
+
 fn parse_config(text: &str) -> Result<Config, String> {
-    let mut table: toml::Table = text.parse().map_err(|cause| format!("{cause}"))?;
+    let mut table: toml::Table = text.parse().map_err(|cause| describe_syntax(text, &cause))?;
     let format = table.remove("format").and_then(|format| format.as_integer()?.try_into().ok());
     check_format(format.ok_or("it must start with `format = 1`")?)?;
     // A retired setting. No migration removes it, since the file may be read-only.
