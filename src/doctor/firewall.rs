@@ -52,13 +52,17 @@ fn flows(config: &Config, own: &Card, others: &[&Card]) -> Vec<Flow> {
     };
     let has_gateway = !config.gateways.is_empty();
     let has_udp = config.network.udp || has_gateway;
+    // A member with no address may have no UDP. It calls this bank's door, or else meets the node at another's.
+    let has_door = has_gateway || config.network.door().is_some();
+    let needs_tunnels = !has_udp || others.iter().any(|card| card.address == NO_ADDRESS);
+    let needs_others_doors = !has_udp || needs_tunnels && !has_door;
     let dialler = if config.network.proxy().is_some() { "proxy" } else { "node" };
     if let Some(proxy) = config.network.proxy() {
         add(
             "node",
             proxy,
             "tcp",
-            has_gateway || !has_udp,
+            has_gateway || needs_others_doors,
             "CONNECT, for all TCP that the node dials",
         );
     }
@@ -70,8 +74,14 @@ fn flows(config: &Config, own: &Card, others: &[&Card]) -> Vec<Flow> {
         if has_udp {
             add("members", &own.address, "udp", true, &format!("links, which end at the {host}"));
         }
-        if has_gateway || config.network.door().is_some() {
-            add("members", &own.address, "tcp", !has_udp, &format!("tunnels to the {host}'s door"));
+        if has_door {
+            add(
+                "members",
+                &own.address,
+                "tcp",
+                needs_tunnels,
+                &format!("tunnels to the {host}'s door"),
+            );
         }
     }
     for card in others {
@@ -83,11 +93,21 @@ fn flows(config: &Config, own: &Card, others: &[&Card]) -> Vec<Flow> {
             let from = if has_gateway { "gateway" } else { "node" };
             add(from, address, "udp", true, &format!("the link to {}", card.name));
         }
-        add(dialler, address, "tcp", !has_udp, &format!("tunnels to the door of {}", card.name));
+        add(
+            dialler,
+            address,
+            "tcp",
+            needs_others_doors,
+            &format!("tunnels to the door of {}", card.name),
+        );
     }
     if let Some(filers) = &config.filers {
         let address = filers.address.clone().unwrap_or(filers.listen.to_string());
         add("filers", &address, "tcp", true, "the listener for filers, readers and publishers");
+        for balancer in &filers.balancers {
+            let purpose = "a load balancer's connections to the listener";
+            add(&balancer.to_string(), &filers.listen.to_string(), "tcp", true, purpose);
+        }
     }
     if let Some(api) = config.api.filter(|api| !api.ip().is_loopback()) {
         add("staff", &api.to_string(), "tcp", true, "the API, for this bank's own systems only");

@@ -1,6 +1,7 @@
 //! Says how each link travels, and what keeps it from a better path.
 
 use super::{Findings, Severity};
+use tidewater_net::NO_ADDRESS;
 use tidewater_node::{
     Config,
     api::{Peer, Status},
@@ -53,12 +54,13 @@ impl Findings {
         }
         let is_relayed =
             |peer: &Peer| peer.path.as_ref().is_some_and(|path| path.starts_with("relay"));
-        let lacks_link = status.peers.iter().any(|peer| !peer.up);
-        let needs_relays = !config.network.udp && lacks_link || status.peers.iter().any(is_relayed);
+        let awaits_relay =
+            |peer: &Peer| !peer.up && (!config.network.udp || peer.address == NO_ADDRESS);
+        let needs_relays = status.peers.iter().any(|peer| is_relayed(peer) || awaits_relay(peer));
         if let Some(doors) = status.doors_answering.filter(|doors| needs_relays && *doors <= t) {
             let advice = format!(
                 "only {doors} answer, and {} are needed to be sure of meeting the other members that only \
-                 dial out; ask for more doors, or run a gateway",
+                 dial out; open a door, run a gateway, or ask other members to",
                 t + 1
             );
             self.add(Severity::Problem, "doors", advice);
@@ -75,7 +77,7 @@ fn describe_tunnel(peer: &Peer, has_udp: bool) -> Option<String> {
     };
     let cause = match has_udp {
         false => "node.toml has `udp = false`".into(),
-        true if peer.address == tidewater_net::NO_ADDRESS => "it only dials out".into(),
+        true if peer.address == NO_ADDRESS => "it only dials out".into(),
         true => format!("UDP to {} does not get through", peer.address),
     };
     let rate = peer.tcp_bytes_per_s.map(|rate| format!("; it carries {:.2} MB/s", rate / 1e6));
@@ -87,5 +89,8 @@ pub(super) fn describe_outage(peer: &Peer) -> String {
     let cause = peer.last_error.as_deref().unwrap_or("it has not answered yet");
     let door = peer.door_error.as_ref().filter(|door| *door != cause);
     let door = door.map(|door| format!(". No tunnel opens either: {door}")).unwrap_or_default();
-    format!("no link to {}: {cause}{door}", peer.address)
+    match peer.address.as_str() {
+        NO_ADDRESS => format!("no link: {cause}{door}"),
+        address => format!("no link to {address}: {cause}{door}"),
+    }
 }

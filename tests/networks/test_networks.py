@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from consortium import LAYOUT, PATIENCE, each, soon, start, switch
+from consortium import BANKS, LAYOUT, PATIENCE, Consortium, each, named, soon, start, switch
 from night import found, night, spread
 from releases import NEXT, SEVEN, Package, approve, release_of, stage, wait
 from sites import DMZ, LOGIN, PORT, PROXY, Conditions, Sites
@@ -92,6 +92,32 @@ def test_doctor_names_each_path_and_what_blocks_it(root: Path) -> None:
         ("members", f"10.0.1.2:{PORT}", "udp"),
         *(("gateway", f"10.0.{site}.1:{PORT}", "udp") for site in (0, 2, 3)),
     }
+
+
+def test_doctor_asks_for_a_door_when_a_member_only_dials_out(root: Path) -> None:
+    consortium = Consortium(root)
+    dogwood = consortium.adopt("dogwood")
+    dogwood.ok("init", "--name", "dogwood", "--address", "none", "--recovery-secret", root / "age")
+    alder, *_ = nodes = [*map(consortium.add, BANKS[:3]), dogwood]
+    roster = root / "roster.json"
+    alder.ok("roster", "new", "--name", "test", "--out", roster, *(node.card for node in nodes))
+    alder.ok("join", *named(alder, roster))
+
+    def needed_tcp() -> list[str]:
+        flows = csv.DictReader(io.StringIO(alder.ok("doctor", "--firewall")))
+        return [f["from"] for f in flows if (f["needed"], f["protocol"]) == ("true", "tcp")]
+
+    alder.start()
+    try:
+        assert soon(lambda: "open a door" in alder.run("doctor").stdout, PATIENCE)
+    finally:
+        alder.kill()
+    assert needed_tcp() == ["node", "node"]
+    alder.configure(
+        network='{door = "0.0.0.0:443"}',
+        filers='{listen = "127.0.0.1:7402", balancers = ["127.0.0.2/32"]}',
+    )
+    assert needed_tcp() == ["members", "filers", "127.0.0.2/32"]
 
 
 def test_banks_rotate_their_keys_behind_a_gateway_and_a_proxy(root: Path) -> None:
