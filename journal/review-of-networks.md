@@ -15,7 +15,7 @@ The reader was a model that wrote none of this code. It first followed the manua
 | --- | --- |
 | An honest door relayed evenly among tunnels, and charged a message before its turn. At 100 members, 33 liars with two tunnels a pair could make each honest message wait 13 s (calculated), which is longer than a relay is given. So an honest relay was not enough | Turns go to members, 16 kB at a time |
 | With four of seven banks at `--address none` and the rest on the defaults, nothing was founded. `doctor` at the banks with UDP gave no cause, and `doctor --firewall` called the only flows that could help optional | Both ask for doors, and so does the manual. The list also has the flow from a balancer to its listener |
-| The security review said that a hostile proxy can only watch and cut off. But only the greeting is signed, so whoever intercepts the way to the gateway can take a tunnel over, and have the gateway send UDP anywhere | The page says so, and has the bank limit the gateway's outbound UDP. **The code is unchanged**: binding the greeting to TLS would shut out proxies that inspect it |
+| The security review said that a hostile proxy can only watch and cut off. But only the greeting is signed, so whoever intercepts the way to the gateway can take a tunnel over, and have the gateway send UDP anywhere | The page says so, and has the bank limit the gateway's outbound UDP. **It stays open, as known issue 158**: binding the greeting to TLS would shut out proxies that inspect it, so a fix needs a key from the greeting and a MAC on each message |
 | A datagram in the inbox kept its whole message of up to 96 kB in memory, and took room only for itself. A stalled network thread could so hold 195 MB for a tunnel (calculated), in place of 256 kB | The inbox holds copies. The type ensures it, and it has no test |
 | A syntax error in `node.toml` quoted its line, with any proxy's password in it, in the log and in `doctor` | The error gives the line's number |
 | A `proxy_credentials_command` that hung was blamed on the peer's address, and was started again by each attempt | It is named, and runs once at a time |

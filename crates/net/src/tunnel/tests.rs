@@ -404,3 +404,33 @@ async fn slow_credentials_are_named_and_fetched_only_once() {
     assert!(cause.contains("no answer in HTTP"), "{cause}");
     assert_eq!(fetches.load(Ordering::Relaxed), 1);
 }
+
+/// Known issue 158.
+#[tokio::test]
+#[should_panic(expected = "the gateway obeyed")]
+async fn a_proxy_cannot_aim_the_gateway() {
+    let owner = Identity::for_tests(4, 1).remove(0);
+    let (card, own) = (owner.roster.cards()[0].clone(), owner.secrets.link_key());
+    let first = tidewater_ports::free_ports(2);
+    let [listen, inside] = [first, first + 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+    let _gateway = Gateway::start(GatewayConfig { cards: vec![card], listen, inside }).unwrap();
+    let middle = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = middle.local_addr().unwrap().to_string();
+    // It has no key, and only passes the greeting on.
+    let intercepting = async {
+        let (tcp, _) = middle.accept().await.unwrap();
+        let mut node = stream::accept(&stream::acceptor().unwrap(), tcp).await.unwrap();
+        let (mut leg, challenge) = knock(&inside.to_string()).await;
+        stream::say(&mut node, &challenge).await.unwrap();
+        let reply = reply(&mut leg, stream::hear(&mut node).await.unwrap()).await;
+        stream::say(&mut node, &reply).await.unwrap();
+        leg
+    };
+    let (_, mut leg) = tokio::join!(request(&address, None, &own, Request::Udp), intercepting);
+
+    let unlisted = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let run = Run { remote: unlisted.local_addr().unwrap(), segment: 1, len: 1 };
+    let record = encode(&Record::Out { run, is_member: true, made: 0, left: 0 });
+    drop(leg.send(Message::binary([record, vec![1]].concat())).await);
+    assert!(timeout(PATIENCE, unlisted.recv(&mut [0])).await.is_err(), "the gateway obeyed");
+}
