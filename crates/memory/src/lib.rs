@@ -36,6 +36,18 @@ pub fn release() {
     }
 }
 
+/// Keeps the system's allocator to a quarter of the address space, if that has a limit.
+///
+/// It reserves 64 MiB for each thread. With many cores, those could leave no room for the next thread's stack.
+pub fn share_address_space() {
+    #[cfg(target_env = "gnu")]
+    if let Some(limit) = rustix::process::getrlimit(rustix::process::Resource::As).current {
+        let arenas = (limit / 4 / (64 << 20)).clamp(1, 1 << 16);
+        // SAFETY: It sets a number under the allocator's own lock.
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, arenas as libc::c_int) };
+    }
+}
+
 /// The allocator. `realloc` is left to its default, which frees the old block through `dealloc`.
 pub struct Allocator;
 
