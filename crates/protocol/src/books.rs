@@ -2,7 +2,7 @@
 
 mod verdict;
 
-pub use verdict::{Asked, Awaited, BookNight, BookVerdict, Compared, Exclusion, Lag, Uncertainty};
+pub use verdict::{Asked, Awaited, BookVerdict, Compared, Exclusion, Lag, Uncertainty};
 
 use crate::Receipt;
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,24 @@ impl std::fmt::Display for Taken {
              right `read`; after a lost disk, that key or `tidewater recover`"
         )
     }
+}
+
+/// How far a book's session has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum BookNight {
+    /// This party has neither a current ledger with the session in it, nor its result.
+    #[default]
+    Unseen,
+    /// An earlier roster sealed it, and this party lacks the result.
+    RanEarlier,
+    /// It has no result yet, and may not even have opened.
+    Running,
+    /// This party has its result.
+    Certified,
+    /// It ended before its seal.
+    Cancelled,
+    /// A quorum abandoned it.
+    Abandoned,
 }
 
 /// A bank's books for one session.

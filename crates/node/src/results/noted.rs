@@ -4,11 +4,13 @@
 //! Each note is a record of its own, which never changes. So a node that has lost its disk, or has an
 //! old one, replaces none by noting something else before it has recovered.
 
+mod note;
 mod released;
 
+use self::note::Note;
 use crate::{
     api::{Edition, Problem},
-    books::{BookRecord, BookRecords, ReadWith, SetAside},
+    books::{BookRecord, BookRecords, ReadWith},
     hub::{Hub, unix_ms},
 };
 use serde::{Deserialize, Serialize};
@@ -44,25 +46,6 @@ pub(super) struct Noted {
     notes: BTreeMap<u64, Note>,
     /// The serials of those that are replaced, and may still have records.
     replaced: Vec<u64>,
-}
-
-/// Peers keep these for years, so variants are only ever added at the end.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-enum Note {
-    /// Release 6's part of a book's record: its id, its revision and its rows that were set aside.
-    Filed { book: Option<String>, revision: Revision, set_aside: Vec<SetAside> },
-    /// This revision came when the session was closed.
-    Refused(Revision),
-    /// The terms with this digest are built from this publication.
-    Edition(Digest, Edition),
-    /// Release 6's part of a book's record: the digest of its id and its key.
-    Keyed(Digest),
-    /// The night before is discarded or soon will be, and this one's report leaves these breaches unconfirmed.
-    Unconfirmed(Vec<Sighting>),
-    /// Release 6's part of a book's record: its terms, its revision and the text of the order's layout.
-    Layout((Digest, Revision), String),
-    /// A book was filed.
-    Book(BookRecord),
 }
 
 /// A note on the disk, or in a record.
@@ -371,6 +354,7 @@ tidewater_golden::pin!(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::books::SetAside;
 
     fn len(note: Note) -> usize {
         Sealed { session: "night".into(), serial: u64::MAX, note }.padded(None).len()

@@ -2,7 +2,7 @@
 //!
 //! No verdict depends on a book's figures, so a sender that may not read the bank's books learns nothing of them.
 
-use super::{OwnBooks, OwnSubmission, Submission};
+use super::{BookNight, OwnBooks, OwnSubmission, Submission};
 use serde::Serialize;
 use tidewater_base::{Digest, Revision};
 
@@ -71,24 +71,6 @@ pub enum Uncertainty {
     NotComparable,
     /// A book stands, and this sender may not have it compared.
     NotCompared,
-}
-
-/// How far a book's session has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum BookNight {
-    /// This party has neither a current ledger with the session in it, nor its result.
-    #[default]
-    Unseen,
-    /// An earlier roster sealed it, and this party lacks the result.
-    RanEarlier,
-    /// It has no result yet, and may not even have opened.
-    Running,
-    /// This party has its result.
-    Certified,
-    /// It ended before its seal.
-    Cancelled,
-    /// A quorum abandoned it.
-    Abandoned,
 }
 
 /// Whether a result that this party lacks may still come. Only the driver knows for how long it has waited.

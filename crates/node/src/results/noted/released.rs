@@ -3,7 +3,7 @@
 //! It wrote up to three for a book, and left out those that said nothing new. Peers hold them under the bank's
 //! recovery key, so they cannot be converted.
 
-use super::Note;
+use super::note::Note;
 use crate::books::{BookRecord, BookRecords, ReadWith};
 
 /// The records in a session's notes, which come in the order of their serials.
