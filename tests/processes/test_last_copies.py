@@ -131,7 +131,7 @@ def test_a_new_note_replaces_none_that_could_not_be_read(
     book = consortium.write("own.csv", "cell,amount\nacme/fx,321.00\nodd,7.00\n")
     alder.ok("submit", "monday", book, "--unknown", "set-aside")
     fault.touch()
-    assert soon(lambda: "secret/night-note" in alder.log.read_text(), PATIENCE)
+    assert soon(lambda: "secret/archive/book-record" in alder.log.read_text(), PATIENCE)
     fault.unlink()
     consortium.file("monday", others)
     consortium.finish("monday", nodes)

@@ -534,7 +534,8 @@ fn the_old_roster_serves_while_its_successor_cannot_and_the_plan_can_be_changed(
         handover(&consortium.banks[0]).is_some_and(|own| own.sessions == ["open"])
     });
     for bank in &consortium.banks[..2] {
-        bank.client().withdraw_roster(None).unwrap();
+        let client = bank.client().with_revision(Revision::SECOND);
+        client.withdraw_roster(Some(consortium.roster.id())).unwrap();
         eventually("the withdrawal", || stage(bank).is_none());
     }
     consortium.finish("open");
