@@ -55,11 +55,22 @@ Seven banks, 20,000 cells, 50 to 400 ms one way and 1% loss, in an unoptimised b
 
 Two of the five nights on UDP miss their figure, and so does one of three behind proxies. They were not repeated on an idle machine. On UDP the budgets fell to about 200 Mbit/s, probably since the imitated WAN's lateness is a real queue to them. Behind gateways they did not, because a busy machine makes the legs late too, and those readings are ignored.
 
-In the lab, 16 banks with 50,000 cells took 27.3, 27.0 and 18.9 s behind gateways, and 19.4, 20.1 and 26.3 s on UDP, alternately. The load hides any difference. The tunnels' thread took 0.69 s of CPU for the 175 MiB that a node sent and about as much that it received, beside 1.0 s for the network's thread. Version 0.5.0 took 18.1 s, and sent the same bytes. Nothing has run at 100 members.
+In the lab, 16 banks with 50,000 cells took 27.3, 27.0 and 18.9 s behind gateways, and 19.4, 20.1 and 26.3 s on UDP, alternately. The load hides any difference. The tunnels' thread took 0.69 s of CPU for the 175 MiB that a node sent and about as much that it received, beside 1.0 s for the network's thread. Version 0.5.0 took 18.1 s, and sent the same bytes.
 
 ## Among 100 machines
 
 One machine cannot answer these questions, as a node of 100 sends 940 MB in 25 s. Does a gateway's one host carry 99 links at that rate, with the night at most one and a half times as long as on UDP? And have tunnels and the new rate control made plain UDP slower than version 0.5.0?
+
+Each row is one run of four nights of 200,000 cells, with `--timed` on the standard WAN, at c4b1b731. The runs followed each other on the same 100 four-core machines. Each gateway ran in the lab's process, on its node's machine and cores. Every night was exact.
+
+| Run | After the cut-off, s | In total, s | Sent, MB | CPU, s |
+| --- | --- | --- | --- | --- |
+| Every bank behind a gateway | 3.88, 6.53, 4.27, 4.52 | 39.2, 37.2, 36.1, 50.5 | 966 to 1,001 | 26.5 to 29.1 |
+| UDP | 3.56, 4.07, 3.76, 3.93 | 32.7, 36.2, 36.7, 29.7 | 938 to 1,009 | 24.5 to 25.4 |
+| UDP, version 0.5.0 | 3.77, 3.74, 4.00, 4.02 | 30.2, 35.5, 30.8, 36.4 | 934 to 970 | 23.4 to 25.5 |
+
+Plain UDP is as fast as it was. Behind gateways the median night takes 1.14 times as long after the cut-off, and 1.11 times in all. **One night of the four misses the aim,** with 1.6 times UDP's worst after the cut-off. One bank took 6.53 s and all others 4.07 s. That bank also had the night's slowest receipt, and the cause was not found.
+The night of 50 s waited for one bank's receipt, which took 31 s. The node's thread for tunnels takes 4.6 s of CPU, and the gateway's own is not in the table.
 
 ## Where the build differs from its design
 
