@@ -28,6 +28,10 @@ const SURE_BITS: [f32; 2] = [9.0, 12.0];
 const RISE: f32 = 0.2;
 /// A run may lie above or below, and in the file or in the cell.
 const WAYS_BITS: f32 = 2.0;
+/// A sum's own bits suppose that about one row in 2 to this power has its sign and size.
+const USUAL_SIZE_BITS: f32 = 2.0;
+/// A sum with no more bits than this is round, and its size says nothing.
+const ROUND_BITS: f32 = 8.0;
 /// What it counts for that rows have a word where the others have ids.
 const WORD_BITS: f32 = 8.0;
 /// By how much the bar rises for rows that seem to have ids.
@@ -101,7 +105,9 @@ impl Unmarked {
             let block = Block::read(&sheets[origins[0].part as usize], &offsets);
             let signs = &signs[rows.clone()];
             let of_group = || self.total_of_group(&block, rows.clone(), others);
-            if let Some(at) = subtotal_in(&block, signs, others).or_else(of_group) {
+            if let Some(at) =
+                subtotal_in(&block, &self.amounts[rows.clone()], signs, others).or_else(of_group)
+            {
                 return Some(origins[at]);
             }
             let open = (0..signs.len()).filter(|at| may_be_total(block.ids[*at]));
@@ -176,10 +182,20 @@ fn may_be_total(id: Id) -> bool {
 }
 
 /// The first of a block's rows that are subtotals. `others` is the bits for how many blocks there are.
-fn subtotal_in(block: &Block, signs: &[Signs], others: f32) -> Option<usize> {
+fn subtotal_in(block: &Block, amounts: &[i128], signs: &[Signs], others: f32) -> Option<usize> {
     let rows = || 0..signs.len();
     let sum_at = |at: usize| Found { at, bits: signs[at].run.max(signs[at].cell) };
-    let any_way = |at: usize| Found { at, bits: sum_at(at).bits - WAYS_BITS };
+    // The fewer rows have a sum's sign and size, the less likely it is that one has its very digits.
+    let size = |at: usize| (amounts[at] < 0, amounts[at].unsigned_abs().leading_zeros());
+    let sizes = tally(rows().map(size));
+    let any_way = |at: usize| {
+        let bits = sum_at(at).bits;
+        let unusual = (signs.len() as f32 / sizes[&size(at)] as f32).log2() - USUAL_SIZE_BITS;
+        Found {
+            at,
+            bits: bits - WAYS_BITS + if bits > ROUND_BITS { unusual.max(0.0) } else { 0.0 },
+        }
+    };
     let among_all = || {
         let open: Vec<_> = rows().filter(|at| may_be_total(block.ids[*at])).map(any_way).collect();
         let tries = open.len();

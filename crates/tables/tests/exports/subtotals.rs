@@ -158,6 +158,12 @@ fn one_subtotal_among_many_rows_is_refused_if_it_sums_its_desk() {
 }
 
 #[test]
+fn one_subtotal_among_many_rows_is_refused_if_few_have_its_size() {
+    let small = Vec::from_iter((1..=50).map(|row| format_decimal(5000 + row * row, 2))).join("|");
+    has_totals("amount", &format!("{small}|1234.56|789.01|2023.57|{small}|50.01"));
+}
+
+#[test]
 fn a_ticker_is_no_total() {
     for ticker in ["ALL", "SUM"] {
         reads("ticker,amount", &format!("{ticker},517.09|TRV,733.33|z:CB,100"), "1350.42");
