@@ -67,3 +67,18 @@ At 1a83ea89, 133 names of tests were gone. The branch of 0.5.1 still has all but
 - The node's side of da970251. The changes to notes and reports (1caba23a, ad43c9df, 8d3cd3c4 and 8e0196bf) were only skimmed.
 - The other fixes that were copied to the branch of 0.5.1, and the bodies of most deleted tests, which were judged by their names and subjects.
 - The rewritten `test_series_upgrade.py`, and the new tests of the gate.
+
+## The last changes
+
+Another model read the last changes to tests, the rule for an empty night's alerts, the limit on arenas, and the mark of a restarted job. It ran nothing.
+
+| Change | Verdict |
+| --- | --- |
+| A withdrawal that names its revision, the count of stores, the page's mocks and the generated client's keyword | As strict. `a_settled_consortium_reads_the_same...` has lost its check that no night of the order is missing |
+| `test_a_new_note_replaces_none_that_could_not_be_read` | Weaker, as the [open leads](bugs/open-leads-of-0-5.md) say |
+| Only a night of the same series silences an empty one | Sound |
+| The limit on arenas | Sound. Under a very large limit it raises glibc's own cap. `test_binary_files.py` failed three times without it |
+| The mark of a restarted job | Better, but it has two gaps, which are among the open leads |
+| The browser's tests | The filter missed the test of `proposals`, and now takes it |
+
+One change came after that reading. `test_a_breach_stays_unconfirmed_if_the_others_have_discarded_its_night_first` failed once under load, as the others had discarded the second night too. Its term can begin at the clock that is set back, and was one second. It is now 100 s, and the assertions are as they were.

@@ -69,7 +69,8 @@ def test_a_breach_stays_unconfirmed_if_the_others_have_discarded_its_night_first
 
     assert changes(alder, "night-2") == {"unconfirmed"}
     before = notes()
-    each(lambda node: node.configure(keep_results='"1s"'), others)
+    # The second night's term may begin at the clock that is set back, and must not end too.
+    each(lambda node: node.configure(keep_results='"100s"'), others)
     clock.set(time.time() - 5 * DAY, nodes)
     assert soon(lambda: all(it.run("result", "night-1").returncode == 4 for it in others), PATIENCE)
     each(lambda node: node.configure(keep_results='"400d"'), others)
