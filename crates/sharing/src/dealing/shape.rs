@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
+use tidewater_algebra::cipher::{Cipher, Strips};
 use tidewater_algebra::proof::Sizes;
 use tidewater_algebra::ring::{Column, Extent, Forms, Matrix, Modulus, widest};
 use tidewater_base::{Committee, Digest, Party, PartySet, Roster};
@@ -24,6 +25,10 @@ pub struct Shape {
     pub packing: usize,
     /// The sizes of the proof that comes with the secrets, if there is one.
     pub proof: Option<Sizes>,
+    /// The cipher of the proven rows, if the one secret is their key. The dealing's challenge hashes it
+    /// apart, so that the shape of a dealing that an earlier release saved keeps its digest.
+    #[serde(skip)]
+    pub cipher: Option<Cipher>,
 }
 
 /// One column of a delta.
@@ -49,7 +54,8 @@ pub(super) struct Span {
 impl Shape {
     /// That of chosen secrets, with nothing else.
     pub fn plain(context: Digest, dealer: Party, columns: Vec<Extent>) -> Self {
-        Self { context, dealer, columns, random: false, zeros: Vec::new(), packing: 1, proof: None }
+        let (zeros, proof, cipher) = Default::default();
+        Self { context, dealer, columns, random: false, zeros, packing: 1, proof, cipher }
     }
 
     /// The number of parties that get no delta.
@@ -77,7 +83,10 @@ impl Shape {
             |span: &Span| 16 + committee.n * size_of::<Digest>() + span.checks_len(committee);
         let of_proof =
             self.proof.as_ref().map_or(0, |_| (2 + 2 * committee.n) * size_of::<Digest>());
-        256 + of_proof + self.spans(committee).iter().map(section).sum::<usize>()
+        let of_text = |code: Strips| 16 + committee.n * size_of::<Digest>() + code.checks().bytes();
+        256 + of_proof
+            + self.strips(committee).map_or(0, of_text)
+            + self.spans(committee).iter().map(section).sum::<usize>()
     }
 
     /// The bytes of each party's slip. There are none without a proof.
