@@ -26,8 +26,8 @@ pub struct Scenario {
     pub rash_liars: bool,
     /// Whether the banks' jobs also take other decisions, change their minds and run again.
     pub decides: bool,
-    /// Whether filers' shares are packed, as they otherwise are only in a large consortium.
-    pub packs: bool,
+    /// Whether filers' books are encrypted, as otherwise only long ones in a large consortium are.
+    pub encrypts: bool,
     /// Whom a cheating dealer cheats, if not a party of its own choice.
     pub victim: Option<Party>,
     /// How the network behaves.
@@ -99,7 +99,7 @@ impl fmt::Debug for Habits {
 impl Scenario {
     /// The limits that every party runs with.
     pub fn limits(&self) -> Limits {
-        if self.packs { Limits::tiny_packed() } else { Limits::tiny() }
+        if self.encrypts { Limits::tiny_encrypted() } else { Limits::tiny() }
     }
 
     /// The longest that one plot's restores may take together. A plot holds each up for 65 s, and the
@@ -146,7 +146,7 @@ impl Scenario {
             corrupt: PartySet::default(),
             lies: Vec::new(),
             rash_liars: false,
-            packs: false,
+            encrypts: false,
             decides: false,
             victim: None,
             weather: Weather::calm(),

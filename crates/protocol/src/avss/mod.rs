@@ -21,6 +21,7 @@
 //! | `state`, `rules`, `repair` | The ledger's part |
 //! | `dealer`, `pacing`, `seeding`, `chase` | Makes and serves a dealing, and disperses what is not acked |
 //! | `receiver`, `headers`, `check`, `holdings`, `acks` | Fetches, checks, saves and acks it |
+//! | `strips` | Gets this party's strip of an encrypted book |
 //! | `holder` | Keeps fragments of what is dispersed |
 //! | `complaints`, `judge` | Proves that a dealer cheated |
 //! | `recovery` | Regains an input's shares without its dealer |
@@ -42,6 +43,7 @@ pub(crate) mod repair;
 pub(crate) mod rules;
 pub(crate) mod seeding;
 pub(crate) mod state;
+mod strips;
 #[cfg(test)]
 mod tests;
 
@@ -83,6 +85,10 @@ pub enum Topic {
     PostedSlip(DealingId),
     /// From a book's carrier, the slip of this party, which has complained of it.
     CarriedSlip(DealingId, Party),
+    /// From an encrypted book's carrier, the asker's strip.
+    Strip(DealingId),
+    /// The answerer's strip of an encrypted book, from which the asker rebuilds its own.
+    OwnStrip(DealingId),
 }
 
 /// The answer to [`Topic::Fragments`].
@@ -109,9 +115,8 @@ impl Topic {
     /// The book whose carrier alone answers it.
     pub fn book(self) -> Option<DealingId> {
         match (self, self.slot()) {
-            (_, Some(Slot::Book(id))) | (Self::Carried(id, _) | Self::CarriedSlip(id, _), _) => {
-                Some(id)
-            }
+            (_, Some(Slot::Book(id)))
+            | (Self::Carried(id, _) | Self::CarriedSlip(id, _) | Self::Strip(id), _) => Some(id),
             _ => None,
         }
     }

@@ -76,7 +76,6 @@ impl Ledger {
             let mut session = Session::new(roster, &mut self.record, terms.clone());
             session.closing.cutoff = self.first_cutoff(&session.terms);
             session.annex.is_denied = self.denies_keeping(committee, limits, &session.terms);
-            session.filers.packing = limits.rungs(committee)[0];
             self.approvals.retain(|(terms, _)| terms.name != session.terms.name);
             session.reading = self.count_reads(&session.terms);
             self.list_night(roster, &session);
