@@ -62,9 +62,13 @@ fn carried_nights_keep_their_proposals_their_tables_and_their_extensions() {
 fn a_kept_night_keeps_the_dealings_that_a_late_member_needs() {
     let state = Lasting::decode(LATE).unwrap();
     let dealt = state.kept.named("monday").unwrap().former.as_ref().unwrap();
-    // While today's layout is still release 6's, the conversion must give the same bytes.
+    // Today's layout is release 6's without each dealing's packing, which was one byte of 1.
     let encoded = tidewater_base::codec::encode(&**dealt);
-    assert!(encoded.len() > 500 && LATE.windows(encoded.len()).any(|part| part == encoded));
+    let is_converted = |start: usize| {
+        let mut old = LATE[start..].iter();
+        encoded.iter().all(|new| old.find(|old| *old == new || **old != 1) == Some(new))
+    };
+    assert!(encoded.len() > 500 && (0..LATE.len()).any(is_converted));
 }
 
 #[test]
