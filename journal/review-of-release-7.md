@@ -81,4 +81,4 @@ Another model read the last changes to tests, the rule for an empty night's aler
 | The mark of a restarted job | Better, but it has two gaps, which are among the open leads |
 | The browser's tests | The filter missed the test of `proposals`, and now takes it |
 
-One change came after that reading. `test_a_breach_stays_unconfirmed_if_the_others_have_discarded_its_night_first` failed once under load, as the others had discarded the second night too. Its term can begin at the clock that is set back, and was one second. It is now 100 s, and the assertions are as they were.
+One change came after that reading. `test_a_breach_stays_unconfirmed_if_the_others_have_discarded_its_night_first` failed once under load, as the others had discarded the second night too. Its term can begin at the clock that is set back, and was one second. It is now 100 s, and the assertions are as they were. Two tests that use `discard_the_first_night` then failed in the same way, and it got the same change. Nobody else has read either.

@@ -46,7 +46,8 @@ def discard_an_unconfirmed_breachs_night(
 
 
 def discard_the_first_night(nodes: list[Node], clock: Clock) -> None:
-    each(lambda node: node.configure(keep_results='"1s"'), nodes)
+    # A later night's term may begin at the clock that is set back, and must not end too.
+    each(lambda node: node.configure(keep_results='"100s"'), nodes)
     clock.set(time.time() - 5 * DAY, nodes)
     assert soon(lambda: all(it.run("result", "night-1").returncode == 4 for it in nodes), PATIENCE)
     each(lambda node: node.configure(keep_results='"400d"'), nodes)
