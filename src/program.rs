@@ -11,7 +11,7 @@ use serde_json::json;
 use std::{collections::BTreeMap, path::PathBuf};
 use tidewater_base::{Committee, Digest};
 use tidewater_program::{
-    Job, Outcome, Plan, Status, compile,
+    Allowance, Job, Outcome, Plan, Status, compile, compile_within,
     kept::{Night, Period},
     library::{
         Disclosure, EXAMPLES, Outsiders, QUERIES, clearing_source, level, with_keep, with_outsiders,
@@ -66,6 +66,9 @@ pub struct Compile {
     /// Its readers, with the columns reader,key
     #[arg(long, value_name = "FILE")]
     readers: Option<PathBuf>,
+    /// Compile it for a cold session, which skips the work behind screens
+    #[arg(long)]
+    cold: bool,
     #[command(flatten)]
     nights: Nights,
     #[command(flatten)]
@@ -146,7 +149,11 @@ impl Compile {
         let banks = self.members.names(context)?;
         let readers = self.readers.as_deref().map(Source::open).transpose()?;
         let (program, nights) = (Source::open(&self.program)?, self.nights.open()?);
-        let plan = plan_with_nights(&program, &banks, &tables, readers.as_ref(), &nights)?;
+        let mut plan = plan_with_nights(&program, &banks, &tables, readers.as_ref(), &nights)?;
+        if self.cold {
+            plan =
+                compile_within(plan.job().clone(), banks.len(), Allowance::default().when_cold())?;
+        }
         if nights.is_empty() && !plan.declarations().kept.is_empty() {
             eprintln!(
                 "warning: without --read, the kept arrays' ranges are unknown, and not checked"

@@ -25,6 +25,9 @@ pub struct Program {
     pub comparison: bool,
     /// Alerts against a limit far below their range, which take the window gate.
     pub alerts: bool,
+    /// Flags, a comparison where they are 1, and a rounded value where that holds. A cold night has
+    /// two screens in a row for these.
+    pub screens: bool,
     /// Reads several rows of every book, and opens only a number. So its disk is mostly books.
     pub bulky: bool,
     /// An output that only its own bank may read.
@@ -60,6 +63,12 @@ impl Program {
             (
                 self.bulky,
                 "let m = 0  let k = 0  repeat 4 { k = k + 1  m = m + sum(sum(x * (x + k), bank), lane) }  output bulk: integer = m",
+            ),
+            (
+                self.screens,
+                "let is_up = a > 0  output up[lane]: integer = is_up
+                 let is_far = is_up and a * (a + 2) > 8  output far[lane]: integer = is_far
+                 output rough[lane]: integer = significant(37 * abs(a), 1) when is_far",
             ),
             (self.private, "private output own[bank]: integer = sum(x, lane) * sum(a, lane) + 7"),
         ];
@@ -98,8 +107,16 @@ impl Program {
                     10 * total + 4 * (0..self.lanes).flat_map(|k| over_banks(k, 2)).sum::<i128>(),
                 )],
             ),
+            (self.screens, lanes(&|k| (a[k] > 0).into())),
+            (self.screens, lanes(&|k| (a[k] > 2).into())),
+            (self.screens, a.iter().map(|&a| (a > 2).then(|| leading_digit(37 * a))).collect()),
             (self.private, (0..books.len()).map(own).collect()),
         ];
         parts.into_iter().filter(|(on, _)| *on).map(|(_, values)| values).collect()
     }
+}
+
+/// A positive number with all but its first digit set to zero.
+fn leading_digit(number: i128) -> i128 {
+    number - number % 10i128.pow(number.ilog10())
 }

@@ -3,6 +3,7 @@
 use super::{Builder, Built, Interval};
 use crate::circuit::{Node, NodeId, Op};
 use crate::precision::{digits_to_open, require};
+use crate::screens;
 use tidewater_algebra::ring::Extent;
 
 impl Builder {
@@ -41,6 +42,17 @@ impl Builder {
         let packed = self.node(Op::Pack(source), entries, numbers)?;
         let opened = self.node(Op::Open(packed), entries, numbers)?;
         self.node(Op::Unpack(opened), len, range)
+    }
+
+    /// Whether the plan may have screens.
+    pub fn has_screens(&self) -> bool {
+        self.allowance.has_screens
+    }
+
+    /// Whether these flags can be a gate's screen.
+    pub(super) fn can_screen(&self, flags: NodeId) -> bool {
+        let nodes = &self.circuit.nodes[..=flags];
+        self.has_screens() && screens::candidates(nodes, self.allowance.least_screened)[flags]
     }
 
     /// Readies a node to be opened under a reader's pad, after the machine has ended.

@@ -45,7 +45,7 @@ impl Plan {
         lines.join("\n")
     }
 
-    fn describe_cost(&self) -> [String; 5] {
+    fn describe_cost(&self) -> Vec<String> {
         let cost = self.cost();
         let Footprint { memory, disk, cold_disk, sent, result, .. } = self.footprint();
         let if_cold = if cold_disk < disk {
@@ -59,9 +59,10 @@ impl Plan {
             }
             _ => String::new(),
         };
+        let screens = self.describe_screens(sent);
         let dealt = self.part_bytes() as u64;
         let [dealt, memory, disk, sent, result] = [dealt, memory, disk, sent, result].map(size);
-        [
+        let mut lines = vec![
             "Estimated cost for each node:".into(),
             format!(
                 "  {memory} of memory, {disk} of disk{if_cold}, {sent} sent{if_relayed}, and a \
@@ -69,8 +70,31 @@ impl Plan {
             ),
             format!("  its input is {dealt} with its proof of {} products", cost.proved),
             format!("  preprocessing: {} multiplications", cost.multiplications()),
-            format!("  layers of openings after the cut-off: {}\n", cost.layers),
-        ]
+        ];
+        lines.extend(screens);
+        lines.push(format!("  layers of openings after the cut-off: {}\n", cost.layers));
+        lines
+    }
+
+    /// Says how much of the `most` that a node sends depends on opened flags.
+    fn describe_screens(&self, most: u64) -> Vec<String> {
+        let screens = self.sent_behind_screens();
+        if screens.is_empty() {
+            return Vec::new();
+        }
+        let sure = size(most.saturating_sub(screens.values().sum()));
+        let heading = format!(
+            "  that is the most, as some work runs only where flags are 1; it sends {sure}, and"
+        );
+        let each = screens.iter().map(|(&screen, sent)| {
+            let flags = &self.nodes()[screen];
+            let sent = size(sent / flags.len as u64);
+            format!(
+                "    {sent} more for each 1 among the {} flags of line {}",
+                flags.len, flags.line
+            )
+        });
+        [heading].into_iter().chain(each).collect()
     }
 
     fn describe(&self, array: &ArrayDeclaration) -> String {

@@ -78,6 +78,15 @@ impl<'a> Lowering<'a> {
         if !is_new {
             return self.refuse(format!("there is already an output `{name}`"));
         }
+        // A condition screens only the gates that come after it. Its nodes are found again below.
+        let is_opened = !output.private && output.readers.is_empty();
+        if let Some(condition) = &output.when
+            && is_opened
+            && self.build.has_screens()
+        {
+            let condition = self.condition(condition)?;
+            self.open(condition)?;
+        }
         let value = self.shaped(&output.array, output.wrapping, &output.value)?;
         if !output.readers.is_empty() {
             return self.withhold(output, &value);

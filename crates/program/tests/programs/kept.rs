@@ -90,6 +90,22 @@ fn the_stress_test_adds_the_two_largest_losses() {
 }
 
 #[test]
+fn a_screened_query_is_blank_if_a_night_is_missing() {
+    let source = "axis group  kept position[bank, group]: decimal(2)
+        let net = sum(position, bank)
+        let is_large = net > 7.00
+        output large[group]: integer = is_large
+        output square[group]: decimal(4) = significant(net * net, 2) when is_large";
+    let cold = Allowance { least_screened: 2, ..Allowance::default() }.when_cold();
+    let job = bound(job(source), &[monday()]).unwrap();
+    let plan = admit(job.into(), &labels("bank-0 bank-1 bank-2 bank-3"), cold).unwrap();
+    assert!(plan.has_screens());
+    for (night, squares) in [(monday(), [None, Some(840_000)]), (None, [None; 2])] {
+        assert_eq!(values(&query(&plan, &[night], &Books::new()).outcome, "square"), squares);
+    }
+}
+
+#[test]
 fn entries_match_by_label_and_contributors_are_those_of_each_night() {
     let source = QUERIES[1].1.to_owned()
         + "kept position[group, night, bank]: decimal(2) as held

@@ -25,6 +25,7 @@ struct Bench {
 
 fn terms(name: &str, triples: u64) -> Terms {
     Terms {
+        screened: Default::default(),
         window_mib: 0,
         disk: Default::default(),
         name: name.into(),

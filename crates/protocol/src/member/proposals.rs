@@ -34,9 +34,8 @@ impl Limits {
         admit(proposal.job.clone(), members, self.allowance(proposal))
     }
 
-    /// A cold session gets no bundles: a group of them would outgrow its window.
     fn allowance(&self, proposal: &Proposal) -> Allowance {
-        if proposal.cold { self.bundles.unbundled() } else { self.bundles }
+        if proposal.cold { self.bundles.when_cold() } else { self.bundles }
     }
 }
 

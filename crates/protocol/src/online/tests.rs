@@ -8,6 +8,7 @@ use crate::{
     context::{serving::Serve, waits::Wait},
 };
 use std::time::Duration;
+use tidewater_algebra::Pattern;
 use tidewater_algebra::ring::{self, Column, Demand, Draws, Item, Modulus};
 use tidewater_base::{Digest, Party, PartySet};
 use tidewater_sharing::{
@@ -111,6 +112,42 @@ fn votes_that_name_stock_which_the_session_has_no_use_for_are_not_kept() {
         let checkpoint = Checkpoint { step: 1, used, opened };
         assert_eq!(bench.cast([6], Motion::Checkpoint(attempt, 0, checkpoint)), fate);
     }
+}
+
+/// A sealed cold session whose `most` triples are all behind screens, and a vote for some of them.
+fn screened_bench(most: u64) -> (Bench, impl Fn(u64) -> Motion) {
+    let mut bench = Bench::cold(0);
+    let item = Item::Products { modulus: Modulus::F61, pattern: Pattern::TRIPLE };
+    let triples = move |count| Demand::from_iter([(item, count)]);
+    for session in bench.ledger.sessions.values_mut() {
+        (session.terms.demand, session.terms.screened) = (triples(most), triples(most));
+    }
+    let attempt = bench.session().online.attempt.id;
+    let want = move |count| Motion::Want(attempt, triples(count));
+    assert_eq!(bench.cast([0], want(1)), Some(Rejected::WrongPhase));
+    bench.file("night", 0..7);
+    bench.cast(0..5, crate::session::Motion::Seal(crate::Cutoff::Manual));
+    assert!(bench.session().is_sealed());
+    (bench, want)
+}
+
+#[test]
+fn screened_stock_is_made_only_on_an_honest_word_and_never_taken_back() {
+    let (mut bench, want) = screened_bench(1000);
+    let wanted =
+        |bench: &Bench| bench.session().wanted().iter().map(|(_, count)| count).sum::<u64>();
+    // Parties 5 and 6 lie.
+    assert_eq!(bench.cast(5..7, want(1001)), Some(Rejected::Malformed));
+    assert_eq!(bench.cast(5..7, want(1000)), None);
+    assert_eq!((wanted(&bench), bench.session().lots_in_flight().count()), (0, 0));
+    assert!(bench.session().is_stocked());
+
+    bench.cast([0], want(10));
+    assert_eq!((wanted(&bench), bench.session().lots_in_flight().count()), (10, 1));
+    bench.cast(5..7, want(1));
+    assert_eq!(wanted(&bench), 10);
+    bench.cast([1], want(30));
+    assert_eq!(wanted(&bench), 30);
 }
 
 /// Party 0 of 31 opens a batch in two hops, and the test plays the others.

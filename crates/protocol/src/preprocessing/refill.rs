@@ -17,13 +17,13 @@ use tidewater_algebra::ring::Demand;
 use tidewater_base::Party;
 
 impl Session {
-    /// Whether the tape has all that the program needs.
+    /// Whether the tape has all that is wanted so far.
     pub fn is_stocked(&self) -> bool {
         self.is_enough(&self.online.attempt.stock)
     }
 
     pub(super) fn is_enough(&self, stock: &Demand) -> bool {
-        self.terms.demand.iter().all(|(item, count)| stock.get(item) >= count)
+        self.wanted().iter().all(|(item, count)| stock.get(item) >= count)
     }
 
     /// The refill, while lots are made for it. It rests from the seal on, which leaves the links to the evaluation.

@@ -74,8 +74,8 @@ impl Sent {
 
 pub(super) struct Masks {
     pub committee: Committee,
-    /// The columns that each step of each session opens.
-    pub steps: BTreeMap<SessionId, Vec<Vec<Extent>>>,
+    /// What each session evaluates.
+    pub plans: BTreeMap<SessionId, (Plan, Pace)>,
     openings: BTreeMap<Opening, Sent>,
     /// The columns of each session's inputs.
     pub dealt: BTreeMap<SessionId, Vec<Extent>>,
@@ -91,8 +91,13 @@ pub(super) struct Masks {
     rows: BTreeMap<(SessionId, LotId, Party), Sent>,
 }
 
-/// The columns that each step opens. They do not depend on any value, so zeros show them.
-pub(super) fn steps(plan: &Plan, pace: Pace) -> Vec<Vec<Extent>> {
+/// Runs a plan on zeros, and calls `open` with each step and its columns. Those depend on no value but a
+/// screen's. So a plan with screens goes on with the values that `open` gives, and ends where it has none.
+fn follow_steps(
+    plan: &Plan,
+    pace: Pace,
+    mut open: impl FnMut(u64, &[Extent]) -> Option<Vec<Column>>,
+) {
     let pools =
         plan.for_filers().map(|filers| Totals::new(&filers).into_columns()).unwrap_or_default();
     let statuses = vec![Status::Absent; plan.banks()];
@@ -103,11 +108,11 @@ pub(super) fn steps(plan: &Plan, pace: Pace) -> Vec<Vec<Extent>> {
         statuses,
         pace,
     );
-    let mut steps = Vec::new();
     let mut in_flight = VecDeque::new();
     loop {
         let Some(take) = machine.needs() else {
-            machine.resume(in_flight.pop_front().expect("it waits for a step"));
+            let Some(values) = in_flight.pop_front().expect("it waits for a step") else { return };
+            machine.resume(values);
             continue;
         };
         let mut stock = Stock::default();
@@ -116,12 +121,12 @@ pub(super) fn steps(plan: &Plan, pace: Pace) -> Vec<Vec<Extent>> {
             stock.put(item, item.columns().into_iter().map(zeros).collect());
         }
         match machine.step(stock) {
-            Step::Open { shares, .. } => {
-                steps.push(ring::extents(&shares));
-                in_flight.push_back(shares);
+            Step::Open { step, shares } => {
+                let values = open(step, &ring::extents(&shares));
+                in_flight.push_back(if plan.has_screens() { values } else { Some(shares) });
             }
             Step::Worked => {}
-            Step::Done(_) => return steps,
+            Step::Done(_) => return,
         }
     }
 }
@@ -130,7 +135,7 @@ impl Masks {
     pub fn new(committee: Committee) -> Self {
         Self {
             committee,
-            steps: BTreeMap::new(),
+            plans: BTreeMap::new(),
             openings: BTreeMap::new(),
             dealt: BTreeMap::new(),
             repairs: BTreeMap::new(),
@@ -186,20 +191,39 @@ impl Masks {
 
     /// The values of each chunk of each step for which t+1 honest parties sent data.
     pub fn opened(&self) -> impl Iterator<Item = (Opening, Vec<Column>)> {
-        self.openings.iter().filter_map(|(&at, sent)| {
-            let Opening { session, step, chunk, .. } = at;
-            let (last, _) = self.openings.range(..=Opening { chunk: u8::MAX, ..at }).next_back()?;
-            // A step's columns are each cut into as many equal pieces as it has chunks.
-            let chunks = usize::from(last.chunk) + 1;
-            let start = |len: usize, chunk: u8| len * usize::from(chunk) / chunks;
+        let attempts = BTreeSet::from_iter(self.openings.keys().map(|at| (at.session, at.attempt)));
+        attempts.into_iter().flat_map(|(session, attempt)| {
+            let mut opened = Vec::new();
+            let Some((plan, pace)) = self.plans.get(&session) else { return opened };
+            follow_steps(plan, *pace, |step, extents| {
+                let chunks = self.chunks(Opening { session, attempt, step, chunk: 0 }, extents);
+                let whole = |(index, extent): (usize, &Extent)| {
+                    let pieces = Vec::from_iter(chunks.iter().map(|(_, all)| all[index].clone()));
+                    Some(Column::concat(extent.modulus, &pieces))
+                        .filter(|all| all.len() == extent.len)
+                };
+                let values = extents.iter().enumerate().map(whole).collect();
+                opened.extend(chunks);
+                values
+            });
+            opened
+        })
+    }
+
+    /// The same for the step that begins with this chunk, and opens these columns.
+    fn chunks(&self, first: Opening, extents: &[Extent]) -> Vec<(Opening, Vec<Column>)> {
+        let all = self.openings.range(first..=Opening { chunk: u8::MAX, ..first });
+        // A step's columns are each cut into as many equal pieces as it has chunks.
+        let chunks = all.clone().next_back().map_or(1, |(last, _)| usize::from(last.chunk) + 1);
+        let start = |len: usize, chunk: u8| len * usize::from(chunk) / chunks;
+        let values = all.filter_map(|(&at, sent)| {
             let piece = |&Extent { modulus, len }| Extent {
                 modulus,
-                len: start(len, chunk + 1) - start(len, chunk),
+                len: start(len, at.chunk + 1) - start(len, at.chunk),
             };
-            let extents: Vec<_> =
-                self.steps[&session].get(step as usize)?.iter().map(piece).collect();
-            Some((at, self.values(sent, &extents, 1)?))
-        })
+            Some((at, self.values(sent, &Vec::from_iter(extents.iter().map(piece)), 1)?))
+        });
+        values.collect()
     }
 
     /// The values of each repair, and then of each fold.

@@ -129,8 +129,8 @@ impl Privacy {
             let banks = self.masks.committee.n;
             let proposal = self.proposals.iter().find(|night| night.name == session.terms.name);
             let plan = proposal.and_then(|proposal| limits.compile(proposal, banks).ok());
-            let steps = plan.map(|plan| masks::steps(&plan, limits.pace(session.terms.cold)));
-            self.masks.steps.insert(session.id, steps.unwrap_or_default());
+            let pace = limits.pace(session.terms.cold);
+            self.masks.plans.extend(plan.map(|plan| (session.id, (plan, pace))));
         }
     }
 

@@ -13,7 +13,7 @@
 //!   clocks back, and file at the last moment.
 //! - Programs: 1 to 1,200 lanes of few or many digits, with any of products, squares, a comparison
 //!   and a private output. Products and squares together take bundles beside triples, unless the
-//!   night is cold.
+//!   night is cold. A short cold night with a comparison also has two screens.
 //! - Clients: Up to five books each, as rising revisions, with or without keys, late or never sent.
 //!   Old jobs run again, also after a lost disk, with other figures or without their keys.
 //! - Network: Delays of up to 1.5 s with up to 6 s of jitter, spikes of 30 s, reordering,
@@ -302,6 +302,7 @@ impl Draw {
             powers: false,
             comparison: self.one_in(4),
             alerts: false,
+            screens: false,
             bulky: false,
             private: self.one_in(2),
         };
@@ -328,7 +329,7 @@ impl Draw {
         };
         let timed = self.one_in(4).then(|| Cutoff::At((window + self.time()).as_secs()));
         let banks = 0..self.committee.n;
-        Night {
+        let mut night = Night {
             banks: banks
                 .map(|bank| self.habits(&program, window, abstainers.contains(bank)))
                 .collect(),
@@ -341,7 +342,9 @@ impl Draw {
             awaits_filers: false,
             readers: 0,
             kept: Default::default(),
-        }
+        };
+        night.program.screens = night.cold && program.alerts;
+        night
     }
 
     /// Inputs stay open for about `window`.

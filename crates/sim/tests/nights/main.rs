@@ -35,6 +35,7 @@ mod repairs;
 mod reruns;
 mod restores;
 mod retries;
+mod screens;
 mod seeds;
 mod series;
 mod sessions;
@@ -63,6 +64,7 @@ const SUMS: Program = Program {
     powers: false,
     comparison: false,
     alerts: false,
+    screens: false,
     bulky: false,
     private: false,
 };

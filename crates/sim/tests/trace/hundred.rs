@@ -41,6 +41,7 @@ impl Script<'_> {
         let triple = Item::Products { modulus, pattern: Pattern::TRIPLE };
         let items = [triple, Item::Digit(modulus), Item::Decimal(modulus)];
         let terms = Terms {
+            screened: Default::default(),
             window_mib: 0,
             disk: Default::default(),
             name: name.into(),

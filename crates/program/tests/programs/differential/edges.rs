@@ -70,7 +70,7 @@ fn check(seed: u64, write: impl Fn(&mut ChaCha8Rng) -> Vec<Tree>) -> Option<Dema
         case.lines.push(output.line(nth, false));
         case.outputs.push(output);
     }
-    let plan = compile(&case, 0, rng).ok()?;
+    let plan = compile(&case, 0, false, rng).ok()?;
     case.check(&plan, &vec![Some(figures)], &setup(rng, false));
     Some(plan.cost().demand)
 }
