@@ -72,7 +72,8 @@ pub fn confirm(context: &Context, terms: &str, yes: bool) -> Result<()> {
     }
 }
 
-const OWN_TERMS: [&str; 12] = [
+const OWN_TERMS: [&str; 13] = [
+    "concentrated_above",
     "keep",
     "read",
     "read_last",

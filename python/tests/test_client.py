@@ -127,6 +127,14 @@ def test_a_catalogue_may_be_utf16(node: Client, tmp_path: Path) -> None:
     assert node.approve("draft", tmp_path / "wide.csv") == node.approve("draft", CATALOGUE)
 
 
+def test_a_floor_is_one_term_however_it_is_given(node: Client) -> None:
+    floors: list[str | int | Decimal] = ["1000.00", 1000, Decimal("1E+3")]
+    first, *others = (node.approve("floor", CATALOGUE, concentrated_above=it) for it in floors)
+    assert others == [first, first]
+    with pytest.raises(InvalidError, match="plain digits"):
+        node.approve("floor", CATALOGUE, concentrated_above="1,000")
+
+
 def test_groups_that_look_alike_are_refused_unless_they_are_allowed(node: Client) -> None:
     twins = CATALOGUE.assign(group=["g", "G", "h"])
     with warnings.catch_warnings(action="error"), pytest.raises(CatalogueWarning):

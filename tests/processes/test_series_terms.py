@@ -236,6 +236,25 @@ def test_no_order_widens_the_level_unless_it_names_one(series: Series) -> None:
     assert "groups.net" in series.order("--follow", "alder", "--disclose", "groups", nodes=[birch])
 
 
+def test_a_floor_stays_through_orders_and_publications_until_one_names_another(
+    series: Series,
+) -> None:
+    catalogue, birch = series.consortium.catalogue, series.nodes[1]
+    series.follow(*series.consortium.clearing, "--concentrated-above", "250.5")
+    for job in ([], ["--currency", "USD"], ["--disclose", "groups"], ["--catalogue", catalogue]):
+        assert "above 250.50 in size" in series.order("--follow", "alder", *job, nodes=[birch])
+        assert state(birch)["differing"] == []
+    assert series.publish("--catalogue", catalogue).returncode == 0
+    series.become_due()
+    assert "let notable_above = 250.50" in series.opened_on("program.tw")
+
+    lifted = series.order("--follow", "alder", "--concentrated-above", "none", nodes=[birch])
+    assert "which groups are held" in lifted
+    cells = series.command("--follow", "alder", "--disclose", "cells", "--concentrated-above", 5)
+    refused = birch.answer(*cells)
+    assert refused.returncode == 2 and "leave out --concentrated-above" in refused.stderr
+
+
 def test_a_followers_first_order_can_be_repeated(series: Series) -> None:
     command = series.command("--follow", "alder", "--currency", "USD")
     for _ in range(2):

@@ -8,7 +8,7 @@ use tidewater_base::Digest;
 use tidewater_program::{
     Demand, Job, by_kind,
     kept::Period,
-    library::{Disclosure, FilerReport},
+    library::{Disclosure, FilerReport, Floor},
 };
 use tidewater_protocol::Cutoff;
 use utoipa::ToSchema;
@@ -27,6 +27,11 @@ pub enum Program {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         #[schema(value_type = Option<super::forms::DisclosureForm>)]
         disclose: Option<Disclosure>,
+        /// An amount, such as `"1000000.00"`, or `"none"`. With an amount, `concentrated` is given only for a
+        /// group in which some position is above it, or which t+3 banks hold. Without it, a standing order keeps its own.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<String>)]
+        concentrated_above: Option<Floor>,
         /// The filers, who run no node, with columns `filer,key`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         register: Option<TextFile>,

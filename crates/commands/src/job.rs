@@ -13,7 +13,7 @@ use tidewater_base::{MAX_PARTIES, MIN_PARTIES};
 use tidewater_program::{
     Allowance, Job, Plan, admit, declarations,
     kept::Period,
-    library::{Disclosure, FilerReport, with_keep, with_report},
+    library::{Disclosure, FilerReport, Floor, with_floor, with_keep, with_report},
 };
 use tidewater_tables::{
     DateOrder, DecimalMark, Footer, Layout, Reading, Rounding, Source, Splits, Subtotals, Unknown,
@@ -31,6 +31,10 @@ pub struct JobArgs {
     /// What the clearing job reveals: alerts, groups or cells [default: groups]
     #[arg(long, value_name = "LEVEL", conflicts_with = "program")]
     disclose: Option<Disclosure>,
+    /// Give `concentrated` only for a group in which some position is above this amount, or which t+3 banks
+    /// hold. With none, it shows on sparse books which groups are held [default: none, or the series' own]
+    #[arg(long, value_name = "AMOUNT", conflicts_with = "program")]
+    concentrated_above: Option<Floor>,
     /// The clearing job's filers, who run no node, with the columns filer,key
     #[arg(long, value_name = "FILE", requires = "catalogue")]
     register: Option<PathBuf>,
@@ -79,9 +83,10 @@ fn window_parser() -> clap::builder::RangedI64ValueParser<u32> {
 
 impl JobArgs {
     /// The options that are a series' standing terms, whoever gives its tables.
-    pub const TERMS: [&str; 10] = [
+    pub const TERMS: [&str; 11] = [
         "allow_lookalikes",
         "disclose",
+        "concentrated_above",
         "currency",
         "window",
         "readers",
@@ -95,6 +100,7 @@ impl JobArgs {
     /// Whether any of those is given, but for the currency.
     pub fn has_terms(&self) -> bool {
         self.disclose.is_some()
+            || self.concentrated_above.is_some()
             || self.window.is_some()
             || self.allow_lookalikes
             || self.readers.is_some()
@@ -122,6 +128,7 @@ impl JobArgs {
                 Program::Clearing {
                     catalogue: path.as_ref().map(send).transpose()?.unwrap_or_default(),
                     disclose: self.disclose,
+                    concentrated_above: self.concentrated_above,
                     register,
                     currency: self.currency.clone(),
                     window_mib: self.window,
@@ -224,7 +231,9 @@ impl JobFiles<'_> {
         let Self { args, main, tables, register, readers } = self;
         let plan = if args.catalogue.is_some() {
             let level = args.disclose.unwrap_or_default();
-            let mut job = read_clearing(main, register.as_ref(), level, currency)?;
+            let job = read_clearing(main, register.as_ref(), level, currency)?;
+            let mut job = with_floor(job, args.concentrated_above)
+                .map_err(|cause| Kind::Invalid.because(cause))?;
             job.source = tidewater_program::library::with_window(&job.source, args.window);
             job.source =
                 tidewater_program::library::with_lookalikes(&job.source, args.allow_lookalikes);

@@ -21,10 +21,7 @@ use std::{
 use tidewater_api::names::is_plain_name;
 use tidewater_base::{Digest, Secrets, fresh_entropy};
 use tidewater_folder::Error;
-use tidewater_program::{
-    library::{split_outsiders, split_window, without_heading},
-    reviews::unguarded,
-};
+use tidewater_program::library::{ClearingText, without_options};
 
 const NIGHTS: &str = "nights";
 const LOCK_POLL: Duration = Duration::from_millis(100);
@@ -43,9 +40,10 @@ pub struct Pins {
 impl Pins {
     /// The digest of a program's text without its currency, which the layout is held to, or its window.
     /// Nor has it what the clearing job gives to outsiders or keeps: a filer [allows](Filer::allow) those apart.
+    /// One pin serves both lengths of the clearing job's text, with any floor under `concentrated`.
     pub fn program(source: &str) -> Digest {
-        let source = &split_outsiders(source).0;
-        let plain = unguarded(split_window(without_heading(source)).0);
+        let simplest = ClearingText::of_source(source).map(|text| text.simplest().source());
+        let plain = simplest.unwrap_or_else(|| without_options(source));
         Digest::of("tidewater 1 pinned program", &plain)
     }
 
@@ -146,5 +144,24 @@ pub(super) fn read_if_there(path: &Path) -> Result<Option<Vec<u8>>, Error> {
     match fs::read(path) {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
         read => read.map(Some).map_err(|cause| Error::io(path, cause)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_program::library::{Disclosure, Floor};
+
+    #[test]
+    fn a_pin_covers_its_level_at_any_length_and_floor_and_no_other_text() {
+        let plain = ClearingText { has_filers: true, ..ClearingText::default() };
+        let long = ClearingText { is_long: true, floor: Floor::Above(100), ..plain };
+        let pin = Pins::program(&plain.source());
+        assert_eq!(Pins::program(&long.source()), pin);
+        assert_ne!(
+            Pins::program(&ClearingText { level: Disclosure::Alerts, ..long }.source()),
+            pin
+        );
+        assert_ne!(Pins::program(&long.source().replace("when shows_net", "when notable")), pin);
     }
 }

@@ -24,6 +24,7 @@ pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Proble
         Program::Clearing {
             catalogue,
             disclose,
+            concentrated_above,
             register,
             currency,
             window_mib,
@@ -41,6 +42,7 @@ pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Proble
                 disclose.unwrap_or_default(),
                 currency,
             )?;
+            let job = library::with_floor(job, concentrated_above).map_err(Problem::invalid)?;
             let source = library::with_window(&job.source, window_mib);
             let job = Job { source: library::with_lookalikes(&source, allow_lookalikes), ..job };
             let job = library::with_keep(job, keep);

@@ -51,6 +51,8 @@ struct Totals {
     net: i128,
     squares: i128,
     gross: i128,
+    /// The size of the largest figure.
+    largest: i128,
     /// What the banks alone come to, without the filers.
     holders: usize,
     banks_squares: i128,
@@ -62,6 +64,7 @@ impl Totals {
         self.net += figure;
         self.squares += figure * figure;
         self.gross += figure.abs();
+        self.largest = self.largest.max(figure.abs());
         if is_bank {
             self.holders += usize::from(figure != 0);
             self.banks_squares += figure * figure;
@@ -87,12 +90,14 @@ pub struct Clearing {
     group_of: Vec<usize>,
     cells: Vec<Totals>,
     groups: Vec<Totals>,
+    floor: Option<i128>,
 }
 
 impl Clearing {
     /// Takes each cell's group and limit. A group's limit is the sum of its cells' limits.
     pub fn new(cells: impl IntoIterator<Item = (usize, i128)>) -> Self {
-        let mut night = Self { group_of: Vec::new(), cells: Vec::new(), groups: Vec::new() };
+        let mut night =
+            Self { group_of: Vec::new(), cells: Vec::new(), groups: Vec::new(), floor: None };
         for (group, limit) in cells {
             night.groups.resize(night.groups.len().max(group + 1), Totals::default());
             night.groups[group].limit += limit;
@@ -105,6 +110,12 @@ impl Clearing {
     /// Gives a group a limit of its own.
     pub fn limit_group(&mut self, group: usize, limit: i128) {
         self.groups[group].limit = limit;
+    }
+
+    /// Gives `concentrated` only for a group with a position above this, or at the level `groups` with t+3
+    /// banks that hold one.
+    pub fn set_floor(&mut self, cents: i128) {
+        self.floor = Some(cents);
     }
 
     /// Counts a bank's figure for each cell.
@@ -133,7 +144,12 @@ impl Clearing {
     /// The columns of `cells` and then of `groups`, where `t` banks may collude.
     pub fn columns(&self, level: Level, t: usize) -> Vec<Column> {
         let alert = |row: &Totals| Some((row.net.abs() > row.limit).into());
-        let concentrated = |row: &Totals| Some(row.index_exceeds_one_in(4).into());
+        let is_notable = |row: &Totals| {
+            self.floor.is_none_or(|floor| row.largest > floor)
+                || level == Level::Groups && row.holders >= t + 3
+        };
+        let concentrated =
+            |row: &Totals| is_notable(row).then(|| row.index_exceeds_one_in(4).into());
         let column = |table, name, places, value: &dyn Fn(&Totals) -> Option<i128>| {
             let rows = if table == "cells" { &self.cells } else { &self.groups };
             Column { table, name, places, values: rows.iter().map(value).collect() }

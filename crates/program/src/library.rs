@@ -1,10 +1,14 @@
 //! The programs that ship with Tidewater.
 
+mod floor;
 mod outsiders;
+mod text;
 
+pub use floor::{Floor, with_floor};
 pub use outsiders::*;
+pub use text::{ClearingText, LONG_GROUPS, without_options};
 
-use crate::{FILER_AXIS, Filer, Job, reviews};
+use crate::{FILER_AXIS, Filer, Job};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
@@ -75,28 +79,23 @@ impl FromStr for Disclosure {
 /// The clearing job's text. A group's limit is the parameter `group_limit` if there is one, and
 /// otherwise the sum of its cells' limits.
 pub fn clearing_source(disclosure: Disclosure, has_group_limit: bool) -> String {
-    clearing_text(disclosure, has_group_limit, false)
+    ClearingText { level: disclosure, has_group_limit, ..ClearingText::default() }.source()
 }
 
 /// The same for a job with a register.
 pub fn clearing_source_with_filers(disclosure: Disclosure, has_group_limit: bool) -> String {
-    clearing_text(disclosure, has_group_limit, true)
+    let level = disclosure;
+    ClearingText { level, has_group_limit, has_filers: true, ..ClearingText::default() }.source()
 }
 
 /// The disclosure level of a job that has the shipped clearing program.
 pub fn level(job: &Job) -> Option<Disclosure> {
-    Disclosure::ALL.into_iter().find(|level| job.source == source_at(*level, job))
+    ClearingText::of(job).map(|text| text.level)
 }
 
 /// The clearing program that fits a job's tables.
 pub fn source_at(level: Disclosure, job: &Job) -> String {
-    let has_group_limit = job.params.contains_key("group_limit");
-    let source = clearing_text(level, has_group_limit, job.axes.contains_key(FILER_AXIS));
-    let source = reviews::guarded(source, job);
-    let source = with_outsiders(&source, &split_outsiders(&job.source).1);
-    let source = with_window(&source, split_window(&job.source).1);
-    let source = with_currency(&source, split_currency(&job.source).0);
-    with_lookalikes(&source, split_currency(&job.source).1.starts_with(ALLOW_LOOKALIKES))
+    ClearingText::fitting(level, job).source_for(job)
 }
 
 /// A clearing job's text that allows groups which only look alike, or else does not.
@@ -136,48 +135,50 @@ pub fn split_currency(source: &str) -> (Option<&str>, &str) {
     split.map_or((None, source), |(code, rest)| (Some(code), rest))
 }
 
-fn clearing_text(disclosure: Disclosure, has_group_limit: bool, has_filers: bool) -> String {
-    let totals = match has_filers {
-        true => include_str!("../programs/clearing-filers.tw"),
-        false => include_str!("../programs/clearing.tw"),
-    };
-    let outputs = match disclosure {
-        Disclosure::Groups if has_filers => include_str!("../programs/clearing-filers-groups.tw"),
-        Disclosure::Alerts => include_str!("../programs/clearing-alerts.tw"),
-        Disclosure::Groups => include_str!("../programs/clearing-groups.tw"),
-        Disclosure::Cells => include_str!("../programs/clearing-cells.tw"),
-    };
-    let source = format!("{totals}\n{outputs}");
-    if !has_group_limit {
-        return source;
-    }
-    const LIMIT: &str = "param limit[cell]: decimal(2)\n";
-    source
-        .replace(LIMIT, &format!("{LIMIT}param group_limit[group]: decimal(2)\n"))
-        .replace("sum(limit, group_of)", "group_limit")
+/// What an output means, if the source is the clearing job's and the name does not say.
+pub(crate) fn meaning(source: &str, output: &str) -> Option<String> {
+    let text = ClearingText::of_source(source)?;
+    let is_plain_groups = text.level == Disclosure::Groups && !text.has_filers;
+    Some(match output {
+        "groups.concentrated" => concentrated_meaning(text),
+        "groups.net" if is_plain_groups => {
+            "Its condition is that at least t+3 banks hold the group, where t is the number of \
+             faulty banks that the consortium bears, and that its Herfindahl index is at most a half."
+                .into()
+        }
+        "groups.sum_squares" if is_plain_groups => {
+            "Its condition is that the net is shown, and the group is not concentrated. It is \
+             rounded down to two significant digits."
+                .into()
+        }
+        _ => return None,
+    })
 }
 
-/// What an output means, if the source is the clearing job's and the name does not say.
-pub(crate) fn meaning(source: &str, output: &str) -> Option<&'static str> {
-    let source = &split_outsiders(source).0;
-    let source = reviews::unguarded(split_window(without_heading(source)).0);
-    let is_at =
-        |level| [false, true].into_iter().any(|limit| source == clearing_source(level, limit));
-    match output {
-        "groups.concentrated" if Disclosure::ALL.into_iter().any(is_at) => Some(
-            "It is 1 where the Herfindahl index of the banks' positions is above a quarter: their \
-             sum of squares exceeds a quarter of their gross squared.",
+fn concentrated_meaning(text: ClearingText) -> String {
+    let holders = if text.has_filers { "banks' and filers'" } else { "banks'" };
+    let floor = match (text.floor, text.level) {
+        (_, Disclosure::Cells) => String::new(),
+        (Floor::None, _) => {
+            " A group with one to three holders always gets 1 and an unheld one gets \
+                             0, so on sparse books it shows which groups are held. \
+                             --concentrated-above limits that."
+                .into()
+        }
+        (floor, Disclosure::Alerts) => {
+            format!(
+                " Its condition is that some position in the group is above {floor} in size. One holder can meet that."
+            )
+        }
+        (floor, Disclosure::Groups) => format!(
+            " Its condition is that some position in the group is above {floor} in size, or that t+3 \
+             banks hold one. Nobody learns which, and one holder can meet the first."
         ),
-        "groups.net" if is_at(Disclosure::Groups) => Some(
-            "Its condition is that at least t+3 banks hold the group, where t is the number of \
-             faulty banks that the consortium bears, and that its Herfindahl index is at most a half.",
-        ),
-        "groups.sum_squares" if is_at(Disclosure::Groups) => Some(
-            "Its condition is that the net is shown, and the group is not concentrated. It is \
-             rounded down to two significant digits.",
-        ),
-        _ => None,
-    }
+    };
+    format!(
+        "It is 1 where the Herfindahl index of the {holders} positions is above a quarter: their sum \
+         of squares exceeds a quarter of their gross squared.{floor}"
+    )
 }
 
 /// The clearing job over a catalogue: each cell's group, and its limit in cents.
@@ -188,12 +189,13 @@ pub fn clearing(
     group_of: Vec<u32>,
     limits: Vec<i128>,
 ) -> Job {
-    Job {
-        source: clearing_source(disclosure, false),
+    let job = Job {
+        source: String::new(),
         axes: [("cell".into(), cells), ("group".into(), groups)].into(),
         maps: [("group_of".into(), group_of)].into(),
         params: [("limit".into(), limits)].into(),
-    }
+    };
+    Job { source: source_at(disclosure, &job), ..job }
 }
 
 /// The clearing job `job`, which [`clearing`] made at this level, with a register.

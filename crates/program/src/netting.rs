@@ -5,6 +5,7 @@
 
 use crate::{
     Declarations,
+    library::ClearingText,
     syntax::{Expression, ExpressionKind, Operator, Statement, StatementKind, parse},
 };
 use std::collections::HashMap;
@@ -40,8 +41,14 @@ pub fn nets_every_book(source: &str) -> bool {
     nets_plainly(source, false)
 }
 
+/// The statements to judge a program by. The long clearing text has the alerts and nets of the short one.
+fn statements(source: &str) -> Option<Vec<Statement>> {
+    let long = ClearingText::of_source(source).filter(|text| text.is_long);
+    parse(long.map(|text| text.simplest().source()).as_deref().unwrap_or(source)).ok()
+}
+
 fn nets_plainly(source: &str, may_omit_filers: bool) -> bool {
-    let Ok(statements) = parse(source) else { return false };
+    let Some(statements) = statements(source) else { return false };
     let mut known = HashMap::from([("amount", Meaning::Sum(Summed::default()))]);
     let filer_inputs = Declarations::of(&statements).filer_inputs;
     if filer_inputs.iter().any(|input| input.array.name == "held") {
@@ -95,7 +102,7 @@ type Bound = (Limit, Option<Threshold>);
 
 /// How the cells' alerts, and the groups', hold something against the catalogue's very limit, if they do.
 pub fn alerts_on_limits(source: &str) -> [Option<Threshold>; 2] {
-    let Ok(statements) = parse(source) else { return [None; 2] };
+    let Some(statements) = statements(source) else { return [None; 2] };
     let mut known = HashMap::from([("limit", (Limit::OfCells, None))]);
     let is_given = Declarations::of(&statements).takes_param("group_limit");
     known.extend(is_given.then_some(("group_limit", (Limit::OfGroups, None))));

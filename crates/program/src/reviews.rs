@@ -4,7 +4,7 @@
 //! has a new cell, opens only its alert until banks have reviewed it. The guard is a public factor, and so
 //! costs no layer.
 
-use crate::Job;
+use crate::{Job, library::Floor};
 
 /// The parameter that is 1 for each cell that banks have reviewed.
 pub const REVIEWED: &str = "reviewed";
@@ -21,13 +21,15 @@ pub fn guards() -> impl Iterator<Item = &'static str> {
 /// Pieces of the plain text, each with what the guard makes of it.
 type Edits = [(&'static str, &'static str)];
 
-const FOR_CELLS: &Edits = &[
-    (
-        "\ninput amount[cell]",
-        "param reviewed[cell]: integer\nparam group_reviewed[group]: integer\n\n\
+const FOR_CELLS: &Edits = &[(
+    "\ninput amount[cell]",
+    "param reviewed[cell]: integer\nparam group_reviewed[group]: integer\n\n\
          # A group that is new, or has a new cell, shows only its alert until banks have reviewed it.\n\
          let is_reviewed = group_reviewed == 1\n\ninput amount[cell]",
-    ),
+)];
+/// A text with a floor has one condition for all that a group shows besides its alert.
+const WITH_FLOOR: &Edits = &[("let notable = ", "let notable = is_reviewed and ")];
+const WITHOUT_FLOOR: &Edits = &[
     ("let concentrated = ", "let concentrated = is_reviewed and "),
     ("let widely_held = ", "let widely_held = is_reviewed and "),
     ("integer = concentrated", "integer = concentrated when is_reviewed"),
@@ -40,7 +42,8 @@ const FOR_FILERS: &Edits = &[("axis filer\n", "axis filer\nparam reviewed_filers
 pub(crate) fn guarded(mut source: String, job: &Job) -> String {
     let edit = |text: String, (plain, guarded): &(&str, &str)| text.replace(plain, guarded);
     if job.params.contains_key(REVIEWED) {
-        source = FOR_CELLS.iter().fold(source, edit) + COLUMNS;
+        let conditions = if Floor::of(&source) == Floor::None { WITHOUT_FLOOR } else { WITH_FLOOR };
+        source = FOR_CELLS.iter().chain(conditions).fold(source, edit) + COLUMNS;
     }
     if job.params.contains_key(REVIEWED_FILERS) {
         source = FOR_FILERS.iter().fold(source, edit);
@@ -56,7 +59,7 @@ pub(crate) fn conditions(source: &str) -> [&'static str; 2] {
 /// The text that this one is with guards added, which reveals no less. Any other text is its own.
 pub fn unguarded(source: &str) -> String {
     let undo = |text: String, (plain, guarded): &(&str, &str)| text.replace(guarded, plain);
-    let edits = FOR_CELLS.iter().chain(FOR_FILERS);
+    let edits = [FOR_CELLS, WITH_FLOOR, WITHOUT_FLOOR, FOR_FILERS].into_iter().flatten();
     let plain = edits.fold(source.replace(COLUMNS, ""), undo);
     let named = guards().filter(|name| {
         source.contains(&format!("param {name}[")) || source.contains(&format!("param {name}:"))

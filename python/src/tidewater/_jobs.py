@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from decimal import Decimal
 from typing import Any, Literal
 
 from ._files import Data, Reading, load
@@ -14,6 +15,8 @@ class Job(Reading, total=False):
 
     disclose: Literal["alerts", "groups", "cells"]
     """What the clearing job reveals: `groups` by default."""
+    concentrated_above: str | int | Decimal
+    """An amount or `none`. A thinly held group gets `concentrated` only for a position above it."""
     currency: str
     """The currency of its limits and books, such as `USD`. A new series needs one."""
     window_mib: int
@@ -75,6 +78,10 @@ def describe_job(catalogue: Data | None, job: Job, *, published: bool = False) -
         level = job.pop("disclose", "groups")
         if "currency" in job:
             others["currency"] = job.pop("currency")
+        if "concentrated_above" in job:
+            floor = job.pop("concentrated_above")
+            plain = f"{floor:f}" if isinstance(floor, Decimal) else str(floor)
+            others["concentrated_above"] = plain
         if "filer_report" in job:
             others["filer_report"] = job.pop("filer_report")
         if "keep" in job:
@@ -92,6 +99,8 @@ def describe_job(catalogue: Data | None, job: Job, *, published: bool = False) -
         return {"clearing": {"disclose": level} | others}
     if "register" in job or "currency" in job:
         raise TypeError("a register or a currency goes with a catalogue")
+    if "concentrated_above" in job:
+        raise TypeError("concentrated_above goes with a catalogue")
     if "window_mib" in job:
         raise TypeError("a window goes with a catalogue")
     if "allow_lookalikes" in job:

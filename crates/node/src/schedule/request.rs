@@ -12,7 +12,7 @@ use tidewater_base::{Digest, Precedence, Revision, fresh_entropy};
 use tidewater_program::{
     Job,
     kept::{Last, Read, unbound},
-    library::{Disclosure, level, split_currency},
+    library::{ClearingText, Disclosure, Floor, level, split_currency},
 };
 use tidewater_protocol::{
     MAX_LASTING_NAMES, Refusal,
@@ -177,21 +177,32 @@ fn has_waiting_copy(order: &Standing, view: &NodeView) -> bool {
         })
 }
 
-/// Keeps a request that names no level from revealing more than the order does, or from replacing its program.
-fn keep_level(hub: &Hub, prefix: &str, program: &mut Program) -> Result<(), Problem> {
-    let Program::Clearing { disclose: disclose @ None, catalogue, .. } = program else {
+/// Keeps a request that names no level or no floor from revealing more than the order does, or from
+/// replacing its program.
+fn keep_disclosure(hub: &Hub, prefix: &str, program: &mut Program) -> Result<(), Problem> {
+    let Program::Clearing { disclose, concentrated_above, catalogue, .. } = program else {
         return Ok(());
     };
+    let takes_floor = concentrated_above.is_none() && *disclose != Some(Disclosure::Cells);
+    if disclose.is_some() && !takes_floor {
+        return Ok(());
+    }
     let kept = match kept_terms(hub, prefix) {
         Err(problem) if matches!(problem.code, Code::NotFound | Code::Conflict) => return Ok(()),
-        kept => level(&kept?.0.job),
+        kept => ClearingText::of(&kept?.0.job),
     };
+    if takes_floor {
+        *concentrated_above = kept.map(|text| text.floor).filter(|floor| *floor != Floor::None);
+    }
+    if disclose.is_some() {
+        return Ok(());
+    }
     if kept.is_none() && *catalogue == TextFile::default() {
         return Err(Problem::invalid(
             "the series has a program of its own; give --program, or --disclose for the clearing job",
         ));
     }
-    *disclose = kept.filter(|it| *it == Disclosure::Alerts);
+    *disclose = kept.map(|text| text.level).filter(|level| *level == Disclosure::Alerts);
     Ok(())
 }
 
@@ -201,7 +212,7 @@ pub(crate) fn read_order(
 ) -> Result<(Standing, JobSource), Problem> {
     let ScheduleRequest { mut timetable, mut program, mut cold, holidays_before, layout } = request;
     queries::name_series(&mut program, &timetable.prefix);
-    keep_level(hub, &timetable.prefix, &mut program)?;
+    keep_disclosure(hub, &timetable.prefix, &mut program)?;
     let view = hub.view();
     let service = view.service()?;
     let banks = service.banks();

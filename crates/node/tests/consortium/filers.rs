@@ -69,6 +69,7 @@ impl Market {
             currency: None,
             window_mib: None,
             allow_lookalikes: false,
+            concentrated_above: None,
             readers: None,
             filer_report: Default::default(),
             catalogue: TextFile::new("catalogue.csv", CATALOGUE),

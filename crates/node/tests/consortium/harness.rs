@@ -246,6 +246,7 @@ pub fn clearing(name: &str, catalogue: &str) -> SessionRequest {
         currency: dollars(),
         window_mib: None,
         allow_lookalikes: false,
+        concentrated_above: None,
         readers: None,
         filer_report: Default::default(),
     };

@@ -54,6 +54,7 @@ fn the_upgrade_drafts_a_layout_from_the_note_of_the_last_book() {
         currency: None,
         window_mib: None,
         allow_lookalikes: false,
+        concentrated_above: None,
         readers: None,
         filer_report: Default::default(),
     };

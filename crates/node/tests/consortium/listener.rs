@@ -41,6 +41,7 @@ impl Counter {
             currency: None,
             window_mib: None,
             allow_lookalikes: false,
+            concentrated_above: None,
             readers: None,
             filer_report: Default::default(),
             catalogue: TextFile::new("catalogue.csv", CATALOGUE),

@@ -22,6 +22,7 @@ fn daily(cutoff: u64) -> ScheduleRequest {
         currency: dollars(),
         window_mib: None,
         allow_lookalikes: false,
+        concentrated_above: None,
         readers: None,
         filer_report: Default::default(),
     };

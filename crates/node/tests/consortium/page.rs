@@ -48,6 +48,7 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
         currency: None,
         window_mib: None,
         allow_lookalikes: false,
+        concentrated_above: None,
         readers: None,
         filer_report: Default::default(),
     };

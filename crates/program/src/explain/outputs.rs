@@ -28,7 +28,7 @@ impl Plan {
     /// The warnings of [`Plan::explain`], each with the name of its output.
     pub fn warnings(&self) -> Vec<String> {
         let named = self.all_outputs().flat_map(|(output, shown)| {
-            warnings(output, shown)
+            self.warnings_of(output, shown)
                 .map(|warning| format!("output {}: {warning}", output.array.name))
         });
         named.collect()
@@ -42,6 +42,18 @@ impl Plan {
                 || shown.condition.is_some_and(|condition| exposure(condition, false).is_some())
         });
         exposed.map(|(output, _)| output.array.name.clone()).collect()
+    }
+
+    /// An output's warnings. The clearing job's `concentrated` has none: its floor is meant to admit a single
+    /// large holder, and its [meaning](library::meaning) says so.
+    fn warnings_of(
+        &self,
+        output: &OutputDeclaration,
+        shown: &Shown,
+    ) -> impl Iterator<Item = String> {
+        let is_explained = output.array.name == "groups.concentrated"
+            && library::ClearingText::of_source(&self.job().source).is_some();
+        warnings(output, shown).filter(move |_| !is_explained)
     }
 
     /// The members' outputs and the readers' own, each with where it comes from.
@@ -63,7 +75,9 @@ impl Plan {
                 lines.push(format!("    {meaning}"));
             }
             lines.push(format!("    {}", self.sources(shown.value, output.private)));
-            lines.extend(warnings(output, shown).map(|warning| format!("    WARNING: {warning}")));
+            lines.extend(
+                self.warnings_of(output, shown).map(|warning| format!("    WARNING: {warning}")),
+            );
         }
         let suppresses = circuit.origins.iter().any(has_real_condition);
         lines.push(format!("  {}", if suppresses { SUPPRESSED } else { UNSUPPRESSED }));
