@@ -224,3 +224,16 @@ fn banks_on_every_path_share_a_night() {
     assert!(said.contains("7 counted") && said.contains("tunnels"), "{said}");
     assert_eq!(scratch.report()["exact"], true);
 }
+
+#[test]
+fn a_register_with_a_floor_leaves_most_flags_empty_also_with_filers() {
+    let scratch = Scratch::new();
+    scratch
+        .succeed("lab generate in --banks 4 --cells 800 --register-shaped 200 --filers 2 --seed 1");
+    scratch.succeed("lab night in --concentrated-above 1000000 --cold --out out");
+    assert_eq!(scratch.report()["exact"], true);
+    let groups = scratch.read("out/bank-000/groups.csv");
+    let flags = Vec::from_iter(groups.lines().skip(1).map(|row| row.split(',').nth(2).unwrap()));
+    let empty = flags.iter().filter(|flag| flag.is_empty()).count();
+    assert!(flags.len() == 200 && (150..200).contains(&empty), "{empty}");
+}

@@ -3,7 +3,10 @@
 use clap::{Args, Subcommand};
 use std::{path::PathBuf, time::Duration};
 use tidewater_base::{MAX_PARTIES, MIN_PARTIES, fresh_entropy};
-use tidewater_program::{library::Disclosure, limits::MAX_SEATS};
+use tidewater_program::{
+    library::{Disclosure, Floor},
+    limits::MAX_SEATS,
+};
 
 /// A lab command.
 #[derive(Debug, Subcommand)]
@@ -52,6 +55,9 @@ pub struct GenerateArgs {
     /// Let each bank hold only some of the cells
     #[arg(long)]
     pub(crate) sparse: bool,
+    /// Shape the books like a credit register of this many groups: half are unheld, and most others have one to three holders
+    #[arg(long, value_name = "G", value_parser = cells, conflicts_with = "sparse")]
+    pub(crate) register_shaped: Option<usize>,
 }
 
 /// The arguments of `lab night`.
@@ -66,6 +72,9 @@ pub struct NightArgs {
     /// Number of banks, with --generate
     #[arg(long, value_parser = banks, conflicts_with = "dir")]
     pub(crate) banks: Option<usize>,
+    /// Shape the books like a credit register of this many groups, with --generate
+    #[arg(long, value_name = "G", value_parser = cells, conflicts_with = "dir")]
+    pub(crate) register_shaped: Option<usize>,
     /// Number of filers, with --generate
     #[arg(long, value_name = "F", default_value_t = 0, value_parser = filers, conflicts_with = "dir")]
     pub(crate) filers: usize,
@@ -78,6 +87,9 @@ pub struct NightArgs {
     /// What the result reveals: alerts, groups or cells
     #[arg(long, value_name = "LEVEL", default_value = "groups", value_parser = disclosure)]
     pub(crate) disclose: Disclosure,
+    /// Give `concentrated` only for a group in which some position is above this amount, or which t+3 banks hold [default: none]
+    #[arg(long, value_name = "AMOUNT")]
+    pub(crate) concentrated_above: Option<Floor>,
     /// Add a reader of the exact nets
     #[arg(long)]
     pub(crate) reader: bool,

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use std::{collections::HashMap, iter, sync::Mutex};
 use tidewater_oracle::{Clearing, Column, Level, decimal};
-use tidewater_program::library::Disclosure;
+use tidewater_program::library::{Disclosure, Floor};
 
 /// The public side of the job.
 #[derive(Default)]
@@ -20,6 +20,8 @@ pub(crate) struct Catalogue {
     group_limits: HashMap<usize, i128>,
     cell_named: HashMap<String, usize>,
     group_named: HashMap<String, usize>,
+    /// The floor under `concentrated`.
+    pub floor: Floor,
 }
 
 impl Catalogue {
@@ -74,6 +76,9 @@ impl Catalogue {
     ) -> Result<[Vec<u8>; 2]> {
         let mut night = Clearing::new(self.lines.iter().copied());
         self.group_limits.iter().for_each(|(group, limit)| night.limit_group(*group, *limit));
+        if let Floor::Above(cents) = self.floor {
+            night.set_floor(cents);
+        }
         let night = Mutex::new(night);
         books.try_for_each(|book| book.map(|book| lock(&night).count(&book)))?;
         filed.try_for_each(|book| book.map(|book| lock(&night).count_filer(&book)))?;

@@ -50,6 +50,7 @@ pub fn run(command: Command) -> Result<()> {
             let clearing = match (&args.dir, args.banks.zip(args.generate)) {
                 (_, Some((banks, cells))) => {
                     let generator = Generator::new(banks, cells, seed, false)
+                        .register_shaped(args.register_shaped)?
                         .with_filers(args.filers)
                         .with_rush(args.rush)
                         .with_limits_times(args.limits_times);
@@ -58,6 +59,7 @@ pub fn run(command: Command) -> Result<()> {
                 (Some(dir), None) => Clearing::open(dir, args.disclose)?,
                 (None, None) => unreachable!("the command line requires one of them"),
             };
+            let clearing = clearing.with_floor(args.concentrated_above)?;
             clearing.read_by(args.reader)?.kept_for(&args.query, args.run.nights.into())
         }),
         Command::Circuit(args) => run_and_summarise(&args.run, |seed| Circuit::new(&args, seed)),
@@ -82,7 +84,10 @@ fn generate(args: &GenerateArgs) -> Result<()> {
         "{} would join the night as one more bank; use an empty folder",
         stray.display()
     );
-    Generator::new(*banks, *cells, seed, args.sparse).with_filers(args.filers).write(dir)?;
+    Generator::new(*banks, *cells, seed, args.sparse)
+        .register_shaped(args.register_shaped)?
+        .with_filers(args.filers)
+        .write(dir)?;
     let books = banks + args.filers;
     println!("Wrote {cells} cells and {books} books to {}, from seed {seed}.", dir.display());
     Ok(())

@@ -9,14 +9,14 @@ use crate::{
     filers::{self, Conduct},
     generate::Generator,
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use rayon::prelude::*;
 use std::path::{Path, PathBuf};
 use tidewater_base::{Committee, Party};
 use tidewater_program::{
     Filer, Job, Plan, Reader, ReaderKey, Status,
     kept::Period,
-    library::{Disclosure, Gets, with_filers, with_keep, with_readers},
+    library::{Disclosure, Floor, Gets, with_filers, with_floor, with_keep, with_readers},
     limits::MAX_KEEP_DAYS,
 };
 use tidewater_tables::{InputFolder, Source, by_group, read_catalogue};
@@ -24,6 +24,7 @@ use tidewater_tables::{InputFolder, Source, by_group, read_catalogue};
 pub(crate) struct Clearing {
     plan: Plan,
     level: Disclosure,
+    floor: Floor,
     catalogue: Source,
     books: Books,
     query: Option<Query>,
@@ -65,10 +66,20 @@ impl Clearing {
         Ok(Self {
             plan: plan.with_context(|| catalogue.name.clone())?,
             level,
+            floor: Floor::None,
             catalogue,
             books,
             query: None,
         })
+    }
+
+    /// The same with any floor under `concentrated`.
+    pub fn with_floor(mut self, floor: Option<Floor>) -> Result<Self> {
+        if let Some(given) = floor {
+            let job = with_floor(Job::clone(self.plan.job()), floor).map_err(Error::msg)?;
+            (self.plan, self.floor) = (plan_for(job, self.plan.banks())?, given);
+        }
+        Ok(self)
     }
 
     /// The same with a reader of the exact nets, if it is to have one.
@@ -162,8 +173,9 @@ impl Workload for Clearing {
     /// Plain CSV goes through the lab's own reader. Only a file in another dialect, such as one with
     /// decimal commas, is read by the nodes' reader before the lab's own arithmetic takes over.
     fn expected(&self, _: usize, parts: &[Contribution], filers: &[Status]) -> Result<Vec<Tables>> {
-        let catalogue =
+        let mut catalogue =
             Catalogue::parse(&self.catalogue.bytes).unwrap_or_else(|_| as_read(self.plan.job()));
+        catalogue.floor = self.floor;
         let figures = |bank, book| {
             if let Books::Generated(generator) = &self.books {
                 return Ok(generator.figures(bank));

@@ -3,11 +3,14 @@
 //! Each book follows from the seed and its bank alone, so a host makes only the books that it needs.
 //! Only exactly rounded floating-point operations are used, so every host makes the same bytes.
 
+mod register;
+
 use crate::{bank_name, filers::Conduct};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+use register::Register;
 use std::{fs, io::Write, path::Path, time::Duration};
 use tidewater_base::{Digest, Party};
 use tidewater_oracle::decimal;
@@ -37,6 +40,8 @@ pub(crate) struct Generator {
     limits_times: u32,
     cells: Vec<Cell>,
     groups: Vec<Group>,
+    /// The catalogue and the books, if they have the shape of a credit register instead.
+    register: Option<Register>,
 }
 
 struct Group {
@@ -79,7 +84,19 @@ impl Generator {
             limits_times: 1,
             cells,
             groups: (0..groups).map(group).collect(),
+            register: None,
         }
+    }
+
+    /// The same in the shape of a credit register with so many groups, if any number is given.
+    pub fn register_shaped(self, groups: Option<usize>) -> Result<Self> {
+        let Some(groups) = groups else { return Ok(self) };
+        let cells = self.cells.len();
+        ensure!(
+            groups <= cells,
+            "{cells} cells cannot fill {groups} groups; lower --register-shaped"
+        );
+        Ok(Self { register: Some(Register::new(self.banks(), cells, groups, self.seed)), ..self })
     }
 
     pub fn with_filers(self, filers: usize) -> Self {
@@ -116,23 +133,35 @@ impl Generator {
         self.weights.len()
     }
 
-    /// The text of `catalogue.csv`. A fifth of the groups have tight limits, which are breached.
+    /// The text of `catalogue.csv`.
     pub fn catalogue(&self) -> Vec<u8> {
-        let mut rng = stream(self.seed, "limits", 0);
-        let limits: Vec<_> =
-            self.groups.iter().map(|group| group.room * self.usual_net(group)).collect();
         let mut text = b"cell,group,limit\n".to_vec();
-        for (index, cell) in self.cells.iter().enumerate() {
-            let limit = limits[cell.group] * cell.heat * rng.random_range(0.8..1.6);
-            let limit = decimal(limit as i128 * i128::from(self.limits_times), 2);
-            let group = cell.group;
+        for (index, (group, limit)) in self.groups_and_limits().into_iter().enumerate() {
+            let limit = decimal(limit * i128::from(self.limits_times), 2);
             writeln!(text, "c{index:06},g{group:04},{limit}").expect("writing to memory");
         }
         text
     }
 
+    /// Each cell's group and limit. Outside a register, a fifth of the groups have tight limits, which are breached.
+    fn groups_and_limits(&self) -> Vec<(usize, i128)> {
+        if let Some(register) = &self.register {
+            return register.cells.clone();
+        }
+        let mut rng = stream(self.seed, "limits", 0);
+        let limits: Vec<_> =
+            self.groups.iter().map(|group| group.room * self.usual_net(group)).collect();
+        let with_limit = |cell: &Cell| {
+            (cell.group, (limits[cell.group] * cell.heat * rng.random_range(0.8..1.6)) as i128)
+        };
+        self.cells.iter().map(with_limit).collect()
+    }
+
     /// One bank's figure for each cell, in cents. It is 0 where the book has no row.
     pub fn figures(&self, bank: Party) -> Vec<i128> {
+        if let Some(register) = &self.register {
+            return register.figures(bank);
+        }
         let in_group = |group: &Group| self.weight(bank, group);
         self.draw(stream(self.seed, "book", bank), self.weights[bank], in_group)
     }
@@ -140,6 +169,9 @@ impl Generator {
     /// The same of a filer, which is far smaller than the largest bank.
     pub fn filers_figures(&self, seat: usize) -> Vec<i128> {
         let mut rng = stream(self.seed, "filer's book", seat);
+        if let Some(register) = &self.register {
+            return register.filers_figures(rng);
+        }
         let weight = 1.0 / rng.random_range(20..2000) as f64;
         if self.rush.is_none() {
             return self.draw(rng, weight, |_| weight);
