@@ -1,10 +1,9 @@
-//! A dealing of a kept night in the lasting state of release 6. These types never change, and their conversions may.
+//! A dealing of a kept night in the lasting state of release 6. These types never change.
 //!
-//! A member that was late still opens its shares from such a dealing, so its header, its Δ and its blobs must
-//! stay readable too.
+//! They are decoded and then dropped. This release does not read release 6's dealings, since the switch waits until
+//! every member holds its shares of every kept night.
+#![expect(dead_code, reason = "they only give the layout")]
 
-use super::state as today;
-use crate::{BlobId, DealingId, LotId};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use tidewater_base::{Digest, Party, PartySet, Revision};
@@ -31,29 +30,4 @@ enum Purpose {
     Input { version: u32 },
     Lot { lot: u64, nonce: [u8; 16] },
     Book(u64),
-}
-
-impl From<Dealing> for today::Dealing {
-    fn from(old: Dealing) -> Self {
-        let dispersed = old.dispersed.into_iter().map(|(party, blob)| (party, BlobId(blob)));
-        Self {
-            id: DealingId(old.id),
-            dealer: old.dealer,
-            purpose: match old.purpose {
-                Purpose::Input { version } => today::Purpose::Input { version },
-                Purpose::Lot { lot, nonce } => today::Purpose::Lot { lot: LotId(lot), nonce },
-                Purpose::Book(id) => today::Purpose::Book(DealingId(id)),
-            },
-            seeded: old.seeded,
-            packing: old.packing,
-            header: old.header,
-            book: old.book,
-            digest: old.digest,
-            acks: old.acks,
-            proven: old.proven,
-            dispersed: dispersed.collect(),
-            complete: old.complete,
-            upheld: old.upheld,
-        }
-    }
 }

@@ -59,12 +59,12 @@ fn carried_nights_keep_their_proposals_their_tables_and_their_extensions() {
 }
 
 #[test]
-fn a_kept_night_keeps_the_dealings_that_a_late_member_needs() {
+fn a_kept_night_loses_the_dealings_of_the_last_release_and_keeps_its_base() {
     let state = Lasting::decode(LATE).unwrap();
-    let dealt = state.kept.named("monday").unwrap().former.as_ref().unwrap();
-    // While today's layout is still release 6's, the conversion must give the same bytes.
-    let encoded = tidewater_base::codec::encode(&**dealt);
-    assert!(encoded.len() > 500 && LATE.windows(encoded.len()).any(|part| part == encoded));
+    let night = state.kept.named("monday").unwrap();
+    assert!(night.former.is_none() && night.base.is_some() && !night.is_forgotten);
+    // The old state does have dealings, which take over 500 bytes.
+    assert!(tidewater_base::codec::encode(&state).len() + 500 < LATE.len());
 }
 
 #[test]
