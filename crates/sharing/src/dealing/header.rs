@@ -1,5 +1,6 @@
 //! What everyone knows about a dealing.
 
+use super::pieces::list_digest;
 use super::shape::{Place, Shape, Span};
 use crate::curve::{self, Proof};
 use bytes::Bytes;
@@ -30,7 +31,8 @@ pub struct Header {
 /// The commitment to one section.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Section {
-    /// The digest of this section of each delta that has it, in party order.
+    /// The digest of this section of each delta that has it, in party order. That of a long delta
+    /// is the digest of its list of pieces.
     pub(super) deltas: Vec<Digest>,
     /// For each point of the basis, the value of every check polynomial.
     pub(super) checks: Bytes,
@@ -87,18 +89,39 @@ impl Header {
     /// Whether `delta` is the one that the dealer committed to for `party`. A seeded party's is
     /// empty.
     pub fn matches(&self, shape: &Shape, committee: Committee, party: Party, delta: &[u8]) -> bool {
-        if !self.fits(shape, committee) {
-            return false;
-        }
+        let is_sized = self.fits(shape, committee)
+            && party < committee.n
+            && delta.len() == shape.delta_len_of(committee, self.seeded, party);
         let is_committed = |(section, span): (&Section, Span)| {
             let receivers = committee.all() - shape.padded(committee, self.seeded, &span);
             let position = receivers.iter().position(|receiver| receiver == party);
             // A party whose pad is its share of this section has nothing committed in it.
-            position.is_none_or(|at| section.deltas[at] == delta_digest(&delta[span.bytes()]))
+            position.is_none_or(|at| {
+                section.deltas[at] == delta_digest(shape, committee, &delta[span.bytes()])
+            })
         };
-        party < committee.n
-            && delta.len() == shape.delta_len_of(committee, self.seeded, party)
-            && self.sections.iter().zip(shape.spans(committee)).all(is_committed)
+        is_sized && self.sections.iter().zip(shape.spans(committee)).all(is_committed)
+    }
+
+    /// Whether `list` is that of the long delta that the dealer committed to for `party`. A seeded
+    /// party's is empty.
+    pub fn names_list(
+        &self,
+        shape: &Shape,
+        committee: Committee,
+        party: Party,
+        list: &[u8],
+    ) -> bool {
+        if !shape.is_long() || !self.fits(shape, committee) {
+            return false;
+        }
+        match (committee.all() - self.seeded).iter().position(|receiver| receiver == party) {
+            Some(at) => {
+                list.len() == shape.first_answer_len(committee)
+                    && self.sections[0].deltas[at] == list_digest(list)
+            }
+            None => party < committee.n && list.is_empty(),
+        }
     }
 
     /// The linear check of the section that has this index.
@@ -134,8 +157,13 @@ impl Header {
     }
 }
 
-pub(super) fn delta_digest(section: &[u8]) -> Digest {
-    Digest::of_bytes("tidewater 1 delta", section)
+/// What a header has for one section of a delta. A long delta has only one section.
+pub(super) fn delta_digest(shape: &Shape, committee: Committee, section: &[u8]) -> Digest {
+    if shape.is_long() {
+        list_digest(&shape.list_of(committee, section))
+    } else {
+        Digest::of_bytes("tidewater 1 delta", section)
+    }
 }
 
 /// The random linear check of one section. Its weights follow from all that fixes the shares.

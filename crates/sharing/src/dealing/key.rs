@@ -1,6 +1,7 @@
 //! A receiver's side of a dealing: its key, its check and its complaint.
 
 use super::header::Header;
+use super::pieces::Piece;
 use super::shape::{Place, Shape, Span};
 use crate::curve::{self, Proof};
 use bytes::Bytes;
@@ -126,7 +127,7 @@ impl Key {
                 self.pad(place).sub_from(0, &mut columns[place.index]);
             }
         }
-        delta.into_bytes()
+        shape.encode(committee, delta)
     }
 
     pub(super) fn derive(binding: Digest, party: Party, shared: RistrettoPoint) -> Self {
@@ -160,7 +161,16 @@ impl Key {
         if delta.len() <= place.bytes().start {
             return self.pad(place).fill(range.start, target);
         }
-        target.decode_from(&delta[place.bytes()], range.clone());
+        let mut next = range.start;
+        while next < range.end {
+            let first = next - next % place.piece_len;
+            let entries = first..place.extent.len.min(first + place.piece_len);
+            let end = entries.end.min(range.end);
+            let encoded = &delta[Piece { place: *place, entries }.bytes()];
+            let mut part = target.part_mut(next - range.start..end - range.start);
+            part.decode_from(encoded, next - first..end - first);
+            next = end;
+        }
         self.pad(place).add_to(range.start, target);
     }
 }

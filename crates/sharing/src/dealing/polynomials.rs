@@ -3,7 +3,7 @@
 use super::Key;
 use super::shape::{Place, Span};
 use std::ops::Range;
-use tidewater_algebra::ring::{Column, ColumnViewMut};
+use tidewater_algebra::ring::{Column, ColumnViewMut, Matrix};
 use tidewater_base::Party;
 
 /// One section's polynomials, blinding ones last, as their values at the points that define
@@ -59,6 +59,27 @@ impl Polynomials {
         match &self.rows[point] {
             Row::Pad(key) => key.pad(place).fill(range.start, target),
             Row::Values(all) => target.into().copy_from(all[self.span.position(place)].part(range)),
+        }
+    }
+
+    /// Overwrites `deltas` with these entries of a column of the deltas of the parties that have `keys`.
+    /// `matrix` takes the defining values to those parties' points.
+    pub(super) fn write_deltas(
+        &self,
+        matrix: &Matrix,
+        keys: &[&Key],
+        place: &Place,
+        entries: Range<usize>,
+        mut deltas: Vec<ColumnViewMut>,
+    ) {
+        let mut values = Column::zeros(place.extent.modulus, matrix.cols() * entries.len());
+        for (point, row) in values.view_mut().chunks_mut(entries.len()).into_iter().enumerate() {
+            self.read(point, place, entries.clone(), row);
+        }
+        // Interpolation gives each receiver's shares, and its delta is those less its pad.
+        matrix.apply_into(&values.chunks(entries.len()), &mut deltas);
+        for (delta, key) in deltas.into_iter().zip(keys) {
+            key.pad(place).sub_from(entries.start, delta);
         }
     }
 

@@ -2,12 +2,12 @@
 //! the complaint would show t parties its secrets.
 
 use super::proof::{Mixer, slip, tests_of};
-use super::{Dealing, Key, Shape, dealer::Ephemeral, shape::Place};
+use super::{Dealing, Header, Key, LongDealing, Shape, dealer::Ephemeral, shape::Place};
 use bytes::Bytes;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use tidewater_algebra::{proof::Mixes, ring::Column, statement::Statement};
-use tidewater_base::{Party, Roster};
+use tidewater_base::{Committee, Party, Roster};
 
 /// A dealer puts slips to every test until it has tried so many mixes. Each misses a fault once in p.
 const MIXES_TRIED: usize = 4;
@@ -25,15 +25,44 @@ pub fn is_proven(
     dealing: &Dealing,
 ) -> bool {
     let committee = roster.committee();
-    let Dealing { header, deltas, answers, columns } = dealing;
+    let Dealing { header, deltas, .. } = dealing;
     let keys = Ephemeral::new(roster, shape, header.seeded, seed).keys(roster, committee.all());
     let has_delta =
         |party| header.matches(shape, committee, party, deltas.get(&party).map_or(&[], |it| it));
-    if !shares_add_up(roster, shape, &keys, dealing)
-        || !(0..committee.n).into_par_iter().all(has_delta)
-    {
-        return false;
+    shares_add_up(roster, shape, &keys, header, deltas)
+        && (0..committee.n).into_par_iter().all(has_delta)
+        && slips_pass(committee, shape, &keys, statement, dealing)
+}
+
+impl LongDealing {
+    /// [`is_proven`] for a dealing whose deltas were never held.
+    pub fn is_proven(
+        &self,
+        roster: &Roster,
+        shape: &Shape,
+        seed: [u8; 32],
+        statement: &dyn Statement,
+    ) -> bool {
+        let (committee, header) = (roster.committee(), &self.dealing.header);
+        let keys = Ephemeral::new(roster, shape, header.seeded, seed).keys(roster, committee.all());
+        let has_list = |party| {
+            let list = self.lists.get(&party).map_or(&[][..], |list| list);
+            header.names_list(shape, committee, party, list)
+        };
+        // The sum of all shares is the same if one party has the sum of all deltas, and the rest have none.
+        shares_add_up(roster, shape, &keys, header, &BTreeMap::from([(0, self.sum.clone())]))
+            && (0..committee.n).all(has_list)
+            && slips_pass(committee, shape, &keys, statement, &self.dealing)
     }
+}
+
+fn slips_pass(
+    committee: Committee,
+    shape: &Shape,
+    keys: &BTreeMap<Party, Key>,
+    statement: &dyn Statement,
+    Dealing { header, answers, columns, .. }: &Dealing,
+) -> bool {
     let Some(sizes) = &shape.proof else { return true };
     let Some(mixer) = Mixer::new(shape, committee, header, answers) else { return false };
     let tests = tests_of(header, shape, committee, statement);
@@ -59,17 +88,18 @@ pub fn is_proven(
 /// not compared: a receiver refuses a delta that fails them, and does not complain.
 pub fn is_sound(roster: &Roster, shape: &Shape, seed: [u8; 32], dealing: &Dealing) -> bool {
     let ephemeral = Ephemeral::new(roster, shape, dealing.header.seeded, seed);
-    shares_add_up(roster, shape, &ephemeral.keys(roster, roster.committee().all()), dealing)
+    let keys = ephemeral.keys(roster, roster.committee().all());
+    shares_add_up(roster, shape, &keys, &dealing.header, &dealing.deltas)
 }
 
 fn shares_add_up(
     roster: &Roster,
     shape: &Shape,
     keys: &BTreeMap<Party, Key>,
-    dealing: &Dealing,
+    header: &Header,
+    deltas: &BTreeMap<Party, Bytes>,
 ) -> bool {
     let committee = roster.committee();
-    let header = &dealing.header;
     let points = crate::points(0..committee.n);
 
     let sum = |place: &Place| {
@@ -78,7 +108,7 @@ fn shares_add_up(
             |(at, mut to)| {
                 let mut shares = Column::zeros(place.extent.modulus, at.len());
                 for (party, key) in keys {
-                    let delta = dealing.deltas.get(party).map_or(&[][..], |delta| delta);
+                    let delta = deltas.get(party).map_or(&[][..], |delta| delta);
                     key.read(delta, place, at.clone(), &mut shares);
                     to[0].add(&shares);
                 }

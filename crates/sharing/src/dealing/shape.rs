@@ -24,6 +24,10 @@ pub struct Shape {
     pub packing: usize,
     /// The sizes of the proof that comes with the secrets, if there is one.
     pub proof: Option<Sizes>,
+    /// The most bytes in a piece, if the dealing is long. Set it with [`Shape::in_pieces`]. Only a long
+    /// dealing hashes it, so it changes nothing of a short one.
+    #[serde(skip)]
+    pub piece_bytes: Option<usize>,
 }
 
 /// One column of a delta.
@@ -34,6 +38,8 @@ pub(super) struct Place {
     pub index: usize,
     /// The bytes before it.
     start: usize,
+    /// The entries that are encoded together: those of a piece, or all of a short dealing's column.
+    pub piece_len: usize,
 }
 
 /// One section of a delta.
@@ -49,7 +55,16 @@ pub(super) struct Span {
 impl Shape {
     /// That of chosen secrets, with nothing else.
     pub fn plain(context: Digest, dealer: Party, columns: Vec<Extent>) -> Self {
-        Self { context, dealer, columns, random: false, zeros: Vec::new(), packing: 1, proof: None }
+        Self {
+            context,
+            dealer,
+            columns,
+            random: false,
+            zeros: Vec::new(),
+            packing: 1,
+            proof: None,
+            piece_bytes: None,
+        }
     }
 
     /// The number of parties that get no delta.
@@ -135,7 +150,9 @@ impl Shape {
         let mut index = 0;
         let mut start = 0;
         let mut place = |extent: Extent| {
-            let place = Place { extent, index, start };
+            let in_piece = self.piece_bytes.map(|bytes| bytes / extent.modulus.bytes());
+            let piece_len = in_piece.unwrap_or(extent.len).max(1);
+            let place = Place { extent, index, start, piece_len };
             index += 1;
             start += extent.bytes();
             place
@@ -194,7 +211,10 @@ impl Shape {
 
     /// What keys and proofs are bound to, so that none serves another dealer or context.
     pub(crate) fn binding(&self, roster: &Roster, seeded: PartySet) -> Digest {
-        Digest::of("tidewater 1 dealing binding", &(roster.id(), self, seeded))
+        let binding = Digest::of("tidewater 1 dealing binding", &(roster.id(), self, seeded));
+        // Other pieces give other weights. So they must give other pads and another blinding too.
+        let of_long = |bytes| Digest::of("tidewater 1 long dealing binding", &(binding, bytes));
+        self.piece_bytes.map_or(binding, of_long)
     }
 }
 

@@ -14,7 +14,7 @@ mod tree;
 
 #[cfg(any(test, feature = "hooks"))]
 pub use prover::{Step, prove_with};
-pub use prover::{nonce, prove};
+pub use prover::{nonce, prove, prove_long};
 pub use slip::Mixer;
 
 use super::{Header, Shape};

@@ -8,6 +8,7 @@
 
 use super::slip::{self, answers_digest, columns_digest};
 use super::{tests_of, tree::Tree};
+use crate::dealing::pieces::{LongDealing, PieceMaker, list_digest};
 use crate::dealing::{Dealing, Shape, dealer::Dealer, polynomials::Polynomials};
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -71,11 +72,45 @@ pub fn prove_with(
     witness: &mut dyn Witness,
     hook: &mut dyn FnMut(Step),
 ) -> Dealing {
-    let mut prover = Prover { dealer: Dealer::new(roster, shape, seeded, seed), hook };
+    let prover = Prover { dealer: Dealer::new(roster, shape, seeded, seed), hook };
+    run(prover, seed, statement, witness, Prover::share).0
+}
+
+/// Like [`prove`] for a long shape, and with the same header. It never holds a whole delta.
+pub fn prove_long(
+    roster: &Roster,
+    shape: &Shape,
+    seeded: PartySet,
+    seed: [u8; 32],
+    statement: &dyn Statement,
+    witness: &mut dyn Witness,
+) -> LongDealing {
+    let dealer = Dealer::without_deltas(roster, shape, seeded, seed);
+    let share = |prover: &mut Prover, secrets| {
+        let maker = PieceMaker::of(&prover.dealer, secrets);
+        let (lists, sum) = maker.survey();
+        let digests = lists.values().map(|list| list_digest(list)).collect();
+        prover.dealer.commit_to(digests, maker.polynomials());
+        (maker, lists, sum)
+    };
+    let (dealing, (maker, lists, sum)) =
+        run(Prover { dealer, hook: &mut |_| () }, seed, statement, witness, share);
+    LongDealing { dealing, lists, maker, sum }
+}
+
+/// Takes every step of a proof. `share` commits to the deltas of the shared columns.
+fn run<'a, 'b, T>(
+    mut prover: Prover<'a, 'b>,
+    seed: [u8; 32],
+    statement: &dyn Statement,
+    witness: &mut dyn Witness,
+    share: impl FnOnce(&mut Prover<'a, 'b>, Vec<Column>) -> T,
+) -> (Dealing, T) {
+    let (shape, committee) = (prover.dealer.shape, prover.dealer.committee);
     let shared = witness.shared();
     let Some(sizes) = &shape.proof else {
-        prover.share(shared);
-        return prover.dealer.finish();
+        let kept = share(&mut prover, shared);
+        return (prover.dealer.finish(), kept);
     };
     let fitting = |tree: usize, arrays: Vec<Column>| {
         assert!(ring::extents(&arrays) == statement.committed().0[tree], "another's witness");
@@ -94,9 +129,8 @@ pub fn prove_with(
         Rows::second(sizes, fitting(1, witness.second(challenge)), link.view(), &mut draws);
     let second_tree = prover.commit(sizes, &mut second, &mut draws);
 
-    prover.share(shared);
+    let kept = share(&mut prover, shared);
 
-    let committee = roster.committee();
     let rows = [first, second];
     let mut answers = tests_of(&prover.dealer.header, shape, committee, statement).answer(&rows);
     let weights_seed = prover.dealer.header.weights_seed(shape);
@@ -105,7 +139,7 @@ pub fn prove_with(
     let spots_seed = prover.dealer.header.spots_seed(weights_seed);
     let spots = Vec::from_iter((0..committee.n).map(|party| slip::spots(sizes, spots_seed, party)));
     let columns = prover.open([first_tree, second_tree], rows, &spots);
-    Dealing { answers: answers.into_bytes(), columns, ..prover.dealer.finish() }
+    (Dealing { answers: answers.into_bytes(), columns, ..prover.dealer.finish() }, kept)
 }
 
 /// Each of its steps adds to the dealer's header.
