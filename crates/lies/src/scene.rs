@@ -95,6 +95,7 @@ impl<'a> Scene<'a> {
     pub fn slot_of(&self, session: SessionId, topic: avss::Topic) -> Option<Slot> {
         let (avss::Topic::PostedHeader(id)
         | avss::Topic::PostedDelta(id)
+        | avss::Topic::Piece(avss::Whole::Delta(id) | avss::Whole::Fragments(id), _)
         | avss::Topic::PostedSlip(id)
         | avss::Topic::CarriedSlip(id, _)) = topic
         else {

@@ -115,6 +115,10 @@ impl Traffic {
                 avss::Topic::Evidence(_)
                 | avss::Topic::Exposure(_)
                 | avss::Topic::Repair(_)
+                | avss::Topic::Piece(
+                    avss::Whole::Evidence(_) | avss::Whole::Exposed(_) | avss::Whole::Repair(_),
+                    _,
+                )
                 | avss::Topic::Carried(..)
                 | avss::Topic::CarriedSlip(..),
             ) => Self::Remedies,

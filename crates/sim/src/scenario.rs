@@ -28,6 +28,8 @@ pub struct Scenario {
     pub decides: bool,
     /// Whether filers' shares are packed, as they otherwise are only in a large consortium.
     pub packs: bool,
+    /// Whether books of any length travel whole. Otherwise most are long, and travel in pieces.
+    pub has_short_books: bool,
     /// Whom a cheating dealer cheats, if not a party of its own choice.
     pub victim: Option<Party>,
     /// How the network behaves.
@@ -99,7 +101,8 @@ impl fmt::Debug for Habits {
 impl Scenario {
     /// The limits that every party runs with.
     pub fn limits(&self) -> Limits {
-        if self.packs { Limits::tiny_packed() } else { Limits::tiny() }
+        let limits = if self.packs { Limits::tiny_packed() } else { Limits::tiny() };
+        if self.has_short_books { Limits { long_bytes: usize::MAX, ..limits } } else { limits }
     }
 
     /// The longest that one plot's restores may take together. A plot holds each up for 65 s, and the
@@ -147,6 +150,7 @@ impl Scenario {
             lies: Vec::new(),
             rash_liars: false,
             packs: false,
+            has_short_books: false,
             decides: false,
             victim: None,
             weather: Weather::calm(),

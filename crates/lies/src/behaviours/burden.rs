@@ -65,8 +65,14 @@ impl Lie for HeavyRequests {
         for peer in honest.iter() {
             let dealt =
                 scene.dealings().filter(|(_, d)| d.dealer == peer && !d.seeded.contains(me));
-            let deltas =
-                dealt.map(|(s, d)| Request::In(s.id, avss::Topic::PostedDelta(d.id).into()));
+            let deltas = dealt.flat_map(|(session, dealing)| {
+                let count = session.shape_of(dealing).pieces(scene.identity.committee()).len();
+                let piece = |index| avss::Topic::Piece(avss::Whole::Delta(dealing.id), index);
+                let topics = [avss::Topic::PostedDelta(dealing.id)].into_iter();
+                topics
+                    .chain((0..count as u32).map(piece))
+                    .map(|topic| Request::In(session.id, topic.into()))
+            });
             let sessions = scene.engine.ledger().sessions.values();
             let proposals = sessions.map(|s| session::Request::Proposal(s.terms.proposal).into());
             let asks = self.ticketed(proposals.chain(deltas).take(list_len));

@@ -117,16 +117,22 @@ impl Lie for CheatingDealer {
         let Request::In(session, Topic::Avss(topic)) = *request else { return None };
         let dealing = scene.own_dealing(session, scene.slot_of(session, topic)?)?;
         let forgery = behind(&self.forgeries, session, dealing)?;
+        let (shape, committee) =
+            (scene.session(session).shape_of(dealing), scene.identity.committee());
         match topic {
             avss::Topic::Header(_) | avss::Topic::PostedHeader(_) => {
                 Some(codec::encode(&forgery.header).into())
             }
             avss::Topic::Delta(_) | avss::Topic::PostedDelta(_) => {
-                forgery.deltas.get(&asker).cloned()
+                let delta = forgery.deltas.get(&asker)?;
+                Some(if shape.is_long() { shape.list_of(committee, delta) } else { delta.clone() })
+            }
+            avss::Topic::Piece(avss::Whole::Delta(_), index) => {
+                let piece = shape.pieces(committee).get(index as usize)?.bytes();
+                Some(forgery.deltas.get(&asker)?.slice(piece))
             }
             avss::Topic::Slip(_) | avss::Topic::PostedSlip(_) => {
-                let shape = scene.session(session).shape_of(dealing);
-                Mixer::new(&shape, scene.identity.committee(), &forgery.header, &forgery.answers)?
+                Mixer::new(&shape, committee, &forgery.header, &forgery.answers)?
                     .slip(asker, &forgery.columns[asker])
             }
             _ => self.disperser.serve(scene, asker, request),

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use tidewater_base::{Committee, Party, PartySet, codec};
 use tidewater_protocol::{
     DealingId, Effects, Motion, Request, SessionId, Topic, Vote,
-    avss::{self, Fragments, Slot},
+    avss::{self, Fragments, Slot, Whole},
     ledger::{Dealing, Session},
 };
 use tidewater_sharing::{
@@ -49,9 +49,11 @@ impl Disperser {
     }
 
     pub fn serve(&self, scene: &Scene, asker: Party, request: &Request) -> Option<Bytes> {
-        let Request::In(session, Topic::Avss(avss::Topic::Fragments(slot, has))) = *request else {
-            return None;
-        };
+        let Request::In(session, Topic::Avss(topic)) = *request else { return None };
+        if let avss::Topic::Piece(Whole::Fragments(id), owner) = topic {
+            return Some(self.blobs.get(&id)?.get(&(owner as Party))?.fragment(asker));
+        }
+        let avss::Topic::Fragments(slot, has) = topic else { return None };
         let dealing = scene.own_dealing(session, slot)?.id;
         let blobs = self.blobs.get(&dealing)?.iter().filter(|(party, _)| !has.contains(**party));
         let fragments: Vec<_> = blobs.map(|(party, blob)| (*party, blob.fragment(asker))).collect();
@@ -69,11 +71,14 @@ impl Disperser {
     }
 }
 
+/// The pieces of a Δ by their numbers. A short Δ is its only piece.
+type Pieces = BTreeMap<u32, Bytes>;
+
 /// Keeps some parties from acking its dealings, and takes their dispersal away from the engine.
 #[derive(Default)]
 struct Withholder {
-    /// By session and slot: whose Δ is withheld, and each Δ that the engine has served.
-    slots: BTreeMap<(SessionId, Slot), (PartySet, BTreeMap<Party, Bytes>)>,
+    /// By session and slot: whose Δ is withheld, and what the engine has served of each Δ.
+    slots: BTreeMap<(SessionId, Slot), (PartySet, BTreeMap<Party, Pieces>)>,
     disperser: Disperser,
 }
 
@@ -97,9 +102,15 @@ impl Withholder {
                 .or_insert_with(|| (choose(unseeded), BTreeMap::new()));
         }
         match (topic, self.slots.get_mut(&(session, slot))) {
-            (avss::Topic::Fragments(..), Some(_)) => None,
+            (avss::Topic::Fragments(..) | avss::Topic::Piece(Whole::Fragments(_), _), Some(_)) => {
+                None
+            }
+            (avss::Topic::Piece(Whole::Delta(_), index), Some((_, served))) => {
+                served.entry(asker).or_default().insert(index, truth.clone());
+                Some(truth)
+            }
             (avss::Topic::Delta(_) | avss::Topic::PostedDelta(_), Some((victims, served))) => {
-                served.insert(asker, truth.clone());
+                served.insert(asker, [(0, truth.clone())].into());
                 (!victims.contains(asker)).then_some(truth)
             }
             _ => Some(truth),
@@ -122,11 +133,13 @@ impl Withholder {
             let Some(dealing) = open.dealing_in(slot, scene.identity.me) else {
                 return open.takes_header(scene.identity.me, slot.purpose());
             };
-            let encode = |party| match served.get(&party).filter(|_| !victims.contains(party)) {
-                Some(delta) => Encoded::new(committee, delta),
-                None => {
-                    let length =
-                        open.shape_of(dealing).delta_len_of(committee, dealing.seeded, party);
+            let encode = |party| {
+                let length = open.shape_of(dealing).delta_len_of(committee, dealing.seeded, party);
+                let pieces = served.get(&party).into_iter().flat_map(BTreeMap::values);
+                let delta = Vec::from_iter(pieces.flatten().copied());
+                if delta.len() == length && !victims.contains(party) {
+                    Encoded::new(committee, &delta)
+                } else {
                     scene.lie(forgery(committee, length, dealing.digest.0[0] < 128))
                 }
             };

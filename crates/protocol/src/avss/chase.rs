@@ -12,6 +12,9 @@
 //!
 //! An ack that comes during the dispersal cancels it. The fragments go to those that have acked,
 //! and to the others only if the dealing is not complete two trips later.
+//!
+//! A long book's receivers set the pace. So one that still pulls pieces is waited for, but only for twice as
+//! long as the quorum took. Its Δ are dispersed a few at a time, and each blob is dropped once it is available.
 
 use super::{Fragments, Motion, Topic, seeding::Holdouts};
 use crate::{
@@ -51,6 +54,10 @@ pub(crate) struct Chase {
     brief: Timer,
     wary: Timer,
     dispersals: Vec<Dispersal>,
+    /// When each party was last sent a piece of a long book.
+    pulled: BTreeMap<Party, Duration>,
+    /// The wait for those that still pull, once there is a quorum.
+    pulling: Timer,
 }
 
 /// The Δ of some parties, dispersed by one vote.
@@ -78,7 +85,14 @@ impl Chase {
             brief: Timer::default(),
             wary: Timer::default(),
             dispersals: Vec::new(),
+            pulled: BTreeMap::new(),
+            pulling: Timer::default(),
         }
+    }
+
+    /// Notes that these parties have just been sent a piece of their Δ.
+    pub fn note_pulls(&mut self, now: Duration, parties: PartySet) {
+        self.pulled.extend(parties.iter().map(|party| (party, now)));
     }
 
     pub fn advance(
@@ -95,11 +109,14 @@ impl Chase {
         let cost = |parties: usize| cx.links.time_for(2 * parties * self.delta_len);
         let cost_of_one = cost(1);
         let cost_of_all = cost(unacked.len());
-        let undispersed = unacked - self.begun();
+        let (room, stored) = self.make_room(cx, session, dealing);
+        let undispersed = unacked - self.begun() - stored;
         if !undispersed.is_empty() {
             let named: PartySet = dealing.dispersed.keys().copied().collect();
-            let overdue = named | self.overdue(cx, session, dealing, holdouts, cost_of_all);
-            self.disperse(cx, session, dealing, header, delta_of, undispersed & overdue)?;
+            let overdue = self.overdue(cx, session, dealing, holdouts, cost_of_all);
+            let overdue = overdue - self.still_pulling(cx, dealing, cost_of_all) - named;
+            let due = (undispersed & named).iter().chain((undispersed & overdue).iter());
+            self.disperse(cx, session, dealing, header, delta_of, due.take(room).collect())?;
         }
         for dispersal in &mut self.dispersals {
             dispersal.advance(cx, session, dealing, cost_of_one);
@@ -107,7 +124,40 @@ impl Chase {
         Ok(())
     }
 
-    /// The parties whose Δ has been encoded.
+    /// Drops the blobs of a long book that nobody needs from its dealer any more. Returns how many more
+    /// it may encode, and the parties whose blobs are available without it.
+    fn make_room(&mut self, cx: &Cx, session: &Session, dealing: &Dealing) -> (usize, PartySet) {
+        if !session.is_long(dealing.slot()) {
+            return (usize::MAX, PartySet::default());
+        }
+        let blobs = dealing.dispersed.iter();
+        let available = blobs.filter(|(_, blob)| session.blobs[blob].is_available(cx.committee));
+        let stored: PartySet = available.map(|(party, _)| *party).collect();
+        self.dispersals.retain_mut(|dispersal| {
+            dispersal.blobs.retain(|party, _| !(stored | dealing.acks).contains(*party));
+            !dispersal.blobs.is_empty()
+        });
+        let most = (cx.limits.tuning.dispersed_bytes / self.delta_len).max(1);
+        (most.saturating_sub(self.begun().len()), stored)
+    }
+
+    /// The parties that have lately pulled a piece, and may soon ack. A liar that trickles is among them
+    /// only for a while.
+    fn still_pulling(&mut self, cx: &mut Cx, dealing: &Dealing, cost: Duration) -> PartySet {
+        if self.pulled.is_empty() || dealing.acks.len() < cx.committee.quorum() {
+            return PartySet::default();
+        }
+        let each = wait_for_ack(cx, cost);
+        if cx.after(&mut self.pulling, each + Wait::LastAcks.after(cx, cx.now() - self.since)) {
+            return PartySet::default();
+        }
+        let gone = cx.gone();
+        self.pulled.retain(|party, when| cx.now() < *when + each && !gone.contains(*party));
+        self.pulled.values().for_each(|when| cx.wake_at(*when + each));
+        self.pulled.keys().copied().collect()
+    }
+
+    /// The parties whose Δ is encoded.
     fn begun(&self) -> PartySet {
         self.dispersals.iter().flat_map(|dispersal| dispersal.blobs.keys().copied()).collect()
     }
@@ -139,9 +189,8 @@ impl Chase {
             cx.wake_at(cx.now() + cx.wait(Wait::BacklogPoll));
         }
         let brief = cx.wait(Wait::Holdouts);
-        let thrift = cx.wait(Wait::Thrift).min(cost / 2);
-        // An ack that was cast just now is still a trip through the log away.
-        let each = brief + cx.io.log_delay + thrift;
+        let thrift = thrift(cx, cost);
+        let each = wait_for_ack(cx, cost);
         let last = each + Wait::LastAcks.after(cx, cx.now() - self.since);
         if self.lull.is_over(cx, dealing.acks.len(), unacked.len(), Patience { each, last }) {
             return unacked;
@@ -187,14 +236,29 @@ impl Chase {
         Ok(())
     }
 
-    /// The asker's fragments of the blobs that are released to it, but for those that it has.
-    pub fn serve(&self, dealing: &Dealing, asker: Party, has: PartySet) -> Serve {
-        let released = self.dispersals.iter().filter(|dispersal| match dispersal.phase {
+    /// The blobs whose fragments the asker may have.
+    fn released<'a>(
+        &'a self,
+        dealing: &'a Dealing,
+        asker: Party,
+    ) -> impl Iterator<Item = (&'a Party, &'a Encoded)> {
+        let released = self.dispersals.iter().filter(move |dispersal| match dispersal.phase {
             DispersalPhase::Naming(_) => false,
             DispersalPhase::ToAckers(_) => dealing.acks.contains(asker),
             DispersalPhase::ToAll => true,
         });
-        let blobs = released.flat_map(|dispersal| &dispersal.blobs);
+        released.flat_map(|dispersal| &dispersal.blobs)
+    }
+
+    /// The asker's fragment of one party's Δ, once that is released to it.
+    pub fn serve_one(&self, dealing: &Dealing, asker: Party, owner: Party) -> Serve {
+        let blob = self.released(dealing, asker).find(|(party, _)| **party == owner);
+        blob.map_or(Serve::NotYou, |(_, blob)| Serve::Now(blob.fragment(asker)))
+    }
+
+    /// The asker's fragments of the blobs that are released to it, but for those that it has.
+    pub fn serve(&self, dealing: &Dealing, asker: Party, has: PartySet) -> Serve {
+        let blobs = self.released(dealing, asker);
         let wanted = blobs.filter(|(party, _)| !(has | dealing.acks).contains(**party));
         let fragments: Vec<_> =
             wanted.map(|(party, blob)| (*party, blob.fragment(asker))).collect();
@@ -203,6 +267,16 @@ impl Chase {
         }
         Serve::Now(codec::encode(&Fragments { dealing: dealing.id, fragments }).into())
     }
+}
+
+/// How much longer an ack is awaited, to save a dispersal of this cost.
+fn thrift(cx: &Cx, cost: Duration) -> Duration {
+    cx.wait(Wait::Thrift).min(cost / 2)
+}
+
+/// The wait for one more ack. One that was cast just now is still a trip through the log away.
+fn wait_for_ack(cx: &Cx, cost: Duration) -> Duration {
+    cx.wait(Wait::Holdouts) + cx.io.log_delay + thrift(cx, cost)
 }
 
 /// Whether the answer to one of these parties may still wait for this party's own uplink. Whatever

@@ -3,11 +3,14 @@
 //! One request to a dealer brings this party's fragments of all that it has dispersed for a dealing,
 //! and one vote vouches for them. Dealers share no window, so one that serves nothing holds up only
 //! its own dealings.
+//!
+//! A long book's fragments are large, and its dealer has only a few of its blobs at a time. So each of
+//! those fragments is asked for alone, once the log has named its blob.
 
-use super::{Fragments, Motion, Slot, Topic, seeding::Holdouts};
+use super::{Fragments, Motion, Slot, Topic, Whole, seeding::Holdouts};
 use crate::{
     BlobId, DealingId, Offence, Request,
-    context::cx::Cx,
+    context::cx::{Cx, one},
     dispersal::blobs::Blobs,
     ledger::{Dealing, Session},
     member::room::LotRoom,
@@ -26,6 +29,8 @@ pub(crate) struct Holder {
     consignments: BTreeMap<DealingId, Consignment>,
     /// The dealers that are asked, and the longest answer, by slot and by what this party has.
     asks: BTreeMap<(Slot, PartySet), (PartySet, usize)>,
+    /// For each long book, the parties of whose Δ a fragment is asked for.
+    long_asks: BTreeMap<DealingId, PartySet>,
     /// The losses that the ledger had logged at the last look.
     losses: usize,
     /// The lots that it keeps fragments of.
@@ -57,6 +62,9 @@ impl Holder {
         holdouts: Holdouts,
     ) {
         let request = |(slot, has)| Request::In(session.id, Topic::Fragments(slot, has).into());
+        let long_request = |id, party: Party| {
+            Request::In(session.id, Topic::Piece(Whole::Fragments(id), party as u32).into())
+        };
         let mut due = Vec::new();
         for (&(slot, has), (dealers, max_len)) in &mut self.asks {
             for (dealer, bytes) in cx.io.asking.take(&request((slot, has))) {
@@ -67,6 +75,19 @@ impl Holder {
                 if has_news {
                     due.push(dealing);
                 }
+            }
+        }
+        for (id, parties) in &mut self.long_asks {
+            let known = session.avss.dealings.get(id).zip(self.consignments.get_mut(id));
+            let Some((dealing, consignment)) = known else { continue };
+            for party in parties.iter() {
+                let Some((_, fragment)) = cx.io.asking.take(&long_request(*id, party)).pop() else {
+                    continue;
+                };
+                parties.remove(party);
+                consignment.has.insert(party);
+                consignment.parked.insert(party, fragment);
+                due.push(dealing);
             }
         }
         if cx.changed {
@@ -87,11 +108,16 @@ impl Holder {
             self.consignments
                 .extend(due.iter().map(|d| (d.id, before.remove(&d.id).unwrap_or_default())));
             self.asks.clear();
+            self.long_asks.clear();
         }
         let gone = if due.is_empty() { PartySet::default() } else { cx.gone() };
         for dealing in due {
             let Some(consignment) = self.consignments.get_mut(&dealing.id) else { continue };
             let lacking = consignment.settle(cx, session, dealing, blobs);
+            if session.is_long(dealing.slot()) {
+                self.long_asks.insert(dealing.id, lacking - consignment.has);
+                continue;
+            }
             // What the log is likely to name is fetched while it does.
             let is_winding_up = dealing.is_winding_up(cx.committee);
             let unlikely_to_ack = if is_winding_up { gone | holdouts.all() } else { gone };
@@ -110,6 +136,14 @@ impl Holder {
         }
         for (key, (dealers, max_len)) in &self.asks {
             cx.io.asking.want(request(*key), *dealers, *max_len);
+        }
+        for (id, parties) in &self.long_asks {
+            let dealing = &session.avss.dealings[id];
+            for party in parties.iter() {
+                let len = session.blobs[&dealing.dispersed[&party]].root.len;
+                let max_len = blob::fragment_len(cx.committee, len);
+                cx.io.asking.want(long_request(*id, party), one(dealing.dealer), max_len);
+            }
         }
     }
 }

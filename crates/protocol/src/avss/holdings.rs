@@ -1,6 +1,11 @@
 //! What a party has saved of dealings: their headers, and its Δ of each that it has checked.
+//!
+//! A long Δ is saved as a [pile](super::piles) of pieces, and its list takes the place of a short one.
 
-use super::headers::Headers;
+use super::{
+    headers::Headers,
+    piles::{Piles, Use},
+};
 use crate::{
     DealingId, Halt, SessionId,
     context::{
@@ -16,7 +21,7 @@ use rayon::prelude::*;
 use std::collections::BTreeSet;
 use tidewater_algebra::ring::{self, Column};
 use tidewater_base::{Disk, Party};
-use tidewater_sharing::dealing::{Header, Key};
+use tidewater_sharing::dealing::{Header, Key, Piece};
 
 /// The bytes of shares that one turn reads, unless a single dealing is longer.
 const TURN_BYTES: usize = 16 << 20;
@@ -32,7 +37,9 @@ pub(crate) struct Holdings {
     /// The Δ of each dealing whose shares are checked and need one.
     deltas: Shelf<DealingId>,
     /// The Δ behind each of this party's complaints.
-    pub(super) evidence: Shelf<DealingId>,
+    evidence: Shelf<DealingId>,
+    /// The pieces of those Δ that are long, and of others that are still on their way.
+    pub(super) piles: Piles,
     /// The dealings whose shares came without the dealer, and so have passed no check.
     restored: Shelf<DealingId>,
     /// Dealings in which this party is seeded, and whose shares it has checked.
@@ -45,6 +52,7 @@ impl Holdings {
             headers: Headers::open(disk, session),
             deltas: Shelf::open(disk, SECRET, session, "delta"),
             evidence: Shelf::open(disk, SECRET, session, "evidence"),
+            piles: Piles::open(disk, session),
             restored: Shelf::open(disk, PUBLIC, session, "restored"),
             seeded: BTreeSet::new(),
         }
@@ -56,11 +64,12 @@ impl Holdings {
         self.headers.retain(cx.disk, live);
         self.deltas.retain(cx.disk, live);
         self.evidence.retain(cx.disk, live);
+        self.piles.retain(cx.disk, |id, _| live(id));
         self.restored.retain(cx.disk, live);
         self.seeded.retain(|id| live(*id));
     }
 
-    /// The keys of all that is saved of a dealing.
+    /// The keys of all that is saved of a short dealing.
     pub fn paths(&self, dealing: DealingId) -> impl Iterator<Item = String> {
         let shelves = [&self.headers.saved, &self.deltas, &self.evidence, &self.restored];
         shelves.into_iter().filter_map(move |shelf| shelf.path(dealing))
@@ -84,25 +93,63 @@ impl Holdings {
     }
 
     /// The header and this party's Δ of a dealing that it holds.
-    ///
-    /// A damaged Δ fails the disk. It must never pass for a seeded party's empty one: what this
-    /// party then opened would be a second version of its share.
     pub fn held(
         &self,
         view: &mut View,
         session: &Session,
         dealing: &Dealing,
     ) -> Option<(Header, Bytes)> {
-        let delta = if self.seeded.contains(&dealing.id) {
+        let (header, saved) = self.first_answer(view, session, dealing)?;
+        if saved.is_empty() || !session.is_long(dealing.slot()) {
+            return Some((header, saved));
+        }
+        let pieces = session.shape_of(dealing).pieces(view.committee);
+        let delta = self.piles.join(view.disk, (dealing.id, Use::Own), &pieces);
+        // A list whose pieces are not all there fails the disk.
+        Some((header, self.deltas.read(view.disk, dealing.id, |_| delta)?))
+    }
+
+    /// The same, with only the list of a long Δ.
+    ///
+    /// A damaged Δ fails the disk. It must never pass for a seeded party's empty one: what this
+    /// party then opened would be a second version of its share.
+    pub(super) fn first_answer(
+        &self,
+        view: &mut View,
+        session: &Session,
+        dealing: &Dealing,
+    ) -> Option<(Header, Bytes)> {
+        let saved = if self.seeded.contains(&dealing.id) {
             Bytes::new()
         } else {
+            let shape = session.shape_of(dealing);
             // A seeded party has a Δ only if its shares were restored.
             let seeded = dealing.seeded - one(view.me);
-            let length = session.shape_of(dealing).delta_len_of(view.committee, seeded, view.me);
+            let length = if shape.is_long() {
+                shape.first_answer_len(view.committee)
+            } else {
+                shape.delta_len_of(view.committee, seeded, view.me)
+            };
             self.deltas
-                .read(view.disk, dealing.id, |delta| (delta.len() == length).then_some(delta))?
+                .read(view.disk, dealing.id, |saved| (saved.len() == length).then_some(saved))?
         };
-        Some((self.headers.get(view.disk, dealing.id)?, delta))
+        Some((self.headers.get(view.disk, dealing.id)?, saved))
+    }
+
+    /// This party's shares in one piece of a long dealing that it holds.
+    pub(super) fn shares_in(
+        &self,
+        view: &mut View,
+        (session, dealing): (&Session, &Dealing),
+        (index, piece): (usize, &Piece),
+    ) -> Option<Column> {
+        let (header, list) = self.first_answer(view, session, dealing)?;
+        let bytes = if list.is_empty() {
+            Bytes::new()
+        } else {
+            self.piles.piece(view.disk, (dealing.id, Use::Own), (index, piece))?
+        };
+        Some(Key::own(view.identity, &session.shape_of(dealing), &header).shares_in(piece, &bytes))
     }
 
     /// This party's shares of a dealing that it holds.
@@ -147,12 +194,70 @@ impl Holdings {
     }
 
     /// Saves a Δ that has passed its check.
-    pub(super) fn keep(&mut self, cx: &mut Cx, dealing: &Dealing, delta: Bytes) {
+    pub(super) fn keep(&mut self, cx: &mut Cx, session: &Session, dealing: &Dealing, delta: Bytes) {
         if dealing.seeded.contains(cx.me) {
             self.seeded.insert(dealing.id);
         } else {
-            self.deltas.put(cx.disk, dealing.id, delta);
+            let saved = self.pile_up(cx, (session, dealing), Use::Own, delta);
+            self.deltas.put(cx.disk, dealing.id, saved);
         }
+        self.piles
+            .retain(cx.disk, |id, usage| id != dealing.id || !matches!(usage, Use::Exposed(_)));
+    }
+
+    /// Saves a Δ that the header commits to, and that has failed its check.
+    pub(super) fn keep_evidence(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        dealing: &Dealing,
+        delta: Bytes,
+    ) {
+        self.piles.erase(cx.disk, (dealing.id, Use::Own));
+        let saved = self.pile_up(cx, (session, dealing), Use::Evidence, delta);
+        self.evidence.put(cx.disk, dealing.id, saved);
+    }
+
+    /// The Δ that has failed this party's check of a dealing, if any has. A damaged one is empty.
+    pub(super) fn evidence(
+        &self,
+        cx: &mut Cx,
+        session: &Session,
+        dealing: &Dealing,
+    ) -> Option<Bytes> {
+        let saved = self.evidence.get(cx.disk, dealing.id)?;
+        if !session.is_long(dealing.slot()) {
+            return Some(saved);
+        }
+        let pieces = session.shape_of(dealing).pieces(cx.committee);
+        Some(self.piles.join(cx.disk, (dealing.id, Use::Evidence), &pieces).unwrap_or_default())
+    }
+
+    pub(super) fn drop_evidence(&mut self, cx: &mut Cx, dealing: DealingId) {
+        self.evidence.remove(cx.disk, dealing);
+        self.piles.erase(cx.disk, (dealing, Use::Evidence));
+    }
+
+    /// Saves the pieces of a long Δ that its pile lacks, and returns its list. A short or empty Δ is
+    /// returned as it is.
+    fn pile_up(
+        &mut self,
+        cx: &mut Cx,
+        (session, dealing): (&Session, &Dealing),
+        usage: Use,
+        delta: Bytes,
+    ) -> Bytes {
+        if delta.is_empty() || !session.is_long(dealing.slot()) {
+            return delta;
+        }
+        let shape = session.shape_of(dealing);
+        let pile = self.piles.pile(cx.disk, session.id, (dealing.id, usage));
+        for (index, piece) in (0..).zip(shape.pieces(cx.committee)) {
+            if !pile.has(index) {
+                pile.put(cx.disk, index, delta.slice(piece.bytes()));
+            }
+        }
+        shape.list_of(cx.committee, &delta)
     }
 
     /// Saves shares that were recovered without the dealer.
@@ -166,18 +271,49 @@ impl Holdings {
         let Some(header) = self.headers.get(cx.disk, dealing.id) else { return };
         let shape = session.shape_of(dealing);
         let key = Key::own(cx.identity, &shape, &header);
-        self.deltas.put(cx.disk, dealing.id, key.delta_for(cx.committee, &shape, &header, shares));
+        let delta = key.delta_for(cx.committee, &shape, &header, shares);
+        // The pieces that have come from the dealer may be of a bad Δ.
+        self.piles.retain(cx.disk, |id, usage| id != dealing.id || usage == Use::Evidence);
+        let saved = self.pile_up(cx, (session, dealing), Use::Own, delta);
+        self.deltas.put(cx.disk, dealing.id, saved);
         self.restored.put(cx.disk, dealing.id, Bytes::new());
         cx.again();
     }
 
+    /// The Δ behind a complaint, or the list of a long one.
     pub fn serve_evidence(&self, view: &mut View, dealing: DealingId) -> Serve {
         self.evidence.get(view.disk, dealing).into()
+    }
+
+    /// One piece of the long Δ behind a complaint.
+    pub fn serve_evidence_piece(
+        &self,
+        view: &mut View,
+        session: &Session,
+        (id, index): (DealingId, usize),
+    ) -> Serve {
+        match session.avss.dealings.get(&id) {
+            Some(dealing) => self.serve_piece(view, (session, dealing), Use::Evidence, index),
+            None => view.absent(id),
+        }
+    }
+
+    pub(super) fn serve_piece(
+        &self,
+        view: &mut View,
+        (session, dealing): (&Session, &Dealing),
+        usage: Use,
+        index: usize,
+    ) -> Serve {
+        let pieces = session.shape_of(dealing).pieces(view.committee);
+        let Some(piece) = pieces.get(index) else { return Serve::Never };
+        self.piles.piece(view.disk, (dealing.id, usage), (index, piece)).into()
     }
 
     /// Drops the shares of a dealing. Its header stays, for laggards.
     pub fn release(&mut self, cx: &mut Cx, dealing: DealingId) {
         self.deltas.remove(cx.disk, dealing);
+        self.piles.erase(cx.disk, (dealing, Use::Own));
         self.restored.remove(cx.disk, dealing);
         self.seeded.remove(&dealing);
     }

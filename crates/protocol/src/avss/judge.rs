@@ -5,11 +5,15 @@
 //! and have it swamped with requests. If the carrier hands a judge other bytes than the header
 //! names, that decides nothing. So a carrier can keep a complaint open. A member may have only so
 //! many complaints open, and those about filers' books do not count towards that.
+//!
+//! A complainer's long Δ is downloaded to the disk, and only one of each complainer's at a time.
 
 use super::{
-    Fault, Grounds, Motion, Topic,
+    Fault, Grounds, Motion, Topic, Whole,
     check::{Finding, check, check_slip, dispersed_delta},
+    download::{Download, Progress},
     headers::Headers,
+    piles::{Piles, Use},
 };
 use crate::{
     DealingId, Halt,
@@ -24,11 +28,16 @@ use tidewater_sharing::dealing::Key;
 
 /// The complaints that this party is hearing, by complainer and dealing.
 #[derive(Default)]
-pub(crate) struct Judge(BTreeMap<(Party, DealingId), Hearing>);
+pub(crate) struct Judge {
+    hearings: BTreeMap<(Party, DealingId), Hearing>,
+    /// What has come of the complainers' long Δ.
+    piles: Piles,
+}
 
 enum Hearing {
-    /// Evidence that is late is not false, so this may last.
-    Open,
+    /// Evidence that is late is not false, so this may last. It has a download once the list of a long Δ
+    /// has come.
+    Open(Option<Download>),
     Decided(Fault),
 }
 
@@ -44,12 +53,19 @@ impl Judge {
             self.follow_ledger(cx, session);
         }
         let mut refuted = None;
-        for (&(complainer, dealing), hearing) in &mut self.0 {
+        for (&(complainer, dealing), hearing) in &mut self.hearings {
             // One false complaint ends all of its author's.
-            if matches!(hearing, Hearing::Open)
+            if let Hearing::Open(download) = hearing
                 && refuted != Some(complainer)
-                && let Some(fault) = hear(cx, session, headers, blobs, complainer, dealing)
+                && let Some(fault) = hear(
+                    cx,
+                    session,
+                    (headers, blobs),
+                    (&mut self.piles, download),
+                    (complainer, dealing),
+                )
             {
+                self.piles.erase(cx.disk, (dealing, Use::Heard(complainer)));
                 *hearing = Hearing::Decided(fault);
             }
             if let Hearing::Decided(fault) = *hearing {
@@ -62,15 +78,21 @@ impl Judge {
 
     /// Each complainer has its own few places, so one without evidence holds up only itself.
     /// A book takes none, as its evidence is the carrier's to give. The live books bound those.
-    fn follow_ledger(&mut self, cx: &Cx, session: &Session) {
-        let mut before = std::mem::take(&mut self.0);
-        let mut places = vec![cx.limits.tuning.hearings_at_once; cx.committee.n];
+    fn follow_ledger(&mut self, cx: &mut Cx, session: &Session) {
+        let mut before = std::mem::take(&mut self.hearings);
+        // Those for short dealings, and the one for a long dealing.
+        let mut places = vec![[cx.limits.tuning.hearings_at_once, 1]; cx.committee.n];
         for (key @ (complainer, id), complaint) in &session.avss.complaints {
-            let needed = usize::from(!session.avss.dealings[id].is_book());
-            if !complaint.judges().contains(cx.me) && places[*complainer] >= needed {
-                places[*complainer] -= needed;
-                self.0.insert(*key, before.remove(key).unwrap_or(Hearing::Open));
+            let dealing = &session.avss.dealings[id];
+            let needed = usize::from(!dealing.is_book());
+            let places = &mut places[*complainer][usize::from(session.is_long(dealing.slot()))];
+            if !complaint.judges().contains(cx.me) && *places >= needed {
+                *places -= needed;
+                self.hearings.insert(*key, before.remove(key).unwrap_or(Hearing::Open(None)));
             }
+        }
+        for (complainer, id) in before.into_keys() {
+            self.piles.erase(cx.disk, (id, Use::Heard(complainer)));
         }
     }
 }
@@ -79,10 +101,9 @@ impl Judge {
 fn hear(
     cx: &mut Cx,
     session: &Session,
-    headers: &mut Headers,
-    blobs: &mut Blobs,
-    complainer: Party,
-    id: DealingId,
+    (headers, blobs): (&mut Headers, &mut Blobs),
+    long: (&mut Piles, &mut Option<Download>),
+    (complainer, id): (Party, DealingId),
 ) -> Option<Fault> {
     let dealing = &session.avss.dealings[&id];
     headers.seek(cx, session, dealing, dealing.acks | one(complainer), false);
@@ -97,9 +118,14 @@ fn hear(
     } else if dealing.seeded.contains(complainer) {
         (Bytes::new(), false)
     } else {
-        let source = witness(cx, session, dealing, complainer, grounds);
-        let max_len = shape.delta_len(cx.committee);
-        match source.and_then(|(topic, peer)| cx.fetch(session, topic, peer, max_len)) {
+        let shown = if shape.is_long() {
+            long_evidence(cx, (session, dealing), headers, long, complainer)
+        } else {
+            let source = witness(cx, session, dealing, complainer, grounds);
+            let max_len = shape.delta_len(cx.committee);
+            source.and_then(|(topic, peer)| cx.fetch(session, topic, peer, max_len))
+        };
+        match shown {
             Some(evidence) => (evidence, false),
             None => (dispersed_delta(cx, session, blobs, dealing, complainer)?, true),
         }
@@ -134,6 +160,27 @@ fn hear(
             None
         }
     }
+}
+
+/// A complainer's long Δ, once it has served the list that the header names and every piece of that.
+fn long_evidence(
+    cx: &mut Cx,
+    (session, dealing): (&Session, &Dealing),
+    headers: &Headers,
+    (piles, download): (&mut Piles, &mut Option<Download>),
+    complainer: Party,
+) -> Option<Bytes> {
+    let (id, shape) = (dealing.id, session.shape_of(dealing));
+    if download.is_none() {
+        let max_len = shape.first_answer_len(cx.committee);
+        let list = cx.fetch(session, Topic::Evidence(id), complainer, max_len)?;
+        let (header, source) = (headers.get(cx.disk, id)?, (Whole::Evidence(id), complainer));
+        *download = Download::new(cx, (&shape, &header), (complainer, list), source);
+    }
+    let (download, key) = (download.as_mut()?, (id, Use::Heard(complainer)));
+    let pile = piles.pile(cx.disk, session.id, key);
+    crate::require(download.advance(cx, session, pile) == Progress::Whole)?;
+    piles.join(cx.disk, key, download.pieces())
 }
 
 /// Who is asked for the complainer's Δ, beside the holders of its blob. Any number of filers can aim

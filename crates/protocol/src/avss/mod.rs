@@ -16,11 +16,15 @@
 //! it acks. So a quorum's acks are the verdict, and after them nobody needs a slip. Slips are never
 //! saved, dispersed, exposed or repaired.
 //!
+//! **Long books.** A bank's Δ that is over [`Limits::long_bytes`](crate::Limits::long_bytes) travels in pieces. Whoever
+//! asks for such a Δ gets the list of its pieces' digests, and then asks for each [`Topic::Piece`].
+//!
 //! | File | Does |
 //! | --- | --- |
 //! | `state`, `rules`, `repair` | The ledger's part |
 //! | `dealer`, `pacing`, `seeding`, `chase` | Makes and serves a dealing, and disperses what is not acked |
 //! | `receiver`, `headers`, `check`, `holdings`, `acks` | Fetches, checks, saves and acks it |
+//! | `download`, `piles` | Fetches and saves a long Δ in pieces |
 //! | `holder` | Keeps fragments of what is dispersed |
 //! | `complaints`, `judge` | Proves that a dealer cheated |
 //! | `recovery` | Regains an input's shares without its dealer |
@@ -30,11 +34,13 @@ pub(crate) mod chase;
 mod check;
 pub(crate) mod complaints;
 pub(crate) mod dealer;
+mod download;
 pub(crate) mod headers;
 pub(crate) mod holder;
 pub(crate) mod holdings;
 pub(crate) mod judge;
 mod pacing;
+mod piles;
 pub(crate) mod receiver;
 pub(crate) mod recovery;
 pub(crate) mod released;
@@ -83,6 +89,24 @@ pub enum Topic {
     PostedSlip(DealingId),
     /// From a book's carrier, the slip of this party, which has complained of it.
     CarriedSlip(DealingId, Party),
+    /// The piece of this number of something that is too long for one answer.
+    Piece(Whole, u32),
+}
+
+/// What a [`Topic::Piece`] is a piece of. Each belongs to a long book.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Whole {
+    /// From its dealer, the asker's Δ of this dealing. A piece is empty if the dealer has lost the figures.
+    Delta(DealingId),
+    /// From its dealer, the asker's fragments of this dealing's blobs. Each piece is the fragment of the Δ
+    /// of the party of that number.
+    Fragments(DealingId),
+    /// The Δ whose list answers [`Topic::Evidence`].
+    Evidence(DealingId),
+    /// The Δ whose list answers [`Topic::Exposure`].
+    Exposed(DealingId),
+    /// What [`Topic::Repair`] gives of short inputs.
+    Repair(LotId),
 }
 
 /// The answer to [`Topic::Fragments`].
@@ -118,7 +142,8 @@ impl Topic {
 
     pub(crate) fn urgency(self) -> Urgency {
         match (self, self.slot()) {
-            (_, Some(Slot::Input(_))) => Urgency::Filing,
+            (_, Some(Slot::Input(_)))
+            | (Self::Piece(Whole::Delta(_) | Whole::Fragments(_), _), _) => Urgency::Filing,
             _ if self.book().is_some() => Urgency::Carried,
             (Self::Delta(_), _) => Urgency::Dealing,
             _ => Urgency::Bulk,

@@ -3,14 +3,19 @@
 //!
 //! All three are asked of all dealers at once, before the log has named them, so they travel while their
 //! digest is ordered. A turn looks only at the dealings for which something has come.
+//!
+//! In place of a long Δ comes its list. Once the slip has passed, its pieces are [downloaded](super::download)
+//! to the disk. They are then joined, and checked as a short Δ is.
 
 use super::{
-    Slot, Topic,
+    Slot, Topic, Whole,
     acks::Acks,
     check::{Finding, check, check_slip},
     complaints::Complaints,
+    download::{Download, Progress},
     headers,
     holdings::Holdings,
+    piles::Use,
 };
 use crate::{
     DealingId, Halt, Offence, Request,
@@ -65,7 +70,10 @@ struct Inflow {
     lost: PartySet,
     headers: Inbox,
     slips: Inbox,
+    /// The Δ, or the lists of long ones.
     deltas: Inbox,
+    /// The length of a whole Δ.
+    delta_len: usize,
 }
 
 /// The answers to one request that is made of all dealers. They wait, unread, for the log.
@@ -81,6 +89,8 @@ struct Reception {
     /// What the dealer sent for the slot was of another draft, so this dealing is asked for by id.
     by_id: bool,
     phase: ReceptionPhase,
+    /// The fetching of a long Δ, once its list has come. There is one only while it awaits that Δ.
+    download: Option<Download>,
 }
 
 enum ReceptionPhase {
@@ -101,6 +111,8 @@ enum Origin {
     Dispersal,
     /// It is empty for a seeded party, or the saved evidence of an earlier check.
     Own,
+    /// It is joined from saved pieces.
+    Pile,
 }
 
 /// A Δ or a slip that is ready for its check.
@@ -290,6 +302,7 @@ impl Inflow {
         let new_headers = self.headers.collect(cx, &headers);
         let new_deltas = self.deltas.collect(cx, &deltas);
         due = due | new_headers | new_deltas | self.slips.collect(cx, &slips);
+        due = due | self.download(cx, session, to);
 
         let mut arrivals = Vec::new();
         for dealer in due.iter() {
@@ -297,11 +310,31 @@ impl Inflow {
                 self.restless.insert(dealer);
                 cx.again();
             } else if let Some(arrival) = self.look(cx, session, dealer, to) {
-                *room = room.saturating_sub(self.deltas.max_len.max(arrival.bytes.len()));
+                *room = room.saturating_sub(self.delta_len.max(arrival.bytes.len()));
                 arrivals.push(arrival);
             }
         }
         arrivals
+    }
+
+    /// Takes every download on, and returns the dealers whose Δ is whole.
+    fn download(&mut self, cx: &mut Cx, session: &Session, to: &mut Stores) -> PartySet {
+        let mut whole = PartySet::default();
+        for (&dealer, Reception { dealing: id, download, .. }) in &mut self.receptions {
+            let Some(download) = download.as_mut().filter(|_| !to.holdings.holds(*id)) else {
+                continue;
+            };
+            let pile = to.holdings.piles.pile(cx.disk, session.id, (*id, Use::Own));
+            match download.advance(cx, session, pile) {
+                Progress::Waiting => {}
+                Progress::Whole => _ = whole.insert(dealer),
+                refusal @ (Progress::Lacking | Progress::Unlisted) => {
+                    let is_lie = refusal == Progress::Unlisted;
+                    to.mishaps.note_refusal(cx, &session.avss.dealings[id], is_lie);
+                }
+            }
+        }
+        whole
     }
 
     /// Starts and ends receptions, acks what is held, and returns the dealers of the rest.
@@ -317,7 +350,8 @@ impl Inflow {
             let shape = session.shape(cx.me, slot.purpose());
             self.headers.max_len = headers::max_len(cx.committee, &shape);
             self.slips.max_len = shape.slip_len();
-            self.deltas.max_len = shape.delta_len(cx.committee);
+            self.deltas.max_len = shape.first_answer_len(cx.committee);
+            self.delta_len = shape.delta_len(cx.committee);
         }
         let dealers = match slot {
             Slot::Book(id) => one(session.avss.dealings[&id].dealer),
@@ -361,6 +395,7 @@ impl Inflow {
                 dealing: dealing.id,
                 by_id: false,
                 phase: ReceptionPhase::AwaitsHeader,
+                download: None,
             };
             let needs_slip = self.needs_slip(cx.me, dealing);
             let known = before.remove(&dealer).filter(|known| known.dealing == dealing.id);
@@ -376,7 +411,8 @@ impl Inflow {
                 slips.insert(dealer);
             }
             let is_failed = matches!(reception.phase, ReceptionPhase::Failed);
-            if !reception.by_id && !is_failed && !dealing.seeded.contains(cx.me) {
+            let is_answered = is_failed || reception.download.is_some();
+            if !reception.by_id && !is_answered && !dealing.seeded.contains(cx.me) {
                 deltas.insert(dealer);
             }
         }
@@ -460,22 +496,59 @@ impl Inflow {
             });
         }
         let ReceptionPhase::AwaitsDelta(header) = &reception.phase else { return None };
-        let (bytes, origin) = if dealing.seeded.contains(cx.me) {
-            (Bytes::new(), Origin::Own)
-        } else if let Some(delta) = to.holdings.evidence.get(cx.disk, dealing.id) {
-            (delta, Origin::Own)
-        } else if let Some(delta) = self.deltas.parked.remove(&dealer) {
-            (delta, Origin::Slot)
-        } else if reception.by_id
+        let header = header.clone();
+        let (bytes, origin) = self.find_delta(cx, (session, dealing), &header, to)?;
+        Some(Arrival { dealing, header, plan: None, bytes, origin })
+    }
+
+    /// This party's whole Δ of a dealing, from wherever it first comes.
+    fn find_delta(
+        &mut self,
+        cx: &mut Cx,
+        (session, dealing): (&Session, &Dealing),
+        header: &Header,
+        to: &mut Stores,
+    ) -> Option<(Bytes, Origin)> {
+        let (id, dealer) = (dealing.id, dealing.dealer);
+        if dealing.seeded.contains(cx.me) {
+            return Some((Bytes::new(), Origin::Own));
+        }
+        if let Some(delta) = to.holdings.evidence(cx, session, dealing) {
+            return Some((delta, Origin::Own));
+        }
+        let long = session.is_long(dealing.slot()).then(|| session.shape_of(dealing));
+        if let Some(shape) = &long
             && let Some(delta) =
-                cx.fetch(session, Topic::PostedDelta(dealing.id), dealer, self.deltas.max_len)
+                to.holdings.piles.join(cx.disk, (id, Use::Own), &shape.pieces(cx.committee))
         {
-            (delta, Origin::Dealer)
-        } else {
-            // Kept as a blob too, it would take more than twice the disk that is counted for it.
-            (to.blobs.take(cx, session, *dealing.dispersed.get(&cx.me)?)?, Origin::Dispersal)
+            return Some((delta, Origin::Pile));
+        }
+        let reception = self.receptions.get_mut(&dealer)?;
+        let answer = match self.deltas.parked.remove(&dealer) {
+            Some(answer) => Some((answer, Origin::Slot)),
+            None if reception.by_id && reception.download.is_none() => {
+                let answer = cx.fetch(session, Topic::PostedDelta(id), dealer, self.deltas.max_len);
+                answer.map(|answer| (answer, Origin::Dealer))
+            }
+            None => None,
         };
-        Some(Arrival { dealing, header: header.clone(), plan: None, bytes, origin })
+        match (answer, &long) {
+            (Some(delta), None) => return Some(delta),
+            (Some((list, origin)), Some(shape)) => {
+                let (is_lie, source) = (!list.is_empty(), (Whole::Delta(id), dealer));
+                reception.download = Download::new(cx, (shape, header), (cx.me, list), source);
+                match origin {
+                    _ if reception.download.is_some() => {}
+                    Origin::Slot => reception.by_id = true,
+                    _ => to.mishaps.note_refusal(cx, dealing, is_lie),
+                }
+                self.restless.insert(dealer);
+                cx.again();
+            }
+            (None, _) => {}
+        }
+        // Kept as a blob too, it would take more than twice the disk that is counted for it.
+        Some((to.blobs.take(cx, session, *dealing.dispersed.get(&cx.me)?)?, Origin::Dispersal))
     }
 
     fn conclude_slip(&mut self, cx: &mut Cx, arrival: Arrival, finding: Finding, to: &mut Stores) {
@@ -518,22 +591,20 @@ impl Inflow {
         let Some(reception) = self.receptions.get_mut(&dealing.dealer) else { return };
         match (finding, origin) {
             (Finding::Good, _) => {
-                to.holdings.keep(cx, dealing, delta);
+                to.holdings.keep(cx, session, dealing, delta);
                 to.acks.ack(cx, session, dealing);
                 return self.finish(dealing.dealer);
             }
             (Finding::Unsteady, _) => cx.halt(Halt::UnsteadyCheck),
             (Finding::Uncommitted, Origin::Slot) => reception.by_id = true,
-            (Finding::Uncommitted, Origin::Own) => to.holdings.evidence.remove(cx.disk, dealing.id),
+            (Finding::Uncommitted, Origin::Own) => to.holdings.drop_evidence(cx, dealing.id),
+            // Each piece was in the list when it came, so this party's own copy is damaged.
+            (Finding::Uncommitted, Origin::Pile) => {
+                to.holdings.piles.erase(cx.disk, (dealing.id, Use::Own));
+                (reception.by_id, reception.download) = (true, None);
+            }
             (Finding::Uncommitted, Origin::Dealer) => {
-                to.mishaps.refused.insert(dealing.id);
-                if !delta.is_empty() {
-                    let evidence = format_args!(
-                        "it served a share that its dealing {} does not commit to",
-                        dealing.digest
-                    );
-                    cx.accuse(dealing.dealer, Offence::WrongData, evidence);
-                }
+                to.mishaps.note_refusal(cx, dealing, !delta.is_empty())
             }
             (Finding::Uncommitted, Origin::Dispersal) if dealing.is_book() => {
                 reception.phase = ReceptionPhase::Failed;
@@ -541,9 +612,9 @@ impl Inflow {
             }
             (Finding::Uncommitted, Origin::Dispersal) | (Finding::Bad, _) => {
                 if finding == Finding::Bad {
-                    to.holdings.evidence.put(cx.disk, dealing.id, delta);
+                    to.holdings.keep_evidence(cx, session, dealing, delta);
                 }
-                reception.phase = ReceptionPhase::Failed;
+                (reception.phase, reception.download) = (ReceptionPhase::Failed, None);
                 to.mishaps.complaints.note(cx, dealing);
             }
         }
@@ -557,6 +628,19 @@ impl Inflow {
         self.restless = self.restless - one(dealer);
         self.headers.close(dealer);
         self.deltas.close(dealer);
+    }
+}
+
+impl Mishaps {
+    /// Notes that a dealer has served other bytes than the Δ. An honest one that has lost it serves none.
+    fn note_refusal(&mut self, cx: &mut Cx, dealing: &Dealing, is_lie: bool) {
+        self.refused.insert(dealing.id);
+        if is_lie {
+            let digest = dealing.digest;
+            let evidence =
+                format_args!("it served a share that its dealing {digest} does not commit to");
+            cx.accuse(dealing.dealer, Offence::WrongData, evidence);
+        }
     }
 }
 

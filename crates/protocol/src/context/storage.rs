@@ -13,8 +13,11 @@ pub const SECRET: Shelves = Table::secret("shares", 1);
 /// The shelves that hold blobs and fragments.
 pub const PUBLIC: Shelves = Table::public("blobs", 1);
 
-/// The shelf of finished stock, which is the only one whose numbers are no ids.
+/// The shelf of finished stock, whose numbers are no ids.
 pub(crate) const ITEMS: &str = "items";
+
+/// How the name of a shelf of pieces begins. Its numbers are no ids either.
+pub(crate) const PILE: &str = "pieces-";
 
 /// Erases the shelves of every session that is not to be kept.
 pub(crate) fn sweep_sessions(disk: &mut dyn Disk, keep: impl Fn(SessionId) -> bool) {
@@ -35,7 +38,7 @@ pub(crate) fn copies(
     let mut copies = Vec::new();
     for table in [SECRET, PUBLIC] {
         for key @ ((session, shelf), id) in &table.keys(disk) {
-            if *session == from.0 && shelf != ITEMS && is_wanted(*id) {
+            if *session == from.0 && shelf != ITEMS && !shelf.starts_with(PILE) && is_wanted(*id) {
                 let path = table.path(&((to.0, shelf.clone()), *id));
                 copies.extend(table.get_bytes(disk, key).map(|value| (path, value)));
             }

@@ -5,7 +5,7 @@ use crate::{
     Batch, LotId, Request, SessionId, Topic,
     annex::opening::AnnexOpening,
     avss::{
-        self,
+        self, Whole,
         dealer::Dealer,
         holder::Holder,
         holdings::Holdings,
@@ -279,7 +279,7 @@ impl NightWork {
         let stock = &self.tape.stock;
         match topic {
             Topic::Avss(topic) => {
-                let dealer = &self.dealer;
+                let dealer = &mut self.dealer;
                 let headers = &holdings.headers;
                 match topic {
                     avss::Topic::Header(slot) => dealer.serve_header(view, session, headers, slot),
@@ -306,7 +306,10 @@ impl NightWork {
                         recovery::serve_exposure(view, session, holdings, id)
                     }
                     avss::Topic::Repair(lot) => {
-                        recovery::serve_repair(view, session, holdings, stock, lot, asker)
+                        recovery::serve_repair(view, session, holdings, stock, (lot, None), asker)
+                    }
+                    avss::Topic::Piece(whole, index) => {
+                        self.serve_piece(view, session, own, (whole, index as usize), asker)
                     }
                 }
             }
@@ -319,6 +322,35 @@ impl NightWork {
             Topic::Opening { batch, hop, data } => {
                 self.serve_opening(view, session, batch, Subscription { asker, hop, data })
             }
+        }
+    }
+
+    fn serve_piece(
+        &mut self,
+        view: &mut View,
+        session: &Session,
+        own: Option<(&Plan, &Filings)>,
+        (whole, index): (Whole, usize),
+        asker: Party,
+    ) -> Serve {
+        let Self { dealer, holdings, tape, .. } = self;
+        match whole {
+            Whole::Delta(id) => {
+                dealer.serve_piece(view, session, (own, &holdings.headers), (id, index), asker)
+            }
+            Whole::Fragments(id) => dealer.serve_fragment(view, session, (id, index), asker),
+            Whole::Evidence(id) => holdings.serve_evidence_piece(view, session, (id, index)),
+            Whole::Exposed(id) => {
+                recovery::serve_exposed_piece(view, session, holdings, (id, index))
+            }
+            Whole::Repair(lot) => recovery::serve_repair(
+                view,
+                session,
+                holdings,
+                &tape.stock,
+                (lot, Some(index)),
+                asker,
+            ),
         }
     }
 

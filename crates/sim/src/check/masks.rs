@@ -79,7 +79,10 @@ pub(super) struct Masks {
     openings: BTreeMap<Opening, Sent>,
     /// The columns of each session's inputs.
     pub dealt: BTreeMap<SessionId, Vec<Extent>>,
-    repairs: BTreeMap<(SessionId, LotId), Sent>,
+    /// The pieces of each session's inputs, if they are long.
+    pub pieces: BTreeMap<SessionId, Vec<Extent>>,
+    /// Each piece of each repair. That of short inputs has only one.
+    repairs: BTreeMap<(SessionId, LotId), BTreeMap<u32, Sent>>,
     /// The columns of each session's totals of filers.
     pub totals: BTreeMap<SessionId, Vec<Extent>>,
     folds: BTreeMap<(SessionId, LotId), Sent>,
@@ -138,6 +141,7 @@ impl Masks {
             plans: BTreeMap::new(),
             openings: BTreeMap::new(),
             dealt: BTreeMap::new(),
+            pieces: BTreeMap::new(),
             repairs: BTreeMap::new(),
             totals: BTreeMap::new(),
             folds: BTreeMap::new(),
@@ -185,8 +189,14 @@ impl Masks {
     }
 
     /// The party under repair can interpolate all that its helpers send.
-    pub fn record_repair(&mut self, session: SessionId, lot: LotId, from: Party, shares: &Bytes) {
-        self.repairs.entry((session, lot)).or_default().whole.insert(from, shares.clone());
+    pub fn record_repair(
+        &mut self,
+        (session, lot, piece): (SessionId, LotId, u32),
+        from: Party,
+        shares: &Bytes,
+    ) {
+        let pieces = self.repairs.entry((session, lot)).or_default();
+        pieces.entry(piece).or_default().whole.insert(from, shares.clone());
     }
 
     /// The values of each chunk of each step for which t+1 honest parties sent data.
@@ -236,9 +246,16 @@ impl Masks {
 
     fn repaired(&self) -> impl Iterator<Item = ((SessionId, LotId), Vec<Column>)> {
         self.repairs.iter().filter_map(|(at, sent)| {
-            let dealt = &self.dealt[&at.0];
-            let inputs = sent.whole.values().next()?.len() / ring::bytes(dealt);
-            Some((*at, self.values(sent, &dealt.repeat(inputs), 1)?))
+            let (dealt, pieces) = (&self.dealt[&at.0], &self.pieces[&at.0]);
+            let values = |(index, sent): (&u32, &Sent)| {
+                if !pieces.is_empty() {
+                    return self.values(sent, &[pieces[*index as usize % pieces.len()]], 1);
+                }
+                let inputs = sent.whole.values().next()?.len() / ring::bytes(dealt);
+                self.values(sent, &dealt.repeat(inputs), 1)
+            };
+            let columns = Vec::from_iter(sent.iter().filter_map(values).flatten());
+            (!columns.is_empty()).then_some((*at, columns))
         })
     }
 

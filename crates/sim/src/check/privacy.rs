@@ -12,7 +12,8 @@ use tidewater_base::{Digest, Party, PartySet, PublicKey};
 use tidewater_program::Item;
 use tidewater_protocol::{
     AttemptId, Batch, DealingId, Ledger, Limits, LotId, Message, Motion, Proposal, Request,
-    SessionId, Topic, Vote, avss,
+    SessionId, Topic, Vote,
+    avss::{self, Whole},
     ledger::{Dealing, LotPhase, LotState, LotUse, Session},
     preprocessing,
 };
@@ -121,6 +122,7 @@ impl Privacy {
     fn learn_shapes(&mut self, session: &Session) {
         let earlier = self.masks.dealt.insert(session.id, session.dealt());
         if earlier.is_none() {
+            self.masks.pieces.insert(session.id, session.extents_of_pieces(self.masks.committee));
             let totals = session.terms.filers.as_ref().map(|terms| terms.totals.clone());
             let totals = totals
                 .or_else(|| Some(masks::by_precision(&session.terms.kept.keeps.as_ref()?.columns)));
@@ -236,7 +238,27 @@ impl Privacy {
         Promise::Privacy.require(self.may_answer(*session, *topic, to), || why("the secret"))?;
         match *topic {
             // A dealer that has lost its figures says so. A repaired Δ lacks the blinding.
-            Topic::Avss(avss::Topic::PostedDelta(_)) if bytes.is_empty() => return Ok(request),
+            Topic::Avss(avss::Topic::PostedDelta(_) | avss::Topic::Piece(Whole::Delta(_), _))
+                if bytes.is_empty() =>
+            {
+                return Ok(request);
+            }
+            Topic::Avss(avss::Topic::Piece(Whole::Delta(_), _)) => tally.count("pieces dealt"),
+            Topic::Avss(avss::Topic::Piece(Whole::Fragments(_), _)) => {
+                tally.count("fragments of long books")
+            }
+            Topic::Avss(avss::Topic::Piece(Whole::Evidence(_), _)) => {
+                tally.count("pieces shown to judges")
+            }
+            Topic::Avss(avss::Topic::Piece(Whole::Exposed(_), _)) => {
+                tally.count("pieces exposed");
+                return Ok(request);
+            }
+            Topic::Avss(avss::Topic::Piece(Whole::Repair(lot), index)) => {
+                tally.count("repair answers");
+                tally.count("pieces repaired");
+                self.masks.record_repair((*session, lot, index), from, bytes);
+            }
             // A slot may see several drafts, each with its own pads.
             Topic::Avss(topic) if topic.slot().is_some() => return Ok(request),
             // Two drafts of a king that has lost its disk differ only by what liars told it.
@@ -248,7 +270,7 @@ impl Privacy {
             Topic::Avss(avss::Topic::CarriedSlip(..)) => tally.count("slips shown to judges"),
             Topic::Avss(avss::Topic::Repair(lot)) => {
                 tally.count("repair answers");
-                self.masks.record_repair(*session, lot, from, bytes);
+                self.masks.record_repair((*session, lot, 0), from, bytes);
             }
             Topic::Opening { batch: Batch::FoldTotal(lot), hop, .. } => {
                 let is_bare = self.masks.is_bare(*session, lot, hop, part.total);
@@ -274,14 +296,16 @@ impl Privacy {
 
     fn may_answer(&self, session: SessionId, topic: Topic, asker: Party) -> bool {
         match topic {
-            Topic::Avss(avss::Topic::Exposure(dealing)) => {
+            Topic::Avss(
+                avss::Topic::Exposure(dealing) | avss::Topic::Piece(Whole::Exposed(dealing), _),
+            ) => {
                 self.corrupt.contains(&(session, dealing))
                     || self.burnt_dealings.contains(&(session, dealing))
             }
-            Topic::Avss(avss::Topic::Evidence(dealing)) => {
-                self.corrupt.contains(&(session, dealing))
-            }
-            Topic::Avss(avss::Topic::Repair(lot)) => {
+            Topic::Avss(
+                avss::Topic::Evidence(dealing) | avss::Topic::Piece(Whole::Evidence(dealing), _),
+            ) => self.corrupt.contains(&(session, dealing)),
+            Topic::Avss(avss::Topic::Repair(lot) | avss::Topic::Piece(Whole::Repair(lot), _)) => {
                 self.repairs.get(&lot).is_some_and(|(owner, _)| *owner == asker)
             }
 

@@ -252,6 +252,7 @@ impl Draw {
             decides: seed % 4 < 2,
             rash_liars: seed % 3 == 2,
             packs: false,
+            has_short_books: false,
             victim: starved.iter().next().filter(|_| self.theme == Theme::Ambush || self.one_in(2)),
             weather: self.weather(corrupt),
             plots,

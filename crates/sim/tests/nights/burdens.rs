@@ -89,8 +89,11 @@ fn heavy_requests_get_no_more_than_the_spare_budget() -> Outcome {
     let seen = answers.clone();
     let mut given = std::collections::BTreeSet::new();
     world.set_snare(move |packet| {
-        if let Some(Request::In(_, Topic::Avss(avss::Topic::PostedDelta(id)))) = packet.answers {
-            let is_first = given.insert((id, packet.to));
+        if let Some(Request::In(_, Topic::Avss(topic))) = packet.answers
+            && let avss::Topic::PostedDelta(_) | avss::Topic::Piece(avss::Whole::Delta(_), _) =
+                topic
+        {
+            let is_first = given.insert((topic, packet.to));
             if let Some(count) = seen.get(packet.from).filter(|_| !is_first) {
                 count.set(count.get() + 1);
             }
@@ -104,11 +107,22 @@ fn heavy_requests_get_no_more_than_the_spare_budget() -> Outcome {
     world.finish().map(drop)
 }
 
-/// Bank 0 files once its uplink is full of stock that the others will not wait for.
 #[test]
 fn a_thin_bank_sends_its_own_book_first_and_takes_back_what_is_not_wanted() -> Outcome {
+    file_on_a_thin_link(true, 120)
+}
+
+/// Pieces are asked for after the slips, so a quorum has its shares only once the whole book has left.
+#[test]
+fn a_thin_bank_sends_the_pieces_of_a_long_book_first() -> Outcome {
+    file_on_a_thin_link(false, 200)
+}
+
+/// Bank 0 files once its uplink is full of stock that the others will not wait for.
+fn file_on_a_thin_link(has_short_books: bool, cutoff: u64) -> Outcome {
     const RATE: u64 = 8 << 10;
-    let mut scenario = long_night(7, Program { lanes: 1200, wide: true, ..PRODUCTS }, 120);
+    let mut scenario = long_night(7, Program { lanes: 1200, wide: true, ..PRODUCTS }, cutoff);
+    scenario.has_short_books = has_short_books;
     scenario.nights[0].banks[0].books[0].0 = seconds(2);
     scenario.plots.push(vec![Step::Throttle(set([0]), RATE)]);
     let mut world = World::new(scenario);

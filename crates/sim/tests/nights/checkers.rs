@@ -20,7 +20,13 @@ pub fn shares_of(world: &mut World, party: Party, dealing: &Dealing) -> Vec<Colu
     let session = world.session(0).unwrap();
     let shape = session.shape_of(dealing);
     let id = session.id;
-    let delta = SHARES.get_bytes(world.disk(party), &((id.0, "delta".into()), dealing.id.0));
+    let disk = world.disk(party);
+    let mut delta = SHARES.get_bytes(disk, &((id.0, "delta".into()), dealing.id.0));
+    if shape.is_long() {
+        let pile = (id.0, format!("pieces-own-{}", dealing.id.0));
+        let pieces = (0..).map_while(|index| SHARES.get_bytes(disk, &(pile.clone(), index)));
+        delta = delta.and(Some(pieces.flatten().collect()));
+    }
     assert_eq!(delta.is_none(), dealing.seeded.contains(party));
     let header = world.header(dealing.id).unwrap();
     let own = world.identity(party);

@@ -210,6 +210,8 @@ fn no_stock_is_given_up_for_a_member_that_the_night_can_do_without() -> Outcome 
 fn books_held(nights: usize, small: PartySet, disk_for: u64) -> Outcome<usize> {
     let sums = Program { lanes: 1200, wide: true, bulky: true, ..SUMS };
     let mut scenario = Scenario::calm(4, 1, &vec![sums; nights]);
+    // Books that travel whole complete together, so a seal that is overdue leaves none behind.
+    scenario.has_short_books = true;
     for night in &mut scenario.nights {
         night.follows = false;
         night.banks.iter_mut().for_each(|bank| bank.cuts_off = seconds(600));

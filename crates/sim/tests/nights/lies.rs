@@ -186,6 +186,17 @@ fn cheat_a_starved_victim(program: Program, how: How) -> Result<World, Breach> {
 
 /// A liar that forges dispersals does so in lots too, so its night has none.
 #[test]
+fn a_sealed_long_book_with_bad_shares_is_exposed_in_pieces_and_stands() -> Outcome {
+    for how in [How::PoisonedInput, How::BadDispersal] {
+        let mut world =
+            cheat_a_starved_victim(Program { lanes: 200, wide: true, bulky: true, ..SUMS }, how)?;
+        assert!(world.tally().of("pieces exposed") >= 5, "{how}");
+        assert_eq!(tags(&mut world, 0), [1, 0, 1, 1], "{how}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_sealed_input_with_bad_shares_is_exposed_and_stands() -> Outcome {
     for (program, how) in [(PRODUCTS, How::PoisonedInput), (SUMS, How::BadDispersal)] {
         let mut world = cheat_a_starved_victim(program, how)?;

@@ -27,6 +27,7 @@ mod outages;
 mod pace;
 mod packing;
 mod patience;
+mod pieces;
 mod privacy;
 mod readers;
 mod records;

@@ -9,7 +9,14 @@ fn run(seed: u64, mix: Mix, largest: usize) -> Result<Report, Breach> {
     World::new(Scenario::draw(seed, mix, 4..=largest)).finish()
 }
 
+/// Runs drawn scenarios, some of which must have long books.
 fn all_pass(cases: Range<u64>, case: impl Fn(u64) -> Result<Report, Breach> + Sync) -> Tally {
+    let tally = run_all(cases, case);
+    assert_seen(&tally, &["pieces dealt"]);
+    tally
+}
+
+fn run_all(cases: Range<u64>, case: impl Fn(u64) -> Result<Report, Breach> + Sync) -> Tally {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
     let summary = campaign::run(cases, threads, case, |_, _| ());
     assert!(summary.failed.is_empty(), "{:#?}", summary.failed);
@@ -36,6 +43,7 @@ fn nights_that_overlap_on_tight_disks_break_no_promise() {
 fn liars_break_no_promise() {
     let tally = all_pass(0..70, |seed| run(seed, Mix::Liars, 4));
     assert_seen(&tally, &["convictions", "lost slices", "burnt lots", "liars caught"]);
+    assert_seen(&tally, &["fragments of long books", "pieces shown to judges", "pieces exposed"]);
 }
 
 #[test]
@@ -43,7 +51,7 @@ fn crashes_and_lost_disks_break_no_promise() {
     let tally = all_pass(0..70, |seed| run(seed, Mix::Crashes, 4));
     assert_seen(&tally, &["crashes in a write", "empty disks", "old disks", "repair answers"]);
     assert_seen(&tally, &["acks with a record", "proofs recovered", "results sealed"]);
-    assert_seen(&tally, &["results before catching up"]);
+    assert_seen(&tally, &["results before catching up", "pieces repaired"]);
     let endings =
         ["nights abandoned", "restored parties that voted to abandon", "cancellations taken back"];
     assert_seen(&tally, &endings);
@@ -105,7 +113,7 @@ fn a_sample_of_crashes_at_every_write_breaks_no_promise() -> crate::Outcome {
     let cases = campaign::crash_at_write(0)?.writes * campaign::CRASHES_PER_WRITE;
     // The stride is odd, so that it meets every way to crash.
     let stride = (cases / 40) | 1;
-    let tally = all_pass(0..cases / stride, |case| campaign::crash_at_write(1 + case * stride));
+    let tally = run_all(0..cases / stride, |case| campaign::crash_at_write(1 + case * stride));
     assert_eq!(tally.of("crashes in a write"), cases / stride);
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Dealing this bank's input. That takes seconds, so it is a [chore](crate::Chore).
 
-use super::{Dealer, Dealt, Unfinished};
+use super::{Dealer, Dealt, Unfinished, long::LongBook};
 use crate::{
     Halt, Purpose,
     avss::{
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use tidewater_algebra::statement::Witness;
 use tidewater_base::{Digest, Identity, Party, PartySet};
 use tidewater_program::Plan;
-use tidewater_sharing::dealing::{self, Header, Mixer, Shape};
+use tidewater_sharing::dealing::{self, Header, Mixer, PieceMaker, Shape};
 
 /// All that an input's dealing follows from.
 pub(super) struct Input {
@@ -51,14 +51,27 @@ impl Input {
     fn deal(&self, seeded: PartySet, unchecked: bool) -> Option<Dealt> {
         let Self { identity: Identity { roster, .. }, plan, shape, .. } = self;
         let (nonce, mut witness) = self.secrets(seeded);
-        let mut dealt = dealing::prove(roster, shape, seeded, nonce, plan, &mut witness);
-        require(unchecked || dealing::is_proven(roster, shape, nonce, plan, &dealt))?;
+        let (mut dealt, maker) = if shape.is_long() {
+            let long = dealing::prove_long(roster, shape, seeded, nonce, plan, &mut witness);
+            require(unchecked || long.is_proven(roster, shape, nonce, plan))?;
+            (dealing::Dealing { deltas: long.lists, ..long.dealing }, Some(long.maker))
+        } else {
+            let dealt = dealing::prove(roster, shape, seeded, nonce, plan, &mut witness);
+            require(unchecked || dealing::is_proven(roster, shape, nonce, plan, &dealt))?;
+            (dealt, None)
+        };
         let mixer = Mixer::new(shape, roster.committee(), &dealt.header, &dealt.answers);
         let slip = |(party, columns): (Party, Bytes)| {
             Some((party, mixer.as_ref()?.slip(party, &columns)?))
         };
         let slips = dealt.columns.drain(..).enumerate().map(slip).collect::<Option<_>>()?;
-        Some((dealt, slips))
+        Some(Dealt { dealing: dealt, slips, maker })
+    }
+
+    /// What computes the pieces of a long book that was dealt before.
+    pub fn maker(&self, header: &Header) -> PieceMaker {
+        let (nonce, mut witness) = self.secrets(header.seeded);
+        PieceMaker::new(&self.identity.roster, &self.shape, header.seeded, nonce, witness.shared())
     }
 
     /// One party's Δ, dealt again.
@@ -110,13 +123,16 @@ impl Dealer {
             return None;
         };
         // Two dealings from one seed share their pads, and so show how they differ.
-        let is_same = |(dealt, _): &Dealt| before.is_none_or(|(_, it)| it == dealt.header.digest());
-        let Some((dealt, slips)) = dealt.filter(is_same) else {
+        let is_same =
+            |dealt: &Dealt| before.is_none_or(|(_, named)| named == dealt.dealing.header.digest());
+        let Some(Dealt { dealing: dealt, slips, maker }) = dealt.filter(is_same) else {
             cx.halt(Halt::UnsoundDealing);
             return None;
         };
         filings.record_dealing(cx, dealt.header.seeded, dealt.header.digest());
         self.drafts.retain(|slot, _| !matches!(slot, Slot::Input(_)));
+        self.long =
+            maker.map(|maker| LongBook::new(dealt.header.digest(), maker, dealt.deltas.clone()));
         self.add_draft(cx, session, purpose, book, dealt, slips);
         Some(())
     }
@@ -159,7 +175,7 @@ mod tests {
             let (purpose, figures) =
                 (Purpose::Input { version }, Figures { seed, values: vec![2] });
             let input = Input::new(&bench.members[0], bench.session(), &plan, purpose, figures);
-            let (dealt, slips) = input.deal(set(seeded), false).unwrap();
+            let Dealt { dealing: dealt, slips, .. } = input.deal(set(seeded), false).unwrap();
             assert!(slips.len() == 7 && input.delta(&dealt.header, 6) == dealt.deltas[&6]);
             dealt.header.first_root().unwrap()
         };

@@ -1,6 +1,7 @@
 //! Dealing: this party's input and its part of each lot.
 
 mod input;
+mod long;
 mod serve;
 
 use super::{
@@ -18,6 +19,7 @@ use crate::{
     require,
 };
 use bytes::Bytes;
+use long::LongBook;
 use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
@@ -26,7 +28,7 @@ use tidewater_algebra::ring::Column;
 use tidewater_base::{Digest, Identity, Party, PartySet, Revision, codec};
 use tidewater_program::Plan;
 use tidewater_sharing::{
-    dealing::{self, Header, Shape},
+    dealing::{self, Header, PieceMaker, Shape},
     pad,
 };
 
@@ -39,7 +41,7 @@ struct Draft {
     header_digest: Digest,
     /// An input's revision, and the digest of its label.
     book: (Revision, Digest),
-    /// The Δ of each party that has not acked.
+    /// The Δ of each party that has not acked, or its list if the book is long.
     deltas: BTreeMap<Party, Bytes>,
     /// Likewise their slips, until it is proven.
     slips: BTreeMap<Party, Bytes>,
@@ -63,13 +65,21 @@ struct Unfinished {
     dealt: Awaited<Option<Dealt>>,
 }
 
-/// A dealing, with each party's slip.
-type Dealt = (dealing::Dealing, BTreeMap<Party, Bytes>);
+/// An input that is dealt.
+struct Dealt {
+    /// That of a long book has lists in place of its Δ.
+    dealing: dealing::Dealing,
+    slips: BTreeMap<Party, Bytes>,
+    /// What computes the pieces of a long book.
+    maker: Option<PieceMaker>,
+}
 
 #[derive(Default)]
 pub(crate) struct Dealer {
     drafts: BTreeMap<Slot, Draft>,
     unfinished: Option<Unfinished>,
+    /// This bank's newest book, if it is long. It outlasts its draft, for parties that lose their disks.
+    long: Option<LongBook>,
     /// The lots in which the log has a dealing of this party's that it cannot make again.
     disowned: BTreeSet<LotId>,
     /// Whether this party has had a turn in the session.
@@ -95,6 +105,9 @@ impl Dealer {
         if cx.ledger.record.convicts.contains_key(&cx.me) {
             return self.drafts.clear();
         }
+        if self.long.as_ref().is_some_and(|book| book.is_unsound) {
+            return cx.halt(Halt::UnsoundDealing);
+        }
         if cx.changed {
             self.drafts.retain(|_, draft| draft.follow_ledger(cx, session));
         }
@@ -104,7 +117,7 @@ impl Dealer {
             self.has_begun = true;
             return cx.again();
         }
-        // A book takes as much memory as three lots' Δ, and is dearer to compute again.
+        // A short book takes as much memory as three lots' Δ, and is dearer to compute again.
         let has_book = self.unfinished.is_some()
             || self.drafts.keys().any(|slot| matches!(slot, Slot::Input(_)));
         if has_book && self.unacked_bytes() >= cx.limits.lot_bytes / 2 {
@@ -137,9 +150,14 @@ impl Dealer {
                     let redeal = |party| {
                         redeal_lot(identity, session, dealing.purpose, &draft.header, party)
                     };
-                    let delta_of = |party| match draft.deltas.get(&party) {
-                        Some(delta) => Some(delta.clone()),
-                        None => (is_lot && served.contains(party)).then(|| redeal(party)),
+                    let mut long = self.long.as_mut().filter(|book| book.header == dealing.header);
+                    if let Some(book) = &mut long {
+                        chase.note_pulls(cx.now(), std::mem::take(&mut book.pulling));
+                    }
+                    let delta_of = |party| match (&long, draft.deltas.get(&party)) {
+                        (Some(book), _) => Some(book.maker.delta(party)),
+                        (None, Some(delta)) => Some(delta.clone()),
+                        (None, None) => (is_lot && served.contains(party)).then(|| redeal(party)),
                     };
                     let chased =
                         chase.advance(cx, session, dealing, &draft.header, &delta_of, holdouts);

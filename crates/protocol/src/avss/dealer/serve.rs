@@ -15,10 +15,9 @@ use crate::{
 use bytes::Bytes;
 use tidewater_base::{Party, PartySet};
 use tidewater_program::Plan;
-use tidewater_sharing::dealing::Shape;
 
 /// The plan and this bank's submissions, if it has both.
-type Own<'a> = Option<(&'a Plan, &'a Filings)>;
+pub(super) type Own<'a> = Option<(&'a Plan, &'a Filings)>;
 
 impl Dealer {
     fn draft_of(&self, dealing: &Dealing) -> Option<&Draft> {
@@ -87,7 +86,7 @@ impl Dealer {
 
     /// The asker's Δ of this party's newest dealing for a slot.
     pub fn serve_delta(
-        &self,
+        &mut self,
         view: &mut View,
         session: &Session,
         own: Own,
@@ -108,9 +107,10 @@ impl Dealer {
         }
     }
 
-    /// The asker's Δ, from memory or dealt again. An input's is empty if the figures are lost.
+    /// The asker's Δ, from memory or dealt again. An input's is empty if the figures are lost. Of a
+    /// long one it gives the list.
     pub fn serve_posted_delta(
-        &self,
+        &mut self,
         view: &mut View,
         session: &Session,
         own: Own,
@@ -125,12 +125,13 @@ impl Dealer {
         if dealing.seeded.contains(asker) {
             return Serve::Now(Bytes::new());
         }
+        if session.is_long(dealing.slot()) {
+            return self.serve_list(view, (session, dealing), (own, headers), asker);
+        }
         if let Some(answer) = self.draft_of(dealing).and_then(|it| it.serve(view, session, asker)) {
             return answer;
         }
-        let own = own.filter(|(_, filings)| {
-            filings.newest().is_some_and(|entry| entry.digest() == Some(dealing.digest))
-        });
+        let own = still_filed(own, dealing);
         if own.is_none() && matches!(dealing.slot(), Slot::Input(_)) {
             return Serve::Now(Bytes::new());
         }
@@ -140,7 +141,7 @@ impl Dealer {
         let identity = view.identity;
         let shape = session.shape_of(dealing);
         if !view.paid {
-            return dear(view, &shape);
+            return dear(view, shape.delta_len(view.committee));
         }
         let Some(header) = headers.get(view.disk, id) else { return Serve::Never };
         let delta = match own {
@@ -163,9 +164,26 @@ impl Dealer {
         asker: Party,
     ) -> Serve {
         match self.drafts.get(&slot).map(|draft| &draft.phase) {
+            _ if session.is_long(slot) => Serve::Never,
             Some(DraftPhase::Chasing(id, chase)) => {
                 chase.serve(&session.avss.dealings[id], asker, has)
             }
+            _ => Serve::Later,
+        }
+    }
+
+    /// The asker's fragment of the Δ that this party has dispersed for `owner`, of a long book.
+    pub fn serve_fragment(
+        &self,
+        view: &View,
+        session: &Session,
+        (id, owner): (DealingId, Party),
+        asker: Party,
+    ) -> Serve {
+        let Some(dealing) = session.avss.dealings.get(&id) else { return view.absent(id) };
+        match self.draft_of(dealing).map(|draft| &draft.phase) {
+            _ if !session.is_long(dealing.slot()) || dealing.dealer != view.me => Serve::Never,
+            Some(DraftPhase::Chasing(_, chase)) => chase.serve_one(dealing, asker, owner),
             _ => Serve::Later,
         }
     }
@@ -189,7 +207,7 @@ impl Draft {
         }
         let shape = session.shape(view.me, self.purpose);
         if !view.paid {
-            return Some(dear(view, &shape));
+            return Some(dear(view, shape.delta_len(view.committee)));
         }
         Some(Serve::Now(redeal_lot(view.identity, session, self.purpose, &self.header, asker)))
     }
@@ -207,7 +225,14 @@ fn undealt(view: &View, session: &Session, slot: Slot) -> Serve {
     }
 }
 
-/// What it costs to compute one Δ again: each of the t+1 values that fix a sharing is read.
-fn dear(view: &View, shape: &Shape) -> Serve {
-    Serve::Dear(shape.delta_len(view.committee) * (view.committee.t() + 1))
+/// The plan and the submissions, if the newest of those is what `dealing` was made from.
+pub(super) fn still_filed<'a>(own: Own<'a>, dealing: &Dealing) -> Own<'a> {
+    own.filter(|(_, filings)| {
+        filings.newest().is_some_and(|entry| entry.digest() == Some(dealing.digest))
+    })
+}
+
+/// What it costs to compute a Δ of this length again: each of the t+1 values that fix a sharing is read.
+pub(super) fn dear(view: &View, delta_len: usize) -> Serve {
+    Serve::Dear(delta_len * (view.committee.t() + 1))
 }

@@ -1,3 +1,5 @@
+mod long;
+
 use super::{Input, Motion};
 use crate::{
     Cutoff, DealingId, Halt, Terms,

@@ -1,0 +1,231 @@
+//! Exposure, which gives a cheat's victim its shares. The holders reveal theirs, and only the cheat's own
+//! figures become known.
+//!
+//! The victim takes t+1 holders' shares, each checked against the header, and interpolates its own. It
+//! keeps long Δ on its disk meanwhile, and has one of them in memory at a time.
+
+use crate::avss::{
+    Slot, Topic, Whole,
+    download::{Download, Progress},
+    holdings::Holdings,
+    piles::Use,
+};
+use crate::{
+    DealingId,
+    context::{cx::Cx, serving::Serve, view::View},
+    ledger::{Dealing, Session},
+    require,
+};
+use bytes::Bytes;
+use rayon::prelude::*;
+use std::{collections::BTreeMap, sync::Arc};
+use tidewater_algebra::ring::{Column, Joined, point};
+use tidewater_base::{Party, codec};
+use tidewater_sharing::{
+    dealing::{Header, Key, Reveal, Shape},
+    decode::interpolate,
+};
+
+/// Room for a revealed key and its proof.
+const REVEAL_BYTES: usize = 256;
+
+/// The exposure of one dealing.
+#[derive(Default)]
+pub(super) struct Exposure {
+    /// The checked shares of each holder of a short dealing.
+    shares: BTreeMap<Party, Joined>,
+    /// The holders of a long one whose Δ is on its way.
+    downloads: BTreeMap<Party, (Key, Download)>,
+    /// Those whose Δ is saved, and has passed its check.
+    checked: BTreeMap<Party, Key>,
+    /// This party's shares of it, and how many of their pieces are interpolated.
+    own: Option<(Vec<Column>, usize)>,
+}
+
+impl Exposure {
+    /// This party's shares, once they are known. It must have the header.
+    pub fn advance(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        holdings: &mut Holdings,
+        dealing: &Dealing,
+    ) -> Option<Vec<Column>> {
+        let (shape, committee) = (session.shape_of(dealing), cx.committee);
+        if shape.is_long() {
+            if self.checked.len() <= committee.t() {
+                self.fetch_long(cx, (session, dealing), holdings, &shape);
+            }
+            require(self.checked.len() > committee.t())?;
+            return self.interpolate_piece(cx, holdings, dealing, &shape);
+        }
+        for (holder, key, delta) in gather_exposed(cx, session, holdings, dealing) {
+            self.shares.insert(holder, Joined::of(&key.shares(committee, &shape, &delta)));
+        }
+        require(self.shares.len() > committee.t())?;
+        Some(at_own_point(cx, &self.shares)?.to_columns())
+    }
+
+    /// Fetches every holder's Δ, and checks at most one that is whole.
+    fn fetch_long(
+        &mut self,
+        cx: &mut Cx,
+        (session, dealing): (&Session, &Dealing),
+        holdings: &mut Holdings,
+        shape: &Shape,
+    ) -> Option<()> {
+        for (holder, key, list, header) in gather_keys(cx, session, holdings, dealing) {
+            let source = (Whole::Exposed(dealing.id), holder);
+            let download = Download::new(cx, (shape, &header), (holder, list), source);
+            if let Some(download) = download.filter(|_| !self.checked.contains_key(&holder)) {
+                self.downloads.entry(holder).or_insert((key, download));
+            }
+        }
+        let pile_of = |holder| (dealing.id, Use::Exposed(holder));
+        let mut whole = None;
+        for (&holder, (_, download)) in &mut self.downloads {
+            let pile = holdings.piles.pile(cx.disk, session.id, pile_of(holder));
+            if download.advance(cx, session, pile) == Progress::Whole {
+                whole.get_or_insert(holder);
+            }
+        }
+        let (holder, (key, download)) = self.downloads.remove_entry(&whole?)?;
+        cx.again();
+        let header = holdings.headers.get(cx.disk, dealing.id)?;
+        let delta = holdings.piles.join(cx.disk, pile_of(holder), download.pieces());
+        let delta = delta.unwrap_or_default();
+        if header.matches(shape, cx.committee, holder, &delta)
+            && key.verifies(cx.committee, shape, &header, &delta)
+        {
+            self.checked.insert(holder, key);
+        } else {
+            holdings.piles.erase(cx.disk, pile_of(holder));
+        }
+        Some(())
+    }
+
+    /// Interpolates one more piece of this party's shares, and returns them after the last.
+    fn interpolate_piece(
+        &mut self,
+        cx: &mut Cx,
+        holdings: &Holdings,
+        dealing: &Dealing,
+        shape: &Shape,
+    ) -> Option<Vec<Column>> {
+        let zeros = || (shape.columns.iter().map(|extent| extent.zeros()).collect(), 0);
+        let (shares, done) = self.own.get_or_insert_with(zeros);
+        let pieces = shape.pieces_of_secrets(cx.committee);
+        let Some(piece) = pieces.get(*done) else { return Some(self.own.take()?.0) };
+        let mut rows = BTreeMap::new();
+        for (&holder, key) in &self.checked {
+            let bytes = if dealing.seeded.contains(holder) {
+                Bytes::new()
+            } else {
+                holdings.piles.piece(cx.disk, (dealing.id, Use::Exposed(holder)), (*done, piece))?
+            };
+            rows.insert(holder, Joined::of([&key.shares_in(piece, &bytes)]));
+        }
+        let own = at_own_point(cx, &rows)?;
+        shares[piece.column()].part_mut(piece.entries.clone()).copy_from(own.views()[0]);
+        *done += 1;
+        cx.again();
+        None
+    }
+}
+
+/// This party's row, from the first t+1 holders'.
+fn at_own_point(cx: &Cx, rows: &BTreeMap<Party, Joined>) -> Option<Joined> {
+    let basis = rows.iter().take(cx.committee.t() + 1);
+    let (points, rows): (Vec<_>, Vec<_>) = basis.map(|(holder, row)| (point(*holder), row)).unzip();
+    interpolate(&points, &rows, &[point(cx.me)]).pop()
+}
+
+/// Keeps asking everyone to expose its shares of a dealing. For each holder whose answer has just come and
+/// proves its key, it returns that key, the Δ or list that came with it, and the dealing's header.
+fn gather_keys(
+    cx: &mut Cx,
+    session: &Session,
+    holdings: &Holdings,
+    dealing: &Dealing,
+) -> Vec<(Party, Key, Bytes, Arc<Header>)> {
+    let shape = session.shape_of(dealing);
+    let max_len = REVEAL_BYTES + shape.first_answer_len(cx.committee);
+    let answers = cx.gather_in(session, Topic::Exposure(dealing.id), cx.committee.all(), max_len);
+    if answers.is_empty() {
+        return Vec::new();
+    }
+    let Some(header) = holdings.headers.get(cx.disk, dealing.id) else { return Vec::new() };
+    let (header, roster) = (Arc::new(header), &cx.identity.roster);
+    let proven = |(holder, bytes): (Party, Bytes)| {
+        let (reveal, rest) = codec::decode_prefix::<Reveal>(&bytes)?;
+        let key = Key::from_reveal(roster, &shape, &header, holder, &reveal)?;
+        Some((holder, key, bytes.slice_ref(rest), header.clone()))
+    };
+    answers.into_par_iter().filter_map(proven).collect()
+}
+
+/// Keeps asking everyone to expose its shares of a short dealing, and returns the key and Δ of each holder
+/// whose answer has just come and passes the header's check.
+pub(crate) fn gather_exposed(
+    cx: &mut Cx,
+    session: &Session,
+    holdings: &Holdings,
+    dealing: &Dealing,
+) -> Vec<(Party, Key, Bytes)> {
+    let (shape, committee) = (session.shape_of(dealing), cx.committee);
+    let checked = |(holder, key, delta, header): (Party, Key, Bytes, Arc<Header>)| {
+        require(header.matches(&shape, committee, holder, &delta))?;
+        key.verifies(committee, &shape, &header, &delta).then_some((holder, key, delta))
+    };
+    gather_keys(cx, session, holdings, dealing).into_par_iter().filter_map(checked).collect()
+}
+
+/// Whether a dealing holds no secret of an honest party's that is ever used. The ledger keeps an
+/// upheld input only if it is sealed, and its dealer is a proven cheat. A burnt lot is on no tape.
+fn is_exposable(session: &Session, dealing: &Dealing) -> bool {
+    let is_burnt = |lot| session.preprocessing.lots[&lot].is_burnt();
+    let mut of_cheats = session.accepted().chain(spoilt_masks(session));
+    matches!(dealing.slot(), Slot::Lot(lot) if is_burnt(lot))
+        || dealing.upheld && of_cheats.any(|other| other.id == dealing.id)
+}
+
+/// The dealings of folds' and annexes' lots against which a complaint was upheld. Such a lot cannot be
+/// retired, so they are exposed. That shows only a cheat's own randomness.
+pub(super) fn spoilt_masks(session: &Session) -> impl Iterator<Item = &Dealing> {
+    let lots = session.filers.mask_lots().map(|lot| &session.preprocessing.lots[&lot]);
+    let lots = lots.chain(session.annex_lots());
+    let dealings = lots.flat_map(|lot| lot.dealings.values().map(|id| &session.avss.dealings[id]));
+    dealings.filter(|dealing| dealing.upheld)
+}
+
+/// This party's key to a dealing, followed by its Δ, or by the list of a long one.
+pub(crate) fn serve_exposure(
+    view: &mut View,
+    session: &Session,
+    holdings: &Holdings,
+    id: DealingId,
+) -> Serve {
+    let Some(dealing) = session.avss.dealings.get(&id) else { return view.absent(id) };
+    if !is_exposable(session, dealing) {
+        return Serve::Later;
+    }
+    let Some((header, saved)) = holdings.first_answer(view, session, dealing) else {
+        return Serve::Later;
+    };
+    let reveal = Reveal::new(view.identity, &session.shape_of(dealing), &header);
+    Serve::Now([&codec::encode(&reveal), &saved[..]].concat().into())
+}
+
+/// One piece of this party's Δ of a long dealing.
+pub(crate) fn serve_exposed_piece(
+    view: &mut View,
+    session: &Session,
+    holdings: &Holdings,
+    (id, index): (DealingId, usize),
+) -> Serve {
+    let Some(dealing) = session.avss.dealings.get(&id) else { return view.absent(id) };
+    if !is_exposable(session, dealing) || !holdings.holds(id) {
+        return Serve::Later;
+    }
+    holdings.serve_piece(view, (session, dealing), Use::Own, index)
+}

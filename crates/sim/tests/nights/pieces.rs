@@ -1,0 +1,75 @@
+//! Books that are long enough to travel in pieces.
+
+use crate::*;
+use tidewater_protocol::{Offence, Request, Topic, avss};
+
+/// Its books have over ten pieces.
+const LONG: Program = Program { lanes: 200, wide: true, bulky: true, ..SUMS };
+const CHEAT: Party = 3;
+const VICTIM: Party = 1;
+
+#[test]
+fn a_healthy_night_disperses_and_repairs_nothing_and_sends_each_piece_once() -> Outcome {
+    let mut world = World::new(long_night(7, LONG, 30));
+    await_receipts(&mut world, everyone(7))?;
+    let session = world.session(0).unwrap();
+    let shape = session.shape_of(session.accepted_of(0).unwrap());
+    let pieces = shape.pieces(world.identity(0).committee()).len() as u64;
+    let sent =
+        session.accepted().map(|book| (everyone(7) - book.seeded - set([book.dealer])).len());
+    let sent = sent.sum::<usize>() as u64;
+    let tally = world.finish()?.tally;
+    assert!(pieces > 10 && (sent * pieces..=7 * 5 * pieces).contains(&tally.of("pieces dealt")));
+    assert_eq!(["fragments of long books", "pieces repaired"].map(|path| tally.of(path)), [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn a_party_that_gets_no_last_piece_rebuilds_its_shares_from_fragments() -> Outcome {
+    let mut world = World::new(long_night(7, LONG, 60));
+    world.set_snare(|packet| {
+        let Some(Request::In(_, Topic::Avss(topic))) = packet.answers else { return false };
+        packet.to == VICTIM && matches!(topic, avss::Topic::Piece(avss::Whole::Delta(_), 9..))
+    });
+    await_receipts(&mut world, everyone(7))?;
+    world.run_until(|world| {
+        world
+            .session(0)
+            .unwrap()
+            .accepted()
+            .all(|book| book.acks.contains(VICTIM) || book.seeded.contains(VICTIM))
+    })?;
+    assert!(world.tally().of("fragments of long books") > 0);
+    assert_eq!(world.tally().of("pieces repaired"), 0);
+    world.set_snare(|_| false);
+    world.finish().map(drop)
+}
+
+/// `finish` compares the masks of all pieces with each other.
+#[test]
+fn a_lost_book_is_repaired_piece_by_piece_without_its_dealer() -> Outcome {
+    let mut world = World::new(long_night(7, LONG, 300));
+    await_receipts(&mut world, everyone(7))?;
+    world.play([Step::Crash(set([CHEAT]))].into_iter().chain(replace(VICTIM, Loss::Empty)))?;
+    world.run_for(seconds(120))?;
+    assert!(world.status(VICTIM).unwrap().caught_up);
+    let repaired = world.under_lots();
+    assert!(!repaired.is_empty() && repaired.iter().all(|pieces| pieces.len() >= 10));
+    world.finish().map(drop)
+}
+
+#[test]
+fn a_cheats_long_book_is_heard_in_pieces() -> Outcome {
+    let mut heard = 0;
+    // The terms decide whether the cheat seeds its victim, who then has no Δ to show.
+    for lanes in 100..106 {
+        let scenario = long_night(7, Program { lanes, ..LONG }, 30);
+        let mut scenario = with_liars(scenario, set([CHEAT]), How::InconsistentDealing);
+        scenario.victim = Some(VICTIM);
+        let mut world = World::new(scenario);
+        heard += world.finish()?.tally.of("pieces shown to judges");
+        assert!(world.accused().contains(&(CHEAT, Offence::BadDealing)), "{lanes} lanes");
+    }
+    assert!(heard > 0, "the victim was always seeded");
+    Ok(())
+}
