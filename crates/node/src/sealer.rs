@@ -7,6 +7,10 @@ use tidewater_program::{Job, declarations, nets_plain_amounts};
 use tidewater_protocol::records::{Amounts, Sealer};
 use tidewater_tables::{by_group, is_clearing};
 
+/// The most groups in a catalogue for which a bank's records have its position in every group. Every member stores
+/// every bank's records, so beyond this they have only the groups that are or were in breach.
+pub(crate) const MAX_RECORDED_GROUPS: usize = 4096;
+
 pub(crate) struct AgeSealer {
     keys: RecoveryKeys,
     name: Digest,
@@ -41,7 +45,9 @@ impl Sealer for AgeSealer {
 
     fn groups(&self, job: &Job, figures: &[i128]) -> Option<Amounts> {
         let bound = position_bound(job).filter(|_| self.keeps_positions)?;
-        let groups = by_group(job.axes.get("group")?.len(), job.maps.get("group_of")?, figures);
+        let count =
+            Some(job.axes.get("group")?.len()).filter(|count| *count <= MAX_RECORDED_GROUPS)?;
+        let groups = by_group(count, job.maps.get("group_of")?, figures);
         Some(Amounts::new(groups, bound))
     }
 }

@@ -8,7 +8,7 @@ pub(crate) use orders::{admit_order, secure_order};
 pub(crate) use terms::secure_terms;
 
 use crate::{
-    api::{Code, Problem, ResultSummary},
+    api::{Code, Level, Problem, ResultSummary},
     hub::{Hub, NodeView, blocking},
     known_readers,
     results::{self, positions, sealed_books},
@@ -360,7 +360,10 @@ pub(crate) async fn restore(
 ) -> Result<(), Problem> {
     let own = hub.clone();
     match content {
-        Content::Groups { .. } | Content::Cells { .. } | Content::Book(..)
+        Content::Groups { .. }
+        | Content::BreachedGroups { .. }
+        | Content::Cells { .. }
+        | Content::Book(..)
             if !hub.config.keep_positions =>
         {
             return Err(Problem::new(Code::Closed, "this node keeps no positions"));
@@ -369,10 +372,20 @@ pub(crate) async fn restore(
             blocking(move || sealed_books::put_back(&own, key, &figures)).await?
         }
         Content::Groups { input, positions } => {
-            blocking(move || positions::recover(&own, input, None, &positions)).await?;
+            blocking(move || positions::recover(&own, (input, Level::Group), None, &positions))
+                .await?;
+        }
+        Content::BreachedGroups { input, groups, positions } => {
+            blocking(move || {
+                positions::recover(&own, (input, Level::Group), Some(groups), &positions)
+            })
+            .await?;
         }
         Content::Cells { input, cells, positions } => {
-            blocking(move || positions::recover(&own, input, Some(cells), &positions)).await?;
+            blocking(move || {
+                positions::recover(&own, (input, Level::Cell), Some(cells), &positions)
+            })
+            .await?;
         }
         Content::Note(encoded) => blocking(move || results::recover_note(&own, &encoded)).await?,
         Content::LinkKey(roster, me, key) => {

@@ -12,7 +12,7 @@ use super::{
 use crate::{
     api::{Level, Problem, ResultSummary},
     hub::Hub,
-    sealer::position_bound,
+    sealer::{MAX_RECORDED_GROUPS, position_bound},
 };
 use std::collections::{BTreeSet, HashSet};
 use tidewater_base::Digest;
@@ -45,31 +45,43 @@ pub(crate) fn to_seal(
     }
     let job = load(hub, summary)?.record.proposal.job.clone();
     let Some(bound) = position_bound(&job) else { return Ok([None, None]) };
-    let groups = job.axes["group"].iter().map(|label| known.get(Level::Group, label));
-    let groups = groups.collect::<Option<_>>().map(|all| Amounts::new(all, bound));
-    // The results decide which cells have rows, so the record's length shows nothing of the book.
+    // The results decide which rows are recorded, so a record's length shows nothing of the book.
     let lines = kept(hub, summary)?.comparison.lines;
-    let shown = HashSet::<_>::from_iter(lines.iter().filter_map(|line| line.cell.as_ref()));
-    let shown = (0..).zip(&job.axes["cell"]).filter(|(_, label)| shown.contains(label));
-    let shown = Vec::from_iter(shown.map(|(at, label)| Some((at, known.get(Level::Cell, label)?))));
-    let (cells, own): (Vec<u32>, _) = shown.iter().flatten().copied().unzip();
-    let has_cells = shown.is_empty() || !cells.is_empty();
-    Ok([
-        groups.map(|positions| Content::Groups { input, positions }),
-        has_cells.then(|| Content::Cells { input, cells, positions: Amounts::new(own, bound) }),
-    ])
+    let of_rows = |level: Level| {
+        let rows = lines.iter().filter(|line| line.level() == level);
+        let rows = rows.filter(|line| level == Level::Cell || line.breach || line.change.is_some());
+        let shown = HashSet::<_>::from_iter(rows.map(|line| line.label()));
+        let shown =
+            (0..).zip(&job.axes[level.word()]).filter(|(_, label)| shown.contains(label.as_str()));
+        let shown = Vec::from_iter(shown.map(|(at, label)| Some((at, known.get(level, label)?))));
+        let (places, own): (Vec<u32>, _) = shown.iter().flatten().copied().unzip();
+        (shown.is_empty() || !places.is_empty()).then(|| (places, Amounts::new(own, bound)))
+    };
+    let groups = if job.axes["group"].len() <= MAX_RECORDED_GROUPS {
+        let all = job.axes["group"].iter().map(|label| known.get(Level::Group, label));
+        let all = all.collect::<Option<_>>();
+        all.map(|all| Content::Groups { input, positions: Amounts::new(all, bound) })
+    } else {
+        of_rows(Level::Group).map(|(groups, positions)| Content::BreachedGroups {
+            input,
+            groups,
+            positions,
+        })
+    };
+    let cells =
+        of_rows(Level::Cell).map(|(cells, positions)| Content::Cells { input, cells, positions });
+    Ok([groups, cells])
 }
 
-/// Saves recovered positions until the report takes them: of these cells, or else of every group.
+/// Saves recovered positions until the report takes them: of the cells or groups at these places, or else of all.
 pub(crate) fn recover(
     hub: &Hub,
-    input: Digest,
-    cells: Option<Vec<u32>>,
+    (input, level): (Digest, Level),
+    places: Option<Vec<u32>>,
     positions: &Amounts,
 ) -> Result<(), Problem> {
-    let level = if cells.is_some() { Level::Cell } else { Level::Group };
     let values = positions.values();
-    let places = cells.unwrap_or_else(|| (0..values.len() as u32).collect());
+    let places = places.unwrap_or_else(|| (0..values.len() as u32).collect());
     let positions = places.into_iter().zip(values).collect();
     hub.transact(|disk| RECOVERED.put(disk, &(input, level as u64), &positions))
 }
@@ -83,12 +95,15 @@ pub(crate) fn recovered(
     let level = if of_cells { Level::Cell } else { Level::Group };
     let saved = hub.transact(|disk| RECOVERED.salvage(disk, &(input, level as u64)))?;
     Ok(saved.map(|saved| {
-        let (cells, values) = saved.into_iter().unzip();
+        let (places, values): (Vec<u32>, _) = saved.into_iter().unzip();
         // The job that has their bound may not be here.
         let positions = Amounts::new(values, i128::MAX);
-        match of_cells {
-            true => Content::Cells { input, cells, positions },
-            false => Content::Groups { input, positions },
+        if of_cells {
+            Content::Cells { input, cells: places, positions }
+        } else if places.iter().copied().eq(0..places.len() as u32) {
+            Content::Groups { input, positions }
+        } else {
+            Content::BreachedGroups { input, groups: places, positions }
         }
     }))
 }

@@ -7,7 +7,7 @@ use crate::{
 };
 use std::collections::BTreeMap;
 use tidewater_folder::RecoverySecrets;
-use tidewater_node::api::{Code, Selection, Show};
+use tidewater_node::api::{Code, RecordKind, Selection, Show};
 use tidewater_protocol::Receipt;
 
 /// What `tidewater recover` does.
@@ -128,4 +128,47 @@ fn an_order_whose_record_finds_no_room_is_refused() {
     let order = crate::orders::order(tidewater_clock::unix().as_secs() + 7200, CATALOGUE, None);
     assert!(refusal(client.set_schedule(&order)).message.contains("no room"));
     assert!(client.schedules().unwrap().is_empty());
+}
+
+#[test]
+fn a_long_catalogues_records_have_only_the_breached_groups_and_show_nothing_of_a_book() {
+    let mut consortium = Consortium::create(4);
+    consortium.banks.iter_mut().for_each(Bank::start);
+    consortium.banks.iter().for_each(Bank::ready);
+    let rows = String::from_iter((0..4097).map(|firm| format!("cell-{firm},firm-{firm},10\n")));
+    consortium.approve(&clearing("register", &format!("cell,group,limit\n{rows}")));
+    let many = String::from_iter((100..4097).map(|firm| format!("cell-{firm},1\n")));
+    let books = [many.as_str(), "cell-7,50\ncell-8,2\n", "cell-7,1\n", "cell-9,1\n"];
+    for (bank, book) in consortium.banks.iter().zip(books) {
+        bank.file("register", book);
+    }
+    consortium.finish("register");
+
+    let lengths = |bank: &Bank| {
+        let client = bank.client();
+        let records = client.records().unwrap_or_default().into_iter();
+        let of_positions = records.filter(|record| record.kind == RecordKind::Positions);
+        let mut lengths =
+            Vec::from_iter(of_positions.map(|record| client.record(&record.id).unwrap().len()));
+        lengths.sort_unstable();
+        lengths
+    };
+    eventually("the positions' records", || {
+        consortium.banks.iter().all(|bank| lengths(bank).len() == 2)
+    });
+    let all = Vec::from_iter(consortium.banks.iter().flat_map(lengths));
+    assert!(all.iter().all(|length| *length < 4097), "a byte or more for each group: {all:?}");
+
+    // A further night's receipt shows that the peers have had the time to store them.
+    consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,1\n");
+    let bank = &mut consortium.banks[1];
+    lose_disk(bank);
+    recover(bank);
+    let position_in = |firm: &str| {
+        let wanted =
+            Selection { show: Some(Show::All), search: Some(firm.into()), ..Selection::default() };
+        let rows = bank.client().report("register", &wanted).unwrap().rows;
+        rows.into_iter().find(|row| row.group == firm && row.cell.is_none()).unwrap().own
+    };
+    assert_eq!(["firm-7", "firm-8"].map(position_in), [Some("50.00".to_owned()), None]);
 }

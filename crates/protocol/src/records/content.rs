@@ -15,7 +15,7 @@ pub trait Sealer: Send + Sync {
     fn key(&self) -> Digest;
     /// Encrypts an encoded [`Content`].
     fn seal(&self, plain: &[u8]) -> Vec<u8>;
-    /// A book's position in each group, if the bank keeps those for this job.
+    /// A book's position in each group, if the bank records them all for this job.
     fn groups(&self, job: &Job, figures: &[i128]) -> Option<Amounts>;
 }
 
@@ -55,6 +55,16 @@ pub enum Content {
     LinkKey(Digest, Party, [u8; 32]),
     /// An encoded proposal.
     Terms(Bytes),
+    /// In a catalogue with too many groups to record them all, the bank's positions in those that are or were
+    /// in breach. The results decide which those are.
+    BreachedGroups {
+        /// The digest of its input.
+        input: Digest,
+        /// Each group's place in the catalogue.
+        groups: Vec<u32>,
+        /// The positions.
+        positions: Amounts,
+    },
 }
 
 /// A result in a record.

@@ -27,7 +27,8 @@
 //!
 //! - What proves a book and opens its private outputs, and its positions in the groups: Before the
 //!   book has a receipt.
-//! - Its positions in the report's cells: A round trip after the result.
+//! - Its positions in the report's cells: A round trip after the result. So too those in the groups of a long
+//!   catalogue, of which only the breached ones are recorded.
 //! - A note for the report's warnings. Members can tell from its time that a book came late: A
 //!   round trip after the book, or seconds after an order's approval.
 //! - A standing order: Before `schedule set` exits 0.

@@ -268,7 +268,11 @@ impl Own {
         }
         let is_offered = |input| self.offered.iter().any(|(_, offered)| *offered == input);
         let is_awaited = match kind {
-            Kind::Opening(input) | Kind::Groups(input) => is_offered(input),
+            Kind::Opening(input) => is_offered(input),
+            // Those of a long catalogue come only after the result, and so after the opening.
+            Kind::Groups(input) => {
+                is_offered(input) && store.own(bucket, Kind::Opening(input)).is_none()
+            }
             Kind::Receipt(input) => stamp == input,
             _ => false,
         };

@@ -553,6 +553,7 @@ impl Records {
                 proposals.put(cx.disk, Digest::of_bytes(crate::Proposal::DOMAIN, &encoded), encoded)
             }
             Content::Groups { .. }
+            | Content::BreachedGroups { .. }
             | Content::Cells { .. }
             | Content::Order(_)
             | Content::Note(_)
