@@ -15,7 +15,7 @@ The reader was a model that wrote none of this code. It first followed the manua
 | --- | --- |
 | An honest door relayed evenly among tunnels, and charged a message before its turn. At 100 members, 33 liars with two tunnels a pair could make each honest message wait 13 s (calculated), which is longer than a relay is given. So an honest relay was not enough | Turns go to members, 16 kB at a time |
 | With four of seven banks at `--address none` and the rest on the defaults, nothing was founded. `doctor` at the banks with UDP gave no cause, and `doctor --firewall` called the only flows that could help optional | Both ask for doors, and so does the manual. The list also has the flow from a balancer to its listener |
-| The security review said that a hostile proxy can only watch and cut off. But only the greeting is signed, so whoever intercepts the way to the gateway can take a tunnel over, and have the gateway send UDP anywhere | The page says so, and has the bank limit the gateway's outbound UDP. **It stays open, as known issue 158**: binding the greeting to TLS would shut out proxies that inspect it, so a fix needs a key from the greeting and a MAC on each message |
+| The security review said that a hostile proxy can only watch and cut off. But only the greeting is signed, so whoever intercepts the way to the gateway can take a tunnel over, and have the gateway send UDP anywhere | It was known issue 158, and is fixed: see [below](#tags-on-the-way-to-the-gateway) |
 | A datagram in the inbox kept its whole message of up to 96 kB in memory, and took room only for itself. A stalled network thread could so hold 195 MB for a tunnel (calculated), in place of 256 kB | The inbox holds copies. The type ensures it, and it has no test |
 | A syntax error in `node.toml` quoted its line, with any proxy's password in it, in the log and in `doctor` | The error gives the line's number |
 | A `proxy_credentials_command` that hung was blamed on the peer's address, and was started again by each attempt | It is named, and runs once at a time |
@@ -38,3 +38,16 @@ The reader was a model that wrote none of this code. It first followed the manua
 - A node without a gateway logs nothing when its proxy refuses the password. `status` and `doctor` name it.
 - When a bank's own gateway is down, `doctor` names the gateway, but also lists each peer as unreachable over UDP.
 - Nothing was tried with IPv6, a proxy that inspects TLS, nginx, or more than eight banks.
+
+## Tags on the way to the gateway
+
+The node now signs an X25519 exchange with its gateway, and ends each message with a keyed BLAKE3 hash of its bytes and its number. That costs 32 bytes a message, and no round trip, as the gateway's share follows its reply.
+
+| Option | Verdict |
+| --- | --- |
+| Bind the greeting to the TLS session | It shuts out proxies that inspect TLS, which banks have |
+| Take the key from the link key itself, with the challenge as the gateway's share | It saves one message, but uses one key both to sign and to agree |
+| Tag both directions | A gateway has no key, so the node cannot tell it from a proxy. The tags would prove nothing |
+| Tag the node's messages | Chosen |
+
+Tags alone were our first guess, and were not enough. A proxy can still forge what the gateway seems to say. It could pass on a member's handshake as if it came from a host of its choice, and the node would then itself name that host as a member's, under a true tag. So the node now says whether it dials an address or was only called from it, and the gateway sends to the second kind only if it has itself heard from it.

@@ -3,7 +3,7 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use wire::{Answer, Challenge, Hello, Offer, Record, Reply, Role, Signature};
+use wire::{Answer, Challenge, Hello, Offer, Record, Reply, Role, Share, Signature, SignedShare};
 
 // The module is private to its crate, and needs nothing else from it.
 #[path = "../../crates/net/src/tunnel/wire.rs"]
@@ -20,6 +20,9 @@ fuzz_target!(|data: &[u8]| {
         offer.name.push('!');
         let is_signed = |role, signature: &Signature| offer.is_signed(role, &callee, signature);
         assert!(!is_signed(Role::Caller, &signature) && !is_signed(Role::Callee, &signature));
+    }
+    if let Some((node, signed)) = wire::decode::<([u8; 32], SignedShare)>(data) {
+        assert!(signed.proven(&node, Share([1; 32])).is_none());
     }
     let framed: usize = wire::datagrams(data).map(|datagram| 2 + datagram.len()).sum();
     assert!(framed <= data.len());

@@ -93,7 +93,7 @@ impl Notices {
     /// Up to half of the questions go to refused callers instead. So strangers draw no more packets than were due anyway.
     pub fn ask(&mut self, now: Instant, mut question: Question, board: &mut Switchboard) {
         let Some(posted) = &self.posted else { return };
-        board.wire.socket.tunnels.list(question.address);
+        board.wire.socket.tunnels.list(question.address, true);
         if rand::random() {
             let caller = std::mem::take(&mut self.refused).into_iter().choose(&mut rand::rng());
             question.address = caller.unwrap_or(question.address);

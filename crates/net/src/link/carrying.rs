@@ -18,17 +18,18 @@ const OVERDUE: Duration = Duration::from_secs(2);
 const LEAST_RATE: f64 = 8_000.0;
 
 impl Link {
-    /// Finds the way to the connection's remote address. A gateway may send there unasked once the
+    /// Finds the way to the connection's remote address. A gateway is told of that once the
     /// party is known, so this is repeated then, and at each tick.
     pub fn find_way(&mut self, now: Instant, wire: &Wire) {
         let (tunnels, remote) = (&wire.socket.tunnels, self.connection.remote_address());
         if self.is_tunnelled() {
             return;
         }
+        let is_dialled = self.connection.side().is_client();
         if let Some(pipe) = tunnels.pipe_at(remote) {
             self.way = Way::Tunnel(pipe, Box::default());
             self.framing.size = FrameSize::fixed(now, MAX_FRAME);
-        } else if let Some(leg) = self.party.and_then(|_| tunnels.list(remote)) {
+        } else if let Some(leg) = self.party.and_then(|_| tunnels.list(remote, is_dialled)) {
             self.way = Way::Gateway(leg);
         }
     }

@@ -3,8 +3,9 @@
 //! It has the bank's public cards, and no key, data or state on disk. It sees only encrypted packets,
 //! so a hostile gateway learns their sizes and times, and can cut off only its own bank.
 //!
-//! It sends UDP only for a node that has proved one of the cards' keys at the inside port. It sends to
-//! the addresses that this node names as members', and otherwise only to one that it has just heard from.
+//! It sends UDP only for a node that has proved one of the cards' keys at the inside port, and that
+//! [tags](super::tagging) each message. It sends to the members' addresses that this node dials, and otherwise
+//! only to one that it has itself heard from.
 
 use super::{
     door::{Door, Owner, Side},
@@ -12,7 +13,8 @@ use super::{
     outlet::Outlet,
     slots::Slots,
     stream::{self, Tunnel},
-    wire::{self, Record, Run},
+    tagging::Tags,
+    wire::{self, Addressee, Key, Record, Run},
 };
 use crate::{
     api::StartError,
@@ -99,22 +101,32 @@ impl Routes {
         }
     }
 
-    /// The route to an address, if the gateway may send there. `member` is the leg that calls it a member's.
+    /// The route to an address, if the gateway may send there what has come over `leg`.
     fn outward(
         &mut self,
         now: Instant,
         remote: SocketAddr,
-        member: Option<&Arc<Outlet>>,
+        addressee: Addressee,
+        leg: &Arc<Outlet>,
     ) -> Option<Route> {
         self.age(now);
-        if let Some(leg) = member {
+        let heard = self.heard.iter().find_map(|period| period.get(&remote)).copied();
+        let is_known = match addressee {
+            Addressee::Stranger => false,
+            Addressee::Dialled => true,
+            // A flood of other addresses must not end a link.
+            Addressee::Caller => self.members.contains_key(&remote),
+        };
+        if !is_known && heard.is_none() {
+            return None;
+        }
+        if addressee != Addressee::Stranger {
             if self.members.len() >= MAX_ADDRESSES {
                 self.members.clear();
             }
             self.members.insert(remote, Arc::downgrade(leg));
         }
-        let heard = self.heard.iter().find_map(|period| period.get(&remote)).copied();
-        (member.is_some() || heard.is_some()).then(|| Route { remote, local: heard.flatten() })
+        Some(Route { remote, local: heard.flatten() })
     }
 }
 
@@ -170,7 +182,9 @@ impl Gateway {
         });
         let taker = forwarder.clone();
         // A node that has restarted may have as many dead legs as live ones.
-        let take = move |_, tunnel| taker.legs.spawn((), 2 * MAX_LEGS, taker.clone().serve(tunnel));
+        let take = move |node, tunnel| {
+            taker.legs.spawn((), 2 * MAX_LEGS, taker.clone().serve(node, tunnel))
+        };
         let keys = cards.iter().map(|card| card.link_key.0).collect();
         let door = Door::new(Owner::BehindGateway(keys, Box::new(take)))?;
         forwarder.door.get_or_init(|| Arc::downgrade(&door));
@@ -226,7 +240,10 @@ impl Forwarder {
     }
 
     /// Serves one of the node's legs until it ends.
-    async fn serve(self: Arc<Self>, tunnel: Tunnel) {
+    async fn serve(self: Arc<Self>, node: Key, mut tunnel: Tunnel) {
+        let Ok(Some(mut tags)) = timeout(SILENCE, Tags::of_gateway(&mut tunnel, node)).await else {
+            return;
+        };
         let leg = OpenLeg(self.clone(), Arc::new(Outlet::new(usize::MAX, Arc::new(|| {}))));
         let outlet = &leg.1;
         {
@@ -245,7 +262,12 @@ impl Forwarder {
         let reading = async {
             while let Ok(Some(message)) = timeout(SILENCE, stream::next_message(&mut reader)).await
             {
-                self.obey(&message, outlet, &mut sending);
+                let Some(message) = tags.check(&message) else {
+                    return tracing::warn!(
+                        "something on the way from the node has changed a message"
+                    );
+                };
+                self.obey(message, outlet, &mut sending);
             }
         };
         let beating = async {
@@ -265,13 +287,13 @@ impl Forwarder {
         let mut late = None;
         for (record, bytes) in wire::records(message) {
             match record {
-                Record::Out { run, is_member, made, left } => {
+                Record::Out { run, addressee, made, left } => {
                     let now = Instant::now();
                     let is_late = sending.delay.excess(self.origin, now, left) > LATE;
                     sending.late_since = is_late.then(|| sending.late_since.unwrap_or(made));
                     late = sending.late_since.map(|from| Record::Late { from, to: made }).or(late);
                     let remote = legs::respell(run.remote, self.ipv6);
-                    let route = self.routes.lock().outward(now, remote, is_member.then_some(leg));
+                    let route = self.routes.lock().outward(now, remote, addressee, leg);
                     let Some(route) = route else { continue };
                     let segment = run.segment.into();
                     for batch in bytes.chunks(segment * sending.batching.limit(now)) {

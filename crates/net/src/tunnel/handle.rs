@@ -142,9 +142,15 @@ impl Tunnels {
         self.station.pipes.at(address)
     }
 
-    /// Lets the gateway, if there is one, send to a member's address for a while. Returns the leg for it.
-    pub fn list(&self, remote: SocketAddr) -> Option<Arc<Leg>> {
-        Some(self.legs.as_ref().filter(|_| !crate::udp::is_made_up(remote.ip()))?.list(remote))
+    /// Tells the gateway, if there is one, of a member's address. Returns the leg for it. The gateway sends there
+    /// unasked only if this node dials it.
+    pub fn list(&self, remote: SocketAddr, is_dialled: bool) -> Option<Arc<Leg>> {
+        Some(
+            self.legs
+                .as_ref()
+                .filter(|_| !crate::udp::is_made_up(remote.ip()))?
+                .list(remote, is_dialled),
+        )
     }
 
     /// Has the gateway send datagrams that were `made` at one time and were due to leave at another.

@@ -14,7 +14,8 @@ use super::{
     outlet::{Outlet, Wake},
     parking::open_at_gateway,
     stream::{self, Tunnel},
-    wire::{self, Record, Request, Run},
+    tagging::Tags,
+    wire::{self, Addressee, Record, Request, Run},
 };
 use crate::{lateness::Lateness, rate::Least, udp::is_made_up};
 use futures_util::StreamExt;
@@ -92,14 +93,21 @@ impl Leg {
     }
 }
 
+/// A member's address.
+struct Listing {
+    /// The place of its leg.
+    place: usize,
+    renewed: Instant,
+    is_dialled: bool,
+}
+
 pub(super) struct Legs {
     /// The gateways' inside addresses. One is in use, and the others are spares.
     gateways: Vec<String>,
     /// How often the node has moved on to the next of them.
     moves: watch::Sender<usize>,
     pub legs: Vec<Arc<Leg>>,
-    /// Members' addresses, each with its leg and when it was last listed.
-    listed: Mutex<HashMap<SocketAddr, (usize, Instant)>>,
+    listed: Mutex<HashMap<SocketAddr, Listing>>,
     hasher: RandomState,
     origin: Instant,
     ipv6: bool,
@@ -142,15 +150,16 @@ impl Legs {
         self.error().is_some() || self.legs.iter().all(|leg| leg.outlet.queued() == 0)
     }
 
-    /// Lets the gateway send to a member's address unasked. Returns its leg, which is the least used.
-    pub fn list(&self, remote: SocketAddr) -> Arc<Leg> {
+    /// Notes a member's address, and returns its leg, which is the least used.
+    pub fn list(&self, remote: SocketAddr, is_dialled: bool) -> Arc<Leg> {
         let (mut listed, now) = (self.listed.lock(), Instant::now());
-        let place = listed.get(&remote).map(|(place, _)| *place).unwrap_or_else(|| {
-            listed.retain(|_, (_, at)| now - *at < LISTED);
-            let users = |place: &usize| listed.values().filter(|(other, _)| other == place).count();
+        let place = listed.get(&remote).map(|known| known.place).unwrap_or_else(|| {
+            listed.retain(|_, other| now - other.renewed < LISTED);
+            let users = |place: &usize| listed.values().filter(|it| it.place == *place).count();
             (0..self.legs.len()).min_by_key(users).expect("there is a leg")
         });
-        listed.insert(remote, (place, now));
+        let is_dialled = is_dialled || listed.get(&remote).is_some_and(|known| known.is_dialled);
+        listed.insert(remote, Listing { place, renewed: now, is_dialled });
         self.legs[place].clone()
     }
 
@@ -163,17 +172,19 @@ impl Legs {
         made: Instant,
         left: Instant,
     ) {
-        let listed = self.listed.lock().get(&remote).map(|(place, _)| *place);
-        let place = listed.unwrap_or(self.hasher.hash_one(remote) as usize % self.legs.len());
+        let (place, addressee) = match self.listed.lock().get(&remote) {
+            Some(&Listing { place, is_dialled: true, .. }) => (place, Addressee::Dialled),
+            Some(&Listing { place, .. }) => (place, Addressee::Caller),
+            None => (self.hasher.hash_one(remote) as usize % self.legs.len(), Addressee::Stranger),
+        };
         let run = Run {
             remote: respell(remote, false),
             segment: segment as u16,
             len: bytes.len() as u16,
         };
         let [made, left] = [made, left].map(|at| nanos(self.origin, at));
-        let is_member = listed.is_some();
-        let most = if is_member { MAX_HELD } else { ENOUGH };
-        put(&self.legs[place].outlet, most, &Record::Out { run, is_member, made, left }, bytes);
+        let most = if addressee == Addressee::Stranger { ENOUGH } else { MAX_HELD };
+        put(&self.legs[place].outlet, most, &Record::Out { run, addressee, made, left }, bytes);
     }
 
     /// Keeps one leg connected to the gateway that is in use.
@@ -186,12 +197,14 @@ impl Legs {
             let address = &self.gateways[gateway];
             let began = Instant::now();
             let serving = async {
-                let tunnel = open_at_gateway(&station, address, Request::Udp).await?;
+                let (mut tunnel, secret) = open_at_gateway(&station, address, Request::Udp).await?;
+                let tags = timeout(SILENCE, Tags::of_node(&mut tunnel, &secret)).await;
+                let tags = tags.ok().flatten().ok_or(format!("{address} agreed on no key"))?;
                 if self.error().is_some() {
                     tracing::info!(address, "reached the gateway");
                 }
                 self.errors.lock().fill(None);
-                self.carry(&station, leg, place == 0, tunnel).await;
+                self.carry(&station, leg, place == 0, (tunnel, tags)).await;
                 Ok::<(), String>(())
             };
             let has_moved = moves.wait_for(|now| now % self.gateways.len() != gateway);
@@ -211,7 +224,13 @@ impl Legs {
     }
 
     /// Serves a leg until its tunnel ends. The first leg also tells the gateway whom to admit.
-    async fn carry(&self, station: &Station, leg: &Leg, is_first: bool, tunnel: Tunnel) {
+    async fn carry(
+        &self,
+        station: &Station,
+        leg: &Leg,
+        is_first: bool,
+        (tunnel, mut tags): (Tunnel, Tags),
+    ) {
         let (writer, mut reader) = tunnel.split();
         let room = Arc::new(Semaphore::new(MAX_HELD));
         let mut delay = LegDelay::default();
@@ -256,7 +275,7 @@ impl Legs {
         };
         tokio::select! {
             () = reading => {}
-            () = leg.outlet.drain(writer) => {}
+            () = leg.outlet.drain_with(writer, |message| tags.add(message)) => {}
             () = telling => {}
         }
     }

@@ -36,6 +36,7 @@ mod proxy;
 mod relaying;
 mod slots;
 mod stream;
+mod tagging;
 #[cfg(test)]
 mod tests;
 mod wire;

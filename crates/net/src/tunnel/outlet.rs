@@ -1,6 +1,6 @@
 //! What waits to be written to one tunnel.
 
-use super::wire::MAX_MESSAGE;
+use super::wire::{MAX_MESSAGE, TAG_LEN};
 use futures_util::{Sink, SinkExt};
 use parking_lot::Mutex;
 use std::{
@@ -45,12 +45,12 @@ impl Outlet {
 
     /// Queues the piece of about `len` bytes that `write` appends, unless more than `most` would then wait.
     pub fn push(&self, len: usize, most: usize, write: impl FnOnce(&mut Vec<u8>)) {
-        if len > MAX_MESSAGE || self.queued() + len > most {
+        if len + TAG_LEN > MAX_MESSAGE || self.queued() + len > most {
             return;
         }
         let mut messages = self.messages.lock();
         if messages.back().is_none_or(|last| last.len() + len > SHARED_MESSAGE) {
-            messages.push_back(Vec::with_capacity(len));
+            messages.push_back(Vec::with_capacity(len + TAG_LEN));
         }
         let last = messages.back_mut().expect("there is one now");
         let before = last.len();
@@ -69,7 +69,16 @@ impl Outlet {
     }
 
     /// Writes to the tunnel until that fails.
-    pub async fn drain(&self, mut tunnel: impl Sink<Message> + Unpin) {
+    pub async fn drain(&self, tunnel: impl Sink<Message> + Unpin) {
+        self.drain_with(tunnel, |message| message).await;
+    }
+
+    /// The same, where `finish` may add a tag to each message.
+    pub async fn drain_with(
+        &self,
+        mut tunnel: impl Sink<Message> + Unpin,
+        mut finish: impl FnMut(Vec<u8>) -> Vec<u8>,
+    ) {
         loop {
             let next = self.messages.lock().pop_front();
             let Some(message) = next else {
@@ -77,7 +86,7 @@ impl Outlet {
                 continue;
             };
             let len = message.len();
-            if tunnel.send(Message::binary(message)).await.is_err() {
+            if tunnel.send(Message::binary(finish(message))).await.is_err() {
                 return;
             }
             let before = self.queued.fetch_sub(len, Ordering::Relaxed);

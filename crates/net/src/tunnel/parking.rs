@@ -88,18 +88,19 @@ async fn at_member(station: Arc<Station>, id: (Key, Member)) -> Option<()> {
 pub(super) async fn at_gateway(station: Arc<Station>, address: String) {
     loop {
         match open_at_gateway(&station, &address, Request::Park).await {
-            Ok(tunnel) => await_call(&station, None, tunnel).await,
+            Ok((tunnel, _)) => await_call(&station, None, tunnel).await,
             Err(_) => sleep(PAUSE).await,
         }
     }
 }
 
-/// Opens a tunnel at the gateway. During a rotation it may have the card of only one of the node's keys.
+/// Opens a tunnel at the gateway, and returns it with the key that was admitted. During a rotation the gateway may
+/// have the card of only one of the node's keys.
 pub(super) async fn open_at_gateway(
     station: &Station,
     address: &str,
     request: Request,
-) -> Result<Tunnel, String> {
+) -> Result<(Tunnel, SigningKey), String> {
     let mut changes = station.directory.subscribe();
     let directory = changes.wait_for(|directory| !directory.secrets.is_empty()).await;
     let secrets: Vec<SigningKey> = directory.expect("the station has the sender").secrets.clone();
@@ -110,7 +111,7 @@ pub(super) async fn open_at_gateway(
             .open(Destination { address, owner: None }, secret, request, None)
             .await
         {
-            Ok(tunnel) => return Ok(tunnel),
+            Ok(tunnel) => return Ok((tunnel, secret.clone())),
             Err(cause) => error = cause,
         }
     }

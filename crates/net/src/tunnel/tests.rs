@@ -9,6 +9,7 @@ use super::{
     meeting::Station,
     pipe::Pipes,
     stream::{self, Tunnel},
+    tagging::Tags,
     wire::{self, *},
 };
 use crate::api::{Member, Proxy, ProxyCredentials};
@@ -130,7 +131,7 @@ fn the_golden_greeting_holds() {
             "out",
             hex(encode(&Record::Out {
                 run: run("192.0.2.1:443"),
-                is_member: true,
+                addressee: Addressee::Dialled,
                 made: 300,
                 left: 400,
             })),
@@ -138,6 +139,13 @@ fn the_golden_greeting_holds() {
         ("in", hex(encode(&Record::In { run: run("[2001:db8::1]:443"), arrived: 500 }))),
         ("late", hex(encode(&Record::Late { from: 300, to: 400 }))),
         ("guests", hex(encode(&Record::Guests(guests())))),
+        ("addressees", hex(encode(&[Addressee::Stranger, Addressee::Dialled, Addressee::Caller]))),
+        ("gateway's share", hex(encode(&Share([5; 32])))),
+        (
+            "node's share",
+            hex(encode(&SignedShare::new(&secret(1), Share([5; 32]), Share([6; 32])))),
+        ),
+        ("tagged", hex(Tags::new(&[8; 32]).add(b"abc".into()))),
     ];
     let now = String::from_iter(lines.map(|(name, value)| format!("{name}: {value}\n")));
     let golden = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/golden/frozen/door.txt");
@@ -310,18 +318,38 @@ async fn a_member_cannot_put_a_tunnel_in_anothers_place() {
     assert!(pipe.is_direct() && pipe.opened() == opened);
 }
 
-#[tokio::test]
-async fn a_gateway_sends_only_for_its_owner_and_only_to_members_or_in_answer() {
+/// A gateway, its owner's name, its outside and inside addresses, and its owner's key.
+fn gateway() -> (Gateway, String, [SocketAddr; 2], SigningKey) {
     let owner = Identity::for_tests(4, 1).remove(0);
-    let (card, own) = (owner.roster.cards()[0].clone(), owner.secrets.link_key());
+    let card = owner.roster.cards()[0].clone();
     let first = tidewater_ports::free_ports(2);
     let [listen, inside] = [first, first + 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
     let name = card.name.clone();
-    let _gateway = Gateway::start(GatewayConfig { cards: vec![card], listen, inside }).unwrap();
+    let gateway = Gateway::start(GatewayConfig { cards: vec![card], listen, inside }).unwrap();
+    (gateway, name, [listen, inside], owner.secrets.link_key())
+}
+
+/// The order to send one byte.
+fn out(to: &UdpSocket, addressee: Addressee, byte: u8) -> Vec<u8> {
+    let run = Run { remote: to.local_addr().unwrap(), segment: 1, len: 1 };
+    [encode(&Record::Out { run, addressee, made: 0, left: 0 }), vec![byte]].concat()
+}
+
+async fn received(socket: &UdpSocket) -> u8 {
+    let mut byte = [0];
+    timeout(PATIENCE, socket.recv(&mut byte)).await.unwrap().unwrap();
+    byte[0]
+}
+
+#[tokio::test]
+async fn a_gateway_sends_only_for_its_owner_and_only_to_members_or_in_answer() {
+    let (_gateway, name, [listen, inside], own) = gateway();
     let [outside, inside] = [listen, inside].map(|address| address.to_string());
     let (mut leg, reply) = request(&inside, None, &own, Request::Udp).await;
     assert_eq!(reply, Reply::Admitted);
-    stream::say(&mut leg, &Record::Guests(guests())).await.unwrap();
+    let mut tags = Tags::of_node(&mut leg, &own).await.unwrap();
+    let mut tagged = |message| Message::binary(tags.add(message));
+    leg.send(tagged(encode(&Record::Guests(guests())))).await.unwrap();
     while request(&outside, Some(&name), &secret(1), Request::Park).await.1 != Reply::Admitted {
         sleep(Duration::from_millis(10)).await;
     }
@@ -333,26 +361,19 @@ async fn a_gateway_sends_only_for_its_owner_and_only_to_members_or_in_answer() {
         UdpSocket::bind("127.0.0.1:0").await.unwrap(),
         UdpSocket::bind("127.0.0.1:0").await.unwrap(),
     );
-    let out = |to: &UdpSocket, is_member, byte: u8| {
-        let run = Run { remote: to.local_addr().unwrap(), segment: 1, len: 1 };
-        Message::binary(
-            [encode(&Record::Out { run, is_member, made: 0, left: 0 }), vec![byte]].concat(),
-        )
-    };
-    let received = async |socket: &UdpSocket| {
-        let mut byte = [0];
-        timeout(PATIENCE, socket.recv(&mut byte)).await.unwrap().unwrap();
-        byte[0]
-    };
-    leg.send(out(&unlisted, false, 1)).await.unwrap();
-    leg.send(out(&member, true, 2)).await.unwrap();
+    leg.send(tagged(out(&unlisted, Addressee::Stranger, 1))).await.unwrap();
+    // A proxy can make the node believe that a member has called from anywhere.
+    leg.send(tagged(out(&unlisted, Addressee::Caller, 1))).await.unwrap();
+    leg.send(tagged(out(&member, Addressee::Dialled, 2))).await.unwrap();
     assert_eq!(received(&member).await, 2);
     unlisted.send_to(b"call", listen).await.unwrap();
     while !wire::records(&stream::next_message(&mut leg).await.unwrap())
         .any(|(_, bytes)| bytes == b"call")
     {}
-    leg.send(out(&unlisted, false, 3)).await.unwrap();
-    assert_eq!(received(&unlisted).await, 3);
+    for (addressee, byte) in [(Addressee::Stranger, 3), (Addressee::Caller, 4)] {
+        leg.send(tagged(out(&unlisted, addressee, byte))).await.unwrap();
+        assert_eq!(received(&unlisted).await, byte);
+    }
 }
 
 #[tokio::test]
@@ -405,32 +426,64 @@ async fn slow_credentials_are_named_and_fetched_only_once() {
     assert_eq!(fetches.load(Ordering::Relaxed), 1);
 }
 
-/// Known issue 158.
-#[tokio::test]
-#[should_panic(expected = "the gateway obeyed")]
-async fn a_proxy_cannot_aim_the_gateway() {
-    let owner = Identity::for_tests(4, 1).remove(0);
-    let (card, own) = (owner.roster.cards()[0].clone(), owner.secrets.link_key());
-    let first = tidewater_ports::free_ports(2);
-    let [listen, inside] = [first, first + 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-    let _gateway = Gateway::start(GatewayConfig { cards: vec![card], listen, inside }).unwrap();
+/// Admits a node's leg to the gateway through a proxy that inspects TLS. Returns the node's end, the proxy's end
+/// towards the node, and its end towards the gateway.
+async fn intercepted(inside: &str, own: &SigningKey) -> [Tunnel; 3] {
     let middle = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = middle.local_addr().unwrap().to_string();
     // It has no key, and only passes the greeting on.
     let intercepting = async {
         let (tcp, _) = middle.accept().await.unwrap();
         let mut node = stream::accept(&stream::acceptor().unwrap(), tcp).await.unwrap();
-        let (mut leg, challenge) = knock(&inside.to_string()).await;
+        let (mut leg, challenge) = knock(inside).await;
         stream::say(&mut node, &challenge).await.unwrap();
         let reply = reply(&mut leg, stream::hear(&mut node).await.unwrap()).await;
         stream::say(&mut node, &reply).await.unwrap();
-        leg
+        (node, leg)
     };
-    let (_, mut leg) = tokio::join!(request(&address, None, &own, Request::Udp), intercepting);
+    let ((node, reply), (to_node, to_gateway)) =
+        tokio::join!(request(&address, None, own, Request::Udp), intercepting);
+    assert_eq!(reply, Reply::Admitted);
+    [node, to_node, to_gateway]
+}
 
-    let unlisted = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-    let run = Run { remote: unlisted.local_addr().unwrap(), segment: 1, len: 1 };
-    let record = encode(&Record::Out { run, is_member: true, made: 0, left: 0 });
-    drop(leg.send(Message::binary([record, vec![1]].concat())).await);
-    assert!(timeout(PATIENCE, unlisted.recv(&mut [0])).await.is_err(), "the gateway obeyed");
+#[tokio::test]
+async fn a_proxy_cannot_aim_the_gateway() {
+    let (_gateway, _, [_, inside], own) = gateway();
+    let inside = inside.to_string();
+    let bind = async || UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let (member, unlisted) = (bind().await, bind().await);
+    let aimed = out(&unlisted, Addressee::Dialled, 1);
+    let ends = async |mut leg: Tunnel| {
+        let reading = async { while stream::next_message(&mut leg).await.is_some() {} };
+        timeout(PATIENCE, reading).await.unwrap();
+    };
+
+    // It answers the gateway's share with one of its own.
+    let [_node, _to_node, mut leg] = intercepted(&inside, &own).await;
+    let mut tags = Tags::of_node(&mut leg, &secret(STRANGER)).await.unwrap();
+    drop(leg.send(Message::binary(tags.add(aimed.clone()))).await);
+    ends(leg).await;
+
+    // It lets the two agree. Then it sends an order of its own, changes one of the node's, or repeats one.
+    for attack in 0..3 {
+        let [mut node, mut to_node, mut leg] = intercepted(&inside, &own).await;
+        let passing = async {
+            stream::say(&mut to_node, &stream::hear::<Share>(&mut leg).await?).await?;
+            stream::say(&mut leg, &stream::hear::<SignedShare>(&mut to_node).await?).await
+        };
+        let (tags, _) = tokio::join!(Tags::of_node(&mut node, &own), passing);
+        let mut tags = tags.unwrap();
+        let first = tags.add(out(&member, Addressee::Dialled, attack));
+        leg.send(Message::binary(first.clone())).await.unwrap();
+        assert_eq!(received(&member).await, attack);
+        let second = tags.add(out(&member, Addressee::Dialled, 9));
+        let changed = [&aimed, &second[second.len() - TAG_LEN..]].concat();
+        let forged = [aimed.clone(), changed, first][usize::from(attack)].clone();
+        leg.send(Message::binary(forged)).await.unwrap();
+        ends(leg).await;
+    }
+    for socket in [member, unlisted] {
+        assert!(socket.into_std().unwrap().recv(&mut [0]).is_err(), "the gateway obeyed");
+    }
 }

@@ -12,6 +12,8 @@ use std::{collections::BTreeSet, iter, net::SocketAddr};
 pub(super) const PATH: &str = "/tidewater/1";
 /// The longest message.
 pub(super) const MAX_MESSAGE: usize = 96 << 10;
+/// The bytes of the tag that ends each message of a node to its gateway.
+pub(super) const TAG_LEN: usize = 32;
 
 /// A link key's public half.
 pub(super) type Key = [u8; 32];
@@ -59,7 +61,7 @@ pub(super) enum Request {
     Relay(Key),
     /// The door is to hold the tunnel until it is called.
     Park,
-    /// The owner of a gateway exchanges [`Record`]s with it.
+    /// The gateway sends a [`Share`], and its owner a [`SignedShare`]. They then exchange [`Record`]s.
     Udp,
 }
 
@@ -189,13 +191,46 @@ impl Guests {
     }
 }
 
+/// One end's public value in an X25519 exchange.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Share(pub [u8; 32]);
+
+/// A node's share, in answer to its gateway's.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct SignedShare(Share, Signature);
+
+impl SignedShare {
+    pub fn new(secret: &SigningKey, gateways: Share, own: Share) -> Self {
+        Self(own, Signature::of(secret, &Self::text(gateways, own)))
+    }
+
+    /// The share, if this node has signed it together with the gateway's.
+    pub fn proven(self, node: &Key, gateways: Share) -> Option<Share> {
+        self.1.is_by(node, &Self::text(gateways, self.0)).then_some(self.0)
+    }
+
+    fn text(gateways: Share, nodes: Share) -> Vec<u8> {
+        encode(&("tidewater 1 leg", gateways, nodes))
+    }
+}
+
+/// What a node knows of an address that it sends to.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Addressee {
+    /// It has only been heard from.
+    Stranger,
+    /// The node dials it, as a member's own address. Only to such a one does the gateway send unasked.
+    Dialled,
+    /// A member has called from it. The node has that only from what came over a leg, which may be forged.
+    Caller,
+}
+
 /// A message between a node and its gateway holds any number of these. Times are nanoseconds on the
 /// clock of the end that the datagrams come from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Record {
-    /// Datagrams to send, which were made at one time and given to the tunnel at another. Unless
-    /// `is_member`, they only answer what has come from that address.
-    Out { run: Run, is_member: bool, made: u64, left: u64 },
+    /// Datagrams to send, which were made at one time and given to the tunnel at another.
+    Out { run: Run, addressee: Addressee, made: u64, left: u64 },
     /// Datagrams that reached the gateway at this time.
     In { run: Run, arrived: u64 },
     /// The tunnel held up the datagrams that were made in this span.
