@@ -109,6 +109,10 @@ fn the_labs_own_wait_and_a_restart_are_timed_apart() {
     let waited = seconds(&report["lab_wait_s"]);
     assert!((cutoff - filed.max(stocked) - waited).abs() < 0.01, "{report}");
     assert!(seconds(&report["lab_waits"]["faulted_banks_s"]) > 0.9 * waited, "{report}");
+    let phases = report["phases"].as_array().unwrap();
+    let filing = phases.iter().find(|it| it["name"] == "filed").unwrap();
+    assert!(seconds(&filing["last_s"]) - seconds(&filing["half_s"]) > 5.0, "{filing}");
+    assert!(seconds(&filing["percent"]["books"]) > 0.0, "{filing}");
     let back_s = seconds(&report["faults"][1]["at_s"]) + 0.5;
     let nodes = report["nights"][0]["nodes"].as_array().unwrap();
     let first_s = nodes.iter().map(|node| seconds(&node["delivered_s"])).fold(f64::MAX, f64::min);

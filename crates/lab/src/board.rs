@@ -4,7 +4,12 @@
 //! Nothing else passes between them, so a run works alike on one host and, with both copied over
 //! the rendezvous, on many.
 
-use crate::{child::Harm, timed::Timed, usage::Usage};
+use crate::{
+    child::Harm,
+    profile::{Point, Tally},
+    timed::Timed,
+    usage::Usage,
+};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -133,6 +138,8 @@ pub(crate) struct Filing {
 pub(crate) struct Closing {
     pub usage: Usage,
     pub bytes_sent: u64,
+    /// For each of the timetable's spans, what the node did in it, and from its start until the node passed its point.
+    pub tallies: Vec<[Tally; 2]>,
     pub result: Option<Delivered>,
 }
 
@@ -186,6 +193,16 @@ pub(crate) struct Timetable {
     pub first_result: bool,
     /// Every node that must hold the result does, and no fault is under way.
     pub closed: bool,
+    /// The night's phases, once it is closed.
+    pub spans: Vec<Span>,
+}
+
+/// The time from the end of one phase to that of the next, by when nine in ten nodes had passed its point.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub point: Point,
+    pub from: Time,
+    pub to: Time,
 }
 
 /// One host's copy of the facts and the agenda.

@@ -21,6 +21,7 @@ mod filers;
 mod fit;
 mod generate;
 mod listeners;
+mod profile;
 mod rendezvous;
 mod rig;
 mod run;

@@ -85,6 +85,13 @@ pub(crate) struct Place {
     _claim: Claim,
 }
 
+impl Place {
+    /// The file that its readings go to.
+    pub fn trace(&self) -> PathBuf {
+        self.log.with_extension("csv")
+    }
+}
+
 /// This host's banks, and the temporary folder that lasts as long as they do.
 pub(crate) struct Site {
     pub places: Vec<Place>,
@@ -147,6 +154,7 @@ impl Site {
     pub fn remove_logs(&self) {
         for place in &self.places {
             let _ = fs::remove_file(&place.log);
+            let _ = fs::remove_file(place.trace());
             // This fails while the folder holds anything else, as it should.
             let _ = place.log.parent().map(fs::remove_dir);
         }

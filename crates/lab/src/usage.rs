@@ -128,6 +128,16 @@ fn times(pid: u32) -> Option<Times> {
     Some(Times { total: Stat::read(format!("/proc/{pid}").as_ref())?.cpu_s, by_thread })
 }
 
+/// The processor time of all that has run on this host.
+pub(crate) fn host_cpu_s() -> f64 {
+    let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let ticks = stat.lines().next().unwrap_or_default().split_whitespace().enumerate();
+    // These are user, nice, system, irq and softirq. See proc_stat(5).
+    let busy = ticks.filter(|(field, _)| [1, 2, 3, 6, 7].contains(field));
+    let ticks: f64 = busy.filter_map(|(_, ticks)| ticks.parse::<f64>().ok()).sum();
+    ticks / rustix::param::clock_ticks_per_second() as f64
+}
+
 fn peak_memory(pid: u32) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;

@@ -250,6 +250,8 @@ pub struct SessionStatus {
     pub attempt: u32,
     /// The openings of the evaluation that this node has finished.
     pub step: u64,
+    /// Whether its next step waits for stock that this node does not have yet.
+    pub awaits_stock: bool,
     /// Present when nothing has moved for a while.
     pub stall: Option<Stall>,
     /// Whether it has given up its place and its stock, until a quorum has filed.

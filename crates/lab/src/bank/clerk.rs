@@ -3,9 +3,10 @@
 use super::{Event, collect::collect, session::Session};
 use crate::{
     bank_name,
-    board::{Closing, NightFacts},
+    board::{Closing, NightFacts, Span, lock},
     driver::{Line, Switchboard, code},
     fault::When,
+    profile::{Tally, Trace},
     run::{Run, roster},
     site::{Place, clear_results},
     usage::Usage,
@@ -13,7 +14,10 @@ use crate::{
 use anyhow::{Context, Result, bail};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
-    sync::mpsc::{self, Sender},
+    sync::{
+        Mutex,
+        mpsc::{self, Sender},
+    },
     time::{Duration, Instant},
 };
 use tidewater_base::{Party, Roster};
@@ -33,6 +37,8 @@ pub(super) struct Clerk<'a> {
     pub place: &'a Place,
     pub switchboard: Switchboard,
     pub keeper: Sender<Event>,
+    /// What the sampler has read tonight.
+    pub trace: &'a Mutex<Trace>,
 }
 
 impl Clerk<'_> {
@@ -82,6 +88,7 @@ impl Clerk<'_> {
         // Results are fetched last: rendering them takes processor time from nodes that still work.
         let after = self.bytes_sent()?;
         let usage = self.usage()?;
+        let tallies = self.tallies();
         if index > 0 {
             clear_results(&self.place.results)?;
         }
@@ -94,8 +101,22 @@ impl Clerk<'_> {
         let result = self.run.scenario.must_deliver(bank, index).then(fetch).transpose()?;
         // A restarted node counts from zero again.
         let bytes_sent = after.checked_sub(before).unwrap_or(after);
-        board.night(bank, |night| night.closing = Some(Closing { usage, bytes_sent, result }));
+        board.night(bank, |night| {
+            night.closing = Some(Closing { usage, bytes_sent, tallies, result })
+        });
         Ok(())
+    }
+
+    /// Takes the trace of a night that is closed, and adds it up for each phase.
+    fn tallies(&self) -> Vec<[Tally; 2]> {
+        let timetable = self.run.board.timetable();
+        let trace = std::mem::take(&mut *lock(self.trace));
+        let tallies = |&Span { point, from, to }| {
+            let passed = |night: &mut NightFacts| point.passed(night, timetable.cutoff_at);
+            let own = self.run.board.night(self.place.bank, passed).unwrap_or(to);
+            [to, own].map(|end| trace.tally(from, end))
+        };
+        timetable.spans.iter().map(tallies).collect()
     }
 
     pub fn usage(&self) -> Result<Usage> {
@@ -116,7 +137,7 @@ impl Clerk<'_> {
         self.ask(|done| Event::Moment(when, done))
     }
 
-    fn ask<T>(&self, event: impl FnOnce(Sender<T>) -> Event) -> Result<T> {
+    pub fn ask<T>(&self, event: impl FnOnce(Sender<T>) -> Event) -> Result<T> {
         let (done, answer) = mpsc::channel();
         self.keeper
             .send(event(done))

@@ -137,6 +137,7 @@ impl<'a> Keeper<'a> {
                 self.reach(when)?;
                 let _ = done.send(());
             }
+            Event::MeasureCpu(done) => _ = done.send(self.rig.cpu_s()),
             Event::Measure(done) => {
                 let sent = self.rig.traffic();
                 let traffic = [self.began.1, self.settled.unwrap_or(sent)].map(|it| sent.since(it));

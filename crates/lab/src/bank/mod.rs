@@ -2,18 +2,22 @@
 //!
 //! Its clerk does what a bank's client does, through the node's API. Its keeper holds the node's
 //! process and strikes it. They are separate threads because the clerk may be stuck in a request
-//! to a node that only the keeper can wake.
+//! to a node that only the keeper can wake. A third, its sampler, reads the node's metrics.
 
 mod clerk;
 mod collect;
 mod frontage;
 mod keeper;
+mod sampler;
 mod session;
 mod strike;
 
 use crate::{bank_name, child::Notice, fault::When, run::Run, site::Place, usage::Usage};
 use std::{
-    sync::mpsc::{self, Sender},
+    sync::{
+        Mutex,
+        mpsc::{self, Sender},
+    },
     thread,
 };
 
@@ -26,6 +30,7 @@ enum Event {
     Prepare(usize, Sender<()>),
     Moment(When, Sender<()>),
     Measure(Sender<Usage>),
+    MeasureCpu(Sender<f64>),
 }
 
 /// Runs one bank until the run ends. Its failure ends the run.
@@ -38,9 +43,12 @@ pub(crate) fn work(run: &Run, place: &Place) {
     };
     run.board.bank(place.bank, |facts| facts.setup = run.setup);
     let keeper = keeper::Keeper::new(run, place, events.clone());
-    let clerk = clerk::Clerk { run, place, switchboard: keeper.rig.switchboard(), keeper: events };
+    let trace = &Mutex::default();
+    let clerk =
+        clerk::Clerk { run, place, switchboard: keeper.rig.switchboard(), keeper: events, trace };
     thread::scope(|scope| {
-        scope.spawn(move || report(clerk.work()));
+        scope.spawn(|| report(clerk.work()));
+        scope.spawn(|| report(sampler::work(&clerk)));
         report(keeper.work(inbox));
     });
 }

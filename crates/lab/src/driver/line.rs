@@ -97,7 +97,22 @@ impl Line {
         self.exchange(method, path, &[("Content-Type", JSON)], body.as_bytes())
     }
 
+    /// The node's metrics, in Prometheus's text format.
+    pub(crate) fn metrics(&self) -> Result<String> {
+        Ok(String::from_utf8(self.request("GET", "metrics", &[], &[])?)?)
+    }
+
     pub(super) fn exchange(
+        &self,
+        method: &str,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: &[u8],
+    ) -> Result<Vec<u8>> {
+        self.request(method, &format!("v1/{path}"), headers, body)
+    }
+
+    fn request(
         &self,
         method: &str,
         path: &str,
@@ -106,7 +121,7 @@ impl Line {
     ) -> Result<Vec<u8>> {
         let mut request = Request::builder()
             .method(method)
-            .uri(format!("http://{}/v1/{path}", self.address))
+            .uri(format!("http://{}/{path}", self.address))
             .header("Authorization", format!("Bearer {}", self.token));
         for (name, value) in headers {
             request = request.header(*name, *value);

@@ -238,8 +238,14 @@ impl Rig {
         self.meter.usage()
     }
 
+    /// Only their processor time, which is quicker to learn.
+    pub(crate) fn cpu_s(&mut self) -> f64 {
+        self.process.iter().for_each(|process| self.meter.sample_process(process.id()));
+        self.meter.usage().cpu_s
+    }
+
     fn sample(&mut self) {
         self.meter.sample_disk();
-        self.process.iter().for_each(|process| self.meter.sample_process(process.id()));
+        self.cpu_s();
     }
 }

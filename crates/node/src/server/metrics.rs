@@ -170,6 +170,9 @@ fn sessions(page: &mut Page, sessions: &[Session], bank: &String, view: &NodeVie
     let cutoffs =
         sessions.iter().filter_map(|one| Some((vec![label(one)], one.cutoff_unix_s? as f64)));
     page.family("session_cutoff_timestamp_seconds", "When its inputs close.", cutoffs);
+    let starved = view.engine.sessions.iter();
+    let starved = starved.map(|one| (vec![("session", one.name.clone())], one.awaits_stock.into()));
+    page.family("session_awaits_stock", "1 if its evaluation waits for stock.", starved);
     let mut each = |name, help, value: fn(&Session) -> u64| {
         page.family(name, help, sessions.iter().map(|one| (vec![label(one)], value(one) as f64)));
     };

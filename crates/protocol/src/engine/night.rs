@@ -42,6 +42,7 @@ use tidewater_program::{Outcome, Plan};
 pub(crate) struct NightProgress {
     /// The steps of the evaluation that are done.
     pub step: u64,
+    pub awaits_stock: bool,
     /// When the session last moved.
     pub moved: Duration,
     pub losses: Losses,
@@ -377,6 +378,7 @@ impl NightWork {
     pub fn progress(&self) -> NightProgress {
         NightProgress {
             step: self.evaluation.step(),
+            awaits_stock: self.evaluation.awaits_stock(),
             moved: self.watch.moved,
             losses: self.watch.losses,
         }

@@ -142,6 +142,7 @@ impl Engine {
             lots: 0,
             attempt: 0,
             step: 0,
+            awaits_stock: false,
             stall: None,
             parked: false,
             passed_over: false,
@@ -178,6 +179,7 @@ impl Engine {
             lots: session.lots_in_flight().count(),
             attempt: session.online.attempt.number,
             step: progress.map_or(0, |progress| progress.step),
+            awaits_stock: progress.is_some_and(|progress| progress.awaits_stock),
             stall: self
                 .stall(clock, outlook.of_session(session, phase, moved).filter(|_| !passed_over)),
             parked: session.is_parked(),

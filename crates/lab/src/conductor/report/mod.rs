@@ -1,9 +1,11 @@
 //! `report.json`.
 
 mod filers;
+mod phases;
 mod summary;
 mod timeline;
 
+pub(super) use phases::spans;
 pub(super) use timeline::Timeline;
 
 use super::barriers::Tonight;
@@ -18,6 +20,7 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use filers::{BookCost, FilerFigures};
+use phases::{PhaseReport, phases};
 use serde::Serialize;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -139,6 +142,7 @@ pub(crate) struct Figures {
     faulted_receipt_s_max: Option<f64>,
     restart_to_result_s_max: Option<f64>,
     milestones: Vec<Milestone>,
+    phases: Vec<PhaseReport>,
     nodes_measured: usize,
     bytes_sent_mean: u64,
     bytes_sent_max: u64,
@@ -258,6 +262,7 @@ impl Figures {
             faulted_receipt_s_max: faulted(|node| node.receipt_s),
             restart_to_result_s_max: faulted(|node| node.restart_to_result_s),
             milestones: milestones(tonight, opened, cutoff),
+            phases: phases(tonight, timetable),
             nodes_measured: nodes.len(),
             bytes_sent_mean: nodes.iter().map(|node| node.bytes_sent).sum::<u64>() / count as u64,
             bytes_sent_max: most(|node| node.bytes_sent),

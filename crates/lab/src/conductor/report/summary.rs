@@ -1,6 +1,6 @@
 //! A report in words, for people.
 
-use super::{Figures, NightReport, Report};
+use super::{Figures, NightReport, PhaseReport, Report};
 use std::fmt;
 
 impl NightReport {
@@ -27,10 +27,10 @@ fn mib(bytes: u64) -> String {
     format!("{:.1} MiB", bytes as f64 / f64::from(1 << 20))
 }
 
-/// When the last node passed each milestone, what the lab added, and how faulted banks fared.
+/// Each phase, what the lab added, and how faulted banks fared.
 fn write_times(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
-    let passed = figures.milestones.iter().map(|it| format!("{} {:.2}", it.name, it.last_s));
-    writeln!(f, "last node     {}", Vec::from_iter(passed).join(", "))?;
+    writeln!(f, "{}", PhaseReport::HEADING)?;
+    figures.phases.iter().try_for_each(|phase| writeln!(f, "{phase}"))?;
     let waited_s = figures.lab_wait_s;
     let waits = &figures.lab_waits;
     if waited_s >= 0.1 {

@@ -1,9 +1,11 @@
 //! Where a night's time went: its phases at the nodes, and the lab's own waits.
 
 use super::super::barriers::Tonight;
-use crate::board::{NightFacts, Time, Timetable, now, seconds};
+use crate::{
+    board::{Time, Timetable, now, seconds},
+    profile,
+};
 use serde::Serialize;
-use tidewater_node::api::Phase;
 
 /// The longest gap between two points of a timeline.
 const PERIOD_S: f64 = 2.0;
@@ -44,33 +46,25 @@ impl Timeline {
 /// When the measured nodes came to one point of the night, in seconds from its opening.
 #[derive(Clone, Serialize)]
 pub(super) struct Milestone {
-    pub name: &'static str,
+    name: profile::Point,
     first_s: f64,
     median_s: f64,
-    pub last_s: f64,
+    last_s: f64,
 }
 
 /// The points that any measured node was seen to reach, in their usual order.
 pub(super) fn milestones(tonight: &Tonight, opened: Time, cutoff: Time) -> Vec<Milestone> {
     let measured = tonight.measured();
-    let of = |name, time: &dyn Fn(&NightFacts) -> Option<Time>| {
-        let mut times: Vec<_> = measured.iter().filter_map(|(_, night)| time(night)).collect();
+    let of = |name: profile::Point| {
+        let passed = measured.iter().filter_map(|(_, night)| name.passed(night, Some(cutoff)));
+        let mut times: Vec<_> = passed.collect();
         times.sort_unstable();
         let at = |index| times.get(index).map(|&time| seconds(opened, time));
         let first_s = at(0)?;
         let median_s = at(times.len() / 2)?;
         Some(Milestone { name, first_s, median_s, last_s: at(times.len() - 1)? })
     };
-    let milestones = [
-        of("open", &|night| night.entered(Phase::Open)),
-        of("filed", &|night| night.filed_at),
-        of("stocked", &|night| night.stocked_at.filter(|_| !tonight.run.cold)),
-        of("cutoff", &|_| Some(cutoff)),
-        of("sealed", &|night| night.entered(Phase::Evaluating)),
-        of("computed", &|night| night.entered(Phase::Certifying)),
-        of("delivered", &|night| night.delivered_at),
-    ];
-    milestones.into_iter().flatten().collect()
+    profile::Point::ALL.into_iter().filter_map(of).collect()
 }
 
 /// How long the lab put off the cut-off once the measured nodes were ready for it, by cause.
