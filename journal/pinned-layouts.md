@@ -28,7 +28,7 @@ The plan was to remove about 2,000 lines of guesses. That was missed: `crates/ta
 
 - The check of a cell's first and last row (87 lines) went, for the search of all runs.
 - Our list of rare currency codes went, for ISO's.
-- Under a new layout, the looks of a footer's total and the blanks of a column with `may-be-blank` are no longer judged.
+- Under a new layout, the looks of a footer's total are no longer judged. For a while a line `may-be-blank` did the same for a column's blanks, but it let [subtotals](subtotals.md#a-third-look) pass.
 
 The other checks stay, because a session outside a series takes a book with no layout, and layouts of 0.5.0 must keep running. Each of those checks has
 a recorded file that nothing else refuses there, such as a round sum beside a blank, or a total of risk that is no sum. They can go only once every book needs a pinned layout.

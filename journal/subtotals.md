@@ -45,7 +45,7 @@ the same kinds, 2,000 of each, and gave the last column.
 | Cents, for one desk of up to 150 | 100% | 0.25% | 0.6% | 25% |
 
 The refused books with padded codes have only amounts under 1,000, and are the very files that `1,234` without quotes makes. Those with blanks equal round
-subtotals that must stay refused. A new layout settles both, by `code-digits` and `may-be-blank`: see [pinned layouts](pinned-layouts.md).
+subtotals that must stay refused. A new layout settles the first, by `code-digits`: see [pinned layouts](pinned-layouts.md).
 
 ## A second look
 
@@ -72,6 +72,30 @@ For the last row, a sum gains bits if few rows have its sign and size. Simply lo
 | 4 bits lower | 1,256 | 2, 4, 13 |
 | 6 bits lower | 546 | 3, 18, 18 |
 | By the sum's size, which was chosen | 2,617 | 1, 0, 3 |
+
+## A third look
+
+A model that had not written this code read it, and held what still passed against the rule that any sum beyond chance is refused.
+
+| Find | Change |
+| --- | --- |
+| A layout's `may-be-blank` let 100, 200 and 300 beside a `NULL` pass, which 0.5.0 had refused | The line is gone. So 0.9% of sound books with round amounts, blanks and no ids are refused under any layout, against 2 to 3% in 0.5.0. Each equals a book with a subtotal |
+| Under `--negate`, a sum of both sides as they are written passed, whichever side it said | Runs are also added as written, but only if they have both sides. Without that condition, every trade that closes a position would be refused |
+| One file's `--subtotals none`, or the net in its last line, turned the search for unmarked sums off for all files of the book | It now leaves out only that file's rows |
+| The bars refused far fewer sound books than they allowed for | They are lower for totals of cells, for totals of groups, and for sums that are not round |
+
+We take "beyond chance" to mean that fewer than one sound book in a thousand is refused, of any kind that the example makes. These are counts in 4,000 books of each kind. The three bars were changed together, and each row of subtotals depends mostly on one of them.
+
+| Bits less for cells, groups and lone sums | 0, 0, 0 | 1, 2, 2 | **3, 3, 3** | 2, 4, 4 |
+| --- | --- | --- | --- | --- |
+| Read: round subtotals for each desk, with no other column | 274 | 200 | 108 | 143 |
+| Read: one subtotal in cents, with a column of desks | 111 | 41 | 23 | 13 |
+| Read: one subtotal in cents, with no other column | 533 | 218 | 141 | 92 |
+| Refused: sound books of whole amounts | 0 | 0 | 3 | 7 |
+| Refused: sound books of amounts under 1,000.00 | 0 | 0 | 1 | 3 |
+| Refused: sound books of whole amounts before padded codes | 65 | 67 | 69 | 71 |
+
+No other kind of sound book changed. A subtotal with an id like the trades' stays read, since a row with an id of its own is never one.
 
 ## Wrong guesses
 

@@ -193,9 +193,10 @@ fn read(
             let own = files.iter().position(|file| ptr::eq(file, sheet.text.source));
             let layout = own.and_then(|at| layouts[at].as_ref());
             let shape = layout.map_or(&unpinned, |layout| &layout.shape);
-            let mut unconfirmed = demands.currency.filter(|_| layout.is_none()).into_iter();
-            unconfirmed.try_for_each(|code| check_known(sheet, code))?;
             let read = entries.add(part, shape, &mut book.rejects)?;
+            if let Some(code) = demands.currency.filter(|_| layout.is_none()) {
+                check_known(sheet, &input.array.name, &read.seen.marks, code)?;
+            }
             // A nil return may be a bare header.
             if read.rows > 0 {
                 shape.check(sheet, &read.seen, demands.vouches_for(sheet))?;

@@ -1,4 +1,4 @@
-//! What `layout new` asks a person about a sample's currency.
+//! What `layout new` asks a person about a sample's currency. A book without a layout is refused for it.
 //!
 //! No list has every name of a currency in every language. So words that stand where a unit would,
 //! and are not known to be the right one, are doubted.
@@ -26,10 +26,7 @@ pub(crate) fn question(
     let open = Vec::from_iter(columns.iter().filter(|name| names_it(name, code) != Some(true)));
     let named = open.iter().find(|name| has_unknown_unit(name, code));
     let named = named.map(|name| format!("the name {name:?}"));
-    let is_unknown = |mark: &&String| {
-        !mark.is_ascii() && stands_for(mark, code).is_none() && names_it(mark, code).is_none()
-    };
-    let printed = marks.iter().chain(&options.symbol).find(is_unknown);
+    let printed = marks.iter().chain(&options.symbol).find(|mark| is_unknown_mark(mark, code));
     let printed = printed.map(|mark| format!("the mark {mark:?}"));
     let mut held = options.constant.iter().chain(&options.filters).filter(|_| !open.is_empty());
     let held = held.find(|(name, value)| {
@@ -53,17 +50,24 @@ fn may_name_another(value: &str, code: &str) -> bool {
     number.is_some_and(|own| !iso::is_same_money(own, code))
 }
 
+/// Whether what is printed beside the amounts may be a currency that is not known. `Dr` and `Debit` are none.
+pub(super) fn is_unknown_mark(mark: &str, code: &str) -> bool {
+    let is_long = |word: &String| word.len() > 3 && is_unknown_word(word, code);
+    (!mark.is_ascii() || words(mark).iter().any(is_long))
+        && stands_for(mark, code).is_none()
+        && names_it(mark, code).is_none()
+}
+
+fn is_unknown_word(word: &str, code: &str) -> bool {
+    word != "in" && !AMOUNTS.split(' ').any(|own| own == word) && mentions(word, code).is_empty()
+}
+
 /// Whether a column's name has unknown words in brackets, after `in`, or beside a sign or noun that
 /// several currencies share, as `Aussie dollars` has.
-fn has_unknown_unit(name: &str, code: &str) -> bool {
-    let is_unknown = |word: &String| {
-        word != "in"
-            && !AMOUNTS.split(' ').any(|own| own == word)
-            && mentions(word, code).is_empty()
-    };
+pub(super) fn has_unknown_unit(name: &str, code: &str) -> bool {
     let bracketed = name.split_once(['(', '[', '\u{ff08}']).map_or("", |(_, rest)| rest);
     let all = words(name);
     let after_in = all.iter().skip_while(|word| *word != "in");
     let beside = all.iter().filter(|_| !mentions(name, code).is_empty());
-    words(bracketed).iter().chain(after_in).chain(beside).any(is_unknown)
+    words(bracketed).iter().chain(after_in).chain(beside).any(|word| is_unknown_word(word, code))
 }

@@ -7,10 +7,10 @@ use super::subtotals::{Sum, mark, refusal};
 use crate::{
     Error,
     ids::{Id, Ids},
-    layout::Shape,
     rounding::Unrounded,
     rows::Rows,
     sheet::Sheet,
+    sides::Signed,
     words::{is_missing, words},
 };
 use std::collections::HashMap;
@@ -23,13 +23,46 @@ const MAX_MARKED: usize = 1 << 18;
 /// How many columns are watched. Each costs time in every row, even in one that ends before it.
 const MAX_COLUMNS: usize = 256;
 
+/// One row or several, of one entry.
+#[derive(Clone, Copy, Default)]
+struct Part {
+    rows: u32,
+    amount: i128,
+    /// How much of that amount is from rows whose sign their side has reversed.
+    negated: i128,
+}
+
+impl Part {
+    fn add(&mut self, other: Self) {
+        self.rows += other.rows;
+        self.amount = self.amount.wrapping_add(other.amount);
+        self.negated = self.negated.wrapping_add(other.negated);
+    }
+
+    fn without(self, other: Self) -> Self {
+        Self {
+            rows: self.rows - other.rows,
+            amount: self.amount.wrapping_sub(other.amount),
+            negated: self.negated.wrapping_sub(other.negated),
+        }
+    }
+
+    /// Whether another part is its sum. A report may add up rows of both sides as they are written.
+    fn is(self, other: Self) -> bool {
+        let written = |part: Self| part.amount.wrapping_sub(part.negated.wrapping_mul(2));
+        let has_both_sides = ![0, self.amount].contains(&self.negated);
+        Sum { rows: self.rows, amount: self.amount }.is(other.amount)
+            || has_both_sides && Sum { rows: self.rows, amount: written(self) }.is(written(other))
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Row {
     offset: usize,
     position: usize,
-    amount: i128,
+    part: Part,
     /// What its entry held before it.
-    earlier: Sum,
+    earlier: Part,
 }
 
 /// A row that is marked as a sum would be.
@@ -40,8 +73,8 @@ struct Marked {
     /// Whether it must cover all of its entry. Round trades beside a blank often add up by chance.
     must_cover: bool,
     /// The entry's unmarked rows right above it, and right below it.
-    above: Sum,
-    below: Sum,
+    above: Part,
+    below: Part,
 }
 
 /// The rows that have one kind of mark in one column.
@@ -50,7 +83,7 @@ struct Marks {
     marked: Vec<Marked>,
     /// The latest entry, and its unmarked rows that came one after another.
     position: usize,
-    run: Sum,
+    run: Part,
     /// Whether those are right below the last marked row.
     is_below: bool,
 }
@@ -59,47 +92,46 @@ impl Marks {
     /// `mark` is whether the row's mark is telling, if it has one.
     fn note(&mut self, row: &Row, mark: Option<bool>, room: usize) {
         if row.position != self.position {
-            (self.position, self.run, self.is_below) = (row.position, Sum::default(), false);
+            (self.position, self.run, self.is_below) = (row.position, Part::default(), false);
         }
         let Some(is_telling) = mark else {
-            self.run.add(row.amount);
+            self.run.add(row.part);
             if let Some(last) = self.marked.last_mut().filter(|_| self.is_below) {
                 last.below = self.run;
             }
             return;
         };
         let above = std::mem::take(&mut self.run);
-        self.is_below = row.amount != 0 && self.marked.len() < room;
+        self.is_below = row.part.amount != 0 && self.marked.len() < room;
         if self.is_below {
             self.marked.push(Marked {
                 row: *row,
                 is_telling,
                 must_cover: false,
                 above,
-                below: Sum::default(),
+                below: Part::default(),
             });
         }
     }
 
     /// Where the first sum is, unless the mark is that of positions, as a firm's name or a blank may be.
-    fn first_sum(&self, whole: impl Fn(usize) -> Sum, is_remark: bool) -> Option<usize> {
-        let mut marked = HashMap::<_, Sum>::new();
+    fn first_sum(&self, whole: impl Fn(usize) -> Part, is_remark: bool) -> Option<usize> {
+        let mut marked = HashMap::<_, Part>::new();
         for Marked { row, .. } in &self.marked {
-            marked.entry(row.position).or_default().add(row.amount);
+            marked.entry(row.position).or_default().add(row.part);
         }
         let (mut first, mut is_telling) = (None, false);
         let (mut of_several, mut of_one, mut misses) = (0, 0, 0);
         for own in &self.marked {
             // The earlier rows may be marked too, and a blank among blanks says nothing.
-            let earlier = if own.is_telling { own.row.earlier } else { Sum::default() };
-            let (all, marked) = (whole(own.row.position), marked[&own.row.position]);
-            let amount = all.amount.wrapping_sub(marked.amount);
-            let unmarked = Sum { rows: all.rows - marked.rows, amount };
+            let earlier = if own.is_telling { own.row.earlier } else { Part::default() };
+            let marked = marked[&own.row.position];
+            let unmarked = whole(own.row.position).without(marked);
             let sums = [own.above, own.below, earlier, unmarked];
             let sums = sums.into_iter().filter(|sum| !own.must_cover || sum.rows >= unmarked.rows);
-            let equal = sums.filter(|sum| sum.is(own.row.amount));
+            let equal = sums.filter(|sum| sum.is(own.row.part));
             // Sums by desk may stand anywhere, but together they are the whole entry.
-            let together = unmarked.rows > marked.rows && unmarked.is(marked.amount);
+            let together = unmarked.rows > marked.rows && unmarked.is(marked);
             match equal.chain(together.then_some(unmarked)).map(|sum| sum.rows).max() {
                 None => {
                     misses += 1;
@@ -121,8 +153,6 @@ impl Marks {
 struct Column {
     place: usize,
     is_remark: bool,
-    /// Whether the layout says that positions may have no value in it.
-    may_be_blank: bool,
     /// The rows that say `All`, or `Total` among other words.
     named: Marks,
     /// Those that have no value.
@@ -135,27 +165,36 @@ pub(super) struct Rollups<'a> {
     /// The number and the sum of each entry's rows in this table.
     counts: Vec<u32>,
     amounts: Vec<i128>,
+    negated: Vec<i128>,
 }
 
 impl<'a> Rollups<'a> {
-    pub fn new(sheet: &'a Sheet, shape: &Shape, entries: usize, is_watched: bool) -> Self {
+    pub fn new(sheet: &'a Sheet, entries: usize, is_watched: bool) -> Self {
         let column = |(place, name)| {
             let is_remark = words(name).iter().any(|word| REMARKS.contains(&&**word));
-            let may_be_blank = shape.may_be_blank(&sheet.name_at(place));
-            Column { place, is_remark, may_be_blank, ..Column::default() }
+            Column { place, is_remark, ..Column::default() }
         };
         let columns = sheet.unread().filter(|_| is_watched).take(MAX_COLUMNS);
         let columns: Vec<_> = columns.map(column).collect();
         let entries = if columns.is_empty() { 0 } else { entries };
-        Self { sheet, columns, counts: vec![0; entries], amounts: vec![0; entries] }
+        let (counts, amounts, negated) = (vec![0; entries], vec![0; entries], vec![0; entries]);
+        Self { sheet, columns, counts, amounts, negated }
     }
 
     /// `entry` is what the row's entry holds so far, with the rows of earlier files.
-    pub fn note(&mut self, rows: &Rows, position: usize, amount: Unrounded, entry: Unrounded) {
+    pub fn note(&mut self, rows: &Rows, position: usize, amount: Signed, entry: Unrounded) {
         let Some(room) = MAX_MARKED.checked_div(self.columns.len()) else { return };
-        let amount = amount.fine();
-        let earlier = Sum { rows: self.counts[position], amount: entry.fine() };
-        let row = Row { offset: rows.offset, position, amount, earlier };
+        let (is_negated, amount) = (amount.is_negated, amount.value.fine());
+        let part = Part { rows: 1, amount, negated: if is_negated { amount } else { 0 } };
+        let earlier = Part {
+            rows: self.counts[position],
+            amount: entry.fine(),
+            negated: self.negated[position],
+        };
+        let row = Row { offset: rows.offset, position, part, earlier };
+        if is_negated {
+            self.negated[position] = earlier.negated.wrapping_add(amount);
+        }
         self.counts[position] += 1;
         self.amounts[position] = self.amounts[position].wrapping_add(amount);
         for column in &mut self.columns {
@@ -167,15 +206,12 @@ impl<'a> Rollups<'a> {
         }
     }
 
-    /// The named columns in which some of the rows so far have no value.
-    pub fn with_blanks(&self) -> Vec<String> {
-        let blank = self.columns.iter().filter(|column| !column.bare.marked.is_empty());
-        let names = blank.map(|column| self.sheet.name_at(column.place).into_owned());
-        names.filter(|name| !name.is_empty()).collect()
-    }
-
     pub fn check(mut self, ids: &mut Ids) -> Result<(), Error> {
-        let whole = |at: usize| Sum { rows: self.counts[at], amount: self.amounts[at] };
+        let whole = |at: usize| Part {
+            rows: self.counts[at],
+            amount: self.amounts[at],
+            negated: self.negated[at],
+        };
         let found = self.columns.iter_mut().find_map(|column| {
             let mut sum = |marks: &mut Marks, is_bare: bool| {
                 // Ids take another pass, which most tables are spared.
@@ -192,9 +228,8 @@ impl<'a> Rollups<'a> {
                 });
                 marks.first_sum(whole, column.is_remark)
             };
-            let named = sum(&mut column.named, false);
-            let bare = || (!column.may_be_blank).then(|| sum(&mut column.bare, true))?;
-            Some((column.place, named.or_else(bare)?))
+            let first = sum(&mut column.named, false).or_else(|| sum(&mut column.bare, true));
+            Some((column.place, first?))
         });
         found.map_or(Ok(()), |(place, offset)| Err(refusal(self.sheet, place, offset)))
     }

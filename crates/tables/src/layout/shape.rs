@@ -27,8 +27,6 @@ pub(crate) struct Shape {
     total_lines: Option<usize>,
     /// The width of the codes in the column after the amount, as of `001` and `120`.
     code_digits: Option<usize>,
-    /// The columns in which its positions had blanks or `NULL`, folded. There a blank marks no total.
-    may_be_blank: BTreeSet<String>,
 }
 
 /// What reading one table has shown, beside its header.
@@ -37,13 +35,11 @@ pub struct Seen {
     pub(crate) decimal: Option<DecimalMark>,
     pub(crate) marks: Vec<String>,
     pub(crate) total_lines: usize,
-    /// The columns that some rows have no value in.
-    pub(crate) with_blanks: Vec<String>,
 }
 
 impl Shape {
     /// The lines of a layout that may be repeated.
-    pub const LISTS: [&str; 4] = ["header", "in-sheet", "format-mark", "may-be-blank"];
+    pub const LISTS: [&str; 3] = ["header", "in-sheet", "format-mark"];
 
     /// The part of a sample's shape that its headers show.
     pub fn of_headers(sheets: &[&Sheet]) -> Self {
@@ -73,8 +69,6 @@ impl Shape {
         self.decimal = alike(shown).filter(|_| options.decimal.is_none());
         self.marks = seen.iter().flat_map(|own| own.marks.iter().cloned()).collect();
         self.marks.extend(self.marks.is_empty().then(|| NONE.into()));
-        self.may_be_blank =
-            seen.iter().flat_map(|own| &own.with_blanks).map(|name| fold(name)).collect();
         let counts = seen.iter().map(|own| own.total_lines);
         self.total_lines = alike(counts).filter(|_| options.footer.is_some());
     }
@@ -93,10 +87,6 @@ impl Shape {
                 list.insert(value.into());
                 Ok(())
             }
-            "may-be-blank" => {
-                self.may_be_blank.insert(fold(value));
-                Ok(())
-            }
             "decimal-mark" => value.parse().map(|mark| self.decimal = Some(mark)),
             "total-lines" => count().map(|count| self.total_lines = Some(count)),
             "code-digits" => count().map(|count| self.code_digits = Some(count)),
@@ -112,10 +102,6 @@ impl Shape {
     /// Whether the count of total lines tells them from rows, so that their looks need not.
     pub fn counts_total_lines(&self) -> bool {
         self.total_lines.is_some()
-    }
-
-    pub fn may_be_blank(&self, column: &str) -> bool {
-        self.may_be_blank.contains(&fold(column))
     }
 
     pub fn code_digits(&self) -> Option<usize> {
@@ -203,7 +189,6 @@ impl fmt::Display for Shape {
         self.sheets.iter().try_for_each(|name| writeln!(f, "in-sheet = {name}"))?;
         self.decimal.iter().try_for_each(|mark| writeln!(f, "decimal-mark = {mark}"))?;
         self.marks.iter().try_for_each(|mark| writeln!(f, "format-mark = {mark}"))?;
-        self.may_be_blank.iter().try_for_each(|name| writeln!(f, "may-be-blank = {name}"))?;
         self.total_lines.iter().try_for_each(|count| writeln!(f, "total-lines = {count}"))?;
         self.code_digits.iter().try_for_each(|count| writeln!(f, "code-digits = {count}"))
     }

@@ -133,15 +133,13 @@ fn a_layout_that_holds_books_to_another_currency_is_known_without_a_book() {
 }
 
 #[test]
-fn a_blank_marks_no_total_in_a_column_where_the_sample_had_blanks() {
-    let book = |rows: [&str; 3]| {
+fn blanks_in_the_sample_excuse_no_later_subtotal() {
+    let book = |last: &str| {
         format!(
-            "cell,end,amount\nacme/fx,2030-02-01,{}\nacme/fx,2030-03-01,{}\nacme/fx,NULL,{}\n",
-            rows[0], rows[1], rows[2]
+            "cell,end,amount\nacme/fx,2030-02-01,100\nacme/fx,2030-03-01,200\nacme/fx,NULL,{last}\n"
         )
     };
-    let layout = draft(&book(["100", "200", "500"]), "ignore end").text;
-    assert_eq!(night(&layout, book(["100", "200", "300"]), ""), Ok("600.00".into()));
-    fails(night(USUAL, book(["100", "200", "300"]), "ignore end"), "row of totals");
-    fails(night(&layout, book(["123.45", "678.91", "802.36"]), ""), "row of totals");
+    let layout = draft(&book("500"), "ignore end").text;
+    assert_eq!(night(&layout, book("400"), ""), Ok("700.00".into()));
+    fails(night(&layout, book("300"), ""), "row of totals");
 }
