@@ -46,6 +46,8 @@ pub(super) struct Noted {
     notes: BTreeMap<u64, Note>,
     /// The serials of those that are replaced, and may still have records.
     replaced: Vec<u64>,
+    /// The highest serial of all its notes but the books', also of those that cannot be read or are lost.
+    last_serial: Option<u64>,
 }
 
 /// A note on the disk, or in a record.
@@ -82,13 +84,18 @@ impl Sealed {
 impl Noted {
     pub fn read(disk: &mut dyn Disk, session: &str) -> Self {
         let (night, mut notes) = (name_digest(session), BTreeMap::new());
-        for serial in [NOTES, BOOK_NOTES].map(|table| table.keys_under(disk, &night)).concat() {
+        let serials = [NOTES, BOOK_NOTES].map(|table| table.keys_under(disk, &night)).concat();
+        for &serial in &serials {
             notes.extend(read_note(disk, (night, serial)).map(|it| (serial, it.note)));
         }
-        let is_damaged =
-            DAMAGED_NOTES.keys_under(disk, &night).iter().any(|it| !notes.contains_key(it));
+        let damaged = DAMAGED_NOTES.keys_under(disk, &night);
         Self {
-            is_damaged,
+            is_damaged: damaged.iter().any(|it| !notes.contains_key(it)),
+            last_serial: serials
+                .into_iter()
+                .chain(damaged)
+                .filter(|it| *it < FIRST_BOOK_SERIAL)
+                .max(),
             books: released::book_records(notes.values()),
             notes,
             replaced: REPLACED_NOTES.keys_under(disk, &night),
@@ -132,8 +139,7 @@ impl Noted {
 
     /// A serial above those of all its notes but the books'.
     fn next_serial(&self) -> u64 {
-        let last = self.notes.range(..FIRST_BOOK_SERIAL).next_back();
-        last.map_or(0, |(last, _)| last + 1).max(unix_ms())
+        self.last_serial.map_or(0, |last| last + 1).max(unix_ms())
     }
 
     fn is_news(&self, note: &Note) -> bool {
@@ -409,6 +415,20 @@ mod tests {
         let counts = [("a", 0), ("a", 0), ("a", 2), ("a", 2), ("a", 0), ("b", 0), ("a", 0)];
         assert_eq!(counts.map(|(book, rows)| file(book, rows)), [1, 1, 2, 2, 2, 3, 4]);
         assert!(disk.keys("").iter().all(|key| tidewater_protocol::archive::holds(key)));
+    }
+
+    #[test]
+    fn a_new_note_replaces_none_that_is_unreadable_although_the_clock_was_set_back() {
+        const GARBLED: Table<(Digest, u64), ()> = Table::secret("night-note", 1);
+        // The second is what a copy of the archive keeps of a damaged note.
+        for table in [GARBLED, DAMAGED_NOTES] {
+            let (disk, ahead) = (&mut tidewater_base::MemoryDisk::default(), 2 * unix_ms());
+            save(disk, "night", ahead, Note::Refused(Revision::FIRST));
+            table.put(disk, &(name_digest("night"), ahead + 1), &());
+            add(disk, "night", Note::Refused(Revision::SECOND));
+            let noted = Noted::read(disk, "night");
+            assert!(noted.is_damaged && noted.refused() == Some(Revision::SECOND));
+        }
     }
 
     #[test]
