@@ -199,6 +199,8 @@ pub(super) async fn restore(hub: &Arc<Hub>, encoded: bytes::Bytes) -> Result<(),
     if view.has_left() || view.is_outdated(&order) {
         return Err(Problem::new(Code::Closed, "that order no longer stands"));
     }
+    let decided = view.decision_on(&order.timetable.prefix).map(|decision| decision.value);
+    let order = blocking(move || Ok(order.vouched_by(decided))).await?;
     let _turn = hub.ordering.lock().await;
     schedule::save(hub, order.into()).await
 }

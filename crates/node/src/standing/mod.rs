@@ -15,7 +15,7 @@ use std::{
     sync::Arc,
 };
 use tidewater_base::Digest;
-use tidewater_program::{Job, library::level};
+use tidewater_program::{Job, library::level, reviews::guards};
 use tidewater_protocol::{
     Cutoff, Proposal,
     decisions::Value,
@@ -158,6 +158,20 @@ impl Standing {
             Digest::of("tidewater 1 standing order", &Self { last_night: None, ..self.clone() });
         let tables = self.tables().map(|it| it.digest());
         Self { digest, named: Order { document: digest, terms: self.terms().id(), tables }, ..self }
+    }
+
+    /// An order from a record, which anybody could have written. Its digest leaves `last_night` out, so that stays
+    /// only with the order's own program, and with the tables of the decision that the ledger has.
+    pub fn vouched_by(self, decided: Option<Value>) -> Self {
+        let is_vouched = |last: &Arc<Job>| {
+            let [own, program] = [&self.job, last].map(|job| split(job).0);
+            let has_own_guards = guards().all(|it| last.params.get(it) == self.job.params.get(it));
+            self.gives_tables && decided == Some(self.value()) && own == program && has_own_guards
+        };
+        match self.last_night.as_ref().is_none_or(is_vouched) {
+            true => self,
+            false => Self { last_night: None, ..self }.hashed(),
+        }
     }
 
     /// The decision that puts it in force.
@@ -305,6 +319,27 @@ mod tests {
         assert_eq!(daily.named(&second.name), Some(second.clone()));
         assert_eq!(daily.first(0, |name| name != first.name), second);
         assert_eq!(daily.first(0, |name| name != first.name && name != second.name), third);
+    }
+
+    #[test]
+    fn a_record_brings_back_no_last_night_that_the_ledger_does_not_vouch_for() {
+        let job = |source: &str, limit| {
+            let params = [("limit".into(), vec![limit])].into();
+            Arc::new(Job { source: source.into(), params, ..Job::default() })
+        };
+        let with = |last, gives_tables| {
+            let own = order("18:00 UTC").unwrap();
+            Standing { job: job("# own", 1), last_night: Some(last), gives_tables, ..own }.hashed()
+        };
+        for gives_tables in [true, false] {
+            let sound = with(job("# own", 2), gives_tables);
+            let decided = Some(sound.value());
+            for forged in [job("# own", 3), job("# other", 2)] {
+                let restored = with(forged, gives_tables).vouched_by(decided);
+                assert!(restored.digest == sound.digest && restored.last_night.is_none());
+            }
+            assert_eq!(sound.vouched_by(decided).last_night.is_some(), gives_tables);
+        }
     }
 
     const HOUR_S: u64 = 3600;
