@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from clock import Clock
-from consortium import PATIENCE, Consortium, Node, each, soon, start
+from consortium import PATIENCE, Consortium, Node, each, order, soon, start, utc
 from releases import OWN, Package, shim, switch_to
 from steps import DAY, REFUSED, warnings
 from test_recovery import positions
@@ -201,6 +201,26 @@ def test_a_breach_stays_unconfirmed_if_the_disk_is_lost_right_after_the_discard(
     start([alder])
     alder.ok("recover", "--key", alder.folder / "keys/recovery.secret")
     assert changes(alder, "night-2") == {"unconfirmed"}
+
+
+def test_recover_misses_no_night_that_is_past_the_banks_own_term(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock, then = Clock(monkeypatch, consortium.root), time.time() - 10 * DAY
+    clock.move(then)
+    alder, *others = nodes = consortium.found()
+    consortium.night(night := utc("night-%F", then), nodes)
+    let_ten_days_pass(nodes, clock)
+    alder.ok(*order("night", time.time() + 7200), *consortium.clearing)
+    alder.lose_disk()
+    each(lambda node: node.configure(keep_results='"50s"'), others)
+    clock.set(time.time(), others)
+    assert soon(lambda: all(it.run("result", night).returncode for it in others), PATIENCE)
+    for term, code in [("400d", REFUSED), ("7d", 0)]:
+        alder.configure(keep_results=f'"{term}"')
+        clock.set(time.time(), [alder])
+        done = alder.answer("recover", "--key", alder.folder / "keys/recovery.secret")
+        assert (done.returncode, night in done.stderr) == (code, bool(code)), done
 
 
 def test_a_breach_whose_night_is_discarded_stays_unconfirmed_after_a_lost_disk(

@@ -3,7 +3,7 @@
 use crate::{
     api::{Lack, Liar, Peer, Phase, Problem, Readiness, Session, Stall, Status, cutoff_unix_s},
     handover,
-    hub::{NodeView, unix_ms},
+    hub::{Hub, NodeView, unix_ms},
     service::{LogView, Service, names},
     terms,
 };
@@ -15,7 +15,7 @@ use tidewater_protocol::{self as protocol, Missing, SessionStatus};
 /// A log that waits this many seconds for one round is reported as stalled.
 const LOG_STALL_S: u64 = 10;
 
-pub(crate) fn status(view: &NodeView) -> Result<Status, Problem> {
+pub(crate) fn status(hub: &Hub, view: &NodeView) -> Result<Status, Problem> {
     if let (None, Some(last)) = (&view.service, &view.release.testing) {
         let readiness = Readiness::Upgrading;
         return Ok(Status { readiness, now_unix_ms: unix_ms(), ..Status::clone(last) });
@@ -88,7 +88,7 @@ pub(crate) fn status(view: &NodeView) -> Result<Status, Problem> {
         awaited_rosters: view.engine.awaited.clone(),
         lost_rosters: view.engine.lost_rosters.clone(),
         damaged: view.engine.damaged.clone(),
-        lost_results: view.engine.lost_results.clone(),
+        lost_results: crate::results::missed(hub, view),
         too_large_results: view.engine.too_long.clone(),
         needs_key: view.engine.needs_key.clone(),
         last_contribution: view

@@ -93,7 +93,7 @@ impl Supervisor {
             let roster = epoch.lineage.current().id();
             epoch.approve(node, None)?;
             if let Ok(End::Test(..)) = end {
-                let last = crate::status::status(&hub.view()).ok();
+                let last = crate::status::status(&hub, &hub.view()).ok();
                 hub.update(|view| view.release.testing = last.map(Arc::new));
             }
             let is_sound = epoch.running.stop(&hub, &node.runtime).is_some();

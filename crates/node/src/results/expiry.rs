@@ -13,7 +13,8 @@ use super::{
 };
 use crate::{
     api::{AuditEntry, Code, Problem, ResultSummary},
-    hub::{Hub, blocking, unix_ms},
+    hub::{Hub, NodeView, blocking, unix_ms},
+    series::{date_in, is_night_of, utc_date},
     service::TOLERATED_SKEW_MS,
     tokens::KEEP_RESULTS,
 };
@@ -63,6 +64,24 @@ pub(crate) async fn discard_old(hub: Arc<Hub>) {
         }
         tokio::time::sleep(pause).await;
     }
+}
+
+/// The results that no member serves, and that the bank would still keep.
+///
+/// A term begins anew on an empty disk, and a certificate has no time. So only the date of an order's night can show
+/// that the bank would have discarded it too. Nothing is erased on that word.
+pub(crate) fn missed(hub: &Hub, view: &NodeView) -> Vec<String> {
+    let mut lost = view.engine.lost_results.clone();
+    if let Some(term) = hub.config.retention().filter(|_| !lost.is_empty()) {
+        let last_due = utc_date((unix_ms() / 1000).saturating_sub(term.as_secs()));
+        let orders = view.given_orders();
+        let is_due = |name: &str, prefix: &str| {
+            is_night_of(name, prefix)
+                && date_in(name, prefix).is_some_and(|date| date.to_string() <= last_due)
+        };
+        lost.retain(|name| !orders.keys().any(|prefix| is_due(name, prefix)));
+    }
+    lost
 }
 
 /// Leaves with the peers what later reports will no longer find in these results. Says whether those may go.

@@ -19,7 +19,7 @@ pub(crate) use self::{
     brief::{brief, night_before},
     counted::Counted,
     cutoffs::cutoff,
-    expiry::discard_old,
+    expiry::{discard_old, missed},
     member::recover_note,
     noted::{
         book_records, forget_replaced, known_edition, mark_lost_notes, note_book, note_edition,

@@ -20,7 +20,7 @@ type SampleLabels = Vec<(&'static str, String)>;
     responses((status = OK, body = String, content_type = "text/plain", description = "Format 0.0.4.")))]
 pub(super) async fn metrics(State(hub): State<Arc<Hub>>) -> Result<impl IntoResponse, Problem> {
     let view = hub.view();
-    let status = crate::status::status(&view)?;
+    let status = crate::status::status(&hub, &view)?;
     let mut page = Page::default();
     node(&mut page, &status);
     access(&mut page, &hub);

@@ -36,7 +36,7 @@ pub(super) async fn status(
             service.has_left || Some(crate::status::readiness(service, view)) >= until
         })
     };
-    crate::status::status(&hub.view_when(wait.duration()?, ready).await).map(Json)
+    crate::status::status(&hub, &hub.view_when(wait.duration()?, ready).await).map(Json)
 }
 
 /// List the terms, rosters and upgrades that others have approved and this bank has not, with what each changes.
