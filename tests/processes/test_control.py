@@ -220,6 +220,20 @@ def test_proposals_has_standing_terms_and_publications(consortium: Consortium) -
     assert soon(lambda: "Nothing awaits" in dogwood.ok("proposals"), PATIENCE)
 
 
+def test_a_confirmed_publication_that_needs_reviews_is_done(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    when = order("night", time.time() + 7200)
+    each(lambda node: node.ok(*when, "--publisher", "alder", *consortium.currency), nodes)
+    anna = token(alder, "anna", "anna")
+    impose(alder, "approvers = 2")
+    digest = ask(alder, "publish", "night", "--revision", 7, "--catalogue", consortium.catalogue)
+    (waiting,) = alder.json("confirm")
+    assert "acme" in waiting["details"] and "USD" not in waiting["details"], waiting
+    confirmed = alder.answer(*anna, "confirm", digest, "--yes")
+    assert confirmed.returncode == REFUSED and "needs reviews" in confirmed.stderr, confirmed
+    assert alder.json("confirm") == []
+
+
 def test_python_asks_and_confirms(consortium: Consortium) -> None:
     alder, birch, *_ = consortium.found()
     owner = tidewater.Client.from_folder(alder.folder)

@@ -262,7 +262,15 @@ pub(crate) async fn publish(
     };
     let copy = (publication.clone(), tables.clone());
     let digests = blocking(move || Ok(copy.0.digests(&copy.1))).await?;
-    insist(hub, prefix, wait, act, |it| it.outcome(publication.revision, &digests)).await
+    let outcome = |state: &SeriesState| {
+        // One that is listed is published, also if it still needs reviews.
+        let listed = state.publication(publication.revision);
+        if listed.is_some_and(|it| digests.contains(&it.digest)) {
+            crate::authorization::gate().inspect(|(gate, _)| gate.note_effect());
+        }
+        state.outcome(publication.revision, &digests)
+    };
+    insist(hub, prefix, wait, act, outcome).await
 }
 
 /// Casts the bank's review of a publication that [`read`] has shown, and waits until the ledger has it.

@@ -21,7 +21,7 @@ use serde::Serialize;
 use std::{collections::BTreeSet, sync::Arc};
 use tidewater_base::{Digest, Revision};
 use tidewater_program::Job;
-use tidewater_protocol::series::{Document, Publication};
+use tidewater_protocol::series::{Document, Publication, split};
 use tidewater_tables::{Difference, differences};
 
 impl Change {
@@ -136,11 +136,15 @@ pub(crate) async fn publication(
     agree(hub, move || {
         let holidays =
             Vec::from_iter(publication.holidays.iter().map(|day| day.date().to_string()));
+        // Only its tables are published, and the program stays the order's.
+        let (view, tables) = (own.view(), split(&job).1);
+        let under_order =
+            view.newest_order(&prefix).and_then(|order| order.terms().build(&tables, &tables).ok());
         let details = format!(
             "Tables    {}\nHolidays  {}\n{}",
             publication.tables,
             holidays.join(", "),
-            against_order(&own, &prefix, &job)?
+            against_order(&own, &prefix, under_order.as_ref().unwrap_or(&job))?
         );
         let summary = format!("publish revision {} of {prefix}", publication.revision);
         Ok(Change::new(summary, details, &publication))

@@ -25,6 +25,7 @@ pub(crate) struct Gate {
     /// The change that this request carries out, if it is the last confirmation of one.
     pub(super) confirming: OnceLock<(Digest, Voice)>,
     is_open: AtomicBool,
+    has_taken_effect: AtomicBool,
 }
 
 impl Gate {
@@ -44,6 +45,15 @@ impl Gate {
     /// Whether the owner asked for the change, if this request confirms one.
     pub fn is_asked_by_owner(&self) -> Option<bool> {
         self.confirming.get().map(|(_, asker)| asker.token.is_none())
+    }
+
+    /// Says that the change is made, although the request is refused for what it has yet to achieve.
+    pub fn note_effect(&self) {
+        self.has_taken_effect.store(true, Ordering::Relaxed);
+    }
+
+    pub(super) fn has_taken_effect(&self) -> bool {
+        self.has_taken_effect.load(Ordering::Relaxed)
     }
 
     pub(super) fn open(&self) {

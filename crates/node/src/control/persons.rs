@@ -252,8 +252,11 @@ pub(crate) async fn confirm(
 
     // The last word is saved only with its effect, or the one who asked could later use it alone.
     gate.confirming.get_or_init(|| (digest, waiting.asked_by.clone()));
-    run(SavedRequest { method: waiting.method.clone(), target: waiting.target.clone(), body })
-        .await?;
+    let (method, target) = (waiting.method.clone(), waiting.target.clone());
+    let outcome = match run(SavedRequest { method, target, body }).await {
+        Err(refusal) if !gate.has_taken_effect() => return Err(refusal),
+        outcome => outcome,
+    };
     gate.check()?;
     authorization::describe(subject);
     waiting.is_done = true;
@@ -262,7 +265,7 @@ pub(crate) async fn confirm(
     if let Err(cause) = blocking(move || done.save(&folder)).await {
         tracing::warn!(%cause, "a change that is done is still listed as waiting");
     }
-    Ok(waiting.shown(hub))
+    outcome.map(|()| waiting.shown(hub))
 }
 
 /// Counts another person's word, and forgets those whose tokens have ended since they gave theirs.
