@@ -75,10 +75,25 @@ Another model read the last changes to tests, the rule for an empty night's aler
 | Change | Verdict |
 | --- | --- |
 | A withdrawal that names its revision, the count of stores, the page's mocks and the generated client's keyword | As strict. `a_settled_consortium_reads_the_same...` has lost its check that no night of the order is missing |
-| `test_a_new_note_replaces_none_that_could_not_be_read` | Weaker, as the [open leads](bugs/open-leads-of-0-5.md) say |
+| `test_a_new_note_replaces_none_that_could_not_be_read` | Weaker, since a book's record has its own table. A unit test in `results/noted.rs` now covers the other notes |
 | Only a night of the same series silences an empty one | Sound |
 | The limit on arenas | Sound. Under a very large limit it raises glibc's own cap. `test_binary_files.py` failed three times without it |
-| The mark of a restarted job | Better, but it has two gaps, which are among the open leads |
+| The mark of a restarted job | Better, but it has two gaps, of which one was real, and is [mended](book-record-and-verdict.md) |
 | The browser's tests | The filter missed the test of `proposals`, and now takes it |
 
-One change came after that reading. `test_a_breach_stays_unconfirmed_if_the_others_have_discarded_its_night_first` failed once under load, as the others had discarded the second night too. Its term can begin at the clock that is set back, and was one second. It is now 100 s, and the assertions are as they were. Two tests that use `discard_the_first_night` then failed in the same way, and it got the same change. Nobody else has read either.
+One change came after that reading. `test_a_breach_stays_unconfirmed_if_the_others_have_discarded_its_night_first` failed once under load, as the others had discarded the second night too. Its term can begin at the clock that is set back, and was one second. It is now 100 s, and the assertions are as they were. Two tests that use `discard_the_first_night` then failed in the same way, and it got the same change.
+
+## A later reading
+
+A third model read what was left. It wrote none of it.
+
+| Subject | Verdict |
+| --- | --- |
+| The terms of 100 s in place of 1 s (35054488, and the change before it) | As strict. The first night is five days old on the clock that is set back, so it is due under either term. Only the hold before its discard grows, from 0.1 s to 10 s. The tests still wait until every node has discarded it, and assert the same. The later nights must outlast that wait, so a wait of over 100 s could still fail the test. It cannot make one pass |
+| The lost check of `orders[0].missing` | It depended on how long ago the folder was converted. `test_old_folders.py` converts that folder as it runs, and now asserts at every bank that no night from before the conversion is missing |
+| The old epoch's dealings | Settled by 82963abe, which drops them in the conversion |
+| A forgotten manual session, and an approver that withholds its vote | Each costs only time, and a quorum's `cancel` or the night's own cut-off ends it |
+| The serial of a new note | It could replace an unreadable note if the clock had been set back. It now comes from the keys |
+| An order's `last_night` in a record | The digest leaves it out, so the owner alone could have put another program or other tables in it. It is now kept only with the order's own program, and the tables that the ledger names |
+| `recover` and a result past the bank's term | The guessed race was not the cause. A term begins anew on an empty disk, so any result that the others discard while the bank is down was missed for a whole term. An order's night is now judged by its date, and [the limits](../docs/limits.md) have the rest |
+| A confirmed `publish` that needs reviews | It is now done once it is listed, and its details compare only tables |

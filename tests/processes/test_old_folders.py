@@ -9,6 +9,7 @@ import json
 import re
 import shutil
 import socket
+import time
 from collections.abc import Sequence
 from typing import Any
 
@@ -68,8 +69,8 @@ def as_it_reads_today(kind: str, text: str) -> Any:
     old = json.loads(text)
     if kind == "schedule" and old:
         timetable = old["timetable"]
-        if time := timetable.pop("cutoff_utc", None):
-            timetable["cutoff"] = f"{time} UTC"
+        if cutoff := timetable.pop("cutoff_utc", None):
+            timetable["cutoff"] = f"{cutoff} UTC"
         return {"timetable": timetable}
     if kind == "evidence":
         return {part: old[part] for part in ["certificate", "outcome"]}
@@ -154,6 +155,7 @@ def test_a_consortium_that_is_behind_keeps_all_that_it_had(
     consortium: Consortium, package: Package, case: str
 ) -> None:
     package.place(f"lib/{CONVERTER}", built(LAST_RELEASE))
+    began = time.time()
     run_the_converter(nodes := consortium.unpack(case))
     alder, *_, dogwood = nodes
     if case == "third-restored":
@@ -173,6 +175,11 @@ def test_a_consortium_that_is_behind_keeps_all_that_it_had(
         assert list(map(int, saved)) == [12345, 0, -50]
         consortium.night("again", nodes, ["--from", "open"], consortium.book("273.45"))
         assert "acme,0,0,1093.80," in dogwood.ok("result", "again", "--table", "groups")
+    if case == "settled":
+        # The order owes no night from before its conversion. One may have come due since.
+        for node in nodes:
+            missing = node.json("status")["orders"][0]["missing"]
+            assert missing is None or missing["cutoff_unix_s"] >= int(began), missing
     if case == "fourth-restored":
         assert [token["name"] for token in alder.json("token", "list")] == ["token"]
     if case == "third-settled":
