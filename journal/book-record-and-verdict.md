@@ -25,7 +25,11 @@ A job that is started again does not say that it resends. 0.5.1 refuses its book
 The key alone would not do: a folder's next run has the same one, and perhaps a file in the new format. The body alone would let a token test guesses of the file.
 
 A tester (a model) then cut the node off, stopped the job, lost the disk and replaced the layout. No member knew of the book, so the job's next run passed for a first one, and a short counted as a long with exit code 0.
-Only the job can know better. So `night` keeps an empty file in its folder from the node's first answer until the receipt, and a run that finds it says `restarted`. The node then acts as if it remembered a lapsed book.
+Only the job can know better. So `night` keeps a file in its folder, and a try that finds it says `restarted`. The node then acts as if it remembered a lapsed book.
+At first the file was written after the node's answer, and removed at the receipt. A job that was killed just as the node answered left none (known issue 159). It is now written before each try, removed if that try is refused, and kept until the result.
+That alone would refuse sound books. A try that gets no answer leaves the file, and the node, which has no record, would take any order past its first revision for a changed one. So the file holds the order's revision, and an order that still has it reads the book.
+The issue's second case, new terms that withdraw a book after its receipt, was a wrong guess. A change of roster waits for a night that has a receipt, and after a bank's own `cancel` the book still stands.
+`filer night` has no such gap. Its layout is in the folder that has its drafts, the filer reads the book itself, and other figures under a revision that stands are refused. A run whose book came to nothing is read with the layout that its folder has then.
 To say `true` instead would read a new file with the old layout. A further line in `.key` would make 0.5.x replace the key.
 
 ## The record

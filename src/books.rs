@@ -5,6 +5,7 @@ use crate::{
     context::{Context, Patience, write_file, write_json},
     failure::Kind,
     job::{JobArgs, Members, READING},
+    mark::Mark,
     results::code_of,
 };
 use anyhow::{Context as _, Result};
@@ -110,9 +111,9 @@ pub struct Submit {
     /// The revision as which the node has taken the book from this run.
     #[arg(skip)]
     taken: Cell<Option<Revision>>,
-    /// A file that exists while the node has the book without a receipt. It tells a job's next run so.
+    /// A daily job has one.
     #[arg(skip)]
-    mark: Option<PathBuf>,
+    mark: Option<Mark>,
 }
 
 impl Submit {
@@ -122,7 +123,7 @@ impl Submit {
         book: BookArgs,
         revision: Revision,
         key: String,
-        mark: PathBuf,
+        mark: Mark,
     ) -> Self {
         let (revision, key, patience) = (Some(revision), Some(key), Patience::default());
         let (taken, mark) = (Cell::default(), Some(mark));
@@ -182,15 +183,17 @@ impl Submit {
                     }
                 };
             self.taken.set(Some(revision));
-            self.mark.iter().try_for_each(|mark| write_file(mark, b"", Readers::Owner))?;
+            // Another run, whose book was refused, may have removed it meanwhile.
+            self.mark
+                .iter()
+                .filter(|it| it.read() == Resent::No)
+                .try_for_each(|it| it.write(None))?;
             self.book.save_rejects(&submitted.book)?;
             let verdict =
                 self.follow(context, &submitted, BookGoal::Receipt, &self.patience.since(start))?;
             // Its revision makes it safe to send again.
             if verdict.next != NextStep::Resend || verdict.refusal.is_some() && !outlasts_lapses {
                 let own = settle(verdict)?.unwrap_or_else(|| saved(&submitted));
-                // A quorum has the book's record now, so a mark that stays does no harm.
-                self.mark.iter().for_each(|mark| drop(fs::remove_file(mark)));
                 return Ok((submitted, own));
             }
             self.patience.pause(start, "the receipt")?;
@@ -209,12 +212,11 @@ impl Submit {
         let bytes = files.iter().map(|file| file.bytes.len()).sum();
         let start = Instant::now();
         let (early, pause) = (Cell::new(None::<(Problem, Instant)>), Cell::new(RESEND[0]));
-        let resent = match &self.mark {
-            _ if self.taken.get() == Some(revision) => Resent::Same,
-            Some(mark) if mark.exists() => Resent::Restarted,
-            _ => Resent::No,
-        };
         let send = |node: &Client| {
+            let resent = match &self.mark {
+                _ if self.taken.get() == Some(revision) => Resent::Same,
+                mark => mark.as_ref().map_or(Resent::No, Mark::read),
+            };
             let limit = patience.for_sending(bytes).saturating_sub(start.elapsed());
             let node = node.clone().within(limit).with_revision(revision).resending(resent);
             // The wait for a night or for `recover` may take hours, and a book is large.
@@ -230,17 +232,32 @@ impl Submit {
                     return Err(ClientError::Refused(refusal));
                 }
             }
+            let new_mark = self.mark.as_ref().filter(|_| resent == Resent::No);
+            if let Some(mark) = new_mark {
+                let order = match node.order_for(&self.session) {
+                    Err(error) if error.is_transient() => return Err(error),
+                    order => order.ok().and_then(|order| order.revision),
+                };
+                if let Err(error) = mark.write(order) {
+                    return Ok(Err(error));
+                }
+            }
             let sent = match &book {
                 Some(book) => node.submit(&self.session, book, Some(key)),
                 None => node.submit_csv(&self.session, &files[0], Some(key)),
             };
+            // The node may have taken a book for which it was `unavailable`, or gave no answer.
+            let code = sent.as_ref().err().and_then(ClientError::code);
+            if code.is_some_and(|code| !matches!(code, Code::Unavailable | Code::Pending)) {
+                new_mark.inspect(|mark| mark.remove());
+            }
             if let Err(ClientError::Refused(refusal)) = &sent
                 && (refusal.code == Code::NotYet || refusal.may_count.is_some())
             {
                 early.set(Some((refusal.clone(), Instant::now() + pause.get())));
                 pause.set(RESEND[1].min(2 * pause.get()));
             }
-            sent
+            sent.map(Ok)
         };
         let sent = match self.no_wait {
             true => context.ask(send),
@@ -250,7 +267,7 @@ impl Submit {
         sent.map_err(|cause| match Kind::of(&cause) {
             Kind::Timeout => Kind::Unavailable.because(cause),
             _ => cause,
-        })
+        })?
     }
 
     /// Asks for a book's verdict until there is more to do than wait.

@@ -24,12 +24,8 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 
 ## Of the work on 0.6.0
 
-- Known issue 159: by reading, a restarted `night` can still meet a newer layout in two cases, if the node has also lost its disk. The job writes its mark only after the node's answer, so a kill just before that leaves none. And it removes the mark at the receipt, although a quorum may lack the book's record, and new terms may then withdraw the book. The mark should be written before the book is sent, be removed on a refusal, and stay until the result.
-- By reading, `next_serial` in `results/noted.rs` sees only the notes that can be read, so only the clock keeps a new note from replacing an unreadable one. It should take the serial from the keys. `test_a_new_note_replaces_none_that_could_not_be_read` no longer covers that, since a book's record has its own table.
-- `recover` can exit 4 for a result that is past the bank's own `keep_results`, if it ends before the node has discarded that result. It was seen once under heavy load, in `test_a_breach_stays_unconfirmed_if_the_disk_is_lost_right_after_the_discard`, and the cause is a guess.
-- By reading, an order's `last_night` is outside its digest. So the owner's `POST /v1/records` could alter it on a disk that lacks that order, without a second person.
-- Under `--negate`, a subtotal over both sides that itself says `Long` is read as a row.
+These cost only time.
+
 - A series that reads a night that was passed over waits for a day, until that night lapses.
 - A filer waits without end for a cancelled night that no order names.
-- A confirmed `publish` that still needs reviews stays in the list of waiting changes. A first publication's details wrongly say that the currency's line is removed.
 - A node that is restarted again and again starts a late night's wait of five minutes anew each time. One run of the history check ended before that night did, so its figures were not checked.

@@ -222,8 +222,9 @@ pub enum Resent {
     /// It knows of no such book.
     #[default]
     No,
-    /// The node took one from an earlier run of the job, whose file may have been another.
-    Restarted,
+    /// The node may have taken one from an earlier try of the job, whose file may have been another. This is the
+    /// revision that the bank's order had then, if the job knows it.
+    Restarted(Option<u64>),
     /// The node took this very book, in this run.
     Same,
 }
@@ -233,21 +234,32 @@ impl Resent {
     pub const HEADER: &str = "tidewater-resent";
 
     /// The header's value, if there is one.
-    pub fn value(self) -> Option<&'static str> {
+    pub fn value(self) -> Option<String> {
         match self {
             Self::No => None,
-            Self::Restarted => Some("restarted"),
-            Self::Same => Some("true"),
+            Self::Restarted(None) => Some("restarted".into()),
+            Self::Restarted(Some(order)) => Some(format!("restarted; order={order}")),
+            Self::Same => Some("true".into()),
         }
     }
 
     /// What a request with this header, or without one, says.
     pub fn of(header: Option<&str>) -> Self {
-        [Self::Restarted, Self::Same]
-            .into_iter()
-            .find(|resent| resent.value() == header)
-            .unwrap_or_default()
+        match header.and_then(|value| value.strip_prefix("restarted")) {
+            Some(rest) => {
+                Self::Restarted(rest.split_once("order=").and_then(|it| it.1.parse().ok()))
+            }
+            None if header == Some("true") => Self::Same,
+            None => Self::No,
+        }
     }
+}
+
+/// The standing order whose layout reads a session's book.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BookOrder {
+    /// Its revision. It is null if the bank has never had an order for that session.
+    pub revision: Option<u64>,
 }
 
 /// How far a job follows its book.

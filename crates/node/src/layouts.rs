@@ -131,10 +131,17 @@ pub(crate) fn fits(layout: &str, declared: &Declarations) -> bool {
     Layout::parse(NAME, layout).is_ok_and(|it| it.check_terms(declared).is_ok())
 }
 
-/// Whether the order of a session's series has never been replaced, and so has only ever had one layout.
-pub(crate) fn has_first_order(view: &NodeView, session: &str) -> bool {
-    let decision = prefix_of(view, session).and_then(|prefix| view.decision_on(&prefix));
-    decision.is_some_and(|order| order.revision <= Revision::FIRST)
+/// The revision of the order of a session's series. Each has only ever had one layout.
+pub(crate) fn order_revision(view: &NodeView, session: &str) -> Option<Revision> {
+    Some(view.decision_on(&prefix_of(view, session)?)?.revision)
+}
+
+/// A restored node's ledger may be as old as its orders, so it knows none until it has caught up.
+pub(crate) fn check_orders_are_known(view: &NodeView, session: &str) -> Result<(), Problem> {
+    match view.engine.active || Series::of(session).date.is_none() {
+        true => Ok(()),
+        false => Err(Refusal::CatchingUp.into()),
+    }
 }
 
 /// The prefix of this bank's order that a session belongs to.
@@ -150,10 +157,7 @@ fn prefix_of(view: &NodeView, session: &str) -> Option<String> {
 
 /// The present layout of a session's series. A session of no series needs none.
 pub(crate) fn of_series(view: &NodeView, session: &str) -> Result<Option<Layout>, Problem> {
-    // A restored node's ledger may be as old as its orders.
-    if !view.engine.active && Series::of(session).date.is_some() {
-        return Err(Refusal::CatchingUp.into());
-    }
+    check_orders_are_known(view, session)?;
     let Some(prefix) = prefix_of(view, session) else { return Ok(None) };
     let order = match view.decision_on(&prefix) {
         Some(it) => it.value.digest().and_then(|it| view.orders.documents.get(&it)).cloned(),

@@ -68,11 +68,11 @@ class DailyJob:
         except RefusedError as refusal:
             with suppress(RefusedError, TimeoutError, ConnectionError):
                 if self.phase(name) not in ("approving", "open"):
-                    self.save(name)
+                    self.save(name, sending)
                     refusal.add_note(f"The night's result is saved in {self.out}.")
             raise
         try:
-            report = self.save(name)
+            report = self.save(name, sending)
         except RefusedError as refusal:
             counted = f"revision {self.revision} of the book for {name} counted"
             raise TidewaterError(f"{counted}: {refusal}") from refusal
@@ -119,7 +119,6 @@ class DailyJob:
             )
             if verdict["next"] != "resend":
                 filed = node._conclude(name, self.revision, saved, verdict)
-                sending.note_receipt()
                 self.save_receipt(filed, verdict["submission"]["receipt"])
                 verdict = node._follow(name, saved, "result", self.left())
             if verdict["next"] == "resend":
@@ -152,8 +151,9 @@ class DailyJob:
         running = self.get(f"/v1/sessions/{quote(name, safe='')}").get("running")
         return str(running["phase"]) if running else None
 
-    def save(self, name: str) -> Report:
+    def save(self, name: str, sending: Sending) -> Report:
         self.node.wait(name, timeout=self.left())
+        sending.forget()
         self.insist(lambda: self.hurried().save_result(name, self.out))
         path = f"/v1/results/{quote(name, safe='')}"
         summary, report = self.get(path), self.get(f"{path}/report")

@@ -8,7 +8,7 @@ use super::{BookRecord, BookRecords, OwnBooks, ReadWith};
 use crate::{
     api::{Problem, Resent},
     hub::NodeView,
-    layouts::{NAME, fits, has_first_order, of_series},
+    layouts::{NAME, fits, of_series, order_revision},
 };
 use tidewater_base::{Digest, Revision};
 use tidewater_program::Declarations;
@@ -26,8 +26,8 @@ pub(crate) enum Earlier {
     /// It was interrupted, withdrawn or lost with a disk, so this one is filed anew.
     Lapsed {
         revision: Revision,
-        /// Whether its job sends it again by itself.
-        is_resent: bool,
+        /// What its job knows of it.
+        resent: Resent,
         is_withdrawn: bool,
     },
 }
@@ -41,7 +41,7 @@ impl OwnBooks {
             Earlier::Standing(revision)
         } else if resent != Resent::No || last.is_some() || self.engine.decided == Some(revision) {
             let is_withdrawn = last.is_some_and(|own| own.state == Submission::Withdrawn);
-            Earlier::Lapsed { revision, is_resent: resent == Resent::Same, is_withdrawn }
+            Earlier::Lapsed { revision, resent, is_withdrawn }
         } else {
             Earlier::Nothing
         }
@@ -69,12 +69,17 @@ pub(crate) fn choose_layout(
         // A sealed night files nothing.
         _ if view.is_sealed(session) => {}
         Earlier::Nothing => {}
-        Earlier::Lapsed { revision, is_resent, is_withdrawn } => {
+        Earlier::Lapsed { revision, resent, is_withdrawn } => {
+            let is_resent = resent == Resent::Same;
             let Some(first) = records.of_revision(revision) else {
                 let present = present?;
                 let cause = "this disk has lost the layout that first read it, and the order has changed \
                              since it was first set. Run `tidewater recover` if you have not";
-                let is_known = present.is_none() || has_first_order(view, session);
+                let is_unchanged = |order: Revision| {
+                    order <= Revision::FIRST || resent == Resent::Restarted(Some(order.get()))
+                };
+                let is_known =
+                    present.is_none() || order_revision(view, session).is_some_and(is_unchanged);
                 return if is_known { Ok(present) } else { Err(unclear(revision, cause)) };
             };
             let text = match &first.layout {

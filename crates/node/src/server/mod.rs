@@ -100,6 +100,7 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(books::receipts::submission))
         .routes(routes!(books::receipts::verdict))
         .routes(routes!(books::receipts::own_book))
+        .routes(routes!(books::filing::order))
         .routes(routes!(books::receipts::proof))
         .routes(routes!(books::receipts::saved))
         .routes(routes!(results::results))

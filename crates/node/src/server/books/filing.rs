@@ -9,7 +9,7 @@ use crate::{
     authorization,
     books::{self, Earlier, OwnBooks, Reading},
     hub::{Hub, blocking},
-    results,
+    layouts, results,
     server::{description::FileBytes, wire::Numbered},
 };
 use axum::{
@@ -40,6 +40,20 @@ pub(crate) async fn check(
     Ok(Json(BookCheck::of(&book)))
 }
 
+/// Give the revision of the standing order whose layout would read a book now. A job notes it before it sends one.
+#[utoipa::path(get, path = "/v1/sessions/{name}/book/order", params(("name" = String, Path)),
+    responses((status = OK, body = BookOrder, description = "The session may be yet to open.")))]
+pub(crate) async fn order(
+    State(hub): State<Arc<Hub>>,
+    Path(name): Path<String>,
+) -> Result<Json<BookOrder>, Problem> {
+    let view = hub.view();
+    if !view.has_left() {
+        layouts::check_orders_are_known(&view, &name)?;
+    }
+    Ok(Json(BookOrder { revision: layouts::order_revision(&view, &name).map(Revision::get) }))
+}
+
 /// What a submission is meant for, if it says.
 #[derive(serde::Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -58,7 +72,8 @@ pub(crate) struct MeantFor {
         description = "A random UUID. With it a token that lacks the right `read` can repeat its book."),
         ("Tidewater-Resent" = Option<String>, Header,
         description = "`true` if a job sends again by itself a book that the node had taken. It keeps its layout. \
-            `restarted` if the node took this revision from an earlier run of the job.")),
+            `restarted` if the node may have taken this revision from an earlier try of the job, or `restarted; order=N` \
+            with the revision that the order had then.")),
     request_body(content((inline(FileBytes) = "application/octet-stream"), (Book = "application/json"))),
     responses((status = OK, body = Submitted, description = "It is on disk. Its receipt comes later.")))]
 pub(crate) async fn submit(
