@@ -259,6 +259,7 @@ impl Resent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BookOrder {
     /// Its revision. It is null if the bank has never had an order for that session.
+    #[schema(required)]
     pub revision: Option<u64>,
 }
 
