@@ -195,7 +195,7 @@ fn read(
             let shape = layout.map_or(&unpinned, |layout| &layout.shape);
             let read = entries.add(part, shape, &mut book.rejects)?;
             if let Some(code) = demands.currency.filter(|_| layout.is_none()) {
-                check_known(sheet, &input.array.name, &read.seen.marks, code)?;
+                check_known(sheet, &input.array.name, read.seen.open_marks(), code)?;
             }
             // A nil return may be a bare header.
             if read.rows > 0 {

@@ -243,7 +243,12 @@ impl<'a, 'k> Entries<'a, 'k> {
         }
         self.check_copy(sheet, digest)?;
         let (decimal, marks) = numbers.seen();
-        let seen = Seen { decimal, marks, total_lines: rows.total_lines() };
+        let seen = Seen {
+            decimal,
+            marks,
+            names_currency: numbers.names_currency(),
+            total_lines: rows.total_lines(),
+        };
         Ok(Read { rows: count + rows.left_out, notices: rows.notices, seen })
     }
 

@@ -83,6 +83,11 @@ impl<'a> Numbers<'a> {
         (evidence.and_then(|own| own.mark), marks.filter(|mark| !mark.is_empty()).collect())
     }
 
+    /// Whether a format has named one currency. It has then been held to the one that the amounts must have.
+    pub fn names_currency(&self) -> bool {
+        self.shown[3].get().is_some()
+    }
+
     pub fn mark(&self) -> DecimalMark {
         self.evidence().mark.unwrap_or(DecimalMark::Point)
     }

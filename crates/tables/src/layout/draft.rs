@@ -127,7 +127,7 @@ pub fn draft_layout(
     if !seen.is_empty() {
         layout.shape.complete(seen, &options);
     }
-    let marks = Vec::from_iter(seen.iter().flat_map(|own| own.marks.iter().cloned()));
+    let marks = Vec::from_iter(seen.iter().flat_map(|own| own.open_marks().iter().cloned()));
     let question =
         layout.currency.as_ref().and_then(|code| question(&amounts, &marks, &options, code));
     Ok(Draft { sample, text: format!("{layout}{comments}"), doubts, question })

@@ -34,7 +34,15 @@ pub(crate) struct Shape {
 pub struct Seen {
     pub(crate) decimal: Option<DecimalMark>,
     pub(crate) marks: Vec<String>,
+    pub(crate) names_currency: bool,
     pub(crate) total_lines: usize,
+}
+
+impl Seen {
+    /// What its formats have printed, unless that is known for a currency.
+    pub(crate) fn open_marks(&self) -> &[String] {
+        if self.names_currency { &[] } else { &self.marks }
+    }
 }
 
 impl Shape {

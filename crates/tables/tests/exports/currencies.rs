@@ -316,7 +316,9 @@ fn without_a_layout_a_unit_must_be_known_to_be_the_right_currency() {
         );
         assert!(printed(format, "ignore amount").is_ok(), "{format}");
     }
-    for format in ["0 \"Dr\"", "0 \"Debit\"", "0 \"dollars\"", "[$$-409]0"] {
+    for format in
+        ["0 \"Dr\"", "0 \"Debit\"", "0 \"dollars\"", "0 \"United States dollars\"", "[$$-409]0"]
+    {
         assert!(printed(format, "").is_ok(), "{format}");
     }
 }
