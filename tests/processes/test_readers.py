@@ -294,7 +294,8 @@ def test_a_filer_files_only_for_the_readers_that_it_allows(consortium: Consortiu
     fund.ok(*file, "--session", "night-1")
     consortium.open("night-2", nodes, [*consortium.clearing, *register, *readers])
     other_key = impostor.replace("impostor", "supervisor").replace("public", "nets")
-    for rows in [[other_key], [supervisor.removesuffix("nets")]]:
+    blank = supervisor.removesuffix("nets")
+    for rows in [[other_key], [blank], [blank + "group-nets"]]:
         fund.ok("filer", "allow", *listing(*rows))
         refused = fund.answer(*file, "--session", "night-2")
         assert refused.returncode == UNSOUND and "filer allow" in refused.stderr, refused
@@ -302,6 +303,24 @@ def test_a_filer_files_only_for_the_readers_that_it_allows(consortium: Consortiu
     fund.ok(*file, "--session", "night-2")
     fund.ok("filer", "allow", *listing())
     assert fund.answer(*file, "--session", "night-2", "--replace").returncode == UNSOUND
+
+
+def test_a_reader_of_the_groups_nets_gets_no_cells(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    via, (reader,), readers = listen(consortium, birch), *admit(consortium, alder, sup="group-nets")
+    (fund,), register, file = consortium.admit_filers(1, alder)
+    consortium.open("night-1", nodes, [*consortium.clearing, *register, *readers])
+    refused = fund.answer(*file, "--session", "night-1")
+    assert refused.returncode == UNSOUND and "the groups' exact nets" in refused.stderr, refused
+    fund.ok("filer", "allow", *readers)
+    fund.ok(*file, "--session", "night-1")
+    consortium.file("night-1", nodes)
+    consortium.finish("night-1", nodes)
+    reader.ok(*fetch(consortium, "night-1", via), "--wait")
+    out = consortium.root / "out"
+    assert (out / "group_nets.csv").read_text() == "group,net\nacme,1311.00\nzen,0.00\n"
+    assert not (out / "nets.csv").exists()
+    reader.ok("verify", out)
 
 
 def test_a_filers_report_joins_its_book_and_no_request_depends_on_that(

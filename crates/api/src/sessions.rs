@@ -44,7 +44,7 @@ pub enum Program {
         /// Lets groups that only look alike, such as `acme` and `Acme`, count as two. It is part of the terms.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         allow_lookalikes: bool,
-        /// The readers, who run no node, with columns `reader,key,gets`. Each gets `public` or `nets`.
+        /// The readers, who run no node, with columns `reader,key,gets`. Each gets `public`, `group-nets` or `nets`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         readers: Option<TextFile>,
         /// What each counted filer gets: `none` (the default), `alerts` or `public`.

@@ -42,7 +42,7 @@ pub struct JobArgs {
     #[arg(long, value_name = "LEVEL", conflicts_with = "program")]
     #[arg(value_parser = word_parser::<FilerReport>(&["none", "alerts", "public"]))]
     filer_report: Option<FilerReport>,
-    /// Who may fetch the result without a node, with the columns reader,key,gets. Each gets public or nets
+    /// Who may fetch the result without a node, with the columns reader,key,gets. Each gets public, group-nets or nets
     #[arg(long, value_name = "FILE")]
     readers: Option<PathBuf>,
     /// The currency of the clearing job's limits and books, such as USD. A new series needs one

@@ -25,10 +25,17 @@ impl Filer {
         let allowed = allowed.map_or(Vec::new(), |list| list.0);
         for (reader, gets) in ReaderList::of(night.plan().job()).0 {
             // A blank allows what the pinned program gives, and the nets are no part of that.
-            let covers = |may: &Option<Gets>| *may == gets || *may == Some(Gets::Nets);
+            let covers = |may: &Option<Gets>| match gets {
+                Some(_) => *may >= gets,
+                None => matches!(may, None | Some(Gets::Nets)),
+            };
             let is_allowed = allowed.iter().any(|(own, may)| *own == reader && covers(may));
             if gets != Some(Gets::Public) && !is_allowed {
-                let what = if gets.is_some() { "the exact nets" } else { "outputs of its own" };
+                let what = match gets {
+                    Some(Gets::GroupNets) => "the groups' exact nets",
+                    Some(_) => "the exact nets",
+                    None => "outputs of its own",
+                };
                 return Err(FilingError::Untrusted(format!(
                     "{} gives {what} to the reader {:?}, so the book was not sent. If you agree, get \
                      the list of readers from the consortium, and run `tidewater filer allow --readers FILE`",

@@ -166,7 +166,8 @@ impl Reader {
         let named = annex.as_ref().map(|it| named_part(it, &roster, verdict, key)).transpose();
         if let Some(named) = named.map_err(|cause| unsound(&cause))?.flatten() {
             let is_its = move |bytes: &[u8]| NamedPart::of(named.reader, bytes) == named;
-            part = self.download((via, at), &path("part"), is_its, wishes)?.unwrap_or_default();
+            let (len, path) = (named.len as usize, path("part"));
+            part = self.download_up_to(len, (via, at), &path, is_its, wishes)?.unwrap_or_default();
         }
         let evidence =
             Evidence { format: FORMAT, roster: (&roster).into(), certificate, proposal, outcome };

@@ -1,13 +1,14 @@
 //! The readers of a job, who have a key and no node, and the outputs that only they learn.
 
-use crate::limits::{MAX_PART_BYTES, MAX_PARTS, MAX_READERS};
+use crate::library::CELL_NETS;
+use crate::limits::{MAX_PART_BYTES, MAX_PARTS, MAX_READERS, MAX_SPARED_PART_BYTES};
 use crate::outcome::integer;
 use crate::wire::Wires;
 use crate::{Declarations, Error, Job, Output, Plan, circuit::Circuit, label_fault};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, fmt, str::FromStr};
 use tidewater_algebra::ring::{self, Column, Extent};
-use tidewater_base::{Digest, PublicKey, Secrets, Signature, curve};
+use tidewater_base::{Committee, Digest, PublicKey, Secrets, Signature, curve};
 
 /// A job lists its readers as the labels of this axis. No program can declare it, as it is no name.
 pub const READER_AXIS: &str = "reader key";
@@ -157,8 +158,13 @@ struct Placed {
 
 impl PartLayout {
     /// That of each reader that has outputs of its own.
-    pub(crate) fn all_of(circuit: &Circuit, declared: &Declarations) -> Result<Vec<Self>, Error> {
+    pub(crate) fn all_of(
+        circuit: &Circuit,
+        declared: &Declarations,
+        banks: usize,
+    ) -> Result<Vec<Self>, Error> {
         let (mut parts, mut bytes) = (Vec::new(), 0);
+        let longest = MAX_PART_BYTES.min(MAX_SPARED_PART_BYTES / (Committee { n: banks }.t() + 1));
         for reader in &circuit.readers {
             let (mut outputs, mut line) = (Vec::new(), 1);
             for (held, output) in circuit.withheld.iter().zip(&declared.reader_outputs) {
@@ -177,7 +183,21 @@ impl PartLayout {
             };
             let moduli = BTreeSet::from_iter(runs().map(|run| run.modulus));
             let columns = Vec::from_iter(moduli.into_iter().map(column));
-            bytes += ring::bytes(&columns);
+            let own = ring::bytes(&columns);
+            if own > longest {
+                let advice = match outputs.iter().any(|output| output.name == CELL_NETS) {
+                    true => "give it `group-nets` in place of `nets`",
+                    false => "give it less",
+                };
+                let cause = format!(
+                    "the outputs of the reader {:?} take {} MiB, and among {banks} banks the limit is {}; {advice}",
+                    reader.name,
+                    own.div_ceil(1 << 20),
+                    longest >> 20
+                );
+                return Err(Error::new(line, cause));
+            }
+            bytes += own;
             if !columns.is_empty() {
                 parts.push(Self { reader: reader.clone(), columns, outputs });
             }

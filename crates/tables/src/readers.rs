@@ -42,9 +42,11 @@ impl ReaderList {
             }
             let gets = match if has_gets { rows.field(2) } else { "" } {
                 "" => None,
-                "public" => Some(Gets::Public),
-                "nets" => Some(Gets::Nets),
-                _ => return Err(rows.error("a reader gets `public` or `nets`")),
+                word => {
+                    Some(Gets::ALL.into_iter().find(|gets| gets.word() == word).ok_or_else(
+                        || rows.error("a reader gets `public`, `group-nets` or `nets`"),
+                    )?)
+                }
             };
             let reader = Reader { name, key };
             if list.iter().any(|(other, _)| other.clashes_with(&reader)) {
@@ -65,7 +67,7 @@ impl ReaderList {
         let nets = library::split_outsiders(&job.source).1.nets;
         let row = |reader: Reader| {
             let public = (!declared.has_outputs_for(&reader.name)).then_some(Gets::Public);
-            let gets = if nets.contains(&reader.name) { Some(Gets::Nets) } else { public };
+            let gets = nets.iter().find(|(name, _)| *name == reader.name).map(|it| it.1).or(public);
             (reader, gets)
         };
         Self(Reader::all_of(job).map(row).collect())
@@ -106,11 +108,7 @@ impl Grid for ReaderList {
     fn each_row(&self, visit: &mut dyn FnMut(&[Field])) {
         let width = self.header().len();
         for (Reader { name, key }, gets) in &self.0 {
-            let gets = match gets {
-                Some(Gets::Public) => Field::Text("public"),
-                Some(Gets::Nets) => Field::Text("nets"),
-                None => Field::Blank,
-            };
+            let gets = gets.map_or(Field::Blank, |gets| Field::Text(gets.word()));
             visit(&[Field::Text(name), Field::Text(&key.to_string()), gets][..width]);
         }
     }

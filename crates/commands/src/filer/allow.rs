@@ -6,7 +6,7 @@ use clap::Args;
 use serde_json::json;
 use std::path::PathBuf;
 use tidewater_filer::Filer;
-use tidewater_program::kept::Period;
+use tidewater_program::{kept::Period, library::Gets};
 use tidewater_tables::Source;
 
 /// The arguments of `filer allow`.
@@ -65,12 +65,15 @@ impl Allow {
 
 fn allow_readers(filer: &Filer, file: &Source) -> Result<(Vec<serde_json::Value>, String)> {
     let mut list = tidewater_tables::ReaderList::read(file)?;
-    list.0.retain(|(_, gets)| *gets != Some(tidewater_program::library::Gets::Public));
+    list.0.retain(|(_, gets)| *gets != Some(Gets::Public));
     filer.allow(&list)?;
     let (mut facts, mut text) = (Vec::new(), String::new());
     for (reader, gets) in &list.0 {
         facts.push(json!({ "reader": reader.name, "key": reader.key.to_string(), "gets": gets }));
         let what = match gets {
+            Some(Gets::GroupNets) => {
+                "the groups' exact nets, which show this filer's position in any group that it alone holds"
+            }
             Some(_) => {
                 "the exact nets, which show this filer's figure in any cell that it alone holds"
             }

@@ -34,7 +34,8 @@ impl Plan {
                 lines
                     .extend(warnings(output, &held.origins).map(|it| format!("    WARNING: {it}")));
             }
-            lines.extend(with_nets.contains(&reader.name).then(|| format!("  {NETS}")));
+            let gets_nets = with_nets.iter().any(|(name, _)| *name == reader.name);
+            lines.extend(gets_nets.then(|| format!("  {NETS}")));
         }
         lines
     }

@@ -6,18 +6,36 @@ use serde::{Deserialize, Serialize};
 
 const TO_FILERS: &str = " to filers\n";
 const NETS: &str = "\n# Only these readers learn the exact nets.\n";
+/// The output with the cells' exact nets.
+pub(crate) const CELL_NETS: &str = "nets.net";
 const KEEPS: &str = "keep cell_net[cell]: decimal(2) = cell_net\n\
                      keep position[bank, group]: decimal(2) = position room 1_000_000_000_000\n";
 const ALERTS: [&str; 3] = ["cells.alert[", "groups.alert[", "groups.concentrated["];
 
-/// What a reader of the clearing job gets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+/// What a reader of the clearing job gets. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum Gets {
     /// What every bank does.
     Public,
-    /// Also the exact net of each cell and group.
+    /// Also the exact net of each group.
+    GroupNets,
+    /// Also that of each cell.
     Nets,
+}
+
+impl Gets {
+    /// Each, from the least revealing.
+    pub const ALL: [Self; 3] = [Self::Public, Self::GroupNets, Self::Nets];
+
+    /// How a list of readers spells it.
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Public => "public",
+            Self::GroupNets => "group-nets",
+            Self::Nets => "nets",
+        }
+    }
 }
 
 /// What the clearing job reports to each counted filer.
@@ -36,8 +54,8 @@ pub enum FilerReport {
 /// What a clearing job's text gives to those who run no node, and to later sessions.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outsiders {
-    /// The readers that get the exact nets.
-    pub nets: Vec<String>,
+    /// The readers that get exact nets, each with which.
+    pub nets: Vec<(String, Gets)>,
     /// What the filers get.
     pub report: FilerReport,
     /// For how long it keeps the cells' nets and the banks' positions.
@@ -53,7 +71,7 @@ pub fn with_outsiders(source: &str, outsiders: &Outsiders) -> String {
 pub fn split_outsiders(source: &str) -> (String, Outsiders) {
     let (text, window) = split_window(source);
     let (text, nets) = match text.split_once(NETS) {
-        Some((text, _)) => (text, declarations(source).unwrap_or_default().readers),
+        Some((text, _)) => (text, readers_of_nets(source)),
         None => (text, Vec::new()),
     };
     let kept = text.strip_suffix(KEEPS).and_then(|text| text.rsplit_once("\nkeep for "));
@@ -65,6 +83,16 @@ pub fn split_outsiders(source: &str) -> (String, Outsiders) {
         Some(outsiders) => (bare, outsiders),
         None => (source.into(), Outsiders::default()),
     }
+}
+
+fn readers_of_nets(source: &str) -> Vec<(String, Gets)> {
+    let declared = declarations(source).unwrap_or_default();
+    let of_cells = declared.reader_outputs.iter().find(|output| output.array.name == CELL_NETS);
+    let gets = |name| match of_cells.is_some_and(|output| output.readers.contains(name)) {
+        true => Gets::Nets,
+        false => Gets::GroupNets,
+    };
+    declared.readers.iter().map(|name| (name.clone(), gets(name))).collect()
 }
 
 fn extended(bare: &str, Outsiders { nets, report, keep }: &Outsiders) -> String {
@@ -81,13 +109,19 @@ fn extended(bare: &str, Outsiders { nets, report, keep }: &Outsiders) -> String 
     let mut text = String::from_iter(bare.split_inclusive('\n').map(line));
     text.extend(keep.map(|period| format!("\nkeep for {period}\n{KEEPS}")));
     if !nets.is_empty() {
-        let names =
-            Vec::from_iter(nets.iter().map(|it| format!("\"{}\"", it.replace('"', "\"\""))));
-        let to = names.join(", ");
+        let that_get = |least: Gets| {
+            let names = nets.iter().filter(|(_, gets)| *gets >= least);
+            Vec::from_iter(names.map(|(name, _)| format!("\"{}\"", name.replace('"', "\"\""))))
+        };
+        let (all, of_cells) = (that_get(Gets::GroupNets), that_get(Gets::Nets));
         let [cells, groups] = crate::reviews::conditions(bare);
         text += NETS;
-        text.extend(names.iter().map(|name| format!("reader {name}\n")));
-        text += &format!("output nets.net[cell]: decimal(2) = cell_net{cells} to {to}\n");
+        text.extend(all.iter().map(|name| format!("reader {name}\n")));
+        if !of_cells.is_empty() {
+            let to = of_cells.join(", ");
+            text += &format!("output {CELL_NETS}[cell]: decimal(2) = cell_net{cells} to {to}\n");
+        }
+        let to = all.join(", ");
         text += &format!("output group_nets.net[group]: decimal(2) = net{groups} to {to}\n");
     }
     with_window(&text, window)
@@ -95,8 +129,8 @@ fn extended(bare: &str, Outsiders { nets, report, keep }: &Outsiders) -> String 
 
 /// The clearing job `job`, with these readers in place of its own.
 pub fn with_readers(mut job: Job, readers: &[(Reader, Gets)]) -> Job {
-    let with_nets = readers.iter().filter(|(_, gets)| *gets == Gets::Nets);
-    let mut nets = Vec::from_iter(with_nets.map(|(reader, _)| reader.name.clone()));
+    let with_nets = readers.iter().filter(|(_, gets)| *gets != Gets::Public);
+    let mut nets = Vec::from_iter(with_nets.map(|(reader, gets)| (reader.name.clone(), *gets)));
     nets.sort();
     let (bare, outsiders) = split_outsiders(&job.source);
     job.source = extended(&bare, &Outsiders { nets, ..outsiders });

@@ -174,12 +174,23 @@ fn readers_and_their_outputs_have_limits() {
         )
     };
     let members = ["a", "b", "c", "d"].map(String::from);
-    let largest = job_for(&source(8, 1 << 18), &readers[..256]);
+    let largest = job_for(&source(8, 6 << 18), &readers[..256]);
     admit(largest.into(), &members, Allowance::default()).unwrap();
     assert!(refusal(&source(1, 1), &readers).contains("at most 256 readers"));
-    for too_much in [source(9, 1), source(8, (1 << 18) + 1)] {
+    for too_much in [source(9, 1), source(8, (6 << 18) + 1)] {
         assert!(refusal(&too_much, &readers[..9]).contains("at most 8 readers"));
     }
+}
+
+#[test]
+fn a_part_must_fit_a_link_with_all_its_spares() {
+    let source = "reader r0\naxis i = 7000000\ninput x: integer in 0 .. 9\n\
+                  output o[i]: integer = sum(x, bank) + 0 * index(i) to r0";
+    let among = |banks| compile(job_for(source, &[reader(0)]).into(), banks).map(drop);
+    among(97).unwrap();
+    assert!(
+        among(100).unwrap_err().cause.contains("take 14 MiB, and among 100 banks the limit is 13")
+    );
 }
 
 fn clearing(level: Disclosure) -> Job {
@@ -222,10 +233,27 @@ fn the_clearing_job_gives_exact_nets_at_no_cost_and_its_summary_says_so() {
 }
 
 #[test]
+fn a_reader_of_the_groups_nets_gets_no_cells() {
+    let books = vec![Some(vec![1, 20, -300]), None, Some(vec![4000, 0, 0])];
+    let listed = [(reader(0), Gets::GroupNets), (reader(1), Gets::Nets)];
+    for count in [1, 2] {
+        let job = library::with_readers(clearing(Disclosure::Groups), &listed[..count]);
+        assert_eq!(library::level(&job), Some(Disclosure::Groups));
+        let parts = parts(&plan(job, 4), &books);
+        assert_eq!(Vec::from_iter(parts.iter().map(Vec::len)), [1, 2][..count]);
+        assert_eq!(
+            (&*parts[0][0].name, &parts[0][0].values),
+            ("group_nets.net", &shown([4021, -300]))
+        );
+    }
+}
+
+#[test]
 fn only_the_shipped_outputs_for_outsiders_are_split_off() {
     let bare = library::with_window(&clearing(Disclosure::Groups).source, Some(704));
-    let outsiders =
-        Outsiders { keep: None, nets: vec!["r0".into(), "r1".into()], report: FilerReport::Public };
+    let nets = [("r0", Gets::Nets), ("r1", Gets::Nets), ("r2", Gets::GroupNets)];
+    let nets = nets.map(|(name, gets)| (name.into(), gets)).into();
+    let outsiders = Outsiders { keep: None, nets, report: FilerReport::Public };
     let source = library::with_outsiders(&bare, &outsiders);
     assert_eq!(library::split_outsiders(&source), (bare, outsiders));
     for (from, to) in [
