@@ -23,7 +23,7 @@ const MAX_HELD: usize = 4;
 /// The bytes of a series' publications that are kept for reviews. They are in no session's charge, so they must
 /// stay small beside any disk. All of the usual size fit.
 pub(super) const MAX_LISTED_BYTES: usize = MAX_HELD * MAX_TABLES;
-/// A test run tries each series at its size, so no version comes from this long before.
+/// A test run tries each series on its tables, so no version comes from this long before.
 const BEFORE_A_SWITCH: Duration = Duration::from_secs(600);
 const TOO_LARGE: &str = "its night needs more disk or memory than a quorum's nodes have";
 

@@ -13,6 +13,7 @@ pub(crate) mod interrupted;
 mod jobs;
 mod migrations;
 mod probe;
+mod sample;
 mod scratch;
 mod succession;
 mod test_run;

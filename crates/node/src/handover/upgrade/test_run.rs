@@ -3,7 +3,10 @@
 //! It is an ordinary node in a scratch folder, driven through its API. It has the bank's key and port, under a
 //! fingerprint of its own, so nothing that it signs or deals means anything to a real roster.
 
-use super::probe::{check_archive, check_conditions, check_room, nights};
+use super::{
+    probe::{check_archive, check_conditions, check_room, nights},
+    sample::shortened,
+};
 use crate::{
     Client, ClientError, Config, Error, Folder, Node,
     api::{Code, Milestone, Phase, Program, Readiness, SessionRequest, Status},
@@ -18,7 +21,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::{Digest, Revision, Roster};
-use tidewater_program::{Job, Plan};
+use tidewater_program::{Job, Plan, compile};
 use tidewater_protocol::{Cutoff, Proposal, decisions::Subject};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -86,7 +89,7 @@ pub fn test_run(
     run.until(|status| Ok(status.readiness >= Readiness::Active))?;
     tell(TestEvent::Linked);
     for prefix in &order.series {
-        run.night(prefix, nights.remove(prefix))?;
+        run.night(prefix, nights.remove(prefix).map(|it| trial(it, own.roster.committee().n)))?;
     }
     if order.series.is_empty() {
         let job = sample().into();
@@ -105,6 +108,16 @@ pub fn test_run(
         return Err(Error::start("this bank has unstaged the release during its test run"));
     }
     checked
+}
+
+/// A series' night, shortened if it is long. A program that needs the labels that would go runs whole.
+fn trial(night: Proposal, banks: usize) -> Proposal {
+    let short = shortened(&night.job, banks).map(Arc::new);
+    match short.filter(|short| compile(short.clone(), banks).is_ok()) {
+        // The longest nights are cold, and a cold one takes no more disk than its true night would.
+        Some(job) => Proposal { job, cold: true, ..night },
+        None => night,
+    }
 }
 
 fn sample() -> Job {
