@@ -67,8 +67,10 @@ pub(crate) fn look(label: &str) -> String {
             || matches!(c, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}')
             || matches!(c, '\u{2060}'..='\u{2069}' | '\u{fe00}'..='\u{fe0f}' | '\u{feff}')
     };
-    let mut look: String =
-        label.nfkc().filter(|c| !invisible(c)).flat_map(char::to_lowercase).collect();
+    let mut look: String = match label.bytes().all(|byte| byte.is_ascii_graphic()) {
+        true => label.to_ascii_lowercase(),
+        false => label.nfkc().filter(|c| !invisible(c)).flat_map(char::to_lowercase).collect(),
+    };
     look.truncate(look.trim_end_matches('.').len());
     look
 }

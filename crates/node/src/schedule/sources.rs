@@ -127,8 +127,10 @@ pub(crate) fn build(
     terms: &StandingTerms,
     digests: [Digest; 2],
 ) -> Result<Arc<Job>, Problem> {
-    let [published, reviewed] = digests.map(|digest| tables(hub, digest));
-    Ok(terms.build(&published?, &reviewed?).map_err(Problem::invalid)?.into())
+    let published = tables(hub, digests[0])?;
+    let reviewed = (digests[1] != digests[0]).then(|| tables(hub, digests[1])).transpose()?;
+    let job = terms.build(&published, reviewed.as_ref().unwrap_or(&published));
+    Ok(job.map_err(Problem::invalid)?.into())
 }
 
 /// The standing terms of this bank's order, with its job, or else those that are in force.

@@ -5,7 +5,8 @@
 //! and whatever is added is marked for the [guard](tidewater_program::reviews).
 
 use super::publishing::Publishing;
-use std::collections::{HashMap, HashSet};
+use crate::require;
+use foldhash::{HashMap, HashMapExt, HashSet};
 use tidewater_program::{
     FILER_AXIS, Filer, Job,
     reviews::{GROUP_REVIEWED, REVIEWED, REVIEWED_FILERS},
@@ -22,8 +23,12 @@ struct Row<'a> {
 
 /// Tables of the right shape. The maps are only looked up, so their order decides nothing.
 pub(super) struct Catalogue<'a> {
-    rows: Vec<Row<'a>>,
-    by_cell: HashMap<&'a str, Row<'a>>,
+    cells: &'a [String],
+    groups: &'a [String],
+    group_of: &'a [u32],
+    limits: &'a [i128],
+    /// Each cell's place.
+    places: HashMap<&'a str, u32>,
     group_limits: Option<HashMap<&'a str, i128>>,
     filers: Vec<Filer>,
 }
@@ -41,11 +46,8 @@ impl<'a> Catalogue<'a> {
         };
         let group_of = tables.maps.get("group_of").filter(|it| it.len() == cells.len())?;
         let limits = sizes(tables.params.get("limit")?, cells.len())?;
-        let rows = cells.iter().zip(group_of).zip(limits).map(|((cell, at), limit)| {
-            Some(Row { cell, group: groups.get(*at as usize)?, limit: *limit })
-        });
-        let rows: Vec<_> = rows.collect::<Option<_>>()?;
-        let by_cell = HashMap::from_iter(rows.iter().map(|row| (row.cell, *row)));
+        require(group_of.iter().all(|at| (*at as usize) < groups.len()))?;
+        let places = HashMap::from_iter(cells.iter().map(String::as_str).zip(0..));
         let group_limits = match tables.params.get(GROUP_LIMIT) {
             Some(limits) => {
                 let limits = sizes(limits, groups.len())?.iter().copied();
@@ -55,7 +57,35 @@ impl<'a> Catalogue<'a> {
         };
         let labels = tables.axes.get(FILER_AXIS).into_iter().flatten();
         let filers = labels.map(|label| Filer::from_label(label)).collect::<Option<_>>()?;
-        (by_cell.len() == rows.len()).then_some(Self { rows, by_cell, group_limits, filers })
+        require(places.len() == cells.len())?;
+        Some(Self { cells, groups, group_of, limits, places, group_limits, filers })
+    }
+
+    fn row(&self, at: usize) -> Row<'a> {
+        let group = &self.groups[self.group_of[at] as usize];
+        Row { cell: &self.cells[at], group, limit: self.limits[at] }
+    }
+
+    fn rows(&self) -> impl Iterator<Item = Row<'a>> {
+        (0..self.cells.len()).map(|at| self.row(at))
+    }
+
+    /// For each of its cells, that cell's place in the other. Two days' tables have nearly the same order, so
+    /// the place after the last one is tried first.
+    fn places_in(&self, other: &Self) -> impl Iterator<Item = Option<usize>> {
+        let mut next = 0;
+        self.cells.iter().map(move |cell| {
+            if other.cells.get(next) != Some(cell) {
+                next = *other.places.get(&**cell)? as usize;
+            }
+            next += 1;
+            Some(next - 1)
+        })
+    }
+
+    /// Each of its rows, with the other's for the same cell.
+    fn beside(&self, other: &Self) -> impl Iterator<Item = (Row<'a>, Option<Row<'a>>)> {
+        self.rows().zip(self.places_in(other).map(|at| Some(other.row(at?))))
     }
 
     fn group_limit(&self, group: &str) -> Option<i128> {
@@ -64,19 +94,19 @@ impl<'a> Catalogue<'a> {
 
     /// The groups whose limit is the sum of their cells', as it is where the file leaves it blank.
     fn summed_groups(&self) -> HashSet<&'a str> {
-        let sums = sums(&self.rows).into_iter();
+        let sums = self.group_limits.iter().flat_map(|_| sums(self.rows()));
         sums.filter(|(group, sum)| self.group_limit(group) == Some(*sum)).map(|it| it.0).collect()
     }
 
-    /// Its rows whose cells the other lacks.
-    fn beyond(&self, other: &Self) -> impl Iterator<Item = &Row<'a>> {
-        self.rows.iter().filter(|row| !other.by_cell.contains_key(row.cell))
+    /// The places of its cells that the other lacks.
+    fn beyond(&self, other: &Self) -> impl Iterator<Item = usize> {
+        self.places_in(other).enumerate().filter(|(_, there)| there.is_none()).map(|(at, _)| at)
     }
 
     /// Its filers that share neither a name nor a key with any of the other's.
     fn filers_beyond(&self, other: &Self) -> impl Iterator<Item = &Filer> {
-        let names = HashSet::<_>::from_iter(other.filers.iter().map(|it| &it.name));
-        let keys = HashSet::<_>::from_iter(other.filers.iter().map(|it| it.key));
+        let names = HashSet::from_iter(other.filers.iter().map(|it| &it.name));
+        let keys = HashSet::from_iter(other.filers.iter().map(|it| it.key));
         self.filers.iter().filter(move |it| !names.contains(&it.name) && !keys.contains(&it.key))
     }
 
@@ -88,7 +118,7 @@ impl<'a> Catalogue<'a> {
 }
 
 /// The sum of the limits in each group.
-fn sums<'a>(rows: &[Row<'a>]) -> HashMap<&'a str, i128> {
+fn sums<'a>(rows: impl Iterator<Item = Row<'a>>) -> HashMap<&'a str, i128> {
     let mut sums = HashMap::<_, i128>::new();
     for row in rows {
         let sum = sums.entry(row.group).or_default();
@@ -97,23 +127,61 @@ fn sums<'a>(rows: &[Row<'a>]) -> HashMap<&'a str, i128> {
     sums
 }
 
-/// The limits of these groups of merged rows. A publication's sums are over its own groups, in which
-/// reviewed cells may have moved, so they are taken again.
+/// The limits of these merged groups, whose cells' limits have these sums. A publication's sums are over its own
+/// groups, in which reviewed cells may have moved.
 fn group_limits<'a>(
     by: &Publishing,
     [published, reviewed]: [&Catalogue<'a>; 2],
-    rows: &[Row<'a>],
-    groups: &[String],
+    groups: &[&str],
+    sums: &[i128],
 ) -> Vec<i128> {
-    let (sums, [are_sums, were_sums]) =
-        (sums(rows), [published, reviewed].map(Catalogue::summed_groups));
-    let limit = |group: &str| match (reviewed.group_limit(group), published.group_limit(group)) {
+    let [are_sums, were_sums] = [published, reviewed].map(Catalogue::summed_groups);
+    let limit = |(&group, &sum): (&&str, &i128)| match (
+        reviewed.group_limit(group),
+        published.group_limit(group),
+    ) {
         (Some(old), _) if !by.allows("limits") => old,
         (Some(old), new) if !were_sums.contains(group) => new.unwrap_or(old),
         (_, Some(new)) if !are_sums.contains(group) => new,
-        _ => sums[group],
+        _ => sum,
     };
-    groups.iter().map(|group| limit(group)).collect()
+    groups.iter().zip(sums).map(limit).collect()
+}
+
+/// Rows of several catalogues. Groups go by name, in the order of their first cells.
+#[derive(Default)]
+struct Merged<'a> {
+    cells: Vec<String>,
+    group_of: Vec<u32>,
+    limits: Vec<i128>,
+    groups: Vec<&'a str>,
+    /// The sum of the limits in each group.
+    sums: Vec<i128>,
+    places: HashMap<&'a str, u32>,
+}
+
+impl<'a> Merged<'a> {
+    /// Adds a catalogue's cells at these places, with these limits.
+    fn add(&mut self, from: &Catalogue<'a>, cells: impl Iterator<Item = (usize, i128)>) {
+        // Each of its groups is looked up by name only once.
+        let mut known = vec![None; from.groups.len()];
+        for (at, limit) in cells {
+            let own = from.group_of[at] as usize;
+            let group = *known[own].get_or_insert_with(|| self.place_of(&from.groups[own]));
+            self.cells.push(from.cells[at].clone());
+            self.group_of.push(group);
+            self.limits.push(limit);
+            self.sums[group as usize] = self.sums[group as usize].saturating_add(limit);
+        }
+    }
+
+    fn place_of(&mut self, group: &'a str) -> u32 {
+        *self.places.entry(group).or_insert_with(|| {
+            self.groups.push(group);
+            self.sums.push(0);
+            self.groups.len() as u32 - 1
+        })
+    }
 }
 
 /// The reviewed tables, with what the publisher may change or add. Reviewed rows come first, in their order.
@@ -122,47 +190,39 @@ pub(super) fn merge<'a>(
     published: &Catalogue<'a>,
     reviewed: &Catalogue<'a>,
 ) -> Job {
-    let limits = if by.allows("limits") { published } else { reviewed };
-    let kept = reviewed.rows.iter().map(|row| Row {
-        limit: limits.by_cell.get(row.cell).map_or(row.limit, |it| it.limit),
-        ..*row
-    });
-    let added = published.beyond(reviewed).copied().filter(|_| by.allows("cells"));
-    let rows = Vec::from_iter(kept.chain(added));
-
-    let (mut places, mut group_of) = (HashMap::new(), Vec::new());
-    let (mut groups, mut group_reviewed) = (Vec::new(), Vec::new());
-    for (at, Row { group, .. }) in rows.iter().enumerate() {
-        let place = *places.entry(group).or_insert_with(|| {
-            groups.push(group.to_string());
-            group_reviewed.push(1);
-            groups.len() - 1
-        });
-        group_reviewed[place] &= i128::from(at < reviewed.rows.len());
-        group_of.push(place as u32);
-    }
-    let cells = rows.iter().map(|row| row.cell.to_owned()).collect();
-    let mut job = Job {
-        axes: [("cell".into(), cells), ("group".into(), groups)].into(),
-        maps: [("group_of".into(), group_of)].into(),
-        params: [("limit".into(), rows.iter().map(|row| row.limit).collect())].into(),
-        ..Job::default()
+    let mut merged = Merged::default();
+    let source = if by.allows("limits") { published } else { reviewed };
+    let limit = |(at, there): (usize, Option<usize>)| {
+        (at, there.map_or(reviewed.limits[at], |there| source.limits[there]))
     };
+    merged.add(reviewed, reviewed.places_in(source).enumerate().map(limit));
+    // The sums of the groups that have reviewed cells, before any cell is added.
+    let (old_cells, old_sums) = (merged.cells.len(), merged.sums.clone());
+    if by.allows("cells") {
+        merged.add(published, published.beyond(reviewed).map(|at| (at, published.limits[at])));
+    }
+    let Merged { cells, group_of, limits, groups, mut sums, .. } = merged;
+
+    let mut job = Job::default();
     if reviewed.group_limits.is_some() {
-        let limits = group_limits(by, [published, reviewed], &rows, &job.axes["group"]);
-        job.params.insert(GROUP_LIMIT.into(), limits);
-    } else if !by.allows("limits") {
+        job.params
+            .insert(GROUP_LIMIT.into(), group_limits(by, [published, reviewed], &groups, &sums));
+    } else if !by.allows("limits") && !sums.starts_with(&old_sums) {
         // A group has the sum of its cells' limits, which a new cell must not raise.
-        let (old, new) = (sums(&reviewed.rows), sums(&rows));
-        if old.iter().any(|(group, sum)| new[group] != *sum) {
-            let limit = |group: &String| *old.get(&**group).unwrap_or(&new[&**group]);
-            job.params.insert(GROUP_LIMIT.into(), job.axes["group"].iter().map(limit).collect());
-        }
+        sums[..old_sums.len()].copy_from_slice(&old_sums);
+        job.params.insert(GROUP_LIMIT.into(), sums);
     }
     if by.allows("cells") {
-        let cells = (0..rows.len()).map(|at| i128::from(at < reviewed.rows.len())).collect();
+        let mut group_reviewed = vec![1; groups.len()];
+        group_of[old_cells..].iter().for_each(|group| group_reviewed[*group as usize] = 0);
+        let cells = (0..cells.len()).map(|at| i128::from(at < old_cells)).collect();
         job.params.extend([(REVIEWED.into(), cells), (GROUP_REVIEWED.into(), group_reviewed)]);
     }
+    job.axes =
+        [("cell".into(), cells), ("group".into(), groups.into_iter().map(String::from).collect())]
+            .into();
+    job.maps.insert("group_of".into(), group_of);
+    job.params.insert("limit".into(), limits);
     if !reviewed.filers.is_empty() {
         let added = published.filers_beyond(reviewed).filter(|_| by.allows("filers"));
         let register = reviewed.filers.iter().chain(added).map(Filer::to_string);
@@ -187,10 +247,11 @@ pub(super) fn measure<'a>(
     if reviewed.filers.is_empty() && !published.filers.is_empty() {
         return Err("it has the first register".into());
     }
-    let has_other_limit =
-        |row: &Row| reviewed.by_cell.get(row.cell).is_some_and(|it| it.limit != row.limit);
-    let limits = published.rows.iter().filter(|row| has_other_limit(row)).count();
-    let cells = published.beyond(reviewed).count();
+    let (mut limits, mut cells) = (0, 0);
+    for (row, old) in published.beside(reviewed) {
+        limits += usize::from(old.is_some_and(|old| old.limit != row.limit));
+        cells += usize::from(old.is_none());
+    }
     let filers = published.filers_beyond(reviewed).count();
     for (what, how, count) in [
         ("limits", "changed", limits + published.other_group_limits(reviewed)),
@@ -212,10 +273,10 @@ pub(super) fn measure<'a>(
             "it changes the cells of {group:.64?}, and gives it a limit that may be their sum"
         ));
     }
-    let changed = new.rows.iter().filter(|row| old.by_cell.get(row.cell) != Some(row)).count();
+    let changed = new.beside(old).filter(|(row, old)| Some(*row) != *old).count();
     let changes = changed + old.beyond(new).count() + new.other_group_limits(old);
-    by.ration(changes, "changes to last night's", old.rows.len())?;
+    by.ration(changes, "changes to last night's", old.cells.len())?;
     // Otherwise the job would grow by its share every night, without end.
-    by.ration(cells, "cells beyond the reviewed", reviewed.rows.len())?;
+    by.ration(cells, "cells beyond the reviewed", reviewed.cells.len())?;
     by.ration(filers, "filers beyond the reviewed", reviewed.filers.len())
 }

@@ -2,7 +2,7 @@
 
 use crate::MAX_TABLES;
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::marker::PhantomData;
 use tidewater_base::{Digest, Disk, Raw, Table, codec};
 use tidewater_program::Job;
@@ -33,14 +33,14 @@ impl Document {
     }
 
     /// Decodes one that an honest bank has made.
-    pub fn read<T: DeserializeOwned>(&self) -> Result<T, String> {
+    pub fn read<'a, T: Deserialize<'a>>(&'a self) -> Result<T, String> {
         codec::decode(&self.0).ok_or_else(|| "its tables cannot be read".into())
     }
 
     /// Decodes a publisher's tables. One byte can stand for an entry of 24, so they are counted first.
     pub fn tables(&self) -> Result<Job, String> {
-        type Shape<A, M, P> = (String, Vec<A>, Vec<M>, Vec<P>);
-        type Named<T> = (Skipped<String>, Vec<Skipped<T>>);
+        type Shape<'a, A, M, P> = (&'a str, Vec<A>, Vec<M>, Vec<P>);
+        type Named<'a, T> = (Skipped<&'a str>, Vec<Skipped<T>>);
         fn entries<T>(tables: Vec<Named<T>>) -> usize {
             tables.iter().map(|(_, entries)| entries.len()).sum()
         }
@@ -48,11 +48,9 @@ impl Document {
             if count <= most { Ok(()) } else { Err(format!("it has over {most} {what}")) }
         };
         let (_, axes, maps, params) =
-            self.read::<Shape<Skipped<Named<String>>, Skipped<Named<u32>>, Skipped<Named<i128>>>>(
-            )?;
+            self.read::<Shape<Skipped<Named<&str>>, Skipped<Named<u32>>, Skipped<Named<i128>>>>()?;
         within(axes.len() + maps.len() + params.len(), MAX_TABLES >> 12, "tables")?;
-        let (_, axes, maps, params) =
-            self.read::<Shape<Named<String>, Named<u32>, Named<i128>>>()?;
+        let (_, axes, maps, params) = self.read::<Shape<Named<&str>, Named<u32>, Named<i128>>>()?;
         within(entries(axes) + entries(maps) + entries(params), MAX_TABLES / 8, "entries")?;
         self.read()
     }
