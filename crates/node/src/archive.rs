@@ -14,8 +14,8 @@ use std::{
 };
 use tidewater_base::{Digest, Disk, DiskError, Key, Party, Release, Table};
 use tidewater_protocol::{
-    Accusation, Delivery,
-    archive::{self, LISTING, Listed, Place},
+    Accusation,
+    archive::{self, LISTING, Listed, Place, Stored},
 };
 use tidewater_store::{Owner, Store, StoreError, released};
 
@@ -131,15 +131,15 @@ impl Archive {
     }
 
     /// A listed result, or else its place if it is damaged.
-    pub fn result(&self, index: u64) -> Result<Option<std::result::Result<Delivery, Place>>> {
+    pub fn result(&self, index: u64) -> Result<Option<std::result::Result<Stored, Place>>> {
         self.transact(|disk| {
             let place = LISTING.get(disk, &index)?.place;
-            let delivery = archive::delivery(disk, place);
-            if delivery.is_none() {
+            let stored = Stored::read(disk, place);
+            if stored.is_none() {
                 // Reading the rest finds any more damage, so that all is fetched at once.
                 archive::is_whole(disk, place);
             }
-            Some(delivery.ok_or(place))
+            Some(stored.ok_or(place))
         })
     }
 

@@ -3,7 +3,6 @@
 use crate::api::{Alerts, Contribution, Overview, ResultSummary, RosterFile, Warning};
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::HashMap,
     sync::{Arc, Mutex, atomic::AtomicBool},
     time::Instant,
 };
@@ -60,8 +59,6 @@ pub(crate) struct LastRead {
 pub(crate) struct Recent {
     /// Its lock lets only one result be decoded at a time.
     pub result: Mutex<Option<LastRead>>,
-    /// The currency of each result whose report was read, by its index.
-    pub currencies: Mutex<HashMap<u64, Option<String>>>,
     /// Held while a report is worked out.
     pub reporting: Mutex<()>,
     /// Held while positions are taken from a book, which may then be erased.

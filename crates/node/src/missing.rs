@@ -2,7 +2,7 @@
 
 use crate::{
     api::{Code, Problem, SeriesNight, Unfiled},
-    hub::{Hub, blocking},
+    hub::{Hub, blocking, lanes::LOOKS, parsing},
     proposals, results, schedule,
 };
 use std::{collections::BTreeSet, sync::Arc};
@@ -39,7 +39,7 @@ pub(crate) async fn of(
                 Some(BTreeSet::from_iter(counted.map(|(seat, _)| *seat)))
             });
             let (filed, banks) = (filed.await?.ok_or_else(unknown)?, service.banks());
-            blocking(move || {
+            in_turn(move || {
                 let job = proposals::stored(&hub, proposal)?.ok_or_else(unknown)?.job;
                 Ok(Unfiled { banks, filers: filers_but(&job, |seat| filed.contains(&seat)) })
             })
@@ -50,12 +50,19 @@ pub(crate) async fn of(
         }
         // It has yet to open, or has ended with no result, so nobody has a receipt that counts.
         (None, None) => {
-            let job = blocking(move || schedule::job_of(&hub, &prefix)).await?;
+            let job = in_turn(move || schedule::job_of(&hub, &prefix)).await?;
             Unfiled { banks: service.banks(), filers: filers_but(&job, |_| false) }
         }
     };
     missing.banks.retain(|bank| !night.accepted.contains(bank));
     Ok(missing)
+}
+
+/// Runs work on a whole job. A register's takes a gigabyte, so such requests take turns, and hold up no approval.
+async fn in_turn<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    LOOKS.run(parsing(work)).await
 }
 
 /// The names in a job's register, but for the seats that have filed.

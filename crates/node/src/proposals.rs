@@ -5,6 +5,7 @@ use crate::{
     hub::{Hub, NodeView, blocking, unix_ms},
     names::check_name,
     queries::name_nights,
+    results::undecodable,
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Revision};
@@ -263,5 +264,9 @@ fn may_be_used(view: &NodeView, name: &str) -> bool {
 
 /// A proposal that is on this node's disk. A damaged one is dropped, and the scrub fetches it again.
 pub(crate) fn stored(hub: &Hub, digest: Digest) -> Result<Option<Proposal>, Problem> {
-    hub.transact(|disk| PROPOSALS.salvage(disk, &digest))
+    // A long one is slow to decode, and the engine needs the archive meanwhile.
+    let encoded = hub.transact(|disk| PROPOSALS.salvage_bytes(disk, &digest))?;
+    encoded
+        .map(|encoded| tidewater_base::codec::decode(&encoded).ok_or_else(undecodable))
+        .transpose()
 }

@@ -43,7 +43,7 @@ pub(crate) fn taken_by(disk: &Path) -> u64 {
     files.flat_map(|file| file.metadata()).map(|file| file.blocks() * 512).sum()
 }
 
-/// Refuses to read a result of this [weight](tidewater_protocol::archive::weight) if that could end the process. It
+/// Refuses to read a result of this [weight](tidewater_protocol::archive::Stored::weight) if that could end the process. It
 /// asks for less than its job did.
 pub(crate) fn check_result(weight: Option<u64>) -> Result<(), Problem> {
     const SPARE: u64 = 256 << 20;

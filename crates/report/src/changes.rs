@@ -8,6 +8,7 @@
 use crate::{Change, Contributors, Hidden, Level, Line, Night, night::is_raised};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
+use std::cell::LazyCell;
 use tidewater_base::Digest;
 
 /// The breaches that last showed on one night. Peers keep these in records, so the layout stays.
@@ -52,7 +53,8 @@ pub struct Absence {
 /// A night, held against those before it.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Comparison {
-    /// Every group, and the cells that are or were in breach, in the catalogue's order.
+    /// The groups and the cells that are or were in breach, and the groups whose alerts are suppressed, in the
+    /// catalogue's order. The result alone gives any other's line.
     pub lines: Vec<Line>,
     /// Who is missing since the night before, and since each night whose breaches are still unconfirmed.
     pub absences: Vec<Absence>,
@@ -95,6 +97,20 @@ impl Changes {
 }
 
 impl Comparison {
+    /// The same without the lines that the result alone gives. Release 6 saved those of all groups, and counted
+    /// them in the places of its cures.
+    pub fn trimmed(mut self) -> Self {
+        self.lines.retain(|line| line.breach || line.change.is_some());
+        let cured = (0..).zip(&self.lines).filter(|(_, line)| line.change == Some(Change::Cured));
+        let mut places = Vec::from_iter(self.cures.iter().flat_map(|it| &it.1).copied());
+        places.sort_unstable();
+        let moved = HashMap::from_iter(places.into_iter().zip(cured.map(|(at, _)| at)));
+        for (_, places) in &mut self.cures {
+            *places = places.iter().filter_map(|place| moved.get(place).copied()).collect();
+        }
+        self
+    }
+
     /// What only the night before, which has this name, could tell again.
     pub fn changes(&self, previous: String) -> Changes {
         let change = |line: &Line| {
@@ -122,7 +138,7 @@ impl Night<'_> {
     pub fn restore(&self, changes: Changes, unconfirmed: Vec<Sighting>) -> Comparison {
         let Changes { changes, absences, joined, cures, .. } = changes;
         let lines = self.lines_with(&changes, |_, _, said| said);
-        Comparison { lines, absences, joined, cures, unconfirmed }
+        Comparison { lines, absences, joined, cures, unconfirmed }.trimmed()
     }
 
     /// The same from what an earlier release knew, or from the unconfirmed breaches alone.
@@ -142,7 +158,7 @@ impl Night<'_> {
         for line in lines.iter_mut().filter(|line| line.change == Some(Change::Removed)) {
             line.limit = line.limit.filter(|_| self.is_plain(line.level()));
         }
-        Comparison { lines, absences: known.absences, joined: known.joined, ..comparison }
+        Comparison { lines, absences: known.absences, joined: known.joined, ..comparison }.trimmed()
     }
 
     /// Its lines with known changes. `amend` gets each change with its level, and whether its line is a breach.
@@ -158,7 +174,7 @@ impl Night<'_> {
                 of_level.clone().map(|(breach, change)| (breach.label(), *change)).collect();
             for (at, label) in self.labels(level).iter().enumerate() {
                 let (said, alert) = (said.remove(&**label), self.alerts(level)[at]);
-                if level == Level::Cell && !is_raised(alert) && said.is_none() {
+                if !is_raised(alert) && said.is_none() {
                     continue;
                 }
                 let change = said.map(|said| amend(level, is_raised(alert), said));
@@ -178,7 +194,7 @@ impl Night<'_> {
         // One that has left the roster or the register will not count again, so none waits for it.
         let left: Vec<_> = missing.iter().map(|who| who.without(&invited)).collect();
         let mut open = vec![Vec::new(); sightings.len()];
-        let members = self.members();
+        let members = LazyCell::new(|| self.members());
         let mut cures = vec![Vec::new(); sightings.len()];
         let terms = self.terms();
         let mut lines = Vec::new();
@@ -195,7 +211,8 @@ impl Night<'_> {
                 self.labels(level).iter().zip(self.alerts(level)).enumerate()
             {
                 let was = old.remove(&**label);
-                if level == Level::Cell && !is_raised(*alert) && was.is_none() {
+                let is_unknown_group = level == Level::Group && alert.is_none();
+                if !is_raised(*alert) && was.is_none() && !is_unknown_group {
                     continue;
                 }
                 let line = self.line(level, at);
@@ -215,7 +232,7 @@ impl Night<'_> {
                             Change::Unconfirmed
                         } else if line.limit > breach.limit {
                             Change::LimitRaised
-                        } else if breach.cells.is_some_and(|cells| cells != digest(&members[at])) {
+                        } else if breach.cells.is_some_and(|cells| cells != members.digest(at)) {
                             Change::Regrouped
                         } else {
                             cures[on].push(lines.len() as u32);
@@ -256,28 +273,36 @@ impl Night<'_> {
         for level in [Level::Group, Level::Cell] {
             for (at, _) in self.alerts(level).iter().enumerate().filter(|(_, it)| is_raised(**it)) {
                 let Line { group, cell, limit, .. } = self.line(level, at);
-                let cells = cell.is_none().then(|| digest(&members[at]));
+                let cells = cell.is_none().then(|| members.digest(at));
                 breaches.push(Breach { group, cell, limit, cells });
             }
         }
         Sighting { night: name.to_owned(), counted: self.counted(), terms: self.terms(), breaches }
     }
 
-    /// Each group's cells.
-    fn members(&self) -> Vec<Vec<&str>> {
-        let mut members = vec![Vec::new(); self.labels(Level::Group).len()];
-        for (cell, group) in self.labels(Level::Cell).iter().zip(self.group_of) {
-            members[*group as usize].push(&**cell);
-        }
-        members
+    fn members(&self) -> Members<'_> {
+        let mut cells = Vec::from_iter(self.group_of.iter().copied().zip(0..));
+        cells.sort_unstable();
+        Members { labels: self.labels(Level::Cell), cells }
     }
 }
 
-/// It does not depend on the order of the catalogue's rows.
-fn digest(cells: &[&str]) -> Digest {
-    let mut sorted = cells.to_vec();
-    sorted.sort_unstable();
-    Digest::of("tidewater 1 a group's cells", &sorted)
+/// Each group's cells.
+struct Members<'a> {
+    labels: &'a [String],
+    /// The places of each cell's group and of itself, in order.
+    cells: Vec<(u32, u32)>,
+}
+
+impl Members<'_> {
+    /// That of the names of a group's cells. It does not depend on the order of the catalogue's rows.
+    fn digest(&self, group: usize) -> Digest {
+        let rest = &self.cells[self.cells.partition_point(|it| (it.0 as usize) < group)..];
+        let own = rest.iter().take_while(|it| it.0 as usize == group);
+        let mut sorted = Vec::from_iter(own.map(|it| &*self.labels[it.1 as usize]));
+        sorted.sort_unstable();
+        Digest::of("tidewater 1 a group's cells", &sorted)
+    }
 }
 
 impl Breach {

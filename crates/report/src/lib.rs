@@ -5,6 +5,7 @@
 
 mod changes;
 mod line;
+mod named;
 mod night;
 mod positions;
 

@@ -71,13 +71,9 @@ pub struct Line {
     pub net: Result<i128, Hidden>,
 }
 
-/// Puts breaches first, and within each level those in which this bank's position is largest.
+/// Puts lines in [their usual order](Line::rank).
 pub fn sort_lines(lines: &mut [Line]) {
-    lines.sort_by_key(|line| {
-        let size = line.own.map(i128::unsigned_abs);
-        // `false` sorts first: breaches, and then what has just stopped being one.
-        (!line.breach, line.change.is_none(), line.level(), Reverse(size))
-    });
+    lines.sort_by_key(Line::rank);
 }
 
 impl Level {
@@ -148,6 +144,13 @@ impl Line {
             number(self.share(), 1),
             self.net.err().map_or(Field::Blank, |why| Field::Text(why.word())),
         ]
+    }
+
+    /// What it sorts by. Breaches come first, and within each level those in which this bank's position is largest.
+    pub fn rank(&self) -> impl Ord + use<> {
+        let size = self.own.map(i128::unsigned_abs);
+        // `false` sorts first: breaches, and then what has just stopped being one.
+        (!self.breach, self.change.is_none(), self.level(), Reverse(size))
     }
 
     /// The name of its cell, or else of its group.

@@ -18,6 +18,38 @@ pub struct Night<'a> {
     cell_limits: Option<&'a [i128]>,
     group_limits: Option<Vec<i128>>,
     currency: Option<String>,
+    /// By [`Level`].
+    columns: [Columns<'a>; 2],
+}
+
+/// The labels of the cells or of the groups, and the outputs that their lines show.
+struct Columns<'a> {
+    labels: &'a [String],
+    alert: &'a [Option<i128>],
+    net: Option<&'a [Option<i128>]>,
+    concentrated: Option<&'a [Option<i128>]>,
+    reviewed: Option<&'a [Option<i128>]>,
+}
+
+impl<'a> Columns<'a> {
+    fn new(job: &'a Job, outcome: &'a Outcome, level: Level) -> Option<Self> {
+        let table = if level == Level::Cell { "cells" } else { "groups" };
+        let output = |column, scale| {
+            let found = outcome.outputs.iter().find(|own| {
+                own.name.split_once('.') == Some((table, column))
+                    && own.axes == [level.word()]
+                    && own.scale == scale
+            });
+            found.map(|output| &output.values[..])
+        };
+        Some(Self {
+            labels: job.axes.get(level.word())?,
+            alert: output("alert", 0)?,
+            net: output("net", CENTS),
+            concentrated: output("concentrated", 0),
+            reviewed: output("reviewed", 0),
+        })
+    }
 }
 
 /// Banks and filers, by name.
@@ -52,16 +84,17 @@ impl<'a> Night<'a> {
     /// `banks` are the members' names. Other programs' results give nothing.
     pub fn new(job: &'a Job, outcome: &'a Outcome, banks: &'a [String]) -> Option<Self> {
         let declared = declarations(&job.source).ok().filter(is_clearing)?;
-        job.axes.get("cell")?;
+        let columns = [Level::Group, Level::Cell].map(|level| Columns::new(job, outcome, level));
+        let [Some(of_groups), Some(of_cells)] = columns else { return None };
         let group_of = job.maps.get("group_of")?;
         let cell_limits = job.params.get("limit")?;
-        let summed = by_group(job.axes.get("group")?.len(), group_of, cell_limits);
+        let summed = by_group(of_groups.labels.len(), group_of, cell_limits);
         // A certified job may have entries that its program never read.
         let given = job.params.get("group_limit").filter(|_| declared.takes_param("group_limit"));
         let [cells, groups] = alerts_on_limits(&job.source);
         let group_limits = groups.map(|_| given.cloned().unwrap_or(summed));
         let cell_limits = cells.map(|_| &cell_limits[..]);
-        let night = Self {
+        Some(Self {
             job,
             outcome,
             banks,
@@ -69,11 +102,8 @@ impl<'a> Night<'a> {
             cell_limits,
             group_limits,
             currency: declared.currency,
-        };
-        [Level::Cell, Level::Group]
-            .iter()
-            .all(|l| night.output(*l, "alert").is_some())
-            .then_some(night)
+            columns: [of_groups, of_cells],
+        })
     }
 
     /// Those that could have filed.
@@ -112,7 +142,7 @@ impl<'a> Night<'a> {
 
     /// The catalogue's cells or groups, in its order.
     pub fn labels(&self, level: Level) -> &'a [String] {
-        &self.job.axes[level.word()]
+        self.columns[level as usize].labels
     }
 
     /// The group of the cell at this place.
@@ -124,20 +154,31 @@ impl<'a> Night<'a> {
     pub fn line(&self, level: Level, at: usize) -> Line {
         let label = &self.labels(level)[at];
         let is_cell = level == Level::Cell;
-        let nets = self.output(level, "net").ok_or(Hidden::NotDisclosed);
-        let is_new = self.output(level, "reviewed").is_some_and(|it| it[at] == Some(0));
-        let why = if is_new { Hidden::Unreviewed } else { Hidden::FewHolders };
+        let concentrated = self.columns[level as usize].concentrated;
         Line {
             group: if is_cell { self.group_at(at).to_owned() } else { label.clone() },
             cell: is_cell.then(|| label.clone()),
             breach: is_raised(self.alerts(level)[at]),
-            concentrated: self.output(level, "concentrated").and_then(|it| Some(it[at]? != 0)),
+            concentrated: concentrated.and_then(|it| Some(it[at]? != 0)),
             change: None,
             limit: if is_cell { self.cell_limits } else { self.group_limits.as_deref() }
                 .map(|it| it[at]),
             own: None,
-            net: nets.and_then(|nets| nets[at].ok_or(why)),
+            net: self.net(level, at),
         }
+    }
+
+    /// The net of the cell or group at this place, or why it is blank.
+    pub fn net(&self, level: Level, at: usize) -> Result<i128, Hidden> {
+        let Columns { net, reviewed, .. } = self.columns[level as usize];
+        let is_new = reviewed.is_some_and(|it| it[at] == Some(0));
+        let why = if is_new { Hidden::Unreviewed } else { Hidden::FewHolders };
+        net.ok_or(Hidden::NotDisclosed)?[at].ok_or(why)
+    }
+
+    /// Whether the program suppresses the alert of the cell or group at this place.
+    pub fn is_suppressed(&self, level: Level, at: usize) -> bool {
+        self.alerts(level)[at].is_none()
     }
 
     /// For the groups and the cells, the digest of what an alert rests on beside the books and the
@@ -158,18 +199,7 @@ impl<'a> Night<'a> {
     }
 
     pub(crate) fn alerts(&self, level: Level) -> &'a [Option<i128>] {
-        self.output(level, "alert").expect("a night has both kinds of alert")
-    }
-
-    fn output(&self, level: Level, column: &str) -> Option<&'a [Option<i128>]> {
-        let table = if level == Level::Cell { "cells" } else { "groups" };
-        let scale = if column == "net" { CENTS } else { 0 };
-        let found = self.outcome.outputs.iter().find(|own| {
-            own.name.split_once('.') == Some((table, column))
-                && own.axes == [level.word()]
-                && own.scale == scale
-        });
-        found.map(|output| &output.values[..])
+        self.columns[level as usize].alert
     }
 }
 

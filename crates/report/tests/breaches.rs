@@ -57,10 +57,15 @@ fn compare(runs: &[&Run]) -> Comparison {
 
 fn report(tonight: &Run, book: Option<&[i128]>, before: Option<&Run>) -> String {
     let mut lines = compare(&Vec::from_iter(before.into_iter().chain([tonight]))).lines;
+    let banks = banks();
+    let night = Night::new(&tonight.0, &tonight.1, &banks).unwrap();
+    for (at, group) in night.labels(Level::Group).iter().enumerate() {
+        if lines.iter().all(|line| line.cell.is_some() || line.group != *group) {
+            lines.push(night.line(Level::Group, at));
+        }
+    }
     if let Some(book) = book {
-        let banks = banks();
-        let positions =
-            Positions::of_book(&Night::new(&tonight.0, &tonight.1, &banks).unwrap(), book);
+        let positions = Positions::of_book(&night, book);
         lines.iter_mut().for_each(|line| positions.fill(line));
     }
     sort_lines(&mut lines);
@@ -202,7 +207,7 @@ fn a_workbook_keeps_text_as_text_and_loses_no_digit() {
     let (job, outcome) = night(catalogue, Disclosure::Cells, [Some(book), None, None, None]);
     let banks = banks();
     let tables = tabulate(&job, &outcome, &banks);
-    let bytes = to_xlsx(&[&tables[1], &tables[1]], &std::env::temp_dir()).unwrap();
+    let bytes = to_xlsx(&[&tables[1], &tables[1]]).unwrap();
     let cells = Xlsx::new(Cursor::new(bytes)).unwrap().worksheet_range("cells (2)").unwrap();
     let rows: Vec<_> = cells.rows().map(|row| &row[..3]).collect();
     let text = |text: &str| Data::String(text.into());
@@ -312,11 +317,42 @@ fn no_cure_is_recalled_from_a_night_whose_job_is_gone() {
     let recall = |(job, outcome): &Run| {
         let known = tidewater_base::codec::decode(&tidewater_base::codec::encode(&saved)).unwrap();
         let recalled = Night::new(job, outcome, &banks()).unwrap().recall(known);
-        recalled.lines[1].change.unwrap()
+        recalled.lines[0].change.unwrap()
     };
     let mut run = night("cell,group,limit\nx,g,10\n", Disclosure::Alerts, [Some(&[0]); 4]);
     assert_eq!(recall(&run), Change::Unconfirmed);
     // That release took a graded alert for none.
     run.1.outputs.iter_mut().find(|it| it.name == "cells.alert").unwrap().values[0] = Some(2);
     assert_eq!(recall(&run), Change::Continuing);
+}
+
+#[test]
+fn a_comparison_has_no_quiet_line_and_one_of_release_6_loses_its_own() {
+    let catalogue = "cell,group,limit\nq,quiet,10\nx,g,10\nr,rest,10\ny,h,10\n";
+    let run = |book: &[i128]| night(catalogue, Disclosure::Alerts, [Some(book); 4]);
+    let (before, tonight) = (run(&[0, 900, 0, 900]), run(&[0, 900, 0, 0]));
+    let own = compare(&[&before, &tonight]);
+    let labels = |it: &Comparison| Vec::from_iter(it.lines.iter().map(|it| it.label().to_owned()));
+    assert_eq!(labels(&own), ["g", "h", "x", "y"]);
+    assert_eq!(own.cures, [("0".into(), vec![1, 3])]);
+
+    let banks = banks();
+    let night = Night::new(&tonight.0, &tonight.1, &banks).unwrap();
+    let mut saved = compare(&[&before, &tonight]);
+    [0, 2].into_iter().for_each(|at| saved.lines.insert(at, night.line(Level::Group, at)));
+    saved.cures[0].1 = vec![3, 5];
+    for read in [night.restore(saved.changes("0".into()), Vec::new()), saved.trimmed()] {
+        assert_eq!((labels(&read), read.cures), (labels(&own), own.cures.clone()));
+    }
+}
+
+#[test]
+fn many_lookups_of_positions_find_what_each_one_does() {
+    let mut positions = Positions::default();
+    let labels = Vec::from_iter((0..30_000).map(|at| format!("g{at}")));
+    positions.extend(Level::Group, labels.iter().map(String::as_str).zip(0..).step_by(3));
+    let mut find = positions.finder(Level::Group);
+    for (label, at) in labels.iter().zip(0..) {
+        assert_eq!(find(label), (at % 3 == 0).then_some(at));
+    }
 }

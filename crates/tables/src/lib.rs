@@ -47,6 +47,7 @@ mod totals;
 mod unreadable;
 mod words;
 mod workbook;
+mod xlsx;
 
 pub use self::parquet::parquet_as_csv;
 pub use book::{Book, Occasion, read_book, read_book_for};
@@ -55,7 +56,7 @@ pub use currency::{NO_CURRENCY, Question};
 pub use days::DateOrder;
 pub use decimal::{DecimalMark, format_decimal};
 pub use folder::{InputFolder, bank_name, bank_names};
-pub use grid::{Field, Grid, to_csv, to_xlsx};
+pub use grid::{Field, Grid, to_csv};
 pub use guard::is_decoding;
 pub use job::{
     MAX_ENTRIES, THE_PROGRAM, check_limits_currency, check_program_currency, plain_lines,
@@ -76,6 +77,7 @@ pub use source::{Error, MAX_ERRORS, MAX_FILE_BYTES, Source};
 pub use terms::{Difference, differences, job_files};
 pub use tidewater_program::limits::MAX_LABEL_BYTES;
 pub use totals::{SetAside, Totals};
+pub use xlsx::to_xlsx;
 
 use std::borrow::Cow;
 use tidewater_program::{Declarations, Job, MEMBER_AXES};

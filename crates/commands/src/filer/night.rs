@@ -103,7 +103,7 @@ impl Night {
         {
             let report = via()
                 .ask(context, &filer, true, |via, how| filer.report(via, &name, how))
-                .and_then(|report| Made::of(context, &filer, report, Some(book), Some(&out), false))
+                .and_then(|report| Made::of(context, report, Some(book), Some(&out), false))
                 // Exit 4 would say that the book did not count.
                 .map_err(|cause| match Kind::of(&cause) {
                     Kind::Refused => Kind::Failed.because(format!("{cause:#}")),

@@ -64,7 +64,7 @@ impl Report {
             book = Some(own);
         }
         let (report, out) = ((night, counted, outputs), self.out.as_deref());
-        let Made { facts, text } = Made::of(context, &filer, report, book, out, self.columns)?;
+        let Made { facts, text } = Made::of(context, report, book, out, self.columns)?;
         context.print(&facts, text)
     }
 }
@@ -79,7 +79,6 @@ impl Made {
     /// Sets a report beside the book that counted, and saves it in `out` if that is given.
     pub fn of(
         context: &Context,
-        filer: &Filer,
         (night, counted, outputs): (tidewater_filer::Night, Accepted, Vec<Output>),
         book: Option<Book>,
         out: Option<&Path>,
@@ -128,7 +127,7 @@ impl Made {
         if let Some(path) = out {
             match path.extension().filter(|_| !path.is_dir()).map(|kind| kind.to_ascii_lowercase())
             {
-                Some(kind) if kind == "xlsx" => save(path, &to_xlsx(&grids, filer.path())?)?,
+                Some(kind) if kind == "xlsx" => save(path, &to_xlsx(&grids)?)?,
                 Some(kind) if kind == "csv" && main.len() == 1 => save(path, &to_csv(main[0]))?,
                 Some(kind) if kind == "csv" => {
                     let cause = "this report has several tables; name a folder, or a file that ends in .xlsx";

@@ -6,14 +6,15 @@ use crate::{
     hub::{Hub, NodeView, blocking},
     known_readers::{KnownReaders, learn},
     resources,
+    results::undecodable,
 };
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Disk, codec};
 use tidewater_program::{Reader, ReaderKey, declarations};
 use tidewater_protocol::{
-    Certificate, Delivery, Missing, Refusal,
-    archive::{self, LISTING, Place},
+    Certificate, Delivery, Missing, Proposal, Refusal,
+    archive::{self, LISTING, Place, Stored},
 };
 use tokio::sync::watch;
 
@@ -43,14 +44,15 @@ pub(super) struct Readable {
 
 impl Readable {
     pub fn read(hub: &Hub, name: &str, place: Place) -> Result<Self, Problem> {
-        let Delivery { proposal, certificate, certified, .. } = read(hub, name, place)?;
-        let declared = declarations(&proposal.job.source).unwrap_or_default();
-        let readers = Reader::all_of(&proposal.job);
+        let Stored { certificate, proposal, outcome, .. } = stored(hub, name, place)?;
+        let Proposal { job, .. } = codec::decode(&proposal).ok_or_else(undecodable)?;
+        let declared = declarations(&job.source).unwrap_or_default();
+        let readers = Reader::all_of(&job);
         Ok(Self {
             certificate,
             readers: readers.map(|it| (it.key, declared.has_outputs_for(&it.name))).collect(),
-            proposal: codec::encode(&proposal).into(),
-            outcome: codec::encode(&certified).into(),
+            proposal,
+            outcome,
         })
     }
 }
@@ -105,8 +107,13 @@ fn no_result(view: &NodeView, name: &str) -> Problem {
 }
 
 pub(super) fn read(hub: &Hub, name: &str, place: Place) -> Result<Delivery, Problem> {
-    resources::check_result(hub.transact(|disk| archive::weight(disk, place))?)?;
-    hub.transact(|disk| archive::delivery(disk, place))?.ok_or_else(|| damaged(hub, name, place))
+    let stored = stored(hub, name, place)?;
+    resources::check_result(stored.weight())?;
+    stored.decode().ok_or_else(undecodable)
+}
+
+fn stored(hub: &Hub, name: &str, place: Place) -> Result<Stored, Problem> {
+    hub.transact(|disk| Stored::read(disk, place))?.ok_or_else(|| damaged(hub, name, place))
 }
 
 /// Has a result fetched again, and gives the refusal until then.

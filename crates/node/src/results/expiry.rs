@@ -6,6 +6,7 @@
 use super::{
     brief::{BRIEFS, READINGS},
     cutoffs::cutoff,
+    facts::FACTS,
     member::{COMPARED_WITH, INHERITED, REPORTS, compare_with_expiring, note_orphans},
     noted,
     own::{POSITIONS, STAND_INS},
@@ -164,6 +165,7 @@ impl Sweeper {
                 BRIEFS.remove(disk, &summary.index);
                 READINGS.remove(disk, &summary.index);
                 REPORTS.remove(disk, &summary.index);
+                FACTS.remove(disk, &summary.index);
                 INHERITED.remove(disk, &summary.index);
                 COMPARED_WITH.remove(disk, &summary.index);
                 POSITIONS.remove(disk, &summary.index);

@@ -94,9 +94,12 @@ impl WholeReport {
 
     fn blank_nets(&self) -> Vec<String> {
         let hidden = |level, why| {
+            if level == Level::Group {
+                return self.facts.blank_nets(why);
+            }
             let present =
                 self.kept.comparison.lines.iter().filter(|l| l.change != Some(Change::Removed));
-            present.filter(|line| line.level() == level && line.net == Err(why)).count()
+            present.filter(|line| line.level() == level && line.net == Err(why)).count() as u64
         };
         let mut notes = Vec::new();
         if let few @ 1.. = hidden(Level::Group, Hidden::FewHolders) {

@@ -3,6 +3,7 @@
 
 use super::{
     brief::{brief, previous_cutoff},
+    facts::{Facts, facts},
     noted::{Noted, note_comparison, take_back},
     own::{self, Own},
     read::{has_expired, is_discarded, load, read},
@@ -21,7 +22,7 @@ use std::{
 };
 use tidewater_base::Table;
 use tidewater_program::nets_plain_amounts;
-use tidewater_report::{Before, Comparison, Night, Recollection, sort_lines};
+use tidewater_report::{Before, Comparison, Night, Recollection};
 
 /// By the result's index. A damaged one is made again.
 pub(super) const REPORTS: Table<u64, KeptReport> = Table::public("comparison", 2);
@@ -49,8 +50,9 @@ pub(crate) struct WholeReport {
     pub summary: ResultSummary,
     pub bank: String,
     pub brief: Brief,
-    /// Its lines have the positions, and the report's order.
+    /// Its lines have the positions.
     pub kept: KeptReport,
+    pub facts: Facts,
     /// The night before, if it is gone and no note tells how the breaches have changed since.
     pub lost_previous: Option<String>,
     pub own: Own,
@@ -75,9 +77,11 @@ pub(crate) fn report(
         doubt_cures(hub, &summary, &mut kept)?;
     }
     warnings.extend(resume_doubted(hub, &summary, &mut kept)?);
-    let lines = &mut kept.comparison.lines;
-    lines.iter_mut().for_each(|line| own.positions.fill(line));
-    sort_lines(lines);
+    kept.comparison.lines.iter_mut().for_each(|line| own.positions.fill(line));
+    let facts = match facts(hub, &summary) {
+        Err(_) if !brief.is_clearing => Facts::default(),
+        facts => facts?,
+    };
     let publication = publication(hub, &summary)?;
     let lost_previous = match brief.is_clearing && kept.previous.is_none() {
         true => previous_cutoff(hub, &summary.name, |brief| brief.is_none_or(|it| it.is_clearing))?,
@@ -92,6 +96,7 @@ pub(crate) fn report(
         bank,
         brief,
         kept,
+        facts,
         lost_previous,
         own,
         shows_book,
@@ -154,8 +159,9 @@ fn doubt_cures(hub: &Hub, tonight: &ResultSummary, kept: &mut KeptReport) -> Res
             }
             _ => (Own::default(), None),
         };
-        let groups =
-            loaded.as_ref().and_then(Loaded::night).map(|it| held.positions.groups_held(&it));
+        let cured = places.iter().map(|place| &*lines[*place as usize].group);
+        let night = loaded.as_ref().and_then(Loaded::night);
+        let groups = night.map(|night| held.positions.groups_held(&night, cured));
         for place in places {
             let line = &mut lines[*place as usize];
             let may_be_held = match &line.cell {
@@ -174,7 +180,11 @@ fn doubt_cures(hub: &Hub, tonight: &ResultSummary, kept: &mut KeptReport) -> Res
 /// on are made first, back to one that is saved or whose night has none to pass on.
 pub(super) fn kept(hub: &Hub, summary: &ResultSummary) -> Result<KeptReport, Problem> {
     follow_awaited(hub)?;
-    let saved = |it: &ResultSummary| hub.transact(|disk| REPORTS.salvage(disk, &it.index));
+    let saved = |it: &ResultSummary| {
+        let trimmed =
+            |kept: KeptReport| KeptReport { comparison: kept.comparison.trimmed(), ..kept };
+        hub.transact(|disk| REPORTS.salvage(disk, &it.index)).map(|kept| kept.map(trimmed))
+    };
     if let Some(kept) = saved(summary)? {
         return Ok(kept);
     }

@@ -5,12 +5,14 @@ mod counted;
 mod cutoffs;
 mod expiry;
 mod explanation;
+mod facts;
 mod member;
 mod noted;
 mod own;
 pub(crate) mod positions;
 mod read;
 mod recovered;
+mod rows;
 pub(crate) mod sealed_books;
 mod showing;
 mod warnings;
@@ -26,7 +28,7 @@ pub(crate) use self::{
         note_refused, notes_to_seal, replaced_notes,
     },
     own::{BookCopy, mark_lost_positions},
-    read::{certificate, load},
+    read::{certificate, load, undecodable},
     showing::choose,
     warnings::{publication, warnings},
 };
@@ -204,6 +206,7 @@ fn tend(hub: &Arc<Hub>, has_given_up: bool) -> Result<(), Problem> {
             // While the night before is still kept. If this fails, the first reader makes it.
             if is_clearing && view.knows_the_latest() {
                 drop(member::kept(hub, last));
+                drop(facts::facts(hub, last));
             }
         }
     }

@@ -49,7 +49,6 @@ pub(crate) fn to_seal(
     let lines = kept(hub, summary)?.comparison.lines;
     let of_rows = |level: Level| {
         let rows = lines.iter().filter(|line| line.level() == level);
-        let rows = rows.filter(|line| level == Level::Cell || line.breach || line.change.is_some());
         let shown = HashSet::<_>::from_iter(rows.map(|line| line.label()));
         let shown =
             (0..).zip(&job.axes[level.word()]).filter(|(_, label)| shown.contains(label.as_str()));

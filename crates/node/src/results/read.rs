@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Instant};
 use tidewater_base::{Disk, Roster};
 use tidewater_protocol::{
     Certificate,
-    archive::{CERTIFICATES, EXPIRED, LISTING, Place, TOO_LONG, is_absent, weight},
+    archive::{CERTIFICATES, EXPIRED, LISTING, Place, TOO_LONG, is_absent},
 };
 
 pub(crate) fn load(hub: &Hub, summary: &ResultSummary) -> Result<Arc<Loaded>, Problem> {
@@ -42,17 +42,21 @@ pub(super) fn read(hub: &Hub, summary: &ResultSummary) -> Result<Loaded, Problem
         hub.archive.epochs().map_err(failed)?.into_iter().rev().map(|epoch| epoch.roster);
     let roster = rosters.find(|file| file.roster().is_ok_and(is_signer)).ok_or_else(lost)?;
     check_is_here(hub, summary)?;
-    resources::check_result(hub.transact(|disk| {
-        LISTING.get(disk, &summary.index).and_then(|own| weight(disk, own.place))
-    })?)?;
-    let record = hub.archive.result(summary.index).map_err(failed)?.ok_or_else(lost)?;
-    let record = record.map_err(|place| {
+    let stored = hub.archive.result(summary.index).map_err(failed)?.ok_or_else(lost)?;
+    let stored = stored.map_err(|place| {
         service.mend(&summary.name, place);
         lost()
     })?;
+    resources::check_result(stored.weight())?;
+    let record = stored.decode().ok_or_else(undecodable)?;
     let banks: Vec<_> = roster.members.iter().map(|card| card.name.clone()).collect();
     let me = banks.iter().position(|bank| *bank == service.bank());
     Ok(Loaded { roster, banks, me, record })
+}
+
+/// The refusal for a result or terms whose bytes are undamaged, and make no sense.
+pub(crate) fn undecodable() -> Problem {
+    Problem::new(Code::Conflict, "a stored value does not decode; restore this node from a backup")
 }
 
 /// Whether only a result's certificate is here: the bank has discarded it, or no member served it.

@@ -31,7 +31,7 @@ pub(super) fn add_to(
         // A book that the result calls out of range counted as zeros.
         let status = loaded.me.and_then(|me| loaded.record.outcome.statuses.get(me));
         let labels = labels.filter(|_| status == Some(&Status::Counted));
-        let labelled = |(at, own): (u32, i128)| Some((labels?.get(at as usize)?.clone(), own));
+        let labelled = |(at, own): (u32, i128)| Some((&**labels?.get(at as usize)?, own));
         positions.extend(level, known.into_iter().filter_map(labelled));
         used.push(key);
     }

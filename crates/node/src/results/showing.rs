@@ -1,20 +1,14 @@
-//! Chooses a report's rows, for one night or for a trend over several.
+//! Gives the part of a report that is asked for, for one night or for a trend over several.
 
 use super::{
-    load,
     member::{WholeReport, report},
     read::has_expired,
+    rows::{Places, is_own},
 };
 use crate::{api::*, hub::Hub};
-use std::{
-    cmp::Reverse,
-    collections::{HashMap, HashSet},
-    sync::Arc,
-};
-use tidewater_program::declarations;
-use tidewater_report::{Line, sort_lines};
+use std::{collections::HashSet, sync::Arc};
+use tidewater_report::Line;
 use tidewater_tables::{Field, Grid};
-use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
 /// The most rows of a trend, over all its nights. A spreadsheet holds as many.
 const MAX_TREND_ROWS: usize = 1_000_000;
@@ -24,9 +18,6 @@ pub(crate) struct Chosen {
     nights: Vec<(Report, Vec<Line>)>,
     is_trend: bool,
 }
-
-/// The order of a trend's rows, by level and label.
-type Places = HashMap<(Level, String), usize>;
 
 /// Unless it `shows_book`, the cells that have no row of their own have no position.
 pub(crate) fn choose(
@@ -40,34 +31,23 @@ pub(crate) fn choose(
     }
     let report = |summary| report(hub, summary, shows_book);
     let newest = report(summary)?;
-    let has_group =
-        |group: &String| newest.kept.comparison.lines.iter().any(|line| line.group == *group);
-    if let Some(group) = wanted.group.as_ref().filter(|group| !has_group(group)) {
+    if let Some(group) = &wanted.group
+        && !newest.has_group(hub, group)?
+    {
         let name = &newest.summary.name;
         return Err(Problem::invalid(format_args!("{name} has no group named {group:?}")));
     }
-    let lines = newest.select(hub, wanted)?;
-    let mut head = newest.head(wanted, lines.len());
-    head.currency = currency(hub, &newest.summary);
-    if newest.brief.is_clearing && !Search::new(wanted).0.is_empty() {
-        head.elsewhere = Some(newest.elsewhere(hub, wanted, &lines)?);
-    }
+    // A trend counts what matches on any night, and so needs every match.
+    let end = wanted.limit.filter(|_| wanted.nights.is_none());
+    let end = end.map_or(usize::MAX, |limit| limit.saturating_add(wanted.offset.unwrap_or(0)));
+    let (lines, matching) = newest.select(hub, wanted, end)?;
+    let mut head = newest.head(wanted, matching);
+    head.currency = newest.facts.currency.clone();
+    head.elsewhere = newest.elsewhere(hub, wanted)?;
     match wanted.nights {
         None => Ok(Chosen { nights: vec![(head, page(lines, wanted))], is_trend: false }),
         Some(nights) => trend(hub, head, lines, nights, wanted, report),
     }
-}
-
-/// The currency in a result's terms. Those are long to read, so each is remembered.
-fn currency(hub: &Hub, summary: &ResultSummary) -> Option<String> {
-    let known = || hub.recent.currencies.lock().expect("the lock is not poisoned");
-    if let Some(currency) = known().get(&summary.index) {
-        return currency.clone();
-    }
-    let loaded = load(hub, summary).ok()?;
-    let currency = declarations(&loaded.record.proposal.job.source).ok()?.currency;
-    known().insert(summary.index, currency.clone());
-    currency
 }
 
 fn page<T>(all: Vec<T>, wanted: &Selection) -> Vec<T> {
@@ -98,8 +78,8 @@ fn trend(
         && !has_expired(hub, &previous)?
     {
         let earlier = report(previous)?;
-        let lines = earlier.select(hub, wanted)?;
-        heads.push(earlier.head(wanted, lines.len()));
+        let (lines, matching) = earlier.select(hub, wanted, usize::MAX)?;
+        heads.push(earlier.head(wanted, matching));
         add(lines);
     }
     heads[0].matching = matching.len() as u64;
@@ -148,7 +128,10 @@ impl Grid for Chosen {
     fn each_row(&self, visit: &mut dyn FnMut(&[Field])) {
         for (head, lines) in &self.nights {
             let night = self.is_trend.then_some(Field::Text(&head.summary.name));
-            let mut visit = |fields: &[Field]| visit(&[night.as_slice(), fields].concat());
+            let mut visit = |fields: &[Field]| match night {
+                Some(night) => visit(&[&[night], fields].concat()),
+                None => visit(fields),
+            };
             for Warning { kind, text } in &head.warnings {
                 visit(&Line::warning(&word(kind), text));
             }
@@ -158,89 +141,6 @@ impl Grid for Chosen {
 }
 
 impl WholeReport {
-    fn lines(&self) -> &[Line] {
-        &self.kept.comparison.lines
-    }
-
-    /// The lines that match, in order.
-    fn select(&self, hub: &Hub, wanted: &Selection) -> Result<Vec<Line>, Problem> {
-        let is_shown = |line: &Line| match wanted.shown() {
-            Show::Breaches => line.breach || line.change.is_some(),
-            Show::Current => line.breach,
-            Show::Own => (line.breach || line.change.is_some()) && is_own(line),
-            Show::Changes => line.change.is_some_and(|change| change != Change::Continuing),
-            Show::Groups => line.level() == Level::Group,
-            Show::All => true,
-        };
-        let search = Search::new(wanted);
-        let matches = |line: &&Line| {
-            let is_in_group = wanted.group.as_ref().is_none_or(|group| *group == line.group);
-            is_in_group && is_shown(line) && search.finds_line(line)
-        };
-        let held = match wanted.group.as_ref().filter(|_| self.shows_book) {
-            Some(wanted) => self.more_cells(hub, |cell, group| {
-                group == wanted
-                    && self.own.positions.get(Level::Cell, cell).is_some_and(|it| it != 0)
-            })?,
-            None if wanted.shown() == Show::All
-                && wanted.group.is_none()
-                && !search.0.is_empty() =>
-            {
-                self.more_cells(hub, |cell, _| search.finds(cell))?
-            }
-            None => Vec::new(),
-        };
-        let mut lines: Vec<_> = self.lines().iter().chain(&held).filter(matches).cloned().collect();
-        let size = |value: Option<i128>| Reverse(value.map(i128::unsigned_abs));
-        match wanted.sort {
-            None => sort_lines(&mut lines),
-            Some(Sort::Name) => lines.sort_by(|a, b| (&a.group, &a.cell).cmp(&(&b.group, &b.cell))),
-            Some(Sort::Limit) => lines.sort_by_key(|line| Reverse(line.limit)),
-            Some(Sort::Own) => lines.sort_by_key(|line| size(line.own)),
-            Some(Sort::Use) => lines.sort_by_cached_key(|line| size(line.limit_use())),
-            Some(Sort::Net) => lines.sort_by_key(|line| size(line.net.ok())),
-        }
-        Ok(lines)
-    }
-
-    /// Lines for the cells that have none, of those that are wanted by their name and group.
-    fn more_cells(
-        &self,
-        hub: &Hub,
-        is_wanted: impl Fn(&str, &str) -> bool,
-    ) -> Result<Vec<Line>, Problem> {
-        let loaded = load(hub, &self.summary)?;
-        let Some(night) = loaded.night() else { return Ok(Vec::new()) };
-        let listed: HashSet<_> = self.lines().iter().filter_map(|it| it.cell.as_deref()).collect();
-        let hidden: HashSet<_> = night.suppressed(Level::Cell).collect();
-        let mut lines = Vec::new();
-        for (at, cell) in night.labels(Level::Cell).iter().enumerate() {
-            if is_wanted(cell, night.group_at(at)) && !listed.contains(&**cell) {
-                let change = hidden.contains(&**cell).then_some(Change::Unconfirmed);
-                let mut line = Line { change, ..night.line(Level::Cell, at) };
-                if self.shows_book {
-                    self.own.positions.fill(&mut line);
-                }
-                lines.push(line);
-            }
-        }
-        Ok(lines)
-    }
-
-    /// The lines of those places that this night has, in their order.
-    fn lines_at(&self, hub: &Hub, places: &Places) -> Result<Vec<Line>, Problem> {
-        let place = |line: &Line| places.get(&(line.level(), line.label().to_owned())).copied();
-        let mut lines =
-            Vec::from_iter(self.lines().iter().filter(|it| place(it).is_some()).cloned());
-        if lines.len() < places.len() {
-            let cells = places.keys().filter(|(level, _)| *level == Level::Cell);
-            let cells: HashSet<_> = cells.map(|(_, cell)| &**cell).collect();
-            lines.extend(self.more_cells(hub, |cell, _| cells.contains(cell))?);
-        }
-        lines.sort_by_cached_key(place);
-        Ok(lines)
-    }
-
     /// The report without its rows.
     fn head(&self, wanted: &Selection, matching: usize) -> Report {
         let comparison = &self.kept.comparison;
@@ -316,51 +216,4 @@ impl WholeReport {
             regrouped: changed(Change::Regrouped),
         }
     }
-
-    /// Tells a cell that is within its limit from a slip of the keyboard.
-    fn elsewhere(
-        &self,
-        hub: &Hub,
-        wanted: &Selection,
-        shown: &[Line],
-    ) -> Result<Elsewhere, Problem> {
-        let search = Search::new(wanted);
-        let shown: HashSet<_> = shown.iter().map(|line| (line.level(), line.label())).collect();
-        let is_other = |line: &&Line| !shown.contains(&(line.level(), line.label()));
-        let found = self.lines().iter().filter(|line| search.finds_line(line));
-        let cells = self.more_cells(hub, |cell, _| search.finds(cell))?;
-        let within_limit = cells.iter().filter(|line| line.change.is_none());
-        Ok(Elsewhere {
-            other_rows: found.filter(is_other).count() as u64,
-            cells_within_limit: within_limit.filter(is_other).count() as u64,
-        })
-    }
-}
-
-/// The text to look for, in lower case and without accents.
-struct Search(String);
-
-impl Search {
-    fn new(wanted: &Selection) -> Self {
-        Self(plain(wanted.search.as_deref().unwrap_or_default().trim()))
-    }
-
-    fn finds(&self, label: &str) -> bool {
-        self.0.is_empty() || plain(label).contains(&self.0)
-    }
-
-    fn finds_line(&self, line: &Line) -> bool {
-        line.cell.iter().chain([&line.group]).any(|label| self.finds(label))
-    }
-}
-
-fn plain(text: &str) -> String {
-    match text.is_ascii() {
-        true => text.to_ascii_lowercase(),
-        false => text.to_lowercase().nfd().filter(|letter| !is_combining_mark(*letter)).collect(),
-    }
-}
-
-fn is_own(line: &Line) -> bool {
-    line.own.is_some_and(|own| own != 0)
 }

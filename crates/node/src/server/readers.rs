@@ -1,8 +1,9 @@
 //! Keeps the memory that readers of results take within bounds.
 //!
-//! A part of a large result renders to hundreds of megabytes. So one is rendered at a time, readers
-//! of the same certified part share its bytes, and the bytes that wait to be sent have a budget.
+//! A part of a large result renders to hundreds of megabytes. So one is rendered at a time, beside one workbook, readers
+//! of the same part share its bytes, and the bytes that wait to be sent have a budget.
 
+use super::reports::may_read_books;
 use crate::{
     api::{Code, Problem},
     authorization,
@@ -46,11 +47,25 @@ pub(super) struct ResultReaders {
     shared: Mutex<HashMap<AnswerKey, Weak<AnswerSlot>>>,
     /// Held from the start of rendering until the budget has taken the answer.
     turn: Semaphore,
+    /// The same for workbooks. A register's takes ten seconds, for which a page or a daily job need not wait.
+    workbooks_turn: Semaphore,
     room: Arc<Semaphore>,
 }
 
-/// A request's path and query, and the number of results, on which `latest` depends.
-type AnswerKey = (String, usize);
+/// A request's path and query, the number of results, on which `latest` depends, and whether it may get a
+/// report's positions in every cell.
+type AnswerKey = (String, usize, bool);
+
+/// Which readers of a route get one answer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Sharing {
+    /// All that ask before it has been sent, since a certified part never changes.
+    Certified,
+    /// Those that ask before its rendering begins. A report gains warnings, so a later reader needs a newer one.
+    Waiting,
+    /// None.
+    Alone,
+}
 
 /// The first of its readers to get a turn fills it.
 type AnswerSlot = OnceCell<LargeAnswer>;
@@ -65,11 +80,16 @@ struct LargeAnswer {
 impl ResultReaders {
     pub fn new(hub: Arc<Hub>) -> Arc<Self> {
         let room = Arc::new(Semaphore::new(BUDGET));
-        Arc::new(Self { hub, shared: Mutex::default(), turn: Semaphore::new(1), room })
+        let [turn, workbooks_turn] = [1, 1].map(Semaphore::new);
+        Arc::new(Self { hub, shared: Mutex::default(), turn, workbooks_turn, room })
     }
 
-    fn slot_for(&self, request: &Request) -> Arc<AnswerSlot> {
-        let key = (request.uri().to_string(), self.hub.view().results.len());
+    fn slot_for(&self, request: &Request, sharing: Sharing) -> Arc<AnswerSlot> {
+        if sharing == Sharing::Alone || request.method() != Method::GET {
+            return Arc::default();
+        }
+        let shows_book = sharing == Sharing::Waiting && may_read_books(&self.hub);
+        let key = (request.uri().to_string(), self.hub.view().results.len(), shows_book);
         let mut shared = self.shared.lock().expect("the lock is not poisoned");
         shared.retain(|_, slot| slot.strong_count() > 0);
         let slot = shared.get(&key).and_then(Weak::upgrade).unwrap_or_default();
@@ -77,9 +97,19 @@ impl ResultReaders {
         slot
     }
 
-    /// Gives a large answer, or else a response that needs no budget.
-    async fn render(&self, request: Request, next: Next) -> Result<LargeAnswer, Response> {
-        let _turn = self.turn.acquire().await;
+    /// Gives a large answer, or else a response that needs no budget. The slot `to_close` takes no more readers
+    /// once the work begins.
+    async fn render(
+        &self,
+        (request, next): (Request, Next),
+        to_close: Option<&Arc<AnswerSlot>>,
+    ) -> Result<LargeAnswer, Response> {
+        let is_workbook = request.uri().path().ends_with("/report.xlsx");
+        let _turn = if is_workbook { &self.workbooks_turn } else { &self.turn }.acquire().await;
+        if let Some(slot) = to_close {
+            let mut shared = self.shared.lock().expect("the lock is not poisoned");
+            shared.retain(|_, other| other.as_ptr() != Arc::as_ptr(slot));
+        }
         let response = next.run(request).await;
         if response.body().size_hint().lower() <= PIECE as u64 {
             return Err(response);
@@ -95,25 +125,27 @@ pub(super) async fn ration(
     next: Next,
 ) -> Response {
     let route = request.extensions().get().map_or("", MatchedPath::as_str);
-    let Some(may_share) = sharing(route) else { return next.run(request).await };
-    let is_shared = may_share && request.method() == Method::GET;
-    let slot = if is_shared { readers.slot_for(&request) } else { Arc::default() };
-    match slot.get_or_try_init(|| readers.render(request, next)).await {
+    let Some(sharing) = sharing(route) else { return next.run(request).await };
+    let slot = readers.slot_for(&request, sharing);
+    let to_close = (sharing == Sharing::Waiting).then_some(&slot);
+    match slot.get_or_try_init(|| readers.render((request, next), to_close)).await {
         Ok(_) => send(slot),
         Err(response) => response,
     }
 }
 
-/// For a route whose answers may be large, whether its readers can share one.
-fn sharing(route: &str) -> Option<bool> {
+/// For a route whose answers may be large, which of its readers share one.
+fn sharing(route: &str) -> Option<Sharing> {
     match route.strip_prefix("/v1/results/{name}/") {
         Some("certificate") => None,
-        // A report depends on who asks, and gains warnings.
-        Some(part) => {
-            Some(["tables", "tables/{table}", "columns", "outcome", "evidence"].contains(&part))
+        Some("tables" | "tables/{table}" | "columns" | "outcome" | "evidence") => {
+            Some(Sharing::Certified)
         }
-        // These change at any time.
-        None => ["/v1/sessions/{name}/proof", "/v1/audit"].contains(&route).then_some(false),
+        Some("report" | "report.csv" | "report.xlsx") => Some(Sharing::Waiting),
+        Some(_) => Some(Sharing::Alone),
+        None => {
+            ["/v1/sessions/{name}/proof", "/v1/audit"].contains(&route).then_some(Sharing::Alone)
+        }
     }
 }
 
@@ -180,7 +212,7 @@ mod tests {
     #[test]
     fn the_audit_log_is_rationed_like_a_result_and_never_shared() {
         let routes = ["/v1/audit", "/v1/results/{name}/evidence", "/v1/status"];
-        assert_eq!(routes.map(sharing), [Some(false), Some(true), None]);
+        assert_eq!(routes.map(sharing), [Some(Sharing::Alone), Some(Sharing::Certified), None]);
     }
 
     #[tokio::test(start_paused = true)]

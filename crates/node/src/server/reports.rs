@@ -12,7 +12,7 @@ use tidewater_tables::{Field, Grid, to_csv, to_xlsx};
 
 const XLSX: &str = "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet";
 
-fn may_read_books(hub: &Hub) -> bool {
+pub(super) fn may_read_books(hub: &Hub) -> bool {
     authorization::is_owner() || hub.config.tokens_read_books
 }
 
@@ -96,7 +96,7 @@ pub(super) async fn workbook(
         let tables = loaded.tables();
         let mut sheets: Vec<&dyn Grid> = vec![&notes, &chosen];
         sheets.extend(tables.iter().map(|table| table as &dyn Grid));
-        let workbook = to_xlsx(&sheets, &hub.folder.data_path()).map_err(|cause| {
+        let workbook = to_xlsx(&sheets).map_err(|cause| {
             Problem::new(Code::Conflict, format_args!("the workbook cannot be made: {cause}"))
         })?;
         Ok(([(CONTENT_TYPE, XLSX)], workbook).into_response())

@@ -94,7 +94,7 @@ pub(super) async fn schedules(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Sc
     let view = hub.view();
     check_none_is_missing(&view, None)?;
     let may_read = authorization::has_any(&[Right::Read]);
-    let all = blocking(move || {
+    let all = parsing(move || {
         view.given_orders().values().map(|own| describe(&hub, own, &view, may_read)).collect()
     });
     all.await.map(Json)
@@ -111,7 +111,7 @@ pub(super) async fn schedule(
     check_none_is_missing(&view, which.prefix.as_deref())?;
     let order = which.find(&view)?;
     let may_read = authorization::has_any(&[Right::Read]);
-    blocking(move || order.map(|own| describe(&hub, &own, &view, may_read)).transpose())
+    parsing(move || order.map(|own| describe(&hub, &own, &view, may_read)).transpose())
         .await
         .map(Json)
 }

@@ -230,3 +230,27 @@ fn a_new_disk_finds_the_breaches_that_are_still_unconfirmed() {
     let report = bank.client().report("night-4", &Selection::default()).unwrap();
     assert_eq!(report.tally.map(|tally| (tally.unconfirmed, tally.cured)), Some((2, 0)));
 }
+
+#[test]
+fn readers_that_wait_together_share_a_report_only_with_those_of_the_same_right() {
+    const CELLS: usize = 2000;
+    let consortium = Consortium::found(4);
+    let each = |row: &str| String::from_iter((0..CELLS).map(|cell| format!("c{cell},{row}\n")));
+    let catalogue = format!("cell,group,limit\n{}", each("g,99"));
+    consortium.night(&clearing("night", &catalogue), &each("1"));
+    let owner = consortium.banks[0].client();
+    let grant = Grant { name: "analyst".into(), rights: [Right::Read].into() };
+    let token = owner.clone().with_token(&owner.new_token(&grant).unwrap().token);
+    // So many rows are too long to be left to one connection.
+    let wanted =
+        Selection { show: Some(Show::All), search: Some("c".into()), ..Default::default() };
+    std::thread::scope(|scope| {
+        for (client, own) in [(&owner, Some("1.00")), (&token, None)].repeat(16) {
+            let wanted = &wanted;
+            scope.spawn(move || {
+                let rows = client.report("night", wanted).unwrap().rows;
+                assert_eq!(rows.iter().filter(|row| row.own.as_deref() == own).count(), CELLS);
+            });
+        }
+    });
+}

@@ -117,21 +117,50 @@ pub fn listing(disk: &mut dyn Disk) -> Vec<Listed> {
 /// A delivered result as this bank may read it. If part of it is damaged
 /// this gives nothing, and [`Input::Damaged`](crate::Input::Damaged) has it fetched again.
 pub fn delivery(disk: &mut dyn Disk, place: Place) -> Option<Delivery> {
-    let certificate = CERTIFICATES.get(disk, &place)?;
-    let proposal = PROPOSALS.salvage(disk, &certificate.statement.proposal)?;
-    let certified = OUTCOMES.salvage(disk, &place)?;
-    let (me, rows) = OWN_ROWS.salvage(disk, &place)?;
-    let is_blank = rows.is_empty() && certified.outputs.iter().any(|output| output.private);
-    let needs_key = is_blank && NEEDS_KEY.contains(disk, &place);
-    let is_in_doubt = is_blank && !needs_key;
-    let outcome = certified.clone().with_own_rows(me, rows);
-    Some(Delivery { proposal, certificate, certified, outcome, needs_key, is_in_doubt })
+    Stored::read(disk, place)?.decode()
 }
 
-/// The bytes of memory that a result's outcome takes while it is decoded.
-pub fn weight(disk: &mut dyn Disk, place: Place) -> Option<u64> {
-    let encoded = OUTCOMES.salvage_bytes(disk, &place)?;
-    Some(encoded.len() as u64 + codec::decode::<Outline>(&encoded)?.decoded_bytes())
+/// A delivered result, with its long parts still encoded. A register's take a second to decode, for which nobody
+/// need hold the disk.
+pub struct Stored {
+    /// The proof that a quorum signed it.
+    pub certificate: Certificate,
+    /// Its [`Proposal`].
+    pub proposal: Bytes,
+    /// Its [`Outcome`], as certified.
+    pub outcome: Bytes,
+    own_rows: (Party, OwnRows),
+    lacked_key: bool,
+}
+
+impl Stored {
+    /// As for [`delivery`].
+    pub fn read(disk: &mut dyn Disk, place: Place) -> Option<Self> {
+        let certificate = CERTIFICATES.get(disk, &place)?;
+        Some(Self {
+            proposal: PROPOSALS.salvage_bytes(disk, &certificate.statement.proposal)?,
+            outcome: OUTCOMES.salvage_bytes(disk, &place)?,
+            own_rows: OWN_ROWS.salvage(disk, &place)?,
+            lacked_key: NEEDS_KEY.contains(disk, &place),
+            certificate,
+        })
+    }
+
+    /// The bytes of memory that its outcome takes while it is decoded.
+    pub fn weight(&self) -> Option<u64> {
+        Some(self.outcome.len() as u64 + codec::decode::<Outline>(&self.outcome)?.decoded_bytes())
+    }
+
+    /// The result as this bank may read it.
+    pub fn decode(self) -> Option<Delivery> {
+        let Self { certificate, proposal, outcome, own_rows: (me, rows), lacked_key } = self;
+        let (proposal, certified) =
+            (codec::decode(&proposal)?, codec::decode::<Outcome>(&outcome)?);
+        let is_blank = rows.is_empty() && certified.outputs.iter().any(|output| output.private);
+        let (needs_key, is_in_doubt) = (is_blank && lacked_key, is_blank && !lacked_key);
+        let outcome = certified.clone().with_own_rows(me, rows);
+        Some(Delivery { proposal, certificate, certified, outcome, needs_key, is_in_doubt })
+    }
 }
 
 /// The signed statement on a result's annex, once that and its parts are here.

@@ -19,6 +19,7 @@ const SALVAGED: &[&str] = &[
     "positions",
     "recovered-positions",
     "report-book",
+    "report-facts",
     "result-brief",
     "result-cutoff",
     "result-reading",
