@@ -3,8 +3,8 @@
 use tidewater_base::{Committee, Digest, PublicKey};
 use tidewater_node::FilersConfig;
 use tidewater_program::{
-    Filer, Plan,
-    library::{Disclosure, clearing, with_filers},
+    Filer, Footprint, Job, Plan,
+    library::{Disclosure, Floor, clearing, with_filers, with_floor},
 };
 use tidewater_protocol::{Cutoff, Limits, Proposal, Resources};
 
@@ -12,7 +12,17 @@ const GIB: u64 = 1 << 30;
 
 /// The plan that approval admits, which bounds a book's shares. A group has a hundred cells.
 fn night(level: Disclosure, banks: usize, cells: usize, filers: usize) -> Plan {
-    let groups = cells / 100;
+    admitted(level, banks, (cells, cells / 100), filers, |job| (job, false))
+}
+
+/// The same with any number of groups. `shape` may change the job, and says whether it is cold.
+fn admitted(
+    level: Disclosure,
+    banks: usize,
+    (cells, groups): (usize, usize),
+    filers: usize,
+    shape: impl FnOnce(Job) -> (Job, bool),
+) -> Plan {
     let labels = |count: usize| Vec::from_iter((0..count).map(|label| format!("c{label:06}")));
     let group_of = (0..cells).map(|cell| (cell % groups) as u32).collect();
     let limits = (0..cells).map(|cell| 1_000_000_000 + cell as i128).collect();
@@ -21,8 +31,8 @@ fn night(level: Disclosure, banks: usize, cells: usize, filers: usize) -> Plan {
         let filer = |name| Filer { key: PublicKey(Digest::of("test filer", &name).0), name };
         job = with_filers(job, level, &Vec::from_iter(labels(filers).into_iter().map(filer)));
     }
-    let name = "night".into();
-    let proposal = Proposal { name, job: job.into(), cutoff: Cutoff::Manual, cold: false };
+    let (name, (job, cold)) = ("night".into(), shape(job));
+    let proposal = Proposal { name, job: job.into(), cutoff: Cutoff::Manual, cold };
     let plan = Limits::default().admit(&proposal, &labels(banks)).unwrap();
     assert!(plan.terms_bytes() < tidewater_protocol::MAX_DOCUMENT as u64);
     assert!(plan.cost().proved >= 5 * cells as u64, "the gross has its whole proof");
@@ -32,6 +42,11 @@ fn night(level: Disclosure, banks: usize, cells: usize, filers: usize) -> Plan {
 /// A node with so many GiB approves the night.
 #[track_caller]
 fn assert_approved(plan: &Plan, memory: u64, disk: u64) {
+    assert_needs_fit(plan, plan.footprint(), memory, disk);
+}
+
+#[track_caller]
+fn assert_needs_fit(plan: &Plan, needs: Footprint, memory: u64, disk: u64) {
     let n = plan.banks();
     let for_liars = Committee { n }.t() as u64 * tidewater_net::most_held_for_a_peer(n);
     let resources = Resources {
@@ -40,13 +55,12 @@ fn assert_approved(plan: &Plan, memory: u64, disk: u64) {
         for_liars,
         ..Resources::default()
     };
-    let needs = plan.footprint();
     println!(
         "{n} banks, {} cells, {} filers: {} MiB of memory, {} asked, {} of disk, {} sent, {} a packet",
         plan.input_len(),
         plan.register().len(),
         needs.memory >> 20,
-        (2 * needs.memory + for_liars) >> 20,
+        (needs.memory_with_faults() + for_liars) >> 20,
         needs.disk >> 20,
         needs.sent >> 20,
         plan.packet_bytes() >> 20,
@@ -77,4 +91,14 @@ fn the_default_night_is_approved_on_the_machines_of_the_manual() {
 #[test]
 fn so_is_the_largest_catalogue() {
     assert_approved(&night(Disclosure::Cells, 256, tidewater_tables::MAX_ENTRIES, 0), 280, 360);
+}
+
+#[test]
+fn a_credit_register_is_approved_among_a_hundred_with_and_without_a_floor() {
+    for floor in ["1000000", "none"].map(|floor| floor.parse::<Floor>().unwrap()) {
+        let cold = |job| (with_floor(job, Some(floor)).unwrap(), true);
+        let plan = admitted(Disclosure::Groups, 100, (4_000_000, 1_000_000), 0, cold);
+        assert!(plan.terms_bytes() < tidewater_protocol::MAX_TABLES as u64 / 2);
+        assert_needs_fit(&plan, plan.footprint().when(true), 15, 28);
+    }
 }

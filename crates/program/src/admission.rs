@@ -4,7 +4,7 @@
 
 use crate::build::Grosses;
 use crate::kept::NIGHT_AXIS;
-use crate::limits::{MAX_BOOK_BYTES, MAX_EFFORT, MAX_LABEL_BYTES};
+use crate::limits::{MAX_BANKS_BOOK_BYTES, MAX_BOOK_BYTES, MAX_EFFORT, MAX_LABEL_BYTES};
 use crate::plan::{build, has_gross};
 use crate::{Allowance, Declarations, Error, Filer, Job, Plan, declarations};
 use std::collections::HashSet;
@@ -42,14 +42,15 @@ pub fn admit(job: Arc<Job>, members: &[String], allowance: Allowance) -> Result<
     if plan.shared().is_empty() && !declared.is_query() {
         return Err(refuse("a session needs a quorum of banks' books: give them an input".into()));
     }
-    for side in [Some(plan.clone()), plan.for_filers()].into_iter().flatten() {
+    let filers = plan.for_filers().map(|theirs| (theirs, MAX_BOOK_BYTES));
+    for (side, most) in [(plan.clone(), MAX_BANKS_BOOK_BYTES)].into_iter().chain(filers) {
         let bytes = ring::bytes(&side.committed().0.concat()).max(side.part_bytes());
-        if bytes > MAX_BOOK_BYTES {
+        if bytes > most {
             return Err(refuse(format!(
                 "one book and its proof would take {} MiB, and the limit is {}; \
                  use shorter inputs, or tighter bounds",
                 bytes.div_ceil(1 << 20),
-                MAX_BOOK_BYTES >> 20
+                most >> 20
             )));
         }
     }

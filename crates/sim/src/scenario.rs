@@ -101,8 +101,11 @@ impl fmt::Debug for Habits {
 impl Scenario {
     /// The limits that every party runs with.
     pub fn limits(&self) -> Limits {
-        let limits = if self.packs { Limits::tiny_packed() } else { Limits::tiny() };
-        if self.has_short_books { Limits { long_bytes: usize::MAX, ..limits } } else { limits }
+        let mut limits = if self.packs { Limits::tiny_packed() } else { Limits::tiny() };
+        if self.has_short_books {
+            limits.long_books.above_bytes = usize::MAX;
+        }
+        limits
     }
 
     /// The longest that one plot's restores may take together. A plot holds each up for 65 s, and the

@@ -162,10 +162,10 @@ fn shares_that_no_link_could_queue_are_not_admitted() {
         let register = crate::filers::register(1).iter().map(ToString::to_string).collect();
         Job { axes: [("filer".into(), register)].into(), ..job(&source) }
     };
-    for author in ["", "from filer"] {
-        admitted(&long(9_000_000, author)).unwrap();
-        assert_refused(&long(10_000_000, author), "and the limit is 448");
-    }
+    admitted(&long(9_000_000, "from filer")).unwrap();
+    assert_refused(&long(10_000_000, "from filer"), "and the limit is 448");
+    // A bank's shares travel in pieces.
+    admitted(&long(16_000_000, "")).unwrap();
 }
 
 /// The products alone would fit.
@@ -178,6 +178,6 @@ fn the_copies_of_broadcast_factors_count_towards_a_books_limit() {
              output o: integer = sum(x * y) * 1_000_000_000_000_000_000_000_000_000"
         ))
     };
-    admitted(&outer(2000)).unwrap();
-    assert_refused(&outer(4000), "and the limit is 448");
+    admitted(&outer(4000)).unwrap();
+    assert_refused(&outer(8000), "and the limit is 1024");
 }

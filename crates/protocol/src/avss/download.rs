@@ -11,14 +11,12 @@ use crate::{
 };
 use bytes::Bytes;
 use tidewater_base::Party;
+use tidewater_program::LongBooks;
 use tidewater_sharing::dealing::{Header, Piece, Shape, is_listed};
-
-/// The fewest pieces that are asked of one peer at once, however many peers there are.
-const LEAST_WINDOW: usize = 4;
 
 /// How many pieces are asked of one peer at once.
 pub(super) fn window(cx: &Cx) -> usize {
-    (cx.limits.tuning.pieces_in_flight / cx.committee.n).max(LEAST_WINDOW)
+    (cx.limits.tuning.pieces_in_flight / cx.committee.n).max(LongBooks::LEAST_WINDOW)
 }
 
 pub(super) struct Download {

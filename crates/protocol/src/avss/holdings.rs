@@ -277,6 +277,10 @@ impl Holdings {
         let saved = self.pile_up(cx, (session, dealing), Use::Own, delta);
         self.deltas.put(cx.disk, dealing.id, saved);
         self.restored.put(cx.disk, dealing.id, Bytes::new());
+        // No judge needs it any more, and the disk has no room for that of t cheats.
+        if dealing.upheld {
+            self.drop_evidence(cx, dealing.id);
+        }
         cx.again();
     }
 

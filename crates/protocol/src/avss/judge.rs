@@ -7,6 +7,7 @@
 //! many complaints open, and those about filers' books do not count towards that.
 //!
 //! A complainer's long Δ is downloaded to the disk, and only one of each complainer's at a time.
+//! The disk has room for those of t+1 complainers, so liars that stall always leave a place.
 
 use super::{
     Fault, Grounds, Motion, Topic, Whole,
@@ -22,16 +23,41 @@ use crate::{
     ledger::{Dealing, Session},
 };
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::Party;
+use tidewater_program::LongBooks;
 use tidewater_sharing::dealing::Key;
 
 /// The complaints that this party is hearing, by complainer and dealing.
 #[derive(Default)]
 pub(crate) struct Judge {
     hearings: BTreeMap<(Party, DealingId), Hearing>,
-    /// What has come of the complainers' long Δ.
+    exhibits: Exhibits,
+}
+
+/// What has come of the complainers' long Δ.
+#[derive(Default)]
+struct Exhibits {
     piles: Piles,
+    /// The hearings that have a place on the disk.
+    placed: BTreeSet<(Party, DealingId)>,
+}
+
+impl Exhibits {
+    /// Whether a hearing has a place, which it takes if one is free.
+    fn place(&mut self, cx: &Cx, hearing: (Party, DealingId)) -> bool {
+        if self.placed.len() < LongBooks::hearings(cx.committee) {
+            self.placed.insert(hearing);
+        }
+        self.placed.contains(&hearing)
+    }
+
+    fn clear(&mut self, cx: &mut Cx, hearing @ (complainer, id): (Party, DealingId)) {
+        self.piles.erase(cx.disk, (id, Use::Heard(complainer)));
+        if self.placed.remove(&hearing) {
+            cx.again();
+        }
+    }
 }
 
 enum Hearing {
@@ -61,11 +87,11 @@ impl Judge {
                     cx,
                     session,
                     (headers, blobs),
-                    (&mut self.piles, download),
+                    (&mut self.exhibits, download),
                     (complainer, dealing),
                 )
             {
-                self.piles.erase(cx.disk, (dealing, Use::Heard(complainer)));
+                self.exhibits.clear(cx, (complainer, dealing));
                 *hearing = Hearing::Decided(fault);
             }
             if let Hearing::Decided(fault) = *hearing {
@@ -91,9 +117,7 @@ impl Judge {
                 self.hearings.insert(*key, before.remove(key).unwrap_or(Hearing::Open(None)));
             }
         }
-        for (complainer, id) in before.into_keys() {
-            self.piles.erase(cx.disk, (id, Use::Heard(complainer)));
-        }
+        before.into_keys().for_each(|hearing| self.exhibits.clear(cx, hearing));
     }
 }
 
@@ -102,7 +126,7 @@ fn hear(
     cx: &mut Cx,
     session: &Session,
     (headers, blobs): (&mut Headers, &mut Blobs),
-    long: (&mut Piles, &mut Option<Download>),
+    long: (&mut Exhibits, &mut Option<Download>),
     (complainer, id): (Party, DealingId),
 ) -> Option<Fault> {
     let dealing = &session.avss.dealings[&id];
@@ -167,7 +191,7 @@ fn long_evidence(
     cx: &mut Cx,
     (session, dealing): (&Session, &Dealing),
     headers: &Headers,
-    (piles, download): (&mut Piles, &mut Option<Download>),
+    (exhibits, download): (&mut Exhibits, &mut Option<Download>),
     complainer: Party,
 ) -> Option<Bytes> {
     let (id, shape) = (dealing.id, session.shape_of(dealing));
@@ -178,9 +202,10 @@ fn long_evidence(
         *download = Download::new(cx, (&shape, &header), (complainer, list), source);
     }
     let (download, key) = (download.as_mut()?, (id, Use::Heard(complainer)));
-    let pile = piles.pile(cx.disk, session.id, key);
+    crate::require(exhibits.place(cx, (complainer, id)))?;
+    let pile = exhibits.piles.pile(cx.disk, session.id, key);
     crate::require(download.advance(cx, session, pile) == Progress::Whole)?;
-    piles.join(cx.disk, key, download.pieces())
+    exhibits.piles.join(cx.disk, key, download.pieces())
 }
 
 /// Who is asked for the complainer's Δ, beside the holders of its blob. Any number of filers can aim

@@ -16,7 +16,7 @@
 //! it acks. So a quorum's acks are the verdict, and after them nobody needs a slip. Slips are never
 //! saved, dispersed, exposed or repaired.
 //!
-//! **Long books.** A bank's Δ that is over [`Limits::long_bytes`](crate::Limits::long_bytes) travels in pieces. Whoever
+//! **Long books.** A bank's Δ that is [long](crate::Limits::long_books) travels in pieces. Whoever
 //! asks for such a Δ gets the list of its pieces' digests, and then asks for each [`Topic::Piece`].
 //!
 //! | File | Does |

@@ -129,6 +129,27 @@ fn a_quorum_of_acks_is_not_enough_while_an_unseeded_party_lacks_its_share() {
 }
 
 #[test]
+fn corrections_of_long_books_take_turns_and_a_first_book_needs_no_place() {
+    for (piece_bytes, places) in [(Some(16), 3), (None, 6)] {
+        let mut bench = Bench::open(0);
+        bench.ledger.sessions.values_mut().next().unwrap().piece_bytes = piece_bytes;
+        (0..6).for_each(|bank| _ = bench.file(bank, 1));
+        let pending = |bench: &Bench| {
+            Vec::from_iter((0..7).filter(|bank| bench.session().pending_of(*bank).is_some()))
+        };
+        (0..6).for_each(|bank| _ = bench.post(bank, Purpose::Input { version: 2 }));
+        assert_eq!(pending(&bench), Vec::from_iter(0..places));
+        bench.file(6, 1);
+        // A bank that corrects again keeps its place, and frees it when that completes.
+        bench.file(0, 3);
+        assert_eq!(bench.accepted()[..2], [(0, 3), (1, 1)]);
+        assert_eq!(bench.accepted().len(), 7);
+        bench.post(6, Purpose::Input { version: 2 });
+        assert_eq!(pending(&bench), Vec::from_iter((1..places).chain([6])));
+    }
+}
+
+#[test]
 fn corrections_do_not_renew_the_ration_of_repairs() {
     let mut bench = Bench::open(0);
     for version in 1..=u32::from(RATION) + 1 {

@@ -27,11 +27,13 @@ impl Limits {
     /// The plan of a proposal that has been approved.
     pub fn compile(&self, proposal: &Proposal, banks: usize) -> Result<Plan, Error> {
         compile_within(proposal.job.clone(), banks, self.allowance(proposal))
+            .map(|plan| plan.with_long_books(self.long_books))
     }
 
     /// The same plan, if these members may approve the proposal.
     pub fn admit(&self, proposal: &Proposal, members: &[String]) -> Result<Plan, Error> {
         admit(proposal.job.clone(), members, self.allowance(proposal))
+            .map(|plan| plan.with_long_books(self.long_books))
     }
 
     fn allowance(&self, proposal: &Proposal) -> Allowance {

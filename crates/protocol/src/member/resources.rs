@@ -24,10 +24,9 @@ pub struct Resources {
 }
 
 impl Resources {
-    /// A node that passes its limit dies. The estimate is for a session with no faults, and t
-    /// parties that withhold their acks nearly double it: their Δ are kept and dispersed.
+    /// A node that passes its limit dies, so it leaves room for what liars can send.
     fn with_liars(&self, memory: u64) -> u64 {
-        memory.saturating_mul(2).saturating_add(self.for_liars)
+        memory.saturating_add(self.for_liars)
     }
 
     /// The longest result or job that it fetches, seals or opens. That takes its length several times over.
@@ -35,7 +34,7 @@ impl Resources {
         self.host_memory.map_or(usize::MAX, |memory| (memory / 8) as usize)
     }
 
-    /// Whether it has the memory for sessions that are estimated at so much together.
+    /// Whether it has the memory for sessions that may take so much together, with faults.
     pub(crate) fn has_memory_for(&self, estimate: u64) -> bool {
         self.memory.is_none_or(|has| self.with_liars(estimate) <= has)
     }
@@ -45,7 +44,7 @@ impl Resources {
         let lacks = |need: u64, has: Option<u64>| {
             has.filter(|has| need > *has).map(|has| (need.div_ceil(1 << 20), has >> 20))
         };
-        let memory = self.with_liars(needs.memory);
+        let memory = self.with_liars(needs.memory_with_faults());
         Some(if let Some((need, most)) = lacks(needs.result, Some(MAX_DOCUMENT as u64)) {
             format!("its result could take {need} MiB, and a node can fetch {most}; output less")
         } else if needs.work > MAX_WORK {
@@ -67,10 +66,14 @@ mod tests {
     use crate::Limits;
 
     #[test]
-    fn a_job_may_be_estimated_at_half_of_what_liars_leave_of_the_memory() {
+    fn a_job_with_its_faults_may_take_what_liars_leave_of_the_memory() {
         let resources =
             Resources { memory: Some(3000 << 20), for_liars: 1000 << 20, ..Resources::default() };
-        let needing = |mib: u64| Footprint { memory: mib << 20, ..Footprint::default() };
+        let needing = |mib: u64| Footprint {
+            memory: mib << 20,
+            for_faults: mib << 20,
+            ..Footprint::default()
+        };
         assert_eq!(resources.shortfall(&needing(1000)), None);
         assert!(resources.shortfall(&needing(1001)).unwrap().contains("up to 3002 MiB of memory"));
     }

@@ -81,7 +81,7 @@ pub(crate) struct Room {
 /// A running session that this party works for, or has stock of.
 pub(crate) struct Claim<'a> {
     pub session: &'a Session,
-    /// Its estimated memory, once its plan is here.
+    /// Its estimated memory with faults, once its plan is here.
     pub memory: Option<u64>,
     pub is_approved: bool,
 }

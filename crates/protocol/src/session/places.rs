@@ -77,8 +77,9 @@ impl Ledger {
             session.closing.cutoff = self.first_cutoff(&session.terms);
             session.annex.is_denied = self.denies_keeping(committee, limits, &session.terms);
             session.filers.packing = limits.rungs(committee)[0];
-            let is_long = tidewater_algebra::ring::bytes(&session.terms.shared) > limits.long_bytes;
-            session.piece_bytes = is_long.then_some(limits.long_piece_bytes);
+            let is_long = tidewater_algebra::ring::bytes(&session.terms.shared)
+                > limits.long_books.above_bytes;
+            session.piece_bytes = is_long.then_some(limits.long_books.piece_bytes);
             self.approvals.retain(|(terms, _)| terms.name != session.terms.name);
             session.reading = self.count_reads(&session.terms);
             self.list_night(roster, &session);

@@ -90,7 +90,8 @@ fn small_disks_hold_only_the_stock_that_fits_and_every_night_runs() -> Outcome {
 #[test]
 fn memory_for_one_night_is_spent_on_one_ahead_of_the_seals() -> Outcome {
     let needs = Limits::tiny().compile(&crowd(1).proposal(0), 4).unwrap().footprint();
-    let resources = Resources { memory: Some(3 * needs.memory), ..Resources::default() };
+    let resources =
+        Resources { memory: Some(needs.memory_with_faults() * 3 / 2), ..Resources::default() };
     let mut world = world_with(crowd(3), everyone(4), &resources);
     let is_ahead = |session: &Session| !session.is_sealed() && has_stock_at(0, session);
     assert_eq!(most_at_once(&mut world, 3, is_ahead)?, 1);
@@ -140,7 +141,8 @@ fn needed_for_an_unapproved_night(resources: &Resources) -> Result<World, Breach
 #[test]
 fn the_first_sealed_night_gets_memory_without_the_banks_approval() -> Outcome {
     let needs = Limits::tiny().compile(&crowd(1).proposal(0), 4).unwrap().footprint();
-    let resources = Resources { memory: Some(3 * needs.memory), ..disk_for(&crowd(1), 5) };
+    let resources =
+        Resources { memory: Some(needs.memory_with_faults() * 3 / 2), ..disk_for(&crowd(1), 5) };
     let mut world = needed_for_an_unapproved_night(&resources)?;
     world.run_for(seconds(200))?;
     assert!(!world.session(0).unwrap().is_sealed());

@@ -45,6 +45,27 @@ fn a_party_that_gets_no_last_piece_rebuilds_its_shares_from_fragments() -> Outco
     world.finish().map(drop)
 }
 
+#[test]
+fn a_dealer_that_restarts_in_mid_book_serves_the_rest_and_disperses_nothing() -> Outcome {
+    const DEALER: Party = 2;
+    let mut world = World::new(long_night(7, LONG, 120));
+    world.set_snare(|packet| {
+        let Some(Request::In(_, Topic::Avss(topic))) = packet.answers else { return false };
+        packet.from == DEALER && matches!(topic, avss::Topic::Piece(avss::Whole::Delta(_), 5..))
+    });
+    await_receipts(&mut world, everyone(7) - set([DEALER]))?;
+    let book =
+        world.session(0).unwrap().pending_of(DEALER).expect("its last pieces are held up").id;
+    world.play([Step::Crash(set([DEALER]))])?;
+    world.set_snare(|_| false);
+    world.play([Step::Restart(set([DEALER]))])?;
+    await_receipts(&mut world, everyone(7))?;
+    let accepted = world.session(0).unwrap().accepted_of(DEALER).unwrap();
+    assert_eq!((accepted.id, accepted.dispersed.len()), (book, 0));
+    assert_eq!(world.finish()?.tally.of("pieces repaired"), 0);
+    Ok(())
+}
+
 /// `finish` compares the masks of all pieces with each other.
 #[test]
 fn a_lost_book_is_repaired_piece_by_piece_without_its_dealer() -> Outcome {

@@ -132,6 +132,29 @@ fn the_correction_of_a_bank_that_has_died_holds_up_no_other() -> Outcome {
     Ok(())
 }
 
+/// Two of seven keep their corrections pending for ever, which leaves one place for the other five.
+#[test]
+fn corrections_of_long_books_take_turns_on_the_least_disk_beside_t_that_never_end() -> Outcome {
+    let stalled = set([5, 6]);
+    let mut scenario = correcting(long_night(7, Program { lanes: 1200, ..BOOKS }, 900), 1);
+    scenario.nights[0].banks[..5].iter_mut().for_each(|bank| bank.books[1].0 = seconds(90));
+    let plan = scenario.limits().compile(&scenario.proposal(0), 7).unwrap();
+    let mut world = on_disks(scenario, everyone(7), plan.footprint().disk_to_approve());
+    world.run_for(seconds(50))?;
+    world.play([Step::Gag(stalled, Traffic::Dealings)])?;
+    let pending = |world: &World| {
+        let session = world.session(0).unwrap();
+        PartySet::from_iter((0..7).filter(|bank| session.pending_of(*bank).is_some()))
+    };
+    world.run_until(|world| pending(world) == stalled)?;
+    world.play([Step::Crash(stalled)])?;
+    world.run_until(|world| {
+        assert!(world.now() < seconds(800), "a correction starves");
+        assert!(stalled.is_subset(pending(world)) && pending(world).len() <= 3);
+        (0..5).all(|bank| world.receipted(bank, 0) == Some(2))
+    })
+}
+
 #[test]
 fn a_correction_has_room_for_the_fragment_of_a_member_that_dies_meanwhile() -> Outcome {
     for (seed, small) in on_both(0..4) {

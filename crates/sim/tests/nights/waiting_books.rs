@@ -3,7 +3,7 @@
 
 use crate::*;
 use tidewater_program::DiskNeeds;
-use tidewater_protocol::{Command, Limits, ledger::Dealing};
+use tidewater_protocol::{Command, ledger::Dealing};
 
 /// Its disk is mostly books.
 pub const BOOKS: Program = Program { lanes: 6000, wide: true, bulky: true, ..SUMS };
@@ -20,7 +20,7 @@ pub fn nights(times: &[(u64, u64)]) -> Scenario {
 }
 
 pub fn needs(scenario: &Scenario) -> DiskNeeds {
-    Limits::tiny().compile(&scenario.proposal(0), 4).unwrap().disk_needs(false)
+    scenario.limits().compile(&scenario.proposal(0), 4).unwrap().disk_needs(false)
 }
 
 /// The disk for one of its nights, beside the terms of the others and so many of their books. No night is admitted

@@ -134,7 +134,8 @@ impl Dealer {
             match &mut draft.phase {
                 DraftPhase::Posting
                     if matches!(draft.purpose, Purpose::Input { .. })
-                        && !cx.ledger.has_disk_for_book(cx.committee, session) => {}
+                        && !(cx.ledger.has_disk_for_book(cx.committee, session)
+                            && session.has_place_for_input(cx.committee, cx.limits, cx.me)) => {}
                 DraftPhase::Posting => {
                     let purpose = draft.purpose;
                     let seeded = draft.header.seeded;

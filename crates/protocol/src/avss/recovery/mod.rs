@@ -93,7 +93,9 @@ impl Recovery {
         let mut needy = Vec::new();
         // An exposure brings every party's shares, and t cheats' inputs may all need one.
         let each = cx.committee.n * ring::bytes(&session.dealt());
-        let mut places = (cx.limits.tuning.exposed_bytes / each.max(1)).max(1);
+        // The disk has room for one of a long book.
+        let room = if session.piece_bytes.is_some() { 0 } else { cx.limits.tuning.exposed_bytes };
+        let mut places = (room / each.max(1)).max(1);
         for input in missing {
             let lack = self.lacks.entry(input.id).or_default();
             if input.upheld && places > 0 {

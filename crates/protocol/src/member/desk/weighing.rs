@@ -36,7 +36,7 @@ impl Desk {
             .filter(|it| self.why_idle(it).is_none() || self.room.has(it))
             .map(|session| Claim {
                 session,
-                memory: self.weights.get(&session.id).map(|it| it.needs.memory),
+                memory: self.weights.get(&session.id).map(|it| it.needs.memory_with_faults()),
                 is_approved: self.approves(&session.terms),
             })
             .collect();
