@@ -1,8 +1,9 @@
 //! Random scenarios. The binary runs the same ones by the thousand.
 
 use std::ops::Range;
+use tidewater_lies::How;
 use tidewater_sim::{
-    Breach, Milestone, Mix, Report, Scenario, Step, Tally, World, campaign, ms, set,
+    Breach, Filer, Milestone, Mix, Program, Report, Scenario, Step, Tally, World, campaign, ms, set,
 };
 
 fn run(seed: u64, mix: Mix, largest: usize) -> Result<Report, Breach> {
@@ -43,7 +44,26 @@ fn nights_that_overlap_on_tight_disks_break_no_promise() {
 fn liars_break_no_promise() {
     let tally = all_pass(0..70, |seed| run(seed, Mix::Liars, 4));
     assert_seen(&tally, &["convictions", "lost slices", "burnt lots", "liars caught"]);
-    assert_seen(&tally, &["fragments of long books", "pieces shown to judges", "pieces exposed"]);
+    assert_seen(&tally, &["fragments of long books"]);
+}
+
+/// Few drawn liars cheat in a book, and few books are long. Here all do, and all are.
+#[test]
+fn cheats_with_long_books_break_no_promise() {
+    let tally = all_pass(0..24, |seed| {
+        let mut scenario = Scenario::draw(seed, Mix::Liars, 4..=4);
+        let how = [How::InconsistentDealing, How::PoisonedInput][seed as usize % 2];
+        scenario.lies.iter_mut().for_each(|lie| lie.1 = how);
+        scenario.plots.push(vec![Step::Lie(scenario.corrupt)]);
+        for night in &mut scenario.nights {
+            let lanes = night.program.lanes.clamp(40, 100);
+            night.program = Program { lanes, wide: true, bulky: true, ..Program::default() };
+            let books = night.banks.iter_mut().flat_map(|bank| &mut bank.books);
+            books.for_each(|(_, book)| book.resize(1 + lanes, 1));
+        }
+        World::new(scenario).finish()
+    });
+    assert_seen(&tally, &["convictions", "pieces shown to judges", "pieces exposed"]);
 }
 
 #[test]
@@ -152,6 +172,13 @@ fn filers_and_their_cheats_break_no_promise() {
 fn members_that_die_between_folds_break_no_promise_beside_cheats_and_liars() {
     let tally = all_pass(0..12, |seed| {
         let mut scenario = Scenario { packs: true, ..Scenario::draw(seed, Mix::Filers, 7..=7) };
+        // Few drawn filers correct a book, so these do, while the members die.
+        for night in &mut scenario.nights {
+            let after = [30_000, 60_000, 90_000][seed as usize % 3];
+            let mut filer = Filer::honest(seed, night.program.lanes, 0..7);
+            filer.books.push((ms(after), Filer::book(seed + 1, night.program.lanes)));
+            night.filers.push(filer);
+        }
         let dead = [seed % 7, (seed + 3) % 7].map(|party| set([party as usize]));
         let dies = |(folded, party)| {
             [Step::Until(0, Milestone::Folded(folded)), Step::Crash(party), Step::Wait(ms(40_000))]
