@@ -204,6 +204,18 @@ fn a_bad_book_is_refused_with_its_file_and_line_before_any_node_starts() {
     }
 }
 
+#[test]
+fn lean_nodes_clear_books_of_a_set_length_and_the_report_has_the_estimates() {
+    let scratch = Scratch::new();
+    scratch.succeed("lab night --generate 30000 --held 900 --banks 4 --lean --out out");
+    let report = scratch.report();
+    for figure in ["peak_memory_bytes_estimated", "peak_disk_bytes_estimated"] {
+        assert!(report[figure].as_u64().is_some_and(|bytes| bytes > 1 << 20), "{figure}");
+    }
+    let error = scratch.fail("lab generate in --cells 10 --banks 4 --held 11");
+    assert!(error.contains("cannot hold 11 of 10 cells"), "{error}");
+}
+
 /// Its nodes would need terabytes.
 #[test]
 fn a_night_that_does_not_fit_the_machine_is_refused_before_any_node_starts() {

@@ -58,6 +58,9 @@ pub struct GenerateArgs {
     /// Shape the books like a credit register of this many groups: half are unheld, and most others have one to three holders
     #[arg(long, value_name = "G", value_parser = cells, conflicts_with = "sparse")]
     pub(crate) register_shaped: Option<usize>,
+    /// Let each bank hold this many cells, and about one cell in 1,000 be in breach
+    #[arg(long, value_name = "K", value_parser = cells, conflicts_with_all = ["sparse", "register_shaped"])]
+    pub(crate) held: Option<usize>,
 }
 
 /// The arguments of `lab night`.
@@ -75,6 +78,9 @@ pub struct NightArgs {
     /// Shape the books like a credit register of this many groups, with --generate
     #[arg(long, value_name = "G", value_parser = cells, conflicts_with = "dir")]
     pub(crate) register_shaped: Option<usize>,
+    /// Let each bank hold this many cells, and about one cell in 1,000 be in breach, with --generate
+    #[arg(long, value_name = "K", value_parser = cells, conflicts_with_all = ["dir", "register_shaped"])]
+    pub(crate) held: Option<usize>,
     /// Number of filers, with --generate
     #[arg(long, value_name = "F", default_value_t = 0, value_parser = filers, conflicts_with = "dir")]
     pub(crate) filers: usize,
@@ -165,6 +171,9 @@ pub(crate) struct RunArgs {
     /// Do not wait for the stock: make it a bounded window ahead of evaluation
     #[arg(long)]
     pub cold: bool,
+    /// Let the nodes take as little memory and disk as they can, so that more fit one machine. Their stock comes more slowly
+    #[arg(long)]
+    pub lean: bool,
     /// Give each night a timed cut-off, a few seconds after all have filed. A named scenario's faults then strike in the last night
     #[arg(long)]
     pub timed: bool,

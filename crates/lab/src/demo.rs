@@ -47,6 +47,7 @@ pub fn demo(args: DemoArgs) -> Result<()> {
         scenario: None,
         data: None,
         cold: false,
+        lean: false,
         timed: false,
         nights: 1,
         seed: args.seed,

@@ -52,6 +52,7 @@ pub fn run(command: Command) -> Result<()> {
                 (_, Some((banks, cells))) => {
                     let generator = Generator::new(banks, cells, seed, false)
                         .register_shaped(args.register_shaped)?
+                        .held(args.held)?
                         .with_filers(args.filers)
                         .with_rush(args.rush)
                         .with_limits_times(args.limits_times);
@@ -87,6 +88,7 @@ fn generate(args: &GenerateArgs) -> Result<()> {
     );
     Generator::new(*banks, *cells, seed, args.sparse)
         .register_shaped(args.register_shaped)?
+        .held(args.held)?
         .with_filers(args.filers)
         .write(dir)?;
     let books = banks + args.filers;

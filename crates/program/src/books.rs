@@ -58,12 +58,12 @@ impl Plan {
         self.is_banks_side() && self.shared_bytes() > self.long_books().above_bytes
     }
 
-    fn committee(&self) -> Committee {
+    pub(crate) fn committee(&self) -> Committee {
         Committee { n: self.banks() }
     }
 
     /// The disk for one Δ.
-    fn delta_disk(&self) -> u64 {
+    pub(crate) fn delta_disk(&self) -> u64 {
         let bytes = self.shared_bytes() as u64;
         if !self.has_long_books() {
             return Footprint::stored(bytes);

@@ -56,6 +56,7 @@ impl<'a> Keeper<'a> {
         let on_notice = move |life, notice| drop(events.send(Event::Notice(life, notice)));
         let folder = Folder::at(&place.home);
         let mut rig = Rig::new(folder, place.log.clone(), place.backup.clone(), path, on_notice);
+        rig.is_lean = run.lean;
         let liars = (0..run.committee().n).filter(|bank| scenario.lie(*bank).is_some());
         rig.corrupt(scenario.lie(place.bank), liars.collect());
         Self {

@@ -25,7 +25,7 @@ use tidewater_base::{Card, Identity, PartySet, PublicKey};
 use tidewater_lies::{How, Liar, log_filter};
 use tidewater_net::{Conditions, Impairment};
 use tidewater_node::{Config, Folder, Hooks, LogFilter, Node};
-use tidewater_protocol::{Conduct, Engine};
+use tidewater_protocol::{Conduct, Engine, Limits};
 use watch::{Trap, Watch};
 
 const TRAFFIC_PERIOD: Duration = Duration::from_millis(500);
@@ -45,6 +45,7 @@ pub(crate) enum Order {
         path: Option<LinkState>,
         lie: Option<Lie>,
         wires: Wires,
+        lean: bool,
     },
     Impair(LinkState),
     Lie,
@@ -185,10 +186,10 @@ impl Child {
                 let folder = Folder::create(self.folder.path(), &name, &address, &config)?;
                 notify(&Notice::Created(folder.card()?));
             }
-            Order::Start { path, lie, wires } => {
+            Order::Start { path, lie, wires, lean } => {
                 self.impairment = path.map(|path| Impairment::new(path.into()));
                 self.trap.arm(wires);
-                self.start(lie)?;
+                self.start(lie, lean)?;
             }
             Order::Impair(path) => {
                 self.impairment.iter().for_each(|impairment| impairment.set(path.into()))
@@ -225,8 +226,9 @@ impl Child {
         hooks
     }
 
-    fn start(&self, lie: Option<Lie>) -> Result<()> {
-        let node = Node::start_with(&self.folder, self.hooks(lie))?;
+    fn start(&self, lie: Option<Lie>, lean: bool) -> Result<()> {
+        let limits = if lean { Limits::lean() } else { Limits::default() };
+        let node = Node::start_with(&self.folder, Hooks { limits, ..self.hooks(lie) })?;
         notify(&Notice::Listening(node.api_address().context("the node has no port")?));
         if let Some(impairment) = self.impairment.clone() {
             thread::spawn(move || tell_traffic(&impairment));

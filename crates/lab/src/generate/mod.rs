@@ -40,7 +40,7 @@ pub(crate) struct Generator {
     limits_times: u32,
     cells: Vec<Cell>,
     groups: Vec<Group>,
-    /// The catalogue and the books, if they have the shape of a credit register instead.
+    /// The catalogue and the books, if they are a credit register or have a set length instead.
     register: Option<Register>,
 }
 
@@ -97,6 +97,15 @@ impl Generator {
             "{cells} cells cannot fill {groups} groups; lower --register-shaped"
         );
         Ok(Self { register: Some(Register::new(self.banks(), cells, groups, self.seed)), ..self })
+    }
+
+    /// The same with so many cells in each bank's book, if any number is given.
+    pub fn held(self, held: Option<usize>) -> Result<Self> {
+        let Some(held) = held else { return Ok(self) };
+        let cells = self.cells.len();
+        ensure!(held <= cells, "a bank cannot hold {held} of {cells} cells; lower --held");
+        let group_of = self.cells.iter().map(|cell| cell.group);
+        Ok(Self { register: Some(Register::held(self.banks(), group_of, held, self.seed)), ..self })
     }
 
     pub fn with_filers(self, filers: usize) -> Self {

@@ -6,6 +6,7 @@
 use super::stream;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 use tidewater_base::Party;
 
 /// A typical row of a group with one holder, in cents. Rows grow with the number of holders.
@@ -14,6 +15,8 @@ const TYPICAL_ROW: f64 = 3e6;
 const MOST_LIMIT: f64 = 2e9;
 /// One cell in so many has a net above the typical limit.
 const ABOVE_LIMIT_ONE_IN: usize = 140;
+/// Where books have a set length, about one cell in so many is in breach.
+const BREACHED_ONE_IN: usize = 1000;
 /// A filer's book has up to 2 to this power rows.
 const FILERS_DOUBLINGS: u32 = 12;
 
@@ -59,6 +62,30 @@ impl Register {
         let typical = 1.65 * nets.select_nth_unstable_by_key(rank, |net| net.abs()).1.abs() as f64;
         let with_limit = |group| (group, (typical * log_normal(rng, 0.7)).min(MOST_LIMIT) as i128);
         Self { cells: group_of.into_iter().map(with_limit).collect(), books }
+    }
+
+    /// Books of `held` cells each, over cells in these groups. There must be as many cells.
+    pub fn held(
+        banks: usize,
+        group_of: impl ExactSizeIterator<Item = usize>,
+        held: usize,
+        seed: u64,
+    ) -> Self {
+        let cells = group_of.len();
+        let book = |bank: Party| {
+            let rng = &mut stream(seed, "held", bank);
+            let typical = TYPICAL_ROW * (1.0 + 100.0 / (bank + 1) as f64).sqrt();
+            let rows = rand::seq::index::sample(rng, cells, held);
+            Vec::from_iter(rows.into_iter().map(|cell| (cell, amount(rng, typical))))
+        };
+        let books: Vec<_> = (0..banks).into_par_iter().map(book).collect();
+        let mut nets = vec![0; cells];
+        books.iter().flatten().for_each(|&(cell, cents)| nets[cell] += cents);
+        let rank = cells - 1 - cells / BREACHED_ONE_IN;
+        let typical = nets.select_nth_unstable_by_key(rank, |net| net.abs()).1.abs() as f64;
+        let rng = &mut stream(seed, "limits", 0);
+        let with_limit = |group| (group, (typical * rng.random_range(0.9..1.1)) as i128);
+        Self { cells: group_of.map(with_limit).collect(), books }
     }
 
     /// One bank's figure for each cell, in cents.
@@ -115,6 +142,21 @@ fn log_normal(rng: &mut ChaCha8Rng, deviation: f64) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn held_books_have_their_length_and_one_cell_in_a_thousand_is_in_breach() {
+        for (banks, held) in [(4, 5000), (30, 500), (7, 100_000)] {
+            let register = Register::held(banks, (0..100_000).map(|cell| cell / 100), held, 1);
+            let mut nets = vec![0; 100_000];
+            for book in (0..banks).map(|bank| register.figures(bank)) {
+                assert_eq!(book.iter().filter(|cents| **cents != 0).count(), held);
+                nets.iter_mut().zip(book).for_each(|(net, cents)| *net += cents);
+            }
+            let breached =
+                nets.iter().zip(&register.cells).filter(|(net, cell)| net.abs() > cell.1);
+            assert!((70..150).contains(&breached.count()), "{banks} banks");
+        }
+    }
 
     #[test]
     fn most_groups_have_few_holders_or_none_and_few_cells_are_in_breach() {

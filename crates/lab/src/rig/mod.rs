@@ -59,6 +59,8 @@ pub struct Rig {
     lie: Option<How>,
     coalition: PartySet,
     lying: bool,
+    /// Whether its node runs with the lean limits. All members must do the same.
+    pub(crate) is_lean: bool,
     wires: Wires,
     skipped: Duration,
     meter: Meter,
@@ -100,6 +102,7 @@ impl Rig {
             lie: None,
             coalition: PartySet::default(),
             lying: false,
+            is_lean: false,
             wires: Wires::default(),
             skipped: Duration::ZERO,
         }
@@ -123,7 +126,12 @@ impl Rig {
             self.order(Order::Skip(self.skipped))?;
         }
         let lie = self.lie.map(|how| Lie { how, coalition: self.coalition });
-        self.order(Order::Start { path: self.path(), lie, wires: self.wires.clone() })?;
+        self.order(Order::Start {
+            path: self.path(),
+            lie,
+            wires: self.wires.clone(),
+            lean: self.is_lean,
+        })?;
         let api = lock(&self.heard).api.context("its node does not listen")?;
         self.switchboard.connect(Some(Line::new(api, self.folder.token()?, self.life, self.disk)));
         Ok(())

@@ -153,6 +153,8 @@ pub(crate) struct Figures {
     packets_lost_after_20_s_percent: Option<f64>,
     peak_memory_bytes_max: u64,
     peak_disk_bytes_max: u64,
+    peak_memory_bytes_estimated: u64,
+    peak_disk_bytes_estimated: u64,
 }
 
 #[derive(Serialize)]
@@ -273,6 +275,8 @@ impl Figures {
             packets_lost_after_20_s_percent,
             peak_memory_bytes_max: most(|node| node.peak_memory_bytes),
             peak_disk_bytes_max: most(|node| node.peak_disk_bytes),
+            peak_memory_bytes_estimated: tonight.run.estimate.memory,
+            peak_disk_bytes_estimated: tonight.run.estimate.disk,
         }
     }
 }

@@ -149,6 +149,9 @@ impl fmt::Display for Report {
         )?;
         let [memory, disk] = [figures.peak_memory_bytes_max, figures.peak_disk_bytes_max].map(mib);
         writeln!(f, "peak per node {memory} of memory, {disk} of disk")?;
+        let [memory, disk] =
+            [figures.peak_memory_bytes_estimated, figures.peak_disk_bytes_estimated].map(mib);
+        writeln!(f, "estimated     {memory} of memory, {disk} of disk, if nobody fails")?;
         if let Some(Figures { total_s, bytes_sent_mean, cpu_s_mean, .. }) =
             self.query.as_ref().map(|it| &it.figures)
         {

@@ -1,0 +1,69 @@
+//! What a run is likely to take of a node if nobody fails, and no bank corrects its book.
+//!
+//! A [`Footprint`]'s disk is a reserve, of which such a run uses a quarter or so. This tells how many nodes
+//! fit one machine, and nothing is approved by it.
+
+use crate::footprint::{BYTES_FOR_EACH_PAIR, sent_to_make};
+use crate::{Cost, Footprint, Plan};
+
+/// What a node's store takes for the smallest session.
+const LEAST_DISK: u64 = 8 << 20;
+
+/// How much of its stock a node holds at once, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct LotSizes {
+    /// The most memory that lots in the making hold.
+    pub in_the_making: u64,
+    /// The most finished stock in memory.
+    pub resident: u64,
+    /// Whether that stock is only in memory. The disk then keeps all that it was made from.
+    pub keeps_dealings: bool,
+}
+
+impl LotSizes {
+    /// Those of every real consortium.
+    pub const USUAL: Self = Self {
+        in_the_making: Footprint::MOST_IN_LOTS,
+        resident: Footprint::MOST_RESIDENT,
+        keeps_dealings: true,
+    };
+    /// Those of the lab's lean nodes.
+    pub const LEAN: Self =
+        Self { in_the_making: 128 << 20, resident: 128 << 20, keeps_dealings: false };
+}
+
+/// One node's likely peaks, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct HealthyUse {
+    /// Of its memory.
+    pub memory: u64,
+    /// Of its disk.
+    pub disk: u64,
+}
+
+impl Plan {
+    /// Estimates what a healthy run takes of each node.
+    pub fn healthy_use(&self, sizes: LotSizes, cold: bool) -> HealthyUse {
+        let needs = self.footprint_in(sizes).when(cold);
+        let committee = self.committee();
+        let (n, t) = (committee.n as u64, committee.t() as u64);
+        let Cost { demand, opened_bytes: opened, .. } = self.cost();
+        let making: u64 = demand.iter().map(|(item, count)| sent_to_make(item) * count).sum();
+        let items: u64 = demand.iter().map(|(item, count)| item.bytes() * count).sum();
+        // A third of the making is the kings' products. A node keeps its own, and a fragment of each.
+        let finished = items + making / 3 / n + making / 3 / (t + 1);
+        let resident = if sizes.keeps_dealings { sizes.resident.min(items) } else { 0 };
+        let whole = (u128::from(making) * u128::from(resident) / u128::from(items.max(1))) as u64;
+        let stock = making.min(finished + whole + sizes.in_the_making / 2) + opened / (t + 1);
+        let reserve = self.disk_needs(cold);
+        // A cold session saves its wires at every checkpoint.
+        let run = if cold { stock.min(reserve.run) + 2 * self.most_in_wires() } else { stock };
+        // The reserve for filers, readers and kept nights is for a healthy run already.
+        let of_banks = self.dispersed_disk(committee.n) + self.passing_disk(self.most_in_wires());
+        let rest = needs.disk - reserve.run - of_banks;
+        // The archive has the terms again, and the log and the store's index grow with the pairs of banks.
+        let besides = LEAST_DISK + self.terms_bytes() + n * n * BYTES_FOR_EACH_PAIR;
+        let books = committee.quorum() as u64 * self.delta_disk();
+        HealthyUse { memory: needs.memory, disk: books + run + rest + besides }
+    }
+}
