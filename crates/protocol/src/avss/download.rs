@@ -4,11 +4,7 @@
 //! the pieces in memory do not grow with the Δ, and a peer that stalls holds up only its own.
 
 use super::{Topic, Whole, piles::Pile};
-use crate::{
-    Request,
-    context::cx::{Cx, one},
-    ledger::Session,
-};
+use crate::{context::cx::Cx, ledger::Session};
 use bytes::Bytes;
 use tidewater_base::Party;
 use tidewater_program::LongBooks;
@@ -71,20 +67,16 @@ impl Download {
                 continue;
             }
             let topic = Topic::Piece(self.whole, index as u32);
-            let request = Request::In(session.id, topic.into());
-            // Other downloads may ask their own peers the same.
-            let arrived = cx.io.asking.want(request, one(self.peer), piece.bytes().len());
-            let answer = arrived.extract_if(.., |(from, _)| *from == self.peer).last();
-            match answer {
+            match cx.fetch(session, topic, self.peer, piece.bytes().len()) {
                 None => awaited += 1,
                 // A cheat may list a piece of another length.
-                Some((_, bytes))
+                Some(bytes)
                     if bytes.len() == piece.bytes().len()
                         && is_listed(&self.list, index, &bytes) =>
                 {
                     pile.put(cx.disk, index as u64, bytes)
                 }
-                Some((_, bytes)) => {
+                Some(bytes) => {
                     self.is_refused = true;
                     return if bytes.is_empty() { Progress::Lacking } else { Progress::Unlisted };
                 }

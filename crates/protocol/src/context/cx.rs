@@ -281,7 +281,7 @@ impl<'a> Cx<'a> {
         self.gather(Request::In(session.id, topic.into()), peers, max_len)
     }
 
-    /// [`Cx::gather_in`] from one peer.
+    /// [`Cx::gather_in`] from one peer. It leaves other peers' answers to whoever fetches the same from them.
     pub fn fetch(
         &mut self,
         session: &Session,
@@ -289,10 +289,9 @@ impl<'a> Cx<'a> {
         peer: Party,
         max_len: usize,
     ) -> Option<Bytes> {
-        self.gather_in(session, topic, one(peer), max_len)
-            .into_iter()
-            .find(|(from, _)| *from == peer)
-            .map(|(_, bytes)| bytes)
+        let request = Request::In(session.id, topic.into());
+        let arrived = self.io.asking.want(request, one(peer), max_len);
+        arrived.extract_if(.., |(from, _)| *from == peer).last().map(|(_, bytes)| bytes)
     }
 
     pub fn accuse(&mut self, party: Party, offence: Offence, evidence: std::fmt::Arguments) {
