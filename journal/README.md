@@ -253,6 +253,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [final-figures](final-figures.md) | Version 0.4.0 on 100 machines, run by run | A record |
 | [earlier-figures](earlier-figures.md) | Liars, jitter, cold sessions and MP-SPDZ, with versions 0.2.0 and 0.3.0 | A record |
 | [peers](peers.md) | Side by side with Velox and MP-SPDZ: 2.8 to 5.5 times their rate of multiplication | Measured with the first release only |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of the two nights among 100 machines, beside the limits of the hardware | |
 
 ## Bugs
 

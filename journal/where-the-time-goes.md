@@ -1,0 +1,81 @@
+# Where the time goes
+
+Marks: **(m)** is measured, and **(c)** is calculated. Every run here was exact against plain integers, and each figure is of one run.
+
+## The questions
+
+One machine cannot hold 100 nodes of this size, so these needed 100 virtual machines.
+
+1. Does the register's night run among 100, on hosts with 16 GiB of memory and 32 GiB of disk, the lab included? Seven machines ran it first.
+2. What can one of those machines really send?
+3. Where does the time of that night go, and that of the night of 200,000 cells?
+
+## The method
+
+Each bank had a virtual machine of four cores, on the standard WAN. The command was `tidewater lab night --timed --scenario wan --banks 100 --hosts …`, with `--generate 200000` or with
+`--generate 4000000 --register-shaped 1000000 --concentrated-above 1000000`. The builds were optimised, without LTO.
+The lab reads each node's metrics ten times a second, and [its page](../docs/lab.md#where-the-time-goes) says how each moment is counted. Times are in seconds from the approval.
+
+The machines' traffic passes through tunnels that use their own cores, and their speeds differ by up to a factor of two. In a test, all 100 sent UDP packets of 1,452 bytes to all others for 3 s (m).
+
+| Offered, MB/s | Packets in one call | The median machine received, MB/s | The slowest | Cores used, of 4 |
+| --- | --- | --- | --- | --- |
+| 125 | 1 | 87 | 53 | 2.4 |
+| 125 | 44 | 123 | 123 | 1.6 |
+| 1,000 | 44 | 157 | 135 | 2.4 |
+
+So a machine can fill the WAN's 1,000 Mbit/s, but that takes 1.6 of its cores before any cipher or arithmetic.
+
+## The limits
+
+The link carries 123 MB/s, and a hop takes 0.225 s on average (c).
+
+| | 200,000 cells | The register | How it is counted |
+| --- | --- | --- | --- |
+| The least bytes of this protocol | 0.69 GB | 14.5 GB | Shares of books, stock and openings, with no spares, parity or dispersals |
+| **The whole night** | **10.5 s** | **127 s** | Those bytes on the link, the lab's 3 s of notice, and the hops below |
+| **After the cut-off** | **1.9 s** | **20 s** | For the short night, six hops and its openings. For the register, 27 hops (22 layers, the seal and the certificate), and 1.7 GB of openings and screened stock on the link |
+
+The processors are as tight as the link. The register's night took 539 s of CPU on a node, and the tunnels about 200 s more (m), which is 185 s on four cores.
+
+## The first tables
+
+### 200,000 cells in 2,000 groups
+
+It took 26.3 s, or 2.5 times the limit, and 3.4 s after the cut-off, or 1.8 times. A node sent 0.94 GB, and used 23 s of CPU.
+
+| Phase | Half | 90% | Last | Computing | Sending | Disk | Waiting, and for what | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Approval | 1.8 | 2.4 | 2.6 | 27% | 2% | 3% | 67%: approvals | They are the farthest, and saw it last |
+| Books | 10.4 | 10.9 | 13.5 | 32% | 32% | 8% | 29%: books | 5 slower machines, and 5 waited |
+| The rest of the stock | 19.7 | 19.7 | 19.9 | 26% | 18% | 2% | 55%: lots' trips through the log | 5 slower machines, and 5 waited |
+| The cut-off's notice | 23.0 | 23.0 | 23.0 | 2% | | | 97%: the cut-off | |
+| Seal | 23.1 | 23.1 | 23.1 | 3% | 21% | | 75%: the log | They waited |
+| Evaluation | 25.1 | 25.2 | 25.3 | 19% | 25% | | 55%: openings | 6 slower machines, and 4 waited |
+| Certificate | 26.2 | 26.2 | 26.3 | 4% | 1% | | 94%: the log and signatures | They waited |
+
+### 4,000,000 cells in 1,000,000 groups, with a floor
+
+This was its first run among 100. It was a trial build: the night was named cold by hand with a window of 4,000 MiB, the lab waited for the sure stock, and approval's estimates of memory and disk were overridden.
+
+It took 463 s, or 3.6 times the limit, and 83 s after the cut-off, or 4.1 times. The mean node sent 20.5 GB and the busiest 22.6. The largest took 4.9 GiB of memory and 10.0 GiB of disk.
+The lab's own process took 1.7 GB on each host, and 3.3 GB on the one that checks the result.
+
+| Phase | Half | 90% | Last | Computing | Sending | Disk | Waiting, and for what | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Approval | 14.5 | 16.2 | 19.0 | 31% | 3% | 3% | 63%: the API reads and compiles the job | Slower machines |
+| Books | 175 | 216 | 377 | 81% | 10% | | 8%: books and stock | 9 slower machines, and 1 with more work |
+| The rest of the stock | 252 | 252 | 257 | 55% | 25% | 2% | 18%: lots | 4 slower machines, and 6 waited |
+| Until the cut-off | 380 | 380 | 380 | 2% | | | 98%: one bank's book | |
+| Seal | 380.6 | 380.7 | 380.8 | 34% | 6% | | 60%: the log | Most waited |
+| Evaluation | 461.6 | 461.7 | 462.1 | 21% | 12% | 4% | 48%: stock; 15%: openings | 5 slower machines, and 5 waited |
+| Certificate | 463.3 | 463.3 | 463.3 | 4% | | | 95%: the log and signatures | Most waited |
+
+Seven machines ran the same night in 251 s, and 87 s after the cut-off. Each sent 13.8 GB, and used 337 s of CPU.
+
+Two things stand out.
+
+- **After the cut-off, nodes mostly wait.** The cells take 15 s. Then each of four screens waits for its stock, for 10, 19, 9 and 16 s. Three of those need so little that they are only a lot's trips through the log, and the last took two rounds of lots.
+- **Before it there is one long tail.** The lab's first host had its receipt 139 s after every other bank. Its engine was busy all the time, and sent a sixth of what the others did.
+
+Filers' typical and slowest waits are in [the rush at scale](the-rush-at-scale.md).
