@@ -13,6 +13,7 @@ macro_rules! simd {
     };
 }
 
+pub mod cipher;
 mod mersenne;
 mod pattern;
 pub mod proof;
