@@ -15,6 +15,7 @@
 mod arithmetic;
 mod blinds;
 mod column;
+pub mod combinations;
 mod encoding;
 mod ext_column;
 mod extension;

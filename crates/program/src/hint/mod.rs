@@ -3,7 +3,8 @@
 mod combinations;
 mod squares;
 
-pub(crate) use combinations::{COMBINATIONS, choices, combine, spread};
+pub(crate) use combinations::{choices, combine};
+pub(crate) use tidewater_algebra::ring::combinations::{COMBINATIONS, spread, weights};
 pub(crate) use squares::MAX_ROOT_BITS;
 
 use crate::circuit::Node;
@@ -11,7 +12,7 @@ use crate::wire::Wire;
 use num_modular::ModularUnaryOps;
 use rayon::prelude::*;
 use serde::Serialize;
-use tidewater_algebra::ring::{Column, ColumnView, Modulus};
+use tidewater_algebra::ring::{self, Column, ColumnView, Modulus};
 
 /// A function of one array. Only `Compose` and `Combine` work on shares too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -31,14 +32,6 @@ pub(crate) enum Hint {
     Roots { span: Option<i128> },
     /// What multiplies each entry to p^(digits − 1) modulo p^digits, or 0 for an entry of 0.
     Cofactor { digits: usize },
-}
-
-/// The weights of digits whose subsets sum to exactly the numbers in 0..=max: powers of two, with
-/// the last cut short.
-pub(crate) fn weights(max: u128) -> Vec<u128> {
-    let powers = max.max(1).ilog2();
-    // The powers sum to 2^powers − 1, and the last weight is what that lacks of `max`.
-    (0..powers).map(|bit| 1 << bit).chain([max + 1 - (1 << powers)]).collect()
 }
 
 /// An entry that is out of bounds gets the hints of another, so that its proof fails.
@@ -63,22 +56,12 @@ pub(crate) fn compute(hint: Hint, node: &Node, source: &Wire) -> Wire<'static> {
 }
 
 fn bits(values: &[i128], max: u128, modulus: Modulus) -> Vec<i128> {
-    let weights = weights(max);
-    let top = weights.len() - 1;
-    let top_weight = weights[weights.len() - 1];
-    let binary = |&value: &i128| {
-        // In the field, a large entry comes as the negative number with the same residue.
-        let wraps = modulus == Modulus::F61;
-        let value = if wraps { value.rem_euclid(modulus.prime() as i128) } else { value };
-        match (value.max(0) as u128).min(max) {
-            value if value >> top == 0 => value,
-            // Too large for the lower bits alone, so it takes the last weight and they make the
-            // rest.
-            value => (value - top_weight) | 1 << top,
-        }
+    // In the field, a large entry comes as the negative number with the same residue.
+    let wraps = modulus == Modulus::F61;
+    let unsigned = |&value: &i128| {
+        if wraps { value.rem_euclid(modulus.prime() as i128) as u128 } else { value.max(0) as u128 }
     };
-    let binary: Vec<u128> = values.iter().map(binary).collect();
-    (0..=top).flat_map(|bit| binary.iter().map(move |value| (value >> bit & 1) as i128)).collect()
+    ring::combinations::bits(values.iter().map(unsigned), max)
 }
 
 fn compose(bits: ColumnView, max: u128, len: usize) -> Column {
