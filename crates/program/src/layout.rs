@@ -6,7 +6,7 @@ use crate::claim::{self, Claim};
 use crate::packing::Packing;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_algebra::ring::Extent;
+use tidewater_algebra::{cipher, ring::Extent};
 
 /// Lists of nodes, each in the circuit's order. The filers have a layout of their own, in which what
 /// is said of a bank holds of a filer.
@@ -55,7 +55,10 @@ impl Layout {
         let dealt = [false, true].map(|challenged| {
             filter(&used, |id| nodes[id].supplied && nodes[id].challenged == challenged)
         });
-        let shared = shared(nodes, &gathers, author, !claims.is_empty(), &dealt[0]);
+        let mut shared = shared(nodes, &gathers, author, !claims.is_empty(), &dealt[0]);
+        if author == Author::Filer && circuit.is_encrypted {
+            shared.iter_mut().for_each(|(_, row)| row.modulus = cipher::ENTRY);
+        }
         // An undo has only the first tree in common with its book.
         assert!(
             shared.iter().all(|it| !nodes[it.0].challenged),

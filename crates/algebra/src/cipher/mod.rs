@@ -20,9 +20,13 @@
 
 mod noise;
 mod product;
+mod statement;
+mod strips;
 
 pub use noise::Randomness;
 pub use product::Factor;
+pub use statement::{Challenge, Encrypted, NOISE_BOUND};
+pub use strips::{Strips, Summary};
 
 use crate::ring::{Column, ColumnView, Extent, Modulus, Stream};
 use rayon::prelude::*;

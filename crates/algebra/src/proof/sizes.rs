@@ -1,6 +1,7 @@
 //! The dimensions of a proof.
 
 use super::odds::{self, BLOWUP, Odds};
+use crate::cipher::KEY;
 use crate::ring::{self, Extent, Forms, Joined, Modulus};
 use crate::statement::Committed;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ pub(super) const BLINDING_ROWS: usize = 5;
 /// Every width is a multiple of this, so it has small factors for the transform.
 const WIDTH_STEP: usize = 42;
 const MAX_WIDTH: usize = 5040;
+const SOME_CODE: &str = "some code suits every committee";
 
 /// The dimensions of a proof. They do not depend on how its shares are packed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +41,26 @@ impl Sizes {
     /// Those with the shortest slip among `n` parties, for these arrays and shared columns. The first
     /// tree of a book that `is_filed` is opened twice, for the book and for its undo.
     pub fn new(n: usize, arrays: &Committed, shared: &[Extent], is_filed: bool) -> Self {
+        Self::all(n, arrays, shared, is_filed)
+            .into_iter()
+            .min_by_key(Self::slip_len)
+            .expect(SOME_CODE)
+    }
+
+    /// Those of an encrypted book, whose one shared column is its key. The columns are most of its
+    /// filer's upload, so a byte of that counts as a fourteenth of one in a slip.
+    pub fn encrypted(n: usize, arrays: &Committed) -> Self {
+        let cost = |sizes: &Self| 14 * sizes.slip_len() + sizes.packet_len(n);
+        Self::all(n, arrays, &[KEY], false).into_iter().min_by_key(cost).expect(SOME_CODE)
+    }
+
+    /// The bytes of the answers, and of all `n` parties' columns.
+    pub fn packet_len(&self, n: usize) -> usize {
+        self.answers_len() + n * self.columns_len()
+    }
+
+    /// All that are sound.
+    fn all(n: usize, arrays: &Committed, shared: &[Extent], is_filed: bool) -> Vec<Self> {
         let t = (n - 1) / 3;
         let top = ring::widest(arrays.0.iter().flatten().chain(shared));
         let (openings, slots) = if is_filed { (2, t + 1) } else { (1, 1) };
@@ -64,8 +86,7 @@ impl Sizes {
             .flat_map(|odds| widths.clone().map(move |width| sizes(odds, width)))
             // With fewer places than t parties have spots, the blinding would not cover the answers.
             .filter(|sizes| sizes.width >= t * sizes.queries && sizes.width + sizes.spots <= order)
-            .min_by_key(Self::slip_len)
-            .expect("some code suits every committee")
+            .collect()
     }
 
     /// The precision of the answers.

@@ -16,7 +16,7 @@ use tidewater_algebra::ring::Modulus;
 
 /// By Hoeffding's inequality, all the combinations with random signs stay within this many times a
 /// vector's Euclidean length, but for a chance of 2·104·exp(−13² / 2), which is below 2^-114.
-const DEVIATIONS: i128 = 13;
+pub(super) const DEVIATIONS: i128 = 13;
 
 /// The sizes of a gross are added up in stages. A stage takes at least so many together, where the
 /// shares can have room for that, so the proofs of its sums cost little beside those of the sizes.
@@ -187,17 +187,23 @@ impl Builder {
         Ok(self.facts[node].range.is_some_and(|range| range.is_within(proven)))
     }
 
-    /// Proves that these arrays' entries are within twice `window`, whenever the first is used.
+    /// Proves that these arrays' entries are within twice `window`, whenever `user` is used.
     ///
     /// As with a gross, two combinations that differ only in a larger entry cannot both lie within it.
-    fn prove_small(&mut self, arrays: &[NodeId], window: i128, known: Known) -> Result<(), Error> {
+    pub(super) fn prove_small(
+        &mut self,
+        user: NodeId,
+        arrays: &[NodeId],
+        window: i128,
+        known: Known,
+    ) -> Result<(), Error> {
         let combine = Hint::Combine { signed: true };
         let mut sums = self.node(Op::Hint(combine, arrays[0]), COMBINATIONS, None)?;
         for &array in &arrays[1..] {
             let more = self.node(Op::Hint(combine, array), COMBINATIONS, None)?;
             sums = self.unproven(Op::Add, sums, more)?;
         }
-        self.prove_by_digits(arrays[0], sums, Interval { low: -window, high: window }, known)
+        self.prove_by_digits(user, sums, Interval { low: -window, high: window }, known)
     }
 
     /// Proves that the entries of `tested` have the residues of numbers in `range`, whenever `user`
@@ -235,7 +241,7 @@ impl Builder {
         let doubled = self.unproven(Op::Add, centred, centred)?;
         let y = self.unproven(Op::Subtract, doubled, odd?)?;
         let pins = [known.pins, vec![roots]].concat();
-        self.prove_small(&[roots, centred], window, Known { pins, ..known })?;
+        self.prove_small(roots, &[roots, centred], window, Known { pins, ..known })?;
         self.claim(user, &[[y, y], [roots, roots]], total?, Known::within(digits));
         Ok(())
     }
@@ -272,7 +278,7 @@ impl Builder {
             );
         };
         let roots = self.roots(tested, None)?;
-        self.prove_small(&[roots], window, Known::by_claim(roots))?;
+        self.prove_small(roots, &[roots], window, Known::by_claim(roots))?;
         let first = self.view(roots, 0, vec![(len, 1)])?;
         let total = self.unproven(Op::Subtract, tested, first)?;
         self.claim(user, &[[roots, roots]], total, Known::within(digits));

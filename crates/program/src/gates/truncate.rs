@@ -9,12 +9,17 @@
 //!
 //! holds between integers, at whatever precision r's digits are shared. Leaving out the lowest s
 //! digits of c and r gives ⌊x / p^s⌋ or one more, as the borrow is ignored.
+//!
+//! A decrypted total is p² times a number, plus noise. A bias leaves the noise in the lower half of the
+//! two lowest digits. Their borrow is then known like the wrap, and the result is exact.
 
 use super::mask::add_digits;
 use super::{GateTurn, Price, Rounds};
 use crate::build::Interval;
 use crate::circuit::NodeId;
+use crate::limits::MAX_SEATS;
 use crate::precision::digits_under_top;
+use tidewater_algebra::cipher;
 use tidewater_algebra::ring::{Column, ColumnView, Item, Modulus, Scalar};
 
 fn top_bit(base: Modulus) -> u128 {
@@ -39,12 +44,31 @@ pub(super) struct Cut {
     bias: Scalar,
     /// What the bias comes to in the result, at the result's precision.
     excess: Scalar,
+    /// Whether the digits that are dropped have only biased noise, so that the borrow is known.
+    is_exact: bool,
 }
+
+/// The largest size of the noise in a total of filers' books.
+const MOST_NOISE: u128 = cipher::NOISE_BOUND * MAX_SEATS as u128;
+const PRIME: u128 = cipher::MODULUS.prime();
+// With the mask's lowest digit, the biased noise must leave the second digit its room.
+const _: () = assert!(2 * MOST_NOISE + PRIME <= PRIME * (PRIME - (1 << 15)));
 
 impl Cut {
     pub fn widening(range: Interval, modulus: Modulus) -> Self {
         let opened = modulus.with_digits(digits(modulus.base(), range));
-        Self { shift: 0, bias: opened.scalar(-range.low), excess: modulus.scalar(-range.low) }
+        let (bias, excess) = (opened.scalar(-range.low), modulus.scalar(-range.low));
+        Self { shift: 0, bias, excess, is_exact: false }
+    }
+
+    /// For a decrypted total in this range, which has [`room`] in an entry of the cipher.
+    pub fn rounding(range: Interval, modulus: Modulus) -> Self {
+        assert!(digits(modulus.base(), range) <= cipher::ENTRY.digits(), "it needs limbs");
+        let shift = cipher::MODULUS.digits() - cipher::ENTRY.digits();
+        let opened = modulus.with_digits(shift + modulus.min(cipher::ENTRY).digits());
+        let of_total = cipher::ENTRY.scalar(-range.low).raise(cipher::MODULUS).cut(opened);
+        let bias = of_total + opened.unsigned(MOST_NOISE);
+        Self { shift, bias, excess: modulus.scalar(-range.low), is_exact: true }
     }
 
     /// For a source of either sign that fills at most the [`room`] in so many digits.
@@ -55,7 +79,8 @@ impl Cut {
         let bias = |at: Modulus, place: usize| {
             at.unsigned(room(modulus) / 2) * at.unsigned(modulus.prime()).pow(place as u128)
         };
-        Self { shift, bias: bias(opened, digits - 1), excess: bias(modulus, digits - 1 - shift) }
+        let (bias, excess) = (bias(opened, digits - 1), bias(modulus, digits - 1 - shift));
+        Self { shift, bias, excess, is_exact: false }
     }
 
     /// Whether the result has digits that the opening lacks. If not, the wrap does not matter, and
@@ -73,7 +98,13 @@ impl Cut {
             // and needs that precision. Each needs one digit less for each place up.
             let digits =
                 at.checked_sub(self.shift).map_or(opened.digits() - at, |at| result.digits() - at);
-            Item::Bare(result.with_digits(digits))
+            // The top bit of the last digit that is dropped gives the borrow.
+            let borrows = self.is_exact && at + 1 == self.shift;
+            Item::Bare(result.with_digits(if borrows {
+                digits.max(result.digits())
+            } else {
+                digits
+            }))
         };
         let upper = (!self.wraps()).then_some(Item::Random(result));
         (0..if self.wraps() { opened.digits() } else { self.shift }).map(bare).chain(upper)
@@ -98,21 +129,26 @@ impl Cut {
         add_digits(&mut result, &parts[self.shift..]);
         result.negate();
         result.add(&opened.digits(self.shift..digits).widen(modulus));
+        let carries = |at: usize, modulus| carries(opened.plane(at), parts[at][1], modulus);
+        if self.is_exact {
+            result.sub(&carries(self.shift - 1, modulus));
+        }
         if self.wraps() {
-            // c's top bit is public, so the wrap is linear in r's. It adds p^m, shifted like the
-            // rest.
-            let highest = opened.plane(digits - 1).iter();
-            let is_low: Vec<u8> =
-                highest.map(|&digit| (u128::from(digit) < top_bit(modulus)).into()).collect();
-            let mut wraps = Column::from_small(
-                modulus.with_digits(modulus.digits() + self.shift - digits),
-                &is_low,
-            );
-            wraps.mul(parts[digits - 1][1]);
-            result.add_raised(&wraps);
+            // The wrap adds p^m, shifted like the rest.
+            let above = modulus.with_digits(modulus.digits() + self.shift - digits);
+            result.add_raised(&carries(digits - 1, above));
         }
         result
     }
+}
+
+/// Shares of 1 where a digit's sum has carried: the mask's top bit is set, and that of the opened digit
+/// is clear. The second is public, so this is linear in the first.
+fn carries(opened: &[u16], top_bits: ColumnView, modulus: Modulus) -> Column {
+    let is_low = opened.iter().map(|&digit| u8::from(u128::from(digit) < top_bit(modulus)));
+    let mut carries = Column::from_small(modulus, &Vec::from_iter(is_low));
+    carries.mul(top_bits);
+    carries
 }
 
 pub(super) struct Truncate {

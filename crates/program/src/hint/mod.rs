@@ -4,8 +4,8 @@ mod combinations;
 mod squares;
 
 pub(crate) use combinations::{choices, combine};
-pub(crate) use tidewater_algebra::ring::combinations::{COMBINATIONS, spread, weights};
 pub(crate) use squares::MAX_ROOT_BITS;
+pub(crate) use tidewater_algebra::ring::combinations::{COMBINATIONS, spread, weights};
 
 use crate::circuit::Node;
 use crate::wire::Wire;

@@ -14,7 +14,7 @@ pub fn register(seats: usize) -> Vec<Filer> {
     (0..seats).map(filer).collect()
 }
 
-fn with_seats(source: &str, seats: usize) -> Job {
+pub fn with_seats(source: &str, seats: usize) -> Job {
     let labels = register(seats).iter().map(Filer::to_string).collect();
     Job { axes: [("filer".into(), labels)].into(), ..job(source) }
 }

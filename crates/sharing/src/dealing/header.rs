@@ -7,6 +7,7 @@ use bytes::Bytes;
 use curve25519_dalek::{RistrettoPoint, constants::RISTRETTO_BASEPOINT_POINT};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use tidewater_algebra::cipher::Strips;
 use tidewater_algebra::ring::{Column, ColumnView, Forms, Matrix};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey, Roster};
 
@@ -21,6 +22,7 @@ pub struct Header {
     pub(super) proof: Proof,
     /// The roots of both trees. This and the last two are empty if the shape has no proof.
     pub(super) roots: Vec<Digest>,
+    /// That of a ciphertext comes last, but is begun first.
     pub(super) sections: Vec<Section>,
     /// The digest of each party's mixed answers.
     pub(super) answers: Vec<Digest>,
@@ -31,8 +33,8 @@ pub struct Header {
 /// The commitment to one section.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Section {
-    /// The digest of this section of each delta that has it, in party order. That of a long delta
-    /// is the digest of its list of pieces.
+    /// The digest of this section of each delta that has it, or of each strip, in party order. That of
+    /// a long delta is the digest of its list of pieces.
     pub(super) deltas: Vec<Digest>,
     /// For each point of the basis, the value of every check polynomial.
     pub(super) checks: Bytes,
@@ -66,7 +68,11 @@ impl Header {
     /// The challenge that the second tree may depend on.
     pub(super) fn after_first_tree(&self, shape: &Shape) -> [u8; 32] {
         let start = (shape, self.seeded, self.ephemeral, self.first_root());
-        Digest::of("tidewater 1 challenge after the first tree", &start).0
+        let challenge = Digest::of("tidewater 1 challenge after the first tree", &start);
+        let Some(cipher) = &shape.cipher else { return challenge.0 };
+        // A filer that knew the summary's weights could fit false strips to them.
+        let strips = self.sections.last().map(|text| &text.deltas);
+        Digest::of("tidewater 1 challenge after the strips", &(challenge, cipher, strips)).0
     }
 
     /// What gives the weights of a section's check, given the digests of its deltas.
@@ -135,11 +141,16 @@ impl Header {
             let receivers = committee.n - shape.padded(committee, self.seeded, &span).len();
             section.deltas.len() == receivers && section.checks.len() == span.checks_len(committee)
         };
+        let code = shape.strips(committee);
+        let text_fits = |(code, text): (Strips, &Section)| {
+            text.deltas.len() == committee.n && text.checks.len() == code.checks().bytes()
+        };
         let of_proof = if shape.proof.is_some() { [2, committee.n, committee.n] } else { [0; 3] };
         self.seeded.is_subset(committee.all())
             && [&self.roots, &self.answers, &self.columns].map(Vec::len) == of_proof
             && self.seeded.len() == shape.seeded_count(committee)
-            && self.sections.len() == shape.spans(committee).len()
+            && self.sections.len() == shape.spans(committee).len() + usize::from(code.is_some())
+            && code.zip(self.sections.last()).is_none_or(text_fits)
             && self.sections.iter().zip(shape.spans(committee)).all(section_fits)
     }
 

@@ -1,12 +1,13 @@
 //! A dealer's check of its own work. A dealing that a fault has spoilt would draw a complaint, and
 //! the complaint would show t parties its secrets.
 
-use super::proof::{Mixer, slip, tests_of};
-use super::{Dealing, Header, Key, LongDealing, Shape, dealer::Ephemeral, shape::Place};
+use super::proof::{Mixer, slip, with_tests};
+use super::{Dealing, Encoder, Header, Key, LongDealing, Shape, dealer::Ephemeral, shape::Place};
 use bytes::Bytes;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
-use tidewater_algebra::{proof::Mixes, ring::Column, statement::Statement};
+use tidewater_algebra::proof::{Mixes, Tests};
+use tidewater_algebra::{ring::Column, statement::Statement};
 use tidewater_base::{Committee, Party, Roster};
 
 /// A dealer puts slips to every test until it has tried so many mixes. Each misses a fault once in p.
@@ -61,14 +62,18 @@ fn slips_pass(
     shape: &Shape,
     keys: &BTreeMap<Party, Key>,
     statement: &dyn Statement,
-    Dealing { header, answers, columns, .. }: &Dealing,
+    Dealing { header, answers, columns, text, .. }: &Dealing,
 ) -> bool {
     let Some(sizes) = &shape.proof else { return true };
     let Some(mixer) = Mixer::new(shape, committee, header, answers) else { return false };
-    let tests = tests_of(header, shape, committee, statement);
+    let has_text =
+        || Encoder::new(shape, committee, header, text).is_some_and(|all| all.is_named());
+    if shape.cipher.is_some() && !has_text() {
+        return false;
+    }
     let weights_seed = header.weights_seed(shape);
     let spots_seed = header.spots_seed(weights_seed);
-    let passes = |party| {
+    let passes = |tests: &Tests, party| {
         let own = columns.get(party).filter(|own: &&Bytes| header.names_columns(party, own))?;
         let opened = slip::open(sizes, header, spots_seed, &keys[&party], own)?;
         let (mixes, answers) = (Mixes::new(sizes, weights_seed, party), mixer.mixed(party)?);
@@ -78,7 +83,9 @@ fn slips_pass(
             tests.pass_code(&mixes, &answers, &opened)
         })
     };
-    (0..committee.n).into_par_iter().all(|party| passes(party) == Some(true))
+    with_tests(header, shape, committee, statement, |tests| {
+        (0..committee.n).into_par_iter().all(|party| passes(tests, party) == Some(true))
+    })
 }
 
 /// Whether the sum of all parties' shares lies on the sum of their check polynomials. `seed` is the

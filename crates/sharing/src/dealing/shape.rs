@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
+use tidewater_algebra::cipher::{Cipher, Strips};
 use tidewater_algebra::proof::Sizes;
 use tidewater_algebra::ring::{Column, Extent, Forms, Matrix, Modulus, widest};
 use tidewater_base::{Committee, Digest, Party, PartySet, Roster};
@@ -28,6 +29,10 @@ pub struct Shape {
     /// dealing hashes it, so it changes nothing of a short one.
     #[serde(skip)]
     pub piece_bytes: Option<usize>,
+    /// The cipher of the proven rows, if the one secret is their key. The dealing's challenge hashes it
+    /// apart, so that the shape of a dealing that an earlier release saved keeps its digest.
+    #[serde(skip)]
+    pub cipher: Option<Cipher>,
 }
 
 /// One column of a delta.
@@ -55,15 +60,17 @@ pub(super) struct Span {
 impl Shape {
     /// That of chosen secrets, with nothing else.
     pub fn plain(context: Digest, dealer: Party, columns: Vec<Extent>) -> Self {
+        let (zeros, proof, piece_bytes, cipher) = Default::default();
         Self {
             context,
             dealer,
             columns,
             random: false,
-            zeros: Vec::new(),
+            zeros,
             packing: 1,
-            proof: None,
-            piece_bytes: None,
+            proof,
+            piece_bytes,
+            cipher,
         }
     }
 
@@ -92,7 +99,10 @@ impl Shape {
             |span: &Span| 16 + committee.n * size_of::<Digest>() + span.checks_len(committee);
         let of_proof =
             self.proof.as_ref().map_or(0, |_| (2 + 2 * committee.n) * size_of::<Digest>());
-        256 + of_proof + self.spans(committee).iter().map(section).sum::<usize>()
+        let of_text = |code: Strips| 16 + committee.n * size_of::<Digest>() + code.checks().bytes();
+        256 + of_proof
+            + self.strips(committee).map_or(0, of_text)
+            + self.spans(committee).iter().map(section).sum::<usize>()
     }
 
     /// The bytes of each party's slip. There are none without a proof.

@@ -22,8 +22,21 @@ use tidewater_algebra::proof::{Link, Tests};
 use tidewater_algebra::{ring::Column, statement::Statement};
 use tidewater_base::Committee;
 
-/// The tests that a header draws. Its shape has a proof, and it fits that as far as its checks.
-pub(super) fn tests_of<'a>(
+/// Runs the tests that a header draws. Its shape has a proof, and it fits that as far as its checks.
+pub(super) fn with_tests<T>(
+    header: &Header,
+    shape: &Shape,
+    committee: Committee,
+    statement: &dyn Statement,
+    run: impl FnOnce(&Tests) -> T,
+) -> T {
+    let encrypted = header.encrypted(shape, committee, statement);
+    let statement = encrypted.as_ref().map_or(statement, |encrypted| encrypted);
+    run(&tests_of(header, shape, committee, statement))
+}
+
+/// Those of the whole statement.
+fn tests_of<'a>(
     header: &Header,
     shape: &'a Shape,
     committee: Committee,

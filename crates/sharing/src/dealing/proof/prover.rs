@@ -7,19 +7,29 @@
 //! it sends any.
 
 use super::slip::{self, answers_digest, columns_digest};
-use super::{tests_of, tree::Tree};
+use super::{tree::Tree, with_tests};
 use crate::dealing::pieces::{LongDealing, PieceMaker, list_digest};
 use crate::dealing::{Dealing, Shape, dealer::Dealer, polynomials::Polynomials};
+use crate::dealing::{header::Section, text};
 use bytes::Bytes;
 use std::collections::BTreeSet;
+use tidewater_algebra::cipher::{Cipher, Randomness, Strips};
 use tidewater_algebra::proof::{Mixes, Rows, Sizes};
 use tidewater_algebra::ring::{self, Column, Draws, Joined};
 use tidewater_algebra::statement::{Statement, Witness};
-use tidewater_base::{Digest, Party, PartySet, Roster};
+use tidewater_base::{Committee, Digest, Party, PartySet, Roster};
 
 /// What a dealer has just made, for a test to change before it is used.
 #[cfg_attr(not(any(test, feature = "hooks")), expect(dead_code, reason = "only a cheat reads it"))]
 pub enum Step<'a, 'b> {
+    /// The key and the noise of an encrypted book.
+    Randomness(&'a mut Randomness),
+    /// Its ciphertext.
+    Text(&'a mut Column),
+    /// Each party's strip of that, of which only the digest is kept.
+    Strips(&'a mut [Column]),
+    /// The checks of its slots.
+    Checks(&'a mut Column),
     /// The polynomials of the tree of this number.
     Rows(usize, &'a mut Rows),
     /// Its leaves.
@@ -47,7 +57,8 @@ pub fn nonce(roster: &Roster, shape: &Shape, seeded: PartySet, secret: [u8; 32])
 }
 
 /// Deals a witness's shared columns, and proves the statement if the shape has a proof. Equal
-/// arguments give equal dealings. A false witness gives one that gets no acks.
+/// arguments give equal dealings. A false witness gives one that gets no acks. If the shape has a
+/// cipher, those columns are encrypted, and only their key is dealt.
 ///
 /// `seed` is a [`nonce`]. The first tree depends only on that and the witness, and all else on the
 /// shape too. So a book's *undo* is dealt from the book's nonce, and may have another packing.
@@ -107,7 +118,7 @@ fn run<'a, 'b, T>(
     share: impl FnOnce(&mut Prover<'a, 'b>, Vec<Column>) -> T,
 ) -> (Dealing, T) {
     let (shape, committee) = (prover.dealer.shape, prover.dealer.committee);
-    let shared = witness.shared();
+    let mut shared = witness.shared();
     let Some(sizes) = &shape.proof else {
         let kept = share(&mut prover, shared);
         return (prover.dealer.finish(), kept);
@@ -117,29 +128,47 @@ fn run<'a, 'b, T>(
         arrays
     };
 
+    let encrypt = |cipher| prover.encrypt(committee, cipher, seed, &shared);
+    let encryption = shape.cipher.as_ref().map(encrypt);
+    let mut arrays = fitting(0, witness.first());
+    if let Some(Encryption { randomness: Randomness { key, noise }, .. }) = &encryption {
+        arrays.splice(0..0, [key.clone(), noise.clone()]);
+        shared = vec![key.clone()];
+    }
     let mut draws = Draws::new(Digest::of("tidewater 1 first tree", &seed).0);
-    let mut first = Rows::first(sizes, fitting(0, witness.first()), &mut draws);
+    let mut first = Rows::first(sizes, arrays, &mut draws);
     let first_tree = prover.commit(sizes, &mut first, &mut draws);
 
     let mut challenge = prover.dealer.header.after_first_tree(shape);
     (prover.hook)(Step::Challenge(&mut challenge));
+    let mut arrays = fitting(1, witness.second(challenge));
+    arrays.extend(encryption.as_ref().map(|own| prover.sum_up(shape, committee, own)));
+    let text = encryption.map_or_else(Bytes::new, |own| ring::encode(&own.slots).into());
     let mut draws = Draws::new(Digest::of("tidewater 1 second tree", &(seed, challenge)).0);
     let link = prover.dealer.blinding_secrets();
-    let mut second =
-        Rows::second(sizes, fitting(1, witness.second(challenge)), link.view(), &mut draws);
+    let mut second = Rows::second(sizes, arrays, link.view(), &mut draws);
     let second_tree = prover.commit(sizes, &mut second, &mut draws);
 
     let kept = share(&mut prover, shared);
 
     let rows = [first, second];
-    let mut answers = tests_of(&prover.dealer.header, shape, committee, statement).answer(&rows);
+    let header = &prover.dealer.header;
+    let mut answers = with_tests(header, shape, committee, statement, |tests| tests.answer(&rows));
     let weights_seed = prover.dealer.header.weights_seed(shape);
     prover.mix(sizes, weights_seed, &mut answers);
 
     let spots_seed = prover.dealer.header.spots_seed(weights_seed);
     let spots = Vec::from_iter((0..committee.n).map(|party| slip::spots(sizes, spots_seed, party)));
     let columns = prover.open([first_tree, second_tree], rows, &spots);
-    (Dealing { answers: answers.into_bytes(), columns, ..prover.dealer.finish() }, kept)
+    let answers = answers.into_bytes();
+    (Dealing { answers, columns, text, ..prover.dealer.finish() }, kept)
+}
+
+/// A book's ciphertext, with the secrets that it was made under.
+struct Encryption<'a> {
+    cipher: &'a Cipher,
+    randomness: Randomness,
+    slots: Vec<Column>,
 }
 
 /// Each of its steps adds to the dealer's header.
@@ -149,6 +178,39 @@ struct Prover<'a, 'b> {
 }
 
 impl Prover<'_, '_> {
+    /// Encrypts the rows, and commits to every strip. The key and the noise come from the book's nonce
+    /// and from nothing that a caller can choose apart from it.
+    fn encrypt<'c>(
+        &mut self,
+        committee: Committee,
+        cipher: &'c Cipher,
+        nonce: [u8; 32],
+        rows: &[Column],
+    ) -> Encryption<'c> {
+        let seed = Digest::of("tidewater 1 key and noise", &nonce).0;
+        let mut randomness = Randomness::new(cipher, seed);
+        (self.hook)(Step::Randomness(&mut randomness));
+        let mut text = cipher.encrypt(&randomness, rows);
+        (self.hook)(Step::Text(&mut text));
+        let code = Strips::new(committee.n, cipher);
+        let slots = code.cut(text.view());
+        let mut strips = code.encode(&ring::views(&slots), &Vec::from_iter(0..committee.n));
+        (self.hook)(Step::Strips(&mut strips));
+        let section = Section { deltas: text::digests(&strips), checks: Bytes::new() };
+        self.dealer.header.sections.push(section);
+        Encryption { cipher, randomness, slots }
+    }
+
+    /// States the ciphertext's checks, and returns the bits that bound its noise.
+    fn sum_up(&mut self, shape: &Shape, committee: Committee, own: &Encryption) -> Column {
+        let header = &mut self.dealer.header;
+        let challenge = header.text_challenge(shape, committee, own.cipher);
+        let mut checks = text::checks(&challenge, &own.slots);
+        (self.hook)(Step::Checks(&mut checks));
+        header.sections.last_mut().expect("it has its strips").checks = checks.into_bytes();
+        challenge.bits(own.randomness.noise.view())
+    }
+
     fn commit(&mut self, sizes: &Sizes, rows: &mut Rows, draws: &mut Draws) -> Tree {
         let nth = self.dealer.header.roots.len();
         (self.hook)(Step::Rows(nth, rows));

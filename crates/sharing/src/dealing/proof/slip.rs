@@ -1,10 +1,10 @@
 //! Putting a party's slip together, and checking it.
 
-use super::{tests_of, tree};
+use super::{tree, with_tests};
 use crate::dealing::{Header, Key, Shape};
 use bytes::Bytes;
 use rayon::prelude::*;
-use tidewater_algebra::proof::{Mixes, Opened, Sizes};
+use tidewater_algebra::proof::{Mixes, Opened, Sizes, Tests};
 use tidewater_algebra::ring::{Draws, Joined};
 use tidewater_algebra::statement::Statement;
 use tidewater_base::{Committee, Digest, Party};
@@ -105,7 +105,8 @@ impl Key {
         sizes.read_mixed(answers).zip(opened).is_some_and(|(answers, opened)| {
             let mixes = Mixes::new(sizes, seed, self.party);
             let blends = blends_seed(spots_seed, self.party);
-            tests_of(header, shape, committee, statement).pass(&mixes, &answers, &opened, blends)
+            let pass = |tests: &Tests| tests.pass(&mixes, &answers, &opened, blends);
+            with_tests(header, shape, committee, statement, pass)
         })
     }
 }

@@ -1,5 +1,6 @@
 //! A small statement with every kind of claim, and dealings of it.
 
+mod encrypted;
 mod forgeries;
 mod honest;
 mod privacy;
