@@ -38,3 +38,27 @@ It is the one cipher that this project writes itself, as no library works modulo
 The product is tested against `num-bigint`'s by Kronecker's substitution, at every coefficient and with every kernel. That library was there already, and shares no idea with this code. The sampler's pinned numbers come from OpenSSL's AES.
 
 **A planted sampler with no noise** left the test of sums green, as expected. Four tests failed: the pinned numbers, each block's variance, the distribution, and the noise that a ciphertext has.
+
+## The proof
+
+**The key has six digits.** With two it would have to be bounded and widened, which adds a hop after the cut-off. With six it needs no bound, as any key cancels, and the packet has 2.2 MB more (calculated).
+
+**The cipher's claims wrap the program's statement.** The other way was to give the compiler nodes for the key and the noise. The witness would then draw the noise, from a seed that its caller passes, and every caller for a filer passed zeros.
+Known noise gives the key away, and no result would show it. So the prover draws both from the book's nonce, and the compiler knows only that rows have four digits and that totals must be rounded.
+
+**The summary's checks are ordinary linear relations.** The plan was to treat the summary as a shared column with check polynomials. But its values are public, so they can be constants of the statement, and the proof's link did not change.
+
+**The header and the shape keep their encodings.** The pads of a kept night's dealings hash their shape, and those outlast a switch. So the strips are one more section of the header, the cipher is hashed into the challenge, and the shape still encodes a packing of 1.
+
+**A wrong guess: every row without room needs limbs.** With 65,536 seats the cells' total has no room, so the first version cut every cell in two, and the standard packet had 15.1 MB. But that total is only ever needed modulo four digits.
+Room matters only where a total is given more digits, which is known once the whole program has its precisions. So the compiler now builds again with limbs for just those rows.
+
+Limbs needed no new hint. The filer supplies quotients by 2^31, so the limbs add up to the row whatever it supplies, and only a loose bound is proven.
+
+## The members
+
+An undo is the book's very packet, with its slips, dealt again from the draft and compared with the header that was sent. An undo without slips would bring a correction from 24 MB to about 18 (calculated), and is not built.
+
+A fold's strips go through the ordinary decoder, at degree t. So a member takes t + 1 rows where κ would do. Among 100 members that is 34 against 32, and among 256 it is 86 against 16.
+
+A member unlocks the total only when no book is live. After every fold it would cost 65 ms each time.

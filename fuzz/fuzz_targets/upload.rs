@@ -52,9 +52,9 @@ static NIGHT: LazyLock<Night> = LazyLock::new(|| {
 
 /// The docket of an upload that the listener would take, under whatever name suits it.
 fn take(form: &Form, named: &Docket, bytes: &[u8]) -> Option<Docket> {
-    let layout = Layout::of(form, 1);
+    let layout = Layout::of(form);
     let (head, mut rest) = bytes.split_at(layout.head_len());
-    let docket = check_head(form, secrets().public_key(), (named.digest(), 1), head).ok()?;
+    let docket = check_head(form, secrets().public_key(), named.digest(), head).ok()?;
     let is_whole = (layout.parts(docket.header.seeded))
         .all(|(part, len)| form.is_committed(&docket, part, rest.split_off(..len).unwrap()));
     assert!(!is_whole || rest.is_empty());
@@ -67,7 +67,7 @@ fn read_back(bytes: &[u8]) -> Option<(Docket, Vec<u8>)> {
     std::fs::write(&path, bytes).unwrap();
     let read = PacketFile::open(&path, 0).map(|(docket, file)| {
         assert!(file.end() <= bytes.len() as u64);
-        let parts = Layout::of(&NIGHT.form, 1).parts(docket.header.seeded);
+        let parts = Layout::of(&NIGHT.form).parts(docket.header.seeded);
         (docket, parts.flat_map(|(part, _)| file.read(part)).flatten().collect())
     });
     std::fs::remove_file(path).unwrap();
@@ -77,7 +77,7 @@ fn read_back(bytes: &[u8]) -> Option<(Docket, Vec<u8>)> {
 fuzz_target!(|data: &[u8]| {
     let mut script = Script(data);
     let Night { form, packet, bytes: honest } = &*NIGHT;
-    let head_len = Layout::of(form, 1).head_len();
+    let head_len = Layout::of(form).head_len();
     match script.below(4) {
         0 => {
             let honest = Pass::header(&secrets(), ASKED, NOW);
@@ -104,8 +104,8 @@ fuzz_target!(|data: &[u8]| {
         // The filer's own, which it signs.
         _ => {
             let edited = codec::decode::<Docket>(&script.edit(&codec::encode(&packet.docket)));
-            let Some(Docket { header, entry, label, packing, .. }) = edited else { return };
-            let docket = form.docket(&secrets(), entry, packing, header, label);
+            let Some(Docket { header, entry, label, .. }) = edited else { return };
+            let docket = form.docket(&secrets(), entry, header, label);
             let mut bytes = [&honest[..Layout::BYTES], &codec::encode(&docket)].concat();
             bytes.resize(head_len, 0);
             bytes.extend(&honest[head_len..]);

@@ -108,8 +108,7 @@ impl Siege {
     /// Uploads all of a packet but its last bytes, unless it is refused.
     fn stop_short(&self, bank: usize, cheat: u8, book: Digest, bytes: &[u8]) -> Option<TcpStream> {
         let headers = format!("content-length: {}\r\nexpect: 100-continue\r\n", bytes.len());
-        let path =
-            format!("/v1/nights/{}/books/{book}?revision=1&packing=1", self.night.proposal());
+        let path = format!("/v1/nights/{}/books/{book}?revision=1", self.night.proposal());
         let mut stream = self.ask(bank, cheat, "PUT", &path, &headers);
         let mut answer = [0; 25];
         stream.read_exact(&mut answer).ok().filter(|()| answer.starts_with(b"HTTP/1.1 100"))?;

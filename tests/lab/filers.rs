@@ -25,9 +25,27 @@ fn honest_filers_count_beside_cheats_and_a_lying_carrier() {
     assert!(statuses.starts_with("filer,status\nf0000,counted\nf0001,"), "{statuses}");
 }
 
+/// Among sixteen members a book of this length is encrypted. Its shares alone would take 1.8 MB.
+#[test]
+fn encrypted_books_count_while_t_members_withhold_strips_and_rows() {
+    let scratch = Scratch::new();
+    let liar = |bank| json!({"bank": bank, "kind": "lying", "how": "starved-strips"});
+    let scenario = json!({
+        "faults": Vec::from_iter((11..16).map(liar)),
+        "filers": [{"name": "f0001", "how": "other-book"}],
+    });
+    scratch.write("scenario.json", scenario);
+    scratch.succeed(
+        "lab night --generate 20000 --banks 16 --filers 16 --scenario scenario.json --out out",
+    );
+    let report = scratch.report();
+    assert!(report["exact"] == true && report["filers_counted"] == 15, "{report}");
+    assert_eq!(report["honest_filers_struck_or_exposed"], 0);
+}
+
 #[test]
 fn no_false_proof_counts_and_every_true_one_does_whatever_a_member_does_with_slips() {
-    for how in ["withheld-slips", "garbled-slips", "slandered-slips", "other-packing"] {
+    for how in ["withheld-slips", "garbled-slips", "slandered-slips"] {
         let scratch = Scratch::new();
         let scenario = json!({
             "faults": [{"bank": 3, "kind": "lying", "how": how}],

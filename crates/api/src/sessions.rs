@@ -324,9 +324,6 @@ pub struct FilerCounts {
     pub filed: u64,
     /// The books that members have posted, and not yet added up.
     pub pending: u64,
-    /// How many entries of a book share a polynomial. It falls when many members fail, and packets then grow.
-    #[serde(default)]
-    pub packing: u64,
 }
 
 /// Where a session stands.

@@ -4,7 +4,7 @@
 //! until a receipt shows that it can never count. Its file is named by its revision and its digest, and
 //! is encrypted under the filer's key.
 
-use super::{Filer, Night};
+use super::{Filer, Night, released::sixth_draft};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use serde::{Deserialize, Serialize};
 use std::{fs, io, path::PathBuf};
@@ -13,7 +13,7 @@ use tidewater_folder::Error;
 use tidewater_protocol::filers::Draft;
 use tidewater_tables::{Readers, save};
 
-const DOMAIN: &str = "tidewater 2 filer's draft";
+const DOMAIN: &str = "tidewater 3 filer's draft";
 
 /// A book's revision and digest.
 pub(super) type DraftName = (Revision, Digest);
@@ -55,7 +55,7 @@ impl Filer {
         let open = |domain| self.cipher(domain, name).decrypt(&Nonce::default(), &sealed[..]).ok();
         Ok(match open(DOMAIN) {
             Some(bytes) => codec::decode(&bytes),
-            None => self.fifth_draft(night, open),
+            None => sixth_draft(open).or_else(|| self.fifth_draft(night, open)),
         })
     }
 

@@ -1,8 +1,7 @@
 //! Which packets a filer sends.
 //!
-//! A book has one draft for each packing that a listener has asked for, since the listener may lie. Its
-//! undo is the very same packet if the packing still holds, and else the one that is not packed. So no
-//! first tree ever serves more than two dealings, whatever listeners say and however the folder is restored.
+//! A book has one draft for each book that it may replace, and its undo is the very same packet. So no
+//! first tree ever serves two dealings, whatever listeners say and however the folder is restored.
 
 use super::{
     Filer, FilingError, Night, Stage, Wishes,
@@ -22,8 +21,8 @@ pub(super) struct Packets<'a> {
     wishes: Wishes<'a>,
     /// The highest revision that this folder has sent, under any roster.
     highest: Option<Revision>,
-    /// This book's digests, headers and drafts, by the book that each replaces and by its packing.
-    drafts: BTreeMap<(Option<Digest>, usize), (Digest, Digest, Draft)>,
+    /// This book's digests, headers and drafts, by the book that each replaces.
+    drafts: BTreeMap<Option<Digest>, (Digest, Digest, Draft)>,
     /// Those that this run has made.
     new: Vec<Digest>,
     /// What it dealt last.
@@ -46,7 +45,7 @@ impl<'a> Packets<'a> {
             if let Some(KeptDraft { draft, header, .. }) =
                 filer.read_draft(night, name)?.filter(is_its)
             {
-                drafts.insert((draft.entry.replaces, draft.packing), (name.1, header, draft));
+                drafts.insert(draft.entry.replaces, (name.1, header, draft));
             }
         }
         Ok(Self { filer, night, figures, wishes, highest, drafts, new: Vec::new(), upload: None })
@@ -62,16 +61,9 @@ impl<'a> Packets<'a> {
         self.highest.is_none() && self.new.is_empty()
     }
 
-    /// The digest of the draft that replaces this book with this packing, if there is one.
-    pub fn fitting(&self, replaces: Option<Digest>, packing: usize) -> Option<Digest> {
-        Some(self.drafts.get(&(replaces, packing))?.0)
-    }
-
-    /// The same for the one that a carrier is likeliest to have. The packing only falls.
-    pub fn likeliest(&self, replaces: Option<Digest>) -> Option<Digest> {
-        let last =
-            self.upload.as_ref().and_then(|it| self.fitting(replaces, it.book.docket.packing));
-        last.or_else(|| Some(self.drafts.range((replaces, 0)..(replaces, usize::MAX)).next()?.1.0))
+    /// The digest of the draft that replaces this book, if there is one.
+    pub fn fitting(&self, replaces: Option<Digest>) -> Option<Digest> {
+        Some(self.drafts.get(&replaces)?.0)
     }
 
     /// The higher revision that this folder has sent, if any.
@@ -111,13 +103,13 @@ impl<'a> Packets<'a> {
         wanted: &Wanted,
     ) -> Result<Upload, FilingError> {
         let replaces = accepted.map(|(_, book)| book);
-        let fitting = self.fitting(replaces, wanted.packing);
+        let fitting = self.fitting(replaces);
         let upload = match self.upload.take().filter(|it| Some(it.book.docket.digest()) == fitting)
         {
             Some(upload) => upload,
             None => {
                 self.wishes.tell(Stage::Dealing);
-                let undo = accepted.map(|name| self.undo(name, wanted.packing)).transpose()?;
+                let undo = accepted.map(|name| self.undo(name)).transpose()?;
                 Upload { book: self.book(replaces, wanted)?, undo }
             }
         };
@@ -126,27 +118,27 @@ impl<'a> Packets<'a> {
 
     fn book(&mut self, replaces: Option<Digest>, wanted: &Wanted) -> Result<Packet, FilingError> {
         let Self { filer, night, figures, .. } = *self;
-        let (form, secrets, packing) = (night.form(), filer.secrets(), wanted.packing);
-        if let Some((_, header, draft)) = self.drafts.get(&(replaces, packing)) {
-            return Ok(form.deal_again(secrets, draft, *header, packing, figures)?);
+        let (form, secrets) = (night.form(), filer.secrets());
+        if let Some((_, header, draft)) = self.drafts.get(&replaces) {
+            return Ok(form.deal_again(secrets, draft, *header, figures)?);
         }
         let entry = form.entry(secrets.public_key(), self.wishes.revision, replaces)?;
         let (entropy, seeded) = (Entropy::new(fresh_entropy()), night.seeded(&wanted.hint));
         filer.make_salt()?;
         let label = filer.label(night, entry.revision, figures)?;
-        let mut draft = form.draft(secrets, &entropy, entry, seeded, packing, figures);
+        let mut draft = form.draft(secrets, &entropy, entry, seeded, figures);
         draft.label = label;
-        let packet = form.deal_draft(secrets, &draft, packing, figures)?;
+        let packet = form.deal_draft(secrets, &draft, figures)?;
         let (book, header) = (packet.docket.digest(), packet.docket.header.digest());
         let kept =
             KeptDraft { context: context(night, &draft), draft, header, figures: figures.into() };
         filer.keep_draft(night.name(), (entry.revision, book), &kept)?;
-        self.drafts.insert((replaces, packing), (book, header, draft));
+        self.drafts.insert(replaces, (book, header, draft));
         self.new.push(book);
         Ok(packet)
     }
 
-    fn undo(&self, name: DraftName, packing: usize) -> Result<Packet, FilingError> {
+    fn undo(&self, name: DraftName) -> Result<Packet, FilingError> {
         let session = self.night.name();
         let is_here = self.filer.drafts(session)?.contains(&name);
         let kept = is_here.then(|| self.filer.read_draft(self.night, name)).transpose()?.flatten();
@@ -159,10 +151,10 @@ impl<'a> Packets<'a> {
             return Err(Error::file(self.filer.night_path(session), cause).into());
         };
 
-        Ok(self.night.form().deal_again(self.filer.secrets(), &draft, header, packing, &figures)?)
+        Ok(self.night.form().deal_again(self.filer.secrets(), &draft, header, &figures)?)
     }
 }
 
 fn context(night: &Night, draft: &Draft) -> Digest {
-    night.form().shape(&draft.entry, draft.packing).context
+    night.form().shape(&draft.entry).context
 }

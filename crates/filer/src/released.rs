@@ -2,6 +2,7 @@
 //!
 //! The receipts of releases 3 and 4 name only a book's digest. What that covers is at the head of `N.packet`, and the salt
 //! of its label is in `N.salt`. Release 5 salted its labels by the key alone, and its drafts have none.
+//! The drafts of releases 5 and 6 have a packing. They show which figures were filed, and are never dealt again.
 //! The layouts here are theirs, and never change.
 
 use super::{
@@ -37,6 +38,17 @@ type Entry = (u32, PublicKey, Option<Digest>);
 /// A draft of release 5: its entry, its seeded members, its packing and its nonce.
 type FifthDraft = (filers::Entry, PartySet, usize, [u8; 32]);
 
+/// A draft that release 6 kept, which has its label too. `open` decrypts its file.
+pub(super) fn sixth_draft(open: impl Fn(&'static str) -> Option<Vec<u8>>) -> Option<KeptDraft> {
+    let (context, (draft, label), header, figures) =
+        codec::decode(&open("tidewater 2 filer's draft")?)?;
+    Some(KeptDraft { context, draft: unpacked(draft, label)?, header, figures })
+}
+
+fn unpacked((entry, seeded, _, nonce): FifthDraft, label: Digest) -> Option<filers::Draft> {
+    codec::decode(&codec::encode(&(entry, seeded, nonce, label)))
+}
+
 impl Filer {
     fn fifth_label(&self, night: &Night, revision: Revision, figures: &[i128]) -> Digest {
         let salt = self.secrets().derive("tidewater 2 filer's salt", &(night.proposal(), revision));
@@ -64,12 +76,7 @@ impl Filer {
         let (context, draft, header, figures): (_, FifthDraft, _, Vec<i128>) =
             codec::decode(&open("tidewater 1 filer's draft")?)?;
         let label = self.fifth_label(night, draft.0.revision, &figures);
-        Some(KeptDraft {
-            context,
-            draft: codec::decode(&codec::encode(&(draft, label)))?,
-            header,
-            figures,
-        })
+        Some(KeptDraft { context, draft: unpacked(draft, label)?, header, figures })
     }
 
     /// Whether a book that release 5 filed has these figures, if it is known to be one.

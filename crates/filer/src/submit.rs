@@ -14,7 +14,6 @@ use super::{
     upload::hand_over,
 };
 use std::{
-    collections::BTreeSet,
     fs::File,
     thread,
     time::{Duration, Instant},
@@ -27,7 +26,7 @@ use tidewater_base::{Digest, Precedence, Revision, fresh_entropy};
 use tidewater_client::ClientError;
 use tidewater_folder::files::write_json;
 use tidewater_protocol::{
-    Attested, Limits,
+    Attested,
     filers::{Confirmed, FilerReceipt, FoldedBook, Seat},
 };
 
@@ -65,8 +64,6 @@ struct Filing<'a> {
     /// Since when some listener has borne out a receipt for a night from before roots.
     borne_out: Option<Instant>,
     challenge: Digest,
-    /// The top rung, and each packing that a listener has asked for.
-    packings: BTreeSet<usize>,
 }
 
 /// What came of one listener's answer.
@@ -107,7 +104,6 @@ impl Filer {
             spent: Vec::new(),
             borne_out: None,
             challenge: Digest(fresh_entropy()),
-            packings: [Limits::default().rungs(night.form().roster().committee())[0]].into(),
         };
         match self.kept_proof(night.name())? {
             Some(proof) => filing.accepted = Some(Accepted::under(proof)?),
@@ -177,7 +173,7 @@ impl Filing<'_> {
             self.spent.clear();
         }
         let (name, asked) =
-            (night.name().to_owned(), self.packets.likeliest(self.seat().map(|seat| seat.book)));
+            (night.name().to_owned(), self.packets.fitting(self.seat().map(|seat| seat.book)));
         let is_first = self.accepted.is_none() && self.packets.is_first();
         let challenge = (!self.has_news()).then_some(self.challenge);
         let question = move |carrier: &Carrier, secrets: &_| {
@@ -389,14 +385,8 @@ impl Filing<'_> {
             Err(cause @ FilingError::NotYet(_)) => return Ok(Visit::Setback(cause)),
             checked => checked?,
         }
-        if held.is_some() && held == self.packets.fitting(seat.map(|it| it.book), wanted.packing) {
+        if held.is_some() && held == self.packets.fitting(seat.map(|it| it.book)) {
             return Ok(Visit::Holds(at));
-        }
-        // A lower rung's packet is several times as long, so one word is not enough if there are more to hear.
-        let is_doubted = self.packings.insert(wanted.packing) && via.len() > 1;
-        if is_doubted || !night.form().can_pack(wanted.packing) {
-            let cause = format!("{} asks for a packing of {}", via[at].url(), wanted.packing);
-            return Ok(Visit::Setback(FilingError::Unknown(cause)));
         }
         let accepted = self.accepted.as_ref().map(|it| (it.revision, it.seat.book));
         let upload = self.packets.upload(accepted, wanted)?;

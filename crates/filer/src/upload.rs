@@ -31,11 +31,9 @@ pub(super) fn hand_over(
 ) -> Result<usize, ClientError> {
     let docket = &upload.book.docket;
     let replaces = docket.entry.replaces.map(|book| format!("&replaces={book}"));
-    let undo = upload.undo.as_ref().map(|undo| format!("&undo_packing={}", undo.docket.packing));
-    let mut query = format!("?revision={}&packing={}", docket.entry.revision, docket.packing);
-    query.extend(replaces.into_iter().chain(undo));
+    let query = format!("?revision={}{}", docket.entry.revision, replaces.unwrap_or_default());
     let path = format!("/v1/nights/{}/books/{}{query}", night.proposal(), docket.digest());
-    let len = upload.packets().map(|it| Layout::of(night.form(), it.docket.packing).len()).sum();
+    let len = upload.packets().count() as u64 * Layout::of(night.form()).len();
     let put = |carrier: &Carrier| {
         let mut body: Box<dyn Read + Send> = Box::new(io::empty());
         for packet in upload.packets() {

@@ -37,7 +37,6 @@ impl Cheat {
         secrets: &Secrets,
         entry: Entry,
         seeded: PartySet,
-        packing: usize,
         figures: &[i128],
     ) -> Packet {
         let mut figures = figures.to_vec();
@@ -53,8 +52,8 @@ impl Cheat {
             Self::BadSlips { slips, shares } => flaws = Flaws { slips, shares, ..flaws },
         }
         let label = Digest::of("tidewater 1 cheat's label", &figures);
-        let shape = form.shape(&entry, packing);
+        let shape = form.shape(&entry);
         let dealt = flaws.book(form.roster(), secrets, &shape, seeded, (form.plan(), &figures));
-        Packet::new(form.docket(secrets, entry, packing, dealt.header.clone(), label), dealt)
+        Packet::new(form.docket(secrets, entry, dealt.header.clone(), label), dealt)
     }
 }

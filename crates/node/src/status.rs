@@ -194,7 +194,6 @@ pub(crate) fn session(service: &Service, status: &SessionStatus) -> Session {
             registered: counts.registered as u64,
             filed: counts.filed as u64,
             pending: counts.pending as u64,
-            packing: counts.packing as u64,
         }),
         stall: status.stall.as_ref().map(|it| stall(service, it)),
     }

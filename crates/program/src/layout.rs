@@ -92,7 +92,7 @@ impl Layout {
 
 /// What a book shares: its rows, or else the supplied nodes that those are linear in.
 ///
-/// A filer shares its rows, since nothing can be rearranged on packed shares. A bank shares whichever
+/// A filer shares its rows, since the members keep only their sums. A bank shares whichever
 /// is shorter. But only a proof can tie several rows to the same figures.
 fn shared(
     nodes: &[Node],

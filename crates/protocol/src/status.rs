@@ -277,8 +277,6 @@ pub struct FilerCounts {
     pub filed: usize,
     /// The books that members have posted, and not yet folded.
     pub pending: usize,
-    /// How many entries of a book share a polynomial.
-    pub packing: usize,
 }
 
 /// A proposal that awaits a quorum of approvals.

@@ -69,10 +69,6 @@ fn filers(session: &Session) -> Vec<String> {
         format!("  seats {seats:?}"),
         format!("  base {base:?}, tranche {tranche:?}, spare {spare:?}, cuts {cuts:?}"),
         format!("  refold {refold:?}, filers' losses {losses:?}"),
-        format!(
-            "  packing {}, to be lowered by {:?}",
-            session.filers.packing, session.filers.lowers
-        ),
     ];
     for id in session.filers.dealings() {
         let seat = session.filers.entry_of(id).seat;

@@ -2,7 +2,7 @@
 
 use crate::{Dice, ms};
 use rand::Rng;
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{fmt, time::Duration};
 use tidewater_base::{Digest, Entropy, Party, PartySet, Revision, Secrets};
 use tidewater_lies::Cheat;
 use tidewater_program::{FILER_AXIS, Job};
@@ -29,9 +29,6 @@ pub struct Filer {
     pub reruns: Vec<(Duration, usize)>,
     /// How long carriers hold back each packet that is not of its last book.
     pub held_back: Duration,
-    /// Whether a lying listener has it deal each book for every lower rung too, and posts those once the
-    /// ledger would take them.
-    pub is_misled: bool,
     /// The carriers that it tries in turn.
     pub via: Vec<Party>,
     /// Whom it seeds, if not those whom its carrier suggests.
@@ -42,10 +39,10 @@ pub struct Filer {
 
 impl fmt::Debug for Filer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { books, reruns, held_back, is_misled, via, seeded, cheat } = self;
+        let Self { books, reruns, held_back, via, seeded, cheat } = self;
         let files: Vec<_> = books.iter().map(|(when, _)| when).collect();
         write!(f, "files {files:?} via {via:?}, reruns {reruns:?}, is held back {held_back:?}, ")?;
-        write!(f, "is misled {is_misled}, seeds {seeded:?}, cheats {cheat:?}")
+        write!(f, "seeds {seeded:?}, cheats {cheat:?}")
     }
 }
 
@@ -102,8 +99,6 @@ pub(crate) struct Materials<'a> {
     pub secrets: Secrets,
     pub form: &'a Form,
     pub hint: PartySet,
-    /// From the session's packing down.
-    pub rungs: Vec<usize>,
 }
 
 /// A filer's command in one night.
@@ -112,10 +107,6 @@ pub(crate) struct Command {
     began: Option<Duration>,
     /// Every packet that it has made, oldest first, with the place of its figures among its books.
     pub packets: Vec<(usize, Packet)>,
-    /// What an honest filer keeps to deal each of those again.
-    drafts: BTreeMap<Digest, Draft>,
-    /// Those that it has dealt again, unpacked, to undo them.
-    pub unpacked: BTreeMap<Digest, Packet>,
     /// The receipt of the highest count.
     pub receipt: Option<FilerReceipt>,
     /// The proof of the night's end.
@@ -170,66 +161,52 @@ impl Command {
 
     /// What its carrier gets now.
     pub fn uploads(&mut self, desk: &Materials, now: Duration, dice: &mut Dice) -> Vec<Upload> {
-        let (filer, packing, began) = (desk.filer, desk.rungs[0], *self.began.get_or_insert(now));
+        let (filer, began) = (desk.filer, *self.began.get_or_insert(now));
         let is_new = |nth: &usize| self.seat().is_none_or(|it| it.revision < revision_of(*nth));
         let due = filer.books.iter().rposition(|(when, _)| began + *when <= now).filter(is_new);
         if let Some(nth) = due {
-            let book = Some(self.upload(nth, packing, desk, dice).book.docket.digest());
+            let upload = self.upload(nth, desk, dice);
+            let book = Some(upload.book.docket.digest());
             if std::mem::replace(&mut self.uploaded, book) != book {
                 let until = now + filer.held_back * u32::from(nth + 1 < filer.books.len());
-                for rung in desk.rungs.iter().filter(|rung| filer.is_misled || **rung == packing) {
-                    let upload = self.upload(nth, *rung, desk, dice);
-                    self.held.push((until, upload));
-                }
+                self.held.push((until, upload));
             }
         }
         if let Some((_, nth)) = filer.reruns.get(self.reruns).filter(|it| began + it.0 <= now) {
             self.reruns += 1;
-            let upload = self.upload(*nth, packing, desk, dice);
+            let upload = self.upload(*nth, desk, dice);
             self.held.push((now, upload));
         }
-        let is_due =
-            |(until, it): &mut (_, Upload)| *until <= now && it.book.docket.packing >= packing;
-        self.held.extract_if(.., is_due).map(|(_, upload)| upload).collect()
+        self.held.extract_if(.., |(until, _)| *until <= now).map(|(_, upload)| upload).collect()
     }
 
     /// One of its books, to follow the one that has its receipt. An earlier draft may have won.
-    fn upload(&mut self, nth: usize, packing: usize, desk: &Materials, dice: &mut Dice) -> Upload {
+    fn upload(&mut self, nth: usize, desk: &Materials, dice: &mut Dice) -> Upload {
         let Materials { filer, secrets, form, hint, .. } = desk;
         let replaces = self.seat().map(|seat| seat.book);
         let entry = form.entry(secrets.public_key(), revision_of(nth), replaces);
         let entry = entry.expect("it has a seat");
-        let fits =
-            |(_, it): &&(usize, Packet)| (it.docket.entry, it.docket.packing) == (entry, packing);
+        let fits = |(_, it): &&(usize, Packet)| it.docket.entry == entry;
         if !self.packets.iter().any(|it| fits(&it)) {
             let (seeded, figures) = (filer.seeded.unwrap_or(*hint), &filer.books[nth].1);
             let entropy = Entropy::new(if filer.cheat.is_none() { dice.random() } else { [0; 32] });
-            let draft = form.draft(secrets, &entropy, entry, seeded, packing, figures);
-            let packet = desk.deal(&draft, packing, nth);
-            self.drafts.insert(packet.docket.digest(), draft);
+            let draft = form.draft(secrets, &entropy, entry, seeded, figures);
+            let packet = desk.deal(&draft, nth);
             self.packets.push((nth, packet));
         }
         let book = self.packets.iter().find(fits).expect("it was just made").1.clone();
-        Upload { book, undo: replaces.map(|old| self.undo(old, packing, desk)) }
-    }
-
-    fn undo(&mut self, book: Digest, packing: usize, desk: &Materials) -> Packet {
-        let is_same = |it: &Packet| it.docket.digest() == book && it.docket.packing == packing;
-        if let Some((_, same)) = self.packets.iter().find(|(_, it)| is_same(it)) {
-            return same.clone();
-        }
-        let nth = self.packet(book).expect("it made that").0;
-        self.unpacked.entry(book).or_insert_with(|| desk.deal(&self.drafts[&book], 1, nth)).clone()
+        let undo = |old| self.packet(old).expect("it made that").1.clone();
+        Upload { book, undo: replaces.map(undo) }
     }
 }
 
 impl Materials<'_> {
-    fn deal(&self, draft: &Draft, packing: usize, nth: usize) -> Packet {
+    fn deal(&self, draft: &Draft, nth: usize) -> Packet {
         let Self { filer, secrets, form, .. } = self;
         let figures = &filer.books[nth].1;
         match filer.cheat {
-            None => form.deal_draft(secrets, draft, packing, figures).expect("it is fit"),
-            Some(it) => it.deal(form, secrets, draft.entry, draft.seeded, packing, figures),
+            None => form.deal_draft(secrets, draft, figures).expect("it is fit"),
+            Some(it) => it.deal(form, secrets, draft.entry, draft.seeded, figures),
         }
     }
 }

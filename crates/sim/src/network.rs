@@ -131,7 +131,7 @@ impl Traffic {
             Topic::Opening { batch: Batch::Check(..), .. } => Self::Checks,
             Topic::Opening { batch: Batch::Step(..), .. } => Self::Steps,
             Topic::Opening { batch: Batch::Annex(..), .. } => Self::Annexes,
-            Topic::Opening { batch: Batch::FoldTotal(_), .. } => Self::Folds,
+            Topic::Opening { batch: Batch::FoldTotal(_) | Batch::FoldText(_), .. } => Self::Folds,
         }
     }
 }

@@ -26,8 +26,8 @@ pub struct Scenario {
     pub rash_liars: bool,
     /// Whether the banks' jobs also take other decisions, change their minds and run again.
     pub decides: bool,
-    /// Whether filers' shares are packed, as they otherwise are only in a large consortium.
-    pub packs: bool,
+    /// Whether filers' books are encrypted, as otherwise only long ones in a large consortium are.
+    pub encrypts: bool,
     /// Whether books of any length travel whole. Otherwise most are long, and travel in pieces.
     pub has_short_books: bool,
     /// Whom a cheating dealer cheats, if not a party of its own choice.
@@ -101,7 +101,7 @@ impl fmt::Debug for Habits {
 impl Scenario {
     /// The limits that every party runs with.
     pub fn limits(&self) -> Limits {
-        let mut limits = if self.packs { Limits::tiny_packed() } else { Limits::tiny() };
+        let mut limits = if self.encrypts { Limits::tiny_encrypted() } else { Limits::tiny() };
         if self.has_short_books {
             limits.long_books.above_bytes = usize::MAX;
         }
@@ -152,7 +152,7 @@ impl Scenario {
             corrupt: PartySet::default(),
             lies: Vec::new(),
             rash_liars: false,
-            packs: false,
+            encrypts: false,
             has_short_books: false,
             decides: false,
             victim: None,

@@ -103,8 +103,6 @@ pub enum State {
 /// How a member wants a book dealt. A false word costs its filer only time.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Wanted {
-    /// The session's packing.
-    pub packing: usize,
     /// The members that the filer had best seed.
     #[serde(default)]
     pub hint: Vec<Party>,

@@ -11,7 +11,7 @@ use std::{
 use tidewater_base::{Committee, Digest, MAX_PARTIES, PartySet, PublicKey, codec};
 use tidewater_protocol::filers::{Docket, Form, Lengths, Packet, PacketPart, Parts};
 
-/// The lengths of a packet's parts, which its session and its packing fix.
+/// The lengths of a packet's parts, which its session fixes.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Layout {
     lengths: Lengths,
@@ -20,11 +20,11 @@ pub struct Layout {
 
 impl Layout {
     /// Its own length, at the start of a packet.
-    pub const BYTES: usize = 40;
+    pub const BYTES: usize = 48;
 
-    /// The layout of a night's packets that have this packing.
-    pub fn of(form: &Form, packing: usize) -> Self {
-        Self { lengths: form.lengths(packing), committee: form.roster().committee() }
+    /// The layout of a night's packets.
+    pub fn of(form: &Form) -> Self {
+        Self { lengths: form.lengths(), committee: form.roster().committee() }
     }
 
     /// The bytes before the first part.
@@ -34,10 +34,11 @@ impl Layout {
 
     /// The parts of a packet in which these members are seeded, in order and with their lengths.
     pub fn parts(self, seeded: PartySet) -> impl Iterator<Item = (PacketPart, usize)> + Send {
-        let Lengths { answers, columns, delta, .. } = self.lengths;
+        let Lengths { answers, columns, delta, text, .. } = self.lengths;
         let members = 0..self.committee.n;
         let unseeded = members.clone().filter(move |member| !seeded.contains(*member));
-        std::iter::once((PacketPart::Answers, answers))
+        [(PacketPart::Answers, answers), (PacketPart::Text, text)]
+            .into_iter()
             .chain(members.map(move |member| (PacketPart::Columns(member), columns)))
             .chain(unseeded.map(move |member| (PacketPart::Delta(member), delta)))
             .filter(|(_, len)| *len > 0)
@@ -51,8 +52,8 @@ impl Layout {
     }
 
     fn to_bytes(self) -> Vec<u8> {
-        let Lengths { docket, answers, columns, delta } = self.lengths;
-        [docket, answers, columns, delta, self.committee.n]
+        let Lengths { docket, answers, columns, delta, text } = self.lengths;
+        [docket, answers, columns, delta, text, self.committee.n]
             .map(|len| (len as u64).to_le_bytes())
             .concat()
     }
@@ -67,13 +68,11 @@ impl Layout {
 pub fn check_head(
     form: &Form,
     key: PublicKey,
-    (book, packing): (Digest, usize),
+    book: Digest,
     head: &[u8],
 ) -> Result<Docket, String> {
-    let is_named = |docket: &Docket| {
-        (docket.entry.key, docket.digest(), docket.packing) == (key, book, packing)
-    };
-    let docket = Layout::of(form, packing).docket_in(head).filter(is_named);
+    let is_named = |docket: &Docket| (docket.entry.key, docket.digest()) == (key, book);
+    let docket = Layout::of(form).docket_in(head).filter(is_named);
     let docket = docket.ok_or("this is not the packet that was named")?;
     form.check(&docket).map_err(|cause| cause.to_string())?;
     Ok(docket)
@@ -81,7 +80,7 @@ pub fn check_head(
 
 /// A packet's bytes, of which only one part is in memory at a time.
 pub fn encode(form: &Form, packet: &Packet) -> impl Read + use<> {
-    let layout = Layout::of(form, packet.docket.packing);
+    let layout = Layout::of(form);
     let mut head = [layout.to_bytes(), codec::encode(&packet.docket)].concat();
     head.resize(layout.head_len(), 0);
     let unread = Vec::from_iter(layout.parts(packet.docket.header.seeded).map(|(part, _)| part));
@@ -128,6 +127,7 @@ impl PacketFile {
             answers: next(size)?,
             columns: next(size)?,
             delta: next(size)?,
+            text: next(size)?,
         };
         let n = next(MAX_PARTIES as u64).filter(|n| *n > 0)?;
         let layout = Layout { lengths, committee: Committee { n } };

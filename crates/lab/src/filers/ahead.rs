@@ -12,7 +12,7 @@ use crate::{
 use anyhow::Result;
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-/// A core deals packets at about this rate, if they are counted as unpacked.
+/// A core deals packets at about this rate.
 const BYTES_PER_CORE_S: f64 = 50e6;
 /// So many are under way for each core, since most of their time goes on round trips.
 const PER_CORE: u64 = 4;

@@ -219,23 +219,23 @@ impl<'a> Filing<'a> {
             }
             Some(Oddity::Absent) | None => bail!("it does not cheat"),
         };
-        let deal = || cheat.deal(form, secrets, entry, seeded, wanted.packing, figures);
+        let deal = || cheat.deal(form, secrets, entry, seeded, figures);
         Ok(Upload { book: self.on_a_core(deal), undo: None })
     }
 
-    /// Uploads one for each rung, and waits a while for the members' finding.
+    /// Uploads one, and waits a while for the members' finding.
     fn cheat(&self, night: &Night, figures: &[i128], conduct: Conduct) -> Result<()> {
         let until = now() + CHEATS_GRACE_MS;
         let mut turn = self.seat;
-        let mut uploaded = None;
+        let mut is_uploaded = false;
         while now() < until && !self.crowd.is_over() {
             let carrier = &self.via[turn % self.via.len()];
             match self.filer.ask(night, carrier) {
                 Ok(State::Running { receipt: None, barred: None, wanted, .. }) => {
-                    if uploaded != Some(wanted.packing) {
+                    if !is_uploaded {
                         let upload = self.forge(night, &wanted, figures, conduct)?;
                         match carrier.upload(self.filer.secrets(), night, &upload) {
-                            Ok(()) => uploaded = Some(wanted.packing),
+                            Ok(()) => is_uploaded = true,
                             Err(_) => turn += 1,
                         }
                     }

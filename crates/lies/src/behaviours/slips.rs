@@ -4,7 +4,7 @@ use crate::scene::{Lie, Scene};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use tidewater_base::Party;
-use tidewater_protocol::{DealingId, Effects, Motion, Request, Topic, Vote, avss, filers};
+use tidewater_protocol::{DealingId, Effects, Request, Topic, Vote, avss};
 
 /// Withholds or garbles the slips of t honest parties, so that the others' acks must do. That goes for its
 /// own book and for those it carries. Every third seat's has one more victim, and so is never proven.
@@ -55,22 +55,5 @@ impl Lie for SlanderedSlips {
                 effects.votes.insert(0, scene.lie(Vote::In(session.id, complaint.into())));
             }
         }
-    }
-}
-
-/// Posts the books that it carries with another packing than their filers dealt.
-pub(super) struct OtherPacking;
-
-impl Lie for OtherPacking {
-    fn vote(&mut self, scene: &mut Scene, mut vote: Vote) -> Option<Vote> {
-        if let Vote::In(_, Motion::Filers(filers::Motion::Carry(book, undo))) = &mut vote {
-            // The ledger takes an undo with either of two, so only the members can tell.
-            match undo {
-                Some(undo) if book.packing > 1 => undo.packing ^= book.packing ^ 1,
-                _ => book.packing += 1,
-            }
-            return scene.lie(Some(vote));
-        }
-        Some(vote)
     }
 }

@@ -10,7 +10,7 @@
 //!   most makes way.
 //! - Transfers: 64 uploads at once, within the spool, and 64 copies of the terms. None may stand
 //!   still for 30 s.
-//! - An upload: The night's packing and exactly its length, checked as it is read.
+//! - An upload: Exactly the night's length, checked as it is read.
 //! - One filer: A request a second, and one transfer of each kind at a time. After 8 tries of one,
 //!   a pause of 10 s that doubles with each further try.
 //!

@@ -113,9 +113,6 @@ impl Guest {
 }
 
 pub(super) fn refusal(barred: Barred) -> Problem {
-    let is_final = !matches!(
-        barred,
-        Barred::Taken(_) | Barred::Stale | Barred::WrongUndo | Barred::Packing(_)
-    );
+    let is_final = !matches!(barred, Barred::Taken(_) | Barred::Stale | Barred::WrongUndo);
     Problem::new(if is_final { Code::Closed } else { Code::Conflict }, barred)
 }

@@ -130,12 +130,12 @@ pub(super) async fn invitations(
     let roster = service.identity.roster.id();
     let read = move |engine: &Engine, _: &mut dyn Disk| {
         Vec::from_iter(open.into_iter().filter_map(|(night, position, hint)| {
-            let SeatView { seat: None, barred: None, has_queue: false, packing, .. } =
+            let SeatView { seat: None, barred: None, has_queue: false, .. } =
                 read_seat(engine, night.proposal, position, key, None)?
             else {
                 return None;
             };
-            let wanted = Wanted { packing, hint: hint.iter().collect() };
+            let wanted = Wanted { hint: hint.iter().collect() };
             let (receipt, barred, is_held, has_queue) = (None, None, false, false);
             let state =
                 State::Running { receipt, confirmation: None, barred, is_held, has_queue, wanted };
@@ -178,7 +178,7 @@ async fn running(
     let is_held = book.is_some_and(|book| service.spool.holds(book));
     let read =
         move |engine: &Engine, _: &mut dyn Disk| read_seat(engine, proposal, position, key, book);
-    let SeatView { seat, barred, is_complete, has_queue, packing } =
+    let SeatView { seat, barred, is_complete, has_queue } =
         service.query(read).await?.ok_or_else(fetching)?;
     let mut receipt = match seat {
         Some(seat) => {
@@ -206,7 +206,7 @@ async fn running(
     };
     let barred = barred.map(|cause| cause.to_string());
     let hint = night.unfinished.iter().flat_map(|it| it.counter.hint.iter()).collect();
-    let wanted = Wanted { packing, hint };
+    let wanted = Wanted { hint };
     Ok(State::Running {
         receipt,
         confirmation,
@@ -225,7 +225,6 @@ struct SeatView {
     /// Whether the book that it asks about needs no carrier any more.
     is_complete: bool,
     has_queue: bool,
-    packing: usize,
 }
 
 /// There is none if the session has just left the ledger.
@@ -245,7 +244,6 @@ fn read_seat(
         barred,
         is_complete: complete.is_some_and(|id| Some(session.avss.dealings[id].digest) == book),
         has_queue: engine.places(session) == 0,
-        packing: session.filers.packing,
     })
 }
 

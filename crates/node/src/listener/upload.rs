@@ -43,14 +43,12 @@ const RECHECK: Duration = Duration::from_secs(1);
 pub(super) struct Follows {
     revision: Revision,
     replaces: Option<Digest>,
-    packing: usize,
-    undo_packing: Option<usize>,
 }
 
 pub(super) async fn take(
     Extension(guest): Extension<Guest>,
     Path((proposal, book)): Path<(Digest, Digest)>,
-    Query(Follows { revision, replaces, packing, undo_packing }): Query<Follows>,
+    Query(Follows { revision, replaces }): Query<Follows>,
     body: Body,
 ) -> Result<StatusCode, Problem> {
     let (night, seat) = guest.night(proposal)?;
@@ -62,20 +60,14 @@ pub(super) async fn take(
         service: service.clone(),
         session: form.session(),
         entry,
-        packing,
         checked: Instant::now(),
     };
     admission.check().await?;
     if !counter.is_open || form.roster().id() != service.identity.roster.id() {
         return Err(Problem::new(Code::Closed, "this member carries no books; use another"));
     }
-    let undo_packing = undo_packing.unwrap_or(packing);
-    if ![1, packing].contains(&undo_packing) {
-        return Err(Problem::invalid("an undo has its book's packing, or none"));
-    }
-    let undo = replaces.map(|undone| (undone, undo_packing));
-    let books = Vec::from_iter([(book, packing)].into_iter().chain(undo));
-    let len = books.iter().map(|(_, packing)| Layout::of(&form, *packing).len()).sum();
+    let books = Vec::from_iter([book].into_iter().chain(replaces));
+    let len = books.len() as u64 * Layout::of(&form).len();
     if body.size_hint().exact() != Some(len) {
         return Err(Problem::invalid(format_args!("this upload must state a length of {len}")));
     }
@@ -109,10 +101,10 @@ async fn copy_packet(
     source: &mut Source,
     file: Incoming,
     form: &Form,
-    book: (Digest, usize),
+    book: Digest,
     key: PublicKey,
 ) -> Result<Incoming, Problem> {
-    let layout = Layout::of(form, book.1);
+    let layout = Layout::of(form);
     let file = source.copy(layout.head_len(), file).await?;
     let own = form.clone();
     let check = move |head: &[u8]| check_head(&own, key, book, head).map_err(Problem::invalid);
@@ -149,15 +141,13 @@ struct Admission {
     service: Arc<Service>,
     session: SessionId,
     entry: Entry,
-    packing: usize,
     checked: Instant,
 }
 
 impl Admission {
     async fn check(&mut self) -> Result<(), Problem> {
-        let Self { session, entry, packing, .. } = *self;
-        let admitted =
-            self.service.query(move |engine, _| engine.admits(session, &entry, packing)).await?;
+        let Self { session, entry, .. } = *self;
+        let admitted = self.service.query(move |engine, _| engine.admits(session, &entry)).await?;
         self.checked = Instant::now();
         admitted.map_err(refusal)
     }

@@ -183,9 +183,6 @@ fn sessions(page: &mut Page, sessions: &[Session], bank: &String, view: &NodeVie
     each("session_filers_pending", "Filers' books that are posted, and not added up.", |one| {
         one.filers.map_or(0, |filers| filers.pending)
     });
-    each("session_filers_packing", "Entries of a filer's book that share a polynomial.", |one| {
-        one.filers.map_or(0, |filers| filers.packing)
-    });
     each("session_parked", "1 if it has given up its stock.", |one| one.parked.into());
     each("session_abandon_votes", "Votes to abandon it.", |one| one.abandoning.len() as u64);
     each("session_attempt", "The attempt, from 0.", |one| one.attempt.into());

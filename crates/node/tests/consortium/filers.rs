@@ -16,7 +16,6 @@ use tidewater_node::{
     api::{filing::State, *},
 };
 use tidewater_program::library::{Disclosure, clearing_source_with_filers};
-use tidewater_protocol::Limits;
 use tidewater_protocol::filers::{Packet, PacketPart, Parts, Upload};
 use tidewater_tables::{Readers, save};
 
@@ -42,14 +41,9 @@ pub fn anywhere() -> FilersConfig {
 
 impl Market {
     pub fn open() -> Self {
-        Self::with_limits(Limits::default())
-    }
-
-    pub fn with_limits(limits: Limits) -> Self {
         let mut consortium = Consortium::create(4);
         consortium.banks.iter().for_each(|bank| listen(bank, anywhere()));
-        let hooks = || Hooks { limits: limits.clone(), ..Hooks::default() };
-        consortium.banks.iter_mut().for_each(|bank| bank.start_with(hooks()));
+        consortium.banks.iter_mut().for_each(|bank| bank.start_with(Hooks::default()));
         consortium.banks.iter().for_each(Bank::ready);
         let mut market = Self { filers: Vec::new(), strangers: 0, consortium };
         market.filers = (0..3).map(|seat| market.new_filer(&format!("f{seat}"))).collect();

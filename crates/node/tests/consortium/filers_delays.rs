@@ -48,7 +48,7 @@ fn a_carrier_that_takes_a_packet_and_does_nothing_is_soon_left() {
     let own = asked.clone();
     let swallows = liar_before(filer, &honest, move |path| {
         own.fetch_add(path.contains("book=").into(), Relaxed);
-        let running = json!({ "is_held": true, "wanted": { "packing": 1 } });
+        let running = json!({ "is_held": true, "wanted": {} });
         json!({ "roster": roster, "state": { "running": running } })
     });
     let start = Instant::now();

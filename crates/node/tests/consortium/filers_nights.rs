@@ -85,8 +85,7 @@ pub fn replays(accepted: &Accepted) -> Carrier {
     let Evidence::Receipt(receipt) = &accepted.evidence else {
         panic!("{accepted:?} is no receipt")
     };
-    let running =
-        json!({ "receipt": receipt, "barred": null, "is_held": false, "wanted": { "packing": 1 } });
+    let running = json!({ "receipt": receipt, "barred": null, "is_held": false, "wanted": {} });
     let standing = json!({ "roster": receipt.roster, "state": { "running": running } });
     liar(move |_| standing.clone())
 }

@@ -24,15 +24,15 @@ use tidewater_filer::{Accepted, Evidence, FilingError, Pins, Stage, Wishes};
 use tidewater_node::api::{filing::PacketFile, *};
 use tidewater_protocol::filers::{FilerReceipt, Packet, Upload};
 
-/// Has a filer send a book to a liar that shows this receipt and packing, and returns what that got.
+/// Has a filer send a book to a liar that shows this receipt, and returns what that got.
 pub fn held_back(
     market: &Market,
     filer: &tidewater_filer::Filer,
-    (receipt, packing): (Option<&FilerReceipt>, usize),
+    receipt: Option<&FilerReceipt>,
     revision: u64,
     figures: [i128; 3],
 ) -> Upload {
-    let wanted = json!({ "packing": packing, "hint": [revision % 4] });
+    let wanted = json!({ "hint": [revision % 4] });
     let running = json!({ "receipt": receipt, "is_held": false, "wanted": wanted });
     let standing =
         json!({ "roster": market.consortium.roster.id(), "state": { "running": running } });
@@ -58,7 +58,7 @@ pub fn held_back(
 
 /// The same for a first book that is not packed.
 pub fn draft(market: &Market, seat: usize, revision: u64, figures: [i128; 3]) -> Upload {
-    held_back(market, &market.filers[seat], (None, 1), revision, figures)
+    held_back(market, &market.filers[seat], None, revision, figures)
 }
 
 /// The drafts in a filer's folder.

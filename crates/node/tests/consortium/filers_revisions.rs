@@ -99,7 +99,7 @@ fn of_two_books_with_one_revision_the_one_that_lost_is_never_called_accepted() {
     let restored = backup(&market, "restored");
     let (older, newer) = (draft(&market, 0, 1, BOOK), [222, 0, 0]);
     // The older book completes once the newer has been dealt, and before an honest carrier has that.
-    held_back(&market, &restored, (None, 1), 1, newer);
+    held_back(&market, &restored, None, 1, newer);
     release(&market, 0, &older);
     assert_eq!(standing(submit_as(&restored, &market.via(1), 1, newer)), 1);
     assert_eq!(market.finish(), "5.00");

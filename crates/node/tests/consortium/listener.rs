@@ -88,8 +88,7 @@ impl Counter {
 
     /// Offers a body, and sends none of it.
     fn offer(&self, seat: u8, query: &str, headers: &str) -> TcpStream {
-        let path =
-            format!("{}/books/{}?revision=1&packing=1{query}", self.night, Digest::default());
+        let path = format!("{}/books/{}?revision=1{query}", self.night, Digest::default());
         self.ask(seat, "PUT", &path, &format!("expect: 100-continue\r\n{headers}"))
     }
 
@@ -220,9 +219,6 @@ fn what_can_be_refused_is_refused_before_the_body() {
     let length = counter.length();
     let stale = format!("&replaces={}", Digest::default());
     assert_eq!(status(&counter.offer(0, &stale, &length)), 409);
-    let packed = format!("{}/books/{}?revision=1&packing=2", counter.night, Digest::default());
-    assert_eq!(status(&counter.ask(0, "PUT", &packed, &length)), 409);
-    assert_eq!(status(&counter.offer(0, "&undo_packing=0", &length)), 400);
     assert_eq!(status(&counter.offer(0, "", "transfer-encoding: chunked\r\n")), 400);
     assert_eq!(status(&counter.offer(0, "", "content-length: 99999999999\r\n")), 400);
 

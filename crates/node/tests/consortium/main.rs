@@ -13,7 +13,7 @@ mod filers_delays;
 mod filers_nights;
 mod filers_repeats;
 mod filers_revisions;
-mod filers_rungs;
+mod filers_undos;
 mod folders;
 mod guards;
 mod handover;

@@ -1,14 +1,14 @@
 //! The total of a row that filers encrypt.
 //!
-//! An entry of the cipher has four digits, and a total must leave half of those free, so that it can be
-//! given more. A wider row is cut into *limbs*, whose totals are joined once they are decrypted.
+//! An entry of the cipher has four digits. A total whose uses need more must leave half of those free, or
+//! else its row is cut into *limbs*, whose totals are joined once they are decrypted. What the uses need
+//! is known only once the whole program is built, so it is then built again with those limbs.
 
 use super::bounds::{DEVIATIONS, Known, digits_above};
 use super::{Builder, Built, Interval};
 use crate::Error;
-use crate::circuit::{NodeId, Op};
+use crate::circuit::{Circuit, Node, NodeId, Op};
 use crate::gates::truncate;
-use tidewater_algebra::cipher::ENTRY;
 
 /// No honest limb is larger in size than 2 to this power.
 const LIMB_BITS: u32 = 31;
@@ -16,12 +16,26 @@ const LIMB_BITS: u32 = 31;
 /// the total of a full register still has room.
 const PART: usize = 32_768;
 
+impl Circuit {
+    /// The places among its sums over filers of those that need limbs, once they have their precisions.
+    pub fn too_wide(&self) -> Vec<usize> {
+        let lacks_room = |total: &Node| !truncate::can_round(total.bounds(), total.modulus);
+        let is_wide =
+            |nth: &usize| self.decrypted[*nth].is_some_and(|id| lacks_room(&self.nodes[id]));
+        (0..self.decrypted.len()).filter(is_wide).collect()
+    }
+}
+
 impl Builder {
     /// The total, in `range`, of up to so many filers' copies of a row.
     pub(super) fn decrypted(&mut self, row: NodeId, seats: usize, range: Interval) -> Built {
-        if truncate::digits(self.base, range) <= ENTRY.digits() {
-            return self.unlocked(row, seats);
+        let nth = self.circuit.decrypted.len();
+        if !self.limbed.contains(&nth) {
+            let total = self.unlocked(row, seats)?;
+            self.circuit.decrypted.push(Some(total));
+            return Ok(total);
         }
+        self.circuit.decrypted.push(None);
         let radix = self.constant(1 << LIMB_BITS)?;
         let mut limbs = self.limbs(row)?;
         let mut total = self.unlocked(limbs.pop().expect("there is a limb"), seats)?;
@@ -34,7 +48,7 @@ impl Builder {
         Ok(self.narrow(total, range))
     }
 
-    /// The total of a row that has room.
+    /// The total of a row that needs no limbs, or of a limb.
     fn unlocked(&mut self, row: NodeId, seats: usize) -> Built {
         let (len, range) = (self.len(row), self.summed(row, seats)?);
         let noisy = self.node(Op::Pool(row), len, range)?;

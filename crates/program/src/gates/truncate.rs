@@ -37,6 +37,12 @@ pub(crate) fn digits(base: Modulus, range: Interval) -> usize {
     digits_under_top(base, range, room(base))
 }
 
+/// Whether a decrypted total in this range can be given this precision. Without room it can be had only
+/// modulo an entry of the cipher.
+pub(crate) fn can_round(range: Interval, modulus: Modulus) -> bool {
+    digits(modulus.base(), range).min(modulus.digits()) <= cipher::ENTRY.digits()
+}
+
 /// The round itself, which other gates use too.
 pub(super) struct Cut {
     shift: usize,
@@ -61,9 +67,9 @@ impl Cut {
         Self { shift: 0, bias, excess, is_exact: false }
     }
 
-    /// For a decrypted total in this range, which has [`room`] in an entry of the cipher.
+    /// For a decrypted total in this range.
     pub fn rounding(range: Interval, modulus: Modulus) -> Self {
-        assert!(digits(modulus.base(), range) <= cipher::ENTRY.digits(), "it needs limbs");
+        assert!(can_round(range, modulus), "it needs limbs");
         let shift = cipher::MODULUS.digits() - cipher::ENTRY.digits();
         let opened = modulus.with_digits(shift + modulus.min(cipher::ENTRY).digits());
         let of_total = cipher::ENTRY.scalar(-range.low).raise(cipher::MODULUS).cut(opened);

@@ -54,7 +54,7 @@ fn the_clearing_job_is_exact_at_every_level() {
 #[test]
 fn totals_at_their_bounds_are_exact_under_the_most_noise_and_any_borrow() {
     let room = (PRIME.pow(3) * (PRIME - (1 << 15))) as i128;
-    for (bound, rows) in [(9, 1), ((room - 1) / 4, 1), (room / 4, 2), (1 << 80, 3)] {
+    for (bound, rows) in [(9, 1), ((room - 1) / 4, 1), (room / 4 + 1, 2), (1 << 80, 3)] {
         let plan = one_row(bound, 3, 2);
         assert_eq!(plan.for_filers().unwrap().shared().len(), rows, "{bound}");
         // The mask's second digit has five digits of precision, unless the result has more.
@@ -117,6 +117,8 @@ fn a_long_book_among_many_members_is_encrypted_and_no_other() {
     };
     let standard = filers(200_000, 100);
     assert!(standard.is_encrypted());
+    // The cells' total has no room with so many seats, and needs none. Only the squares have limbs.
+    assert_eq!(standard.shared().len(), 6);
     assert!(standard.packet_len() < 12_000_000, "{}", standard.packet_len());
     assert!(!filers(200_000, 15).is_encrypted() && !filers(1000, 100).is_encrypted());
 

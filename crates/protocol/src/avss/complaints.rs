@@ -45,8 +45,8 @@ use tidewater_sharing::dealing::{self, Dealing as Dealt, Key, Mixer, Reveal, Sha
 #[derive(Default)]
 pub(super) struct Complaints {
     failures: BTreeMap<DealingId, FailedCheck>,
-    /// For each packing, this party's check of a book that it dealt itself.
-    rehearsals: BTreeMap<usize, Rehearsal>,
+    /// This party's check of a book that it dealt itself.
+    rehearsal: Option<Rehearsal>,
 }
 
 enum Rehearsal {
@@ -137,7 +137,7 @@ impl Complaints {
                 && !failure.dealer.is_some_and(is_queued)
                 && match (dealing.is_book(), &holdings.headers.plan) {
                     (true, Some(plan)) => {
-                        is_rehearsed(cx, &mut self.rehearsals, session, dealing, plan)
+                        is_rehearsed(cx, &mut self.rehearsal, session, dealing, plan)
                     }
                     _ => is_check_proven(cx, session, dealing, holdings),
                 }
@@ -180,12 +180,12 @@ fn is_check_proven(cx: &Cx, session: &Session, dealing: &Dealing, holdings: &Hol
 /// filers may cheat.
 fn is_rehearsed(
     cx: &mut Cx,
-    rehearsals: &mut BTreeMap<usize, Rehearsal>,
+    rehearsal: &mut Option<Rehearsal>,
     session: &Session,
     book: &Dealing,
     plan: &Plan,
 ) -> bool {
-    let rehearsal = rehearsals.entry(book.packing).or_insert_with(|| {
+    let rehearsal = rehearsal.get_or_insert_with(|| {
         let (identity, shape, plan) = (cx.identity.clone(), session.shape_of(book), plan.clone());
         let seed = cx.fresh("tidewater 1 dummy book", &shape.context).expose();
         Rehearsal::Running(cx.chore(move || passes_own_book(&identity, &shape, &plan, seed)))
@@ -205,7 +205,7 @@ fn passes_own_book(identity: &Identity, shape: &Shape, plan: &Plan, seed: [u8; 3
     let seeded = (committee.all() - one(me)).iter().take(shape.seeded_count(committee)).collect();
     let figures = plan.least_figures();
     let witness = &mut plan.witness(&figures, seed);
-    let Dealt { header, deltas, answers, columns } =
+    let Dealt { header, deltas, answers, columns, .. } =
         dealing::prove(&identity.roster, shape, seeded, seed, plan, witness);
     let key = Key::own(identity, shape, &header);
     let slip =

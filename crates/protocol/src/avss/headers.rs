@@ -141,8 +141,8 @@ fn named_header(session: &Session, dealing: &Dealing, bytes: &[u8]) -> Option<He
     let docket = codec::decode::<Docket>(bytes)?;
     // One header draws all members' spots, so a cheat cannot fit a false proof to each in turn.
     let posted = docket.posted();
-    let is_named = (posted.digest(), posted.header, posted.packing, docket.session)
-        == (dealing.digest, dealing.header, dealing.packing, session.id);
+    let is_named = (posted.digest(), posted.header, docket.session)
+        == (dealing.digest, dealing.header, session.id);
     (is_named && docket.is_signed(session.context)).then_some(docket.header)
 }
 

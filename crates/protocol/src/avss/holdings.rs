@@ -19,7 +19,7 @@ use crate::{
 use bytes::Bytes;
 use rayon::prelude::*;
 use std::collections::BTreeSet;
-use tidewater_algebra::ring::{self, Column};
+use tidewater_algebra::ring::{self, Column, Extent};
 use tidewater_base::{Disk, Party};
 use tidewater_sharing::dealing::{Header, Key, Piece};
 
@@ -42,6 +42,10 @@ pub(crate) struct Holdings {
     pub(super) piles: Piles,
     /// The dealings whose shares came without the dealer, and so have passed no check.
     restored: Shelf<DealingId>,
+    /// This party's strip of each encrypted book, as its header names it.
+    pub(super) strips: Shelf<DealingId>,
+    /// The strips that it has worked out from others'. They serve only its own folds.
+    pub(super) rebuilt: Shelf<DealingId>,
     /// Dealings in which this party is seeded, and whose shares it has checked.
     seeded: BTreeSet<DealingId>,
 }
@@ -54,6 +58,8 @@ impl Holdings {
             evidence: Shelf::open(disk, SECRET, session, "evidence"),
             piles: Piles::open(disk, session),
             restored: Shelf::open(disk, PUBLIC, session, "restored"),
+            strips: Shelf::open(disk, PUBLIC, session, "strip"),
+            rebuilt: Shelf::open(disk, PUBLIC, session, "rebuilt"),
             seeded: BTreeSet::new(),
         }
     }
@@ -66,6 +72,8 @@ impl Holdings {
         self.evidence.retain(cx.disk, live);
         self.piles.retain(cx.disk, |id, _| live(id));
         self.restored.retain(cx.disk, live);
+        self.strips.retain(cx.disk, live);
+        self.rebuilt.retain(cx.disk, live);
         self.seeded.retain(|id| live(*id));
     }
 
@@ -90,6 +98,24 @@ impl Holdings {
     pub fn has_lost(&self, me: Party, dealing: &Dealing) -> bool {
         let is_kept = dealing.seeded.contains(me) && self.headers.has(dealing.id);
         dealing.acks.contains(me) && !is_kept && !self.holds(dealing.id)
+    }
+
+    /// Whether a dealing is an encrypted book, and this party has no strip of it that it could serve.
+    pub fn lacks_strip(&self, session: &Session, dealing: &Dealing) -> bool {
+        let is_encrypted =
+            session.terms.filers.as_ref().is_some_and(|terms| !terms.encrypted.is_empty());
+        is_encrypted && dealing.is_book() && !self.strips.has(dealing.id)
+    }
+
+    /// Whether this party has its strip of a book, from the carrier or rebuilt.
+    pub fn has_strip(&self, dealing: DealingId) -> bool {
+        self.strips.has(dealing) || self.rebuilt.has(dealing)
+    }
+
+    /// That strip. A damaged one fails the disk.
+    pub fn strip(&self, disk: &mut dyn Disk, dealing: DealingId, extent: Extent) -> Option<Column> {
+        let shelf = if self.strips.has(dealing) { &self.strips } else { &self.rebuilt };
+        shelf.read(disk, dealing, |bytes| ring::decode(&[extent], &bytes)?.pop())
     }
 
     /// The header and this party's Δ of a dealing that it holds.

@@ -25,6 +25,7 @@
 //! | `dealer`, `pacing`, `seeding`, `chase` | Makes and serves a dealing, and disperses what is not acked |
 //! | `receiver`, `headers`, `check`, `holdings`, `acks` | Fetches, checks, saves and acks it |
 //! | `download`, `piles` | Fetches and saves a long Δ in pieces |
+//! | `strips` | Gets this party's strip of an encrypted book |
 //! | `holder` | Keeps fragments of what is dispersed |
 //! | `complaints`, `judge` | Proves that a dealer cheated |
 //! | `recovery` | Regains an input's shares without its dealer |
@@ -48,6 +49,7 @@ pub(crate) mod repair;
 pub(crate) mod rules;
 pub(crate) mod seeding;
 pub(crate) mod state;
+mod strips;
 #[cfg(test)]
 mod tests;
 
@@ -91,6 +93,10 @@ pub enum Topic {
     CarriedSlip(DealingId, Party),
     /// The piece of this number of something that is too long for one answer.
     Piece(Whole, u32),
+    /// From an encrypted book's carrier, the asker's strip.
+    Strip(DealingId),
+    /// The answerer's strip of an encrypted book, from which the asker rebuilds its own.
+    OwnStrip(DealingId),
 }
 
 /// What a [`Topic::Piece`] is a piece of. Each belongs to a long book.
@@ -133,9 +139,8 @@ impl Topic {
     /// The book whose carrier alone answers it.
     pub fn book(self) -> Option<DealingId> {
         match (self, self.slot()) {
-            (_, Some(Slot::Book(id))) | (Self::Carried(id, _) | Self::CarriedSlip(id, _), _) => {
-                Some(id)
-            }
+            (_, Some(Slot::Book(id)))
+            | (Self::Carried(id, _) | Self::CarriedSlip(id, _) | Self::Strip(id), _) => Some(id),
             _ => None,
         }
     }

@@ -16,10 +16,15 @@ use super::{
     headers,
     holdings::Holdings,
     piles::Use,
+    strips::Strips,
 };
 use crate::{
     DealingId, Halt, Offence, Request,
-    context::cx::{Cx, one},
+    context::{
+        cx::{Cx, one},
+        serving::Serve,
+        view::View,
+    },
     dispersal::blobs::Blobs,
     ledger::{Dealing, Lot, Session},
 };
@@ -40,6 +45,7 @@ pub(crate) struct Receiver {
     versions: BTreeSet<u32>,
     mishaps: Mishaps,
     acks: Acks,
+    strips: Strips,
     /// The dealers whose books it does not take, as its disk is below the budget and full.
     pub unwanted: PartySet,
     /// The banks' side of the plan. Their slips wait for it.
@@ -136,6 +142,15 @@ struct Stores<'a> {
     plan: Option<&'a Plan>,
 }
 
+impl Stores<'_> {
+    /// Acks a dealing whose shares have passed, unless it is encrypted and its strip is yet to come.
+    fn ack(&mut self, cx: &mut Cx, session: &Session, dealing: &Dealing) {
+        if !self.holdings.lacks_strip(session, dealing) {
+            self.acks.ack(cx, session, dealing);
+        }
+    }
+}
+
 impl Receiver {
     pub fn tidy(&mut self, session: &Session) {
         let live = |id| session.avss.dealings.contains_key(&id);
@@ -171,6 +186,11 @@ impl Receiver {
         let books = inflows.range_mut(Slot::Book(DealingId(0))..);
         let mut books = Vec::from_iter(books.map(|(slot, inflow)| (*slot, inflow)));
         receive(cx, session, &mut books, stores);
+        for id in self.strips.advance(cx, session, holdings, self.unwanted.is_empty()) {
+            if holdings.has_checked(id) {
+                self.acks.ack(cx, session, &session.avss.dealings[&id]);
+            }
+        }
         self.acks.advance(cx, session);
         self.mishaps.complaints.advance(cx, session, holdings);
     }
@@ -204,6 +224,18 @@ impl Receiver {
         )
     }
 
+    /// The answer to [`Topic::OwnStrip`].
+    pub fn serve_strip(
+        &self,
+        view: &mut View,
+        session: &Session,
+        holdings: &Holdings,
+        id: DealingId,
+        asker: Party,
+    ) -> Serve {
+        self.strips.serve(view, session, holdings, id, asker)
+    }
+
     /// The inputs that the log has named and that this party lacks.
     pub fn missing_inputs(&self) -> impl Iterator<Item = DealingId> {
         let inflows = self.inflows.range(..=Slot::Input(u32::MAX));
@@ -231,10 +263,10 @@ fn follow_books(
     let is_lacking = |id| session.avss.dealings.contains_key(&id) && !to.holdings.holds(id);
     inflows.retain(|slot, _| !matches!(*slot, Slot::Book(id) if !is_lacking(id)));
     for id in session.filers.dealings() {
-        if is_lacking(id) {
+        if !to.holdings.holds(id) {
             inflows.entry(Slot::Book(id)).or_default();
         } else {
-            to.acks.ack(cx, session, &session.avss.dealings[&id]);
+            to.ack(cx, session, &session.avss.dealings[&id]);
         }
     }
 }
@@ -345,7 +377,6 @@ impl Inflow {
         slot: Slot,
         to: &mut Stores,
     ) -> PartySet {
-        let holdings = &*to.holdings;
         if self.headers.max_len == 0 {
             let shape = session.shape(cx.me, slot.purpose());
             self.headers.max_len = headers::max_len(cx.committee, &shape);
@@ -377,14 +408,14 @@ impl Inflow {
                 }
                 continue;
             };
-            if holdings.holds(dealing.id) {
+            if to.holdings.holds(dealing.id) {
                 // An ack says that the dealer's Δ is good, and rules out a complaint.
-                if holdings.has_checked(dealing.id) {
-                    to.acks.ack(cx, session, dealing);
+                if to.holdings.has_checked(dealing.id) {
+                    to.ack(cx, session, dealing);
                 }
                 continue;
             }
-            if holdings.has_lost(cx.me, dealing) {
+            if to.holdings.has_lost(cx.me, dealing) {
                 self.lost.insert(dealer);
             } else if (to.unwanted.contains(dealer) || dealing.is_book() && !to.unwanted.is_empty())
                 && !dealing.seeded.contains(cx.me)
@@ -400,7 +431,7 @@ impl Inflow {
             let needs_slip = self.needs_slip(cx.me, dealing);
             let known = before.remove(&dealer).filter(|known| known.dealing == dealing.id);
             let reception = self.receptions.entry(dealer).or_insert(known.unwrap_or(fresh));
-            if !reception.by_id && !holdings.headers.has(dealing.id) {
+            if !reception.by_id && !to.holdings.headers.has(dealing.id) {
                 headers.insert(dealer);
             }
             let lacks_slip = matches!(
@@ -592,7 +623,7 @@ impl Inflow {
         match (finding, origin) {
             (Finding::Good, _) => {
                 to.holdings.keep(cx, session, dealing, delta);
-                to.acks.ack(cx, session, dealing);
+                to.ack(cx, session, dealing);
                 return self.finish(dealing.dealer);
             }
             (Finding::Unsteady, _) => cx.halt(Halt::UnsteadyCheck),

@@ -14,7 +14,7 @@ pub(crate) struct Dealing {
     dealer: Party,
     purpose: Purpose,
     seeded: PartySet,
-    packing: usize,
+    _packing: usize,
     header: Digest,
     book: Option<(Revision, Digest)>,
     digest: Digest,

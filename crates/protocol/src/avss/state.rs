@@ -113,8 +113,6 @@ pub struct Dealing {
     pub purpose: Purpose,
     /// The parties that get no Δ.
     pub seeded: PartySet,
-    /// The secrets in each of its polynomials. Only a filer's book has more than one.
-    pub packing: usize,
     /// The digest of its header, which commits to every party's shares and slip.
     pub header: Digest,
     /// The revision of a bank's input, and the digest of its label.
@@ -151,7 +149,6 @@ impl Dealing {
             dealer,
             purpose,
             seeded,
-            packing: 1,
             header,
             book: None,
             digest,

@@ -131,11 +131,6 @@ waits! {
     Tranche = 20.0;
     /// This long before the cut-off, books no longer wait for others.
     LastCall = 60.0;
-    /// For a packed fold, or for the members that it needs, before voting for a lower packing. That
-    /// makes every later book of the night dearer.
-    Fold = 20.0;
-    /// The first of those grows by this for each megabyte that a member takes in, so thin links keep up.
-    FoldedMegabyte = 1.0;
     /// For a quorum of signatures on a filer's receipt, before others get their turn. The filer asks again.
     Receipt = 30.0;
 

@@ -363,7 +363,6 @@ impl Engine {
                 opened: tasks.receipts.opened.get(id)?.clone(),
                 form: carrier.form.clone()?,
                 hint: carrier.hint,
-                packing: session.filers.packing,
                 disk: carrier.disk,
                 is_open: session.takes_books() && !is_convict,
             })
@@ -381,12 +380,10 @@ impl Engine {
         self.tasks.results.roots.has(session)
     }
 
-    /// Whether a book with this entry and this packing may still come to count.
-    pub fn admits(&self, session: SessionId, entry: &Entry, packing: usize) -> Result<(), Barred> {
+    /// Whether a book with this entry may still come to count.
+    pub fn admits(&self, session: SessionId, entry: &Entry) -> Result<(), Barred> {
         let session = self.ledger().sessions.get(&session).ok_or(Barred::Closed)?;
-        session.admits(&self.ledger().record, self.limits(), entry)?;
-        let wanted = session.filers.packing;
-        if packing == wanted { Ok(()) } else { Err(Barred::Packing(wanted)) }
+        session.admits(&self.ledger().record, self.limits(), entry)
     }
 
     /// How many more books this member could now carry in a session.

@@ -19,7 +19,7 @@ use crate::{
     filers::{
         carrier::Carrier,
         debts::Debts,
-        fold::{Folder, Sources, base_shares},
+        fold::{Folder, Sources, total_shares},
     },
     ledger::Session,
     member::{
@@ -257,8 +257,10 @@ impl NightWork {
             let from = &mut Sources { holdings, stock, blobs };
             self.folder.advance(cx, session, plan, from);
             let base = session.filers.evaluated_base();
-            if self.intake.pools.as_ref().is_none_or(|(known, _)| *known != base) {
-                let shares = base_shares(cx, session, base, &plan.totals(), from);
+            // To unlock a total takes as long as several books, so it waits for a lull or for the seal.
+            let is_settled = session.filers.books.is_empty();
+            if is_settled && self.intake.pools.as_ref().is_none_or(|(known, _)| *known != base) {
+                let shares = total_shares(cx, session, base, plan, from);
                 self.intake.pools = shares.map(|shares| (base, shares));
             }
         }
@@ -302,7 +304,12 @@ impl NightWork {
                     }
                     avss::Topic::Evidence(id) => holdings.serve_evidence(view, id),
                     // The carrier has had its say.
-                    avss::Topic::Carried(..) | avss::Topic::CarriedSlip(..) => Serve::Never,
+                    avss::Topic::Carried(..)
+                    | avss::Topic::CarriedSlip(..)
+                    | avss::Topic::Strip(_) => Serve::Never,
+                    avss::Topic::OwnStrip(id) => {
+                        self.receiver.serve_strip(view, session, holdings, id, asker)
+                    }
                     avss::Topic::Exposure(id) => {
                         recovery::serve_exposure(view, session, holdings, id)
                     }
@@ -363,7 +370,9 @@ impl NightWork {
         wanted: Subscription,
     ) -> Serve {
         match batch {
-            Batch::FoldTotal(_) => self.folder.serve(view, session, batch, wanted),
+            Batch::FoldTotal(_) | Batch::FoldText(_) => {
+                self.folder.serve(view, session, batch, wanted)
+            }
             Batch::Check(lot, round) => self.lots.serve_check(view, session, lot, round, wanted),
             Batch::Step(attempt, ..) | Batch::Annex(attempt, _)
                 if attempt != session.online.attempt.id =>

@@ -191,7 +191,6 @@ impl Engine {
                 registered: terms.seats as usize,
                 filed: session.filers.seats.len(),
                 pending: session.filers.books.len(),
-                packing: session.filers.packing,
             }),
             ..self.blank_status(&session.terms)
         }

@@ -35,6 +35,7 @@ use std::{
 };
 use tidewater_base::{Digest, Party, PartySet, codec};
 use tidewater_program::Plan;
+use tidewater_sharing::dealing::Encoder;
 
 /// This member's packets for one session.
 #[derive(Default)]
@@ -59,6 +60,8 @@ pub(crate) struct Carrier {
     chases: BTreeMap<DealingId, Chase>,
     /// For each that is not proven.
     slips: BTreeMap<DealingId, Slips>,
+    /// For each that is encrypted, from when a strip is asked for until the dealing is complete.
+    encoders: BTreeMap<DealingId, Encoder>,
     /// The losses that the ledger had logged when the chases began.
     losses: usize,
     /// The dealings of which a part could not be read, or was not the committed one.
@@ -146,6 +149,7 @@ impl Carrier {
         loads.chain(self.offered.drain(..)).for_each(|upload| discard(&upload));
         self.chases.clear();
         self.slips.clear();
+        self.encoders.clear();
     }
 
     /// Whether the log has an incomplete book of this member's whose packet is not here.
@@ -217,6 +221,8 @@ impl Carrier {
             self.losses = losses;
             before.clear();
         }
+        let dealings = &session.avss.dealings;
+        self.encoders.retain(|id, _| dealings.get(id).is_some_and(|dealing| !dealing.complete));
         let mut slips = std::mem::take(&mut self.slips);
         let carried = session.filers.carried_by(cx.me);
         for id in carried.flat_map(|id| session.filers.books[&id].dealings(id)) {
@@ -346,6 +352,16 @@ impl Carrier {
                 return Some(chase.map_or(Serve::Later, |chase| chase.serve(dealing, asker, has)));
             }
             (Topic::Delta(_) | Topic::PostedDelta(_), _) => delta(asker),
+            (Topic::Strip(_), _) if !form.plan().is_encrypted() => return Some(Serve::Never),
+            (Topic::Strip(_), _) => {
+                let begin = || {
+                    let (shape, text) =
+                        (session.shape_of(dealing), packet.parts.read(PacketPart::Text)?);
+                    Encoder::new(&shape, view.committee, &packet.docket.header, &text)
+                };
+                let encoder = self.encoders.remove(&id).or_else(begin);
+                encoder.and_then(|encoder| self.encoders.entry(id).or_insert(encoder).strip(asker))
+            }
             (Topic::Carried(_, member), _) if matches!(grounds(member), Some(Grounds::Key(_))) => {
                 delta(member)
             }

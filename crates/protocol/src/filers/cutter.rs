@@ -3,10 +3,13 @@
 //! A fold costs as much as dozens of books, so a night's second book waits for others until 20 s
 //! after the first fold began. From the third on, books wait only 2 s for complaints to be judged,
 //! and until folds take no more than an eighth of the member's uplink. Members vote at once if a
-//! full tranche waits, or if the cut-off is under a minute away. A full tranche is 256·k books at a
-//! packing of k, and at most 1,024. A cut takes two at most.
+//! full tranche waits, or if the cut-off is under a minute away. A full tranche is 256 books, or
+//! 1,024 that are encrypted. A cut takes two at most.
 
-use super::{Motion, state::Filers};
+use super::{
+    Motion,
+    state::{FilerTerms, Filers},
+};
 use crate::{
     Cutoff, LotId,
     context::{
@@ -16,6 +19,7 @@ use crate::{
     ledger::Session,
 };
 use std::time::Duration;
+use tidewater_algebra::ring;
 
 /// A spoilt tranche may still fold, so it is replaced only after this many trips through the log.
 const SPOILT_TRIPS: u32 = 8;
@@ -76,7 +80,9 @@ impl Cutter {
 
 /// The least time from one of a crowd's cuts to the next.
 fn rest(cx: &Cx, session: &Session) -> Duration {
-    let megabits = session.fold_bytes(cx.committee) as f64 * 8e-6;
+    // A mask costs twice its size, and so does its opening. Ciphertexts take one hop.
+    let bytes = |terms: &FilerTerms| 4 * ring::bytes(&terms.totals) + terms.text_bytes();
+    let megabits = session.terms.filers.as_deref().map_or(0, bytes) as f64 * 8e-6;
     let seconds = cx.links.uplink_mbit_s.map_or(0.0, |rate| megabits / rate.max(1.0));
     Duration::from_secs_f64(seconds * UPLINK_ONE_IN).min(cx.wait(Wait::Tranche))
 }

@@ -49,7 +49,9 @@ impl Debts {
             has_vouched && !blobs.fragments.has(id)
         };
         let owes = |dealing: &Dealing| {
-            holdings.has_lost(me, dealing) || dealing.dispersed.values().copied().any(owes_fragment)
+            holdings.has_lost(me, dealing)
+                || dealing.acks.contains(me) && holdings.lacks_strip(session, dealing)
+                || dealing.dispersed.values().copied().any(owes_fragment)
         };
         let owes_of_lot = |lot: &LotId| {
             let mut bases = filers.base.into_iter().chain(filers.tranche.iter().map(|it| it.next));

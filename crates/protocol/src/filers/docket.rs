@@ -34,8 +34,6 @@ pub struct Posted {
     pub entry: Entry,
     /// The members that get no Δ.
     pub seeded: PartySet,
-    /// The secrets in each of its polynomials.
-    pub packing: usize,
     /// The digest of its header, which draws every member's spots.
     pub header: Digest,
     /// The root of its first tree, which fixes its figures.
@@ -45,7 +43,7 @@ pub struct Posted {
 }
 
 impl Posted {
-    /// The book's name, in receipts and corrections. An undo has it too, however that is packed.
+    /// The book's name, in receipts and corrections. An undo has it too.
     pub fn digest(&self) -> Digest {
         Digest::of("tidewater 2 filed book", &(self.entry, self.label, self.root))
     }
@@ -62,8 +60,6 @@ pub struct Docket {
     pub entry: Entry,
     /// The filer's [commitment](tidewater_evidence::Label::of_book) to its figures.
     pub label: Digest,
-    /// The secrets in each of its polynomials.
-    pub packing: usize,
     /// The filer's signature on all that is posted, in that session.
     pub signature: Signature,
 }
@@ -88,9 +84,9 @@ impl Docket {
 
     /// How the log names it.
     pub fn posted(&self) -> Posted {
-        let Self { entry, label, packing, ref header, .. } = *self;
+        let Self { entry, label, ref header, .. } = *self;
         let root = header.first_root().unwrap_or_default();
-        Posted { entry, seeded: header.seeded, packing, header: header.digest(), root, label }
+        Posted { entry, seeded: header.seeded, header: header.digest(), root, label }
     }
 
     /// The book's name.

@@ -7,10 +7,9 @@ use crate::{
     ledger::{Blob, BlobKind, Env, LotPhase, LotUse, Session},
 };
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_algebra::ring::Extent;
 use tidewater_base::{Digest, Party, PartySet};
 use tidewater_evidence::{FoldedBook, Status};
-use tidewater_sharing::{blob::Root, opening::Packed};
+use tidewater_sharing::blob::Root;
 
 impl Session {
     pub(crate) fn call_cut(&mut self, author: Party, lot: LotId) -> Result<(), Rejected> {
@@ -48,7 +47,6 @@ impl Session {
         self.blobs.insert(next.blob, Blob { root, kind: BlobKind::Base, holders });
         let old = self.filers.base.replace(next);
         self.release(old);
-        self.filers.lowers = PartySet::default();
         Ok(())
     }
 
@@ -86,7 +84,6 @@ impl Session {
         if self.is_sealed() {
             self.keep_base();
         }
-        self.lower(env);
         self.settle_tranche(env, true);
     }
 
@@ -162,7 +159,9 @@ impl Session {
 
     /// The weight of the books for which a fold waits at most.
     pub(super) fn full_tranche(&self, limits: &Limits) -> usize {
-        (limits.filers.full_tranche * self.filers.packing).min(limits.filers.fullest_tranche)
+        let is_encrypted =
+            self.terms.filers.as_ref().is_some_and(|terms| !terms.encrypted.is_empty());
+        if is_encrypted { limits.filers.full_encrypted_tranche } else { limits.filers.full_tranche }
     }
 
     /// The books of a new tranche. Those that it leaves keep their carriers' places, so the ledger never
@@ -188,16 +187,10 @@ impl Session {
         survivors
     }
 
-    /// Each column of a mask lot has g, and then the hiding rows of a packed fold.
     fn open_spare(&mut self, env: &mut Env) {
         let of_filers = self.terms.filers.as_ref().map(|terms| &terms.totals);
         let totals = of_filers.or(self.terms.kept.keeps.as_ref().map(|keeps| &keeps.columns));
-        let totals = totals.into_iter().flatten().copied();
-        let with_hiding = |total: Extent| {
-            let hiding = Packed::hiding(env.committee, self.filers.packing, total);
-            Extent { len: total.len + if self.is_packing() { hiding.len } else { 0 }, ..total }
-        };
-        let dealt = masks_for(env.committee, totals.map(with_hiding));
+        let dealt = masks_for(env.committee, totals.into_iter().flatten().copied());
         self.filers.spare = Some(env.record.next_id.id());
         self.open_lot(env, LotUse::Mask, dealt);
     }

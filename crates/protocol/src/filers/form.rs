@@ -10,14 +10,15 @@ use super::{
 use crate::{Attested, Invalid, Label, Limits, Proposal, SessionId, ledger::Session};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, LazyLock};
+use tidewater_algebra::cipher::Cipher;
 use tidewater_base::{
     Digest, Entropy, Identity, PartySet, PublicKey, Revision, Roster, Secrets, Signature,
 };
 use tidewater_evidence::Opened;
-use tidewater_program::{FILER_AXIS, Filer, Job, Plan};
+use tidewater_program::{Allowance, Encryption, FILER_AXIS, Filer, Job, Plan};
 #[cfg(not(test))]
 use tidewater_sharing::dealing::prove;
-use tidewater_sharing::dealing::{self, Header, Mixer, Shape};
+use tidewater_sharing::dealing::{self, Encoder, Header, Mixer, Shape};
 
 /// Why a filer deals nothing, or why a carrier takes no packet.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,8 +59,6 @@ pub struct Draft {
     pub entry: Entry,
     /// The members that get no Δ.
     pub seeded: PartySet,
-    /// The packing that it was drafted for.
-    pub packing: usize,
     nonce: [u8; 32],
     /// The filer's commitment to the figures. Nobody can open it, unless the filer puts its own here.
     pub label: Digest,
@@ -89,7 +88,8 @@ impl FilerTerms {
         Some(Self {
             seats: plan.register().len() as u32,
             proof: plan.sizes().expect("a filer's book always has a proof"),
-            totals: plan.totals(),
+            totals: plan.dealt(),
+            encrypted: if plan.is_encrypted() { plan.shared() } else { Vec::new() },
             method: Digest::of("tidewater 2 filers' method", &(plan.fingerprint(), *REHEARSAL)),
         })
     }
@@ -204,16 +204,17 @@ impl Form {
         &self.roster
     }
 
-    /// The lengths in every packet that has this packing.
-    pub fn lengths(&self, packing: usize) -> Lengths {
+    /// The lengths in every packet.
+    pub fn lengths(&self) -> Lengths {
         let (key, revision) = (PublicKey([0; 32]), Revision::FIRST);
-        let shape = self.shape(&Entry { seat: 0, key, revision, replaces: None }, packing);
+        let shape = self.shape(&Entry { seat: 0, key, revision, replaces: None });
         let committee = self.roster.committee();
         Lengths {
             docket: shape.header_len(committee) + Docket::TAIL_BYTES,
             answers: shape.answers_len(),
             columns: shape.columns_len(),
             delta: shape.delta_len(committee),
+            text: shape.text_len(),
         }
     }
 
@@ -234,11 +235,11 @@ impl Form {
     }
 
     /// The shape of such a book. Its lengths are the same for every entry.
-    pub fn shape(&self, entry: &Entry, packing: usize) -> Shape {
-        self.terms.shape(self.context, entry, packing)
+    pub fn shape(&self, entry: &Entry) -> Shape {
+        self.terms.shape(self.context, entry)
     }
 
-    /// Drafts and deals a book that is not packed.
+    /// Drafts and deals a book.
     pub fn deal(
         &self,
         secrets: &Secrets,
@@ -249,8 +250,8 @@ impl Form {
         figures: &[i128],
     ) -> Result<Packet, Unfit> {
         let entry = self.entry(secrets.public_key(), revision, replaces)?;
-        let draft = self.draft(secrets, entropy, entry, seeded, 1, figures);
-        self.deal_draft(secrets, &draft, draft.packing, figures)
+        let draft = self.draft(secrets, entropy, entry, seeded, figures);
+        self.deal_draft(secrets, &draft, figures)
     }
 
     /// Drafts a book. Any t members may be `seeded`, and the likeliest to be away are best.
@@ -260,37 +261,31 @@ impl Form {
         entropy: &Entropy,
         entry: Entry,
         seeded: PartySet,
-        packing: usize,
         figures: &[i128],
     ) -> Draft {
         // One nonce for two books would show the carrier their difference. With the figures and the
         // key in it, that cannot happen even on a machine whose generator repeats or is known.
         let keyed = secrets.derive("tidewater 1 filer's figures", &figures);
         let secret = entropy.seed("tidewater 1 filer's book", &keyed).expose();
-        let nonce = dealing::nonce(&self.roster, &self.shape(&entry, packing), seeded, secret);
+        let nonce = dealing::nonce(&self.roster, &self.shape(&entry), seeded, secret);
         let label = Label::of_book(Digest::of("tidewater 1 draft's salt", &secret), figures);
-        Draft { entry, seeded, packing, nonce, label }
+        Draft { entry, seeded, nonce, label }
     }
 
     /// Deals the figures that a draft was made of, and runs every member's check. Equal arguments give
-    /// equal bytes. An undo may have a `packing` of 1 in place of the draft's, and keeps its digest.
+    /// equal bytes.
     pub fn deal_draft(
         &self,
         secrets: &Secrets,
         draft: &Draft,
-        packing: usize,
         figures: &[i128],
     ) -> Result<Packet, Unfit> {
-        assert!([1, draft.packing].contains(&packing), "a first tree's pad lasts for two dealings");
         self.check_release()?;
         let Draft { entry, seeded, nonce, label, .. } = *draft;
-        let shape = self.shape(&entry, packing);
+        let shape = self.shape(&entry);
         let committee = self.roster.committee();
         if !seeded.is_subset(committee.all()) || seeded.len() != shape.seeded_count(committee) {
             return Err(Unfit::Seeding);
-        }
-        if !self.can_pack(packing) {
-            return Err(Unfit::IllFormed);
         }
         // A proof that fails is not zero-knowledge, and has its filer struck.
         self.plan.check_figures(figures).map_err(|error| Unfit::Program(error.to_string()))?;
@@ -300,45 +295,29 @@ impl Form {
         if !dealing::is_proven(&self.roster, &shape, nonce, &self.plan, &dealt) {
             return Err(Unfit::Unsound);
         }
-        Ok(Packet::new(self.docket(secrets, entry, packing, dealt.header.clone(), label), dealt))
+        Ok(Packet::new(self.docket(secrets, entry, dealt.header.clone(), label), dealt))
     }
 
-    /// Deals a draft that has been sent before, with the header of this digest. Unless its own packing is
-    /// still `wanted`, it is not packed, whatever a listener says.
+    /// Deals a draft that has been sent before, with the header of this digest.
     ///
     /// A machine's fault in a column that nobody opens passes every check, but draws other weights under the
     /// same blinding. Two such packets would show sums of the figures. So the header must be the one that
-    /// was sent or, for another packing, come out the same twice.
+    /// was sent.
     pub fn deal_again(
         &self,
         secrets: &Secrets,
         draft: &Draft,
         sent: Digest,
-        wanted: usize,
         figures: &[i128],
     ) -> Result<Packet, Unfit> {
-        let packing = if wanted == draft.packing { wanted } else { 1 };
-        let deal = || self.deal_draft(secrets, draft, packing, figures);
-        let due = if packing == draft.packing { sent } else { deal()?.docket.header.digest() };
-        Some(deal()?).filter(|packet| packet.docket.header.digest() == due).ok_or(Unfit::Unsound)
-    }
-
-    /// Whether a book may have this packing. A quorum's points must fix a polynomial.
-    pub fn can_pack(&self, packing: usize) -> bool {
-        (1..=self.roster.committee().t() + 1).contains(&packing)
+        let packet = self.deal_draft(secrets, draft, figures)?;
+        (packet.docket.header.digest() == sent).then_some(packet).ok_or(Unfit::Unsound)
     }
 
     /// Signs a header.
-    pub fn docket(
-        &self,
-        secrets: &Secrets,
-        entry: Entry,
-        packing: usize,
-        header: Header,
-        label: Digest,
-    ) -> Docket {
+    pub fn docket(&self, secrets: &Secrets, entry: Entry, header: Header, label: Digest) -> Docket {
         let signature = Signature([0; 64]);
-        let mut docket = Docket { header, session: self.session, entry, label, packing, signature };
+        let mut docket = Docket { header, session: self.session, entry, label, signature };
         docket.sign(secrets, self.context);
         docket
     }
@@ -354,11 +333,7 @@ impl Form {
             Err(Unfit::Unregistered)
         } else if !self.is_signed(docket) {
             Err(Unfit::Unsigned)
-        } else if !self.can_pack(docket.packing)
-            || !docket
-                .header
-                .is_well_formed(&self.roster, &self.shape(&docket.entry, docket.packing))
-        {
+        } else if !docket.header.is_well_formed(&self.roster, &self.shape(&docket.entry)) {
             Err(Unfit::IllFormed)
         } else {
             Ok(())
@@ -367,19 +342,20 @@ impl Form {
 
     /// Whether `bytes` are the ones that a docket commits to for a part.
     pub fn is_committed(&self, docket: &Docket, part: PacketPart, bytes: &[u8]) -> bool {
-        let (shape, committee) =
-            (self.shape(&docket.entry, docket.packing), self.roster.committee());
+        let (shape, committee) = (self.shape(&docket.entry), self.roster.committee());
         match part {
             PacketPart::Answers => {
                 Mixer::new(&shape, committee, &docket.header, bytes).is_some_and(|it| it.is_named())
             }
             PacketPart::Columns(member) => docket.header.names_columns(member, bytes),
             PacketPart::Delta(member) => docket.header.matches(&shape, committee, member, bytes),
+            PacketPart::Text => Encoder::new(&shape, committee, &docket.header, bytes)
+                .is_some_and(|encoder| encoder.is_named()),
         }
     }
 }
 
-/// The digest of a small book, as this release deals, proves and checks it on this machine.
+/// The digest of a small book, as this release deals, encrypts, proves and checks it on this machine.
 pub(crate) fn rehearse_book() -> Digest {
     let source = "axis filer  axis cell = 130  input own: integer in 0 .. 1
                   input held[cell] from filer: integer gross 1_000_000
@@ -388,12 +364,16 @@ pub(crate) fn rehearse_book() -> Digest {
     let filer = Filer { name: "rehearsal".into(), key: PublicKey([0; 32]) };
     let axes = [(FILER_AXIS.into(), vec![filer.to_string()])].into();
     let job = Job { source: source.into(), axes, ..Job::default() };
-    let plan = tidewater_program::compile(job.into(), 4).ok().and_then(|plan| plan.for_filers());
-    let plan = plan.expect("the rehearsal has filers");
-    let plain = Shape::plain(Digest::default(), 0, plan.shared());
-    let shape = Shape { packing: 2, proof: plan.sizes(), ..plain };
-    let witness = &mut plan.witness(&Vec::from_iter(-65..65), [0; 32]);
-    let dealt = dealing::prove(&roster, &shape, (0..1).collect(), [0; 32], &plan, witness);
-    let is_proven = dealing::is_proven(&roster, &shape, [0; 32], &plan, &dealt);
-    Digest::of("tidewater 1 rehearsed book", &(dealt.header, is_proven))
+    let rehearse = |encryption| {
+        let allowance = Allowance { encryption, ..Allowance::default() };
+        let plan = tidewater_program::compile_within(job.clone().into(), 4, allowance);
+        let plan = plan.ok().and_then(|plan| plan.for_filers()).expect("the rehearsal has filers");
+        let cipher = plan.is_encrypted().then(|| Cipher::new([0; 32], &plan.shared()));
+        let plain = Shape::plain(Digest::default(), 0, plan.dealt());
+        let shape = Shape { proof: plan.sizes(), cipher, ..plain };
+        let witness = &mut plan.witness(&Vec::from_iter(-65..65), [0; 32]);
+        let dealt = dealing::prove(&roster, &shape, (0..1).collect(), [0; 32], &plan, witness);
+        (dealing::is_proven(&roster, &shape, [0; 32], &plan, &dealt), dealt.header)
+    };
+    Digest::of("tidewater 2 rehearsed book", &[Encryption::Never, Encryption::Always].map(rehearse))
 }

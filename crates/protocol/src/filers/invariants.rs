@@ -29,7 +29,6 @@ impl Session {
         for (&id, book) in &filers.books {
             ensure!(filers.carried_by(dealings[&id].dealer).any(|carried| carried == id));
             ensure!(filers.is_complete(id) == book.dealings(id).all(|id| dealings[&id].complete));
-            ensure!(dealings[&id].packing == filers.packing);
             let seat = filers.seats.get(&book.entry.seat);
             ensure!(book.entry.replaces == seat.map(|seat| seat.book));
             ensure!(seat.is_none_or(|seat| seat.revision < book.entry.revision));

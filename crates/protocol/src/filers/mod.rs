@@ -5,6 +5,9 @@
 //! they add them to the filers' total T, and open z = T + g under a fresh random sharing of g. The
 //! *base* is then z and g's lot, since a share of T is z less a share of g.
 //!
+//! A long book is [encrypted](tidewater_algebra::cipher), and only its key is shared. T is then the sum
+//! of the keys, and the base also has the sum of the ciphertexts. Either way a quorum can fold.
+//!
 //! **Guarantee.** A book gets its receipt once it is folded, and nobody needs it after that. So the
 //! seal takes the base as it stands, no filer's book is ever exposed or repaired, and a lost disk is
 //! cured by a fold of no books. t members and any number of filers learn nothing of an honest book:
@@ -12,10 +15,10 @@
 //!
 //! | File | Does |
 //! | --- | --- |
-//! | `state`, `rules`, `folding`, `packing`, `invariants` | The ledger's part |
+//! | `state`, `rules`, `folding`, `invariants` | The ledger's part |
 //! | `docket`, `packet`, `form` | What a filer makes, and how it is checked |
 //! | `carrier`, `slips` | Posts and serves the packets that this member was given |
-//! | `cutter`, `lowering` | Decide when to call for a cut, and for a lower packing |
+//! | `cutter` | Decides when to call for a cut |
 //! | `fold` | Computes each fold |
 //! | `debts` | Notices what this member vouched for and has lost |
 //! | `receipts`, `confirmed` | Signs and gathers what filers are told while a session runs |
@@ -34,9 +37,7 @@ pub(crate) mod fold;
 mod folding;
 pub(crate) mod form;
 mod invariants;
-mod lowering;
 pub(crate) mod packet;
-mod packing;
 pub(crate) mod receipts;
 pub(crate) mod roots;
 pub(crate) mod rules;

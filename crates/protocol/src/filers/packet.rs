@@ -15,6 +15,8 @@ pub enum PacketPart {
     Columns(Party),
     /// This unseeded member's Δ.
     Delta(Party),
+    /// The ciphertext, from which the carrier makes each member's strip.
+    Text,
 }
 
 /// The bytes in each piece of a packet, which its session fixes.
@@ -28,6 +30,8 @@ pub struct Lengths {
     pub columns: usize,
     /// Those of each [`PacketPart::Delta`].
     pub delta: usize,
+    /// Those of [`PacketPart::Text`]. A book that is not encrypted has none.
+    pub text: usize,
 }
 
 /// Where a packet's parts are kept. They are too large for an engine's memory or its commits, so a
@@ -46,7 +50,7 @@ impl Parts for BTreeMap<PacketPart, Bytes> {
     }
 }
 
-/// A dealt book. A member's Δ and columns are padded, so nobody else can make anything of them.
+/// A dealt book. A member's Δ and columns are padded, and the rest is encrypted or shows nothing.
 #[derive(Clone)]
 pub struct Packet {
     /// Its public part.
@@ -60,7 +64,9 @@ impl Packet {
     pub fn new(docket: Docket, dealt: Dealing) -> Self {
         let deltas = dealt.deltas.into_iter().map(|(member, it)| (PacketPart::Delta(member), it));
         let columns = (0..).map(PacketPart::Columns).zip(dealt.columns);
-        let parts = deltas.chain(columns).chain([(PacketPart::Answers, dealt.answers)]);
+        let parts = deltas
+            .chain(columns)
+            .chain([(PacketPart::Answers, dealt.answers), (PacketPart::Text, dealt.text)]);
         Self { docket, parts: Arc::new(BTreeMap::from_iter(parts)) }
     }
 }

@@ -26,8 +26,6 @@ pub struct Counter {
     pub form: Form,
     /// The members that filers had best seed.
     pub hint: PartySet,
-    /// The packing that books must have now.
-    pub packing: usize,
     /// The disk that packets must leave free for the session.
     pub disk: u64,
     /// Whether this member would still carry a book.

@@ -28,13 +28,6 @@ pub enum Motion {
     },
     /// The author has lost something of the filers' that it vouched for, after this many losses.
     Lost(u8),
-    /// Too few members help with folds at this packing.
-    Lower {
-        /// The session's packing.
-        packing: usize,
-        /// Its base's mask lot. A later fold shows that the packing works.
-        base: Option<LotId>,
-    },
     /// This member has waited long enough for a loss beyond its ration to be taken, after this many.
     Second(Party, u8),
 }
@@ -63,9 +56,6 @@ pub enum Barred {
     /// It lacks the undo that it needs, or has one that it should not.
     #[error("a correction comes with the book that it replaces, exactly if that one is counted")]
     WrongUndo,
-    /// It was dealt for another packing than this, which the session has.
-    #[error("the night now takes books with a packing of {0}; deal this one again")]
-    Packing(usize),
 }
 
 impl Session {
@@ -117,10 +107,6 @@ impl Session {
         undo: Option<&Posted>,
     ) -> Result<(), Barred> {
         self.admits(record, limits, &book.entry)?;
-        let packing = self.filers.packing;
-        if book.packing != packing || undo.is_some_and(|it| ![1, packing].contains(&it.packing)) {
-            return Err(Barred::Packing(packing));
-        }
         let wanted = book.entry.replaces.filter(|_| self.needs_undo(&book.entry));
         if undo.map(Posted::digest) == wanted { Ok(()) } else { Err(Barred::WrongUndo) }
     }
@@ -136,7 +122,7 @@ impl Session {
         };
         let taken = filers.carried_by(carrier).filter(takes_a_place);
         let taken = taken.map(|id| self.weight_of(limits, id)).sum();
-        terms.carried_at_once(limits, committee, filers.packing).saturating_sub(taken)
+        terms.carried_at_once(limits, committee).saturating_sub(taken)
     }
 
     /// How many books a live one counts as. Its blobs can be most of what the ledger keeps of it.
@@ -164,7 +150,6 @@ impl Session {
             Motion::Cut(lot) => self.call_cut(author, lot),
             Motion::Folded { lot, root } => self.folded(env, author, lot, root),
             Motion::Lost(before) => self.log_loss(env, author, before),
-            Motion::Lower { packing, base } => self.call_lower(author, packing, base),
             Motion::Second(member, before) => self.second_loss(env, author, member, before),
         }
     }
@@ -194,9 +179,8 @@ impl Session {
         for posted in [book].into_iter().chain(undo) {
             let id = env.record.take_id();
             let digest = posted.digest();
-            let mut dealing =
+            let dealing =
                 Dealing::new(id, carrier, Purpose::Book(id), posted.seeded, posted.header, digest);
-            dealing.packing = posted.packing;
             self.avss.dealings.insert(id, dealing);
         }
         Ok(())

@@ -1,9 +1,10 @@
 //! Filers' books as the ledger has them.
 
 use super::{docket::Entry, seats::Leaves};
-use crate::{AttemptId, BlobId, DealingId, IdMark, Limits, LotId};
+use crate::{AttemptId, BlobId, DealingId, IdMark, Limits, LotId, ledger::Session};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use tidewater_algebra::cipher::{Cipher, Strips};
 use tidewater_algebra::proof::Sizes;
 use tidewater_algebra::ring::{self, Extent};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
@@ -17,32 +18,52 @@ pub struct FilerTerms {
     pub seats: u32,
     /// The sizes of a book's proof.
     pub proof: Sizes,
-    /// The columns that a book shares, which are those of the sums over all books.
+    /// The columns that a book shares, which are those of the sums over all books: its rows, or its key.
     pub totals: Vec<Extent>,
+    /// The rows that a book encrypts. There are none if it shares them.
+    pub encrypted: Vec<Extent>,
     /// Names the plan, and how the approvers' release deals and proves.
     pub method: Digest,
 }
 
 impl FilerTerms {
     /// How many incomplete books one carrier may have.
-    pub(crate) fn carried_at_once(
-        &self,
-        limits: &Limits,
-        committee: Committee,
-        packing: usize,
-    ) -> usize {
-        let proof = self.proof.answers_len() + self.proof.columns_len() * committee.n;
-        let packet = ring::bytes(&self.totals) / packing * (committee.n - committee.t()) + proof;
+    pub(crate) fn carried_at_once(&self, limits: &Limits, committee: Committee) -> usize {
+        let shares = ring::bytes(&self.totals) * (committee.n - committee.t());
+        let packet = shares + self.text_bytes() + self.proof.packet_len(committee.n);
         (limits.filers.carried_bytes / packet.max(1)).clamp(1, limits.filers.places(committee.n))
     }
 
     /// The shape of a book in the session that has this context. It suits every carrier.
-    pub fn shape(&self, session: Digest, entry: &Entry, packing: usize) -> Shape {
+    pub fn shape(&self, session: Digest, entry: &Entry) -> Shape {
         // A release that proves otherwise could fail an honest book, and so show a figure. Its
         // headers are not well formed here, so nobody acks, complains or opens.
         let context = Digest::of("tidewater 1 book context", &(session, self.method, entry));
         let plain = Shape::plain(context, 0, self.totals.clone());
-        Shape { packing, proof: Some(self.proof.clone()), ..plain }
+        Shape { proof: Some(self.proof.clone()), cipher: self.cipher(session), ..plain }
+    }
+
+    /// The cipher of the session that has this context, if its books are encrypted.
+    fn cipher(&self, session: Digest) -> Option<Cipher> {
+        let seed = || Digest::of("tidewater 1 multipliers", &session).0;
+        (!self.encrypted.is_empty()).then(|| Cipher::new(seed(), &self.encrypted))
+    }
+
+    /// The bytes of a book's ciphertext, if it has one.
+    pub(super) fn text_bytes(&self) -> usize {
+        self.cipher(Digest::default()).map_or(0, |cipher| cipher.text().bytes())
+    }
+}
+
+impl Session {
+    /// The cipher of its filers' books, if they are encrypted.
+    pub fn cipher(&self) -> Option<Cipher> {
+        self.terms.filers.as_ref()?.cipher(self.context)
+    }
+
+    /// The code of their ciphertexts.
+    pub fn strips(&self, committee: Committee) -> Option<Strips> {
+        self.cipher().map(|cipher| Strips::new(committee.n, &cipher))
     }
 }
 
@@ -73,10 +94,6 @@ pub struct Filers {
     pub complete: BTreeMap<u32, DealingId>,
     /// Whether those that wait made a full tranche after the last commit.
     pub(super) is_full: bool,
-    /// How many entries share a polynomial in every live book. An undo has as many, or one.
-    pub packing: usize,
-    /// Who has voted to lower that since the last fold.
-    pub lowers: PartySet,
     /// The total of the counted books. Without one it is zero.
     pub base: Option<Base>,
     /// From the seal on, the current attempt and the base that it keeps.
@@ -111,7 +128,7 @@ pub struct Book {
 pub struct Base {
     /// The mask lot that shares g.
     pub lot: LotId,
-    /// The blob of z.
+    /// The blob of z, and then of the sum of any ciphertexts.
     pub blob: BlobId,
 }
 
@@ -176,11 +193,6 @@ impl Filers {
     /// How many complete books wait for the next fold.
     pub fn waiting(&self) -> usize {
         self.complete.len() - self.tranche.as_ref().map_or(0, |tranche| tranche.books.len())
-    }
-
-    /// The packing of a tranche's fold. One of no books needs only a quorum.
-    pub fn packing_of(&self, tranche: &Tranche) -> usize {
-        if tranche.books.is_empty() { 1 } else { self.packing }
     }
 
     /// The base's mask lot, which names it.

@@ -36,6 +36,8 @@ pub enum Batch {
     FoldTotal(LotId),
     /// An attempt, and a piece of its annex.
     Annex(AttemptId, u32),
+    /// The sum of the ciphertexts in the fold that has this mask lot.
+    FoldText(LotId),
 }
 
 impl std::fmt::Display for Batch {
@@ -43,6 +45,7 @@ impl std::fmt::Display for Batch {
         match self {
             Self::Step(_, step, _) => write!(f, "step {step} of the evaluation"),
             Self::FoldTotal(lot) => write!(f, "the total of fold {lot}"),
+            Self::FoldText(lot) => write!(f, "the ciphertexts of fold {lot}"),
             Self::Annex(..) => write!(f, "the annex"),
             Self::Check(lot, _) => write!(f, "the check of lot {lot}"),
         }

@@ -76,7 +76,6 @@ impl Ledger {
             let mut session = Session::new(roster, &mut self.record, terms.clone());
             session.closing.cutoff = self.first_cutoff(&session.terms);
             session.annex.is_denied = self.denies_keeping(committee, limits, &session.terms);
-            session.filers.packing = limits.rungs(committee)[0];
             let is_long = tidewater_algebra::ring::bytes(&session.terms.shared)
                 > limits.long_books.above_bytes;
             session.piece_bytes = is_long.then_some(limits.long_books.piece_bytes);

@@ -13,6 +13,8 @@
 //! rows at the slots, and t random *hiding rows* stand at the first t parties' points. A party's row is
 //! then a packed share of the batch, to which it adds its own between the hops. It is never direct or
 //! whole, as that would open the batch alone.
+//!
+//! The *strips* of a ciphertext are rows of such a code already, so their opening has only the second hop.
 
 mod grid;
 
@@ -200,11 +202,20 @@ impl Relay {
     }
 }
 
+/// Public values, of which each party has its row to begin with.
+struct Strips {
+    /// The values are the rows of so many first parties.
+    slots: usize,
+    own: HashedRow,
+    decoder: Decoder,
+}
+
 /// One party's side of one opening. The caller moves the messages.
 pub struct Opening {
     committee: Committee,
     me: Party,
-    /// There is at least one of these two.
+    /// There is at least one of these three, and strips come alone.
+    strips: Option<Box<Strips>>,
     whole: Option<Box<Whole>>,
     relay: Option<Box<Relay>>,
     done: bool,
@@ -271,9 +282,28 @@ impl Opening {
         Self::of(committee, me, None, Some(Relay { packed_shares: packed.shares, ..relay }))
     }
 
+    /// Starts to open the `slots` of a ciphertext, of which there are at most t+1, from this party's strip.
+    pub fn of_strips(
+        committee: Committee,
+        me: Party,
+        strip: Column,
+        slots: usize,
+        private_seed: Seed,
+    ) -> Self {
+        assert!(slots <= committee.t() + 1, "a quorum could not decode so many slots");
+        let grid = Grid::new(&[strip.extent()], 1);
+        let own = HashedRow::new(grid.cut(&[strip.view()]).remove(0));
+        let decoder = decoder(committee, &private_seed, Hop::Second, &grid);
+        let strips = Some(Box::new(Strips { slots, own, decoder }));
+        let mut opening = Self { strips, ..Self::of(committee, me, None, None) };
+        opening.tell_self(Hop::Second);
+        opening
+    }
+
     fn of(committee: Committee, me: Party, whole: Option<Whole>, relay: Option<Relay>) -> Self {
         let (whole, relay) = (whole.map(Box::new), relay.map(Box::new));
-        let mut opening = Self { committee, me, whole, relay, done: false, result: None };
+        let mut opening =
+            Self { committee, me, strips: None, whole, relay, done: false, result: None };
         opening.tell_self(Hop::First);
         opening.tell_self(Hop::Whole);
         opening
@@ -294,6 +324,7 @@ impl Opening {
             (Hop::First, _, Some(relay)) => Some(brief(relay.digests[to])),
             (Hop::Second, _, Some(relay)) => Some(relay.own_row.as_ref()?.message(data)),
             (Hop::Whole, Some(whole), Some(_)) => Some(whole.shares.message(data)),
+            (Hop::Second, None, None) => Some(self.strips.as_ref()?.own.message(data)),
             _ => None,
         }
     }
@@ -307,6 +338,7 @@ impl Opening {
             }
             (Hop::First, _, Some(relay)) => &mut relay.first,
             (Hop::Second, _, Some(relay)) => &mut relay.second,
+            (Hop::Second, None, None) => &mut self.strips.as_mut().expect("it has those").decoder,
             _ => return,
         };
         match message.split_first_chunk() {
@@ -324,7 +356,15 @@ impl Opening {
         if !self.done {
             self.decode_own_row();
             self.decode_rows();
+            self.decode_strips();
         }
+    }
+
+    fn decode_strips(&mut self) {
+        let Some(Strips { slots, decoder, .. }) = self.strips.as_deref_mut() else { return };
+        let Some(rows) = decoder.decode(&crate::points(0..*slots)) else { return };
+        decoder.release();
+        self.finish(rows.iter().map(|row| row.views()[0].to_column()).collect());
     }
 
     /// Shares of the batch lie on polynomials whose values at zero are the batch.
@@ -411,6 +451,7 @@ impl Opening {
             }
             (Hop::First, _, Some(relay)) => Some(&relay.first),
             (Hop::Second, _, Some(relay)) => Some(&relay.second),
+            (Hop::Second, None, None) => self.strips.as_ref().map(|strips| &strips.decoder),
             _ => None,
         }
     }

@@ -14,10 +14,8 @@ use tidewater_protocol::{
 pub(crate) struct Filers {
     /// The keys of those who deal badly in some night.
     pub cheats: BTreeSet<PublicKey>,
-    /// The mask lots that have been seen in a tranche, with its packing, its books and the base before it.
-    cut: BTreeMap<LotId, (usize, BTreeSet<DealingId>, Option<LotId>)>,
-    /// The packing that each session last had.
-    packings: BTreeMap<SessionId, usize>,
+    /// The mask lots that have been seen in a tranche, with its books and the base before it.
+    cut: BTreeMap<LotId, (BTreeSet<DealingId>, Option<LotId>)>,
     /// Those of them that became a base.
     folded: BTreeSet<LotId>,
     losses: BTreeSet<(SessionId, usize)>,
@@ -46,21 +44,16 @@ impl Filers {
                 Promise::Acceptance.require(before <= Some(seat.revision), why)?;
             }
             if let Some(tranche) = &filers.tranche {
-                let hidden = (filers.packing_of(tranche), tranche.books.clone(), filers.base_lot());
+                let hidden = (tranche.books.clone(), filers.base_lot());
                 let before = self.cut.insert(tranche.next.lot, hidden.clone());
                 tally.add("cuts", before.is_none().into());
                 tally.add("cuts of survivors", (before.is_none() && tranche.recuts > 0).into());
                 let why = || format!("the masks of lot {} serve two tranches", tranche.next.lot);
                 Promise::Privacy.require(before.is_none_or(|before| before == hidden), why)?;
             }
-            if self.packings.insert(session.id, filers.packing) > Some(filers.packing) {
-                tally.count("packings lowered");
-                tally.add("packings lowered after a fold", filers.base.is_some().into());
-            }
             if let Some(base) = filers.base.filter(|base| !self.folded.contains(&base.lot)) {
                 self.folded.insert(base.lot);
-                let is_packed = self.cut.get(&base.lot).is_some_and(|(packing, ..)| *packing > 1);
-                tally.add("packed folds", is_packed.into());
+                tally.add("encrypted folds", session.cipher().is_some().into());
                 tally.count(if session.is_sealed() {
                     "folds at or after the seal"
                 } else {
@@ -147,9 +140,6 @@ pub(super) fn check_result(
         counted.push(&filer.books[*nth].1[..]);
         tally.count("filers counted");
         tally.add("filers' corrections counted", (seat.count > 1).into());
-        let replaced = command.packet(seat.book).and_then(|(_, it)| it.docket.entry.replaces);
-        let was_unpacked = replaced.is_some_and(|old| command.unpacked.contains_key(&old));
-        tally.add("filers' corrections across rungs", was_unpacked.into());
     }
     let expected = filer::outputs(banks, &counted);
     let outputs = &delivery.certified.outputs;

@@ -7,15 +7,12 @@
 
 use super::{Breach, Promise, Tally};
 use bytes::Bytes;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use tidewater_algebra::ring::{self, Column, Extent, Matrix, point};
 use tidewater_base::{Committee, Digest, Party};
 use tidewater_program::{Machine, Pace, Plan, Status, Step, Stock, Totals, kept::Read};
 use tidewater_protocol::{AttemptId, LotId, SessionId};
-use tidewater_sharing::{
-    decode::{party_point, slot_points},
-    opening::{Hop, Packed},
-};
+use tidewater_sharing::opening::Hop;
 
 /// What counts as two runs of values being close.
 #[derive(Clone, Copy)]
@@ -86,12 +83,6 @@ pub(super) struct Masks {
     /// The columns of each session's totals of filers.
     pub totals: BTreeMap<SessionId, Vec<Extent>>,
     folds: BTreeMap<(SessionId, LotId), Sent>,
-    /// The packing of each fold.
-    pub packings: BTreeMap<LotId, usize>,
-    /// Who has sent anything in each packed one.
-    pub senders: BTreeSet<(LotId, Party)>,
-    /// What each party was sent in the first hop of each packed one, as if that were a whole batch.
-    rows: BTreeMap<(SessionId, LotId, Party), Sent>,
 }
 
 /// Runs a plan on zeros, and calls `open` with each step and its columns. Those depend on no value but a
@@ -145,9 +136,6 @@ impl Masks {
             repairs: BTreeMap::new(),
             totals: BTreeMap::new(),
             folds: BTreeMap::new(),
-            packings: BTreeMap::new(),
-            senders: BTreeSet::new(),
-            rows: BTreeMap::new(),
         }
     }
 
@@ -165,27 +153,6 @@ impl Masks {
         m: &Bytes,
     ) {
         self.folds.entry((session, lot)).or_default().record(hop, from, to, m);
-        if hop == Hop::First && self.packing(lot) > 1 {
-            self.rows.entry((session, lot, to)).or_default().record(Hop::Whole, from, to, m);
-        }
-    }
-
-    pub fn packing(&self, lot: LotId) -> usize {
-        self.packings.get(&lot).copied().unwrap_or(1)
-    }
-
-    /// Whether a message of a fold could be a share of all its mask, without the packed books.
-    pub fn is_bare(&self, session: SessionId, lot: LotId, hop: Hop, len: usize) -> bool {
-        let row = Packed::max_message(self.packing(lot), &self.totals[&session]);
-        self.packing(lot) > 1 && (hop == Hop::Whole || len > row)
-    }
-
-    /// The rows that parties decoded in the first hop of packed folds. Each must look uniform.
-    fn first_rows(&self) -> impl Iterator<Item = (String, Vec<Column>)> {
-        self.rows.iter().filter_map(|(at, sent)| {
-            let row = self.totals[&at.0].iter().map(|it| Packed::row(self.packing(at.1), *it));
-            Some((format!("the row {at:?}"), self.values(sent, &Vec::from_iter(row), 1)?))
-        })
     }
 
     /// The party under repair can interpolate all that its helpers send.
@@ -231,7 +198,7 @@ impl Masks {
                 modulus,
                 len: start(len, at.chunk + 1) - start(len, at.chunk),
             };
-            Some((at, self.values(sent, &Vec::from_iter(extents.iter().map(piece)), 1)?))
+            Some((at, self.values(sent, &Vec::from_iter(extents.iter().map(piece)))?))
         });
         values.collect()
     }
@@ -239,9 +206,9 @@ impl Masks {
     /// The values of each repair, and then of each fold.
     pub fn under_lots(&self) -> impl Iterator<Item = ((SessionId, LotId), Vec<Column>)> {
         let folded = self.folds.iter();
-        self.repaired().chain(folded.filter_map(|(at, sent)| {
-            Some((*at, self.values(sent, &self.totals[&at.0], self.packing(at.1))?))
-        }))
+        self.repaired().chain(
+            folded.filter_map(|(at, sent)| Some((*at, self.values(sent, &self.totals[&at.0])?))),
+        )
     }
 
     fn repaired(&self) -> impl Iterator<Item = ((SessionId, LotId), Vec<Column>)> {
@@ -249,21 +216,19 @@ impl Masks {
             let (dealt, pieces) = (&self.dealt[&at.0], &self.pieces[&at.0]);
             let values = |(index, sent): (&u32, &Sent)| {
                 if !pieces.is_empty() {
-                    return self.values(sent, &[pieces[*index as usize % pieces.len()]], 1);
+                    return self.values(sent, &[pieces[*index as usize % pieces.len()]]);
                 }
                 let inputs = sent.whole.values().next()?.len() / ring::bytes(dealt);
-                self.values(sent, &dealt.repeat(inputs), 1)
+                self.values(sent, &dealt.repeat(inputs))
             };
             let columns = Vec::from_iter(sent.iter().filter_map(values).flatten());
             (!columns.is_empty()).then_some((*at, columns))
         })
     }
 
-    fn values(&self, sent: &Sent, extents: &[Extent], packing: usize) -> Option<Vec<Column>> {
-        let needed = self.committee.t() + packing;
-        let (messages, targets): (Vec<_>, Vec<_>) = if packing > 1 {
-            (sent.second.iter().collect(), slot_points(packing))
-        } else if sent.whole.len() >= needed {
+    fn values(&self, sent: &Sent, extents: &[Extent]) -> Option<Vec<Column>> {
+        let needed = self.committee.t() + 1;
+        let (messages, targets): (Vec<_>, Vec<_>) = if sent.whole.len() >= needed {
             (sent.whole.iter().collect(), vec![0])
         } else if sent.direct && sent.second.is_empty() {
             (sent.first.iter().map(|(from, (_, m))| (from, m)).collect(), vec![0])
@@ -273,8 +238,7 @@ impl Masks {
         let row = |&Extent { modulus, len }| Extent { modulus, len: len.div_ceil(targets.len()) };
         let messages = messages.get(..needed)?;
         let row = Vec::from_iter(extents.iter().map(row));
-        let points: Vec<_> =
-            messages.iter().map(|(from, _)| party_point(packing, **from)).collect();
+        let points: Vec<_> = messages.iter().map(|(from, _)| point(**from)).collect();
         let rows =
             messages.iter().map(|(_, m)| ring::decode(&row, m)).collect::<Option<Vec<_>>>()?;
         let column = |(index, extent): (usize, &Extent)| {
@@ -297,31 +261,14 @@ impl Masks {
         let opened = self.opened().map(|(at, columns)| (format!("{at:?}"), columns));
         let under_lots = self.under_lots().map(|(at, columns)| (format!("{at:?}"), columns));
         let parts = parts.iter().map(|(at, columns)| (format!("the part {at}"), columns.clone()));
-        let masked: Vec<_> = opened
-            .chain(under_lots)
-            .chain(parts)
-            .chain(self.first_rows())
-            .flat_map(masked)
-            .collect();
+        let masked: Vec<_> = opened.chain(under_lots).chain(parts).flat_map(masked).collect();
         let count: usize = masked.iter().map(|(_, column)| column.len()).sum();
-        let mut seen = BTreeSet::new();
-        for (at, columns) in self.first_rows() {
-            tally.count("packed rows compared");
-            // A uniform value is small once in 512 times.
-            let is_bare = |column: &Column| column.len() >= 5 && without_outputs(column).is_empty();
-            Promise::Privacy
-                .require(!columns.iter().any(is_bare), || format!("{at} has no mask"))?;
-            let bytes = ring::encode(&columns);
-            Promise::Privacy.require(bytes.len() < 8 || seen.insert(bytes), || {
-                format!("{at} has another's mask")
-            })?;
-        }
         tally.add("masked values compared", count as u64);
         TESTS.into_iter().try_for_each(|test| search(&masked, test))
     }
 }
 
-/// These columns as an unpacked opening lays them out: one for each precision, the lowest first.
+/// These columns as an opening lays them out: one for each precision, the lowest first.
 pub(super) fn by_precision(columns: &[Extent]) -> Vec<Extent> {
     let mut lens = BTreeMap::new();
     columns.iter().for_each(|it| *lens.entry(it.modulus).or_default() += it.len);

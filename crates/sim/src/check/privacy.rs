@@ -74,10 +74,6 @@ impl Privacy {
     pub fn follow(&mut self, ledger: &Ledger, tally: &mut Tally) -> Result<(), Breach> {
         for session in ledger.all_sessions() {
             self.learn_shapes(session);
-            let tranche = session.filers.tranche.iter();
-            self.masks
-                .packings
-                .extend(tranche.map(|it| (it.next.lot, session.filers.packing_of(it))));
             let night =
                 ledger.keeper_of_former(session.id).and(ledger.kept.named(&session.terms.name));
             let old_liars =
@@ -127,7 +123,8 @@ impl Privacy {
             let totals = totals
                 .or_else(|| Some(masks::by_precision(&session.terms.kept.keeps.as_ref()?.columns)));
             self.masks.totals.extend(totals.map(|totals| (session.id, totals)));
-            let limits = Limits::tiny();
+            let limits =
+                if session.cipher().is_some() { Limits::tiny_encrypted() } else { Limits::tiny() };
             let banks = self.masks.committee.n;
             let proposal = self.proposals.iter().find(|night| night.name == session.terms.name);
             let plan = proposal.and_then(|proposal| limits.compile(proposal, banks).ok());
@@ -268,15 +265,12 @@ impl Privacy {
                 return Ok(request);
             }
             Topic::Avss(avss::Topic::CarriedSlip(..)) => tally.count("slips shown to judges"),
+            Topic::Avss(avss::Topic::OwnStrip(_)) => tally.count("strips given for rebuilding"),
             Topic::Avss(avss::Topic::Repair(lot)) => {
                 tally.count("repair answers");
                 self.masks.record_repair((*session, lot, 0), from, bytes);
             }
             Topic::Opening { batch: Batch::FoldTotal(lot), hop, .. } => {
-                let is_bare = self.masks.is_bare(*session, lot, hop, part.total);
-                Promise::Privacy.require(!is_bare, || why("more than a packed row of"))?;
-                let is_new = self.masks.packing(lot) > 1 && self.masks.senders.insert((lot, from));
-                tally.add("senders in packed folds", is_new.into());
                 self.masks.record_fold(*session, lot, hop, from, to, bytes);
             }
             Topic::Opening { batch: Batch::Step(attempt, step, chunk), hop, .. } => {

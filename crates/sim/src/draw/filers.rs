@@ -28,26 +28,26 @@ impl Draw {
         }
         for (_, how) in &mut scenario.lies {
             use How::*;
-            let of_slips = self.pick(&[WithheldSlips, GarbledSlips, SlanderedSlips, OtherPacking]);
+            let of_slips = self.pick(&[WithheldSlips, GarbledSlips, SlanderedSlips, StarvedStrips]);
             *how = self.pick(&[LyingCarrier, LyingCarrier, of_slips, *how, *how]);
         }
         for step in scenario.plots.iter_mut().flatten() {
             *step = self.aimed_at_filers(*step, seats);
         }
-        if !self.one_in(4) {
-            self.pack(scenario);
+        if self.one_in(2) {
+            self.encrypt(scenario);
         }
     }
 
-    /// Every fault now stalls a packed fold, or brings it nearer to that. Some liars aim at it.
-    fn pack(&mut self, scenario: &mut Scenario) {
-        scenario.packs = true;
+    /// Has the books encrypted. In one night of three the liars then aim at the folds.
+    fn encrypt(&mut self, scenario: &mut Scenario) {
+        scenario.encrypts = true;
         let stalls = !scenario.lies.is_empty() && self.one_in(3);
         if stalls {
-            scenario.lies.iter_mut().for_each(|(_, how)| *how = How::StalledFolds);
+            let lie = self.pick(&[How::StalledFolds, How::StarvedStrips]);
+            scenario.lies.iter_mut().for_each(|(_, how)| *how = lie);
         }
         for filer in scenario.nights.iter_mut().flat_map(|night| &mut night.filers) {
-            filer.is_misled = self.one_in(3);
             if stalls && filer.cheat.is_some() {
                 filer.cheat = Some(Cheat::InconsistentDealing(scenario.corrupt));
             }
@@ -90,7 +90,7 @@ impl Draw {
             }
         }
         let held_back = self.pick(&[0, 0, 1, 4]) * self.time();
-        Filer { books, reruns, held_back, is_misled: false, via, seeded, cheat }
+        Filer { books, reruns, held_back, via, seeded, cheat }
     }
 
     fn aimed_at_filers(&mut self, step: Step, seats: usize) -> Step {

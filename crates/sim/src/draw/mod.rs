@@ -33,8 +33,8 @@
 //! - Tight disks (`disks`): Three to five nights overlap, under any fault, on disks for one or two.
 //!   No party may hold more than its disk.
 //! - Filers (`filers`): All of the above, with filers that correct their books, run old jobs again,
-//!   seed the wrong members, or cheat. Carriers lie and hold drafts back, most nights pack their
-//!   shares and lower the packing, members stall folds or sleep through them, and disks are wiped
+//!   seed the wrong members, or cheat. Carriers lie and hold drafts back, half of the nights
+//!   encrypt their books, members stall folds or sleep through them, and disks are wiped
 //!   in turn.
 //! - Readers (`readers`): Any of the above, with one or two readers. Dealers deal false pads. While
 //!   the annex is held up, parties restart, lose disks and vote to forget it.
@@ -251,7 +251,7 @@ impl Draw {
             lies,
             decides: seed % 4 < 2,
             rash_liars: seed % 3 == 2,
-            packs: false,
+            encrypts: false,
             has_short_books: false,
             victim: starved.iter().next().filter(|_| self.theme == Theme::Ambush || self.one_in(2)),
             weather: self.weather(corrupt),

@@ -151,16 +151,13 @@ impl World {
             let roster = &node.identity.roster;
             if register.form.is_none() {
                 let proposal = self.scenario.proposal(night);
-                let form =
-                    Form::verify(roster.clone(), &Limits::tiny(), &counter.opened, &proposal);
+                let form = Form::verify(roster.clone(), &node.limits, &counter.opened, &proposal);
                 let unfit = |why| Promise::Acceptance.breach(format!("a filer finds that {why}"));
                 register.form = Some(form.map_err(unfit)?);
             }
             let form = register.form.as_ref().expect("it was just made");
             let secrets = Filer::secrets(seat as u32);
-            let mut rungs = node.limits.rungs(self.scenario.committee);
-            rungs.retain(|rung| *rung <= counter.packing);
-            let desk = Materials { filer, secrets, form, hint: counter.hint, rungs };
+            let desk = Materials { filer, secrets, form, hint: counter.hint };
             uploads = command.uploads(&desk, self.now, &mut self.dice);
         }
         uploads.into_iter().for_each(|upload| self.upload(carrier, upload));

@@ -82,13 +82,7 @@ impl World {
         for event in effects.events {
             let before = progress(self.ledger());
             self.follow_start(party, &event)?;
-            let lowered = self.checkers.tally.of("packings lowered after a fold");
             self.checkers.read_log(party, &event)?;
-            if self.nodes.iter().any(|node| node.process.is_none()) {
-                let tally = &mut self.checkers.tally;
-                let steps = tally.of("packings lowered after a fold") - lowered;
-                tally.add("packings lowered after a fold and a death", steps);
-            }
             if progress(self.ledger()) != before {
                 self.last_progress = self.now;
             }

@@ -163,15 +163,14 @@ fn filers_and_their_cheats_break_no_promise() {
     assert_seen(&tally, &paths);
     assert_seen(&tally, &["losses of filers' shares", "liars caught"]);
     assert_seen(&tally, &["filers' reruns", "filers' drafts held back", "filers' proofs"]);
-    assert_seen(&tally, &["packed folds", "packed rows compared", "packings lowered after a fold"]);
-    assert_seen(&tally, &["packings lowered after a fold and a death"]);
+    assert_seen(&tally, &["encrypted folds", "strips given for rebuilding"]);
 }
 
-/// Seven have three rungs. The dead come back, since the seed may have t faults of its own.
+/// The dead come back, since the seed may have t faults of its own.
 #[test]
 fn members_that_die_between_folds_break_no_promise_beside_cheats_and_liars() {
     let tally = all_pass(0..12, |seed| {
-        let mut scenario = Scenario { packs: true, ..Scenario::draw(seed, Mix::Filers, 7..=7) };
+        let mut scenario = Scenario { encrypts: true, ..Scenario::draw(seed, Mix::Filers, 7..=7) };
         // Few drawn filers correct a book, so these do, while the members die.
         for night in &mut scenario.nights {
             let after = [30_000, 60_000, 90_000][seed as usize % 3];
@@ -188,9 +187,9 @@ fn members_that_die_between_folds_break_no_promise_beside_cheats_and_liars() {
             .push((1..).zip(dead).flat_map(dies).chain(dead.map(Step::Restart)).collect());
         World::new(scenario).finish()
     });
-    assert_seen(&tally, &["packed folds", "packings lowered after a fold and a death"]);
+    assert_seen(&tally, &["encrypted folds"]);
     assert_seen(&tally, &["complaints of slips", "slips shown to judges", "filers struck"]);
-    assert_seen(&tally, &["filers' corrections across rungs"]);
+    assert_seen(&tally, &["filers' corrections counted"]);
 }
 
 #[test]

@@ -44,8 +44,8 @@ fn a_liar_that_complains_of_every_slip_has_none_sent_to_the_judges() -> Outcome 
 }
 
 #[test]
-fn carriers_that_lie_about_slips_or_packing_draw_out_no_key() -> Outcome {
-    for how in [How::GarbledSlips, How::WithheldSlips, How::OtherPacking] {
+fn carriers_that_lie_about_slips_draw_out_no_key() -> Outcome {
+    for how in [How::GarbledSlips, How::WithheldSlips] {
         let mut world = World::new(with_liars(night(7, SUMS, 14), set(5..7), how));
         await_filers(&mut world)?;
         assert_eq!(close(&mut world)?.len(), 14, "{how}");

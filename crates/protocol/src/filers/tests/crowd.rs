@@ -53,11 +53,10 @@ impl Crowd {
     fn carries(&mut self, me: Party) -> Vec<crate::Motion> {
         let session = self.bench.session();
         let carry = |seat| {
-            let (root, packing) = (Digest::of("test book", &seat), session.filers.packing);
+            let root = Digest::of("test book", &seat);
             let entry =
                 Entry { seat, key: PublicKey(root.0), revision: Revision::FIRST, replaces: None };
-            let book =
-                Posted { entry, seeded: set(SEEDED), packing, header: root, root, label: root };
+            let book = Posted { entry, seeded: set(SEEDED), header: root, root, label: root };
             Motion::Carry(book.into(), None).into()
         };
         let places = session.places_of(&self.bench.limits, self.bench.committee, me);

@@ -46,42 +46,32 @@ fn a_filer_sends_no_book_that_would_fail_a_members_check() {
             _ => (),
         });
         FLIPS.set([flip].into());
-        let dealt = rig.form.deal_draft(&secrets(0), &rig.draft(0, 1, 3, 1), 3, &[1; 3]);
+        let dealt = rig.form.deal_draft(&secrets(0), &rig.draft(0, 1, 1), &[1; 3]);
         assert_eq!(dealt.err(), Some(Unfit::Unsound));
     }
 }
 
 #[test]
 fn a_fault_that_passes_every_check_is_not_sent_under_blinding_that_has_served() {
-    let rig = Rig::new();
-    let (key, draft) = (secrets(0), rig.draft(0, 1, 3, 1));
-    let header = |dealt: Result<Packet, Unfit>| dealt.map(|it| it.docket.header.digest());
-    let unguarded = |packing, flip| {
-        FLIPS.set([flip].into());
-        header(rig.form.deal_draft(&key, &draft, packing, &[1; 3]))
-    };
-    let sent = unguarded(3, sound()).unwrap();
-    let again = |packing, flips: Vec<Flip>| {
-        FLIPS.set(flips.into());
-        header(rig.form.deal_again(&key, &draft, sent, packing, &[1; 3]))
-    };
-    for (packing, tree) in [(3, 0), (3, 1), (1, 0), (1, 1)] {
-        let right = unguarded(packing, sound());
-        let unopened = (0..50).find(|&leaf| unguarded(packing, in_leaf(tree, leaf)).is_ok());
-        let flip = || in_leaf(tree, unopened.unwrap());
-        assert_ne!(unguarded(packing, flip()), right);
-        assert_eq!(again(packing, vec![flip()]), Err(Unfit::Unsound));
-        if packing == 1 {
-            assert_eq!(again(packing, vec![sound(), flip()]), Err(Unfit::Unsound));
+    for rig in [Rig::new(), Rig::encrypted()] {
+        let (key, draft) = (secrets(0), rig.draft(0, 1, 1));
+        let header =
+            |dealt: Result<Packet, Unfit>| dealt.map(|packet| packet.docket.header.digest());
+        let unguarded = |flip| {
+            FLIPS.set([flip].into());
+            header(rig.form.deal_draft(&key, &draft, &[1; 3]))
+        };
+        let sent = unguarded(sound()).unwrap();
+        let again = |flip| {
+            FLIPS.set([flip].into());
+            header(rig.form.deal_again(&key, &draft, sent, &[1; 3]))
+        };
+        for tree in 0..2 {
+            let unopened = (0..50).find(|&leaf| unguarded(in_leaf(tree, leaf)).is_ok());
+            let flip = || in_leaf(tree, unopened.unwrap());
+            assert_ne!(unguarded(flip()), Ok(sent));
+            assert_eq!(again(flip()), Err(Unfit::Unsound));
         }
-        assert_eq!(again(packing, vec![]), right);
+        assert_eq!(again(sound()), Ok(sent));
     }
-    assert_eq!(again(2, vec![]), unguarded(1, sound()));
-}
-
-#[test]
-#[should_panic = "a first tree's pad lasts for two dealings"]
-fn no_draft_is_dealt_for_a_third_packing() {
-    let rig = Rig::new();
-    drop(rig.form.deal_draft(&secrets(0), &rig.draft(0, 1, 3, 1), 2, &[1; 3]));
 }

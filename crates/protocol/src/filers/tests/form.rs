@@ -10,7 +10,7 @@ use tidewater_sharing::dealing::Key;
 fn two_books_have_other_pads_even_if_the_generator_repeats_or_is_known() {
     let rig = Rig::new();
     let pads = |packet: &Packet| {
-        let shape = rig.form.shape(&packet.docket.entry, 1);
+        let shape = rig.form.shape(&packet.docket.entry);
         let key = Key::own(&rig.bench.members[0], &shape, &packet.docket.header);
         codec::encode(&key.shares(rig.bench.committee, &shape, &[]))
     };
@@ -79,19 +79,8 @@ fn a_docket_holds_only_with_its_signature_its_seat_and_its_session() {
     assert_eq!(changed(|docket| docket.label.0[0] ^= 1), Some(Unfit::Unsigned));
     assert_eq!(changed(|docket| docket.entry.revision = Revision::MAX), Some(Unfit::Unsigned));
     assert_eq!(changed(|docket| docket.session.0 += 1), Some(Unfit::Unsigned));
-    assert_eq!(changed(|docket| docket.packing = 2), Some(Unfit::Unsigned));
-    for packing in [0, 2, 4, 255] {
-        let signed = rig.form.docket(
-            &secrets(3),
-            docket.entry,
-            packing,
-            docket.header.clone(),
-            docket.label,
-        );
-        assert_eq!(rig.form.check(&signed), Err(Unfit::IllFormed));
-    }
     // One filer cannot pass another's dealing off as its own, and then have it complained of.
     let thief = rig.form.entry(secrets(4).public_key(), Revision::FIRST, None).unwrap();
-    let stolen = rig.form.docket(&secrets(4), thief, 1, docket.header, docket.label);
+    let stolen = rig.form.docket(&secrets(4), thief, docket.header, docket.label);
     assert_eq!(rig.form.check(&stolen), Err(Unfit::IllFormed));
 }

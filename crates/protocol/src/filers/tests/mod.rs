@@ -1,9 +1,9 @@
 //! The rules and each task, on a [`Bench`] of seven parties: t is 2 and a quorum is 5.
 
 mod crowd;
+mod encrypted;
 pub(super) mod faults;
 mod form;
-mod packing;
 mod roots;
 mod rules;
 mod strays;
@@ -20,7 +20,7 @@ use bytes::Bytes;
 use std::{ops::Range, sync::Arc};
 use tidewater_algebra::ring::ColumnViewMut;
 use tidewater_base::{Digest, Entropy, Party, Revision, Secrets, codec};
-use tidewater_program::{Filer, Job, Plan, compile};
+use tidewater_program::{Filer, Job, Plan, compile, compile_within};
 use tidewater_sharing::{
     blob::{Encoded, Root},
     dealing::{self, Mixer, Reveal, Step},
@@ -57,8 +57,9 @@ impl Rig {
     }
 
     fn with(limits: crate::Limits) -> Self {
+        let allowance = limits.bundles;
         let mut bench = Bench::among(7, limits, Default::default());
-        let plan = compile(job().into(), 7).unwrap();
+        let plan = compile_within(job().into(), 7, allowance).unwrap();
         let terms = FilerTerms::of(&plan).map(Box::new);
         bench.ledger.sessions.values_mut().for_each(|session| session.terms.filers = terms.clone());
         let form = Form::of(&bench.members[0].roster, bench.session(), &plan).unwrap();
@@ -81,15 +82,15 @@ impl Rig {
 
     /// The same with this revision.
     fn revision(&self, seat: u32, revision: u64, figure: i128) -> Packet {
-        let draft = self.draft(seat, revision, self.filers().packing, figure);
-        self.form.deal_draft(&secrets(seat), &draft, draft.packing, &[figure; 3]).unwrap()
+        let draft = self.draft(seat, revision, figure);
+        self.form.deal_draft(&secrets(seat), &draft, &[figure; 3]).unwrap()
     }
 
-    fn draft(&self, seat: u32, revision: u64, packing: usize, figure: i128) -> super::Draft {
+    fn draft(&self, seat: u32, revision: u64, figure: i128) -> super::Draft {
         let replaces = self.filers().seats.get(&seat).map(|seat| seat.book);
         let (entropy, revision) = (Entropy::new([1; 32]), Revision::new(revision).unwrap());
         let entry = self.form.entry(secrets(seat).public_key(), revision, replaces).unwrap();
-        self.form.draft(&secrets(seat), &entropy, entry, set(0..2), packing, &[figure; 3])
+        self.form.draft(&secrets(seat), &entropy, entry, set(0..2), &[figure; 3])
     }
 
     /// A first book in which the victim's shares are bad.
@@ -100,8 +101,7 @@ impl Rig {
     /// A first book with any figure, and perhaps with one party's shares and one's slip bad.
     fn forge(&self, seat: u32, figure: i128, shares: Option<Party>, slip: Option<Party>) -> Packet {
         let entry = self.form.entry(secrets(seat).public_key(), Revision::FIRST, None).unwrap();
-        let (roster, plan, shape) =
-            (self.form.roster(), self.form.plan(), self.form.shape(&entry, self.filers().packing));
+        let (roster, plan, shape) = (self.form.roster(), self.form.plan(), self.form.shape(&entry));
         let witness = &mut plan.witness(&[figure; 3], [0; 32]);
         let spoil = |mut values: ColumnViewMut| values.add_scalar(values.modulus().one());
         let cheat = &mut |step: Step| match (step, shares) {
@@ -115,19 +115,14 @@ impl Rig {
             _ => {}
         };
         let dealt = dealing::prove_with(roster, &shape, set(0..2), [1; 32], plan, witness, cheat);
-        let docket = self.form.docket(
-            &secrets(seat),
-            entry,
-            shape.packing,
-            dealt.header.clone(),
-            Digest::default(),
-        );
+        let docket =
+            self.form.docket(&secrets(seat), entry, dealt.header.clone(), Digest::default());
         Packet::new(docket, dealt)
     }
 
     fn slip(&self, packet: &Packet, party: Party) -> Bytes {
         let (docket, read) = (&packet.docket, |part| packet.parts.read(part).unwrap());
-        let shape = self.form.shape(&docket.entry, docket.packing);
+        let shape = self.form.shape(&docket.entry);
         let mixer =
             Mixer::new(&shape, self.bench.committee, &docket.header, &read(PacketPart::Answers));
         mixer.unwrap().slip(party, &read(PacketPart::Columns(party))).unwrap()

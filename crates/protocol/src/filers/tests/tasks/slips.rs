@@ -62,16 +62,14 @@ fn a_garbled_slip_draws_no_key_and_is_held_against_the_carrier() {
 }
 
 #[test]
-fn a_docket_is_ignored_under_another_packing_root_or_header_than_the_log_names() {
-    let changes: [fn(&mut Dealing); 3] =
-        [|it| it.packing = 2, |it| it.digest.0[0] ^= 1, |it| it.header.0[0] ^= 1];
+fn a_docket_is_ignored_under_another_root_or_header_than_the_log_names() {
+    let changes: [fn(&mut Dealing); 2] = [|it| it.digest.0[0] ^= 1, |it| it.header.0[0] ^= 1];
     for change in changes {
         let mut rig = Rig::new();
         let book = rig.book(0, 1);
         let id = rig.carry(CARRIER, &book, []);
         let session = rig.bench.ledger.sessions.values_mut().next().unwrap();
         change(session.avss.dealings.get_mut(&id).unwrap());
-        session.filers.packing = session.avss.dealings[&id].packing;
         let mut member = Member::new(&rig, 0);
         assert!(
             member.receives(&mut rig, id, &book).is_empty() && !member.holdings.headers.has(id)

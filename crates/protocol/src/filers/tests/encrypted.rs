@@ -1,0 +1,85 @@
+//! Encrypted books, in the ledger and at a filer.
+
+use super::*;
+use crate::Limits;
+use tidewater_algebra::ring::{self, Column};
+use tidewater_sharing::dealing::Key;
+
+impl Rig {
+    pub(super) fn encrypted() -> Self {
+        Self::with(Limits::tiny_encrypted())
+    }
+
+    /// The key that a book is encrypted under, from the shares of t+1 members.
+    fn key_of(&self, packet: &Packet) -> Column {
+        let shape = self.form.shape(&packet.docket.entry);
+        let share = |party: Party| {
+            let key = Key::own(&self.bench.members[party], &shape, &packet.docket.header);
+            key.shares(self.bench.committee, &shape, &delta(packet, party)).remove(0)
+        };
+        ring::reconstruct(&[2, 3, 4], &ring::views(&[2, 3, 4].map(share)))
+    }
+}
+
+/// Two ciphertexts under one key would show the difference of their figures. The rig's generator is stuck.
+#[test]
+fn other_figures_revisions_and_seats_get_other_keys_even_if_the_generator_repeats() {
+    let rig = Rig::encrypted();
+    let key = |(seat, revision, figure)| rig.key_of(&rig.revision(seat, revision, figure));
+    let keys = [(0, 1, 1), (0, 1, 2), (0, 2, 1), (1, 1, 1)].map(key);
+    assert!(keys[0] == key((0, 1, 1)));
+    assert!(keys.iter().enumerate().all(|(nth, key)| !keys[..nth].contains(key)));
+}
+
+#[test]
+fn a_carrier_takes_only_the_ciphertext_that_the_header_names() {
+    let rig = Rig::encrypted();
+    let [book, other] = [1, 2].map(|figure| rig.book(0, figure));
+    let text = |packet: &Packet| packet.parts.read(PacketPart::Text).unwrap();
+    let is_taken = |text: &[u8]| rig.form.is_committed(&book.docket, PacketPart::Text, text);
+    assert_eq!(text(&book).len(), rig.form.lengths().text);
+    assert!(is_taken(&text(&book)));
+    assert!(!is_taken(&text(&other)) && !is_taken(&text(&book)[2..]) && !is_taken(&[]));
+    let plain = Rig::new();
+    assert!(!plain.form.is_committed(&plain.book(0, 1).docket, PacketPart::Text, &text(&book)));
+}
+
+#[test]
+fn an_undo_is_the_counted_book_and_never_counts_as_a_book() {
+    let mut rig = Rig::encrypted();
+    let draft = rig.draft(0, 1, 1);
+    let deal = |figure| rig.form.deal_draft(&secrets(0), &draft, &[figure; 3]).unwrap();
+    // The other has the book's entry, label, key and noise, and would leave the book in the total.
+    let [first, other] = [1, 0].map(deal);
+    rig.carry(0, &first, 0..7);
+    rig.fold();
+    let correction = rig.book(0, 2).docket.posted();
+    assert_eq!(rig.post(0, correction, Some(&other)), Err(Rejected::WrongPhase));
+    assert!(rig.post(0, correction, Some(&first)).is_ok());
+    for undo in [None, Some(&first)] {
+        assert_eq!(rig.post(3, first.docket.posted(), undo), Err(Rejected::WrongPhase));
+    }
+}
+
+/// Here two blobs count as a book, a carrier has two places, and a full tranche is eight books.
+#[test]
+fn blobs_count_towards_places_and_tranches() {
+    let mut rig = Rig::encrypted();
+    let book = rig.book(0, 1);
+    let id = rig.carry(0, &book, 0..5);
+    (5..7).for_each(|party| _ = rig.disperse(id, party, &delta(&book, party), 0..0));
+    assert_eq!(rig.post(0, rig.book(1, 1).docket.posted(), None), Err(Rejected::Rationed));
+
+    // Every carrier fills its places before anyone holds out.
+    let mut rig = Rig::encrypted();
+    let books = Vec::from_iter((0..14).map(|seat| rig.book(seat, 1)));
+    let ids = Vec::from_iter((0..).zip(&books).map(|(nth, it)| rig.carry(nth % 7, it, 0..5)));
+    for (nth, (id, book)) in ids.iter().zip(&books).enumerate() {
+        assert_eq!(rig.filers().is_full, nth >= 4);
+        (5..7).for_each(|party| _ = rig.disperse(*id, party, &delta(book, party), 0..5));
+    }
+    rig.cut();
+    assert!(rig.filers().tranche.as_ref().unwrap().books.iter().eq(&ids[..8]));
+    let next = rig.book(14, 1).docket.posted();
+    assert_eq!(set((0..7).filter(|carrier| rig.post(*carrier, next, None).is_ok())), set([0]));
+}
