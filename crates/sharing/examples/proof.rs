@@ -1,13 +1,14 @@
 //! What one filer's book of the clearing job costs its filer, its carrier and each member, on one core.
 //!
-//! `cargo run --release -p tidewater-sharing --example proof -- [MEMBERS] [CELLS] [PACKING] [RUNS]`
+//! `cargo run --release -p tidewater-sharing --example proof -- [MEMBERS] [CELLS] [RUNS]`
 
 mod timing;
 
+use tidewater_algebra::cipher::Cipher;
 use tidewater_base::{Digest, Identity, Secrets, codec};
 use tidewater_program::Filer;
 use tidewater_program::library::{Disclosure, clearing, with_filers};
-use tidewater_sharing::dealing::{Key, Mixer, Shape, is_proven, prove};
+use tidewater_sharing::dealing::{Encoder, Key, Mixer, Shape, is_proven, prove};
 
 /// The node's allocator. With the system's, page faults take as long as the arithmetic.
 #[global_allocator]
@@ -30,8 +31,7 @@ fn main() {
     let member = Identity::for_tests(argument(1, 100), 0).pop().expect("there are members");
     let (roster, committee) = (&member.roster, member.committee());
     let cells = argument(2, 200_000);
-    let packing = argument(3, committee.t().div_ceil(2));
-    let runs = argument(4, 3);
+    let runs = argument(3, 3);
 
     let labels = |count: usize| (0..count).map(|label| label.to_string()).collect();
     let group_of = (0..cells as u32).map(|cell| cell / 100).collect();
@@ -47,8 +47,9 @@ fn main() {
     let job = with_filers(job, Disclosure::Groups, &Vec::from_iter(register));
     let plan = tidewater_program::compile(job.into(), committee.n).expect("it compiles");
     let plan = plan.for_filers().expect("it has filers");
-    let plain = Shape::plain(Digest::default(), 0, plan.shared());
-    let shape = Shape { packing, proof: plan.sizes(), ..plain };
+    let plain = Shape::plain(Digest::default(), 0, plan.dealt());
+    let cipher = plan.is_encrypted().then(|| Cipher::new(SEED, &plan.shared()));
+    let shape = Shape { cipher, proof: plan.sizes(), ..plain };
     println!("{:?}", shape.proof.as_ref().expect("a filer proves"));
 
     let figures = Vec::from_iter((0..cells as i128).map(|cell| cell * 7 - 999));
@@ -80,9 +81,17 @@ fn main() {
     time("a member reads its shares for the fold", 30 * runs, || {
         key.shares(committee, &shape, delta)
     });
+    if let Some(encoder) = Encoder::new(&shape, committee, header, &dealing.text) {
+        assert!(time("the carrier encodes and hashes all strips", 3 * runs, || encoder.is_named()));
+        let strip = time("the carrier makes one strip", 30 * runs, || encoder.strip(me));
+        let strip = strip.expect("the header names it");
+        let check = || header.accepts_strip(&shape, committee, me, &strip).is_some();
+        assert!(time("a member checks its strip", 30 * runs, check));
+    }
 
     let header = codec::encode(header).len();
-    let parts = dealing.deltas.values().chain(&dealing.columns).chain([&dealing.answers]);
+    let parts =
+        dealing.deltas.values().chain(&dealing.columns).chain([&dealing.answers, &dealing.text]);
     let packet = header + parts.map(|part| part.len()).sum::<usize>();
     println!("bytes: packet {packet}, header {header}, Δ {}, slip {}", delta.len(), slip.len());
 }

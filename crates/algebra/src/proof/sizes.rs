@@ -18,7 +18,7 @@ const WIDTH_STEP: usize = 42;
 const MAX_WIDTH: usize = 5040;
 const SOME_CODE: &str = "some code suits every committee";
 
-/// The dimensions of a proof. They do not depend on how its shares are packed.
+/// The dimensions of a proof.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sizes {
     /// The entries in a row, K.
@@ -31,27 +31,23 @@ pub struct Sizes {
     pub queries: usize,
     /// A party's answers to each test, r. The code's test takes one more.
     pub mixes: usize,
-    /// The array that links the shares to the others. It has room for any packing.
+    /// The array that links the shares to the others.
     pub link: Extent,
     /// For each tree, how many rows it has of each precision, from the lowest.
     pub tables: [Vec<Extent>; 2],
 }
 
 impl Sizes {
-    /// Those with the shortest slip among `n` parties, for these arrays and shared columns. The first
-    /// tree of a book that `is_filed` is opened twice, for the book and for its undo.
-    pub fn new(n: usize, arrays: &Committed, shared: &[Extent], is_filed: bool) -> Self {
-        Self::all(n, arrays, shared, is_filed)
-            .into_iter()
-            .min_by_key(Self::slip_len)
-            .expect(SOME_CODE)
+    /// Those with the shortest slip among `n` parties, for these arrays and shared columns.
+    pub fn new(n: usize, arrays: &Committed, shared: &[Extent]) -> Self {
+        Self::all(n, arrays, shared).into_iter().min_by_key(Self::slip_len).expect(SOME_CODE)
     }
 
     /// Those of an encrypted book, whose one shared column is its key. The columns are most of its
     /// filer's upload, so a byte of that counts as a fourteenth of one in a slip.
     pub fn encrypted(n: usize, arrays: &Committed) -> Self {
         let cost = |sizes: &Self| 14 * sizes.slip_len() + sizes.packet_len(n);
-        Self::all(n, arrays, &[KEY], false).into_iter().min_by_key(cost).expect(SOME_CODE)
+        Self::all(n, arrays, &[KEY]).into_iter().min_by_key(cost).expect(SOME_CODE)
     }
 
     /// The bytes of the answers, and of all `n` parties' columns.
@@ -60,11 +56,10 @@ impl Sizes {
     }
 
     /// All that are sound.
-    fn all(n: usize, arrays: &Committed, shared: &[Extent], is_filed: bool) -> Vec<Self> {
+    fn all(n: usize, arrays: &Committed, shared: &[Extent]) -> Vec<Self> {
         let t = (n - 1) / 3;
         let top = ring::widest(arrays.0.iter().flatten().chain(shared));
-        let (openings, slots) = if is_filed { (2, t + 1) } else { (1, 1) };
-        let link = Extent { modulus: ring::widest(shared), len: slots * Forms::needed(n, top) };
+        let link = Extent { modulus: ring::widest(shared), len: Forms::needed(n, top) };
         let counts = arrays.0.each_ref().map(|arrays| {
             let mut counts = BTreeMap::<Extent, usize>::new();
             arrays.iter().for_each(|&array| *counts.entry(array).or_default() += 1);
@@ -73,7 +68,7 @@ impl Sizes {
         let sizes = |Odds { mixes, queries }, width: usize| {
             let later = [&counts[1][..], &[(link, 1), (blinding(top, width), 1)]].concat();
             let tables = [&counts[0], &later].map(|counts| tables(counts, width));
-            let pad = openings * t * queries;
+            let pad = t * queries;
             let spots = (BLOWUP * (width + pad)).next_multiple_of(width);
             Self { width, pad, spots, queries, mixes, link, tables }
         };

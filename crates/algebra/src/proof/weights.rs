@@ -23,13 +23,13 @@ fn digits(seed: [u8; 32], purpose: usize, nth: usize, modulus: Modulus, len: usi
     Stream::new(seed).lane((MIXES + 1) * nth + purpose).column(modulus.base(), len)
 }
 
-/// What ties packed shares to the arrays: the check of those shares, at the slots.
+/// What ties shares to the arrays: the check of those shares, at zero.
 pub struct Link {
-    /// The shared columns, before they are packed.
+    /// The shared columns.
     pub shared: Vec<Extent>,
-    /// The check's forms, of the entries of one slot.
+    /// The check's forms.
     pub forms: Forms,
-    /// Slot by slot, each form of its entries plus a committed secret.
+    /// Each form of the entries, plus a committed secret.
     pub values: Column,
 }
 
@@ -244,12 +244,11 @@ impl<'a> Tests<'a> {
 
     fn relation(&self, of_link: Column, of_statement: Vec<Column>) -> Relation<'a> {
         let Link { shared, forms, values } = &self.link;
-        let slots = of_link.chunks(forms.count());
-        // An unused slot has no entry here, so the link holds only if it is zero.
         let of_shared = |(nth, extent): (usize, &Extent)| {
             let mut weights = extent.zeros();
-            let parts = weights.view_mut().chunks_mut(extent.len.div_ceil(slots.len()).max(1));
-            parts.into_iter().zip(&slots).for_each(|(to, &slot)| forms.weigh(nth, slot, to));
+            if extent.len > 0 {
+                forms.weigh(nth, of_link.view(), weights.view_mut());
+            }
             weights
         };
         let of_shared = shared.iter().enumerate().map(of_shared).collect();

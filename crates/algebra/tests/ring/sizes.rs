@@ -4,10 +4,10 @@ use crate::*;
 use tidewater_algebra::{proof::Sizes, statement::Committed};
 
 /// For a book with about so many bytes in sixteen arrays, some of them wide.
-fn sizes(n: usize, bytes: usize, is_filed: bool) -> Sizes {
+fn sizes(n: usize, bytes: usize) -> Sizes {
     let narrow = Extent { modulus: Modulus::ring(4), len: bytes / 8 / 12 };
     let wide = Extent { modulus: Modulus::ring(12), len: 100 };
-    Sizes::new(n, &Committed([vec![narrow; 12], vec![wide; 4]]), &[narrow, wide], is_filed)
+    Sizes::new(n, &Committed([vec![narrow; 12], vec![wide; 4]]), &[narrow, wide])
 }
 
 /// The chance of `least` or more successes in `count` trials.
@@ -18,11 +18,10 @@ fn tail(count: usize, chance: f64, least: usize) -> f64 {
 }
 
 #[test]
-fn a_long_book_among_a_hundred_has_a_slip_of_about_252_kb() {
-    let found = sizes(100, 10_011_416, true);
-    assert_eq!((found.width, found.pad, found.queries, found.mixes), (840, 462, 7, 1));
-    assert!(found.slip_len().abs_diff(252_000) < 3000, "{}", found.slip_len());
-    assert_eq!(sizes(100, 10_011_416, false).pad, 231);
+fn a_long_book_among_a_hundred_has_a_slip_of_under_250_kb() {
+    let found = sizes(100, 10_011_416);
+    assert_eq!((found.pad, found.queries, found.mixes), (231, 7, 1));
+    assert!((200_000..250_000).contains(&found.slip_len()), "{}", found.slip_len());
 }
 
 #[test]
@@ -30,11 +29,13 @@ fn every_committee_gets_a_sound_and_private_code() {
     let field = Extent { modulus: Modulus::F61, len: 5000 };
     for n in 4..=256 {
         let t = (n - 1) / 3;
-        let of_field = Sizes::new(n, &Committed([vec![field], vec![]]), &[field], true);
-        let of_ring = [96, 200_000, 10_000_000, 1 << 32].map(|bytes| sizes(n, bytes, true));
-        for sizes in of_ring.into_iter().chain([of_field]) {
+        let of_field = Sizes::new(n, &Committed([vec![field], vec![]]), &[field]);
+        let of_ring = [96, 200_000, 10_000_000, 1 << 32].map(|bytes| sizes(n, bytes));
+        let text = Extent { modulus: Modulus::ring(6), len: 1 << 20 };
+        let encrypted = Sizes::encrypted(n, &Committed([vec![text; 2], vec![]]));
+        for sizes in of_ring.into_iter().chain([of_field, encrypted]) {
             let Sizes { width, pad, spots, queries, mixes, .. } = sizes;
-            assert!(pad >= 2 * t * queries && width >= t * queries, "{n}: {sizes:?}");
+            assert!(pad >= t * queries && width >= t * queries, "{n}: {sizes:?}");
             assert!(spots + width <= sizes.top().roots_of_unity());
 
             // A cheat can hash for lucky mixes first, and then for lucky spots and blends.

@@ -20,7 +20,7 @@ pub fn deal(
     shared: Vec<Extent>,
     witness: &mut dyn Witness,
 ) -> (Shape, Dealing) {
-    let proof = Some(Sizes::new(PARTIES.len(), statement.committed(), &shared, false));
+    let proof = Some(Sizes::new(PARTIES.len(), statement.committed(), &shared));
     let shape = Shape { proof, ..Shape::plain(Digest::default(), 0, shared) };
     let dealing = prove(&PARTIES[0].roster, &shape, (1..2).collect(), [3; 32], statement, witness);
     (shape, dealing)

@@ -60,7 +60,7 @@ impl Header {
         Digest::of("tidewater 1 dealing header", self)
     }
 
-    /// The root of the tree that has the figures, if there is a proof. A book and its undo share it.
+    /// The root of the tree that has the figures, if there is a proof.
     pub fn first_root(&self) -> Option<Digest> {
         self.roots.first().copied()
     }

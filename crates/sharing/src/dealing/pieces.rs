@@ -43,9 +43,9 @@ impl Piece {
 
 impl Shape {
     /// The same as a long dealing, with pieces of at most so many bytes. Panics unless the secrets are
-    /// chosen, unpacked and in one section.
+    /// chosen, and in one section.
     pub fn in_pieces(self, piece_bytes: usize) -> Self {
-        assert!(!self.random && self.zeros.is_empty() && self.packing == 1);
+        assert!(!self.random && self.zeros.is_empty());
         Self { piece_bytes: Some(piece_bytes), ..self }
     }
 

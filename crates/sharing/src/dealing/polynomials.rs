@@ -7,7 +7,7 @@ use tidewater_algebra::ring::{Column, ColumnViewMut, Matrix};
 use tidewater_base::Party;
 
 /// One section's polynomials, blinding ones last, as their values at the points that define
-/// them: the padded parties', and then the slots if the secrets are chosen.
+/// them: the padded parties', and then zero if the secrets are chosen.
 pub struct Polynomials {
     span: Span,
     #[cfg_attr(
@@ -27,12 +27,12 @@ enum Row {
 impl Polynomials {
     pub(super) fn new(
         seeded: impl Iterator<Item = (Party, Key)>,
-        slots: Vec<Vec<Column>>,
+        secrets: Option<Vec<Column>>,
         span: Span,
     ) -> Self {
         let (seeded, mut rows): (_, Vec<_>) =
             seeded.map(|(party, key)| (party, Row::Pad(key))).unzip();
-        rows.extend(slots.into_iter().map(Row::Values));
+        rows.extend(secrets.map(Row::Values));
         Self { span, seeded, rows }
     }
 
@@ -42,10 +42,10 @@ impl Polynomials {
         self.values_mut(self.seeded.iter().position(|&seeded| seeded == party)?)
     }
 
-    /// The values at a slot, unless the secrets are random.
+    /// The values at zero, unless the secrets are random.
     #[cfg(test)]
-    pub fn slot_mut(&mut self, slot: usize) -> Option<&mut [Column]> {
-        self.values_mut(self.seeded.len() + slot)
+    pub fn secrets_mut(&mut self) -> Option<&mut [Column]> {
+        self.values_mut(self.seeded.len())
     }
 
     /// Overwrites `target` with these elements of a column's values at the point of this number.

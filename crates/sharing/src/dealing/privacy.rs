@@ -123,7 +123,7 @@ fn a_coalition_learns_nothing(modulus: Modulus) {
 fn a_spoilt_blinding_polynomial_is_caught(modulus: Modulus) {
     // Only the first one is spoilt. With chosen secrets just the top digit of its value at zero is
     // missing, and otherwise all of it. The dealing still passes at every party.
-    let bug: Bug = |polynomials, padded| match polynomials.slot_mut(0) {
+    let bug: Bug = |polynomials, padded| match polynomials.secrets_mut() {
         Some([.., blinding]) => {
             let value = blinding.get(0);
             let modulus = blinding.modulus();

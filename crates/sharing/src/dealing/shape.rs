@@ -1,14 +1,14 @@
 //! What a dealing holds, and where each column lies in a delta.
 
-use serde::{Deserialize, Serialize};
+use serde::{Serialize, Serializer};
 use std::{ops::Range, sync::Arc};
 use tidewater_algebra::cipher::{Cipher, Strips};
 use tidewater_algebra::proof::Sizes;
-use tidewater_algebra::ring::{Column, Extent, Forms, Matrix, Modulus, widest};
+use tidewater_algebra::ring::{Extent, Forms, Matrix, Modulus, widest};
 use tidewater_base::{Committee, Digest, Party, PartySet, Roster};
 
 /// What a dealing is for and how long it is. Dealer and receivers derive it from the ledger.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Shape {
     /// Names the session or lot.
     pub context: Digest,
@@ -20,10 +20,8 @@ pub struct Shape {
     pub random: bool,
     /// The columns of a second section, of random sharings of zero with degree 2t. There may be none.
     pub zeros: Vec<Extent>,
-    /// The chosen secrets in each polynomial, k, from 1 to t + 1. They lie at the *slots* 0, -1 and so
-    /// on, and its degree is t + k - 1. Each column is cut into k equal parts, one for each slot.
-    pub packing: usize,
     /// The sizes of the proof that comes with the secrets, if there is one.
+    #[serde(serialize_with = "after_packing")]
     pub proof: Option<Sizes>,
     /// The most bytes in a piece, if the dealing is long. Set it with [`Shape::in_pieces`]. Only a long
     /// dealing hashes it, so it changes nothing of a short one.
@@ -33,6 +31,12 @@ pub struct Shape {
     /// apart, so that the shape of a dealing that an earlier release saved keeps its digest.
     #[serde(skip)]
     pub cipher: Option<Cipher>,
+}
+
+/// The shapes of release 6 had a packing here, which was 1 in every dealing that outlasts its session. The
+/// pads of a kept night's dealings hash their shape, so this encoding must stay.
+fn after_packing<S: Serializer>(proof: &Option<Sizes>, serializer: S) -> Result<S::Ok, S::Error> {
+    (1usize, proof).serialize(serializer)
 }
 
 /// One column of a delta.
@@ -54,29 +58,18 @@ pub(super) struct Span {
     pub blinding: Place,
     /// Whether it is the section of zeros.
     pub zeros: bool,
-    packing: usize,
 }
 
 impl Shape {
     /// That of chosen secrets, with nothing else.
     pub fn plain(context: Digest, dealer: Party, columns: Vec<Extent>) -> Self {
         let (zeros, proof, piece_bytes, cipher) = Default::default();
-        Self {
-            context,
-            dealer,
-            columns,
-            random: false,
-            zeros,
-            packing: 1,
-            proof,
-            piece_bytes,
-            cipher,
-        }
+        Self { context, dealer, columns, random: false, zeros, proof, piece_bytes, cipher }
     }
 
     /// The number of parties that get no delta.
     pub fn seeded_count(&self, committee: Committee) -> usize {
-        // t + k values fix a polynomial. The chosen secrets are k of them, and pads are the rest.
+        // t + 1 values fix a polynomial. A chosen secret is one of them, and pads are the rest.
         committee.t() + usize::from(self.random)
     }
 
@@ -120,26 +113,6 @@ impl Shape {
         self.proof.as_ref().map_or(0, Sizes::columns_len)
     }
 
-    /// For each slot, its part of every column. What is left over holds zero.
-    pub(super) fn pack(&self, secrets: Vec<Column>) -> Vec<Vec<Column>> {
-        let mut slots = vec![Vec::new(); self.packing];
-        for column in secrets {
-            let mut rest = column.view();
-            for slot in &mut slots {
-                let mut part = self.packed(column.extent()).zeros();
-                let own = rest.split_off(rest.len().min(part.len()));
-                part.part_mut(0..own.len()).copy_from(own);
-                slot.push(part);
-            }
-        }
-        slots
-    }
-
-    /// A party's shares of such a column.
-    fn packed(&self, extent: Extent) -> Extent {
-        Extent { len: extent.len.div_ceil(self.packing), ..extent }
-    }
-
     /// The number of check polynomials in a section.
     pub fn repetitions(&self, committee: Committee) -> usize {
         Forms::needed(committee.n, self.modulus())
@@ -169,8 +142,7 @@ impl Shape {
         };
         let span = |(columns, zeros): (&Vec<Extent>, bool)| Span {
             zeros,
-            packing: self.packing,
-            secrets: columns.iter().map(|&extent| place(self.packed(extent))).collect(),
+            secrets: columns.iter().map(|&extent| place(extent)).collect(),
             blinding: place(Extent { modulus: widest(columns), len: self.repetitions(committee) }),
         };
         let zeros = (!self.zeros.is_empty()).then_some((&self.zeros, true));
@@ -187,7 +159,7 @@ impl Shape {
     }
 
     /// Takes a section's values at the points that define it to its values at `to`. Those points
-    /// are the padded parties', and then the slots if the secrets are chosen.
+    /// are the padded parties', and then zero if the secrets are chosen.
     pub(super) fn weights(
         &self,
         committee: Committee,
@@ -206,11 +178,9 @@ impl Shape {
         span: &Span,
         to: &[usize],
     ) -> Matrix {
-        // Only differences of points matter, so all are moved up until the last slot is at zero.
-        let moved = |points: &[usize]| Vec::from_iter(points.iter().map(|x| x + self.packing - 1));
-        let mut from = moved(&crate::points(basis.iter()));
-        from.extend((0..self.packing).rev().filter(|_| span.zeros || !self.random));
-        let weights = Matrix::lagrange(span.blinding.extent.modulus, &from, &moved(to));
+        let mut from = crate::points(basis.iter());
+        from.extend((span.zeros || !self.random).then_some(0));
+        let weights = Matrix::lagrange(span.blinding.extent.modulus, &from, to);
         if !span.zeros {
             return weights;
         }
@@ -252,7 +222,7 @@ impl Span {
     /// How many points define its polynomials: one more than their degree, but the zeros' value at
     /// zero goes without saying.
     pub fn points(&self, committee: Committee) -> usize {
-        if self.zeros { 2 * committee.t() } else { committee.t() + self.packing }
+        if self.zeros { 2 * committee.t() } else { committee.t() + 1 }
     }
 
     /// The bytes of its check polynomials.

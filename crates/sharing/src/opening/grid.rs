@@ -42,16 +42,6 @@ impl Grid {
         Self { row: row.collect(), rows, columns }
     }
 
-    /// As packed shares lie: a row has a column for each of the batch's, with that one's next part.
-    pub fn of_slots(batch: &[Extent], rows: usize) -> Self {
-        if batch.is_empty() {
-            return Self::new(batch, rows);
-        }
-        let row = batch.iter().map(|column| super::Packed::row(rows, *column));
-        let columns = (0..).zip(batch).map(|(column, &extent)| Laid { extent, column, start: 0 });
-        Self { row: row.collect(), rows, columns: columns.collect() }
-    }
-
     pub fn cut(&self, batch: &[ColumnView]) -> Vec<Arc<Joined>> {
         let row = |index| {
             let mut row = Joined::zeros(self.row.clone());

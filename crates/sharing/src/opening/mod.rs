@@ -9,22 +9,17 @@
 //! middling size is relayed, but a party may also ask for it *whole*, and takes whichever is
 //! decoded first. That saves a hop where the links are fast, and nobody need agree on it.
 //!
-//! A *packed* opening also adds sharings that have k entries to a polynomial. It cuts the batch into k
-//! rows at the slots, and t random *hiding rows* stand at the first t parties' points. A party's row is
-//! then a packed share of the batch, to which it adds its own between the hops. It is never direct or
-//! whole, as that would open the batch alone.
-//!
 //! The *strips* of a ciphertext are rows of such a code already, so their opening has only the second hop.
 
 mod grid;
 
-use crate::decode::{Decoder, digest, interpolate, party_point, slot_points};
+use crate::decode::{Decoder, digest, interpolate};
 use bytes::Bytes;
 use grid::Grid;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use tidewater_algebra::ring::{self, Column, Extent, Joined, MAX_DIGITS};
+use tidewater_algebra::ring::{self, Column, Joined, MAX_DIGITS};
 use tidewater_base::{Committee, Digest, Party, PartySet, Seed};
 
 /// No longer batch is direct, whatever the caller's threshold. Nor is one offered whole, unless the caller says so.
@@ -55,35 +50,6 @@ pub fn max_message(committee: Committee, batch_bytes: usize) -> usize {
     // and those sum to J(J+1) over j up to J.
     let row = batch_bytes / (committee.t() + 1) + MAX_DIGITS * (MAX_DIGITS + 1);
     row.max(batch_bytes.min(MAX_WHOLE)).max(DIGEST_MESSAGE)
-}
-
-/// What a packed opening has beside its batch. Both lists have a column for each of the batch's.
-pub struct Packed {
-    /// The slots of a polynomial.
-    pub packing: usize,
-    /// This party's packed shares. Where a column has L of them, entry i is slot i / L of number i % L.
-    pub shares: Vec<Column>,
-    /// Its shares of degree t of random values that serve nothing else. See [`Packed::hiding`].
-    pub hiding: Vec<Column>,
-}
-
-impl Packed {
-    /// One party's packed shares of a column. A message has those of every column.
-    pub fn row(packing: usize, column: Extent) -> Extent {
-        Extent { len: column.len.div_ceil(packing), ..column }
-    }
-
-    /// The random values that hide a column: t for each polynomial. With fewer, the rows of t parties
-    /// would show something of the batch.
-    pub fn hiding(committee: Committee, packing: usize, column: Extent) -> Extent {
-        Extent { len: committee.t() * Self::row(packing, column).len, ..column }
-    }
-
-    /// The longest message of a packed opening of these columns.
-    pub fn max_message(packing: usize, batch: &[Extent]) -> usize {
-        let row = batch.iter().map(|column| Self::row(packing, *column).bytes());
-        row.sum::<usize>().max(DIGEST_MESSAGE)
-    }
 }
 
 /// A row that messages can point into, with its digest.
@@ -120,36 +86,21 @@ fn decoder(committee: Committee, private_seed: &Seed, hop: Hop, grid: &Grid) -> 
     Decoder::new(committee, grid.row.clone(), seed)
 }
 
-/// This party's shares of the rows that fix all others.
-struct Basis {
-    /// At the first parties' points: the batch, or in a packed opening the hiding rows.
-    plain: Vec<Arc<Joined>>,
-    /// At the slots: the batch of a packed opening, or else nothing.
-    slots: Vec<Arc<Joined>>,
-}
+/// This party's shares of the batch's rows. They lie at the first parties' points, and fix all others.
+struct Basis(Vec<Arc<Joined>>);
 
 impl Basis {
-    fn packing(&self) -> usize {
-        self.slots.len().max(1)
-    }
-
-    fn points(&self, parties: impl IntoIterator<Item = Party>) -> Vec<usize> {
-        parties.into_iter().map(|party| party_point(self.packing(), party)).collect()
-    }
-
-    /// Where the batch lies.
-    fn batch_points(&self) -> Vec<usize> {
-        match self.slots.len() {
-            0 => self.points(0..self.plain.len()),
-            packing => slot_points(packing),
-        }
+    fn points(&self) -> Vec<usize> {
+        crate::points(0..self.0.len())
     }
 
     /// The rows at these parties' points.
     fn encode(&self, parties: impl IntoIterator<Item = Party>) -> Vec<Arc<Joined>> {
-        let rows: Vec<_> = self.plain.iter().chain(&self.slots).map(|row| &**row).collect();
-        let from = [self.points(0..self.plain.len()), slot_points(self.slots.len())].concat();
-        interpolate(&from, &rows, &self.points(parties)).into_iter().map(Arc::new).collect()
+        let rows: Vec<_> = self.0.iter().map(|row| &**row).collect();
+        interpolate(&self.points(), &rows, &crate::points(parties))
+            .into_iter()
+            .map(Arc::new)
+            .collect()
     }
 }
 
@@ -164,8 +115,6 @@ struct Whole {
 struct Relay {
     grid: Grid,
     basis: Basis,
-    /// What this party adds to its row between the hops, if the opening is packed.
-    packed_shares: Vec<Column>,
     /// Its shares of each later row, until they are sent or the opening ends.
     coded: Vec<Option<Arc<Joined>>>,
     digests: Vec<Digest>,
@@ -176,25 +125,24 @@ struct Relay {
 
 impl Relay {
     fn new(committee: Committee, private_seed: &Seed, grid: Grid, basis: Basis) -> Self {
-        let coded = basis.encode(basis.plain.len()..committee.n);
+        let coded = basis.encode(basis.0.len()..committee.n);
         let rows_per_task = crate::rows_per_task(ring::bytes(&grid.row));
-        let rows = basis.plain.par_iter().chain(&coded).with_min_len(rows_per_task);
+        let rows = basis.0.par_iter().chain(&coded).with_min_len(rows_per_task);
         let decoder = |hop| decoder(committee, private_seed, hop, &grid);
         Self {
             digests: rows.map(|row| digest(row)).collect(),
             coded: coded.into_iter().map(Some).collect(),
             own_row: None,
             first: decoder(Hop::First),
-            second: decoder(Hop::Second).with_packing(basis.packing()),
-            packed_shares: Vec::new(),
+            second: decoder(Hop::Second),
             basis,
             grid,
         }
     }
 
     fn shares_for(&mut self, to: Party) -> HashedRow {
-        let row = match to.checked_sub(self.basis.plain.len()) {
-            None => self.basis.plain[to].clone(),
+        let row = match to.checked_sub(self.basis.0.len()) {
+            None => self.basis.0[to].clone(),
             Some(index) => (self.coded.get_mut(index).and_then(Option::take))
                 .unwrap_or_else(|| self.basis.encode([to]).remove(0)),
         };
@@ -258,28 +206,10 @@ impl Opening {
         });
         let relay = (!is_direct).then(|| {
             let grid = Grid::new(&extents, committee.t() + 1);
-            let basis = Basis { plain: grid.cut(&shares), slots: Vec::new() };
+            let basis = Basis(grid.cut(&shares));
             Relay::new(committee, &private_seed, grid, basis)
         });
         Self::of(committee, me, whole, relay)
-    }
-
-    /// Starts to open the sum of `shares` and of packed sharings. That takes 2t+k parties.
-    pub fn packed(
-        committee: Committee,
-        me: Party,
-        shares: Vec<Column>,
-        packed: Packed,
-        private_seed: Seed,
-    ) -> Self {
-        let grid = Grid::of_slots(&ring::extents(&shares), packed.packing);
-        let hiding = Grid::of_slots(&ring::extents(&packed.hiding), committee.t());
-        let added = Grid::of_slots(&ring::extents(&packed.shares), 1);
-        assert!(hiding.row == grid.row && added.row == grid.row, "the rows differ in length");
-        let plain = hiding.cut(&ring::views(&packed.hiding));
-        let basis = Basis { plain, slots: grid.cut(&ring::views(&shares)) };
-        let relay = Relay::new(committee, &private_seed, grid, basis);
-        Self::of(committee, me, None, Some(Relay { packed_shares: packed.shares, ..relay }))
     }
 
     /// Starts to open the `slots` of a ciphertext, of which there are at most t+1, from this party's strip.
@@ -374,7 +304,7 @@ impl Opening {
         let values = grid.join(&rows);
         // Parties that do not take it whole may need this party's row.
         if let Some(relay @ Relay { own_row: None, .. }) = self.relay.as_deref_mut() {
-            let basis = Basis { plain: relay.grid.cut(&ring::views(&values)), slots: Vec::new() };
+            let basis = Basis(relay.grid.cut(&ring::views(&values)));
             relay.own_row = basis.encode([self.me]).pop().map(HashedRow::new);
         }
         self.finish(values);
@@ -385,21 +315,18 @@ impl Opening {
     fn decode_own_row(&mut self) {
         let Some(relay @ Relay { own_row: None, .. }) = self.relay.as_deref_mut() else { return };
         let Some(mut rows) = relay.first.decode(&[0]) else { return };
-        let mut row = rows.remove(0);
-        let columns = Arc::make_mut(&mut row).views_mut();
-        columns.into_iter().zip(&relay.packed_shares).for_each(|(mut sum, own)| sum.add(own));
-        relay.own_row = Some(HashedRow::new(row));
+        relay.own_row = Some(HashedRow::new(rows.remove(0)));
         relay.first.release();
         self.tell_self(Hop::Second);
     }
 
     fn decode_rows(&mut self) {
         let Some(relay) = self.relay.as_deref_mut() else { return };
-        let Some(rows) = relay.second.decode(&relay.basis.batch_points()) else { return };
+        let Some(rows) = relay.second.decode(&relay.basis.points()) else { return };
         let values = relay.grid.join(&rows);
         // Slower parties may need this party's row, although it never decoded the first hop.
         if relay.own_row.is_none() {
-            let own = relay.second.decode(&relay.basis.points([self.me]));
+            let own = relay.second.decode(&crate::points([self.me]));
             relay.own_row = own.and_then(|mut rows| rows.pop()).map(HashedRow::new);
         }
         self.finish(values);

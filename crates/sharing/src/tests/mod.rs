@@ -4,7 +4,6 @@ mod blob;
 mod dealing;
 mod decode;
 mod opening;
-mod packed;
 
 use crate::decode::interpolate;
 use serde::Serialize;

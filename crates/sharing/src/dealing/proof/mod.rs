@@ -48,7 +48,7 @@ fn tests_of<'a>(
 }
 
 impl Header {
-    /// The shares pass the check polynomials, so what those say at the slots holds of the secrets.
+    /// The shares pass the check polynomials, so what those say at zero holds of the secrets.
     fn link(&self, shape: &Shape, committee: Committee) -> Link {
         let span = shape.spans(committee).swap_remove(0);
         let blinding = span.blinding.extent;
@@ -57,7 +57,7 @@ impl Header {
         Link {
             shared: shape.columns.clone(),
             forms: self.check(shape, 0, &span).forms,
-            // The slots follow the seeded parties' points.
+            // Zero follows the seeded parties' points.
             values: checks.part(committee.t() * blinding.len..checks.len()).to_column(),
         }
     }

@@ -50,7 +50,7 @@ pub enum Step<'a, 'b> {
 
 /// The seed of a book. `secret` must hash fresh entropy, the dealer's key and the figures.
 ///
-/// A seed gives one first tree, whose pad lasts for one book and its undo. With the shape and the
+/// A seed gives one first tree, whose pad lasts for one dealing. With the shape and the
 /// seeded set in it, no other book has that tree, even if the entropy is stuck.
 pub fn nonce(roster: &Roster, shape: &Shape, seeded: PartySet, secret: [u8; 32]) -> [u8; 32] {
     Digest::of("tidewater 1 book's nonce", &(secret, shape.binding(roster, seeded))).0
@@ -60,8 +60,7 @@ pub fn nonce(roster: &Roster, shape: &Shape, seeded: PartySet, secret: [u8; 32])
 /// arguments give equal dealings. A false witness gives one that gets no acks. If the shape has a
 /// cipher, those columns are encrypted, and only their key is dealt.
 ///
-/// `seed` is a [`nonce`]. The first tree depends only on that and the witness, and all else on the
-/// shape too. So a book's *undo* is dealt from the book's nonce, and may have another packing.
+/// `seed` is a [`nonce`].
 pub fn prove(
     roster: &Roster,
     shape: &Shape,

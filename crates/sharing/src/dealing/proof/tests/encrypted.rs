@@ -11,7 +11,7 @@ const LONG: usize = 26_000;
 
 impl Setting {
     fn encrypted(n: usize, len: usize) -> Self {
-        let plain = Self::new([ENTRY; 2], n, len, 1);
+        let plain = Self::new([ENTRY; 2], n, len);
         let cipher = Cipher::new([1; 32], &plain.shape.columns);
         let proof = Some(Sizes::encrypted(n, &cipher.committed(&plain.toy.arrays)));
         let shape =
@@ -132,7 +132,7 @@ fn a_ciphertext_of_other_figures_or_under_another_key_gets_no_ack() {
 
     let shares_another = setting.forge(|step| {
         if let Step::Polynomials(polynomials) = step {
-            polynomials.slot_mut(0).unwrap()[0].add(&error.key);
+            polynomials.secrets_mut().unwrap()[0].add(&error.key);
         }
     });
     assert!(setting.shares(&shares_another, 0).is_some());

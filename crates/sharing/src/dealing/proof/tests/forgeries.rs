@@ -6,6 +6,7 @@ use crate::dealing::{Dealing, Header, Step};
 use crate::tests::{random_bytes, rank, seed, top_digit};
 use bytes::Bytes;
 use std::collections::BTreeSet;
+use tidewater_algebra::cipher::{Cipher, ENTRY};
 use tidewater_algebra::proof::{Code, Mixes, Rows};
 use tidewater_algebra::ring::{self, Column, Joined, Modulus};
 use tidewater_base::{Digest, Party, PartySet, codec};
@@ -19,7 +20,7 @@ fn nudge(column: &mut Column) {
 #[test]
 fn a_false_claim_gets_no_ack() {
     for (ring, len) in RINGS.into_iter().flat_map(|ring| [(ring, 1), (ring, 1000)]) {
-        let setting = Setting::new(ring, 7, len, 2);
+        let setting = Setting::new(ring, 7, len);
         let lies: [fn(&mut Book); 4] = [
             |book| nudge(&mut book.first[BIT]),
             |book| nudge(&mut book.first[MIXED]),
@@ -37,19 +38,19 @@ fn a_false_claim_gets_no_ack() {
 
 #[test]
 fn shares_of_other_figures_than_were_proven_get_no_ack() {
-    for (ring, len, packing) in [(RINGS[0], 10, 1), (RINGS[0], 2999, 3), (RINGS[1], 10, 3)] {
-        let setting = Setting::new(ring, 7, len, packing);
+    for (ring, len) in [(RINGS[0], 10), (RINGS[0], 2999), (RINGS[1], 10)] {
+        let setting = Setting::new(ring, 7, len);
         let honest = setting.toy.book(0);
         let mut books = vec![Book { shared: setting.toy.book(1).shared, ..honest.clone() }];
         for (column, figures) in honest.shared.iter().enumerate() {
-            let slots = (0..figures.len()).step_by(figures.len().div_ceil(packing));
-            for at in slots.chain([figures.len() - 1]) {
+            let thirds = (0..figures.len()).step_by(figures.len().div_ceil(3));
+            for at in thirds.chain([figures.len() - 1]) {
                 let mut book = honest.clone();
                 book.shared[column].set(at, figures.get(at) + top_digit(figures.modulus()));
                 books.push(book);
             }
         }
-        // Errors in two slots of one polynomial, and in two precisions, must not cancel.
+        // Errors in two entries, and in two precisions, must not cancel.
         for (column, at) in [(0, len.div_ceil(3)), (1, 0)] {
             let mut book = honest.clone();
             book.shared[X].part_mut(0..1).add_scalar(top_digit(ring[0]));
@@ -64,19 +65,8 @@ fn shares_of_other_figures_than_were_proven_get_no_ack() {
 }
 
 #[test]
-fn an_unused_slot_must_hold_zero() {
-    let setting = Setting::new(RINGS[0], 7, 10, 3);
-    let dealing = setting.deal_with(seed(1), setting.toy.book(0), &mut |step| {
-        if let Step::Polynomials(polynomials) = step {
-            nudge(&mut polynomials.slot_mut(2).unwrap()[X]);
-        }
-    });
-    assert!(setting.shares(&dealing, 0).is_some() && setting.ackers(&dealing).is_empty());
-}
-
-#[test]
 fn each_challenge_depends_on_all_that_comes_before_it() {
-    let setting = Setting::new(RINGS[0], 7, 10, 2);
+    let setting = Setting::new(RINGS[0], 7, 10);
     let honest = setting.deal(setting.toy.book(0)).header;
     let other = setting.deal_with(seed(2), setting.toy.book(0), &mut |_| ()).header;
     // For the second tree, the check of the shares, the weights and mixes, and the spots.
@@ -112,7 +102,7 @@ fn each_challenge_depends_on_all_that_comes_before_it() {
         assert_ne!(header.digest(), honest.digest());
     }
     let mut shapes = [(); 3].map(|()| setting.shape.clone());
-    shapes[0].packing = 1;
+    shapes[0].cipher = Some(Cipher::new([0; 32], &[ring::Extent { modulus: ENTRY, len: 1 }]));
     shapes[1].context = Digest(seed(2));
     shapes[2].proof.as_mut().unwrap().queries += 1;
     shapes.iter().for_each(|shape| assert_eq!(kept(challenges(&honest, shape)), [false; 4]));
@@ -121,7 +111,7 @@ fn each_challenge_depends_on_all_that_comes_before_it() {
 #[test]
 fn each_of_a_partys_answers_is_tested() {
     for (ring, n) in [(RINGS[0], 4), (RINGS[1], 4), (RINGS[0], 100)] {
-        let setting = Setting::new(ring, n, 10, 1);
+        let setting = Setting::new(ring, n, 10);
         let Setting { committee, shape, toy, .. } = &setting;
         let dealing = setting.deal(toy.book(0));
         let sizes = setting.sizes();
@@ -147,7 +137,7 @@ fn each_of_a_partys_answers_is_tested() {
 /// The odds count on each party and each group of spots for a luck of its own.
 #[test]
 fn no_two_parties_have_one_mix_and_no_two_groups_one_blend() {
-    let setting = Setting::new(RINGS[0], 4, 10, 1);
+    let setting = Setting::new(RINGS[0], 4, 10);
     let Setting { committee, shape, toy, .. } = &setting;
     let dealing = setting.deal(toy.book(0));
     let (header, sizes) = (&dealing.header, setting.sizes());
@@ -173,7 +163,7 @@ fn no_two_parties_have_one_mix_and_no_two_groups_one_blend() {
 /// A part of the code that no spot reaches could be false at no risk.
 #[test]
 fn spots_are_drawn_one_by_one_from_all_of_the_code() {
-    let setting = Setting::new(RINGS[0], 100, 10, 1);
+    let setting = Setting::new(RINGS[0], 100, 10);
     let sizes = setting.sizes();
     let spots = Vec::from_iter((0..100).flat_map(|party| slip::spots(sizes, seed(0), party)));
     assert!(10 * BTreeSet::from_iter(&spots).len() > 9 * spots.len());
@@ -186,7 +176,7 @@ fn spots_are_drawn_one_by_one_from_all_of_the_code() {
 /// A row outside that test could have any values, and so fit any answer to the others.
 #[test]
 fn the_codes_test_reads_every_row_of_both_trees_at_every_spot() {
-    let setting = Setting::new(RINGS[0], 100, 2000, 1);
+    let setting = Setting::new(RINGS[0], 100, 2000);
     let (Setting { committee, shape, toy, .. }, sizes) = (&setting, setting.sizes());
     let dealing = setting.deal(toy.book(0));
     let (header, key) = (&dealing.header, setting.key(&dealing, 1));
@@ -219,7 +209,7 @@ struct Forger {
 
 impl Forger {
     fn new() -> Self {
-        Self::of(Setting::new(RINGS[0], 4, 10, 1))
+        Self::of(Setting::new(RINGS[0], 4, 10))
     }
 
     fn of(setting: Setting) -> Self {
@@ -344,7 +334,7 @@ fn the_other_answers_must_be_right_at_every_spot() {
 /// With one spot each, luck is common. A forger gets just the share of the code that its answers can fit.
 #[test]
 fn single_spots_pass_a_false_book_as_often_as_the_odds_say_and_never_for_a_quorum() {
-    let mut setting = Setting::new(RINGS[0], 100, 10, 1);
+    let mut setting = Setting::new(RINGS[0], 100, 10);
     setting.shape.proof.as_mut().unwrap().queries = 1;
     let forger = Forger::of(setting);
     let (setting, sizes) = (&forger.setting, forger.setting.sizes());
@@ -369,7 +359,7 @@ fn single_spots_pass_a_false_book_as_often_as_the_odds_say_and_never_for_a_quoru
 /// A lie hides from one set of weights once in p. It must have that luck anew for each base and each mix.
 #[test]
 fn no_base_or_mix_of_any_test_follows_from_the_others() {
-    let setting = Setting::new([Modulus::ring(1); 2], 4, 6000, 1);
+    let setting = Setting::new([Modulus::ring(1); 2], 4, 6000);
     let (Setting { committee, shape, toy, .. }, sizes) = (&setting, setting.sizes());
     let header = setting.deal(toy.book(0)).header;
     let tests = tests_of(&header, shape, *committee, toy);
@@ -417,7 +407,7 @@ fn an_answer_with_one_more_coefficient_is_refused() {
 /// The false row is `BIT`'s, which is in no claim here. So only the code's test can tell.
 #[test]
 fn a_tree_that_is_far_from_the_code_gets_no_ack() {
-    let mut setting = Setting::new(RINGS[0], 7, 10, 1);
+    let mut setting = Setting::new(RINGS[0], 7, 10);
     setting.toy.products.retain(|claim| claim.result.terms[0].0 == SQUARE);
     let dealing = setting.deal_with(seed(1), setting.toy.book(0), &mut |step| {
         if let Step::Rows(0, rows) = step {
@@ -429,7 +419,7 @@ fn a_tree_that_is_far_from_the_code_gets_no_ack() {
 
 #[test]
 fn a_changed_slip_or_header_is_refused() {
-    let setting = Setting::new(RINGS[0], 4, 10, 2);
+    let setting = Setting::new(RINGS[0], 4, 10);
     let Setting { committee, shape, toy, .. } = &setting;
     let dealing = setting.deal(toy.book(0));
     let slip = setting.slip(&dealing, 1).unwrap();

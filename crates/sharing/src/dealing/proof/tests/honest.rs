@@ -1,29 +1,19 @@
-//! What an honest dealer gets: every ack, exact shares, an undo, and word of its own faults.
+//! What an honest dealer gets: every ack, exact shares, and word of its own faults.
 
 use super::{RINGS, Setting, X};
 use crate::dealing::{Dealing, Key, Mixer, Reveal, Shape, Step, is_proven, nonce, redeal};
 use crate::tests::{seed, top_digit};
 use bytes::Bytes;
 use std::collections::BTreeSet;
-use tidewater_algebra::ring::{self, Column, ColumnViewMut, Kernels, Matrix};
+use tidewater_algebra::ring::{self, ColumnViewMut, Kernels};
 use tidewater_base::{Digest, codec};
 
 #[test]
-fn every_party_acks_and_the_slots_hold_the_figures() {
-    // Lengths around a row and a slot, and columns that are shorter than the packing.
-    let cases = [
-        (4, 1, 1),
-        (4, 126, 2),
-        (5, 127, 1),
-        (7, 2, 3),
-        (10, 9000, 3),
-        (16, 700, 6),
-        (100, 1000, 17),
-    ];
-    for (ring, (n, len, packing)) in
-        RINGS.into_iter().flat_map(|ring| cases.map(|case| (ring, case)))
-    {
-        let setting = Setting::new(ring, n, len, packing);
+fn every_party_acks_and_the_shares_hold_the_figures() {
+    // Lengths around a row.
+    let cases = [(4, 1), (4, 126), (5, 127), (7, 2), (10, 9000), (16, 700), (100, 1000)];
+    for (ring, (n, len)) in RINGS.into_iter().flat_map(|ring| cases.map(|case| (ring, case))) {
+        let setting = Setting::new(ring, n, len);
         let Setting { committee, shape, toy, .. } = &setting;
         let dealing = setting.deal(toy.book(0));
         assert!(is_proven(setting.roster(), shape, seed(1), toy, &dealing), "{ring:?} {n} {len}");
@@ -31,24 +21,19 @@ fn every_party_acks_and_the_slots_hold_the_figures() {
         assert!(codec::encode(&dealing.header).len() <= shape.header_len(*committee));
         assert_eq!(setting.slip(&dealing, 1).unwrap().len(), shape.slip_len());
 
-        // The last t + k parties give the slots. All points are moved up, so that none is negative.
-        let holders = n - committee.t() - packing..n;
-        let from = Vec::from_iter(holders.clone().map(|party| party + packing));
-        let slots = Matrix::lagrange(ring[1], &from, &Vec::from_iter((0..packing).rev()));
-        let shares = Vec::from_iter(holders.map(|party| setting.shares(&dealing, party).unwrap()));
+        let holders = Vec::from_iter(n - committee.t() - 1..n);
+        let shares =
+            Vec::from_iter(holders.iter().map(|&party| setting.shares(&dealing, party).unwrap()));
         for (index, figures) in toy.book(0).shared.iter().enumerate() {
-            let slots = slots.apply(&ring::views(shares.iter().map(|own| &own[index])));
-            let found = Column::concat(figures.modulus(), &slots);
-            assert_eq!(found.len(), figures.len().next_multiple_of(packing));
-            assert_eq!(found.part(0..figures.len()), figures.view());
-            assert!(found.part(figures.len()..found.len()).is_zero());
+            let own = ring::views(shares.iter().map(|own| &own[index]));
+            assert!(ring::reconstruct(&holders, &own) == *figures);
         }
     }
 }
 
 #[test]
 fn a_shape_with_no_proof_has_no_slips() {
-    let mut setting = Setting::new(RINGS[0], 4, 5, 1);
+    let mut setting = Setting::new(RINGS[0], 4, 5);
     setting.shape.proof = None;
     let dealing = setting.deal(setting.toy.book(0));
     assert!(dealing.answers.is_empty() && dealing.columns.is_empty());
@@ -60,7 +45,7 @@ fn a_shape_with_no_proof_has_no_slips() {
 fn every_set_of_kernels_deals_and_decides_alike() {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     for ring in RINGS {
-        let setting = Setting::new(ring, 7, 9000, 2);
+        let setting = Setting::new(ring, 7, 9000);
         let best = setting.deal(setting.toy.book(0));
         for kernels in [Kernels::Portable, Kernels::Avx2] {
             let check = || {
@@ -74,7 +59,7 @@ fn every_set_of_kernels_deals_and_decides_alike() {
 
 #[test]
 fn a_delta_can_be_made_again_without_the_proof() {
-    let setting = Setting::new(RINGS[0], 10, 700, 3);
+    let setting = Setting::new(RINGS[0], 10, 700);
     let Setting { committee, shape, toy, .. } = &setting;
     let dealing = setting.deal(toy.book(0));
     for (&party, delta) in &dealing.deltas {
@@ -91,7 +76,7 @@ fn a_delta_can_be_made_again_without_the_proof() {
 
 #[test]
 fn a_judge_finds_what_the_party_found() {
-    let setting = Setting::new(RINGS[0], 7, 50, 2);
+    let setting = Setting::new(RINGS[0], 7, 50);
     let Setting { committee, shape, toy, .. } = &setting;
     let dealing = setting.deal_with(seed(1), toy.book(0), &mut |step| {
         if let Step::Columns(2, columns) = step {
@@ -116,7 +101,7 @@ fn flipped(bytes: &[u8], at: usize) -> Bytes {
 
 #[test]
 fn a_carrier_passes_on_only_what_the_header_names() {
-    let setting = Setting::new(RINGS[0], 7, 50, 2);
+    let setting = Setting::new(RINGS[0], 7, 50);
     let Dealing { header, answers, columns, .. } = setting.deal(setting.toy.book(0));
     let mixer = |answers: &[u8]| Mixer::new(&setting.shape, setting.committee, &header, answers);
     let honest = mixer(&answers).unwrap();
@@ -131,60 +116,18 @@ fn a_carrier_passes_on_only_what_the_header_names() {
     }
 }
 
-#[test]
-fn an_undo_has_its_books_root_and_nothing_else_of_it() {
-    let mut setting = Setting::new(RINGS[0], 10, 300, 3);
-    let nonce = nonce(setting.roster(), &setting.shape, setting.seeded, seed(1));
-    let deal = |setting: &Setting| setting.deal_with(nonce, setting.toy.book(0), &mut |_| ());
-    let pad = |setting: &Setting, dealing: &Dealing| {
-        let party = setting.seeded.iter().next().unwrap();
-        let mut slip = [0; 32];
-        setting.key(dealing, party).pad_columns(&mut slip);
-        (setting.shares(dealing, party).unwrap()[0].get(0), slip)
-    };
-    let book = deal(&setting);
-    let pads = pad(&setting, &book);
-
-    setting.shape.packing = 1;
-    let [undo, again] = [(); 2].map(|()| deal(&setting));
-    assert_eq!(undo.header.first_root(), book.header.first_root());
-    assert_eq!(setting.ackers(&undo), setting.committee.all());
-    assert!(undo == again);
-    assert_ne!(undo.header.ephemeral, book.header.ephemeral);
-    assert_ne!(undo.header.roots[1], book.header.roots[1]);
-    let new_pads = pad(&setting, &undo);
-    assert!(new_pads.0 != pads.0 && new_pads.1 != pads.1);
-}
-
-/// Under the same ones, the two headers' checks would differ by a sum of the figures.
-#[test]
-fn an_undo_has_other_blinding_polynomials_than_its_book() {
-    let [book, undo] = [3, 1].map(|packing| {
-        let (setting, mut secrets) = (Setting::new(RINGS[0], 10, 30, packing), None);
-        setting.deal_with(seed(1), setting.toy.book(0), &mut |step| {
-            if let Step::Polynomials(all) = step {
-                secrets = all.slot_mut(0).unwrap().last().cloned();
-            }
-        });
-        secrets.unwrap()
-    });
-    assert!((0..book.len()).all(|at| book.get(at) != undo.get(at)));
-}
-
-/// A third opening of one tree would use up its pad.
+/// A second opening of one tree would use up its pad.
 #[test]
 fn every_other_book_has_a_new_root_even_with_stuck_entropy() {
-    let changes: [fn(&mut Setting); 5] = [
+    let changes: [fn(&mut Setting); 3] = [
         |_| (),
-        |setting| setting.shape.packing = 1,
-        |setting| setting.shape.packing = 2,
         |setting| setting.shape = Shape { context: Digest(seed(2)), ..setting.shape.clone() },
         |setting| {
             setting.seeded = (setting.committee.all() - setting.seeded).iter().take(3).collect()
         },
     ];
     let roots = changes.map(|change| {
-        let mut setting = Setting::new(RINGS[0], 10, 30, 3);
+        let mut setting = Setting::new(RINGS[0], 10, 30);
         change(&mut setting);
         let nonce = nonce(setting.roster(), &setting.shape, setting.seeded, [0; 32]);
         setting.deal_with(nonce, setting.toy.book(0), &mut |_| ()).header.first_root()
@@ -199,7 +142,7 @@ fn a_dealer_finds_a_fault_in_any_step() {
         column.part_mut(last..last + 1).add_scalar(error);
     }
     for (ring, n) in [(RINGS[0], 4), (RINGS[1], 7), (RINGS[0], 40)] {
-        let setting = Setting::new(ring, n, 200, 2);
+        let setting = Setting::new(ring, n, 200);
         let Setting { shape, toy, seeded, .. } = &setting;
         let is_sent = |dealing: &Dealing| is_proven(setting.roster(), shape, seed(1), toy, dealing);
         let unseeded = (setting.committee.all() - *seeded).iter().last().unwrap();
@@ -217,7 +160,7 @@ fn a_dealer_finds_a_fault_in_any_step() {
                     (4, Step::Polynomials(all)) => {
                         nudge(all.seeded_mut(seeded.iter().last().unwrap()).unwrap()[X].view_mut())
                     }
-                    (5, Step::Polynomials(all)) => nudge(all.slot_mut(0).unwrap()[X].view_mut()),
+                    (5, Step::Polynomials(all)) => nudge(all.secrets_mut().unwrap()[X].view_mut()),
                     (6, Step::Shares(dealer)) => {
                         nudge(dealer.delta_mut(unseeded).unwrap().remove(1))
                     }
@@ -251,7 +194,7 @@ fn a_dealer_finds_a_fault_in_any_step() {
 /// The column is wrong in the tree too, so only the answers at that very spot can tell.
 #[test]
 fn a_dealer_finds_one_false_column_of_any_party() {
-    let setting = Setting::new(RINGS[0], 10, 20, 1);
+    let setting = Setting::new(RINGS[0], 10, 20);
     let Setting { committee, shape, toy, .. } = &setting;
     let mut victims = BTreeSet::new();
     for trial in 0..40 {

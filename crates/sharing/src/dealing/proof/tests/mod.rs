@@ -148,12 +148,12 @@ struct Setting {
 }
 
 impl Setting {
-    fn new(ring: [Modulus; 2], n: usize, len: usize, packing: usize) -> Self {
+    fn new(ring: [Modulus; 2], n: usize, len: usize) -> Self {
         let committee = Committee { n };
         let toy = Toy::new(ring, len);
         let shared = vec![toy.narrow, toy.wide];
-        let proof = Some(Sizes::new(n, &toy.arrays, &shared, true));
-        let shape = Shape { packing, proof, ..Shape::plain(Digest::default(), 0, shared) };
+        let proof = Some(Sizes::new(n, &toy.arrays, &shared));
+        let shape = Shape { proof, ..Shape::plain(Digest::default(), 0, shared) };
         let seeded = choose("seeded", committee.all(), committee.t());
         Self { members: Identity::for_tests(n, 1), committee, toy, shape, seeded }
     }

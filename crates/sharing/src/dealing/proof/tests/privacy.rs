@@ -47,7 +47,7 @@ impl Bid {
             width,
             pad: SEEN.len(),
             link: Extent { len: 2, ..extent },
-            ..Sizes::new(4, &arrays, &[extent], false)
+            ..Sizes::new(4, &arrays, &[extent])
         };
         Self { arrays, claim, sizes }
     }
@@ -157,7 +157,7 @@ fn as_many_columns_as_the_pad_is_long_are_uniform() {
 /// A coalition that has used up the pad can work out every column from a guess at the figures.
 #[test]
 fn no_leaf_follows_from_its_column_and_the_salts_that_were_opened() {
-    let setting = Setting::new(RINGS[0], 4, 1, 1);
+    let setting = Setting::new(RINGS[0], 4, 1);
     let extents = &setting.sizes().tables[0];
     let mut leaves = BTreeSet::new();
     let mut salt = [0; SALT_LEN];
@@ -181,7 +181,7 @@ fn no_leaf_follows_from_its_column_and_the_salts_that_were_opened() {
 /// The challenge is public, and an undo has its book's seed. So neither alone may give a blinding row.
 #[test]
 fn every_row_of_the_second_tree_changes_with_the_secret_seed_and_with_the_challenge() {
-    let setting = Setting::new(RINGS[0], 4, 10, 1);
+    let setting = Setting::new(RINGS[0], 4, 10);
     // Each digit of each row, at a few spots.
     let mut digits = Vec::new();
     for (secret, public) in [(1, 1), (2, 1), (1, 2)] {
@@ -200,7 +200,7 @@ fn every_row_of_the_second_tree_changes_with_the_secret_seed_and_with_the_challe
 
 #[test]
 fn a_carrier_sees_columns_under_pads_that_serve_nothing_else() {
-    let setting = Setting::new(RINGS[0], 7, 50, 1);
+    let setting = Setting::new(RINGS[0], 7, 50);
     let mut plain = Vec::new();
     let dealing = setting.deal_with(seed(1), setting.toy.book(0), &mut |step| {
         if let Step::Columns(_, bytes) = step {
@@ -219,8 +219,8 @@ fn a_carrier_sees_columns_under_pads_that_serve_nothing_else() {
 }
 
 #[test]
-fn the_packed_shares_of_t_parties_and_the_checks_at_the_slots_are_uniform() {
-    let mut setting = Setting::new(RINGS[0].map(|_| Modulus::ring(2)), 7, 5, 3);
+fn the_shares_of_t_parties_and_the_checks_at_zero_are_uniform() {
+    let mut setting = Setting::new(RINGS[0].map(|_| Modulus::ring(2)), 7, 5);
     setting.shape.proof = None;
     let unseeded = setting.committee.all() - setting.seeded;
     let is_uniform = |count| {
@@ -231,9 +231,7 @@ fn the_packed_shares_of_t_parties_and_the_checks_at_the_slots_are_uniform() {
             // The coalition guesses the figures, and takes their part off the checks.
             let Link { forms, mut values, .. } =
                 dealing.header.link(&setting.shape, setting.committee);
-            let slots = setting.shape.pack(setting.toy.book(0).shared);
-            let guessed = Vec::from_iter(slots.iter().map(|slot| forms.apply(&ring::views(slot))));
-            values.sub(&Column::concat(values.modulus(), &guessed));
+            values.sub(&forms.apply(&ring::views(&setting.toy.book(0).shared)));
             view.push(values);
             view
         })
