@@ -62,3 +62,10 @@ An undo is the book's very packet, with its slips, dealt again from the draft an
 A fold's strips go through the ordinary decoder, at degree t. So a member takes t + 1 rows where κ would do. Among 100 members that is 34 against 32, and among 256 it is 86 against 16.
 
 A member unlocks the total only when no book is live. After every fold it would cost 65 ms each time.
+
+## What was measured
+
+Among 100 members the standard book has a width of 2,520, a slip of 240 kB and a packet of under 12 MB, by the compiler's sizes.
+
+One lab night had 16 members, 20,000 cells and 16 filers, of which one cheated. Five members withheld strips and rows. It was exact, the 15 honest filers counted, and a packet had 3.1 MB. The machine was far too loaded for its times to mean anything.
+The rushes on 100 machines have not been run, and nobody who did not build this has read it yet.

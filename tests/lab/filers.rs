@@ -25,7 +25,7 @@ fn honest_filers_count_beside_cheats_and_a_lying_carrier() {
     assert!(statuses.starts_with("filer,status\nf0000,counted\nf0001,"), "{statuses}");
 }
 
-/// Among sixteen members a book of this length is encrypted. Its shares alone would take 1.8 MB.
+/// Among sixteen members a book of this length is encrypted.
 #[test]
 fn encrypted_books_count_while_t_members_withhold_strips_and_rows() {
     let scratch = Scratch::new();

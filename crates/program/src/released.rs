@@ -18,5 +18,6 @@ pub(crate) fn recompile(
 #[cfg(feature = "hooks")]
 pub fn compile_partly_proven(job: std::sync::Arc<Job>, banks: usize) -> Result<Plan, Error> {
     let base = tidewater_algebra::ring::Modulus::ring(1);
-    crate::plan::build(job, banks, Default::default(), base, usize::MAX, Grosses::Partial)
+    let allowance = crate::Allowance { encryption: crate::Encryption::Never, ..Default::default() };
+    crate::plan::build(job, banks, allowance, base, usize::MAX, Grosses::Partial)
 }

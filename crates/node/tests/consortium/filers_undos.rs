@@ -15,7 +15,7 @@ use tidewater_protocol::filers::{Packet, Upload};
 
 #[test]
 fn books_are_filed_and_corrected_while_a_member_is_down_and_none_is_dealt_again() {
-    let mut market = Market::new();
+    let mut market = Market::open();
     let via = market.via(0);
     submit(&market.filers[0], &via).unwrap();
     submit_as(&market.filers[0], &via, 2, [222, 0, 0]).unwrap();
@@ -38,7 +38,7 @@ fn books_are_filed_and_corrected_while_a_member_is_down_and_none_is_dealt_again(
 /// A second dealing would open more columns of the first tree than its pad hides.
 #[test]
 fn a_books_undo_is_the_same_packet_whatever_the_folder_the_hint_and_the_correction() {
-    let market = Market::new();
+    let market = Market::open();
     let (filer, night) = (&market.filers[0], market.night_at(0));
     let bytes = |packet: &Packet| {
         let mut bytes = Vec::new();

@@ -120,6 +120,7 @@ fn a_long_book_among_many_members_is_encrypted_and_no_other() {
     // The cells' total has no room with so many seats, and needs none. Only the squares have limbs.
     assert_eq!(standard.shared().len(), 6);
     assert!(standard.packet_len() < 12_000_000, "{}", standard.packet_len());
+    assert!(filers(20_000, 16).is_encrypted());
     assert!(!filers(200_000, 15).is_encrypted() && !filers(1000, 100).is_encrypted());
 
     let source = "axis filer  input own: field  input held from filer: field

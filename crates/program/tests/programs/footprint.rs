@@ -203,17 +203,21 @@ fn the_memory_of_long_books_beside_filers_is_near_its_estimate() {
 
 #[test]
 fn a_filers_slip_of_the_default_night_has_its_calculated_size() {
-    for (banks, width, queries, mixes, kilobytes) in [
-        (4, 1008, 60, 7, 1428),
-        (7, 1260, 61, 4, 1164),
-        (16, 1260, 42, 2, 784),
-        (100, 840, 7, 1, 254),
-        (256, 546, 4, 1, 228),
-    ] {
-        let it = night(banks, 200_000, 30_000).for_filers().unwrap().sizes().unwrap();
-        let found = (it.width, it.queries, it.mixes, it.slip_len() / 1000);
-        assert_eq!(found, (width, queries, mixes, kilobytes));
-    }
+    let sizes = |banks| {
+        let sizes = night(banks, 200_000, 30_000).for_filers().unwrap().sizes().unwrap();
+        (sizes.width, sizes.queries, sizes.mixes, sizes.slip_len() / 1000)
+    };
+    // From sixteen members on the book is encrypted.
+    assert_eq!(
+        [4, 7, 16, 100, 256].map(sizes),
+        [
+            (1008, 60, 7, 1390),
+            (1260, 61, 4, 1118),
+            (1638, 26, 4, 670),
+            (2520, 7, 1, 240),
+            (2730, 4, 1, 240)
+        ]
+    );
 }
 
 /// Each broadcast factor of a bank's own product is committed as a copy, though next to nothing is shared.

@@ -14,7 +14,8 @@ pub(crate) struct Dealing {
     dealer: Party,
     purpose: Purpose,
     seeded: PartySet,
-    _packing: usize,
+    #[expect(dead_code, reason = "it is 1 in every dealing of a kept night")]
+    packing: usize,
     header: Digest,
     book: Option<(Revision, Digest)>,
     digest: Digest,
