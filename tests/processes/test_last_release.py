@@ -299,6 +299,21 @@ def test_a_recorded_folder_opens_whole_after_a_kill_at_each_write_of_the_switch(
         assert old.ask(old.nights[0], nodes) == NETS
 
 
+def test_a_draft_of_the_last_release_shows_its_figures_without_the_salt(
+    consortium: Consortium,
+) -> None:
+    root = consortium.unpack("sixth-settled")[0].folder.parent
+    night = next(iter(json.loads((root / "nights.json").read_text())))
+    fund = Node(root / "fund", "tidewater-outsider")
+    (fund.folder / "release").write_text(f"{OWN}\n")
+    (fund.folder / "filer.salt").unlink()
+    verify = ["filer", "verify", night, "--book", root / "fund.csv"]
+    fund.ok(*verify)
+    (draft,) = (fund.folder / "nights" / night).glob("*.draft")
+    draft.unlink()
+    assert "filer.salt" in fund.answer(*verify).stderr
+
+
 def test_a_filers_key_alone_gets_no_label_of_release_five(
     consortium: Consortium, package: Package, clock: Clock
 ) -> None:

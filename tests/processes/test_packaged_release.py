@@ -88,6 +88,8 @@ def test_a_new_filer_can_repeat_its_book_before_the_switch_and_after(
         consortium.finish(night, nodes)
 
     run("night-1")
+    assert release_of(fund) == OWN - 1
     switch_to(OWN, nodes)
     assert "counted" in fund.ok(*file, "--session", "night-1")
     run("night-2")
+    assert release_of(fund) == OWN

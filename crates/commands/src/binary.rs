@@ -98,14 +98,28 @@ fn client_of(served: Manifest) -> Option<u32> {
 /// Gives a client's folder to a binary that this proven release serves, and runs the command again with
 /// that. It returns nothing if none is installed.
 pub fn follow(folder: &Path, served: Manifest) -> Option<Error> {
-    let next = client_of(served)?;
-    Some(match release::set(folder, next) {
+    client_of(served).map(|next| move_to(folder, next))
+}
+
+/// The same for a new client whose members still run the release before this one. It follows them back here.
+pub fn go_back(folder: &Path) -> Option<Error> {
+    let earlier = release_number() - 1;
+    release::binary(earlier).ok()?;
+    eprintln!(
+        "The members still run release {earlier}, so this folder does too until they switch. That release \
+         needs --via, and a layout that its own `layout new` has made."
+    );
+    Some(move_to(folder, earlier))
+}
+
+fn move_to(folder: &Path, next: u32) -> Error {
+    match release::set(folder, next) {
         Err(cause) => cause.into(),
         Ok(()) if Source::has_drained_any() => Kind::Unavailable.because(format!(
             "this folder has moved to release {next} since this command read its pipe; run it again"
         )),
         Ok(()) => run(next, env::args_os().skip(1)),
-    })
+    }
 }
 
 /// Tells a client's operator of a release that needs another package.

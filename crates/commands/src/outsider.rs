@@ -32,7 +32,7 @@ pub struct Via {
     /// Whether it serves a daily job. That adds the listeners that members have announced to any that are
     /// given, and waits for as long as it takes.
     #[arg(skip)]
-    is_job: bool,
+    pub(crate) is_job: bool,
 }
 
 /// The same, for a command that waits only if it is told to.
@@ -186,7 +186,7 @@ pub(crate) fn classify(error: FilingError) -> anyhow::Error {
         | FilingError::Uncompared(..)
         | FilingError::OtherSalt(..)
         | FilingError::Withheld(_) => Kind::Failed.because(error),
-        FilingError::Outdated(_) => Kind::Outdated.because(error),
+        FilingError::Outdated(_) | FilingError::Ahead => Kind::Outdated.because(error),
         FilingError::Timeout(_) => Kind::Timeout.because(error),
     }
 }

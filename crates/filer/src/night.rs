@@ -93,7 +93,10 @@ impl Night {
 
     /// Whether a book can be sent for it. The receipt of another release's night holds all the same.
     pub(super) fn check_release(&self) -> Result<(), FilingError> {
-        self.form.check_release().map_err(|cause| FilingError::Untrusted(cause.to_string()))
+        self.form.check_release().map_err(|cause| match cause {
+            Unfit::EarlierRelease => FilingError::Ahead,
+            _ => FilingError::Untrusted(cause.to_string()),
+        })
     }
 
     /// What to read a book by.

@@ -343,11 +343,7 @@ impl Filing<'_> {
             Some(it) => {
                 filer.is_signed_for(night, it, (it.statement.proposal, it.statement.position))?
             }
-            // Until the switch to this release, a listener's word is all that there is.
-            None => {
-                night.form().lacks_challenges()
-                    && night.form().roster().id() == filer.pins()?.roster
-            }
+            None => false,
         };
         let brought = receipt.as_ref().map(|receipt| receipt.statement.seat.book);
         if let Some(receipt) = receipt

@@ -1,6 +1,7 @@
 //! Waits for a night, and shows a terminal how a filing goes.
 
 use crate::{
+    binary,
     context::{Context, printable},
     outsider::{Via, classify, follow_or_classify},
 };
@@ -45,8 +46,14 @@ impl Via {
                     FilingError::Outdated(_) | FilingError::Invalid(_) => Err(cause),
                     _ => filer.check_release(via).and(Err(cause)),
                 });
-                let done =
-                    work(found.map_err(|cause| follow_or_classify(filer, cause))?, via, wishes);
+                let night = found.map_err(|cause| match cause {
+                    // The release before has no daily job, and would not know the command.
+                    FilingError::Ahead if !self.is_job => {
+                        binary::go_back(filer.path()).unwrap_or_else(|| classify(cause))
+                    }
+                    _ => follow_or_classify(filer, cause),
+                });
+                let done = work(night?, via, wishes);
                 if is_watched {
                     eprint!("{CLEAR_LINE}");
                 }

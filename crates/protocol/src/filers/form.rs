@@ -7,6 +7,7 @@ use super::{
     packet::{Lengths, Packet, PacketPart},
     state::FilerTerms,
 };
+use crate::rulebook::CLIENTS_FROM;
 use crate::{Attested, Invalid, Label, Limits, Proposal, SessionId, ledger::Session};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, LazyLock};
@@ -19,6 +20,8 @@ use tidewater_program::{Allowance, Encryption, FILER_AXIS, Filer, Job, Plan};
 #[cfg(not(test))]
 use tidewater_sharing::dealing::prove;
 use tidewater_sharing::dealing::{self, Encoder, Header, Mixer, Shape};
+
+const MARK_BYTES: usize = 4;
 
 /// Why a filer deals nothing, or why a carrier takes no packet.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,6 +38,9 @@ pub enum Unfit {
     /// The members' release would deal or prove otherwise.
     #[error("the members run a release that deals otherwise; install theirs")]
     OtherRelease,
+    /// They have yet to switch to a release that takes this one's packets.
+    #[error("the members still run an earlier release, which takes no packet of this one")]
+    EarlierRelease,
     /// The register lacks the key, or there is none.
     #[error("this key is not in the night's register")]
     Unregistered,
@@ -74,10 +80,8 @@ pub struct Form {
     terms: FilerTerms,
     /// The filers' side of the plan.
     plan: Plan,
-    /// Whether the session's members deal and prove as this release does.
-    is_of_this_release: bool,
-    /// Whether they are known to answer no challenge.
-    lacks_challenges: bool,
+    /// Why the session's members would take no book of this release, if so.
+    misfit: Option<Unfit>,
 }
 
 impl FilerTerms {
@@ -94,9 +98,25 @@ impl FilerTerms {
         })
     }
 
-    /// What members sign as the method. Those that answer no challenge sign it bare.
+    /// What members sign as the method. It begins with a mark of the clients that they serve, by which a
+    /// filer tells members that have yet to switch from a fault of its own.
     pub(crate) fn signed_method(&self) -> Digest {
-        Digest::of("tidewater 1 filers' method with challenges", &self.method)
+        let mark = Digest::of("tidewater 1 mark of clients", &CLIENTS_FROM);
+        let mut method = self.method;
+        method.0[..MARK_BYTES].copy_from_slice(&mark.0[..MARK_BYTES]);
+        method
+    }
+
+    /// Why members that have signed this method would take no book of this release. A later release that
+    /// does not serve it is known by its rosters, before any night is read.
+    fn misfit(&self, signed: Digest) -> Option<Unfit> {
+        let own = self.signed_method();
+        let has_mark = signed.0[..MARK_BYTES] == own.0[..MARK_BYTES];
+        (signed != own).then_some(if has_mark {
+            Unfit::OtherRelease
+        } else {
+            Unfit::EarlierRelease
+        })
     }
 }
 
@@ -127,12 +147,10 @@ impl Form {
         }
         let form = Self::of_ended(roster, limits, proposal)?;
         let session = SessionId(opened.id);
-        let lacks_challenges = opened.method == form.terms.method;
         Ok(Self {
             session,
             context: Session::context_of(&form.roster, opened.proposal, session),
-            is_of_this_release: lacks_challenges || opened.method == form.terms.signed_method(),
-            lacks_challenges,
+            misfit: form.terms.misfit(opened.method),
             ..form
         })
     }
@@ -155,19 +173,13 @@ impl Form {
             context,
             terms,
             plan,
-            is_of_this_release: false,
-            lacks_challenges: false,
+            misfit: Some(Unfit::OtherRelease),
         })
     }
 
     /// Whether this release can deal for the session.
     pub fn check_release(&self) -> Result<(), Unfit> {
-        if self.is_of_this_release { Ok(()) } else { Err(Unfit::OtherRelease) }
-    }
-
-    /// Whether a quorum has signed that the session's members answer no challenge.
-    pub fn lacks_challenges(&self) -> bool {
-        self.lacks_challenges
+        self.misfit.clone().map_or(Ok(()), Err)
     }
 
     /// A member's form, if the session has filers.
@@ -179,8 +191,7 @@ impl Form {
             context: session.context,
             terms: *session.terms.filers.clone()?,
             plan: plan.for_filers()?,
-            is_of_this_release: true,
-            lacks_challenges: false,
+            misfit: None,
         })
     }
 

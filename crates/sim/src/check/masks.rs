@@ -7,7 +7,7 @@
 
 use super::{Breach, Promise, Tally};
 use bytes::Bytes;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidewater_algebra::ring::{self, Column, Extent, Matrix, point};
 use tidewater_base::{Committee, Digest, Party};
 use tidewater_program::{Machine, Pace, Plan, Status, Step, Stock, Totals, kept::Read};

@@ -57,10 +57,12 @@ fn a_filer_takes_only_the_proposal_and_the_release_that_a_quorum_opened() {
     let verify = |signers, method, shown: &Proposal| form(signers, method, shown).err();
     let terms = FilerTerms::of(&rig.plan).unwrap();
     let method = terms.signed_method();
-    assert!(!form(0..5, method, &proposal).unwrap().lacks_challenges());
-    assert!(form(0..5, terms.method, &proposal).unwrap().lacks_challenges());
+    assert_eq!(verify(0..5, method, &proposal), None);
+    let mut altered = method;
+    altered.0[31] ^= 1;
+    assert_eq!(verify(0..5, altered, &proposal), Some(Unfit::OtherRelease));
     assert!(matches!(verify(0..4, method, &proposal), Some(Unfit::Unattested(_))));
-    assert_eq!(verify(0..5, Digest::default(), &proposal), Some(Unfit::OtherRelease));
+    assert_eq!(verify(0..5, Digest::default(), &proposal), Some(Unfit::EarlierRelease));
     let other = Proposal { cold: true, ..proposal.clone() };
     assert_eq!(verify(0..5, method, &other), Some(Unfit::OtherProposal));
 }
