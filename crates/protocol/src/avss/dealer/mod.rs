@@ -183,16 +183,14 @@ impl Dealer {
         };
         require(!self.is_paused)?;
         let lots = session.recent_lots().filter(|lot| self.room.takes(lot));
-        let lot = lots.map(|lot| lot.id).find(is_due)?;
-        // This bounds the dealer's memory when acks are slow.
-        let most = cx.limits.lots_at_once as u64 * cx.limits.lot_bytes;
-        // An ack is two trips through the log away, and a cold evaluation waits for every lot. So
-        // there the dealer makes room, at the risk of computing some Δ twice.
-        if session.terms.cold && self.unacked_bytes() >= most {
-            self.drafts.values_mut().for_each(Draft::drop_served);
-        }
-        require(self.unacked_bytes() < most)?;
-        require(self.pacing.has_room(cx))?;
+        let due = Vec::from_iter(lots.map(|lot| lot.id).filter(is_due));
+        // Every filer waits for the next fold's mask. One for keys is so short that it delays no stock.
+        let is_for_keys =
+            |lot: &LotId| session.filers.spare == Some(*lot) && session.cipher().is_some();
+        let lot = match due.iter().copied().find(is_for_keys) {
+            Some(mask) => mask,
+            None => due.first().copied().filter(|_| self.has_room(cx, session))?,
+        };
         let posted = session.dealing_in(Slot::Lot(lot), cx.me);
         let nonce = *cx.fresh("tidewater 1 lot nonce", &lot).expose().first_chunk()?;
         let purpose = posted.map_or(Purpose::Lot { lot, nonce }, |posted| posted.purpose);
@@ -219,6 +217,18 @@ impl Dealer {
             self.add_draft(cx, session, purpose, Default::default(), dealt, BTreeMap::new());
         }
         Some(())
+    }
+
+    /// Whether its memory and its uplink can take another lot.
+    fn has_room(&mut self, cx: &mut Cx, session: &Session) -> bool {
+        // This bounds the dealer's memory when acks are slow.
+        let most = cx.limits.lots_at_once as u64 * cx.limits.lot_bytes;
+        // An ack is two trips through the log away, and a cold evaluation waits for every lot. So
+        // there the dealer makes room, at the risk of computing some Δ twice.
+        if session.terms.cold && self.unacked_bytes() >= most {
+            self.drafts.values_mut().for_each(Draft::drop_served);
+        }
+        self.unacked_bytes() < most && self.pacing.has_room(cx)
     }
 
     /// What it holds of its dealings of lots.
