@@ -16,6 +16,7 @@ use super::{
     headers,
     holdings::Holdings,
     piles::Use,
+    rota,
     strips::Strips,
 };
 use crate::{
@@ -175,17 +176,20 @@ impl Receiver {
                 .retain(|slot, _| !matches!(slot, Slot::Input(v) if !self.versions.contains(v)));
         }
         let slots = Vec::from_iter(self.versions.iter().copied().map(Slot::Input));
+        let room = cx.limits.tuning.checked_bytes;
         let (inflows, ref mut stores) = self.with(holdings, blobs);
         for slot in slots {
             let inflow = inflows.entry(slot).or_default();
-            receive(cx, session, &mut [(slot, inflow)], stores);
+            receive(cx, session, &mut [(slot, inflow)], room, stores);
         }
         if cx.changed && stores.holdings.headers.plan.is_some() {
             follow_books(cx, session, inflows, stores);
         }
         let books = inflows.range_mut(Slot::Book(DealingId(0))..);
         let mut books = Vec::from_iter(books.map(|(slot, inflow)| (*slot, inflow)));
-        receive(cx, session, &mut books, stores);
+        let place = |slot| rota::place(cx.committee, cx.me, session, slot);
+        books.sort_by_cached_key(|(slot, _)| place(*slot));
+        receive(cx, session, &mut books, room / rota::TURNS, stores);
         for id in self.strips.advance(cx, session, holdings, self.unwanted.is_empty()) {
             if holdings.has_checked(id) {
                 self.acks.ack(cx, session, &session.avss.dealings[&id]);
@@ -207,7 +211,8 @@ impl Receiver {
         let (inflows, stores) = self.with(holdings, blobs);
         let inflow = inflows.entry(Slot::Lot(lot.id)).or_default();
         let stores = &mut Stores { unwanted: PartySet::default(), ..stores };
-        receive(cx, session, &mut [(Slot::Lot(lot.id), &mut *inflow)], stores);
+        let room = cx.limits.tuning.checked_bytes;
+        receive(cx, session, &mut [(Slot::Lot(lot.id), &mut *inflow)], room, stores);
         inflow.receptions.is_empty()
     }
 
@@ -271,9 +276,15 @@ fn follow_books(
     }
 }
 
-/// Takes some inflows as far as they can go, and checks all that has come for them together.
-fn receive(cx: &mut Cx, session: &Session, inflows: &mut [(Slot, &mut Inflow)], to: &mut Stores) {
-    let mut room = cx.limits.tuning.checked_bytes;
+/// Takes some inflows as far as they can go, and checks together what has come for them, in their order and
+/// up to `room` bytes.
+fn receive(
+    cx: &mut Cx,
+    session: &Session,
+    inflows: &mut [(Slot, &mut Inflow)],
+    mut room: usize,
+    to: &mut Stores,
+) {
     let mut arrivals = Vec::new();
     for (nth, (slot, inflow)) in inflows.iter_mut().enumerate() {
         let ready = inflow.take_in(cx, session, *slot, &mut room, to);
