@@ -12,6 +12,7 @@ mod folder;
 mod keeping;
 mod labels;
 mod listeners;
+mod lookout;
 mod night;
 mod outsider;
 mod packets;

@@ -8,6 +8,7 @@
 use super::{
     Accepted, Carrier, Evidence, Filer, FilingError, Night, Stage, Wishes,
     find::{unopened, unproven},
+    lookout::{Lookout, Watched},
     packets::Packets,
     round::Round,
     setbacks::{Setbacks, not_yet},
@@ -35,7 +36,7 @@ const POLL: Duration = Duration::from_secs(1);
 const POLLS_IN_A_WAIT: u32 = 30;
 /// A carrier that has the packet gets this long to answer.
 const HEAD_START: Duration = Duration::from_secs(5);
-/// It gets this long before another is asked whether the book is complete, and else is sent the packet.
+/// It gets this long at most, whatever a [`Lookout`] hears. The next is then sent the packet, unless the book is complete.
 const PATIENCE: Duration = Duration::from_secs(15);
 /// For this long no spare packet goes to a carrier with a queue. When all have one, it would only add to them.
 const PATIENCE_IN_A_CROWD: Duration = Duration::from_secs(90);
@@ -57,6 +58,8 @@ struct Filing<'a> {
     setbacks: Setbacks,
     /// The carrier at which it waits for the receipt, and since when.
     holder: Option<(usize, Instant)>,
+    /// What asks the others about that carrier's work.
+    lookout: Option<Lookout>,
     /// Which carrier last took which book, and when, unless it has gone down since.
     handed_over: Option<(usize, Digest, Instant)>,
     /// Those that have had it in vain. A quick liar must not get it again before the others.
@@ -100,6 +103,7 @@ impl Filer {
             accepted: self.kept_receipt(night)?,
             setbacks: Setbacks::among(&via),
             holder: None,
+            lookout: None,
             handed_over: None,
             spent: Vec::new(),
             borne_out: None,
@@ -163,9 +167,11 @@ impl Filing<'_> {
     /// Asks the carrier that has the packet, or else the others until one has. Says whether that settles it.
     fn round(&mut self) -> Result<bool, FilingError> {
         let Self { filer, night, via, wishes, .. } = *self;
-        let overdue = self.holder.take_if(|(_, since)| since.elapsed() > PATIENCE);
+        let tip = self.lookout.as_ref().and_then(Lookout::tip);
+        let overdue = self.holder.take_if(|(_, since)| tip.is_some() || since.elapsed() > PATIENCE);
         self.spent.extend(overdue.map(|(at, _)| at));
         let holder = self.holder.take();
+        self.lookout.take_if(|_| holder.is_none());
         let unspent = Vec::from_iter((0..via.len()).filter(|at| !self.spent.contains(at)));
         let asks_all = self.spent.is_empty() || unspent.is_empty() || !self.has_news();
         let places = if asks_all { Vec::from_iter(0..via.len()) } else { unspent };
@@ -187,7 +193,7 @@ impl Filing<'_> {
         let mut is_busy = false;
         let mut round = Round::new(via, places, filer.secrets(), &gives_up, question);
         holder.inspect(|(at, _)| round.favour(*at, HEAD_START));
-        for (at, answer) in round {
+        for (at, answer) in tip.map(|(at, it)| (at, Ok(it))).into_iter().chain(round) {
             is_busy |= answer.as_ref().is_err_and(|it| it.code() == Some(Code::Unavailable));
             match self.visit(at, answer, asked)? {
                 Visit::Settled => return Ok(true),
@@ -199,8 +205,10 @@ impl Filing<'_> {
                     self.setbacks.note(at, cause);
                 }
                 Visit::Holds(at) => {
-                    self.holder =
-                        holder.filter(|(old, _)| *old == at).or(Some((at, Instant::now())));
+                    self.holder = holder.filter(|(old, _)| *old == at);
+                    if self.holder.is_none() {
+                        self.wait_at(at);
+                    }
                     self.setbacks = Setbacks::among(via);
                     return Ok(false);
                 }
@@ -213,6 +221,15 @@ impl Filing<'_> {
         // A higher revision stands whatever became of the night.
         let is_taken = !self.has_news() && !self.is_repeat()?;
         Ok(is_taken || self.borne_out.is_some_and(|since| !is_busy || since.elapsed() >= BUSY))
+    }
+
+    /// Begins to wait for the receipt at the carrier in this place.
+    fn wait_at(&mut self, carrier: usize) {
+        self.holder = Some((carrier, Instant::now()));
+        self.lookout = self.packets.fitting(self.seat().map(|seat| seat.book)).map(|book| {
+            let (night, spent) = (self.night.name().into(), self.spent.clone());
+            Lookout::post(self.via, self.filer.secrets(), Watched { night, book, carrier, spent })
+        });
     }
 
     fn seat(&self) -> Option<Seat> {

@@ -100,12 +100,15 @@ pub enum State {
     },
 }
 
-/// How a member wants a book dealt. A false word costs its filer only time.
+/// How a member wants a book dealt, and waited for. A false word costs its filer only time.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Wanted {
     /// The members that the filer had best seed.
     #[serde(default)]
     pub hint: Vec<Party>,
+    /// The milliseconds from an upload to its book's completion here, of late. It is 0 if that is not known.
+    #[serde(default)]
+    pub usual_ms: u32,
 }
 
 /// What members have signed of a result. It names all else that a reader fetches.

@@ -135,7 +135,7 @@ pub(super) async fn invitations(
             else {
                 return None;
             };
-            let wanted = Wanted { hint: hint.iter().collect() };
+            let wanted = Wanted { hint: hint.iter().collect(), usual_ms: 0 };
             let (receipt, barred, is_held, has_queue) = (None, None, false, false);
             let state =
                 State::Running { receipt, confirmation: None, barred, is_held, has_queue, wanted };
@@ -178,7 +178,7 @@ async fn running(
     let is_held = book.is_some_and(|book| service.spool.holds(book));
     let read =
         move |engine: &Engine, _: &mut dyn Disk| read_seat(engine, proposal, position, key, book);
-    let SeatView { seat, barred, is_complete, has_queue } =
+    let SeatView { seat, barred, is_complete, has_queue, usual } =
         service.query(read).await?.ok_or_else(fetching)?;
     let mut receipt = match seat {
         Some(seat) => {
@@ -206,7 +206,7 @@ async fn running(
     };
     let barred = barred.map(|cause| cause.to_string());
     let hint = night.unfinished.iter().flat_map(|it| it.counter.hint.iter()).collect();
-    let wanted = Wanted { hint };
+    let wanted = Wanted { hint, usual_ms: usual.as_millis().try_into().unwrap_or(u32::MAX) };
     Ok(State::Running {
         receipt,
         confirmation,
@@ -225,6 +225,8 @@ struct SeatView {
     /// Whether the book that it asks about needs no carrier any more.
     is_complete: bool,
     has_queue: bool,
+    /// How long the books that this member carries take to complete.
+    usual: Duration,
 }
 
 /// There is none if the session has just left the ledger.
@@ -244,6 +246,7 @@ fn read_seat(
         barred,
         is_complete: complete.is_some_and(|id| Some(session.avss.dealings[id].digest) == book),
         has_queue: engine.places(session) == 0,
+        usual: engine.time_to_complete(session.id),
     })
 }
 

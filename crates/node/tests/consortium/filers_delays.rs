@@ -54,5 +54,5 @@ fn a_carrier_that_takes_a_packet_and_does_nothing_is_soon_left() {
     let start = Instant::now();
     let wishes = Wishes { gives_up: Some(&|| start.elapsed() > WAIT), ..Wishes::default() };
     filer.file(&market.night_at(0), &[swallows, honest], &BOOK, wishes).unwrap();
-    assert!((1..20).contains(&asked.load(Relaxed)), "{asked:?}");
+    assert!((1..12).contains(&asked.load(Relaxed)), "{asked:?}");
 }

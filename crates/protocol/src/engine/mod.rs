@@ -392,6 +392,11 @@ impl Engine {
         session.places_of(self.limits(), identity.committee(), identity.me)
     }
 
+    /// How long the filers' books that this party carries in a session have lately taken to complete.
+    pub fn time_to_complete(&self, session: SessionId) -> std::time::Duration {
+        self.tasks.carriers.get(&session).map(|carrier| carrier.usual).unwrap_or_default()
+    }
+
     fn takes_commands(&self) -> bool {
         self.shared.active
     }

@@ -37,6 +37,9 @@ use tidewater_base::{Digest, Party, PartySet, codec};
 use tidewater_program::Plan;
 use tidewater_sharing::dealing::Encoder;
 
+/// The most bytes of complete books' ciphertexts that stay in memory.
+const KEPT_TEXT_BYTES: usize = 64 << 20;
+
 /// This member's packets for one session.
 #[derive(Default)]
 pub(crate) struct Carrier {
@@ -48,6 +51,10 @@ pub(crate) struct Carrier {
     pub disk: u64,
     /// Whom filers should seed.
     pub hint: PartySet,
+    /// How long its last book took from the upload to its completion, or the oldest that is not complete has
+    /// taken, if that is longer. A filer doubts another carrier by this.
+    pub usual: Duration,
+    last_took: Duration,
     /// Uploads that have not been looked at.
     offered: Vec<Upload>,
     /// The others.
@@ -60,7 +67,7 @@ pub(crate) struct Carrier {
     chases: BTreeMap<DealingId, Chase>,
     /// For each that is not proven.
     slips: BTreeMap<DealingId, Slips>,
-    /// For each that is encrypted, from when a strip is asked for until the dealing is complete.
+    /// For each that is encrypted, from when a strip is asked for. The slowest members ask after its completion.
     encoders: BTreeMap<DealingId, Encoder>,
     /// The losses that the ledger had logged when the chases began.
     losses: usize,
@@ -107,7 +114,7 @@ struct Load {
 }
 
 /// How far a load has come.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 enum Step {
     Taken,
     Posted,
@@ -222,7 +229,12 @@ impl Carrier {
             before.clear();
         }
         let dealings = &session.avss.dealings;
-        self.encoders.retain(|id, _| dealings.get(id).is_some_and(|dealing| !dealing.complete));
+        self.encoders.retain(|id, _| dealings.contains_key(id));
+        let text = session.terms.filers.as_ref().map_or(0, |terms| terms.text_bytes());
+        let complete = self.encoders.keys().rev().copied().filter(|id| dealings[id].complete);
+        for id in Vec::from_iter(complete.skip(KEPT_TEXT_BYTES / text.max(1))) {
+            self.encoders.remove(&id);
+        }
         let mut slips = std::mem::take(&mut self.slips);
         let carried = session.filers.carried_by(cx.me);
         for id in carried.flat_map(|id| session.filers.books[&id].dealings(id)) {
@@ -251,14 +263,20 @@ impl Carrier {
                 false if session.avss.dealings[&id].proven => Step::Proven,
                 false => Step::Posted,
             };
-            if let Some(load) = self.loads.get_mut(&load_name(session, id))
-                && load.reach(cx, step)
-                && step == Step::Cut
-                && load.undo.is_none()
-            {
+            let Some(load) = self.loads.get_mut(&load_name(session, id)) else { continue };
+            if load.step < Step::Complete && step >= Step::Complete {
+                self.last_took = cx.now() - load.since;
+            }
+            if load.reach(cx, step) && step == Step::Cut && load.undo.is_none() {
                 self.folded.push(load.book.entry.seat);
             }
         }
+        // A spare upload of a seat that is complete is never posted.
+        let waiting = self.loads.values().filter(|load| {
+            load.step < Step::Complete
+                && !session.filers.complete.contains_key(&load.book.entry.seat)
+        });
+        self.usual = waiting.map(|load| cx.now() - load.since).fold(self.last_took, Duration::max);
     }
 
     /// Fills this member's places: first with the seats that have uploaded least, each with its
