@@ -1,7 +1,7 @@
 //! Where the banks listen for filers, and which of them a host's filers are told of.
 //!
 //! Filers go through the banks of their own host, over loopback. If faults strike all of those, they
-//! also need a bank elsewhere. In such a run every listener faces the other hosts, and so has TLS.
+//! also need a bank elsewhere. In such a run, or if filers roam, every listener faces the other hosts, and so has TLS.
 
 use crate::{run::Run, site::Place};
 use anyhow::Result;
@@ -51,7 +51,11 @@ impl Listeners {
         let own = places.iter().map(|place| {
             shared(place.bank).unwrap_or_else(|| (place.bank, format!("http://{}", place.filers)))
         });
-        let urls = own.chain(stand_in(run, run.hosts.index, night).and_then(shared)).collect();
+        let far = match run.scenario.filers_roam {
+            true => Vec::from_iter(0..run.committee().n),
+            false => Vec::from_iter(stand_in(run, run.hosts.index, night)),
+        };
+        let urls = own.chain(far.into_iter().filter_map(shared)).collect();
         Ok(Self { urls, trusted: certificate(run, &key(run)?)?.into() })
     }
 }
@@ -69,7 +73,7 @@ fn stand_in(run: &Run, host: usize, night: usize) -> Option<Party> {
 /// The TCP port on which a bank listens for other hosts' filers, if some host needs a stand-in.
 fn shared_port(run: &Run, bank: Party) -> Option<u16> {
     let needs_one = |host| (0..run.nights).any(|night| stand_in(run, host, night).is_some());
-    let is_shared = (0..run.hosts.names.len()).any(needs_one);
+    let is_shared = run.scenario.filers_roam || (0..run.hosts.names.len()).any(needs_one);
     // Where there are doors, they have the banks' own numbers.
     let has_doors = run.scenario.banks.iter().any(|link| link.path != crate::scenario::Path::Udp);
     run.hosts.port_of(if has_doors { run.committee().n + bank } else { bank }).filter(|_| is_shared)

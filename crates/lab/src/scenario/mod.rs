@@ -25,6 +25,8 @@ pub(crate) struct Scenario {
     pub filers: Vec<OddFiler>,
     /// The filers begin only once the stock is full, when nothing else moves the log.
     pub filers_after_stock: bool,
+    /// Each filer knows every bank's listener, and not only those of its own host.
+    pub filers_roam: bool,
 }
 
 /// What sets one filer apart.
