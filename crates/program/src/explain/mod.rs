@@ -31,6 +31,11 @@ impl Plan {
         if let Some(filers) = self.for_filers() {
             lines.push(format!("Each of up to {} filers submits:", self.register().len()));
             lines.extend(filers.inputs().iter().map(|input| self.describe_input(input)));
+            if filers.is_encrypted() {
+                lines.push(
+                    "  A filer encrypts its book, and shares only the key. So its privacy also rests on Ring-LWE.".into(),
+                );
+            }
         }
         lines.push("Revealed:".into());
         lines.push("  which banks were counted or absent".into());
