@@ -7,7 +7,7 @@ use std::{io::Read, sync::LazyLock};
 use tidewater_api::filing::{Asked, Layout, PacketFile, Pass, check_head, encode};
 use tidewater_base::{Entropy, Identity, Secrets, codec};
 use tidewater_fuzz::{PARTIES, Script};
-use tidewater_program::{Filer, Job};
+use tidewater_program::{Encryption, Filer, Job};
 use tidewater_protocol::{
     Attested, Cutoff, Limits, Proposal, Statement,
     filers::{Docket, FilerTerms, Form, Opened, Packet, Parts},
@@ -27,7 +27,10 @@ fn secrets() -> Secrets {
     Secrets::from_seed([1; 32])
 }
 
-static NIGHT: LazyLock<Night> = LazyLock::new(|| {
+static NIGHTS: LazyLock<[Night; 2]> =
+    LazyLock::new(|| [Encryption::Never, Encryption::Always].map(night));
+
+fn night(encryption: Encryption) -> Night {
     let source = "axis filer  axis k = 3  input a: integer in 0 .. 1
                   input b[k] from filer: integer in 0 .. 9
                   output o[k]: integer = sum(b, filer)";
@@ -35,8 +38,10 @@ static NIGHT: LazyLock<Night> = LazyLock::new(|| {
     let axes = [("filer".into(), vec![filer.to_string()])].into();
     let job = Job { source: source.into(), axes, ..Job::default() }.into();
     let proposal = Proposal { name: "night".into(), job, cutoff: Cutoff::Manual, cold: false };
-    let limits = Limits::default();
-    let method = FilerTerms::of(&limits.compile(&proposal, PARTIES).unwrap()).unwrap().method;
+    let mut limits = Limits::default();
+    limits.bundles.encryption = encryption;
+    let terms = FilerTerms::of(&limits.compile(&proposal, PARTIES).unwrap()).unwrap();
+    let method = terms.signed_method();
     let opened = Opened { session: "night".into(), proposal: proposal.digest(), id: 0, method };
     let members = Identity::for_tests(PARTIES, 0);
     let signatures = members.iter().map(|it| (it.me, it.sign(opened.digest()))).collect();
@@ -44,11 +49,12 @@ static NIGHT: LazyLock<Night> = LazyLock::new(|| {
     let form = Form::verify(members[0].roster.clone(), &limits, &opened, &proposal).unwrap();
     let seeded = (0..1).collect();
     let entropy = Entropy::new([0; 32]);
-    let packet = form.deal(&secrets(), &entropy, Default::default(), None, seeded, &[1; 3]).unwrap();
+    let packet =
+        form.deal(&secrets(), &entropy, Default::default(), None, seeded, &[1; 3]).unwrap();
     let mut bytes = Vec::new();
     encode(&form, &packet).read_to_end(&mut bytes).unwrap();
     Night { form, packet, bytes }
-});
+}
 
 /// The docket of an upload that the listener would take, under whatever name suits it.
 fn take(form: &Form, named: &Docket, bytes: &[u8]) -> Option<Docket> {
@@ -62,12 +68,12 @@ fn take(form: &Form, named: &Docket, bytes: &[u8]) -> Option<Docket> {
 }
 
 /// Reads a file as the spool does at a start, and returns its docket and each part.
-fn read_back(bytes: &[u8]) -> Option<(Docket, Vec<u8>)> {
+fn read_back(form: &Form, bytes: &[u8]) -> Option<(Docket, Vec<u8>)> {
     let path = std::env::temp_dir().join(format!("tidewater-fuzz-{}", std::process::id()));
     std::fs::write(&path, bytes).unwrap();
     let read = PacketFile::open(&path, 0).map(|(docket, file)| {
         assert!(file.end() <= bytes.len() as u64);
-        let parts = Layout::of(&NIGHT.form).parts(docket.header.seeded);
+        let parts = Layout::of(form).parts(docket.header.seeded);
         (docket, parts.flat_map(|(part, _)| file.read(part)).flatten().collect())
     });
     std::fs::remove_file(path).unwrap();
@@ -76,7 +82,7 @@ fn read_back(bytes: &[u8]) -> Option<(Docket, Vec<u8>)> {
 
 fuzz_target!(|data: &[u8]| {
     let mut script = Script(data);
-    let Night { form, packet, bytes: honest } = &*NIGHT;
+    let Night { form, packet, bytes: honest } = &NIGHTS[script.below(2)];
     let head_len = Layout::of(form).head_len();
     match script.below(4) {
         0 => {
@@ -91,13 +97,16 @@ fuzz_target!(|data: &[u8]| {
                 );
             }
         }
-        1 => drop(read_back(&script.edit(honest))),
+        1 => drop(read_back(form, &script.edit(honest))),
         // Anyone's edits. The listener takes only the right length.
         2 => {
             let mut bytes = script.edit(honest).to_vec();
             bytes.resize(honest.len(), 0);
             if let Some(docket) = take(form, &packet.docket, &bytes) {
-                assert_eq!(read_back(&bytes), Some((docket.clone(), honest[head_len..].to_vec())));
+                assert_eq!(
+                    read_back(form, &bytes),
+                    Some((docket.clone(), honest[head_len..].to_vec()))
+                );
                 assert_eq!(docket, packet.docket);
             }
         }
@@ -110,7 +119,7 @@ fuzz_target!(|data: &[u8]| {
             bytes.resize(head_len, 0);
             bytes.extend(&honest[head_len..]);
             if let Some(taken) = take(form, &docket, &bytes) {
-                assert_eq!(read_back(&bytes), Some((taken, honest[head_len..].to_vec())));
+                assert_eq!(read_back(form, &bytes), Some((taken, honest[head_len..].to_vec())));
             }
         }
     }

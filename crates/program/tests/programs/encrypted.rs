@@ -3,6 +3,7 @@
 use crate::filers::{register, with_seats};
 use crate::harness::{Books, Setup, run, shown, values};
 use crate::stock::Masks;
+use rand::Rng;
 use tidewater_algebra::cipher::{ENTRY, MODULUS, NOISE_BOUND};
 use tidewater_algebra::ring::{Column, Modulus};
 use tidewater_algebra::statement::Witness;
@@ -48,6 +49,57 @@ fn the_clearing_job_is_exact_at_every_level() {
         let setup = Setup { filed: filed.clone(), noise: -MOST_NOISE, ..Setup::default() };
         assert_eq!(run(&plan, &books, &setup).outcome, expected, "{level}");
     }
+}
+
+/// Rows and uses of any width, with and without screens, against the same program in plain integers.
+#[test]
+fn random_sums_over_filers_are_exact() {
+    let (mut limbed, mut screened) = (0, 0);
+    for seed in 0..60 {
+        let mut rng = crate::harness::rng(seed);
+        let (bound, scale) = (1i128 << rng.random_range(1..40), 1i128 << rng.random_range(0..20));
+        let (low, seats) = (if rng.random() { -bound } else { 0 }, 1 << rng.random_range(2..10));
+        let rows: [(&str, &dyn Fn(i128) -> i128); 4] = [
+            ("held", &|it| it),
+            ("held * held", &|it| it * it),
+            ("abs(held) - 7", &|it| it.abs() - 7),
+            ("held * 65521", &|it| it * 65521),
+        ];
+        let (row, of) = rows[rng.random_range(0..rows.len())];
+        let source = format!(
+            "axis filer  axis k = 4  input own: integer in 0 .. 9
+             input held[k] from filer: integer in {low} .. {bound}
+             let pool = sum({row}, filer)
+             output scaled[k]: integer = pool * sum(own, bank) * {scale}
+             output flag[k]: integer = select(pool > {bound}, 1, 0)
+             output size[k]: integer = abs(sum(held, filer)) when pool > {bound}"
+        );
+        let (encryption, has_screens) = (Encryption::Always, rng.random());
+        let allowance =
+            Allowance { encryption, has_screens, least_screened: 1, ..Allowance::default() };
+        let plan = compile_within(with_seats(&source, seats).into(), 4, allowance).unwrap();
+        limbed += usize::from(plan.for_filers().unwrap().shared().len() > 2);
+        screened += usize::from(plan.has_screens());
+
+        let book = |_| vec![low, bound, 0, rng.random_range(low..=bound)];
+        let filed = Vec::from_iter((0..4).map(book));
+        let sums = |of: &dyn Fn(i128) -> i128| {
+            [0, 1, 2, 3].map(|k| filed.iter().map(|it| of(it[k])).sum::<i128>())
+        };
+        let (pools, nets) = (sums(of), sums(&|it| it));
+        let noise = [-MOST_NOISE, MOST_NOISE, rng.random_range(-99..99)][rng.random_range(0..3)];
+        let setup = Setup { filed, noise, seed, ..Setup::default() };
+        let outcome = run(&plan, &vec![Some(vec![2]); 4], &setup).outcome;
+        assert_eq!(values(&outcome, "scaled"), shown(pools.map(|it| it * 8 * scale)), "{source}");
+        assert_eq!(
+            values(&outcome, "flag"),
+            shown(pools.map(|it| i128::from(it > bound))),
+            "{source}"
+        );
+        let sizes = [0, 1, 2, 3].map(|k| (pools[k] > bound).then_some(nets[k].abs()));
+        assert_eq!(values(&outcome, "size"), sizes, "{source}");
+    }
+    assert!(limbed > 2 && screened > 2, "{limbed} had limbs, and {screened} screens");
 }
 
 /// The rows have one digit, fill the room, just miss it, and take three limbs.
@@ -120,6 +172,11 @@ fn a_long_book_among_many_members_is_encrypted_and_no_other() {
     // The cells' total has no room with so many seats, and needs none. Only the squares have limbs.
     assert_eq!(standard.shared().len(), 6);
     assert!(standard.packet_len() < 12_000_000, "{}", standard.packet_len());
+    let is_told = |banks| {
+        let job = clearing_job(Disclosure::Groups, 20_000, 200, 10);
+        plan(job, banks, Encryption::IfShorter).explain().contains("also rests on Ring-LWE")
+    };
+    assert!(is_told(16) && !is_told(15));
     assert!(filers(20_000, 16).is_encrypted());
     assert!(!filers(200_000, 15).is_encrypted() && !filers(1000, 100).is_encrypted());
 

@@ -100,7 +100,7 @@ impl FilerTerms {
 
     /// What members sign as the method. It begins with a mark of the clients that they serve, by which a
     /// filer tells members that have yet to switch from a fault of its own.
-    pub(crate) fn signed_method(&self) -> Digest {
+    pub fn signed_method(&self) -> Digest {
         let mark = Digest::of("tidewater 1 mark of clients", &CLIENTS_FROM);
         let mut method = self.method;
         method.0[..MARK_BYTES].copy_from_slice(&mark.0[..MARK_BYTES]);

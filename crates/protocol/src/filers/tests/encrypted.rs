@@ -1,7 +1,9 @@
 //! Encrypted books, in the ledger and at a filer.
 
 use super::*;
-use crate::Limits;
+use crate::{
+    Limits, Link, Links, SessionId, Urgency, avss::dealer::Dealer, bench::Station, ledger::Session,
+};
 use tidewater_algebra::ring::{self, Column};
 use tidewater_sharing::dealing::Key;
 
@@ -44,6 +46,40 @@ fn a_carrier_takes_only_the_ciphertext_that_the_header_names() {
     assert!(!plain.form.is_committed(&plain.book(0, 1).docket, PacketPart::Text, &text(&book)));
 }
 
+/// No member would ack such a book and none could complain, so it would keep its carrier's place for good.
+#[test]
+fn a_carrier_takes_no_ciphertext_with_false_checks_or_a_false_digest() {
+    let rig = Rig::encrypted();
+    let is_taken = |cheat: &mut dyn FnMut(Step)| {
+        let book = rig.forge_with(0, 1, cheat);
+        let text = book.parts.read(PacketPart::Text).unwrap();
+        rig.form.check(&book.docket).is_ok()
+            && rig.form.is_committed(&book.docket, PacketPart::Text, &text)
+    };
+    let spoil = |values: &mut Column| values.add_scalar(values.modulus().one());
+    assert!(is_taken(&mut |_| ()));
+    assert!(!is_taken(&mut |step| if let Step::Checks(checks) = step {
+        spoil(checks)
+    }));
+    assert!(!is_taken(&mut |step| if let Step::Strips(strips) = step {
+        spoil(&mut strips[6])
+    }));
+}
+
+/// A night that is opened again under its name has another id, or another roster.
+#[test]
+fn each_session_has_multipliers_of_its_own() {
+    let rig = Rig::encrypted();
+    let (terms, entry) = (FilerTerms::of(&rig.plan).unwrap(), rig.draft(0, 1, 1).entry);
+    let multipliers = |(roster, proposal, id): (u64, u8, u64)| {
+        let roster = &tidewater_base::Identity::for_tests(7, roster)[0].roster;
+        let context = Session::context_of(roster, Digest([proposal; 32]), SessionId(id));
+        terms.shape(context, &entry).cipher.unwrap().multipliers()
+    };
+    let all = [(0, 0, 0), (1, 0, 0), (0, 1, 0), (0, 0, 1)].map(multipliers);
+    assert!(all.iter().enumerate().all(|(nth, own)| !all[..nth].contains(own)));
+}
+
 #[test]
 fn an_undo_is_the_counted_book_and_never_counts_as_a_book() {
     let mut rig = Rig::encrypted();
@@ -82,4 +118,25 @@ fn blobs_count_towards_places_and_tranches() {
     assert!(rig.filers().tranche.as_ref().unwrap().books.iter().eq(&ids[..8]));
     let next = rig.book(14, 1).docket.posted();
     assert_eq!(set((0..7).filter(|carrier| rig.post(*carrier, next, None).is_ok())), set([0]));
+}
+
+/// Stock that is made anew in a rush would otherwise hold up every fold until it was all dealt.
+#[test]
+fn a_folds_mask_is_dealt_while_the_uplink_has_no_room_for_stock() {
+    let deals = |mut rig: Rig| {
+        rig.carry(0, &rig.book(0, 1), 0..7);
+        let (mut station, mut dealer) = (Station::new(&rig.bench, 1), Dealer::default());
+        let mut link = Link::default();
+        link.queued[Urgency::Dealing as usize] = 1_000_000;
+        station.links =
+            Links { uplink_mbit_s: Some(8.0), peers: vec![link; 7], ..Links::default() };
+        for _ in 0..2 {
+            station.turn(&rig.bench, |cx, session| {
+                dealer.advance(cx, session, None, Default::default())
+            });
+        }
+        station.order(&mut rig.bench).len()
+    };
+    // The mask of books that are not encrypted is as long as they are.
+    assert_eq!([Rig::encrypted(), Rig::new()].map(deals), [1, 0]);
 }

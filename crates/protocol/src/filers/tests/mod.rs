@@ -100,9 +100,6 @@ impl Rig {
 
     /// A first book with any figure, and perhaps with one party's shares and one's slip bad.
     fn forge(&self, seat: u32, figure: i128, shares: Option<Party>, slip: Option<Party>) -> Packet {
-        let entry = self.form.entry(secrets(seat).public_key(), Revision::FIRST, None).unwrap();
-        let (roster, plan, shape) = (self.form.roster(), self.form.plan(), self.form.shape(&entry));
-        let witness = &mut plan.witness(&[figure; 3], [0; 32]);
         let spoil = |mut values: ColumnViewMut| values.add_scalar(values.modulus().one());
         let cheat = &mut |step: Step| match (step, shares) {
             (Step::Polynomials(all), Some(victim)) => {
@@ -114,6 +111,14 @@ impl Rig {
             (Step::Columns(party, columns), _) if Some(party) == slip => columns[0] ^= 1,
             _ => {}
         };
+        self.forge_with(seat, figure, cheat)
+    }
+
+    /// A first book, each of whose steps `cheat` may change.
+    fn forge_with(&self, seat: u32, figure: i128, cheat: &mut dyn FnMut(Step)) -> Packet {
+        let entry = self.form.entry(secrets(seat).public_key(), Revision::FIRST, None).unwrap();
+        let (roster, plan, shape) = (self.form.roster(), self.form.plan(), self.form.shape(&entry));
+        let witness = &mut plan.witness(&[figure; 3], [0; 32]);
         let dealt = dealing::prove_with(roster, &shape, set(0..2), [1; 32], plan, witness, cheat);
         let docket =
             self.form.docket(&secrets(seat), entry, dealt.header.clone(), Digest::default());

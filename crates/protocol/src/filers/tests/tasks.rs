@@ -1,4 +1,5 @@
 mod slips;
+mod strips;
 
 use super::*;
 use crate::{

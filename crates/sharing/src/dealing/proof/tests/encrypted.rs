@@ -215,6 +215,34 @@ fn a_strip_cannot_be_fitted_to_the_summary() {
     assert!(setting.strip(&cheat, 5, &named).is_none());
 }
 
+/// The coalition guesses the key, and takes its part off the checks. Only the nonce differs between samples.
+#[test]
+fn t_parties_shares_of_the_key_and_its_checks_are_uniform_whatever_the_key() {
+    let setting = Setting::encrypted(7, 10);
+    let unseeded = setting.committee.all() - setting.seeded;
+    let guess = Randomness::new(setting.cipher(), seed("guess")).key;
+    let deal = |sample| {
+        setting.deal_with(seed(sample), setting.toy.book(0), &mut |step| {
+            if let Step::Randomness(own) = step {
+                own.key = guess.clone();
+            }
+        })
+    };
+    let mut dealings = std::collections::BTreeMap::new();
+    let mut is_uniform = |count| {
+        crate::tests::has_full_rank(|sample| {
+            let dealing = &*dealings.entry(sample).or_insert_with(|| deal(sample));
+            let share = |party| setting.shares(dealing, party).unwrap()[0].part(0..1).to_column();
+            let mut view = Vec::from_iter(unseeded.iter().take(count).map(share));
+            let mut link = dealing.header.link(&setting.shape, setting.committee);
+            link.values.sub(&link.forms.apply(&[guess.view()]));
+            view.push(link.values);
+            view
+        })
+    };
+    assert!(is_uniform(2) && !is_uniform(3));
+}
+
 #[test]
 fn the_code_suits_every_committee() {
     let cipher = Cipher::new([1; 32], &[Extent { modulus: ENTRY, len: 1 }]);
