@@ -69,3 +69,11 @@ Among 100 members the standard book has a width of 2,520, a slip of 240 kB and a
 
 One lab night had 16 members, 20,000 cells and 16 filers, of which one cheated. Five members withheld strips and rows. It was exact, the 15 honest filers counted, and a packet had 3.1 MB. The machine was far too loaded for its times to mean anything.
 The rushes on 100 machines have not been run, and nobody who did not build this has read it yet.
+
+## The question for 100 machines
+
+One machine cannot run 100 members that take 18 books a second, let alone 150. So these need a machine for each member:
+
+1. Where does a filer's wait go, healthy and when 33 members stall folds, die, return with no disk or sit on packets?
+2. How many receipts a second do they give, healthy and with 33 dead, and what does the rota of checks gain?
+3. Do 1,000 filers of a million cells get their receipts while 33 members die?
