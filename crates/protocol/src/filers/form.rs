@@ -7,7 +7,6 @@ use super::{
     packet::{Lengths, Packet, PacketPart},
     state::FilerTerms,
 };
-use crate::rulebook::CLIENTS_FROM;
 use crate::{Attested, Invalid, Label, Limits, Proposal, SessionId, ledger::Session};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, LazyLock};
@@ -21,6 +20,8 @@ use tidewater_program::{Allowance, Encryption, FILER_AXIS, Filer, Job, Plan};
 use tidewater_sharing::dealing::prove;
 use tidewater_sharing::dealing::{self, Encoder, Header, Mixer, Shape};
 
+/// The oldest release whose clients this one serves. Raise it when packets, requests or the language change.
+pub(crate) const CLIENTS_FROM: u32 = 7;
 const MARK_BYTES: usize = 4;
 
 /// Why a filer deals nothing, or why a carrier takes no packet.
