@@ -6,7 +6,7 @@
 //! | `GET /v1/bulletins` | The [`SignedBulletin`] of each member that this one has heard from |
 //! | `GET /v1/nights` | An [`Offer`] |
 //! | `GET /v1/nights/{proposal}` | The encoded proposal |
-//! | `PUT /v1/nights/{proposal}/books/{book}?revision=&replaces=&packing=&undo_packing=` | 202 for a packet and any undo. That is no receipt |
+//! | `PUT /v1/nights/{proposal}/books/{book}?revision=&replaces=` | 202 for a packet and any undo. That is no receipt |
 //! | `GET /v1/seats/{name}?book=&waits=&challenge=&knows=` | A [`Standing`]. With `waits`, a carrier of that book first waits up to 2 s for its receipt |
 //! | `GET /v1/seats/{name}/terms` | The encoded proposal of a night that has ended, if the member keeps it |
 //! | `GET /v1/seats/{name}/report` | The encoded report that its root names, for a filer that counted |

@@ -5,6 +5,8 @@ use serde::Serialize;
 
 /// The peak is the mean over the best time of this length.
 const PEAK_MS: Time = 30_000;
+/// Waits are also given for the filers that came in each such time.
+const ARRIVALS_MS: Time = 10_000;
 
 /// Each is absent in a night without honest filers.
 #[derive(Clone, Serialize)]
@@ -17,6 +19,8 @@ pub(super) struct FilerFigures {
     pub filer_steps_s_mean: Option<[f64; 4]>,
     /// The same of the slowest 1%.
     pub filer_steps_s_slowest: Option<[f64; 4]>,
+    /// For each ten seconds of arrivals: how many came, their median wait and their longest.
+    pub filer_waits_by_arrival: Vec<(usize, f64, f64)>,
     pub filers_dealt_ahead: usize,
 }
 
@@ -55,7 +59,19 @@ impl FilerFigures {
             let sum = |step: usize| waits.iter().map(|(_, steps)| steps[step]).sum::<Time>();
             most.map(|_| std::array::from_fn(|step| seconds(0, sum(step) / waits.len() as Time)))
         };
+        let first = all.iter().map(|(came, _)| *came).min().unwrap_or_default();
+        let mut by_arrival = Vec::new();
+        for ((came, _), wait) in all.iter().zip(&waits) {
+            let nth = ((came - first) / ARRIVALS_MS) as usize;
+            by_arrival.resize(by_arrival.len().max(nth + 1), Vec::new());
+            by_arrival[nth].push(*wait);
+        }
+        let sum_up = |waits: &Vec<f64>| {
+            let [median, longest] = [waits.get(waits.len() / 2), waits.last()];
+            (waits.len(), *median.unwrap_or(&0.0), *longest.unwrap_or(&0.0))
+        };
         Self {
+            filer_waits_by_arrival: by_arrival.iter().map(sum_up).collect(),
             filer_packet_bytes_max: most.and(hosts.iter().map(|host| host.packet_bytes).max()),
             filers_per_s_peak: most.map(|most| super::round(most as f64 / seconds(0, PEAK_MS))),
             filer_receipt_s_p50: percentile(50),
@@ -85,6 +101,7 @@ mod tests {
         let waits = [it.filer_receipt_s_p50, it.filer_receipt_s_p99, it.filer_receipt_s_max];
         assert_eq!(waits, [40.0, 138.0, 140.0].map(Some));
         assert_eq!((it.filers_per_s_peak, it.filer_packet_bytes_max), (Some(3.0), Some(9)));
+        assert_eq!(it.filer_waits_by_arrival.iter().map(|it| it.0).sum::<usize>(), 200);
         assert_eq!(it.filer_steps_s_slowest, Some([1.0, 0.0, 0.0, 138.5]));
         assert_eq!(FilerFigures::new(&[&FilersDone::default()]).filer_receipt_s_max, None);
     }
