@@ -9,6 +9,7 @@ use crate::{
     ledger::{Counters, Dealing, Env, Session},
 };
 use serde::{Deserialize, Serialize};
+use tidewater_algebra::cipher::{Cipher, Strips};
 use tidewater_base::{Committee, Party, Precedence, PublicKey, Revision};
 use tidewater_sharing::blob::Root;
 
@@ -59,6 +60,16 @@ pub enum Barred {
 }
 
 impl Session {
+    /// The cipher of its filers' books, if they are encrypted.
+    pub fn cipher(&self) -> Option<Cipher> {
+        self.terms.filers.as_ref()?.cipher(self.context)
+    }
+
+    /// The code of their ciphertexts.
+    pub fn strips(&self, committee: Committee) -> Option<Strips> {
+        self.cipher().map(|cipher| Strips::new(committee.n, &cipher))
+    }
+
     /// Whether any further book from this seat and key may come to count.
     pub fn takes_from(
         &self,

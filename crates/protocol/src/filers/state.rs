@@ -1,10 +1,10 @@
 //! Filers' books as the ledger has them.
 
 use super::{docket::Entry, seats::Leaves};
-use crate::{AttemptId, BlobId, DealingId, IdMark, Limits, LotId, ledger::Session};
+use crate::{AttemptId, BlobId, DealingId, IdMark, Limits, LotId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_algebra::cipher::{Cipher, Strips};
+use tidewater_algebra::cipher::Cipher;
 use tidewater_algebra::proof::Sizes;
 use tidewater_algebra::ring::{self, Extent};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
@@ -44,7 +44,7 @@ impl FilerTerms {
     }
 
     /// The cipher of the session that has this context, if its books are encrypted.
-    fn cipher(&self, session: Digest) -> Option<Cipher> {
+    pub(super) fn cipher(&self, session: Digest) -> Option<Cipher> {
         let seed = || Digest::of("tidewater 1 multipliers", &session).0;
         (!self.encrypted.is_empty()).then(|| Cipher::new(seed(), &self.encrypted))
     }
@@ -52,18 +52,6 @@ impl FilerTerms {
     /// The bytes of a book's ciphertext, if it has one.
     pub(super) fn text_bytes(&self) -> usize {
         self.cipher(Digest::default()).map_or(0, |cipher| cipher.text().bytes())
-    }
-}
-
-impl Session {
-    /// The cipher of its filers' books, if they are encrypted.
-    pub fn cipher(&self) -> Option<Cipher> {
-        self.terms.filers.as_ref()?.cipher(self.context)
-    }
-
-    /// The code of their ciphertexts.
-    pub fn strips(&self, committee: Committee) -> Option<Strips> {
-        self.cipher().map(|cipher| Strips::new(committee.n, &cipher))
     }
 }
 
