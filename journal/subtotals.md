@@ -95,6 +95,8 @@ We take "beyond chance" to mean that fewer than one sound book in a thousand is 
 | Refused: sound books of amounts under 1,000.00 | 0 | 0 | 1 | 3 |
 | Refused: sound books of whole amounts before padded codes | 65 | 67 | 69 | 71 |
 
+The second search costs only under `--negate`: `check` of 200,000 rows with ids took 1.12 to 1.20 s of CPU, against 1.00 to 1.10 s, in a debug build on a busy machine.
+
 No other kind of sound book changed. A subtotal with an id like the trades' stays read, since a row with an id of its own is never one.
 
 ## Wrong guesses
