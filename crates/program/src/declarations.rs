@@ -2,6 +2,7 @@
 
 use crate::Error;
 use crate::circuit::Author;
+use crate::keys::{KeyKind, LIST_DIGEST};
 use crate::syntax::{Statement, StatementKind, parse};
 
 /// Reads a program's declarations, without needing its public data. Only the syntax is checked.
@@ -29,7 +30,7 @@ pub struct Declarations {
     pub maps: Vec<MapDeclaration>,
     /// The public parameters.
     pub params: Vec<ArrayDeclaration>,
-    /// What each bank submits. Its figures are these arrays, flat and in this order.
+    /// What each bank submits. Its figures are these arrays, flat and in this order, and then any [keys](crate::keys).
     pub inputs: Vec<InputDeclaration>,
     /// What each filer submits, likewise. It is empty unless the job has a register.
     pub filer_inputs: Vec<InputDeclaration>,
@@ -45,7 +46,7 @@ pub struct Declarations {
     pub keeps: Vec<ArrayDeclaration>,
     /// What it reads of earlier nights.
     pub kept: Vec<KeptDeclaration>,
-    /// Whether some input has the type `field`, so that all arithmetic is modulo 2^61−1.
+    /// Whether some input has the type `field` or some axis is secret, so that all arithmetic is modulo 2^61−1.
     pub wrapping: bool,
 }
 
@@ -91,6 +92,7 @@ impl Declarations {
                 StatementKind::Axis(axis) => {
                     let twin = all.axes.iter().find(|twin| axis.like.as_ref() == Some(&twin.name));
                     let len = twin.map_or(axis.len, |twin| twin.len);
+                    all.wrapping |= axis.secret.is_some();
                     all.axes.push(AxisDeclaration { len, ..axis.clone() });
                 }
                 StatementKind::Currency(code) => all.currency = Some(code.clone()),
@@ -126,6 +128,17 @@ impl Declarations {
                 _ => {}
             }
         }
+        if all.has_rows_by_key() {
+            let axes = vec![crate::MEMBER_AXES[0].into()];
+            all.outputs.push(OutputDeclaration {
+                array: ArrayDeclaration { name: LIST_DIGEST.into(), axes, scale: 0 },
+                private: true,
+                conditional: false,
+                wrapping: true,
+                to_filers: false,
+                readers: Vec::new(),
+            });
+        }
         all
     }
 }
@@ -139,6 +152,8 @@ pub struct AxisDeclaration {
     pub len: Option<usize>,
     /// An earlier axis whose labels or length it takes.
     pub like: Option<String>,
+    /// What its keys are, if it is [secret](crate::keys). Its length is then the most that one bank may list.
+    pub secret: Option<KeyKind>,
 }
 
 /// A public map from the positions of one axis to those of another.

@@ -21,7 +21,7 @@ pub const FILER_GROSS_BOUND: i128 = 90_000_000_000_000;
 const ALLOW_LOOKALIKES: &str = "allow lookalikes\n\n";
 
 /// The example programs, by name.
-pub const EXAMPLES: [(&str, &str); 9] = [
+pub const EXAMPLES: [(&str, &str); 15] = [
     ("auction", include_str!("../programs/auction.tw")),
     ("salaries", include_str!("../programs/salaries.tw")),
     ("netting", include_str!("../programs/netting.tw")),
@@ -31,6 +31,12 @@ pub const EXAMPLES: [(&str, &str); 9] = [
     ("median", include_str!("../programs/median.tw")),
     ("cover-two", include_str!("../programs/cover-two.tw")),
     ("currencies", include_str!("../programs/currencies.tw")),
+    ("large-clients", include_str!("../programs/large-clients.tw")),
+    ("invoices", include_str!("../programs/invoices.tw")),
+    ("mules", include_str!("../programs/mules.tw")),
+    ("gridlock", include_str!("../programs/gridlock.tw")),
+    ("contagion", include_str!("../programs/contagion.tw")),
+    ("reports", include_str!("../programs/reports.tw")),
 ];
 
 /// The examples that read what the clearing job keeps.

@@ -28,6 +28,28 @@ pub(crate) struct Origin {
     /// What the entries can be if only one bank has any figure but zero, where that is known. For a
     /// value with a row from each bank, it is about the other banks' rows.
     pub alone: Option<Interval>,
+    /// Whether the program, its tables or a bank's choice tell some banks from the others on the way to it.
+    pub by_name: bool,
+    /// How much one of its entries can say.
+    pub grain: Grain,
+    /// Whether it is [revealed](Origin::revealed) as one count or flag, which a single bank may decide.
+    pub is_tally: bool,
+    /// Whether it depends on a total by key, and on one of figures that may be negative.
+    pub matched: bool,
+    pub matched_signed: bool,
+    /// Whether it depends on `key`.
+    pub names_keys: bool,
+}
+
+/// How much one entry of a value can say, from the least to the most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Grain {
+    /// It is 0 or 1, or else 0 or a key's number.
+    Flag,
+    /// It counts a few flags.
+    Count,
+    #[default]
+    Amount,
 }
 
 /// How a value varies along an axis that has a position for each bank.
@@ -145,6 +167,12 @@ impl Origin {
                 is_kept: a.is_kept || b.is_kept,
             }
         };
+        // An input over `peer` that meets the peers' own figures lets its bank choose among them.
+        let chooses = |a: Self, b: Self, axis: usize| {
+            let is_choice = a.along[axis].uneven && a.along[axis].own.is_empty();
+            is_choice && a.is_own() && !b.along[axis].own.is_empty()
+        };
+        let is_chosen = (0..2).any(|axis| chooses(self, other, axis) || chooses(other, self, axis));
         Self {
             along: [0, 1].map(strand),
             pooled: self.pooled | other.pooled,
@@ -155,7 +183,21 @@ impl Origin {
             spread: self.spread | other.spread,
             bins: self.bins | other.bins,
             alone: None,
+            by_name: self.by_name || other.by_name || is_chosen,
+            grain: Grain::Amount,
+            is_tally: false,
+            matched: self.matched || other.matched,
+            matched_signed: self.matched_signed || other.matched_signed,
+            names_keys: self.names_keys || other.names_keys,
         }
+    }
+
+    /// The same as an output, of which each who learns it may get a single entry. One count or flag has no room for a
+    /// bank's figure. If the program treats all banks alike, it is about no particular bank either.
+    pub fn revealed(self, is_single: bool) -> Self {
+        let is_alike = !self.by_name && !self.kept && self.pooled.len() > 1;
+        let is_tally = self.singles_out && is_single && is_alike && self.grain != Grain::Amount;
+        Self { is_tally, singles_out: self.singles_out && !is_tally, ..self }
     }
 
     /// A product.
@@ -213,6 +255,7 @@ impl Origin {
         let moved = |axes: u64| if axes & Self::bit(from) == 0 { 0 } else { Self::bit(to) };
         mapped.spread |= moved(self.spread);
         mapped.bins |= moved(self.bins);
+        mapped.by_name |= from.min(to) < self.along.len();
         mapped
     }
 
@@ -229,6 +272,7 @@ impl Origin {
     pub fn at(mut self, axis: usize, position: usize) -> Self {
         if let Some(strand) = self.along.get_mut(axis) {
             strand.own = strand.own.iter().filter(|&bank| bank == position).collect();
+            self.by_name = true;
         }
         self.chosen(axis)
     }

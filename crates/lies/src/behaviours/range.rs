@@ -1,4 +1,4 @@
-//! A bank that deals a figure past the program's bound.
+//! A bank that deals a figure past the program's bound, or a secret key twice.
 
 use crate::{
     forgery::exceed,
@@ -27,7 +27,13 @@ impl Lie for OutOfRange {
             return;
         }
         let mut forged = figures.clone();
-        if self.is_by_one_unit {
+        if let Some(axis) = plan.declarations().secret_axis().filter(|axis| axis.rows > 1) {
+            // It lists its last key twice, to count as two banks, or else out of order. Their digest follows them.
+            let last = forged.len() - 2;
+            let key = forged[last].max(1);
+            forged[last] = key;
+            forged[last + 1 - if self.is_by_one_unit { 2 } else { axis.rows }] = key;
+        } else if self.is_by_one_unit {
             exceed(&plan, &mut forged, scene.clock.now.as_micros() as usize, 1);
         } else {
             // Every digit is a quarter of the prime, which is far from zero at every precision.

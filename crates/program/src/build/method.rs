@@ -43,7 +43,7 @@ impl Builder {
             |each_line, layers| each_line * lines * self.base.bytes() as u128 + layers * layer;
         let of_digit = LEAF * Item::leaves(self.base).len() as u128;
         let gaps = range.minus(range).unwrap_or(Interval { low: 0, high: 1 << 126 });
-        let comparison = of_digit * compare::digits(self.base, gaps) as u128;
+        let comparison = of_digit * compare::digits(self.base, Some(gaps)) as u128;
         // Each entry's count of smaller ones is tested too.
         let in_heats = |len: u128, heat: u128| len * (heat - 1) / 2 * comparison + len * of_digit;
 

@@ -33,7 +33,7 @@ impl Builder {
         self.exert(len)?;
         let mut rest: Vec<u32> = (0..len as u32).collect();
         let mut classes = Vec::new();
-        for size in WindowSize::choices(self.base, compare::digits(self.base, range)) {
+        for size in WindowSize::choices(self.base, compare::digits(self.base, Some(range))) {
             self.exert(rest.len())?;
             // The limit is one less than the threshold.
             let most = size.most_limit(self.base, range.magnitude().unsigned_abs());

@@ -1,6 +1,7 @@
 //! A plan in words, for a bank that is about to approve it.
 
 mod kept;
+mod keys;
 mod outputs;
 mod outsiders;
 
@@ -27,6 +28,7 @@ impl Plan {
             true => "Nobody submits anything. Approving or refusing changes no figure.".into(),
             false => format!("Each of the {} banks submits:", self.banks()),
         });
+        lines.extend(self.describe_keys());
         lines.extend(self.declarations().inputs.iter().map(|input| self.describe_input(input)));
         if let Some(filers) = self.for_filers() {
             lines.push(format!("Each of up to {} filers submits:", self.register().len()));

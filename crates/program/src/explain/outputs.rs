@@ -1,5 +1,6 @@
 //! Who learns each output, whose inputs it comes from, and what that can give away.
 
+use crate::keys::LIST_DIGEST;
 use crate::origin::{Origin, Shown};
 use crate::{OutputDeclaration, Plan, library};
 use tidewater_base::PartySet;
@@ -20,6 +21,9 @@ const PROBING: &str = "A bank can probe the threshold of an alert, or of any com
 const FILERS: &str = "A sum over filers is no aggregate: any number of them may be absent, so it \
                       can be one filer's figures alone. One filer's false figures, within its \
                       bounds, can change every output that depends on filers.";
+
+const TALLY: &str =
+    " It is one count or flag and no amount, but a single bank's figures can decide it.";
 
 const ONE_HOLDER: &str = "may hold where only one bank has a figure, and the output then shows that \
                           bank's data. Ask for enough holders, as in `sum(x != 0, bank) >= t + 3`.";
@@ -68,6 +72,10 @@ impl Plan {
         let mut lines = Vec::new();
         let outputs = self.declarations().outputs.iter().zip(&circuit.outputs);
         for ((output, reveal), shown) in outputs.zip(&circuit.origins) {
+            if output.array.name == LIST_DIGEST {
+                lines.push("  to each bank, a digest of its own list of keys".into());
+                continue;
+            }
             let array = self.describe(&output.array);
             let audience = audience(output, shown);
             lines.push(format!("  {array}: {audience} (line {})", reveal.line));
@@ -100,14 +108,19 @@ impl Plan {
         let own = origin.along.iter().zip(owners).filter(|(strand, _)| !strand.own.is_empty());
         let mut sources: Vec<String> = own.map(|(_, owner)| owner.into()).collect();
         if !origin.pooled.is_empty() {
-            sources.push(self.describe_banks(origin.pooled));
+            let by_key = if origin.matched { ", matched by key" } else { "" };
+            sources.push(self.describe_banks(origin.pooled) + by_key);
         }
         if origin.filers {
             sources.push("whichever filers are counted".into());
         }
         match &sources[..] {
             [] => "It depends on no bank's input.".into(),
-            _ => format!("Each entry depends on the input of {}.", sources.join(", and of ")),
+            _ => format!(
+                "Each entry depends on the input of {}.{}",
+                sources.join(", and of "),
+                if origin.is_tally { TALLY } else { "" }
+            ),
         }
     }
 
@@ -151,6 +164,13 @@ pub(super) fn warnings(output: &OutputDeclaration, shown: &Shown) -> impl Iterat
     [("it", warning(shown.value, output.private)), ("its condition", condition)]
         .into_iter()
         .filter_map(move |(what, it)| Some(format!("{what} {}", it?.replace("everyone", whom))))
+        .chain(super::keys::warnings(
+            shown.condition.map_or(shown.value, |it| Origin {
+                grain: shown.value.grain,
+                ..shown.value.plus(it)
+            }),
+            output.private,
+        ))
 }
 
 /// How a value shows a single bank's data to another party, if it surely does.

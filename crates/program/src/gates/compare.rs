@@ -23,9 +23,10 @@ use crate::circuit::{Node, NodeId, Op};
 use crate::precision::digits_under_top;
 use tidewater_algebra::ring::{Column, ColumnView, Modulus};
 
-/// The digits of a mask for this range. They leave room for one step of the top leaf.
-pub(crate) fn digits(base: Modulus, range: Interval) -> usize {
-    digits_under_top(base, range, base.prime() - top_leaf_step(base))
+/// The digits of a mask for this range. They leave room for one step of the top leaf. A value that wraps has one
+/// digit, and needs no such room, since it is only tested for equality.
+pub(crate) fn digits(base: Modulus, range: Option<Interval>) -> usize {
+    range.map_or(1, |range| digits_under_top(base, range, base.prime() - top_leaf_step(base)))
 }
 
 pub(super) struct Compare {
@@ -41,8 +42,10 @@ impl Compare {
     /// The source is in `all` tests, here and elsewhere. They all take as many rounds.
     pub fn new(nodes: &[Node], source: NodeId, tests: &[NodeId], all: usize) -> Self {
         let base = nodes[source].modulus.base();
-        let range = nodes[source].bounds();
-        let digits = digits(base, range);
+        let digits = digits(base, nodes[source].range);
+        // One that wraps may have any residue.
+        let range =
+            nodes[source].range.unwrap_or(Interval { low: 0, high: base.prime() as i128 - 1 });
         let mask = Mask { modulus: base.with_digits(digits), digits };
         let test = |&id: &NodeId| {
             let (Op::Reaches(_, public)

@@ -4,7 +4,9 @@
 mod alone;
 mod expression;
 mod function;
+mod grain;
 mod kept;
+mod keys;
 mod known;
 mod matrices;
 mod order;
@@ -68,6 +70,10 @@ struct Lowering<'a> {
     /// Whether the program has an input from filers, so that its axis `filer` is the register.
     has_filers: bool,
     has_inputs: bool,
+    /// The secret axis, once that is declared.
+    keys: Option<keys::Keys>,
+    /// Whether the statement under way is an output for readers.
+    is_for_readers: bool,
     /// Counts the work done, since a loop can turn without adding nodes.
     work: usize,
     /// The entries that have been computed to find thresholds.
@@ -98,6 +104,8 @@ pub(crate) fn lower(
         has_read: false,
         has_inputs: statements.iter().any(|it| matches!(it.kind, StatementKind::Input(_))),
         has_filers: statements.iter().any(is_from_filers),
+        keys: None,
+        is_for_readers: false,
         work: 0,
         entries_read: 0,
         depth: 0,
@@ -105,12 +113,14 @@ pub(crate) fn lower(
     };
     lowering.build.circuit.readers =
         crate::readers::checked(job).map_err(|cause| Error::new(1, cause))?;
+    keys::check(statements)?;
     kept::check(statements, lowering.build.base)?;
     lowering.built_in_values(statements, banks)?;
     statements.iter().try_for_each(|statement| lowering.statement(statement))?;
     if lowering.output_names.is_empty() {
         return Err(lowering.build.error("the program has no output"));
     }
+    lowering.finish_keys(statements)?;
     let axes = lowering.axes.iter().map(|axis| (axis.name.into(), axis.len)).collect();
     Ok((lowering.build.finish(), axes))
 }
@@ -126,7 +136,8 @@ impl Value {
 
     /// An array whose entries may differ along each of its axes.
     fn array(node: NodeId, axes: Vec<Axis>, scale: u32, origin: Origin) -> Self {
-        let origin = axes.iter().fold(origin, |origin, &axis| origin.uneven(axis));
+        let by_name = origin.by_name || (!origin.is_own() && axes.iter().any(|&axis| axis <= PEER));
+        let origin = axes.iter().fold(Origin { by_name, ..origin }, |all, &axis| all.uneven(axis));
         Self { node, axes, row_of: None, scale, origin }
     }
 
@@ -249,7 +260,7 @@ impl<'a> Lowering<'a> {
 
     fn axis(
         &mut self,
-        AxisDeclaration { name, len, like }: &'a AxisDeclaration,
+        AxisDeclaration { name, len, like, secret }: &'a AxisDeclaration,
     ) -> Result<(), Error> {
         let given = self.job.axes.get(name).map(Vec::as_slice);
         let (len, labels) = match (*len, like, given) {
@@ -273,6 +284,7 @@ impl<'a> Lowering<'a> {
             self.build.circuit.register = register.map_err(|cause| self.build.error(cause))?;
         }
         self.axes.push(AxisInfo { name, len, labels });
+        secret.iter().try_for_each(|_| self.list_keys())?;
         self.define(name, Binding::Axis(self.axes.len() - 1))
     }
 

@@ -12,7 +12,7 @@ type Choice = fn(&mut Builder, Along, Among, NodeId) -> Built;
 impl Lowering<'_> {
     /// The value in a form that has the axis, and what takes part along it.
     fn along(&mut self, value: Value, axis: Axis) -> Result<(Value, Along, Among), Error> {
-        let value = if axis == BANK { self.stacked(value)? } else { value };
+        let value = self.across(value, &[axis])?;
         let (_, inner) = self.locate(&value, axis)?;
         let len = self.axes[axis].len;
         self.build.range(value.node)?;

@@ -87,8 +87,10 @@ impl<'a> Lowering<'a> {
             let condition = self.condition(condition)?;
             self.open(condition)?;
         }
-        let value = self.shaped(&output.array, output.wrapping, &output.value)?;
-        if !output.readers.is_empty() {
+        self.is_for_readers = !output.readers.is_empty();
+        let mut value = self.shaped(&output.array, output.wrapping, &output.value)?;
+        value.origin = value.origin.revealed(value.axes.len() == usize::from(output.private));
+        if std::mem::take(&mut self.is_for_readers) {
             return self.withhold(output, &value);
         }
         if output.to_filers && !self.has_filers {
@@ -112,8 +114,19 @@ impl<'a> Lowering<'a> {
                     .refuse("a private output takes no `when`, which all would see: use select");
             }
         };
+        self.reveal(value, shown, output.wrapping, origins)
+    }
+
+    /// Adds an output to the banks, from its opened nodes.
+    pub fn reveal(
+        &mut self,
+        value: NodeId,
+        shown: Option<NodeId>,
+        wrapping: bool,
+        origins: Shown,
+    ) -> Result<(), Error> {
         let (shown, line) = (self.shown(value, shown)?, self.build.line);
-        self.build.circuit.outputs.push(Reveal { value, shown, wrapping: output.wrapping, line });
+        self.build.circuit.outputs.push(Reveal { value, shown, wrapping, line });
         self.build.circuit.origins.push(origins);
         Ok(())
     }
@@ -187,7 +200,7 @@ impl<'a> Lowering<'a> {
     }
 
     /// Each bank's row, opened under its own pad, and the rows that are opened: those of the banks that count.
-    fn padded(&mut self, value: &Value) -> Result<(NodeId, Option<NodeId>), Error> {
+    pub fn padded(&mut self, value: &Value) -> Result<(NodeId, Option<NodeId>), Error> {
         let [BANK, row @ ..] = &value.axes[..] else {
             return self.refuse("the first axis of a private output must be `bank`");
         };

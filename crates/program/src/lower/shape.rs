@@ -79,6 +79,15 @@ impl Lowering<'_> {
         Ok(Value { node, axes: self.all_axes(&value), row_of: None, ..value })
     }
 
+    /// A value for an operation that moves entries along these axes. If `bank` is among them, it is stacked.
+    pub fn across(&mut self, value: Value, axes: &[Axis]) -> Result<Value, Error> {
+        if !axes.contains(&BANK) {
+            return Ok(value);
+        }
+        self.keep_banks_apart(&value)?;
+        self.stacked(value)
+    }
+
     /// A value's entries along `axes`, which include all of its own. It repeats along the others.
     pub fn arrange(&mut self, value: &Value, axes: &[Axis]) -> Result<NodeId, Error> {
         self.len(axes)?;
@@ -188,7 +197,7 @@ impl Lowering<'_> {
         let Some(&Binding::Map(Map { name, from, to, fan_in })) = self.names.get(name) else {
             return self.sum_along(value, self.axis_named(name)?);
         };
-        let mut value = if [from, to].contains(&BANK) { self.stacked(value)? } else { value };
+        let mut value = self.across(value, &[from, to])?;
         let (at, inner) = self.locate(&value, from)?;
         value.axes[at] = to;
         value.origin = value.origin.mapped(from, to);

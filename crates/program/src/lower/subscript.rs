@@ -1,7 +1,7 @@
 //! Picks a position on an axis, looks up through a map, and renames an axis.
 
 use super::scope::{Binding, Map};
-use super::{Axis, AxisInfo, BANK, Lowering, PEER, Value};
+use super::{Axis, AxisInfo, Lowering, PEER, Value};
 use crate::Error;
 use crate::build::Resize;
 use crate::circuit::Mapping;
@@ -65,7 +65,8 @@ impl Lowering<'_> {
     }
 
     fn pick(&mut self, value: Value, axis: Axis, position: usize) -> Result<Value, Error> {
-        let mut value = if axis == BANK { self.stacked(value)? } else { value };
+        self.require_positions(axis)?;
+        let mut value = self.across(value, &[axis])?;
         let (at, inner) = self.locate(&value, axis)?;
         let span = self.axes[axis].len * inner;
         let dimensions = vec![(self.build.len(value.node) / span, span), (inner, 1)];
@@ -77,7 +78,7 @@ impl Lowering<'_> {
 
     /// For each position on the map's source axis, the value's entry at its target.
     fn look_up(&mut self, value: Value, Map { name, from, to, .. }: Map) -> Result<Value, Error> {
-        let mut value = if [from, to].contains(&BANK) { self.stacked(value)? } else { value };
+        let mut value = self.across(value, &[from, to])?;
         let (at, inner) = self.locate(&value, to)?;
         value.axes[at] = from;
         self.check_distinct(&value.axes)?;
@@ -93,6 +94,7 @@ impl Lowering<'_> {
         if from.min(to) <= PEER {
             return self.refuse("`bank` and `peer` cannot be renamed: use swap");
         }
+        self.require_positions(from).and(self.require_positions(to))?;
         self.build.exert(self.axes[from].labels.len())?;
         if old_len != new_len || self.axes[from].labels != self.axes[to].labels {
             return self.refuse(format!(

@@ -6,6 +6,7 @@ use super::{
 };
 use crate::circuit::Author;
 use crate::error::Span;
+use crate::keys::KeyKind;
 use crate::limits::{MAX_NESTING, MAX_SCALE};
 use crate::{ArrayDeclaration, AxisDeclaration, Error, InputDeclaration, MapDeclaration};
 use crate::{KeptDeclaration, RowRules};
@@ -252,8 +253,13 @@ impl<'a> Parser<'a> {
     }
 
     fn axis(&mut self) -> Result<AxisDeclaration, Error> {
-        let mut axis = AxisDeclaration { name: self.name()?, len: None, like: None };
-        if self.eat("=") {
+        let mut axis = AxisDeclaration { name: self.name()?, len: None, like: None, secret: None };
+        if self.eat("secret") {
+            axis.len = Some(self.count()?);
+            let kinds = [("lei", KeyKind::Lei), ("iban", KeyKind::Iban)];
+            let named = kinds.into_iter().find(|(word, _)| self.eat(word));
+            axis.secret = Some(named.map_or(KeyKind::Text, |(_, kind)| kind));
+        } else if self.eat("=") {
             match self.peek() {
                 Token::Number(_) => axis.len = Some(self.count()?),
                 _ => {

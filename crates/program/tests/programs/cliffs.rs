@@ -46,7 +46,10 @@ fn cost(name: &str, banks: usize, size: usize) -> [f64; 2] {
 /// are let pass, as a layer cannot be had in part.
 #[test]
 fn no_shipped_program_has_a_cliff() {
-    let names = EXAMPLES.iter().filter(|it| it.1.contains("\naxis ")).map(|it| it.0).chain([
+    let has_labels = |source: &str| {
+        source.lines().any(|it| it.starts_with("axis ") && it.split(' ').count() == 2)
+    };
+    let names = EXAMPLES.iter().filter(|it| has_labels(it.1)).map(|it| it.0).chain([
         "alerts",
         "groups",
         "cells",

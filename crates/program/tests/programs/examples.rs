@@ -9,7 +9,7 @@ use tidewater_algebra::ring::{Extent, Item, Modulus};
 use tidewater_program::library::{EXAMPLES, yardstick};
 use tidewater_program::{Job, Outcome, Status};
 
-fn example(name: &str) -> Job {
+pub fn example(name: &str) -> Job {
     job(EXAMPLES.iter().find(|example| example.0 == name).unwrap().1)
 }
 
@@ -39,6 +39,98 @@ fn the_auction_goes_to_the_first_highest_bid_at_the_second_price() {
             [sold.then(|| bids[order[1]].unwrap_or(0).max(10_000))]
         );
     }
+}
+
+/// Against the rule of the textbook, which takes one last payment at a time from a bank that is short.
+#[test]
+fn gridlock_settles_the_longest_queues_that_are_funded() {
+    let (plan, mut rng, mut partly) = (plan(example("gridlock"), 4), rng(2), 0);
+    for _ in 0..12 {
+        let mut queue =
+            |_| Vec::from_iter((0..20).map(|_| (rng.random_range(0..4), rng.random_range(1..100))));
+        let queues: [Vec<(usize, i128)>; 4] = std::array::from_fn(&mut queue);
+        let balances: [i128; 4] = std::array::from_fn(|_| rng.random_range(0..60));
+        let mut depths = [20; 4];
+        let is_short = |bank: usize, depths: &[usize; 4]| {
+            let paid = |own: usize| &queues[own][..depths[own]];
+            let inflow = (0..4).flat_map(paid).filter(|it| it.0 == bank).map(|it| it.1);
+            balances[bank] + inflow.sum::<i128>() < paid(bank).iter().map(|it| it.1).sum()
+        };
+        while let Some(bank) = (0..4).find(|&bank| is_short(bank, &depths)) {
+            depths[bank] -= 1;
+        }
+        let book = |bank: usize| {
+            let slots = queues[bank]
+                .iter()
+                .flat_map(|&(to, amount)| (0..4).map(move |peer| amount * i128::from(peer == to)));
+            Some(slots.chain([balances[bank]]).collect())
+        };
+        let outcome = plan.evaluate(&Vec::from_iter((0..4).map(book)));
+        assert_eq!(values(&outcome, "settled"), [Some(1)]);
+        assert_eq!(values(&outcome, "own.payments"), shown(depths.map(|depth| depth as i128)));
+        partly += usize::from(depths.iter().any(|depth| (1..20).contains(depth)));
+    }
+    assert!(partly > 5);
+}
+
+#[test]
+fn contagion_counts_the_cascade_and_says_if_it_has_not_stopped() {
+    let (mut rng, mut spread) = (rng(3), 0);
+    let small = plan(example("contagion"), 6);
+    for _ in 0..40 {
+        // What it owes each bank, its capital, and its loss.
+        let mut book = |_| {
+            Vec::from_iter([40, 40, 40, 40, 40, 40, 120, 50].map(|most| rng.random_range(0..most)))
+        };
+        let mut books: Books = (0..6).map(|bank| Some(book(bank))).collect();
+        books[5] = None;
+        let mut fails = [false; 6];
+        let is_broke = |bank: usize, fails: &[bool; 6]| {
+            let lost =
+                (0..5).filter(|&peer| fails[peer]).map(|peer| books[peer].as_ref().unwrap()[bank]);
+            books[bank].as_ref().is_some_and(|own| own[7] + lost.sum::<i128>() > own[6])
+        };
+        while let Some(bank) = (0..6).find(|&bank| !fails[bank] && is_broke(bank, &fails)) {
+            spread += usize::from(!is_broke(bank, &[false; 6]));
+            fails[bank] = true;
+        }
+        let outcome = small.evaluate(&books);
+        assert_eq!(values(&outcome, "own.fails")[..5], shown(fails)[..5]);
+        assert_eq!(
+            values(&outcome, "cascade.failures"),
+            [Some(fails.map(i128::from).iter().sum())]
+        );
+        assert_eq!(values(&outcome, "cascade.stopped"), [Some(1)]);
+    }
+    assert!(spread > 10);
+    let link = |bank: usize| {
+        Some(
+            (0..25)
+                .map(|peer| i128::from(peer == bank + 1))
+                .chain([0, (bank == 0).into()])
+                .collect(),
+        )
+    };
+    let outcome = plan(example("contagion"), 25).evaluate(&Vec::from_iter((0..25).map(link)));
+    assert_eq!(
+        ["cascade.failures", "cascade.stopped"].map(|it| values(&outcome, it)[0]),
+        [Some(21), Some(0)]
+    );
+}
+
+/// The manual's way to sort, and to follow up on a few of many flags.
+#[test]
+fn the_manuals_recipes_hold() {
+    let source = "axis a = 5  axis b = a  axis hot = 2  input x[a]: integer in -9 .. 9
+        let v = sum(x, bank)  let alert = v > 0
+        output sorted[b]: integer = sum(v * (rank(v * 5 + index(a), a) == index(b)), a)
+        output argmax: integer = min(select(v == max(v, a), index(a), 5), a)
+        output alert[a]: integer = alert
+        output first[hot]: integer = dot(v, alert and cumsum(alert, a) == index(hot) + 1, a)";
+    let outcome = both_ways(&plan(job(source), 2), &vec![Some(vec![-2, 3, 9, 3, 9]), None]);
+    assert_eq!(values(&outcome, "sorted"), shown([-2, 3, 3, 9, 9]));
+    assert_eq!(values(&outcome, "argmax"), [Some(2)]);
+    assert_eq!(values(&outcome, "first"), shown([3, 9]));
 }
 
 fn half_even(a: i128, b: i128) -> i128 {

@@ -16,7 +16,7 @@ fn secrets(at: usize) -> Secrets {
     Secrets::from_seed(tidewater_base::Digest::of("test reader", &at).0)
 }
 
-fn reader(at: usize) -> Reader {
+pub fn reader(at: usize) -> Reader {
     Reader { name: format!("r{at}"), key: ReaderKey::of(&secrets(at)) }
 }
 

@@ -10,6 +10,8 @@ pub enum Masks {
     Highest,
     /// Each digit of precision j is digit j − 1 of this number.
     Fixed(u128),
+    /// They are random, but of each batch of products the one at this place has zeros for its masks.
+    ZeroAt(usize),
 }
 
 /// The columns of `count` items.
@@ -23,6 +25,10 @@ pub fn items(item: Item, count: usize, masks: Masks, draws: &mut Draws) -> Vec<C
         Item::Products { modulus, pattern } => {
             let mut columns: Vec<_> =
                 (0..pattern.masks()).map(|_| draws.column(modulus, count)).collect();
+            if let Masks::ZeroAt(place) = masks {
+                let others = Vec::from_iter((0..count).map(|at| u8::from(at != place)));
+                columns.iter_mut().for_each(|it| it.mul(&Column::from_small(modulus, &others)));
+            }
             pattern.pairs().for_each(|[a, b]| columns.push(product(&columns[a], &columns[b])));
             columns
         }
@@ -88,7 +94,7 @@ fn digits(
 ) -> Vec<i128> {
     let random = draws.column(Modulus::F61, count);
     let digit = |at| match masks {
-        Masks::Random => random.get(at).digit(0) % base,
+        Masks::Random | Masks::ZeroAt(_) => random.get(at).digit(0) % base,
         Masks::Highest => base - 1,
         Masks::Fixed(number) => (1..modulus.digits()).fold(number, |rest, _| rest / base) % base,
     };

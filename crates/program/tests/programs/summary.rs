@@ -81,6 +81,43 @@ fn totals_and_a_banks_own_data_are_not_flagged() {
 }
 
 #[test]
+fn one_count_or_flag_that_treats_all_banks_alike_is_not_flagged() {
+    let hurt = "let hurt = sum(swap(choice * (x > 500)), peer) > x";
+    for output in [
+        "output o: integer = sum(hurt, bank)",
+        "let count = sum(hurt)  output o: integer = count",
+        "output o: integer = max(x, bank) > 500",
+        "private output o[bank]: integer = sum(swap(choice * hurt), peer) > x",
+    ] {
+        let summary = summary(&format!("{hurt}  {output}"));
+        assert!(summary.contains("one count or flag") && !summary.contains("WARNING"), "{summary}");
+    }
+    for output in [
+        "output o: integer = sum(hurt * x, bank)",
+        "output o: integer = sum(hurt and index(bank) < 2, bank)",
+        "output o: integer = sum(hurt and w > 0, bank)",
+        "output o: integer = sum(hurt, half)[k = 0]",
+        "output o: integer = cumsum(hurt, bank)[bank = 1]",
+        "axis bin = 999  output o[bin]: integer = max(x, bank) > index(bin)",
+        "axis bin = 999  output o: integer = sum(max(x, bank) > index(bin), bin)",
+        "private output o[bank]: integer = sum(swap(x > 500) * choice, peer)",
+        "private output o[bank]: integer = sum(swap(x) + 500 * choice > 1000, peer)",
+    ] {
+        assert!(
+            summary(&format!("{hurt}  {output}")).contains("may not be aggregated"),
+            "{output}"
+        );
+    }
+}
+
+#[test]
+fn gridlock_and_contagion_have_no_warning() {
+    for (_, source) in EXAMPLES.iter().filter(|it| ["gridlock", "contagion"].contains(&it.0)) {
+        assert_eq!(plan(job(source), 7).warnings(), [""; 0]);
+    }
+}
+
+#[test]
 fn a_figure_that_is_set_against_a_range_of_values_is_flagged() {
     const BINNED: &str = "as a histogram does";
     let summary =

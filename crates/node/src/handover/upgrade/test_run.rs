@@ -14,14 +14,13 @@ use crate::{
     handover::staging::{TestEvent, TestOrder},
 };
 use std::{
-    iter::repeat_n,
     path::Path,
     sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 use tidewater_base::{Digest, Revision, Roster};
-use tidewater_program::{Job, Plan, compile};
+use tidewater_program::{Job, compile};
 use tidewater_protocol::{Cutoff, Proposal, decisions::Subject};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -166,7 +165,8 @@ impl Run<'_> {
             }
             Some((proposal, plan)) => unless_late(self.client.submit_figures(
                 name,
-                made_up(plan),
+                // Shares hide them, so a night costs the same with any.
+                plan.least_figures(),
                 (*proposal, status.roster),
                 None,
             )),
@@ -274,13 +274,4 @@ fn unless_late<T>(answer: Result<T, ClientError>) -> Result<bool, ClientError> {
         }
         _ => Ok(true),
     }
-}
-
-/// The least figures that the bounds allow. Shares hide them, so a night costs the same with any.
-fn made_up(plan: &Plan) -> Vec<i128> {
-    let entries = plan.inputs().iter().flat_map(|input| {
-        let len = input.array.axes.iter().filter_map(|axis| plan.axis_len(axis)).product();
-        repeat_n(0.clamp(input.min, input.max), len)
-    });
-    entries.collect()
 }

@@ -1,7 +1,7 @@
 //! Writes random programs. The compiler is asked only which statements it refuses.
 
 use super::case::{Case, Input, Output, pick};
-use super::reference::{Axis, Map, WRAP, World};
+use super::reference::{Axis, Map, SECRET, WRAP, World};
 use super::tree::{COMPARISONS, ROUNDINGS, Tree, apply, brackets, decimal, type_of, whole, word};
 use crate::harness::rng;
 use rand::Rng;
@@ -39,10 +39,11 @@ pub struct Author {
 }
 
 impl Author {
-    /// The program of this seed. It may have no output.
-    pub fn write(seed: u64, dense: bool) -> Self {
+    /// The program of this seed. It may have no output. A `keyed` one has a secret axis.
+    pub fn write(seed: u64, dense: bool, keyed: bool) -> Self {
         let mut rng = rng(seed);
-        let pool = if dense { &[1, 1, 2] } else { pick(&mut rng, &POOLS) };
+        let pool =
+            if dense { &[1, 1, 2] } else { pick(&mut rng, &POOLS[..if keyed { 4 } else { 8 }]) };
         let names = |names: &[&str]| names.iter().map(|&name| name.into()).collect();
         let mut author = Self {
             rng,
@@ -55,6 +56,7 @@ impl Author {
             divisors: names(&["n", "p0", "p0"]),
         };
         author.axes_and_maps();
+        keyed.then(|| author.secret_axis());
         ["p0", "p1"].into_iter().for_each(|name| author.param(name));
         (0..author.rng.random_range(1..4)).for_each(|nth| author.input(format!("x{nth}")));
         author.blank = author.case.reference(&vec![None; author.case.banks()]).unwrap();
@@ -108,6 +110,25 @@ impl Author {
                 self.case.lines.push(format!("map {name}: {from} -> {to}"));
             }
         }
+    }
+
+    fn secret_axis(&mut self) {
+        let (rows, most) = (self.pick(&[1, 2, 3, 5, 8]), self.large());
+        self.case.world.axes.push((SECRET, rows));
+        self.case
+            .lines
+            .push(format!("axis s secret {rows}  input y[s]: integer in -{most} .. {most}"));
+        let (name, axes) = ("y".into(), vec![SECRET]);
+        self.case.inputs.push(Input {
+            name,
+            axes,
+            scale: 0,
+            wraps: false,
+            low: -most,
+            high: most,
+            gross: None,
+        });
+        self.names.extend(vec!["y".into(); 12]);
     }
 
     fn param(&mut self, name: &str) {
@@ -186,9 +207,13 @@ impl Author {
             world.values.insert(name.clone(), value);
         }
         let value = &world.values[&name];
-        let axes = brackets(&value.axes);
+        let mut axes = value.axes.clone();
+        let private = if axes.contains(&SECRET) { "private" } else { "" };
+        axes.sort_by_key(|&axis| !private.is_empty() && axis != "bank");
+        let axes = brackets(&axes);
         let kind = type_of(value.scale, value.wraps);
-        self.accepts(&format!("{line} output z{axes}: {kind} = {name} + 0")).then_some(())?;
+        self.accepts(&format!("{line} {private} output z{axes}: {kind} = {name} + 0"))
+            .then_some(())?;
         if steps.len() == 1 && steps[0].is_condition() {
             self.conditions.extend(vec![name.clone(); 2]);
         }
@@ -203,7 +228,7 @@ impl Author {
         let value = self.blank.values[name].clone();
         let mut axes = value.axes;
         axes.shuffle(&mut self.rng);
-        let private = axes.contains(&"bank") && self.chance(35);
+        let private = axes.contains(&SECRET) || (axes.contains(&"bank") && self.chance(35));
         axes.sort_by_key(|&axis| private && axis != "bank");
         let scale = value.scale + u32::from(!value.wraps && self.chance(25));
         let when = (!private && self.chance(25)).then(|| self.condition(1));
@@ -295,7 +320,10 @@ impl Author {
         let a = self.operand(depth);
         let axes = self.blank.evaluate(&a).map(|array| array.axes).filter(|axes| !axes.is_empty());
         let axis = word(self.pick(&axes.unwrap_or(vec!["bank"])));
-        match self.rng.random_range(0..38) {
+        if self.case.rows().is_some() && self.chance(30) {
+            return apply("matched", [a, word(SECRET)]);
+        }
+        match self.rng.random_range(0..40) {
             0..7 => {
                 apply(self.pick(&["+", "-", "*", "*", "*", "min", "max"]), [a, self.operand(depth)])
             }
@@ -331,6 +359,7 @@ impl Author {
                 "divide",
                 [a, self.operand(depth), whole(self.pick(&[0, 0, 2])), word(self.pick(&ROUNDINGS))],
             ),
+            38..40 => apply("cumsum", [a, axis]),
             21 => apply("dot", [a, self.operand(depth), axis]),
             _ => {
                 let map = self.any_map();

@@ -1,13 +1,14 @@
 //! A program, books for it, and the check of its results against the reference.
 
-use super::reference::{Axis, World};
+use super::reference::{Axis, SECRET, World};
 use super::tree::{Tree, brackets, type_of};
 use crate::harness::{Books, Setup, pad_seed, run};
+use crate::keys::some_numbers;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
-use tidewater_program::{Job, Outcome, Plan, Status};
+use tidewater_program::{Job, Outcome, Plan, Status, keys};
 
 pub fn pick<T: Clone>(rng: &mut ChaCha8Rng, choices: &[T]) -> T {
     choices.choose(rng).unwrap().clone()
@@ -116,6 +117,11 @@ impl Case {
         self.world.len("bank")
     }
 
+    /// The length of the secret axis, if there is one.
+    pub fn rows(&self) -> Option<usize> {
+        self.world.axes.iter().find(|axis| axis.0 == SECRET).map(|axis| axis.1)
+    }
+
     /// The job so far, with more lines.
     pub fn job(&self, more: &str) -> Job {
         let maps = self.world.maps.iter().map(|(&name, map)| (name.into(), map.targets.clone()));
@@ -132,7 +138,11 @@ impl Case {
             let figures = self.inputs.iter().flat_map(|input| {
                 input.figures(self.world.size(&input.axes), &landmarks, lies, rng)
             });
-            (!absent).then(|| figures.collect())
+            let mut figures: Vec<i128> = (!absent).then(|| figures.collect())?;
+            if let Some(rows) = self.rows() {
+                figures.extend(keys::figures(&some_numbers(rows, rng)));
+            }
+            Some(figures)
         };
         (0..self.banks()).map(&mut book).collect()
     }
@@ -158,6 +168,11 @@ impl Case {
             start += world.size(axes);
             world.values.insert(name.clone(), value);
         }
+        let rows = self.rows().unwrap_or(0);
+        let keys = |book: &Option<Vec<_>>| {
+            book.as_ref().map_or(vec![0; rows], |it| it[start..][..rows].into())
+        };
+        world.keys = books.iter().map(keys).collect();
         let built_in = [("n", banks), ("t", (banks - 1) / 3)]
             .map(|(name, number)| (name.to_string(), Tree::Number(number, 0)));
         for (name, tree) in built_in.iter().chain(&self.steps) {
@@ -191,7 +206,8 @@ impl Case {
             }
         }
         let world = self.reference(&counted).unwrap_or_else(|| panic!("too large {}", story()));
-        assert_eq!(outcome.outputs.len(), self.outputs.len());
+        let declared = outcome.outputs.iter().filter(|output| output.name != keys::LIST_DIGEST);
+        assert_eq!(declared.count(), self.outputs.len());
         for (output, got) in self.outputs.iter().zip(&outcome.outputs) {
             let value = world.evaluate(&output.value).unwrap();
             let when = output.when.as_ref().map(|when| world.evaluate(when).unwrap());

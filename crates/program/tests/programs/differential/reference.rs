@@ -13,6 +13,9 @@ pub const WRAP: i128 = (1 << 61) - 1;
 const MAX_ENTRIES: usize = 1500;
 const MAX_BITS: u64 = 600;
 
+/// The axis that is secret, in a program that has one.
+pub const SECRET: Axis = "s";
+
 pub type Axis = &'static str;
 /// A position on each of some axes.
 pub type Place = BTreeMap<Axis, usize>;
@@ -41,6 +44,8 @@ pub struct World {
     pub maps: BTreeMap<&'static str, Map>,
     pub values: BTreeMap<String, Array>,
     pub counted: Vec<bool>,
+    /// Each bank's key at each position of the secret axis, which is 0 in a blank row.
+    pub keys: Vec<Vec<i128>>,
 }
 
 pub fn ten_to(power: u32) -> BigInt {
@@ -195,6 +200,19 @@ impl World {
         })
     }
 
+    fn matched(&self, a: &Array) -> Option<Array> {
+        let axes = vec!["bank", SECRET];
+        a.axes.iter().all(|axis| axes.contains(axis)).then_some(())?;
+        let key = |place: &Place| self.keys[place["bank"]][place[SECRET]];
+        let mut totals = BTreeMap::<i128, BigInt>::new();
+        for place in self.places(&axes).filter(|place| key(place) != 0) {
+            *totals.entry(key(&place)).or_default() += self.at(a, &place, a.scale);
+        }
+        self.make(axes, a.scale, a.wraps, |place| {
+            totals.get(&key(place)).cloned().unwrap_or_default()
+        })
+    }
+
     fn spread(&self, a: &Array, onto: Axis) -> Option<Array> {
         let order: Vec<Axis> =
             self.axes.iter().map(|axis| axis.0).filter(|axis| a.axes.contains(axis)).collect();
@@ -308,6 +326,11 @@ impl World {
                 let line = self.line(a, place, axis, |at| self.takes_part(axis, at));
                 line.into_iter().filter(|other| *other < self.at(a, place, a.scale)).count()
             }),
+            "cumsum" if !a.axes.contains(&axis) => None,
+            "cumsum" => self.make(a.axes.clone(), a.scale, a.wraps, |place| {
+                self.line(a, place, axis, |at| at <= place[axis]).iter().sum::<BigInt>()
+            }),
+            "matched" => self.matched(a),
             "spread" => self.spread(a, axis),
             _ => panic!("the reference has no `{name}` along an axis"),
         }
