@@ -82,7 +82,8 @@ impl Check {
     }
 }
 
-fn as_book(files: &[Source]) -> Book {
+/// A book as the API takes it.
+pub fn as_book(files: &[Source]) -> Book {
     Book::Files(files.iter().map(TextFile::from).collect())
 }
 

@@ -192,7 +192,16 @@ impl Job<'_> {
         let reader = ResultReader { context: self.context, patience: Some(&patience) };
         reader.find(name)?;
         self.mark.remove();
-        let overview = results::save(&reader, name, &self.out)?;
+        let save = |book| results::save(&reader, name, &self.out, book);
+        let book = reader.lacks_keys(name).then(|| books::as_book(&self.files));
+        let overview = match save(book.as_ref()) {
+            // A later revision with other keys has counted.
+            Err(error) if book.is_some() && code_of(&error) == Some(Code::Invalid) => {
+                eprintln!("WARNING: the rows by secret key have no labels: {error:#}");
+                save(None)?
+            }
+            saved => saved?,
+        };
         let all = Selection::default();
         let mut report = reader.ask(|node| node.report(name, &all))?;
         let saved = serde_json::from_slice(&fs::read(self.out.join(REPORT)).unwrap_or_default());

@@ -19,8 +19,8 @@ use tidewater_program::{
 };
 use tidewater_protocol::filers::Seat;
 use tidewater_tables::{
-    Grid, InputFolder, Source, Table, bank_names, plan_with_nights, read_book, read_night,
-    tabulate, to_json, write_night, write_tables,
+    Grid, InputFolder, Source, Table, bank_names, label_by_books, plan_with_nights, read_book,
+    read_night, tabulate, to_json, write_night, write_tables,
 };
 
 /// How many rows of each table a dry run prints.
@@ -212,13 +212,18 @@ impl DryRun {
             let cause = format!("--absent names {name:?}, which is no bank of this folder");
             return Err(Kind::Invalid.because(cause));
         }
-        let mut books = Vec::new();
+        let (mut books, mut lists) = (Vec::new(), Vec::new());
         for (bank, name) in banks.iter().enumerate() {
             books.push(match (is_query, self.absent.contains(name)) {
                 // Each node deals a book of no figures, for its pads.
                 (true, _) => Some(Vec::new()),
                 (false, true) => None,
-                (false, false) => folder.figures(&plan, bank)?,
+                (false, false) => folder.read(&plan, bank)?.map(|book| {
+                    let warnings = book.totals.iter().flat_map(|totals| &totals.warnings);
+                    warnings.for_each(|warning| eprintln!("warning: {warning}"));
+                    lists.extend(book.keys.map(|list| (bank, list)));
+                    book.figures
+                }),
             });
         }
         let quorum = Committee { n: banks.len() }.quorum();
@@ -233,7 +238,9 @@ impl DryRun {
             write_night(path, &Night { description: description.into(), statuses, columns })
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
-        let tables = tabulate(plan.job(), &outcome, &banks);
+        let mut tables = tabulate(plan.job(), &outcome, &banks);
+        let lists = Vec::from_iter(lists.iter().map(|(bank, list)| (*bank, list)));
+        label_by_books(&mut tables, &outcome, &lists).map_err(anyhow::Error::msg)?;
         if let Some(out) = &self.out {
             write_tables(out, &tables)
                 .with_context(|| format!("cannot write {}", out.display()))?;

@@ -1,7 +1,10 @@
 //! Fetching results.
 
 use crate::{
+    books::as_book,
     context::{Context, Patience, aligned, listed, pretty, utc, write_out},
+    failure::Kind,
+    job::BookFormat,
     report::warnings,
     result_folder::{self, CERTIFICATE, EVIDENCE, PRIVATE, Part},
 };
@@ -14,7 +17,8 @@ use std::{
 use tidewater_node::{
     Client, ClientError,
     api::{
-        Alerts, Code, Contribution, ListedResult, Milestone, Overview, Progress, WarningKind, word,
+        Alerts, Book, Code, Contribution, ListedResult, Milestone, Overview, Progress, WarningKind,
+        word,
     },
 };
 use tidewater_tables::Readers;
@@ -33,6 +37,11 @@ pub struct Fetch {
     /// Print one table, such as groups, as CSV
     #[arg(long, value_name = "NAME", conflicts_with_all = ["out", "json"])]
     table: Option<String>,
+    /// Label the rows of a secret axis with the keys in the book that was filed; may be repeated
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    book: Vec<PathBuf>,
+    #[command(flatten)]
+    format: BookFormat,
     /// First wait until the result is delivered
     #[arg(long)]
     wait: bool,
@@ -44,6 +53,9 @@ impl Fetch {
     /// Prints or saves the result. Plain `--json` prints all its tables.
     pub fn run(self, context: &Context) -> Result<()> {
         let reader = ResultReader { context, patience: self.wait.then_some(&self.patience) };
+        let files = self.format.open_all(&self.book)?;
+        let book = (!files.is_empty()).then(|| as_book(&files));
+        let book = book.as_ref();
         let name = &match (reader.find(&self.session), &self.out) {
             // It has ended without a verdict.
             (Err(error), Some(folder)) if code_of(&error) == Some(Code::Closed) => {
@@ -56,17 +68,29 @@ impl Fetch {
             Err(cause) => eprintln!("WARNING: any warnings on this result are unknown: {cause:#}"),
         };
         if let Some(table) = &self.table {
-            return write_out(&reader.ask(|node| node.table_csv(name, table))?).map(|()| warn());
+            return write_out(&reader.ask(|node| node.labelled_csv(name, table, book))?)
+                .map(|()| warn());
         }
         if context.json && self.out.is_none() {
-            write_out(&reader.ask(|node| node.tables_json(name))?)?;
+            write_out(&reader.ask(|node| node.labelled_json(name, book))?)?;
             return write_out(b"\n").map(|()| warn());
         }
         let overview = match &self.out {
-            Some(folder) => save(&reader, name, folder)?,
+            Some(folder) => save(&reader, name, folder, book)?,
+            None if book.is_some() => {
+                return Err(
+                    Kind::Invalid.because("--book labels tables: give --out, --table or --json")
+                );
+            }
             None => reader.ask(|node| node.overview(name))?,
         };
-        context.print(&overview, describe(&overview))
+        let hint = match book.is_none() && !context.json && reader.lacks_keys(name) {
+            true => {
+                "\nThe node keeps no secret key. To label this bank's rows, give its book with --book."
+            }
+            false => "",
+        };
+        context.print(&overview, describe(&overview) + hint)
     }
 }
 
@@ -98,6 +122,15 @@ impl ResultReader<'_> {
         }
     }
 
+    /// Whether a private table has a secret axis, whose keys only the bank's book can give.
+    pub fn lacks_keys(&self, name: &str) -> bool {
+        let tables = self.ask(|node| node.overview(name)).map(|it| it.private_tables);
+        tables.unwrap_or_default().iter().any(|table| {
+            let rows = self.ask(|node| node.table_csv(name, table));
+            rows.is_ok_and(|rows| tidewater_tables::lacks_keys(&rows))
+        })
+    }
+
     /// Sends one request.
     pub fn ask<T>(&self, request: impl Fn(&Client) -> Result<T, ClientError>) -> Result<T> {
         match self.patience {
@@ -110,7 +143,13 @@ impl ResultReader<'_> {
 pub use crate::failure::code_of;
 
 /// Fetches all of a result before it writes any. Without tables it saves what there is, and fails.
-pub fn save(reader: &ResultReader, name: &str, folder: &Path) -> Result<Overview> {
+/// With the bank's book, the private tables have its secret keys.
+pub fn save(
+    reader: &ResultReader,
+    name: &str,
+    folder: &Path,
+    book: Option<&Book>,
+) -> Result<Overview> {
     let is_gone = |error: &Error| matches!(code_of(error), Some(Code::Closed | Code::NotFound));
     let mut parts = Vec::new();
     let mut add =
@@ -124,7 +163,7 @@ pub fn save(reader: &ResultReader, name: &str, folder: &Path) -> Result<Overview
     // First, so that a folder that is made for private tables is private too.
     let mut padded = None;
     if overview.as_ref().is_ok_and(|overview| !overview.private_tables.is_empty()) {
-        match reader.ask(|node| node.private_proof(name)) {
+        match reader.ask(|node| node.labelled_proof(name, book)) {
             Err(error) if code_of(&error) == Some(Code::Conflict) => padded = Some(error),
             proof => add(PRIVATE, pretty(&proof?)?, Readers::Owner),
         }
@@ -136,9 +175,12 @@ pub fn save(reader: &ResultReader, name: &str, folder: &Path) -> Result<Overview
     }
     if let Ok(Overview { tables, private_tables, .. }) = &overview {
         for table in tables.iter().filter(|it| padded.is_none() || !private_tables.contains(it)) {
-            let readers =
-                if private_tables.contains(table) { Readers::Owner } else { Readers::Usual };
-            add(&format!("{table}.csv"), reader.ask(|node| node.table_csv(name, table))?, readers);
+            let (readers, book) = match private_tables.contains(table) {
+                true => (Readers::Owner, book),
+                false => (Readers::Usual, None),
+            };
+            let rows = reader.ask(|node| node.labelled_csv(name, table, book))?;
+            add(&format!("{table}.csv"), rows, readers);
         }
     }
     add(CERTIFICATE, certificate, Readers::Usual);

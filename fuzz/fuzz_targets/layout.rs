@@ -13,7 +13,7 @@ fuzz_target!(init: let_readers_catch(), |input: &str| {
     // Some books are a part of a table that has the column `x` in its folders.
     let files = vec![Source::new(["book", "x=s/book"][book.len() % 2], book)];
     let session = Some("night-2030-01-31");
-    let occasion = Occasion { session, layout: Some(&layout), was_filed: false };
+    let occasion = Occasion { session, layout: Some(&layout), ..Occasion::default() };
     if let Ok(book) = read_book_for(&PLAN, &[], files.clone(), occasion) {
         let is_nil = book.totals[0].rows == 0;
         let sets_aside = book.totals[0].set_aside.is_some();

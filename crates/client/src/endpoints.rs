@@ -308,13 +308,22 @@ impl Client {
 
     /// All tables of a result, as JSON.
     pub fn tables_json(&self, name: &str) -> Result<Vec<u8>> {
-        self.fetch(&result(name, "/tables"), JSON)
+        self.labelled_json(name, None)
+    }
+
+    /// The same, with the secret keys of any book.
+    pub fn labelled_json(&self, name: &str, book: Option<&Book>) -> Result<Vec<u8>> {
+        self.fetch_for(book, &result(name, "/tables"), JSON)
     }
 
     /// One table of a result, such as `cells`, as CSV.
     pub fn table_csv(&self, name: &str, table: &str) -> Result<Vec<u8>> {
-        let path = result(name, format_args!("/tables/{}", escape(table)));
-        self.fetch(&path, CSV)
+        self.labelled_csv(name, table, None)
+    }
+
+    /// The same, with the secret keys of any book.
+    pub fn labelled_csv(&self, name: &str, table: &str, book: Option<&Book>) -> Result<Vec<u8>> {
+        self.fetch_for(book, &result(name, format_args!("/tables/{}", escape(table))), CSV)
     }
 
     /// This bank's report on a result, or a part of it.
@@ -354,7 +363,12 @@ impl Client {
 
     /// The node's signature on a result's private tables.
     pub fn private_proof(&self, name: &str) -> Result<PrivateProof> {
-        self.get(&result(name, "/private"))
+        self.labelled_proof(name, None)
+    }
+
+    /// The same, with the secret keys of any book in those tables.
+    pub fn labelled_proof(&self, name: &str, book: Option<&Book>) -> Result<PrivateProof> {
+        crate::parse(&self.fetch_for(book, &result(name, "/private"), JSON)?)
     }
 
     /// The consortium's rosters, oldest first. See [`verify_lineage`].

@@ -173,6 +173,12 @@ impl Client {
         self.send(self.request(Method::GET, path), &[], Duration::ZERO, Expected::File(kind))
     }
 
+    /// Fetches a part of a result. With the bank's book, its rows have that book's secret keys.
+    fn fetch_for(&self, book: Option<&Book>, path: &str, kind: &'static str) -> Result<Vec<u8>> {
+        let Some(book) = book else { return self.fetch(path, kind) };
+        self.send_as_json(self.request(Method::POST, path), book, Expected::File(kind))
+    }
+
     /// `path` ends where a query parameter may start.
     fn poll<T: DeserializeOwned>(&self, path: &str, wait: Duration) -> Result<T> {
         let wait = wait.min(Duration::from_secs(MAX_WAIT_S));

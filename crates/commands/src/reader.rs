@@ -1,5 +1,7 @@
 //! Fetching results without running a node.
 
+mod label;
+
 use crate::{
     binary,
     context::{Context, listed, names, pretty},
@@ -24,6 +26,8 @@ pub enum Command {
     Init(Init),
     /// Fetch a result and this reader's own outputs from any member, check them, and save them as CSV
     Fetch(Fetch),
+    /// Print a saved result's rows by secret key, with each key's name from a register
+    Label(label::Label),
 }
 
 /// The arguments of `reader init`. Take the fingerprint from the consortium, never from a listener.
@@ -57,6 +61,7 @@ impl Command {
         match self {
             Self::Init(args) => args.run(context),
             Self::Fetch(args) => args.run(context),
+            Self::Label(args) => args.run(context),
         }
     }
 }

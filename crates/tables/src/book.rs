@@ -1,7 +1,7 @@
 //! Reads a bank's secret figures.
 
 use crate::{
-    Controls, Error, Labels, Layout, Rejects, Source, Totals,
+    Controls, Error, KeyList, Labels, Layout, Rejects, Salt, Source, Totals,
     control::Control,
     currency::{check_known, check_symbol},
     days::Moment,
@@ -14,11 +14,13 @@ use crate::{
     layout::{Seen, Shape},
     roles::{all_of, check_roles},
     rows::{Rows, check_cut, check_split, ends_in_quotes},
+    secret::Listing,
     sheet::outside::{check_above, check_unread, is_set_apart},
     sheet::{Sheet, Text, check_filters, decode_for, find, find_all, folder_columns},
     words::is_name,
 };
 use std::{ptr, slice};
+use tidewater_base::Digest;
 use tidewater_program::{InputDeclaration, Plan};
 
 /// A bank's input to a program, within all the program's bounds.
@@ -32,6 +34,8 @@ pub struct Book {
     pub rejects: Option<Rejects>,
     /// What each table with rows has shown of its shape.
     pub seen: Vec<Seen>,
+    /// Its keys, if the program has a secret axis. Their numbers end the figures.
+    pub keys: Option<KeyList>,
 }
 
 /// What a book is read for.
@@ -39,6 +43,8 @@ pub struct Book {
 pub struct Occasion<'a> {
     /// The session's name, which may have the night's date.
     pub session: Option<&'a str>,
+    /// The fingerprint of its roster. The numbers of secret keys depend on both.
+    pub roster: Digest,
     /// The layout of a book whose files name none.
     pub layout: Option<&'a Layout>,
     /// Whether the book was filed earlier, and is only to be compared with its receipt.
@@ -92,7 +98,8 @@ pub fn read_book_for(
     }
     let has_net = files.iter().any(|file| file.reading.expect_net.is_some());
     let demands = Demands { currency, has_net, was_filed: occasion.was_filed };
-    read(plan, banks, &files, &layouts, demands)
+    let salt = Salt::new(occasion.roster, occasion.session.unwrap_or_default());
+    read(plan, banks, &files, &layouts, demands, &salt)
 }
 
 /// Decodes a book's files, and takes any control totals off their ends.
@@ -122,6 +129,7 @@ fn read(
     files: &[Source],
     layouts: &[Option<Layout>],
     demands: Demands,
+    salt: &Salt,
 ) -> Result<Book, Error> {
     let labels = Labels { job: plan.job(), declared: plan.declarations(), banks };
     let inputs = &inputs_as_filed(plan);
@@ -139,9 +147,14 @@ fn read(
         maps.chain(params).flatten().collect()
     };
     check_files(files, &parts, &headers)?;
-    let keys =
-        inputs.iter().zip(&parts).map(|(it, own)| Keys::new(&it.array.axes, &labels, &own[0], 0));
-    let keys = keys.collect::<Result<Vec<_>, _>>()?;
+    let list = |axis| Listing::read(axis, salt, (inputs, &parts), demands.was_filed);
+    let listing = declared.secret_axis().map(list).transpose()?;
+    let secret = declared.secret_axis().zip(listing.as_ref());
+    let keys = inputs.iter().zip(&parts).map(|(it, own)| {
+        let keys = Keys::new(&it.array.axes, &labels, &own[0], 0)?;
+        Ok(keys.with_secret(secret.map(|(axis, listing)| (axis.name, listing))))
+    });
+    let keys = keys.collect::<Result<Vec<_>, Error>>()?;
     let tables =
         || keys.iter().zip(&parts).flat_map(|(keys, own)| own.iter().map(move |it| (keys, it)));
     all_of(tables().map(|(keys, sheet)| {
@@ -223,7 +236,9 @@ fn read(
             passed_over += read.notices;
         }
         let (totals, [read, aside]) = entries.finish()?;
-        book.totals.push(Totals { unread_sheets, passed_over, ..totals });
+        let unmatched = secret.filter(|_| aside.rows > 0);
+        let warnings = unmatched.map_or(Vec::new(), |(axis, it)| it.warnings(axis, input, sheets));
+        book.totals.push(Totals { unread_sheets, passed_over, warnings, ..totals });
         let refuse = |cause| Error::in_all(&texts, cause);
         // The options' totals are those of the whole book, whichever of its files gives them.
         for file in files.iter().filter(|file| file.reading.has_totals()) {
@@ -248,6 +263,9 @@ fn read(
                 .map_err(refuse)?;
         }
     }
+    drop(keys);
+    book.keys = listing.map(|listing| listing.list);
+    book.figures.extend(book.keys.iter().flat_map(KeyList::figures));
     plan.check_figures(&book.figures).map_err(|error| {
         Error::in_all(&texts, format!("{} (line {} of the program)", error.cause, error.line))
     })?;

@@ -171,6 +171,7 @@ impl<'a, 'k> Entries<'a, 'k> {
         rows.each_among(&|label| keys.has_label(label), |rows| {
             let is_shifted = || rows.may_have_shifted(&numbers, |it| keys.has_label(it));
             let position = match keys.find(rows) {
+                None if keys.excuses(rows) => None,
                 None if sets_aside && keys.is_new(rows) && (is_vouched || !is_shifted()) => None,
                 None => Some(keys.read(rows)?),
                 found => keys.check_shown(rows).map(|()| found)?,
@@ -354,11 +355,12 @@ impl<'a, 'k> Entries<'a, 'k> {
         Error::any(faults.take(MAX_ERRORS).collect())?;
         let scale = self.input.array.scale;
 
-        let set_aside = self.sheets.iter().any(sets_aside).then(|| SetAside {
-            rows: self.aside.rows,
-            net: spell(self.aside.net, scale),
-            gross: spell(self.aside.gross, scale),
-        });
+        let set_aside =
+            (self.aside.rows > 0 || self.sheets.iter().any(sets_aside)).then(|| SetAside {
+                rows: self.aside.rows,
+                net: spell(self.aside.net, scale),
+                gross: spell(self.aside.gross, scale),
+            });
         let net = self.units.iter().copied().map(I256::from).sum();
         let totals = Totals {
             input: self.input.array.name.clone(),
@@ -371,6 +373,7 @@ impl<'a, 'k> Entries<'a, 'k> {
             set_aside,
             sheets: self.sheets.iter().filter_map(|sheet| sheet.text.sheet.clone()).collect(),
             unread_sheets: Vec::new(),
+            warnings: Vec::new(),
         };
         Ok((totals, [Sums { rows: self.rows, net, gross: self.gross }, self.aside]))
     }

@@ -1,6 +1,6 @@
 //! A folder with every bank's inputs, for trying a program out.
 
-use crate::{Error, Source, plan_with_nights, read_book};
+use crate::{Book, Error, Source, plan_with_nights, read_book};
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -77,12 +77,12 @@ impl InputFolder {
         }
     }
 
-    /// One bank's figures, unless the folder has nothing for it.
-    pub fn figures(&self, plan: &Plan, bank: Party) -> Result<Option<Vec<i128>>, Error> {
+    /// One bank's input, unless the folder has nothing for it.
+    pub fn read(&self, plan: &Plan, bank: Party) -> Result<Option<Book>, Error> {
         if !list(&self.path)?.iter().any(|path| owner(path) == Some(bank)) {
             return Ok(None);
         }
-        Ok(Some(read_book(plan, &bank_names(self.banks), &self.book(bank)?)?.figures))
+        Ok(Some(read_book(plan, &bank_names(self.banks), &self.book(bank)?)?))
     }
 
     /// The filers that have a book in `filers/NAME.csv`, sorted by name.

@@ -6,6 +6,7 @@ use crate::{
     lookalikes::look,
     rounding::Unrounded,
     rows::Rows,
+    secret::Listing,
     sheet::Sheet,
     words::is_currency,
 };
@@ -41,6 +42,8 @@ enum Positions<'a> {
     /// An axis of fixed length, whose positions count from 0.
     Numbered(usize),
     Labelled(Box<Index<'a>>),
+    /// The keys that the book itself lists.
+    Secret(&'a Listing),
 }
 
 /// Finds labels. Most files follow the catalogue's order, and then it never builds its hash table,
@@ -154,6 +157,7 @@ impl Axis<'_> {
         match &self.positions {
             Positions::Numbered(len) => *len,
             Positions::Labelled(index) => index.labels.len(),
+            Positions::Secret(listing) => listing.len(),
         }
     }
 
@@ -161,6 +165,15 @@ impl Axis<'_> {
         match &self.positions {
             Positions::Numbered(len) => label.parse().ok().filter(|place| place < len),
             Positions::Labelled(index) => index.find(label),
+            Positions::Secret(listing) => listing.find(label),
+        }
+    }
+
+    /// The position of the current row's label in a column.
+    fn place(&self, rows: &Rows, column: usize) -> Option<usize> {
+        match &self.positions {
+            Positions::Secret(listing) => listing.place(rows, column).ok(),
+            _ => self.find(rows.field(column)),
         }
     }
 
@@ -228,6 +241,24 @@ impl<'a> Keys<'a> {
         Ok(keys)
     }
 
+    /// The same with a book's own keys on the axis of this name, if it has that.
+    pub fn with_secret(mut self, secret: Option<(&str, &'a Listing)>) -> Self {
+        for (axis, (name, listing)) in self.axes.iter_mut().filter_map(|it| Some((it, secret?))) {
+            if axis.name == name {
+                axis.positions = Positions::Secret(listing);
+            }
+        }
+        self
+    }
+
+    /// Whether the current row's secret key has a flaw for which it is always set aside.
+    pub fn excuses(&self, rows: &Rows) -> bool {
+        self.unknown(rows).any(|(axis, column)| match axis.positions {
+            Positions::Secret(all) => all.place(rows, column).is_err_and(|flaw| all.excuses(flaw)),
+            _ => false,
+        })
+    }
+
     /// The number of positions.
     pub fn len(&self) -> usize {
         self.axes.iter().fold(1, |len, axis| len.saturating_mul(axis.len()))
@@ -241,7 +272,7 @@ impl<'a> Keys<'a> {
         for (axis, column) in self.axes.iter().zip(self.first_column..) {
             let label = rows.field(column);
             is_named |= !label.is_empty();
-            position = position * axis.len() + axis.find(label)?;
+            position = position * axis.len() + axis.place(rows, column)?;
         }
         is_named.then_some(position)
     }
@@ -253,6 +284,14 @@ impl<'a> Keys<'a> {
         }
         let (axis, column) =
             self.unknown(rows).next().unwrap_or((&self.axes[0], self.first_column));
+        if let Positions::Secret(listing) = axis.positions
+            && let Err(flaw) = listing.place(rows, column)
+        {
+            let or_else = if flaw.is_of_a_row() { "--unknown set-aside" } else { "--footer skip" };
+            let (name, cause) = (axis.name, flaw.cause());
+            let cure = format!("correct or remove the row, or give {or_else}");
+            return Err(rows.error(format!("the {name} {cause}; {cure}")));
+        }
         let is_in_place = decimal::is_number(rows.field(rows.sheet.places.len() - 1));
         Err(rows.error(axis.unknown(new_label(rows, column, axis.name)?, is_in_place)))
     }
@@ -276,7 +315,7 @@ impl<'a> Keys<'a> {
     /// The axes that lack the current row's label, each with its column.
     fn unknown(&self, rows: &Rows) -> impl Iterator<Item = (&Axis<'a>, usize)> {
         let axes = self.axes.iter().zip(self.first_column..);
-        axes.filter(|(axis, column)| axis.find(rows.field(*column)).is_none())
+        axes.filter(|(axis, column)| axis.place(rows, *column).is_none())
     }
 
     /// Whether the current row names something that the job lacks, rather than a slip for a label.
@@ -289,6 +328,9 @@ impl<'a> Keys<'a> {
                     .any(|own| own.rest == 0 && (0..*len as i128).contains(&own.units)),
                 Positions::Labelled(index) => {
                     index.lookalike(label).is_some() || index.has_number(label)
+                }
+                Positions::Secret(listing) => {
+                    return listing.place(rows, column).is_err_and(|flaw| flaw.is_of_a_row());
                 }
             };
             !is_slip && new_label(rows, column, axis.name).is_ok()
@@ -307,7 +349,7 @@ impl<'a> Keys<'a> {
         axes.any(|(axis, column)| {
             let known = |label: &str| !label.is_empty() && axis.find(label).is_some();
             let named = |place| known(rows.at(place)) && rows.amounts().any(|other| other != place);
-            matches!(axis.positions, Positions::Labelled(_))
+            !matches!(axis.positions, Positions::Numbered(_))
                 && (known(rows.field(column)) || (0..rows.width()).any(named))
         })
     }
@@ -322,6 +364,7 @@ impl<'a> Keys<'a> {
                 Positions::Labelled(index) => {
                     format!(" of {} {:?}{rest}", axis.name, index.labels[place])
                 }
+                Positions::Secret(_) => format!(" of this {}{rest}", axis.name),
             }
         })
     }

@@ -39,6 +39,7 @@ mod roles;
 mod rounding;
 mod rows;
 mod save;
+mod secret;
 mod sheet;
 mod sides;
 mod source;
@@ -69,10 +70,13 @@ pub use readers::{ReaderList, clearing_with_readers, program_with_readers};
 pub use reading::{Footer, Reading, Splits, Subtotals, Unknown};
 pub use register::Register;
 pub use rejects::Rejects;
-pub use result::{Table, tabulate, tabulate_for, to_json, to_json_columns, write_tables};
+pub use result::{
+    Table, lacks_keys, tabulate, tabulate_for, to_json, to_json_columns, write_tables,
+};
 pub use rounding::Rounding;
 pub use rows::MAX_ROW_BYTES;
 pub use save::{DraftFile, Readers, make_folder, save};
+pub use secret::{KeyList, Salt, label_by_books, label_by_register};
 pub use source::{Error, MAX_ERRORS, MAX_FILE_BYTES, Source};
 pub use terms::{Difference, differences, job_files};
 pub use tidewater_program::limits::MAX_LABEL_BYTES;

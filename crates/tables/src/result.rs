@@ -2,8 +2,8 @@
 
 use crate::{Field, Grid, Labels, Readers, Register, make_folder, save, to_csv};
 use serde::{Serialize, Serializer, ser::SerializeStruct};
-use std::{borrow::Cow, io, path::Path};
-use tidewater_program::{Job, Outcome, Output, Status, declarations, kept};
+use std::{borrow::Cow, collections::BTreeMap, io, path::Path};
+use tidewater_program::{Job, Outcome, Output, Status, declarations, kept, keys};
 
 /// One table of a result. It borrows the result, and costs nothing until it is written.
 ///
@@ -25,20 +25,34 @@ enum Axis<'a> {
     Listed(Cow<'a, [String]>),
     /// Its length. As strings, its labels would take more memory than the values.
     Numbered(usize),
+    /// A secret axis of this length. Once it is labelled, it has the table's positions in order, and the key at each.
+    Secret(usize, Option<(Vec<usize>, BTreeMap<usize, String>)>),
+}
+
+/// The heading of a secret axis without its keys. Under its own name, its positions could pass for those.
+const POSITION: &str = "secret position";
+
+/// Whether a table's CSV has a secret axis without its keys.
+pub fn lacks_keys(csv: &[u8]) -> bool {
+    csv::Reader::from_reader(csv).headers().is_ok_and(|names| names.iter().any(|it| it == POSITION))
 }
 
 impl Axis<'_> {
     fn len(&self) -> usize {
         match self {
             Self::Listed(labels) => labels.len(),
-            Self::Numbered(len) => *len,
+            Self::Numbered(len) | Self::Secret(len, _) => *len,
         }
     }
 
-    fn label(&self, at: usize) -> Field<'_> {
+    /// The label at a place on this axis, for the row at a position in its table.
+    fn label(&self, at: usize, position: usize) -> Field<'_> {
         match self {
             Self::Listed(labels) => Field::Text(&labels[at]),
-            Self::Numbered(_) => Field::Position(at),
+            Self::Numbered(_) | Self::Secret(_, None) => Field::Position(at),
+            Self::Secret(_, Some((_, keys))) => {
+                Field::Text(keys.get(&position).map_or("", |it| it))
+            }
         }
     }
 }
@@ -77,7 +91,10 @@ pub fn tabulate<'a>(job: &'a Job, outcome: &'a Outcome, banks: &'a [String]) -> 
     let labels = Labels { job, declared: &declared, banks };
     let axis = |name: &'a str| {
         let listed = || Axis::Listed(crate::listed(job, &declared, banks, name).into());
-        (name, labels.fixed_len(name).map_or_else(listed, Axis::Numbered))
+        match declared.secret_axis().filter(|secret| secret.name == name) {
+            Some(secret) => (name, Axis::Secret(secret.rows, None)),
+            None => (name, labels.fixed_len(name).map_or_else(listed, Axis::Numbered)),
+        }
     };
     if let Some(statuses) = kept::contributors(outcome) {
         // A query has no contributors but those of its nights.
@@ -90,7 +107,9 @@ pub fn tabulate<'a>(job: &'a Job, outcome: &'a Outcome, banks: &'a [String]) -> 
             columns: vec![ResultColumn::Earlier(statuses)],
         });
     }
-    let is_declared = |output: &&Output| !output.is_seats() && output.name != kept::CONTRIBUTORS;
+    let is_declared = |output: &&Output| {
+        !output.is_seats() && ![kept::CONTRIBUTORS, keys::LIST_DIGEST].contains(&&*output.name)
+    };
     let mut outputs: Vec<_> = outcome.outputs.iter().filter(is_declared).collect();
     while let Some(&first) = outputs.first() {
         let prefix = split(first).0;
@@ -158,7 +177,40 @@ impl Table<'_> {
         }
     }
 
-    /// The position of each row, in the order of the axes.
+    /// Whether it has a secret axis.
+    pub fn is_by_key(&self) -> bool {
+        self.axes.iter().any(|(_, axis)| matches!(axis, Axis::Secret(..)))
+    }
+
+    /// Puts keys in the place of the positions on any secret axis.
+    ///
+    /// `label` gets a row's position, with its bank and its place on that axis. It gives the row's rank among that
+    /// bank's and its key, or else the row is dropped.
+    pub(crate) fn label_keys(
+        &mut self,
+        label: impl Fn(&Self, usize, (usize, usize)) -> Option<(usize, String)>,
+    ) {
+        let bank = self.axes.iter().position(|(name, _)| *name == "bank");
+        let secret = self.axes.iter().position(|(_, axis)| matches!(axis, Axis::Secret(..)));
+        let Some((bank, secret)) = bank.zip(secret) else { return };
+        let labelled = |at| {
+            let place = (self.place(at, bank), self.place(at, secret));
+            label(self, at, place).map(|(rank, key)| ((place.0, rank), at, key))
+        };
+        let mut rows = Vec::from_iter(self.positions().filter_map(labelled));
+        rows.sort_unstable();
+        let rows = rows.into_iter().map(|(_, at, key)| (at, (at, key))).unzip();
+        self.axes[secret].1 = Axis::Secret(self.axes[secret].1.len(), Some(rows));
+    }
+
+    /// Where a position is on one of the axes.
+    fn place(&self, at: usize, axis: usize) -> usize {
+        // The last axis runs fastest, so this one moves on once for all the later ones' labels.
+        let stride: usize = self.axes[axis + 1..].iter().map(|(_, labels)| labels.len()).product();
+        at / stride % self.axes[axis].1.len()
+    }
+
+    /// The position of each row, in the order of the axes, or of the books that have labelled it.
     pub fn positions(&self) -> impl Iterator<Item = usize> {
         let is_anothers = |column: &ResultColumn, at: usize| match column {
             ResultColumn::Statuses(_) | ResultColumn::Earlier(_) => false,
@@ -168,17 +220,20 @@ impl Table<'_> {
         // A private output's first axis is `bank`.
         let is_own =
             move |at| self.private && self.owner == Some(at / (len / self.axes[0].1.len()));
-        (0..len).filter(move |at| {
+        let by_key = self.axes.iter().find_map(|(_, axis)| match axis {
+            Axis::Secret(_, Some((positions, _))) => Some(positions),
+            _ => None,
+        });
+        let in_order = (0..by_key.map_or(len, |_| 0)).filter(move |at| {
             is_own(*at) || !self.columns.iter().all(|column| is_anothers(column, *at))
-        })
+        });
+        in_order.chain(by_key.into_iter().flatten().copied())
     }
 
     /// The field at a position, in one of the header's columns.
     pub fn field(&self, at: usize, column: usize) -> Field<'_> {
-        if let Some([(_, labels), later @ ..]) = self.axes.get(column..) {
-            // The last axis runs fastest, so this one moves on once for all the later ones' labels.
-            let stride: usize = later.iter().map(|(_, labels)| labels.len()).product();
-            return labels.label(at / stride % labels.len());
+        if let Some((_, axis)) = self.axes.get(column) {
+            return axis.label(self.place(at, column), at);
         }
         match &self.columns[column - self.axes.len()] {
             ResultColumn::Statuses(statuses) => Field::Text(statuses[at].word()),
@@ -242,7 +297,11 @@ impl Grid for Table<'_> {
             ResultColumn::Statuses(_) | ResultColumn::Earlier(_) => "status",
             ResultColumn::Numbers(output) => split(output).1,
         });
-        self.axes.iter().map(|(name, _)| *name).chain(names).collect()
+        let axes = self.axes.iter().map(|(name, axis)| match axis {
+            Axis::Secret(_, None) => POSITION,
+            _ => *name,
+        });
+        axes.chain(names).collect()
     }
 
     fn each_row(&self, visit: &mut dyn FnMut(&[Field])) {

@@ -34,6 +34,9 @@ pub struct Totals {
     /// Their other sheets that have rows or are hidden.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unread_sheets: Vec<String>,
+    /// The lines that were set aside for their secret keys, and why.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 fn is_zero(count: &u64) -> bool {
@@ -78,7 +81,7 @@ impl fmt::Display for Totals {
         if !self.unread_sheets.is_empty() {
             write!(f, "; not read: {}", quoted(&self.unread_sheets))?;
         }
-        Ok(())
+        self.warnings.iter().try_for_each(|warning| write!(f, "\nWARNING: {warning}"))
     }
 }
 

@@ -17,6 +17,8 @@ NOTHING = (
 FILES = {
     "GET /v1/records/[^/]+": "application/octet-stream",
     rf"GET {_RESULT}/(tables/[^/]+|report\.csv)": "text/csv",
+    f"POST {_RESULT}/tables/[^/]+": "text/csv",
+    f"POST {_RESULT}/columns": "application/json",
     rf"GET {_RESULT}/report\.xlsx": "application/vnd.openxmlformats",
     f"GET {_RESULT}/(columns|evidence|report)": "application/json",
 }

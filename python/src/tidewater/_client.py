@@ -582,10 +582,24 @@ class Client(Control):
         """A delivered result's contributors and alerts, without its tables."""
         return dict(self._line.ask("GET", _result(session)))
 
-    def result(self, session: str = "latest", *, timeout: float | None = None) -> Result:
-        """Waits for a session's result, and returns it."""
+    def result(
+        self,
+        session: str = "latest",
+        *,
+        book: Data | None = None,
+        more: Sequence[Data] = (),
+        timeout: float | None = None,
+        **reading: Unpack[BookReading],
+    ) -> Result:
+        """Waits for a session's result, and returns it.
+
+        With the `book` that was filed, and its options, the rows of a secret axis have its keys.
+        Any further tables of it go in `more`.
+        """
+        sent = _labelling(book, more, reading)
         name = self._delivered(session, timeout)
-        tables = self._patiently(f"{_result(name)}/columns", timeout)
+        path, method = f"{_result(name)}/columns", "POST" if sent else "GET"
+        tables = self._line.insist(lambda line, _: dict(line.ask(method, path, sent)), timeout)
         certificate = self._patiently(f"{_result(name)}/certificate", timeout)
         said = {
             it["kind"]: it["text"] for it in self._patiently(_result(name), timeout)["warnings"]
@@ -631,13 +645,24 @@ class Client(Control):
             file, self._line.fetch("GET", f"{_result(session)}/report{kind}?{query}"), private=True
         )
 
-    def save_result(self, session: str, folder: StrPath) -> None:
+    def save_result(
+        self,
+        session: str,
+        folder: StrPath,
+        *,
+        book: Data | None = None,
+        more: Sequence[Data] = (),
+        **reading: Unpack[BookReading],
+    ) -> None:
         """Saves a delivered result's tables with their evidence, which `verify` takes.
 
         They replace the files of any other session's result in the folder. Of a session that was
         abandoned or discarded, or whose private tables need a key that is gone, it saves what there
-        is, and then raises `RefusedError`.
+        is, and then raises `RefusedError`. The `book` is as for `result`.
         """
+        self._save_result(session, folder, _labelling(book, more, reading))
+
+    def _save_result(self, session: str, folder: StrPath, book: Json | None) -> None:
         try:
             result = self._line.ask("GET", _session(session)).get("delivered")
         except RefusedError as refusal:
@@ -647,7 +672,8 @@ class Client(Control):
         name = result["name"] if result else session
 
         def part(file: str, path: str, *, private: bool = False) -> Part:
-            return Part(file, self._line.fetch("GET", f"{_result(name)}/{path}"), private)
+            method, sent = ("POST", book) if private and book else ("GET", None)
+            return Part(file, self._line.fetch(method, f"{_result(name)}/{path}", sent), private)
 
         certificate = part("certificate.json", "certificate")
         try:
@@ -704,6 +730,14 @@ class Client(Control):
         if rejects is not None:
             save(rejects, answer.get("book", answer)["rejects"].encode(), private=True)
         return dict(answer)
+
+
+def _labelling(book: Data | None, more: Sequence[Data], reading: BookReading) -> Json | None:
+    """The body of a request for a result with a book's secret keys."""
+    if book is None:
+        return None
+    files = load_book((book, *more), reading, None)
+    return {"files": [file.as_json() for file in files]}
 
 
 def _session(name: str) -> str:

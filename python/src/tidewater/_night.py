@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote
 
-from ._errors import RefusedError, TidewaterError
+from ._errors import InvalidError, RefusedError, TidewaterError
 from ._files import File
 from ._http import RETRY_S, Line, persist
 from ._saving import StrPath, replace_result, save, sync_folder
@@ -151,11 +151,25 @@ class DailyJob:
         running = self.get(f"/v1/sessions/{quote(name, safe='')}").get("running")
         return str(running["phase"]) if running else None
 
+    def save_tables(self, name: str, path: str) -> None:
+        """Rows by secret key get the book's keys, unless a revision with others has counted."""
+        node = self.hurried()
+
+        def lacks_keys(table: str) -> bool:
+            rows = node._line.fetch("GET", f"{path}/tables/{quote(table)}")
+            return b"secret position" in rows.partition(b"\n")[0]
+
+        with suppress(RefusedError, InvalidError):
+            if any(map(lacks_keys, node.summary(name)["private_tables"])):
+                book = {"files": [file.as_json() for file in self.files]}
+                return node._save_result(name, self.out, book)
+        return node.save_result(name, self.out)
+
     def save(self, name: str, sending: Sending) -> Report:
         self.node.wait(name, timeout=self.left())
         sending.forget()
-        self.insist(lambda: self.hurried().save_result(name, self.out))
         path = f"/v1/results/{quote(name, safe='')}"
+        self.insist(lambda: self.save_tables(name, path))
         summary, report = self.get(path), self.get(f"{path}/report")
         fuller, rows, news = _fuller_report(self.out, report), self.out / "report.csv", []
         if fuller:

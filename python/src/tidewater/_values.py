@@ -47,13 +47,15 @@ class Totals:
     left_out: int = field(default=0, repr=False)
     """The other rows, which `where` left out."""
     set_aside: SetAside | None = field(default=None, repr=False)
-    """Present with `unknown="set-aside"`."""
+    """Present with `unknown="set-aside"`, and if rows were set aside for their secret keys."""
     sheets: tuple[str, ...] = field(default=(), repr=False)
     """The sheets that were read, of any workbooks."""
     unread_sheets: tuple[str, ...] = field(default=(), repr=False)
     """Their other sheets that have rows or are hidden."""
     passed_over: int = field(default=0, repr=False)
     """The titles above a header and the notices below a table, in lines."""
+    warnings: tuple[str, ...] = field(default=(), repr=False)
+    """The lines that were set aside for their secret keys, and why."""
 
 
 @dataclass(frozen=True)
@@ -130,6 +132,7 @@ def read_totals(check: dict[str, Any]) -> tuple[Totals, ...]:
             tuple(t.get("sheets", ())),
             tuple(t.get("unread_sheets", ())),
             t.get("passed_over", 0),
+            tuple(t.get("warnings", ())),
         )
         for t in check["totals"]
     )

@@ -251,7 +251,12 @@ fn read(
     layout: Option<&Layout>,
     was_filed: bool,
 ) -> Result<Book> {
-    let occasion = Occasion { session: Some(night.name()), layout, was_filed };
+    let occasion = Occasion {
+        session: Some(night.name()),
+        roster: night.form().roster().id(),
+        layout,
+        was_filed,
+    };
     Ok(read_book_for(night.plan(), &names(night.form().roster()), files, occasion)?)
 }
 

@@ -127,8 +127,12 @@ impl FileJudge<'_> {
             signers.ok_or_else(|| self.unsound("it has no receipt and no certificate"))?;
         let banks = names(signers);
         let plan = compile(proof.proposal.job.clone(), banks.len())?;
-        let occasion =
-            Occasion { session: Some(&proof.proposal.name), layout: None, was_filed: true };
+        let occasion = Occasion {
+            session: Some(&proof.proposal.name),
+            roster: signers.id(),
+            layout: None,
+            was_filed: true,
+        };
         if !proof.is_for(&read_book_for(&plan, &banks, book.to_vec(), occasion)?.figures) {
             return Err(self.unsound("the receipt is for other figures than this book has"));
         }

@@ -1,6 +1,6 @@
 //! Checking receipts, certificates and results with nothing but a roster.
 
-mod file;
+pub(crate) mod file;
 mod judge;
 
 use crate::{

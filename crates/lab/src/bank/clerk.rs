@@ -95,7 +95,8 @@ impl Clerk<'_> {
         // A result takes much memory, so the pool lets only one bank per core hold one at a time.
         let fetch = || {
             self.persist(|line| {
-                rayon::scope(|_| collect(line, index, roster, &self.place.results)).map(Some)
+                let own = (&*self.run.workload, bank);
+                rayon::scope(|_| collect(line, index, roster, &self.place.results, own)).map(Some)
             })
         };
         let result = self.run.scenario.must_deliver(bank, index).then(fetch).transpose()?;

@@ -4,10 +4,11 @@ use crate::{
     board::{Delivered, file_digest},
     driver::{Line, night_name},
     site::create,
+    workload::{Workload, labelling},
 };
 use anyhow::{Context, Result, ensure};
 use std::{collections::BTreeMap, path::Path};
-use tidewater_base::Roster;
+use tidewater_base::{Party, Roster};
 use tidewater_node::api::{Evidence, Overview};
 use tidewater_program::Status;
 use tidewater_tables::{Readers, Register};
@@ -17,6 +18,7 @@ pub(super) fn collect(
     night: usize,
     roster: &Roster,
     folder: &Path,
+    (workload, bank): (&dyn Workload, Party),
 ) -> Result<Delivered> {
     let path = format!("results/{}", night_name(night));
     let evidence: Evidence = line.get(&format!("{path}/evidence"))?;
@@ -32,9 +34,13 @@ pub(super) fn collect(
     };
     let mut tables = BTreeMap::new();
     let overview: Overview = line.get(&path)?;
+    let is_counted = evidence.outcome.statuses.get(bank) == Some(&Status::Counted);
+    let book = if is_counted { labelling(workload, bank, night)? } else { None };
     for table in overview.tables {
         let is_private = overview.private_tables.contains(&table);
-        let text = line.send("GET", &format!("{path}/tables/{table}"), "")?;
+        let (method, body) =
+            book.as_deref().filter(|_| is_private).map_or(("GET", ""), |book| ("POST", book));
+        let text = line.send(method, &format!("{path}/tables/{table}"), body)?;
         save(
             &format!("{table}.csv"),
             &text,

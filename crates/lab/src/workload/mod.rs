@@ -15,8 +15,9 @@ use anyhow::{Result, bail};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Digest, Party};
+use tidewater_node::api;
 use tidewater_program::{Job, Outcome, Plan, Status, compile};
-use tidewater_tables::{Source, read_book, tabulate};
+use tidewater_tables::{KeyList, Source, label_by_books, read_book, tabulate};
 
 /// One submission.
 pub(crate) enum Book {
@@ -27,9 +28,17 @@ pub(crate) enum Book {
 impl Book {
     /// The figures that a node reads in it.
     pub fn figures(self, plan: &Plan) -> Result<Vec<i128>> {
+        Ok(self.read(plan)?.0)
+    }
+
+    /// The same with any secret keys. Their numbers are not those of a real night, and no labelled table shows them.
+    fn read(self, plan: &Plan) -> Result<(Vec<i128>, Option<KeyList>)> {
         match self {
-            Self::Files(files) => Ok(read_book(plan, &bank_names(plan.banks()), &files)?.figures),
-            Self::Figures(figures) => Ok(figures),
+            Self::Files(files) => {
+                let book = read_book(plan, &bank_names(plan.banks()), &files)?;
+                Ok((book.figures, book.keys))
+            }
+            Self::Figures(figures) => Ok((figures, None)),
         }
     }
 }
@@ -87,21 +96,25 @@ pub(crate) trait Workload: Sync {
         _filers: &[Status],
     ) -> Result<Vec<Tables>> {
         let plan = self.plan();
-        let figures = |(bank, part): (Party, &Contribution)| match part {
-            Contribution::Counted(book) => {
-                self.books(bank, night)?.swap_remove(*book).figures(plan).map(Some)
-            }
-            Contribution::Absent => Ok(None),
+        let read = |(bank, part): (Party, &Contribution)| match part {
+            Contribution::Counted(book) => self
+                .books(bank, night)?
+                .swap_remove(*book)
+                .read(plan)
+                .map(|(all, keys)| (Some(all), keys)),
+            Contribution::Absent => Ok((None, None)),
         };
-        let mut outcome =
-            plan.evaluate(&parts.par_iter().enumerate().map(figures).collect::<Result<Vec<_>>>()?);
+        let (books, lists): (Vec<_>, Vec<_>) =
+            parts.par_iter().enumerate().map(read).collect::<Result<_>>()?;
+        let mut outcome = plan.evaluate(&books);
         outcome.statuses = parts.iter().map(|part| part.status()).collect();
-        Ok(as_each_sees(plan, &outcome))
+        Ok(as_each_sees(plan, &outcome, &lists))
     }
 }
 
-/// Each bank's tables of an outcome that has every private output in the clear.
-fn as_each_sees(plan: &Plan, outcome: &Outcome) -> Vec<Tables> {
+/// Each bank's tables of an outcome that has every private output in the clear. `lists` has the secret keys
+/// of the banks that filed any.
+fn as_each_sees(plan: &Plan, outcome: &Outcome, lists: &[Option<KeyList>]) -> Vec<Tables> {
     let tables_of = |bank| {
         let mut outcome = outcome.clone();
         for output in outcome.outputs.iter_mut().filter(|output| output.private) {
@@ -117,7 +130,11 @@ fn as_each_sees(plan: &Plan, outcome: &Outcome) -> Vec<Tables> {
                 .for_each(|(_, row)| row.fill(None));
         }
         let banks = bank_names(plan.banks());
-        let tables = tabulate(plan.job(), &outcome, &banks);
+        let mut tables = tabulate(plan.job(), &outcome, &banks);
+        if let Some(Some(list)) = lists.get(bank) {
+            label_by_books(&mut tables, &outcome, &[(bank, list)])
+                .expect("it is the list that was evaluated");
+        }
         tables.into_iter().map(|table| (table.name.clone(), file_digest(&table.to_csv()))).collect()
     };
     (0..plan.banks()).into_par_iter().map(tables_of).collect()
@@ -130,6 +147,19 @@ impl Contribution {
             Self::Absent => Status::Absent,
         }
     }
+}
+
+/// The request with which a bank labels its private rows, if the program has them by secret key.
+pub(crate) fn labelling(
+    workload: &dyn Workload,
+    bank: Party,
+    night: usize,
+) -> Result<Option<String>> {
+    let by_key = workload.plan().declarations().has_rows_by_key();
+    let books = by_key.then(|| workload.books(bank, night)).transpose()?;
+    let Some(Book::Files(files)) = books.and_then(|mut books| books.pop()) else { return Ok(None) };
+    let book = api::Book::Files(files.iter().map(api::TextFile::from).collect());
+    Ok(Some(serde_json::to_string(&book)?))
 }
 
 /// Reads these banks' books as their nodes will, so that a bad one is refused before anything starts.

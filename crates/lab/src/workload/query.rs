@@ -79,6 +79,6 @@ impl Query {
         let nights = self.nights.lock().expect("no holder panics");
         let banks = bank_names(self.plan.banks());
         let plan = self.plan.reading(&banks, &nights[nights.len() - self.reads..]);
-        as_each_sees(&plan, &plan.evaluate(&[]))
+        as_each_sees(&plan, &plan.evaluate(&[]), &[])
     }
 }

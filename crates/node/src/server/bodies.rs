@@ -32,7 +32,9 @@ const MAX_PARTS: usize = 1 << 15;
 fn sort(method: &Method, route: &str) -> (&'static Lane, usize) {
     let sends = matches!(*method, Method::POST | Method::PUT);
     match route.split('/').skip(2).collect::<Vec<_>>()[..] {
-        ["sessions", _, "submissions" | "check"] | ["layout"] if sends => (&BOOKS, MAX_BODY),
+        ["sessions", _, "submissions" | "check"] | ["layout"] | ["results", ..] if sends => {
+            (&BOOKS, MAX_BODY)
+        }
         ["sessions" | "schedule" | "rosters" | "records"] if sends => (&CHANGES, MAX_BODY),
         ["schedule", "preview"] | ["series", _, "publications"] if sends => (&CHANGES, MAX_BODY),
         // Whoever approves or sets an order looks first.

@@ -32,6 +32,7 @@ pub(super) fn needs_persons(method: &Method, route: &str) -> bool {
             | ["schedule", "preview"]
             | ["sessions", _, "terms" | "check" | "submissions"]
             | ["sessions", _, "cutoff" | "extend" | "cancel" | "abandon" | "forget"]
+            | ["results", ..]
             | ["records"]
             | ["records", "reseal"]
     );

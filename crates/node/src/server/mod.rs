@@ -8,6 +8,7 @@ mod connections;
 mod decisions;
 mod description;
 mod forgetting;
+mod labelled;
 mod layouts;
 mod metrics;
 mod policy;
@@ -105,16 +106,16 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(books::receipts::saved))
         .routes(routes!(results::results))
         .routes(routes!(results::overview))
-        .routes(routes!(results::tables))
-        .routes(routes!(results::table))
-        .routes(routes!(results::columns))
+        .routes(routes!(results::tables, labelled::labelled_tables))
+        .routes(routes!(results::table, labelled::labelled_table))
+        .routes(routes!(results::columns, labelled::labelled_columns))
         .routes(routes!(reports::report))
         .routes(routes!(reports::report_csv))
         .routes(routes!(reports::workbook))
         .routes(routes!(results::outcome))
         .routes(routes!(results::certificate))
         .routes(routes!(results::evidence))
-        .routes(routes!(results::private))
+        .routes(routes!(results::private, labelled::labelled_private))
         .routes(routes!(records::records, records::restore))
         .routes(routes!(records::record))
         .routes(routes!(records::reseal))

@@ -16,10 +16,10 @@ use serde::Deserialize;
 use std::sync::Arc;
 use tidewater_base::Identity;
 use tidewater_protocol::archive::OPENINGS;
-use tidewater_tables::{to_json, to_json_columns};
+use tidewater_tables::{Table, to_json, to_json_columns};
 use utoipa::IntoParams;
 
-const JSON: [(axum::http::HeaderName, &str); 1] = [(CONTENT_TYPE, "application/json")];
+pub(super) const JSON: [(axum::http::HeaderName, &str); 1] = [(CONTENT_TYPE, "application/json")];
 
 /// Loads a result with its private outputs and renders it, off the runtime's threads.
 async fn render(
@@ -134,18 +134,26 @@ pub(super) async fn table(
 ) -> Result<Response, Problem> {
     results::with(&hub, &name, move |hub, summary| {
         let loaded = results::load(hub, &summary)?;
-        let tables = loaded.tables();
-        let wanted = wanted.strip_suffix(".csv").unwrap_or(&wanted);
-        let table = tables.iter().find(|table| table.name == wanted).ok_or_else(|| {
-            let names: Vec<_> = tables.iter().map(|table| table.name.as_str()).collect();
-            Problem::new(Code::NotFound, format_args!("its tables are {}", names.join(", ")))
-        })?;
-        if table.private {
-            require_own_rows(&loaded)?;
-        }
-        Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], table.to_csv()).into_response())
+        table_as_csv(&loaded, &loaded.tables(), &wanted)
     })
     .await
+}
+
+/// The one of a result's tables that has this name.
+pub(super) fn table_as_csv(
+    loaded: &Loaded,
+    all: &[Table],
+    wanted: &str,
+) -> Result<Response, Problem> {
+    let wanted = wanted.strip_suffix(".csv").unwrap_or(wanted);
+    let table = all.iter().find(|table| table.name == wanted).ok_or_else(|| {
+        let names: Vec<_> = all.iter().map(|table| table.name.as_str()).collect();
+        Problem::new(Code::NotFound, format_args!("its tables are {}", names.join(", ")))
+    })?;
+    if table.private {
+        require_own_rows(loaded)?;
+    }
+    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], table.to_csv()).into_response())
 }
 
 /// Give a result as scaled 128-bit integers, with this bank's private outputs in clear.
@@ -202,19 +210,24 @@ pub(super) async fn private(
     results::with(&hub, &name, |hub, summary| {
         let loaded = results::load(hub, &summary)?;
         require_own_rows(&loaded)?;
-        let private = loaded.tables().into_iter().filter(|table| table.private);
-        let digests =
-            private.map(|table| (table.name.clone(), PrivateProof::digest_of(&table.to_csv())));
-        let verdict = &loaded.record.certificate.statement;
-        let input = loaded.me.and_then(|me| *verdict.inputs.get(me)?);
-        let opening = hub.transact(|disk| OPENINGS.salvage(disk, &input?))?;
-        let view = hub.view();
-        let present = &view.service()?.identity;
-        // Under the result's own roster if the key is still that, so that it alone verifies both.
-        let roster = loaded.roster.roster().ok().map(Arc::new);
-        let then = roster.and_then(|roster| Identity::new(roster, present.secrets.clone()));
-        let signer = then.as_ref().unwrap_or(present);
-        Ok(json(&PrivateProof::sign(signer, verdict, digests.collect(), opening)))
+        sign_private(hub, &loaded, &loaded.tables())
     })
     .await
+}
+
+/// Signs those of a result's tables that are private.
+pub(super) fn sign_private(hub: &Hub, loaded: &Loaded, all: &[Table]) -> Result<Response, Problem> {
+    let private = all.iter().filter(|table| table.private);
+    let digests =
+        private.map(|table| (table.name.clone(), PrivateProof::digest_of(&table.to_csv())));
+    let verdict = &loaded.record.certificate.statement;
+    let input = loaded.me.and_then(|me| *verdict.inputs.get(me)?);
+    let opening = hub.transact(|disk| OPENINGS.salvage(disk, &input?))?;
+    let view = hub.view();
+    let present = &view.service()?.identity;
+    // Under the result's own roster if the key is still that, so that it alone verifies both.
+    let roster = loaded.roster.roster().ok().map(Arc::new);
+    let then = roster.and_then(|roster| Identity::new(roster, present.secrets.clone()));
+    let signer = then.as_ref().unwrap_or(present);
+    Ok(json(&PrivateProof::sign(signer, verdict, digests.collect(), opening)))
 }

@@ -12,8 +12,11 @@ pub fn night(layout: &str, bytes: impl Into<Vec<u8>>, options: &str) -> Result<S
     let job = read_clearing(&Source::new("c", CATALOGUE), None, Disclosure::Cells, Some("USD"));
     let plan = compile(job.unwrap().into(), 4).unwrap();
     let layout = Layout::parse("layout", layout).map_err(|error| error.to_string())?;
-    let occasion =
-        Occasion { session: Some("nightly-2030-01-31"), layout: Some(&layout), was_filed: false };
+    let occasion = Occasion {
+        session: Some("nightly-2030-01-31"),
+        layout: Some(&layout),
+        ..Occasion::default()
+    };
     let book = read_book_for(&plan, &[], vec![file("book", bytes, options)], occasion);
     book.map(|mut book| book.totals.remove(0).net).map_err(|error| error.to_string())
 }

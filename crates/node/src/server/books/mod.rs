@@ -9,5 +9,5 @@
 
 pub(super) mod filing;
 pub(super) mod options;
-mod reading;
+pub(super) mod reading;
 pub(super) mod receipts;

@@ -17,7 +17,7 @@ use tidewater_protocol::Refusal;
 use tidewater_tables::{self as tables, Layout, Occasion, Source, read_book_for};
 
 /// A book that has been read.
-pub(super) struct Read {
+pub(crate) struct Read {
     pub book: tables::Book,
     pub is_bare: bool,
     pub layout: ReadWith,
@@ -26,10 +26,10 @@ pub(super) struct Read {
 }
 
 /// Parses and checks a book, on a thread of its own.
-pub(super) async fn read(
+pub(crate) async fn read(
     hub: &Arc<Hub>,
     (name, earlier, key): (&str, Earlier, Option<[u8; 16]>),
-    ReadingTerms { plan, banks, proposal, .. }: ReadingTerms,
+    ReadingTerms { plan, banks, proposal, roster }: ReadingTerms,
     options: Pairs,
     headers: &HeaderMap,
     body: Bytes,
@@ -63,13 +63,21 @@ pub(super) async fn read(
         let book = match given {
             Given::Files(mut files) => {
                 files.iter_mut().for_each(|file| file.reading.unusual |= stated.unusual);
-                let occasion =
-                    Occasion { session: Some(&session), layout: layout.as_ref(), was_filed };
+                let occasion = Occasion {
+                    session: Some(&session),
+                    roster,
+                    layout: layout.as_ref(),
+                    was_filed,
+                };
                 read_book_for(&plan, &banks, files, occasion)?
             }
             Given::Figures(figures) => {
                 let refuse = |cause| Problem::invalid(format_args!("the program, {cause}"));
                 plan.check_figures(&figures).map_err(refuse)?;
+                // Numbers that were made under another roster would match nothing, in silence.
+                if plan.declarations().secret_axis().is_some() && figures != plan.least_figures() {
+                    return Err(Problem::invalid("a book with secret keys must be a file"));
+                }
                 if let Some(layout) = &layout {
                     layout.check_terms(plan.declarations()).map_err(Problem::invalid)?;
                     let checked = (!stated.unusual && !was_filed)
@@ -113,7 +121,7 @@ fn parse_json(plan: &Plan, options: &Pairs, body: Bytes) -> Result<Given, Proble
 }
 
 /// What a session's books are read with.
-pub(super) struct ReadingTerms {
+pub(crate) struct ReadingTerms {
     pub roster: Digest,
     pub proposal: Digest,
     pub plan: Plan,
@@ -131,18 +139,7 @@ pub(super) async fn reading_terms(hub: &Arc<Hub>, name: &str) -> Result<ReadingT
             Ok(ReadingTerms { roster, proposal, plan, banks: service.banks() })
         }
         // A client that lost its answer may repeat a submission after the session has finished.
-        (None, Some(_)) => {
-            results::with(hub, name, |hub, summary| {
-                let loaded = results::load(hub, &summary)?;
-                let plan = compile(loaded.record.proposal.job.clone(), loaded.banks.len());
-                // Only a program of an earlier release can fail here.
-                let plan = plan.map_err(|_| Refusal::Closed(summary.name))?;
-                let proposal = loaded.record.certificate.statement.proposal;
-                let banks = loaded.banks.clone();
-                Ok(ReadingTerms { roster: summary.roster, proposal, plan, banks })
-            })
-            .await
-        }
+        (None, Some(_)) => Ok(terms_of_result(hub, name).await?.1),
         (None, None) => Err(match view.result_or_latest(name) {
             Ok(Some(result)) => Problem::invalid(format_args!(
                 "a book goes by its session's own name, which is {:?}",
@@ -151,6 +148,23 @@ pub(super) async fn reading_terms(hub: &Arc<Hub>, name: &str) -> Result<ReadingT
             _ => view.missing(name),
         }),
     }
+}
+
+/// A result, and what its books were read with.
+pub(crate) async fn terms_of_result(
+    hub: &Arc<Hub>,
+    name: &str,
+) -> Result<(ResultSummary, ReadingTerms), Problem> {
+    results::with(hub, name, |hub, summary| {
+        let loaded = results::load(hub, &summary)?;
+        let plan = compile(loaded.record.proposal.job.clone(), loaded.banks.len());
+        // Only a program of an earlier release can fail here.
+        let plan = plan.map_err(|_| Refusal::Closed(summary.name.clone()))?;
+        let proposal = loaded.record.certificate.statement.proposal;
+        let (roster, banks) = (summary.roster, loaded.banks.clone());
+        Ok((summary, ReadingTerms { roster, proposal, plan, banks }))
+    })
+    .await
 }
 
 /// The parser's own message may quote a figure, so only the place is given.

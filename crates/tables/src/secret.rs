@@ -1,0 +1,155 @@
+//! Reads a bank's secret keys, and gives each its position on the secret axis.
+//!
+//! No catalogue shows a misspelling here, and two spellings would fail to match in silence. So every bank cleans its
+//! keys alike. No message quotes a key.
+
+mod naming;
+mod number;
+
+pub use naming::{label_by_books, label_by_register};
+pub use number::Salt;
+
+use crate::{Error, MAX_ERRORS, rows::Rows, sheet::Sheet, source::LineCounter};
+use foldhash::{HashMap, HashSet};
+use indexmap::{IndexMap, map::Entry};
+use number::{Cleaned, Flaw};
+use tidewater_program::{
+    InputDeclaration,
+    keys::{self, KeyKind, SecretAxis},
+};
+
+/// The keys that a book lists. They are as secret as the book.
+pub struct KeyList {
+    /// The number at each position, which is 0 in blank rows.
+    numbers: Vec<i128>,
+    /// Each key's position and its first spelling, in the book's order.
+    labels: Vec<(usize, String)>,
+}
+
+impl KeyList {
+    /// What the bank files for them.
+    pub(crate) fn figures(&self) -> impl Iterator<Item = i128> {
+        keys::figures(&self.numbers)
+    }
+}
+
+/// The keys of a book that is being read, from all of its inputs.
+pub(crate) struct Listing {
+    pub list: KeyList,
+    kind: KeyKind,
+    positions: HashMap<Cleaned, usize>,
+    /// The keys that share their number with another. A customer can choose such a pair, so they must not cost the
+    /// bank its book.
+    collided: HashSet<Cleaned>,
+    /// Whether the book is only to be compared with one that was filed.
+    was_filed: bool,
+}
+
+/// The column of an input's tables that has the secret axis.
+fn column_of(axis: SecretAxis, input: &InputDeclaration) -> Option<usize> {
+    input.array.axes.iter().position(|own| own == axis.name)
+}
+
+impl Listing {
+    /// Gathers the keys of each input's tables. Other faults are left for the reading of the amounts.
+    pub fn read(
+        axis: SecretAxis,
+        salt: &Salt,
+        (inputs, tables): (&[InputDeclaration], &[Vec<Sheet>]),
+        was_filed: bool,
+    ) -> Result<Self, Error> {
+        let mut found = IndexMap::<i128, (Cleaned, String)>::new();
+        let (mut collided, mut excess) = (HashSet::default(), None);
+        for (input, sheets) in inputs.iter().zip(tables) {
+            let Some(column) = column_of(axis, input) else { continue };
+            for sheet in sheets {
+                drop(sheet.rows().each_among(&|_| false, |rows| {
+                    let Ok(key) = Cleaned::of_row(rows, column, axis.kind) else { return Ok(()) };
+                    let is_full = found.len() == axis.rows;
+                    match found.entry(salt.number(&key)) {
+                        Entry::Occupied(first) if first.get().0 != key => {
+                            collided.extend([first.get().0.clone(), key]);
+                        }
+                        Entry::Occupied(_) => {}
+                        Entry::Vacant(_) if is_full => {
+                            _ = excess.get_or_insert_with(|| rows.error(too_many(axis)));
+                        }
+                        Entry::Vacant(place) => _ = place.insert((key, rows.field(column).into())),
+                    }
+                    Ok(())
+                }));
+            }
+        }
+        excess.map_or(Ok(()), Err)?;
+        found.retain(|_, (key, _)| !collided.contains(key));
+        let mut numbers = Vec::from_iter(found.keys().copied());
+        numbers.resize(axis.rows, 0);
+        numbers.sort_unstable();
+        let (mut positions, mut labels) = (HashMap::default(), Vec::new());
+        for (number, (key, label)) in found {
+            let position = numbers.partition_point(|other| *other < number);
+            positions.insert(key, position);
+            labels.push((position, label));
+        }
+        let list = KeyList { numbers, labels };
+        Ok(Self { list, kind: axis.kind, positions, collided, was_filed })
+    }
+
+    /// The number of positions.
+    pub fn len(&self) -> usize {
+        self.list.numbers.len()
+    }
+
+    /// The position of a key that stands in one field.
+    pub fn find(&self, text: &str) -> Option<usize> {
+        self.positions.get(&Cleaned::of_field(text, self.kind).ok()?).copied()
+    }
+
+    /// The position of the current row's key, or why it has none.
+    pub fn place(&self, rows: &Rows, column: usize) -> Result<usize, Flaw> {
+        let key = Cleaned::of_row(rows, column, self.kind)?;
+        let flaw = || if self.collided.contains(&key) { Flaw::Collides } else { Flaw::Stray };
+        self.positions.get(&key).copied().ok_or_else(flaw)
+    }
+
+    /// Whether a row with this flaw is set aside, whatever the options say.
+    pub fn excuses(&self, flaw: Flaw) -> bool {
+        matches!(flaw, Flaw::Missing | Flaw::Collides) || (self.was_filed && flaw.is_of_a_row())
+    }
+
+    /// Names the lines of an input that were set aside for their keys.
+    pub fn warnings(
+        &self,
+        axis: SecretAxis,
+        input: &InputDeclaration,
+        sheets: &[Sheet],
+    ) -> Vec<String> {
+        let Some(column) = column_of(axis, input) else { return Vec::new() };
+        let (mut warnings, mut count) = (Vec::new(), 0);
+        for sheet in sheets {
+            let mut lines = LineCounter::new(&sheet.text.content);
+            drop(sheet.rows().each_among(&|label| self.find(label).is_some(), |rows| {
+                let Err(flaw) = self.place(rows, column) else { return Ok(()) };
+                count += 1;
+                if count <= MAX_ERRORS {
+                    let (file, line) = (&sheet.text.source.name, lines.line_at(rows.offset));
+                    let (name, cause) = (axis.name, flaw.cause());
+                    warnings
+                        .push(format!("{file}, line {line} is NOT matched: the {name} {cause}"));
+                }
+                Ok(())
+            }));
+        }
+        let more = count - warnings.len();
+        warnings
+            .extend((more > 0).then(|| format!("nor are {more} more rows; --rejects saves all")));
+        warnings
+    }
+}
+
+fn too_many(SecretAxis { name, rows, .. }: SecretAxis) -> String {
+    format!(
+        "with this row the book lists more than {rows} keys of `{name}`, which is the most that the \
+         program takes; leave some out, or agree on a longer axis"
+    )
+}

@@ -1,0 +1,145 @@
+//! From a key's text to its number. Every bank and every reader must get the same, so this never changes.
+
+use crate::{
+    rows::Rows,
+    words::{is_missing, is_total},
+};
+use sha2::{Digest as _, Sha256};
+use tidewater_base::Digest;
+use tidewater_program::keys::{KeyKind, MOST_NUMBER};
+use unicode_normalization::UnicodeNormalization;
+
+/// Divides a key's parts where one column has them all.
+const DIVIDER: char = '|';
+
+/// What ties the keys' numbers to one night, so that a collision lasts no longer.
+pub struct Salt(Sha256);
+
+impl Salt {
+    /// That of a session, under the roster with this fingerprint.
+    pub fn new(roster: Digest, session: &str) -> Self {
+        let hash = Sha256::new().chain_update("tidewater 1 key").chain_update(roster.0);
+        Self(with_length(hash, session))
+    }
+
+    pub(crate) fn number(&self, key: &Cleaned) -> i128 {
+        let hash = key.0.split(DIVIDER).fold(self.0.clone(), with_length).finalize();
+        let leading = u128::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
+        1 + (leading % MOST_NUMBER.unsigned_abs()) as i128
+    }
+}
+
+fn with_length(hash: Sha256, text: &str) -> Sha256 {
+    hash.chain_update((text.len() as u32).to_be_bytes()).chain_update(text)
+}
+
+/// Why a row has no key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Flaw {
+    Missing,
+    Collides,
+    Invalid(KeyKind),
+    /// A spreadsheet has taken it for a number, and changed it.
+    Respelled,
+    Total,
+    /// It stands where the table seemed to have ended.
+    Stray,
+}
+
+impl Flaw {
+    /// The end of a sentence about the key.
+    pub fn cause(self) -> &'static str {
+        match self {
+            Self::Missing => "or a part of it is blank, or says that there is none",
+            Self::Collides => "has the same hash as another in this book, in this session only",
+            Self::Invalid(KeyKind::Iban) => "is no IBAN, or its check digits are wrong",
+            Self::Invalid(_) => "is no LEI, or its check digits are wrong",
+            Self::Respelled => {
+                "is written as a float or under a number's format, so other banks may spell it \
+                 otherwise; store the column as text"
+            }
+            Self::Total => "says that this is a row of totals",
+            Self::Stray => "stands below the end of the table",
+        }
+    }
+
+    /// Whether the row is one of the book's, so that it can be set aside.
+    pub fn is_of_a_row(self) -> bool {
+        !matches!(self, Self::Total | Self::Stray)
+    }
+}
+
+/// A key's parts in capitals, with only their letters and digits, and the divider between them.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Cleaned(String);
+
+impl Cleaned {
+    /// The key in a wanted column of the current row. Each of several columns is one part.
+    pub fn of_row(rows: &Rows, column: usize, kind: KeyKind) -> Result<Self, Flaw> {
+        if rows.shown(column).is_some_and(|shown| shown != rows.field(column)) {
+            return Err(Flaw::Respelled);
+        }
+        match &rows.sheet.places[column][..] {
+            [place] => Self::of_field(rows.at(*place), kind),
+            places => Self::of_parts(places.iter().map(|place| rows.at(*place)), kind),
+        }
+    }
+
+    pub fn of_field(text: &str, kind: KeyKind) -> Result<Self, Flaw> {
+        Self::of_parts(text.split(DIVIDER).map(str::trim), kind)
+    }
+
+    /// The check digits are those of the first part.
+    fn of_parts<'a>(parts: impl Iterator<Item = &'a str>, kind: KeyKind) -> Result<Self, Flaw> {
+        let mut key = String::new();
+        for (at, part) in parts.enumerate() {
+            let capitals = part.nfkc().flat_map(char::to_uppercase);
+            let cleaned: String = capitals.filter(|c| c.is_alphanumeric()).collect();
+            if is_missing(part) || matches!(&*cleaned, "" | "NA" | "NONE") {
+                return Err(Flaw::Missing);
+            } else if is_total(part) {
+                return Err(Flaw::Total);
+            } else if is_float(part) {
+                return Err(Flaw::Respelled);
+            } else if at == 0 && !is_valid(cleaned.as_bytes(), kind) {
+                return Err(Flaw::Invalid(kind));
+            }
+            key.extend((at > 0).then_some(DIVIDER));
+            key += &cleaned;
+        }
+        Ok(Self(key))
+    }
+}
+
+/// Whether text is like `1.23457E+11` or `4711.0`. Without its signs it would be another key.
+fn is_float(text: &str) -> bool {
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
+    let is_scientific = ["E+", "e+"].into_iter().any(|mark| {
+        text.split_once(mark).is_some_and(|(mantissa, exponent)| {
+            is_digits(exponent) && mantissa.splitn(2, ['.', ',']).all(is_digits)
+        })
+    });
+    is_scientific || text.strip_suffix(".0").is_some_and(is_digits)
+}
+
+/// ISO 17442 and ISO 13616. Read with A as 10 and so on, each leaves 1 modulo 97.
+fn is_valid(key: &[u8], kind: KeyKind) -> bool {
+    let are_digits = |bytes: &[u8]| bytes.iter().all(u8::is_ascii_digit);
+    let moved = match kind {
+        KeyKind::Text => return true,
+        KeyKind::Lei if key.len() == 20 && are_digits(&key[18..]) => 0,
+        KeyKind::Iban
+            if (15..=34).contains(&key.len())
+                && key[..2].iter().all(u8::is_ascii_uppercase)
+                && are_digits(&key[2..4]) =>
+        {
+            4
+        }
+        KeyKind::Lei | KeyKind::Iban => return false,
+    };
+    let push = |rest: u32, &byte: &u8| {
+        let value = char::from(byte).to_digit(36)?;
+        Some((rest * if value < 10 { 10 } else { 100 } + value) % 97)
+    };
+    key[moved..].iter().chain(&key[..moved]).try_fold(0, push) == Some(1)
+}
