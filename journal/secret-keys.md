@@ -1,0 +1,52 @@
+# Secret keys
+
+## The problem
+
+Every name had to stand in a public catalogue. So prime brokers could not find a client that is large at three of them, and lenders could not find an invoice that is financed twice. Models that played those users wrote the jobs with public slots, and found that a slot either shows the name or collides.
+
+## The options
+
+These are a calculator's figures, in GB for one node among 100 banks, for totals by key and one comparison. Only the first was built.
+
+| Method | 1,000 rows a bank | 10,000 | Layers at 1,000 | Why it lost |
+| --- | --- | --- | --- | --- |
+| **A product tree** | **3.5** | **38** | **82** | |
+| All pairs | 12,000 | | 5 | It is quadratic. |
+| Banks sort, and Batcher's network merges | 14 | 184 | 510 | It is exact and leaks nothing, but costs four times as much. |
+| t+1 banks shuffle, then quicksort | 17 | 200 | 2,400 | It takes 34 switching networks in a row. |
+| The same with a radix sort | 170 | 2,000 | 34,000 | It takes 30 shuffles. |
+| Random switches, then open a tag of each key | 1.6 | 17 | 216 | It shows how many keys have 1, 2, 3… holders, and no proof says that so few layers mix. |
+| An oblivious PRF, then a dense night over the tags | 1.0 | 10 | 85 | It takes two sessions, and shows the size of the union. |
+| Hashed buckets | 42 | 415 | 8 | An error of 2^-40 takes 58 buckets a key, and a liar can jam a chosen key. |
+| Only the product's derivative | 1.3 | 12 | 42 | It tells only whether a key has a second holder. |
+
+The polynomials come from Kissner and Song's over-threshold union, which gives the keys to everyone and has no amounts. The tree needs no new item of stock and no change in the engine. It adds one linear operation and one gate.
+The clearing night's 200,000 rows would take 860 GB, so that job keeps its catalogue.
+
+## What the first design got wrong
+
+A second model reviewed the design and its trial.
+
+| Flaw | Shown by | Now |
+| --- | --- | --- |
+| A book with two keys of one hash was refused, so a customer could shut a bank out | One core found such a pair in five minutes | Both rows are set aside, and the hash is salted for one night. Keys of 120 bits would double the bytes |
+| The example matched signed amounts | One liar listed the others' clients, and hid true breaches | The programs that ship match flags, and a signed total gets a warning |
+| A hidden output gave each bank its keys' numbers back | Whoever reads a stored result could guess them one by one | It gives one digest, and the bank brings its book |
+| A zero mask in an inverse | One planted zero made every total wrong | Two masks. The plan for mules still sends 3.5 GB |
+| `rank`, `cumsum`, `swap` and maps along `bank` mixed unrelated rows | A rank showed how many keys the others had | One check, in the function that stacks a value for such a move |
+| Reports' tags came from a lasting secret | Its later holder could prove who wrote each | A seed for one session |
+
+## Choices in building it
+
+- **The keys are the last figures, and no declared input.** As an input they would have had to be hidden from every reader of files and layouts.
+- **The bank files the digest of its list.** A weighted sum in the circuit needs no figure, but a short list falls to a search from both ends. The book's own commitment needs no output, but its opening can be lost while the result is not.
+- **The node labels the rows,** and not each client. It has the standing order's layout, and the command, the API and Python then share one piece of code. It also signs the labelled table, so that `verify` takes such a folder.
+- **Wrong check digits refuse the book, and a collision does not.** Setting a misspelt row aside by default would give the right spelling a wrong total. A bank can mend a misspelling, and cannot mend a collision.
+- **A row that says `Total` is no key.** With a catalogue it is an unknown label. Here it would have matched at every bank, as would `4711.0` with `47110` once signs are dropped.
+- **`cumsum` doubles sums from the far end.** Shifting towards the end takes a list of positions for each step, and shifting back needs none.
+
+## Quiet summaries
+
+A count of defaults was warned of as "may not be aggregated", since a cascade weights banks by other banks' figures. Dropping that mark from every flag was wrong: flags along an axis spell an amount out, as in `max(x, bank) > index(bin)`.
+So the mark stays on values, and only an output of one flag or small count for each recipient loses the warning, if nothing tells banks apart by name. A private flag that an input over `peer` aims at a chosen bank keeps it.
+The median, the top share and the cover-two fund keep theirs too, since each can be one bank's figure.
