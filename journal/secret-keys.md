@@ -50,3 +50,10 @@ A second model reviewed the design and its trial.
 A count of defaults was warned of as "may not be aggregated", since a cascade weights banks by other banks' figures. Dropping that mark from every flag was wrong: flags along an axis spell an amount out, as in `max(x, bank) > index(bin)`.
 So the mark stays on values, and only an output of one flag or small count for each recipient loses the warning, if nothing tells banks apart by name. A private flag that an input over `peer` aims at a chosen bank keeps it.
 The median, the top share and the cover-two fund keep theirs too, since each can be one bank's figure.
+
+## A small count is a polynomial
+
+Ten banks with 10,000 clients each first ran on one busy machine over the standard WAN, and were exact against a dictionary. `explain` gave 3.7 GB a node, and the mean was 3.62. But the nearest nodes sent up to 4.17 GB and the farthest 2.63, which the estimate does not show.
+
+A sixth of those bytes compared a count from 0 to 10 under a mask of 61 bits. On so few values the test is a polynomial, of nine products. That change alone took the estimate to 3.0 GB, and from 82 layers to 84.
+Among 100 banks the powers would take seven layers in place of three, so the comparison stays from 33 banks on.

@@ -60,7 +60,9 @@ impl Builder {
         self.range(value).and(self.range(public))?;
         let len = self.len(value).max(self.len(public));
         let value = self.expand(value, len)?;
-        let flag = self.node(op(value, public), len, Some(Interval::BIT))?;
+        let test = op(value, public);
+        let cheaper = self.by_polynomial(&test);
+        let flag = cheaper.unwrap_or_else(|| self.node(test, len, Some(Interval::BIT)))?;
         self.flag(flag)
     }
 

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_program::keys::{self, MOST_NUMBER as MOST};
 use tidewater_program::{Job, Outcome, Plan, Reader, Status, compile, name_readers};
 
+const TOTAL: &str = "private output count[bank, row]: integer = matched(1, row)";
 const TOTALS: &str = "private output net[bank, row]: integer = matched(amount, row)
     private output holders[bank, row]: integer = matched(1, row)
     private output shared[bank, row]: integer = matched(amount * (matched(1, row) > 1), row)";
@@ -148,6 +149,29 @@ fn a_mask_that_is_zero_changes_no_total() {
         let (outcome, _) =
             on_shares(&plan, &books, &Setup { masks: Masks::ZeroAt(place), ..Setup::default() });
         assert_eq!(values(&outcome, "net"), [10, 320, 320, 400].map(Some));
+    }
+}
+
+/// Up to 32 banks that is a polynomial, and beyond them a comparison.
+#[test]
+fn a_count_of_holders_is_tested_rightly_at_each_value() {
+    let outputs = "let count = matched(1, row)
+        private output many[bank, row]: integer = count >= 3
+        private output two[bank, row]: integer = count == 2
+        private output near[bank, row]: integer = abs(count - 4) < 2";
+    for banks in [1, 2, 7, 32, 33] {
+        let plan = plan(source(1, outputs), banks);
+        let has_masks = |plan: &Plan| plan.cost().multiplications_by_kind()["digits"];
+        assert_eq!(has_masks(&plan) > has_masks(&self::plan(source(1, TOTAL), banks)), banks > 32);
+        for count in 1..=banks {
+            let books = Vec::from_iter((0..banks).map(|bank| book(&[(bank < count).into()], &[0])));
+            let outcome = match count == 3 {
+                true => on_shares(&plan, &books, &Setup::default()).0,
+                false => plan.evaluate(&books),
+            };
+            let found = ["many", "two", "near"].map(|name| values(&outcome, name)[0].unwrap() == 1);
+            assert_eq!(found, [count >= 3, count == 2, (3..=5).contains(&count)]);
+        }
     }
 }
 
