@@ -188,9 +188,10 @@ fn read(
             unread_sheets.extend_from_slice(&sheet.text.hidden);
             let own = files.iter().position(|file| ptr::eq(file, sheet.text.source));
             let layout = own.and_then(|at| layouts[at].as_ref());
-            let mut unconfirmed = demands.currency.filter(|_| layout.is_none()).into_iter();
-            unconfirmed.try_for_each(|code| check_known(sheet, code))?;
             let read = entries.add(part, &mut book.rejects)?;
+            if let Some(code) = demands.currency.filter(|_| layout.is_none()) {
+                check_known(sheet, &input.array.name, &read.marks, code)?;
+            }
             if !demands.vouches_for(sheet) {
                 let beside = parts.iter().flatten().filter(|own| ptr::eq(own.text, sheet.text));
                 let needed: Vec<_> = beside.flat_map(|own| own.places.concat()).collect();

@@ -336,29 +336,66 @@ pub(crate) fn check_columns(sheet: &Sheet, input: &str, code: &str) -> Result<()
     }
 }
 
-/// Refuses a book whose rows are all held to a currency that is not known to be the right one. A job
-/// with a layout is spared that, as it must keep running.
-pub(crate) fn check_known(sheet: &Sheet, code: &str) -> Result<(), Error> {
-    let mut amounts = sheet.places.last().into_iter().flatten();
-    if amounts.any(|place| names_it(&sheet.fields[*place], code) == Some(true)) {
+/// Refuses a book that may name a currency which is not known to be the right one: in the name of its
+/// amounts, in the `marks` that their formats print, or in a value that all rows are held to. With a layout,
+/// a person has answered for that.
+pub(crate) fn check_known(
+    sheet: &Sheet,
+    input: &str,
+    marks: &[String],
+    code: &str,
+) -> Result<(), Error> {
+    let amounts = || sheet.places.last().into_iter().flatten().copied();
+    if amounts().any(|place| names_it(&sheet.fields[place], code) == Some(true)) {
         return Ok(());
     }
+    let unread = |place: usize| sheet.unread().any(|(other, _)| other == place);
     let held = sheet.filters.iter().map(|filter| (filter.place, filter.value));
-    let is_unknown = |&(place, value): &(usize, &str)| {
+    let held = held.chain(sheet.constants.iter().copied()).filter(|&(place, value)| {
         let name = &sheet.fields[place];
         is_currency_column(name)
-            && !sheet.ignores(place)
-            && sheet.unread().any(|(other, _)| other == place)
+            && unread(place)
             && holds_it(name, value, code).is_none()
             && iso::noun_stands_for(&value.to_lowercase(), code).is_none()
-    };
-    let Some((place, _)) = held.chain(sheet.constants.iter().copied()).find(is_unknown) else {
+    });
+    let named = amounts().filter(|place| {
+        let name = &sheet.fields[*place];
+        words(name) != words(input) && has_unknown_unit(name, code)
+    });
+    let is_printed =
+        marks.iter().chain(&sheet.reading().symbol).any(|it| is_unknown_mark(it, code));
+    let doubts = held.map(|(place, _)| (place, "value"));
+    let doubts = doubts.chain(named.map(|place| (place, "unit in the name")));
+    let mut doubts = doubts.chain(amounts().filter(|_| is_printed).map(|place| (place, "symbol")));
+    let Some((place, what)) = doubts.find(|(place, _)| !sheet.ignores(*place)) else {
         return Ok(());
     };
     let name = sheet.name_at(place);
     let cause = format!(
-        "the amounts must be in {code}, and the value of the column {name:?} is not known to mean \
-         that; give --ignore '{name}' too if it does"
+        "the amounts must be in {code}, and the {what} of the column {name:?} is not known to mean \
+         that; give --ignore '{name}' too if they are in {code}"
     );
     Err(sheet.text.error(sheet.header.start, cause))
+}
+
+/// Whether what is printed beside the amounts may be a currency that is not known. `Dr` and `Debit` are none.
+fn is_unknown_mark(mark: &str, code: &str) -> bool {
+    let is_long = |word: &String| word.len() > 3 && is_unknown_word(word, code);
+    (!mark.is_ascii() || words(mark).iter().any(is_long))
+        && stands_for(mark, code).is_none()
+        && names_it(mark, code).is_none()
+}
+
+fn is_unknown_word(word: &str, code: &str) -> bool {
+    word != "in" && !AMOUNTS.split(' ').any(|own| own == word) && mentions(word, code).is_empty()
+}
+
+/// Whether a column's name has unknown words in brackets, after `in`, or beside a sign or noun that
+/// several currencies share, as `Aussie dollars` has.
+fn has_unknown_unit(name: &str, code: &str) -> bool {
+    let bracketed = name.split_once(['(', '[', '\u{ff08}']).map_or("", |(_, rest)| rest);
+    let all = words(name);
+    let after_in = all.iter().skip_while(|word| *word != "in");
+    let beside = all.iter().filter(|_| !mentions(name, code).is_empty());
+    words(bracketed).iter().chain(after_in).chain(beside).any(|word| is_unknown_word(word, code))
 }

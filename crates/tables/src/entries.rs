@@ -18,7 +18,7 @@ use crate::{
     rounding::Unrounded,
     rows::{Rows, all_left_out},
     sheet::Sheet,
-    sides::Signs,
+    sides::{Signed, Signs},
     source::LineCounter,
     totals::spell,
 };
@@ -45,6 +45,8 @@ pub(crate) struct Read {
     /// With those that were left out or set aside.
     pub rows: u64,
     pub notices: u64,
+    /// What the amounts' formats have printed.
+    pub marks: Vec<String>,
 }
 
 /// What holds for all of a book's tables.
@@ -88,8 +90,8 @@ pub(crate) struct Entries<'a, 'k> {
     constants: Constants,
     /// The first date that a line of control totals has given.
     stated_date: Option<Date>,
-    /// None once the sender has said that there are no such totals.
-    unmarked: Option<Unmarked>,
+    /// The rows of the tables that may have subtotals.
+    unmarked: Unmarked,
     /// The one side that no option names.
     other_side: Option<String>,
     /// The first sign and currency that a table's formats have shown.
@@ -126,7 +128,7 @@ impl<'a, 'k> Entries<'a, 'k> {
             demands,
             constants: Constants::new(demands.was_filed),
             stated_date: None,
-            unmarked: Some(Unmarked::default()),
+            unmarked: Unmarked::default(),
             other_side: None,
             first_marks: Default::default(),
             weights: RandomState::default(),
@@ -151,7 +153,6 @@ impl<'a, 'k> Entries<'a, 'k> {
         let mut marks = Marks::new(sheet, self.units.len());
         let may_have_sums = !is_vouched && sheet.reading().subtotals != Some(Subtotals::None);
         let mut rollups = Rollups::new(sheet, self.units.len(), may_have_sums);
-        self.unmarked.take_if(|_| !may_have_sums);
         let mut signs = Signs::default();
         // A file's last line states the totals of that file alone.
         let last = sheet.text.control.iter().map(|it| (it, "its last line"));
@@ -169,17 +170,24 @@ impl<'a, 'k> Entries<'a, 'k> {
                 None => Some(keys.read(rows)?),
                 found => keys.check_shown(rows).map(|()| found)?,
             };
-            let mut amount = numbers.read_unrounded(rows)?;
+            let written = numbers.read_unrounded(rows)?;
             numbers.check_places(rows)?;
-            if let Some(sides) = &sheet.sides {
-                amount = sides.signed(rows, amount, &mut self.other_side, &mut signs)?;
-            }
+            let signed = match &sheet.sides {
+                Some(sides) => sides.signed(rows, written, &mut self.other_side, &mut signs)?,
+                None => Signed { value: written, is_negated: false },
+            };
+            let amount = signed.value;
+            let origin = Origin { part: part as u32, offset: rows.offset as u32 };
             self.constants.check(rows, night)?;
             count += 1;
             net = net.and_then(|it| it.checked_add(amount));
             if let Some(position) = position {
                 marks.note(rows, position, amount);
-                rollups.note(rows, position, amount, self.entry(position));
+                rollups.note(rows, position, signed, self.entry(position));
+                if may_have_sums {
+                    let is_repeat = self.last_rows[position] != Origin::default();
+                    self.unmarked.note(self.sheets, (origin, position, signed), is_repeat);
+                }
                 if let Some(own) = own.get_mut(position) {
                     *own = own.checked_add(amount).unwrap_or(*own);
                 }
@@ -189,7 +197,6 @@ impl<'a, 'k> Entries<'a, 'k> {
                 let units = amount.round(Rounding::HalfEven).unwrap_or(amount.units);
                 digest = digest.wrapping_add(weight.wrapping_mul(units));
             }
-            let origin = Origin { part: part as u32, offset: rows.offset as u32 };
             match position {
                 Some(position) => self.add_row(position, amount, origin),
                 None => self.set_aside(rows, amount, lines.line_at(rows.offset), rejects),
@@ -230,7 +237,7 @@ impl<'a, 'k> Entries<'a, 'k> {
             }
         }
         self.check_copy(sheet, digest)?;
-        Ok(Read { rows: count + rows.left_out, notices: rows.notices })
+        Ok(Read { rows: count + rows.left_out, notices: rows.notices, marks: numbers.marks() })
     }
 
     /// A copy adds the same to every entry, however it was saved, sorted or summed up.
@@ -253,8 +260,7 @@ impl<'a, 'k> Entries<'a, 'k> {
 
     fn add_row(&mut self, position: usize, amount: Unrounded, origin: Origin) -> Result<(), Error> {
         let name = &self.input.array.name;
-        let is_repeat = self.last_rows[position] != Origin::default();
-        if is_repeat {
+        if self.last_rows[position] != Origin::default() {
             if self.input.array.axes.is_empty() {
                 let cause = format!("the {name} is a single number; keep one row");
                 return Err(self.error(origin, cause));
@@ -262,9 +268,6 @@ impl<'a, 'k> Entries<'a, 'k> {
             if self.input.rows.unique {
                 return Err(self.repeated(position, origin));
             }
-        }
-        if let Some(unmarked) = &mut self.unmarked {
-            unmarked.note(self.sheets, (origin, position, amount.fine()), is_repeat);
         }
         let old = self.entry(position);
         let new = old.checked_add(amount).ok_or_else(|| self.too_large(origin))?;
@@ -321,7 +324,7 @@ impl<'a, 'k> Entries<'a, 'k> {
         if self.rows == 0 && self.left_out > 0 {
             return Err(self.error(Origin::default(), all_left_out(self.left_out)));
         }
-        if let Some(origin) = self.unmarked.take().and_then(|rows| rows.first_total(self.sheets)) {
+        if let Some(origin) = std::mem::take(&mut self.unmarked).first_total(self.sheets) {
             let sheet = &self.sheets[origin.part as usize];
             let place = sheet.places[self.input.array.axes.len()][0];
             return Err(subtotals::refusal(sheet, place, origin.offset as usize));

@@ -74,6 +74,14 @@ impl<'a> Numbers<'a> {
         })
     }
 
+    /// What the formats of the numbers so far have printed, unless that is known for a currency.
+    pub fn marks(&self) -> Vec<String> {
+        if self.shown[3].get().is_some() {
+            return Vec::new();
+        }
+        self.shown[..3].iter().filter_map(|shown| Some(shown.get()?.0.trim().to_owned())).collect()
+    }
+
     pub fn mark(&self) -> DecimalMark {
         self.evidence().mark.unwrap_or(DecimalMark::Point)
     }

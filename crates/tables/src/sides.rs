@@ -17,6 +17,14 @@ pub(crate) struct Sides<'a> {
     pub kept: Option<&'a [String]>,
 }
 
+/// A row's amount with its true sign.
+#[derive(Clone, Copy)]
+pub(crate) struct Signed {
+    pub value: Unrounded,
+    /// Whether its side has reversed the sign that it was written with.
+    pub is_negated: bool,
+}
+
 /// The signs that a table's amounts have as they stand.
 #[derive(Default)]
 pub(crate) struct Signs {
@@ -55,12 +63,12 @@ impl Sides<'_> {
         amount: Unrounded,
         other: &mut Option<String>,
         signs: &mut Signs,
-    ) -> Result<Unrounded, Error> {
+    ) -> Result<Signed, Error> {
         let side = rows.at(self.place);
         let is_among = |values: &[String]| values.iter().any(|own| is_same_word(side, own.trim()));
         if is_among(self.negated) {
             signs.negated.note(rows, amount);
-            return Ok(amount.negated());
+            return Ok(Signed { value: amount.negated(), is_negated: true });
         }
         let may_be_meant = |own: &String| is_respelled(own.trim(), side) || look(own) == look(side);
         // A zero has no side.
@@ -73,7 +81,7 @@ impl Sides<'_> {
             };
         if is_kept {
             signs.kept.note(rows, amount);
-            return Ok(amount);
+            return Ok(Signed { value: amount, is_negated: false });
         }
         let name = &rows.sheet.fields[self.place];
         // With columns out of place, a field with digits could be an amount.

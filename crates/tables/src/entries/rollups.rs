@@ -10,6 +10,7 @@ use crate::{
     rounding::Unrounded,
     rows::Rows,
     sheet::Sheet,
+    sides::Signed,
     words::{is_missing, words},
 };
 use std::collections::HashMap;
@@ -22,13 +23,46 @@ const MAX_MARKED: usize = 1 << 18;
 /// How many columns are watched. Each costs time in every row, even in one that ends before it.
 const MAX_COLUMNS: usize = 256;
 
+/// One row or several, of one entry.
+#[derive(Clone, Copy, Default)]
+struct Part {
+    rows: u32,
+    amount: i128,
+    /// How much of that amount is from rows whose sign their side has reversed.
+    negated: i128,
+}
+
+impl Part {
+    fn add(&mut self, other: Self) {
+        self.rows += other.rows;
+        self.amount = self.amount.wrapping_add(other.amount);
+        self.negated = self.negated.wrapping_add(other.negated);
+    }
+
+    fn without(self, other: Self) -> Self {
+        Self {
+            rows: self.rows - other.rows,
+            amount: self.amount.wrapping_sub(other.amount),
+            negated: self.negated.wrapping_sub(other.negated),
+        }
+    }
+
+    /// Whether another part is its sum. A report may add up rows of both sides as they are written.
+    fn is(self, other: Self) -> bool {
+        let written = |part: Self| part.amount.wrapping_sub(part.negated.wrapping_mul(2));
+        let has_both_sides = ![0, self.amount].contains(&self.negated);
+        Sum { rows: self.rows, amount: self.amount }.is(other.amount)
+            || has_both_sides && Sum { rows: self.rows, amount: written(self) }.is(written(other))
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Row {
     offset: usize,
     position: usize,
-    amount: i128,
+    part: Part,
     /// What its entry held before it.
-    earlier: Sum,
+    earlier: Part,
 }
 
 /// A row that is marked as a sum would be.
@@ -39,8 +73,8 @@ struct Marked {
     /// Whether it must cover all of its entry. Round trades beside a blank often add up by chance.
     must_cover: bool,
     /// The entry's unmarked rows right above it, and right below it.
-    above: Sum,
-    below: Sum,
+    above: Part,
+    below: Part,
 }
 
 /// The rows that have one kind of mark in one column.
@@ -49,7 +83,7 @@ struct Marks {
     marked: Vec<Marked>,
     /// The latest entry, and its unmarked rows that came one after another.
     position: usize,
-    run: Sum,
+    run: Part,
     /// Whether those are right below the last marked row.
     is_below: bool,
 }
@@ -58,47 +92,46 @@ impl Marks {
     /// `mark` is whether the row's mark is telling, if it has one.
     fn note(&mut self, row: &Row, mark: Option<bool>, room: usize) {
         if row.position != self.position {
-            (self.position, self.run, self.is_below) = (row.position, Sum::default(), false);
+            (self.position, self.run, self.is_below) = (row.position, Part::default(), false);
         }
         let Some(is_telling) = mark else {
-            self.run.add(row.amount);
+            self.run.add(row.part);
             if let Some(last) = self.marked.last_mut().filter(|_| self.is_below) {
                 last.below = self.run;
             }
             return;
         };
         let above = std::mem::take(&mut self.run);
-        self.is_below = row.amount != 0 && self.marked.len() < room;
+        self.is_below = row.part.amount != 0 && self.marked.len() < room;
         if self.is_below {
             self.marked.push(Marked {
                 row: *row,
                 is_telling,
                 must_cover: false,
                 above,
-                below: Sum::default(),
+                below: Part::default(),
             });
         }
     }
 
     /// Where the first sum is, unless the mark is that of positions, as a firm's name or a blank may be.
-    fn first_sum(&self, whole: impl Fn(usize) -> Sum, is_remark: bool) -> Option<usize> {
-        let mut marked = HashMap::<_, Sum>::new();
+    fn first_sum(&self, whole: impl Fn(usize) -> Part, is_remark: bool) -> Option<usize> {
+        let mut marked = HashMap::<_, Part>::new();
         for Marked { row, .. } in &self.marked {
-            marked.entry(row.position).or_default().add(row.amount);
+            marked.entry(row.position).or_default().add(row.part);
         }
         let (mut first, mut is_telling) = (None, false);
         let (mut of_several, mut of_one, mut misses) = (0, 0, 0);
         for own in &self.marked {
             // The earlier rows may be marked too, and a blank among blanks says nothing.
-            let earlier = if own.is_telling { own.row.earlier } else { Sum::default() };
-            let (all, marked) = (whole(own.row.position), marked[&own.row.position]);
-            let amount = all.amount.wrapping_sub(marked.amount);
-            let unmarked = Sum { rows: all.rows - marked.rows, amount };
+            let earlier = if own.is_telling { own.row.earlier } else { Part::default() };
+            let marked = marked[&own.row.position];
+            let unmarked = whole(own.row.position).without(marked);
             let sums = [own.above, own.below, earlier, unmarked];
             let sums = sums.into_iter().filter(|sum| !own.must_cover || sum.rows >= unmarked.rows);
-            let equal = sums.filter(|sum| sum.is(own.row.amount));
+            let equal = sums.filter(|sum| sum.is(own.row.part));
             // Sums by desk may stand anywhere, but together they are the whole entry.
-            let together = unmarked.rows > marked.rows && unmarked.is(marked.amount);
+            let together = unmarked.rows > marked.rows && unmarked.is(marked);
             match equal.chain(together.then_some(unmarked)).map(|sum| sum.rows).max() {
                 None => {
                     misses += 1;
@@ -132,6 +165,7 @@ pub(super) struct Rollups<'a> {
     /// The number and the sum of each entry's rows in this table.
     counts: Vec<u32>,
     amounts: Vec<i128>,
+    negated: Vec<i128>,
 }
 
 impl<'a> Rollups<'a> {
@@ -143,15 +177,24 @@ impl<'a> Rollups<'a> {
         let columns = sheet.unread().filter(|_| is_watched).take(MAX_COLUMNS);
         let columns: Vec<_> = columns.map(column).collect();
         let entries = if columns.is_empty() { 0 } else { entries };
-        Self { sheet, columns, counts: vec![0; entries], amounts: vec![0; entries] }
+        let (counts, amounts, negated) = (vec![0; entries], vec![0; entries], vec![0; entries]);
+        Self { sheet, columns, counts, amounts, negated }
     }
 
     /// `entry` is what the row's entry holds so far, with the rows of earlier files.
-    pub fn note(&mut self, rows: &Rows, position: usize, amount: Unrounded, entry: Unrounded) {
+    pub fn note(&mut self, rows: &Rows, position: usize, amount: Signed, entry: Unrounded) {
         let Some(room) = MAX_MARKED.checked_div(self.columns.len()) else { return };
-        let amount = amount.fine();
-        let earlier = Sum { rows: self.counts[position], amount: entry.fine() };
-        let row = Row { offset: rows.offset, position, amount, earlier };
+        let (is_negated, amount) = (amount.is_negated, amount.value.fine());
+        let part = Part { rows: 1, amount, negated: if is_negated { amount } else { 0 } };
+        let earlier = Part {
+            rows: self.counts[position],
+            amount: entry.fine(),
+            negated: self.negated[position],
+        };
+        let row = Row { offset: rows.offset, position, part, earlier };
+        if is_negated {
+            self.negated[position] = earlier.negated.wrapping_add(amount);
+        }
         self.counts[position] += 1;
         self.amounts[position] = self.amounts[position].wrapping_add(amount);
         for column in &mut self.columns {
@@ -164,7 +207,11 @@ impl<'a> Rollups<'a> {
     }
 
     pub fn check(mut self, ids: &mut Ids) -> Result<(), Error> {
-        let whole = |at: usize| Sum { rows: self.counts[at], amount: self.amounts[at] };
+        let whole = |at: usize| Part {
+            rows: self.counts[at],
+            amount: self.amounts[at],
+            negated: self.negated[at],
+        };
         let found = self.columns.iter_mut().find_map(|column| {
             let mut sum = |marks: &mut Marks, is_bare: bool| {
                 // Ids take another pass, which most tables are spared.

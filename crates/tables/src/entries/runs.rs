@@ -4,6 +4,7 @@
 use super::subtotals::Sum;
 use crate::rounding::FINE;
 use foldhash::HashMap;
+use std::ops::Range;
 
 /// Runs of up to this many rows are found even if their sum was rounded by itself.
 const SHORT_RUN: usize = 6;
@@ -24,12 +25,37 @@ pub(super) struct Found {
     pub bits: f32,
 }
 
-/// Visits each of `amounts` that sums two or more right above or below it. `is_cut(at)` says whether
-/// a group of rows is known to end before the amount at that place.
+/// Visits each of `amounts` that sums two or more right above or below it. `is_negated(at)` says whether
+/// the side has reversed the amount at that place, and `is_cut(at)` whether a group of rows is known to
+/// end before it.
 pub(super) fn sums_of_runs(
     amounts: &[i128],
+    is_negated: impl Fn(usize) -> bool,
     is_cut: impl Fn(usize) -> bool,
     mut visit: impl FnMut(Found),
+) {
+    sums_beside(amounts, &is_cut, |own, _| visit(own));
+    // A report may add up both sides as they are written. A sum of the other side alone is a closing trade.
+    let turns =
+        Vec::from_iter((1..amounts.len()).filter(|at| is_negated(at - 1) != is_negated(*at)));
+    if turns.is_empty() {
+        return;
+    }
+    let written =
+        |(at, own): (usize, &i128)| if is_negated(at) { own.wrapping_neg() } else { *own };
+    sums_beside(&Vec::from_iter(amounts.iter().enumerate().map(written)), &is_cut, |own, run| {
+        let next_turn = turns.get(turns.partition_point(|at| *at <= run.start));
+        if next_turn.is_some_and(|at| *at < run.end) {
+            visit(own);
+        }
+    });
+}
+
+/// The same for amounts as they are given. Each sum comes with the places of its run.
+fn sums_beside(
+    amounts: &[i128],
+    is_cut: impl Fn(usize) -> bool,
+    mut visit: impl FnMut(Found, Range<usize>),
 ) {
     sums_below(amounts, &is_cut, &mut visit);
     let reversed: Vec<_> = amounts.iter().rev().copied().collect();
@@ -37,12 +63,16 @@ pub(super) fn sums_of_runs(
     sums_below(
         &reversed,
         |at| is_cut(len - at),
-        |own| visit(Found { at: len - 1 - own.at, ..own }),
+        |own, run| visit(Found { at: len - 1 - own.at, ..own }, len - run.end..len - run.start),
     );
 }
 
 /// The same for sums that stand below their rows.
-fn sums_below(amounts: &[i128], is_cut: impl Fn(usize) -> bool, mut visit: impl FnMut(Found)) {
+fn sums_below(
+    amounts: &[i128],
+    is_cut: impl Fn(usize) -> bool,
+    mut visit: impl FnMut(Found, Range<usize>),
+) {
     let mut running = Vec::with_capacity(amounts.len() + 1);
     // Where each running sum was last seen. A run adds up to the difference of two such sums.
     let slots_len = if amounts.len() > SHORT_RUN { (amounts.len() * 64).min(MAX_SLOTS) } else { 1 };
@@ -73,7 +103,7 @@ fn sums_below(amounts: &[i128], is_cut: impl Fn(usize) -> bool, mut visit: impl 
             let bits = rarity(amount, run, off) - tries.log2();
             if bits > 0.0 {
                 after_sum = at + 1;
-                visit(Found { at, bits });
+                visit(Found { at, bits }, start..at);
             }
         }
         slots[slot(sum)] = at as u32;

@@ -12,6 +12,7 @@ use super::{
 use crate::{
     ids::{BLOCK_ROWS, Block, Id, tally},
     sheet::Sheet,
+    sides::Signed,
     words::is_missing,
 };
 use foldhash::HashMap;
@@ -32,6 +33,9 @@ const WAYS_BITS: f32 = 2.0;
 const USUAL_SIZE_BITS: f32 = 2.0;
 /// A sum with no more bits than this is round, and its size says nothing.
 const ROUND_BITS: f32 = 8.0;
+/// Totals of cells and groups, and sums that are not round, come by chance less often than their bits say. With this
+/// many more, they get under one sound book in a thousand refused, of each kind that was measured.
+const SLACK_BITS: f32 = 3.0;
 /// What it counts for that rows have a word where the others have ids.
 const WORD_BITS: f32 = 8.0;
 /// By how much the bar rises for rows that seem to have ids.
@@ -55,20 +59,23 @@ pub(super) struct Unmarked {
     positions: Vec<u32>,
     /// In [fine](crate::rounding::Unrounded::fine) parts.
     amounts: Vec<i128>,
+    is_negated: Vec<bool>,
     /// Whether any cell has a second row. A cell's only row has that cell for its id.
     has_repeats: bool,
     first_total: Option<Origin>,
 }
 
 impl Unmarked {
-    pub fn note(&mut self, sheets: &[Sheet], row: (Origin, usize, i128), is_repeat: bool) {
-        let (origin, position, amount) = row;
+    pub fn note(&mut self, sheets: &[Sheet], row: (Origin, usize, Signed), is_repeat: bool) {
+        let (origin, position, Signed { value, is_negated }) = row;
+        let amount = value.fine();
         if amount == 0 || self.first_total.is_some() {
             return;
         }
         self.origins.push(origin);
         self.positions.push(position as u32);
         self.amounts.push(amount);
+        self.is_negated.push(is_negated);
         self.has_repeats |= is_repeat;
         if self.amounts.len() == MAX_ROWS {
             *self = Self { first_total: self.first_total(sheets), ..Self::default() };
@@ -113,7 +120,7 @@ impl Unmarked {
             let open = (0..signs.len()).filter(|at| may_be_total(block.ids[*at]));
             totals.extend(open.map(|at| Found { at: rows.start + at, bits: signs[at].cell }));
         }
-        beyond_chance(totals, cells, 0.0).map(|at| self.origins[at])
+        beyond_chance(totals, cells, -SLACK_BITS).map(|at| self.origins[at])
     }
 
     /// The first of a block's rows that total a group: the rows of a cell that stand together and
@@ -121,7 +128,7 @@ impl Unmarked {
     fn total_of_group(&self, block: &Block, rows: Range<usize>, others: f32) -> Option<usize> {
         let (amounts, positions) = (&self.amounts[rows.clone()], &self.positions[rows]);
         let places = Vec::from_iter(0..amounts.len());
-        let choices = others + 1.0 + (block.columns.len() as f32).log2();
+        let choices = others + 1.0 - SLACK_BITS + (block.columns.len() as f32).log2();
         block.columns.iter().find_map(|(_, fields)| {
             let key = |at: &usize| (positions[*at], &fields[*at]);
             let groups = places.chunk_by(|one, other| key(one) == key(other));
@@ -164,15 +171,20 @@ impl Unmarked {
             // Rows that stand together are covered by the file's order.
             if row(rows.len() - 1) - row(0) >= rows.len() {
                 let raise = |Found { at, bits }| signs[row(at)].run = bits.max(signs[row(at)].run);
-                sums_of_runs(&amounts, |_| false, raise);
+                sums_of_runs(&amounts, |at| self.is_negated[row(at)], |_| false, raise);
             }
         }
         let is_cut = |at: usize| self.positions[at - 1] != self.positions[at];
-        sums_of_runs(&self.amounts, is_cut, |Found { at, bits }| {
-            if !is_alone[at] {
-                signs[at].run = bits.max(signs[at].run);
-            }
-        });
+        sums_of_runs(
+            &self.amounts,
+            |at| self.is_negated[at],
+            is_cut,
+            |Found { at, bits }| {
+                if !is_alone[at] {
+                    signs[at].run = bits.max(signs[at].run);
+                }
+            },
+        );
         (signs, cells)
     }
 }
@@ -193,7 +205,8 @@ fn subtotal_in(block: &Block, amounts: &[i128], signs: &[Signs], others: f32) ->
         let unusual = (signs.len() as f32 / sizes[&size(at)] as f32).log2() - USUAL_SIZE_BITS;
         Found {
             at,
-            bits: bits - WAYS_BITS + if bits > ROUND_BITS { unusual.max(0.0) } else { 0.0 },
+            bits: bits - WAYS_BITS
+                + if bits > ROUND_BITS { unusual.max(0.0) + SLACK_BITS } else { 0.0 },
         }
     };
     let among_all = || {

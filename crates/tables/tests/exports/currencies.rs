@@ -290,3 +290,32 @@ fn without_a_layout_a_column_of_currencies_must_be_known_to_have_the_right_one()
     assert!(["Dollar", "dollars", "$", "US Dollar"].iter().all(|own| read("ccy", own, "").is_ok()));
     assert!(read("Valuta", "Rupiah", "").is_err() && read("desk", "Euro", "").is_ok());
 }
+
+#[test]
+fn without_a_layout_a_unit_must_be_known_to_be_the_right_currency() {
+    let job = read_clearing(&Source::new("c", CATALOGUE), None, Disclosure::Cells, Some("USD"));
+    let plan = tidewater_program::compile(job.unwrap().into(), 4).unwrap();
+    let named = |name: &str, more: &str| {
+        totals(&plan, format!("cell,{name}\nacme/fx,500\n"), &format!("column amount={name}{more}"))
+    };
+    for name in ["Betrag (Franken)", "Betrag in Franken", "Aussie dollars", "Importo [sterline]"] {
+        assert!(named(name, "").is_err_and(|error| error.cause.contains("not known")), "{name}");
+        assert!(named(name, &format!(", ignore {name}")).is_ok(), "{name}");
+    }
+    for name in ["Betrag", "Amount (net)", "Betrag in USD", "Amount ($)", "Market value"] {
+        assert!(named(name, "").is_ok(), "{name}");
+    }
+    let printed = |format, options| totals(&plan, formatted(&["cell", "amount"], format), options);
+    for format in ["0 \"Franken\"", "0 \"\u{4eba}\u{6c11}\u{5e01}\""] {
+        assert!(
+            printed(format, "").is_err_and(|error| error.cause.contains("not known")),
+            "{format}"
+        );
+        assert!(printed(format, "ignore amount").is_ok(), "{format}");
+    }
+    for format in
+        ["0 \"Dr\"", "0 \"Debit\"", "0 \"dollars\"", "0 \"United States dollars\"", "[$$-409]0"]
+    {
+        assert!(printed(format, "").is_ok(), "{format}");
+    }
+}

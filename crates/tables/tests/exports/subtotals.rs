@@ -164,6 +164,53 @@ fn one_subtotal_among_many_rows_is_refused_if_few_have_its_size() {
 }
 
 #[test]
+fn few_lone_subtotals_in_cents_pass_for_chance() {
+    let (mut below, plan) = (numbers(11), catalogue(CATALOGUE).unwrap());
+    let mut is_read = |has_subtotal: bool| {
+        let mut cents = Vec::from_iter((0..60).map(|_| 1 + i128::from(below(200_000))));
+        let end = 5 + below(50) as usize;
+        if has_subtotal {
+            cents.insert(end, cents[end - 3..end].iter().sum());
+        }
+        let rows = Vec::from_iter(cents.iter().map(|cents| format_decimal(*cents, 2)));
+        totals(&plan, book("amount", &rows.join("|")).0, "").is_ok()
+    };
+    let [sound, doubled] = [false, true].map(|it| (0..200).filter(|_| is_read(it)).count());
+    assert!(sound == 200 && doubled <= 50, "{sound} sound books and {doubled} others were read");
+}
+
+#[test]
+fn a_subtotal_over_both_sides_is_refused_whichever_side_it_says() {
+    let read = |rows: &str| {
+        let (text, _) = book("side,desk,amount", rows);
+        outcome(&file("book", text, "negate side=Short, ignore desk"))
+    };
+    for rows in [
+        "Long,FX,1234.56|Short,FX,789.01|?,FX,2023.57|Long,IR,4410.17",
+        "Long,FX,100|Short,FX,200|?,NULL,300",
+        "Long,FX,100|Short,FX,200|?,FX total,300|Long,IR,50",
+    ] {
+        for side in ["Long", "Short"] {
+            let rows = rows.replace('?', side);
+            assert!(read(&rows).is_err_and(|error| error.contains(TOTALS[0])), "{rows}");
+        }
+    }
+    assert!(read("Long,FX,1234.56|Short,FX,789.01|Long,FX,445.55").is_err());
+    assert_eq!(read("Long,FX,100|Short,FX,200|Long,FX,300").as_deref(), Ok("200.00"));
+    assert_eq!(read("Long,T1,1234.56|Short,T2,789.01|Long,T3,2023.57").as_deref(), Ok("2469.12"));
+}
+
+#[test]
+fn one_files_word_that_it_has_no_subtotals_holds_for_no_other() {
+    let plain = file("plain", "cell,amount\nzenith/fx,5\n", "subtotals none");
+    let doubled = file("doubled", book("amount", "1234.56|789.01|2023.57").0, "");
+    for files in [[plain.clone(), doubled.clone()], [doubled, plain]] {
+        let read = tidewater_tables::read_book(&catalogue(CATALOGUE).unwrap(), &[], &files);
+        assert!(read.is_err_and(|error| error.cause.contains(TOTALS[0])));
+    }
+}
+
+#[test]
 fn a_ticker_is_no_total() {
     for ticker in ["ALL", "SUM"] {
         reads("ticker,amount", &format!("{ticker},517.09|TRV,733.33|z:CB,100"), "1350.42");
