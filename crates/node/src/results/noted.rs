@@ -40,6 +40,8 @@ pub(super) struct Noted {
     notes: BTreeMap<u64, Note>,
     /// The serials of those that are replaced, and may still have records.
     replaced: Vec<u64>,
+    /// The highest serial of all its notes, also of those that cannot be read or are lost.
+    last_serial: Option<u64>,
 }
 
 /// Peers keep these for years, so variants are only ever added at the end.
@@ -101,12 +103,14 @@ impl Sealed {
 impl Noted {
     pub fn read(disk: &mut dyn Disk, session: &str) -> Self {
         let (night, mut notes) = (name_digest(session), BTreeMap::new());
-        for serial in NOTES.keys_under(disk, &night) {
+        let serials = NOTES.keys_under(disk, &night);
+        for &serial in &serials {
             notes.extend(read_note(disk, (night, serial)).map(|it| (serial, it.note)));
         }
-        let is_damaged =
-            DAMAGED_NOTES.keys_under(disk, &night).iter().any(|it| !notes.contains_key(it));
-        Self { is_damaged, notes, replaced: REPLACED_NOTES.keys_under(disk, &night) }
+        let damaged = DAMAGED_NOTES.keys_under(disk, &night);
+        let is_damaged = damaged.iter().any(|it| !notes.contains_key(it));
+        let last_serial = serials.into_iter().chain(damaged).max();
+        Self { is_damaged, notes, replaced: REPLACED_NOTES.keys_under(disk, &night), last_serial }
     }
 
     /// The rows that were last set aside of a book. The same figures from a file without those rows
@@ -169,7 +173,7 @@ impl Noted {
 
     /// A serial above those of all its notes.
     fn next_serial(&self) -> u64 {
-        self.notes.keys().next_back().map_or(0, |last| last.saturating_add(1)).max(unix_ms())
+        self.last_serial.map_or(0, |last| last.saturating_add(1)).max(unix_ms())
     }
 
     /// The layouts that have read books, oldest first.
@@ -458,6 +462,20 @@ mod tests {
             Sealed { session: "night".into(), serial: u64::MAX, note }.padded(None).len()
         });
         assert_eq!(small, large);
+    }
+
+    #[test]
+    fn a_new_note_replaces_none_that_is_unreadable_although_the_clock_was_set_back() {
+        const GARBLED: Table<(Digest, u64), ()> = Table::secret("night-note", 1);
+        // The second is what a copy of the archive keeps of a damaged note.
+        for table in [GARBLED, DAMAGED_NOTES] {
+            let (disk, ahead) = (&mut tidewater_base::MemoryDisk::default(), 2 * unix_ms());
+            save(disk, "night", ahead, Note::Refused(Revision::FIRST));
+            table.put(disk, &(name_digest("night"), ahead + 1), &());
+            add(disk, "night", Note::Refused(Revision::SECOND));
+            let noted = Noted::read(disk, "night");
+            assert!(noted.is_damaged && noted.refused() == Some(Revision::SECOND));
+        }
     }
 
     #[test]
