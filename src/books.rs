@@ -5,6 +5,7 @@ use crate::{
     context::{Context, Patience, write_file, write_json},
     failure::Kind,
     job::{JobArgs, Members, READING},
+    mark::Mark,
     results::code_of,
 };
 use anyhow::{Context as _, Result};
@@ -21,8 +22,8 @@ use tidewater_base::{Digest, Revision, fresh_entropy};
 use tidewater_node::{
     Client, ClientError,
     api::{
-        Book, BookCheck, Code, OwnBook, Phase, Problem, Progress, Submission, SubmissionState,
-        Submitted, TextFile, parse_key,
+        Book, BookCheck, Code, OwnBook, Phase, Problem, Progress, Resent, Submission,
+        SubmissionState, Submitted, TextFile, parse_key,
     },
 };
 use tidewater_protocol::Receipt;
@@ -110,14 +111,23 @@ pub struct Submit {
     /// The revision as which the node has taken the book from this run.
     #[arg(skip)]
     taken: Cell<Option<Revision>>,
+    /// A daily job has one.
+    #[arg(skip)]
+    mark: Option<Mark>,
 }
 
 impl Submit {
     /// A submission that waits, and asks nobody for another revision.
-    pub fn unattended(session: String, book: BookArgs, revision: Revision, key: String) -> Self {
+    pub fn unattended(
+        session: String,
+        book: BookArgs,
+        revision: Revision,
+        key: String,
+        mark: Mark,
+    ) -> Self {
         let (revision, key, patience) = (Some(revision), Some(key), Patience::default());
-        let taken = Cell::default();
-        Self { session, book, revision, key, receipt: None, no_wait: false, patience, taken }
+        let (taken, mark) = (Cell::default(), Some(mark));
+        Self { session, book, revision, key, receipt: None, no_wait: false, patience, taken, mark }
     }
 
     /// Hands the book to the node, and waits for its receipt.
@@ -171,6 +181,11 @@ impl Submit {
                     }
                 };
             self.taken.set(Some(revision));
+            // Another run, whose book was refused, may have removed it meanwhile.
+            self.mark
+                .iter()
+                .filter(|it| it.read() == Resent::No)
+                .try_for_each(|it| it.write(None))?;
             self.book.save_rejects(&submitted.book)?;
             match self.follow(context, &submitted, &self.patience.since(start)) {
                 // The node has lost it with its disk. Its revision makes it safe to send again.
@@ -201,7 +216,11 @@ impl Submit {
         let send = |node: &Client| {
             let limit = patience.for_sending(bytes).saturating_sub(start.elapsed());
             let node = node.clone().within(limit).with_revision(revision);
-            let node = node.resending(self.taken.get() == Some(revision));
+            let resent = match &self.mark {
+                _ if self.taken.get() == Some(revision) => Resent::Same,
+                mark => mark.as_ref().map_or(Resent::No, Mark::read),
+            };
+            let node = node.resending(resent);
             // The wait for a night or for `recover` may take hours, and a book is large.
             if let Some((refusal, due)) = early.take() {
                 let is_early = || match node.session(&self.session) {
@@ -215,17 +234,32 @@ impl Submit {
                     return Err(ClientError::Refused(refusal));
                 }
             }
+            let new_mark = self.mark.as_ref().filter(|_| resent == Resent::No);
+            if let Some(mark) = new_mark {
+                let order = match node.order_for(&self.session) {
+                    Err(error) if error.is_transient() => return Err(error),
+                    order => order.ok().and_then(|order| order.revision),
+                };
+                if let Err(error) = mark.write(order) {
+                    return Ok(Err(error));
+                }
+            }
             let sent = match &book {
                 Some(book) => node.submit(&self.session, book, Some(key)),
                 None => node.submit_csv(&self.session, &files[0], Some(key)),
             };
+            // The node may have taken a book for which it was `unavailable`, or gave no answer.
+            let code = sent.as_ref().err().and_then(ClientError::code);
+            if code.is_some_and(|code| !matches!(code, Code::Unavailable | Code::Pending)) {
+                new_mark.inspect(|mark| mark.remove());
+            }
             if let Err(ClientError::Refused(refusal)) = &sent
                 && (refusal.code == Code::NotYet || refusal.may_count.is_some())
             {
                 early.set(Some((refusal.clone(), Instant::now() + pause.get())));
                 pause.set(RESEND[1].min(2 * pause.get()));
             }
-            sent
+            sent.map(Ok)
         };
         let sent = match self.no_wait {
             true => context.ask(send),
@@ -235,7 +269,7 @@ impl Submit {
         sent.map_err(|cause| match Kind::of(&cause) {
             Kind::Timeout => Kind::Unavailable.because(cause),
             _ => cause,
-        })
+        })?
     }
 
     fn follow(

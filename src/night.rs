@@ -1,13 +1,15 @@
 //! The daily job.
 //!
-//! It keeps no state of its own but a key. Each step asks the node where things stand, and a book is
-//! known again by its revision and that key. So it may be stopped and run again at any point.
+//! It keeps no state of its own but a key, and a [mark](crate::mark) until the result. Each step asks the node
+//! where things stand, and a book is known again by its revision and that key.
+//! So it may be stopped and run again at any point.
 
 use crate::{
     book::{self, BookArgs},
     books::{self, Submit},
     context::{Context, Patience, pretty, write_file, write_json},
     failure::Kind,
+    mark::Mark,
     report::{self, SHOWN_ROWS},
     result_folder::{self, RECEIPT, REPORT, REPORT_ROWS},
     results::{self, ResultReader, code_of},
@@ -76,9 +78,20 @@ impl Night {
         result_folder::replace(&out, &name, &[])?;
         let files = files?;
         let key = key(&out).with_context(|| format!("cannot use {}", out.join(KEY).display()))?;
-        let submit = Submit::unattended(name.clone(), book, revision, key);
-        let mut job =
-            Job { context, name, out, files, revision, submit, patience, start, receipt: None };
+        let mark = Mark::new(&out, &name, revision);
+        let submit = Submit::unattended(name.clone(), book, revision, key, mark.clone());
+        let mut job = Job {
+            context,
+            name,
+            out,
+            files,
+            revision,
+            submit,
+            mark,
+            patience,
+            start,
+            receipt: None,
+        };
         let outcome = job.count();
         if outcome.as_ref().is_err_and(|error| Kind::of(error) != Kind::Refused || !job.is_sealed())
         {
@@ -122,6 +135,7 @@ struct Job<'a> {
     files: Vec<Source>,
     revision: Revision,
     submit: Submit,
+    mark: Mark,
     /// For the whole job.
     patience: Patience,
     start: Instant,
@@ -193,6 +207,7 @@ impl Job<'_> {
         let (name, patience) = (&self.name, self.left());
         let reader = ResultReader { context: self.context, patience: Some(&patience) };
         reader.find(name)?;
+        self.mark.remove();
         let overview = results::save(&reader, name, &self.out)?;
         let all = Selection::default();
         let mut report = reader.ask(|node| node.report(name, &all))?;

@@ -1,18 +1,28 @@
 """In a series' night and for a filer, a book means what its layout says, or is refused."""
 
+import os
+import select
+import signal
+import socket
+import socketserver
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from threading import Event, Thread
 
 import pytest
 from clock import Clock
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
 from steps import DAY, HOUR, call, everyone, secret_of, warnings
+from test_night import Job, both
 from test_recovery import recover, wipe
 
 import tidewater
 
 USUAL = "currency = USD\ngross = 100..9999\n"
-INVALID, NOT_YET = 2, 3
+INVALID, NOT_YET, TIMEOUT = 2, 3, 5
 
 
 class Series:
@@ -531,3 +541,108 @@ def test_a_job_that_is_started_again_never_gets_a_newer_layout(
     again = alder.answer(*submit)
     assert (again.returncode, "no longer has" in again.stderr) == (INVALID, True), again
     assert "net 300.00" in alder.ok(*submit, "--revision", 2)
+
+
+@contextmanager
+def unanswered(node: Node) -> Iterator[Event]:
+    """A relay in place of the node's socket. It keeps back the answer to a book, and says when."""
+    folder, is_answered = os.open(node.folder, os.O_RDONLY), Event()
+    own, moved = (Path(f"/proc/self/fd/{folder}/{name}.sock") for name in ["admin", "moved"])
+
+    class Relay(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with socket.socket(socket.AF_UNIX) as behind, suppress(OSError):
+                behind.connect(str(moved))
+                has_book = False
+                while True:
+                    ready, *_ = select.select([self.request, behind], [], [])[0]
+                    if not (data := ready.recv(1 << 16)):
+                        return
+                    if ready is self.request:
+                        has_book |= data.startswith(b"POST ")
+                        behind.sendall(data)
+                    elif not has_book:
+                        self.request.sendall(data)
+                    elif data.startswith(b"HTTP/1.1 200"):
+                        is_answered.set()
+
+    own.rename(moved)
+    with socketserver.ThreadingUnixStreamServer(str(own), Relay) as relay:
+        relay.daemon_threads = True
+        Thread(target=relay.serve_forever, daemon=True).start()
+        try:
+            yield is_answered
+        finally:
+            relay.shutdown()
+            moved.rename(own)
+            os.close(folder)
+
+
+@both
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_daily_job_that_is_killed_as_the_node_answers_gets_no_newer_layout(
+    consortium: Consortium, client: str, is_replaced: bool
+) -> None:
+    series = ReplacedLayout(consortium)
+    alder, *others = series.nodes
+    job = [client, alder, series.book, "--session", series.night]
+    alder.ok(*series.today, "--revision", 2)
+    assert soon(lambda: alder.session(series.night), PATIENCE)
+    each(Node.kill, others)
+    with unanswered(alder) as is_answered:
+        killed = Job(*job)
+        is_taken = is_answered.wait(PATIENCE)
+        killed.process.kill()
+        killed.ends(-signal.SIGKILL)
+    assert is_taken
+    alder.kill()
+    start(others)
+    wipe(alder)
+    recover(alder)
+    if is_replaced:
+        alder.ok(*series.tomorrow, "--revision", 3)
+    series.open()
+    alder.ok("watch", series.night, "--until", "open")
+    again = Job(*job, "--timeout", 30)
+    if is_replaced:
+        again.ends(INVALID, "lost the layout")
+    else:
+        again.awaits_the_result()
+        again.process.kill()
+        again.ends(-signal.SIGKILL)
+        assert "net -300.00" in alder.ok("submit", series.night, series.book)
+
+
+@both
+def test_a_daily_job_that_had_its_receipt_gets_no_newer_layout(
+    consortium: Consortium, client: str
+) -> None:
+    series = ReplacedLayout(consortium)
+    alder, night = series.alder, series.night
+    series.open()
+    job = [client, alder, series.book, "--session", night]
+    (killed := Job(*job)).awaits_the_result()
+    killed.process.kill()
+    killed.ends(-signal.SIGKILL)
+    assert (killed.out / f".filed-{night}-1").read_text() == "1"
+    # Without `recover` the node lacks the book's record, as it does if no quorum has that.
+    wipe(alder)
+    alder.ok(*series.tomorrow, "--revision", 2)
+    Job(*job, "--timeout", 3).ends(NOT_YET, "this book may count")
+    recover(alder)
+    Job(*job, "--timeout", 3).ends(TIMEOUT)
+    assert "net -300.00" in alder.ok("submit", night, series.book)
+
+
+@both
+def test_a_daily_job_whose_book_was_refused_gets_the_mended_layout(
+    consortium: Consortium, client: str
+) -> None:
+    series = Series(consortium)
+    job = [client, series.alder, consortium.book("300000.00"), "--session", series.night]
+    Job(*job).ends(INVALID, "above its layout's range")
+    larger = consortium.write("larger.txt", USUAL.replace("100..9999", "100000..9999000"))
+    series.alder.ok(*series.order, "--layout", larger, "--revision", 2)
+    (again := Job(*job)).awaits_the_result()
+    again.process.kill()
+    again.ends(-signal.SIGKILL)

@@ -135,6 +135,53 @@ impl From<OwnSubmission> for Submission {
     }
 }
 
+/// Whether a job knows that the node has taken its book's revision before. The node may have lost all trace of that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Resent {
+    /// It knows of no such book.
+    #[default]
+    No,
+    /// The node may have taken one from an earlier try of the job, whose file may have been another. This is the
+    /// revision that the bank's order had then, if the job knows it.
+    Restarted(Option<u64>),
+    /// The node took this very book, in this run.
+    Same,
+}
+
+impl Resent {
+    /// The name of the header that says so.
+    pub const HEADER: &str = "tidewater-resent";
+
+    /// The header's value, if there is one.
+    pub fn value(self) -> Option<String> {
+        match self {
+            Self::No => None,
+            Self::Restarted(None) => Some("restarted".into()),
+            Self::Restarted(Some(order)) => Some(format!("restarted; order={order}")),
+            Self::Same => Some("true".into()),
+        }
+    }
+
+    /// What a request with this header, or without one, says.
+    pub fn of(header: Option<&str>) -> Self {
+        match header.and_then(|value| value.strip_prefix("restarted")) {
+            Some(rest) => {
+                Self::Restarted(rest.split_once("order=").and_then(|it| it.1.parse().ok()))
+            }
+            None if header == Some("true") => Self::Same,
+            None => Self::No,
+        }
+    }
+}
+
+/// The standing order whose layout reads a session's book.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BookOrder {
+    /// Its revision. It is null if the bank has never had an order for that session.
+    #[schema(required)]
+    pub revision: Option<u64>,
+}
+
 /// Which of this bank's books counts in a session.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct OwnBook {

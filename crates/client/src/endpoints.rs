@@ -105,6 +105,11 @@ impl Client {
         self.get(&session(name, "/book?or_last=true"))
     }
 
+    /// The standing order whose layout would read a book for this session now.
+    pub fn order_for(&self, name: &str) -> Result<BookOrder> {
+        self.get(&session(name, "/book/order"))
+    }
+
     /// A submission, once it is no longer being dealt.
     pub fn wait_submission(&self, name: &str, version: u32, wait: Duration) -> Result<Submission> {
         self.poll(&session(name, format_args!("/submissions/{version}?")), wait)

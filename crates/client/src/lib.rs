@@ -45,7 +45,7 @@ pub struct Client {
     token: Option<String>,
     limit: Duration,
     revision: Option<Revision>,
-    is_resending: bool,
+    resent: Resent,
     /// How long a decision waits for the ledger.
     ledger_wait: Duration,
 }
@@ -74,7 +74,7 @@ impl Client {
             token: None,
             limit,
             revision: None,
-            is_resending: false,
+            resent: Resent::No,
             ledger_wait: LEDGER_WAIT,
         }
     }
@@ -84,9 +84,9 @@ impl Client {
         Self { token: Some(token.into()), ..self }
     }
 
-    /// The same client, which says whether the node has taken its book before, in this same run of a job.
-    pub fn resending(self, is_resending: bool) -> Self {
-        Self { is_resending, ..self }
+    /// The same client, which says whether the node has taken its book before.
+    pub fn resending(self, resent: Resent) -> Self {
+        Self { resent, ..self }
     }
 
     /// The same client, whose books and decisions have this revision.
@@ -145,8 +145,8 @@ impl Client {
         let join = if path.contains('?') { '&' } else { '?' };
         let revision = self.revision.map(|it| format!("{join}revision={it}")).unwrap_or_default();
         let mut request = self.request(Method::POST, &format!("{path}{revision}"));
-        if self.is_resending {
-            request = request.header("tidewater-resent", "true");
+        if let Some(value) = self.resent.value() {
+            request = request.header(Resent::HEADER, value);
         }
         key.into_iter().fold(request, |request, key| request.header("idempotency-key", key))
     }

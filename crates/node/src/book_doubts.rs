@@ -4,7 +4,7 @@
 //! one as final only if this finds no [`Doubt`]. No answer here depends on the figures.
 
 use crate::{
-    api::{Code, Doubt, Problem},
+    api::{Code, Doubt, Problem, Resent},
     hub::{Hub, View, blocking},
     layouts::Earlier,
     own_books,
@@ -72,12 +72,12 @@ impl Evidence {
     }
 
     /// What has become of any book that had this revision.
-    pub fn earlier(&self, is_resent: bool) -> Earlier {
+    pub fn earlier(&self, resent: Resent) -> Earlier {
         let Self { revision, is_withdrawn, .. } = *self;
         match self.standing() {
             Some(_) => Earlier::Standing(revision),
-            None if is_resent || self.was_filed || self.was_decided => {
-                Earlier::Lapsed { revision, is_resent, is_withdrawn }
+            None if resent != Resent::No || self.was_filed || self.was_decided => {
+                Earlier::Lapsed { revision, resent, is_withdrawn }
             }
             None => Earlier::Nothing,
         }

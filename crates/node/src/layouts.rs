@@ -4,7 +4,7 @@
 //! bank has had an order and which, so no lost or restored disk lets a book in without one, or with an old one.
 
 use crate::{
-    api::{Code, Problem},
+    api::{Code, Problem, Resent},
     hub::{Hub, View},
     results,
     series::{Series, date_in},
@@ -143,8 +143,8 @@ pub(crate) enum Earlier {
     /// It was interrupted, withdrawn or lost with a disk, so this one is filed anew.
     Lapsed {
         revision: Revision,
-        /// Whether its job sends it again by itself.
-        is_resent: bool,
+        /// What its job knows of it.
+        resent: Resent,
         is_withdrawn: bool,
     },
 }
@@ -173,12 +173,16 @@ pub(crate) fn of_night(
         // A sealed night files nothing.
         _ if view.is_sealed(session) => {}
         Earlier::Nothing => {}
-        Earlier::Lapsed { revision, is_resent, is_withdrawn } => {
+        Earlier::Lapsed { revision, resent, is_withdrawn } => {
+            let is_resent = resent == Resent::Same;
             let Some(((first_terms, _), text)) = noted.iter().rfind(|(book, _)| book.1 == revision)
             else {
                 let present = present?;
+                let is_unchanged = |order: Revision| {
+                    order <= Revision::FIRST || resent == Resent::Restarted(Some(order.get()))
+                };
                 let is_known = present.is_none()
-                    || has_first_order(view, session)
+                    || order_revision(view, session).is_some_and(is_unchanged)
                     || results::has_noted_revision(hub, session, revision)?;
                 let cause = "this disk has lost the layout that first read it, and the order has changed \
                              since it was first set. Run `tidewater recover` if you have not";
@@ -216,10 +220,17 @@ fn unclear(revision: Revision, cause: &str) -> Problem {
     ))
 }
 
-/// Whether the order of a session's series has never been replaced, and so has only ever had one layout.
-fn has_first_order(view: &View, session: &str) -> bool {
-    let decision = prefix_of(view, session).and_then(|prefix| view.decision_on(&prefix));
-    decision.is_some_and(|order| order.revision <= Revision::FIRST)
+/// The revision of the order of a session's series. Each has only ever had one layout.
+pub(crate) fn order_revision(view: &View, session: &str) -> Option<Revision> {
+    Some(view.decision_on(&prefix_of(view, session)?)?.revision)
+}
+
+/// A restored node's ledger may be as old as its orders, so it knows none until it has caught up.
+pub(crate) fn check_orders_are_known(view: &View, session: &str) -> Result<(), Problem> {
+    match view.engine.active || Series::of(session).date.is_none() {
+        true => Ok(()),
+        false => Err(Refusal::CatchingUp.into()),
+    }
 }
 
 /// The prefix of this bank's order that a session belongs to.
@@ -234,10 +245,7 @@ fn prefix_of(view: &View, session: &str) -> Option<String> {
 }
 
 fn of_series(view: &View, session: &str) -> Result<Option<Layout>, Problem> {
-    // A restored node's ledger may be as old as its orders.
-    if !view.engine.active && Series::of(session).date.is_some() {
-        return Err(Refusal::CatchingUp.into());
-    }
+    check_orders_are_known(view, session)?;
     let Some(prefix) = prefix_of(view, session) else { return Ok(None) };
     let order = match view.decision_on(&prefix) {
         Some(it) => it.value.digest().and_then(|it| view.orders.documents.get(&it)).cloned(),

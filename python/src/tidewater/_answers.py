@@ -38,6 +38,7 @@ FIELDS = {
     f"POST {_SESSION}/submissions": {"book"},
     f"GET {_SESSION}/submissions/[^/]+": {"version"},
     f"GET {_SESSION}/book": {"note"},
+    f"GET {_SESSION}/book/order": {"revision"},
     f"GET {_SESSION}/proof": {"posting"},
     f"GET {_RESULT}": {"tables"},
     f"GET {_RESULT}/certificate": {"signatures"},

@@ -395,6 +395,10 @@ class Client:
         early: NotYetError | None = None
         due, pause = 0.0, 0.1
 
+        def order(left: float) -> int | None:
+            asked = self._line.within(left).ask("GET", f"{_session(session)}/book/order")
+            return None if asked["revision"] is None else int(asked["revision"])
+
         def send(left: float) -> Json:
             nonlocal early, due, pause
             # The wait for a night or for `recover` may take hours, and a book is large.
@@ -406,7 +410,8 @@ class Client:
                     if running and not running["approved"] and running["phase"] in _UNSEALED:
                         raise early.with_traceback(None)
             try:
-                return self._send_book(numbered, files, rejects, sending.headers, left)
+                with sending.attempt(lambda: order(left)) as headers:
+                    return self._send_book(numbered, files, rejects, headers, left)
             except NotYetError as refusal:
                 early, due, pause = refusal, time.monotonic() + pause, min(2 * pause, 10)
                 raise

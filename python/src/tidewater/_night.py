@@ -62,17 +62,17 @@ class DailyJob:
             # A book that has yet to arrive must not leave the last night in the folder.
             name = session or self.tonight(prefix)
             replace_result(self.out, name, [])
-        sending = Sending(_key(self.out))
+        sending = Sending(_key(self.out), self.out / f".filed-{name}-{self.revision}")
         try:
             submission, receipt = self.count(name, sending)
         except RefusedError as refusal:
             with suppress(RefusedError, TimeoutError, ConnectionError):
                 if self.phase(name) not in ("approving", "open"):
-                    self.save(name)
+                    self.save(name, sending)
                     refusal.add_note(f"The night's result is saved in {self.out}.")
             raise
         try:
-            report = self.save(name)
+            report = self.save(name, sending)
         except RefusedError as refusal:
             counted = f"revision {self.revision} of the book for {name} counted"
             raise TidewaterError(f"{counted}: {refusal}") from refusal
@@ -157,8 +157,9 @@ class DailyJob:
         running = self.get(f"/v1/sessions/{quote(name, safe='')}").get("running")
         return str(running["phase"]) if running else None
 
-    def save(self, name: str) -> Report:
+    def save(self, name: str, sending: Sending) -> Report:
         self.node.wait(name, timeout=self.left())
+        sending.forget()
         self.insist(lambda: self.hurried().save_result(name, self.out))
         path = f"/v1/results/{quote(name, safe='')}"
         summary, report = self.get(path), self.get(f"{path}/report")

@@ -23,7 +23,7 @@ use axum::{
 };
 use bytes::Bytes;
 use std::sync::Arc;
-use tidewater_base::Digest;
+use tidewater_base::{Digest, Revision};
 use tidewater_program::{Plan, compile};
 use tidewater_protocol::{
     Offer, Refusal, Sender,
@@ -155,12 +155,28 @@ pub(super) struct MeantFor {
     roster: Option<Digest>,
 }
 
+/// Give the revision of the standing order whose layout would read a book now. A job notes it before it sends one.
+#[utoipa::path(get, path = "/v1/sessions/{name}/book/order", params(("name" = String, Path)),
+    responses((status = OK, body = BookOrder, description = "The session may be yet to open.")))]
+pub(super) async fn order(
+    State(hub): State<Arc<Hub>>,
+    Path(name): Path<String>,
+) -> Result<Json<BookOrder>, Problem> {
+    let view = hub.view();
+    if !view.has_left() {
+        layouts::check_orders_are_known(&view, &name)?;
+    }
+    Ok(Json(BookOrder { revision: layouts::order_revision(&view, &name).map(Revision::get) }))
+}
+
 /// Submit or correct this bank's book. A bad one is refused before anything is shared.
 #[utoipa::path(post, path = "/v1/sessions/{name}/submissions",
     params(("name" = String, Path), Numbered, MeantFor, FileOptions, OptionsHeader, ("Idempotency-Key" = Option<String>, Header,
         description = "A random UUID. With it a token that lacks the right `read` can repeat its book."),
         ("Tidewater-Resent" = Option<String>, Header,
-        description = "`true` if a job sends again by itself a book that the node had taken. It keeps its layout.")),
+        description = "`true` if a job sends again by itself a book that the node had taken. It keeps its layout. \
+            `restarted` if the node may have taken this revision from an earlier try of the job, or `restarted; order=N` \
+            with the revision that the order had then.")),
     request_body(content((inline(FileBytes) = "application/octet-stream"), (Book = "application/json"))),
     responses((status = OK, body = Submitted, description = "It is on disk. Its receipt comes later.")))]
 pub(super) async fn submit(
@@ -186,8 +202,8 @@ pub(super) async fn submit(
         return Err(Refusal::OtherTerms(session).into());
     }
     let needs_roster = terms.plan.declarations().has_input_by_member();
-    let is_resent = headers.get("tidewater-resent").is_some_and(|it| it == "true");
-    let earlier = evidence.earlier(is_resent);
+    let resent = Resent::of(headers.get(Resent::HEADER).and_then(|value| value.to_str().ok()));
+    let earlier = evidence.earlier(resent);
     let read = read(&hub, (&session, earlier), terms, options, &headers, body).await;
     let Read { book, is_bare, layout } = read.map_err(|refusal| evidence.weigh_unread(refusal))?;
     // They go by position, and only their sender knows for which terms it put them in order.

@@ -91,6 +91,7 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(books::submit, books::submissions))
         .routes(routes!(books::submission))
         .routes(routes!(books::own_book))
+        .routes(routes!(books::order))
         .routes(routes!(books::proof))
         .routes(routes!(books::saved))
         .routes(routes!(results::results))
