@@ -2,7 +2,7 @@
 # The caller defines `build ARGUMENT...`, which runs cargo, and `release_of BINARY`.
 umask 022
 # The last build of the release before this one.
-earlier_commit=8ecc1e9c53eb14dfb55c83c667ea6d753959c2ee
+earlier_commit=1eac04697d342a79fc678a2fb03ebef7ad7d1e1d
 repository=$(realpath "$(dirname "$0")/..")
 target=$(realpath -m "${CARGO_TARGET_DIR:-$repository/target}")
 scratch=$(mktemp -d)
