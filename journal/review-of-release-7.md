@@ -97,3 +97,34 @@ A third model read what was left. It wrote none of it.
 | An order's `last_night` in a record | The digest leaves it out, so the owner alone could have put another program or other tables in it. It is now kept only with the order's own program, and the tables that the ledger names |
 | `recover` and a result past the bank's term | The guessed race was not the cause. A term begins anew on an empty disk, so any result that the others discard while the bank is down was missed for a whole term. An order's night is now judged by its date, and [the limits](../docs/limits.md) have the rest |
 | A confirmed `publish` that needs reviews | It is now done once it is listed, and its details compare only tables |
+
+## The tests that pieces, screens and encrypted books changed
+
+A fourth model read the changes to existing tests from 35054488 to ba0b02fa. It wrote none of them, and ran nothing for this reading. In that range 42 long names of tests went, and all but four of them were about packed shares.
+
+| Tests | Is one as strict left? |
+| --- | --- |
+| Every drawn scenario, in which a book is now long from 256 bytes on | **No.** No seed sets `has_short_books`. So books that travel whole, as real ones do up to 4 MiB, now meet random faults only with a few lanes. Before, they had up to 1,200. Some seeds should keep their books short |
+| The two tests of `books_held` in `crowds.rs`, which pin short books | Yes, for short books. With long ones they failed, because a book that waits for disk can miss an overdue seal. It had no receipt, so no promise broke. `waiting_books.rs` and `tight_disks.rs` bound the disk with long books, but no test has twelve such nights |
+| The thin bank, which pins short books | Yes. Its long twin needs a cut-off of 200 s in place of 120, which is [a cost of pieces](long-books-in-pieces.md#wrong-guesses) |
+| `liars_break_no_promise` | Stricter. It has the same seeds, and all its old demands. Only a demand that was new moved to `cheats_with_long_books_break_no_promise` |
+| `members_that_die_between_folds_...` | Yes. It has the same seeds and deaths, and one more filer. Its two lost demands were about rungs. `t_members_die_in_the_midst_of_a_fold_...` makes sure that a death meets a fold |
+| `filers_and_their_cheats_break_no_promise` | Yes. Half of its nights are encrypted, where three quarters were packed, so plain books get more |
+| The sample of crashes, which demands no pieces | Yes. It demands what it did before |
+| The memory in two tests of `crowds.rs`, and in the test of what liars leave | Yes. A node still has one and a half times what a night asks |
+| Heavy requests, and the checks of masks and privacy | Stricter. They count pieces, and follow the steps behind a screen. What went was about packed rows. No check looks at a fold's ciphertext, which is public |
+| The machine's harness, and `differential` | Yes. A plan without screens must still take exactly its cost, and any plan exactly what it asked for. Each program still runs twice. **None of them has encrypted filers** |
+| The simulator's `packing.rs` | Four tests have twins in `encrypted.rs`, and the known issue now passes. Five were about lowering. A draft that is released late has `a_draft_that_a_carrier_held_back_...`, on plain books |
+| `a_member_that_lacks_a_book_sends_no_row_until_it_has_that` | **No.** It was not about rungs. A row without one book still differs from the true row by the member's share of that book's key. No test now asserts that such a member stays silent |
+| The protocol's `packing.rs`, and the node's `filers_rungs.rs` | Yes. The undo and the blobs are in `encrypted.rs`, unsigned revisions and losses in `rules.rs`, and the rest in `filers_undos.rs`. **That last file has only plain books**, so no test of the real filer shows that an encrypted undo is the same packet. The protocol's `a_fault_that_passes_every_check_...` shows it for the header |
+| The sharing's `packed.rs`, and the proof's tests without a packing | Yes. The packed opening is gone, and each forgery is still tried. The pad's bound is halved with the number of dealings, and the test of an undo guards that |
+| `a_carrier_that_takes_a_packet_and_does_nothing_is_soon_left` | Stricter. It counts questions that a clock paces, so load could fail it |
+| The limits in `admission.rs` and `readers.rs`, and the sizes of slips | Yes. Each pins the new figure from both sides, but for one slip, which may now be from 200 to 250 kB |
+| A kept night's dealings in the conversion, and blanks in a layout's sample | Each asserts the opposite, as its change meant. The gate of 0.5.1 makes the first safe |
+
+Two changes had had no reader.
+
+| Change | Verdict |
+| --- | --- |
+| a7e22c7d, a gateway's tags | Sound. The node signs both shares, and the gateway's is fresh, so no leg can be replayed. A tag covers its message's number. Only addresses from rosters and notices count as dialled, and no connection migrates |
+| f51090e9, the mark before a book is sent | Sound where the bank has an order. The revision is asked for before the book is read, so a race can only refuse a book. A mark does not tell "no order" from "unknown". So a book that was read without any order, and lost with its disk, is read with the layout of a first order that is set meanwhile. That was not reproduced |
