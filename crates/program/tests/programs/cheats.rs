@@ -9,7 +9,6 @@ use rayon::prelude::*;
 use tidewater_algebra::ring::{self, Column};
 use tidewater_algebra::statement::{Statement, Witness};
 use tidewater_program::library::{Disclosure, FILER_GROSS_BOUND, GROSS_BOUND};
-use tidewater_program::limits::MAX_DEALT_LEN;
 use tidewater_program::{Status, compile};
 
 /// Adds 1 to the element at this position among all that a witness shares and commits to. With
@@ -182,7 +181,7 @@ fn the_whole_proof_of_a_gross_refuses_no_bound() {
     }
 }
 
-/// Version 0.2.0 takes both. Their whole proofs would pass the limit on dealt values, if they counted.
+/// Version 0.2.0 takes both. Their whole proofs would pass its limit of 2^24 dealt values, if they counted.
 #[test]
 fn nor_does_it_refuse_many_wide_inputs() {
     for (count, gross) in [(12, 1i128 << 112), (6, 1 << 125)] {
@@ -193,7 +192,7 @@ fn nor_does_it_refuse_many_wide_inputs() {
         };
         let source = format!("axis k = 16_384\n{}", String::from_iter((0..count).map(input)));
         let plan = admitted(&job(&source)).unwrap();
-        assert!(plan.cost().proved > MAX_DEALT_LEN as u64, "{count} inputs lack their proofs");
+        assert!(plan.cost().proved > 1 << 24, "{count} inputs lack their proofs");
     }
 }
 

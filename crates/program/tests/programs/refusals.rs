@@ -74,9 +74,10 @@ fn every_limit_is_enforced() {
         ("let y = x  repeat 99 { y = y * 0.01 }".into(), "decimal places"),
         ("axis big = 99999999999".into(), "entries"),
         ("axis big = 60000000  let y = x * index(big)".into(), "entries"),
-        ("axis big = 20000000  input y[big]: field  output o: field = sum(y)".into(), "would deal"),
-// Each pair takes two dealt values, which fit, and three products, which do not.
-("axis i = 2500  axis j = 2500  input y[i]: integer in 0 .. 9  input z[j]: integer in 0 .. 9
+        ("axis big = 40000000  input y[big]: field  input z[big]: field
+              output o: field = sum(y) * sum(z)".into(), "would deal"),
+        // Each pair takes two dealt values, which fit, and three products, which do not.
+        ("axis i = 5000  axis j = 5000  input y[i]: integer in 0 .. 9  input z[j]: integer in 0 .. 9
               output o: integer = sum(y != z)".into(), "would deal or prove"),
     ] {
         let error = refusal(&format!("{PRELUDE}{tail}"));
