@@ -44,14 +44,14 @@ pub struct HealthyUse {
 impl Plan {
     /// Estimates what a healthy run takes of each node.
     pub fn healthy_use(&self, sizes: LotSizes, cold: bool) -> HealthyUse {
+        let cold = cold || self.is_cold();
         let needs = self.footprint_in(sizes).when(cold);
         let committee = self.committee();
         let (n, t) = (committee.n as u64, committee.t() as u64);
         let Cost { demand, opened_bytes: opened, .. } = self.cost();
         let making: u64 = demand.iter().map(|(item, count)| sent_to_make(item) * count).sum();
         let items: u64 = demand.iter().map(|(item, count)| item.bytes() * count).sum();
-        // A third of the making is the kings' products. A node keeps its own, and a fragment of each.
-        let finished = items + making / 3 / n + making / 3 / (t + 1);
+        let finished = self.finished_disk(&demand);
         let resident = if sizes.keeps_dealings { sizes.resident.min(items) } else { 0 };
         let whole = (u128::from(making) * u128::from(resident) / u128::from(items.max(1))) as u64;
         let stock = making.min(finished + whole + sizes.in_the_making / 2) + opened / (t + 1);

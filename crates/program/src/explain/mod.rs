@@ -18,8 +18,12 @@ impl Plan {
     pub fn explain_until(&self, until: Option<String>) -> String {
         let currency = self.declarations().currency.iter();
         let mut lines = Vec::from_iter(currency.map(|code| format!("All amounts are in {code}.")));
-        let window = self.declarations().window_mib;
-        lines.extend(window.map(|mib| format!("If cold, it makes {mib} MiB of stock ahead.")));
+        let mib = self.window_mib();
+        if self.is_cold() {
+            lines.push(format!("It runs cold, and makes {mib} MiB of stock ahead."));
+        } else if self.declarations().window_mib.is_some() {
+            lines.push(format!("If cold, it makes {mib} MiB of stock ahead."));
+        }
         if self.declarations().allows_lookalikes {
             lines.push("Groups that only look alike count as two.".into());
         }

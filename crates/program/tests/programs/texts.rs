@@ -10,7 +10,7 @@ use tidewater_program::kept::Period;
 use tidewater_program::library::{self, ClearingText, Disclosure, FilerReport, Floor, LONG_GROUPS};
 use tidewater_program::reviews::{GROUP_REVIEWED, REVIEWED};
 use tidewater_program::{
-    Allowance, FILER_AXIS, Filer, Job, alerts_on_limits, compile_within, nets_every_book,
+    Allowance, FILER_AXIS, Filer, Job, Plan, alerts_on_limits, compile_within, nets_every_book,
 };
 
 const BANKS: usize = 7;
@@ -142,6 +142,34 @@ fn a_floor_replaces_the_last_and_is_refused_at_the_level_cells() {
     assert!(library::with_floor(floored.clone(), None).unwrap() == floored);
     assert!(library::with_floor(floored, Some(Floor::None)).unwrap() == job(Disclosure::Groups));
     assert!(library::with_floor(job(Disclosure::Cells), Some(Floor::Above(5))).is_err());
+}
+
+#[test]
+fn a_night_that_would_not_fit_the_usual_disk_is_cold_with_the_widest_window_that_does() {
+    let job = catalogue(Disclosure::Groups, 100_000, vec![1_000_000; 1_000_000]);
+    let within = |job: &Job, usual_disk| {
+        let allowance = Allowance { usual_disk, ..Allowance::default() };
+        compile_within(job.clone().into(), BANKS, allowance).unwrap()
+    };
+    let disk = |plan: &Plan| plan.footprint().disk_to_approve();
+    let warm = disk(&within(&job, u64::MAX));
+    assert!(!within(&job, warm).is_cold());
+
+    let roomy = within(&job, warm - 1);
+    let sure = roomy.cost().demand.bytes() - roomy.screened_stock().bytes();
+    assert!(roomy.is_cold() && roomy.has_screens() && disk(&roomy) < warm);
+    assert_eq!(u64::from(roomy.window_mib()), sure.div_ceil(1 << 20));
+    assert!(roomy.explain().contains("It runs cold"));
+
+    let (least, most) = (disk(&within(&job, 0)), disk(&roomy));
+    let tight = within(&job, least.midpoint(most));
+    assert!((least.midpoint(most) - (8 << 20)..=least.midpoint(most)).contains(&disk(&tight)));
+    assert_eq!(tight.fingerprint(), roomy.fingerprint());
+
+    // A window that the terms name stays, and so does the plan of any other program.
+    let named = Job { source: library::with_window(&job.source, Some(400)), ..job.clone() };
+    assert_eq!(within(&named, warm / 2).window_mib(), 400);
+    assert!(!within(&Job { source: format!("# Ours.\n{}", job.source), ..job }, 0).is_cold());
 }
 
 /// The conditions of 2,000 groups are too short for screens, also where they are repeated for each digit.

@@ -175,7 +175,7 @@ impl Engine {
             late: session.is_late(outlook.committee),
             filed: session.accepted().map(|input| input.dealer).collect(),
             stock: session.online.attempt.stock.clone(),
-            demand: session.wanted(),
+            demand: session.due_stock(outlook.committee, &self.shared.limits),
             lots: session.lots_in_flight().count(),
             attempt: session.online.attempt.number,
             step: progress.map_or(0, |progress| progress.step),
