@@ -42,6 +42,7 @@ class Market:
         when = ["--cutoff", "21:00 America/New_York", "--lead-minutes", 1440]
         when += ["--holidays-file", consortium.write("holidays.txt", "2030-01-03\n")]
         terms = ["--publisher", card, "--filer-report", "alerts", *consortium.currency]
+        terms += ["--concentrated-above", 100]
         everyone(self.nodes, "schedule", "set", "night", *when, *terms, "--layout", LAYOUT, "--yes")
 
     def publish(self, revision: int, filers: int, *via: object) -> None:
@@ -108,6 +109,12 @@ def test_a_filers_night_is_one_command_with_no_name_or_address(
     consortium.file(FIRST, [alder])
     market.sec.ok("publisher", "status", "night", *market.via)
     assert market.missing() == {"banks": ["birch", "cedar", "dogwood"], "filers": ["fund-1"]}
+    # A filer keeps to the floor of its first night, or to those that it has named.
+    assert (keen.folder / "floors.txt").read_text() == "100.00\n"
+    idle.ok("filer", "allow", "--concentrated-above", "none", "--concentrated-above", 101)
+    refused = idle.run(*market.job(idle, "111.00"))
+    assert refused.returncode == 6 and "allow --concentrated-above 100.00" in refused.stderr
+    idle.ok("filer", "allow", "--concentrated-above", 100)
     market.publish(2, 3)
     assert soon(lambda: is_told_of_reviews(new), PATIENCE)
 

@@ -15,7 +15,9 @@ impl Filer {
 
     /// Refuses a night that would do more with a book than this filer allows. Its terms can still be read.
     pub fn check_allowed(&self, night: &Night) -> Result<(), FilingError> {
-        self.check_readers(night).and_then(|()| self.check_keeping(night))
+        self.check_readers(night)?;
+        self.check_keeping(night)?;
+        self.check_floor(night)
     }
 
     fn check_readers(&self, night: &Night) -> Result<(), FilingError> {

@@ -40,7 +40,7 @@ pub struct Pins {
 impl Pins {
     /// The digest of a program's text without its currency, which the layout is held to, or its window.
     /// Nor has it what the clearing job gives to outsiders or keeps: a filer [allows](Filer::allow) those apart.
-    /// One pin serves both lengths of the clearing job's text, with any floor under `concentrated`.
+    /// One pin serves both lengths of the clearing job's text, and its [floor](Filer::allow_floors) is apart too.
     pub fn program(source: &str) -> Digest {
         let simplest = ClearingText::of_source(source).map(|text| text.simplest().source());
         let plain = simplest.unwrap_or_else(|| without_options(source));

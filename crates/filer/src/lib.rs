@@ -8,6 +8,7 @@ mod carrier;
 mod drafts;
 mod evidence;
 mod find;
+mod floors;
 mod folder;
 mod keeping;
 mod labels;

@@ -1,4 +1,4 @@
-//! What a filer allows beyond the public result: readers, and keeping.
+//! What a filer allows beyond the public result: readers, keeping, and the floor under `concentrated`.
 
 use crate::context::Context;
 use anyhow::Result;
@@ -6,7 +6,7 @@ use clap::Args;
 use serde_json::json;
 use std::path::PathBuf;
 use tidewater_filer::Filer;
-use tidewater_program::{kept::Period, library::Gets};
+use tidewater_program::{kept::Period, library::{Floor, Gets}};
 use tidewater_tables::Source;
 
 /// The arguments of `filer allow`.
@@ -19,6 +19,9 @@ pub struct Allow {
     /// The longest time, such as 7d, or none. This allows every query in that time, and its readers
     #[arg(long, value_name = "TIME")]
     keep: Option<Longest>,
+    /// The floor under `concentrated`, or none. Repeat it to allow several, while the members change theirs
+    #[arg(long, value_name = "AMOUNT")]
+    concentrated_above: Vec<Floor>,
 }
 
 /// For how long a night with a filer's book may be kept, if at all.
@@ -58,6 +61,12 @@ impl Allow {
             filer.allow_keeping(keep.0)?;
             facts["keep_seconds"] = json!(keep.0.map(Period::seconds));
             texts.push(keep.describe());
+        }
+        if !self.concentrated_above.is_empty() {
+            filer.allow_floors(&self.concentrated_above)?;
+            facts["concentrated_above"] = json!(self.concentrated_above);
+            let floors = Vec::from_iter(self.concentrated_above.iter().map(Floor::to_string));
+            texts.push(format!("The floor under `concentrated` must be {}.", floors.join(" or ")));
         }
         context.print(&facts, texts.join("\n"))
     }

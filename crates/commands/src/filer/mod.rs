@@ -24,7 +24,7 @@ use tidewater_base::{Digest, Revision};
 use tidewater_filer::{Accepted, Carrier, Evidence, Filer, Night, Pins, Wishes};
 use tidewater_program::{
     Status,
-    library::{Disclosure, clearing_source_with_filers},
+    library::{ClearingText, Disclosure, Floor, clearing_source_with_filers},
 };
 use tidewater_tables::{Book, Layout, Occasion, Readers, Source, plain_lines, read_book_for};
 
@@ -45,7 +45,7 @@ pub enum Command {
     Verify(Verify),
     /// Fetch what a night reports to its filers, and set it beside this filer's book
     Report(report::Report),
-    /// Say who may get more than the public result of a night with this filer's book, or how long it may be kept
+    /// Say who may get more than the public result of a night with this filer's book, how long it may be kept, or its floor
     Allow(Allow),
 }
 
@@ -63,6 +63,9 @@ pub struct Init {
     /// File only for the clearing job at this level: alerts, groups or cells
     #[arg(long, value_name = "LEVEL", default_value_t, conflicts_with = "program")]
     disclose: Disclosure,
+    /// File only with this floor under `concentrated`, or with none [default: that of its first night]
+    #[arg(long, value_name = "AMOUNT", conflicts_with = "program")]
+    concentrated_above: Option<Floor>,
     /// File only for this program instead
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
@@ -137,6 +140,8 @@ impl Init {
         let layout = self.layout.as_deref().map(open_layout).transpose()?;
         self.via.iter().try_for_each(|url| Carrier::new(url, None).map(drop))?;
         let filer = Filer::create(context.folder().path(), &pins)?;
+        let in_program = self.program.as_ref().and_then(|_| ClearingText::of_source(&sources[0]));
+        filer.allow_floors(self.concentrated_above.or(in_program.map(|it| it.floor)).as_slice())?;
         filer.remember_listeners(&self.via)?;
         binary::claim(context.folder().path())?;
         if let Some(layout) = layout {

@@ -24,6 +24,7 @@ use tidewater_base::Revision;
 use tidewater_filer::{Carrier, Filer, Night, Stage, Wishes};
 use tidewater_lies::{Cheat, How};
 use tidewater_node::api::filing::{State, Wanted};
+use tidewater_program::library::Floor;
 use tidewater_protocol::filers::Upload;
 use tidewater_tables::Source;
 
@@ -96,6 +97,9 @@ impl<'a> Filing<'a> {
         let plan = crowd.run.workload.plan();
         if let Some(seconds) = plan.declarations().keep_seconds {
             filer.allow_keeping(tidewater_program::kept::Period::new(seconds))?;
+        }
+        if let floor @ Floor::Above(_) = Floor::of(&plan.job().source) {
+            filer.allow_floors(&[floor])?;
         }
         if !plan.parts().is_empty() {
             filer.allow(&tidewater_tables::ReaderList::of(plan.job()))?;
