@@ -95,7 +95,9 @@ def test_a_schedule_and_a_cancellation(folders: list[Path]) -> None:
     changed = node.change_holidays(add=[date(2031, 1, 1)], remove=holidays)
     assert changed["timetable"] == order["timetable"] | {"holidays": ["2031-01-01"]}
     leader = Client.from_folder(folders[0]).status()["bank"]
-    following = node.set_schedule("n", cutoff=time, lead_minutes=1, follow=leader, revision=2)
+    following = node.set_schedule(
+        "n", cutoff=time, lead_minutes=1, follow=leader, concentrated_above="none", revision=2
+    )
     assert following["next"]["source"] == order["next"]["source"]
     assert following["layout"].startswith(SERIES["layout"].read_text())
     other = node.set_schedule("m", CATALOGUE, cutoff="10:00,14:00 UTC", lead_minutes=1, **SERIES)

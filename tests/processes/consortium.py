@@ -168,6 +168,10 @@ class Consortium:
         return ["--currency", "USD"]
 
     @property
+    def no_floor(self) -> list[object]:
+        return ["--concentrated-above", "none"]
+
+    @property
     def clearing(self) -> list[object]:
         return ["--catalogue", self.catalogue, *self.currency]
 

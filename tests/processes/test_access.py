@@ -29,7 +29,7 @@ def test_a_token_that_may_only_file_cannot_test_guesses_at_a_book(consortium: Co
 
 def test_the_status_shows_no_terms_to_a_token_without_rights(consortium: Consortium) -> None:
     alder, birch, *_ = nodes = consortium.found()
-    nightly = [*order("nightly", time.time() + 1800, 40), "--follow", "alder"]
+    nightly = [*order("nightly", time.time() + 1800, 40), "--follow", "alder", *consortium.no_floor]
     for node in nodes:
         node.ok(*nightly, *consortium.clearing)
     new = ["--catalogue", consortium.write("new.csv", f"{CATALOGUE}shaky/fx,shaky,7\n")]

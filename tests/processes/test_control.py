@@ -206,7 +206,7 @@ def test_proposals_has_standing_terms_and_publications(consortium: Consortium) -
     alder, birch, cedar, dogwood = consortium.found()
     when = order("night", time.time() + 7200)
     for node in (alder, birch, cedar):
-        node.ok(*when, "--publisher", "alder", *consortium.currency)
+        node.ok(*when, "--publisher", "alder", *consortium.currency, *consortium.no_floor)
     assert soon(lambda: "They are in force" in dogwood.ok("proposals"), PATIENCE)
     (terms,) = dogwood.json("proposals")["orders"]
     assert (terms["prefix"], terms["approved_by"]) == ("night", ["alder", "birch", "cedar"])

@@ -232,8 +232,26 @@ def test_after_a_change_of_terms_it_files_again_and_every_form_of_the_report_war
         audit = alder.folder / "audit.log"
         assert soon(lambda: audit.read_text().count(f"{name}/submissions") >= 3, PATIENCE)
         # Nobody reviews the new cell, so Alder's approval moves to the others' tables.
-        set_order(consortium, [alder], cutoff, *own, "--follow", "alder", "--revision", 2)
-        set_order(consortium, followers, cutoff, *consortium.clearing, "--follow", "alder")
+        set_order(
+            consortium,
+            [alder],
+            cutoff,
+            *own,
+            "--follow",
+            "alder",
+            *consortium.no_floor,
+            "--revision",
+            2,
+        )
+        set_order(
+            consortium,
+            followers,
+            cutoff,
+            *consortium.clearing,
+            "--follow",
+            "alder",
+            *consortium.no_floor,
+        )
     with pytest.raises(tidewater.NotYetError, match="submit it again"):
         call.result()
     error = json.loads(command.result().stderr)
@@ -364,10 +382,28 @@ def test_it_outlasts_a_change_of_terms_that_its_node_slept_through(
     book = consortium.book("300.00")
     jobs = [Job(client, alder, book)]
     assert soon(lambda: f"{name}/submissions" in (alder.folder / "audit.log").read_text(), PATIENCE)
-    set_order(consortium, [alder], cutoff, *own, "--follow", "alder", "--revision", 2)
+    set_order(
+        consortium,
+        [alder],
+        cutoff,
+        *own,
+        "--follow",
+        "alder",
+        *consortium.no_floor,
+        "--revision",
+        2,
+    )
     assert alder.process
     alder.process.send_signal(signal.SIGSTOP)
-    set_order(consortium, followers, cutoff, *consortium.clearing, "--follow", "alder")
+    set_order(
+        consortium,
+        followers,
+        cutoff,
+        *consortium.clearing,
+        "--follow",
+        "alder",
+        *consortium.no_floor,
+    )
     jobs += [Job(client, node, book) for node in followers]
     jobs[1].awaits_the_result()
     alder.process.send_signal(signal.SIGCONT)

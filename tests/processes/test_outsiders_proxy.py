@@ -107,7 +107,9 @@ def test_outsiders_reach_a_balanced_listener_through_their_proxy(
     ]
     fund.ok("filer", "allow", *readers)
     card = consortium.write("sec.json", sec.ok("publisher", "init", "sec", *pin))
-    everyone(nodes, *order("daily", 0), "--publisher", card, *consortium.currency)
+    everyone(
+        nodes, *order("daily", 0), "--publisher", card, *consortium.currency, *consortium.no_floor
+    )
     job = [*consortium.clearing, *readers, "--register", consortium.write("register.csv", register)]
     consortium.open("night-1", nodes, job)
     monkeypatch.setenv("TIDEWATER_CA", str(alder.folder / "f.crt"))

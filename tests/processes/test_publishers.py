@@ -117,7 +117,7 @@ def test_what_a_publisher_adds_gets_no_report_and_no_net(
     key = sup.json("reader", "init", "sup", *pin)["key"]
     readers = ["--readers", consortium.write("readers.csv", f"reader,key,gets\nsup,{key},nets\n")]
     terms = ["--publisher", card, "--allow", "cells,filers", "--max-change-percent", 100]
-    terms += [*readers, "--filer-report", "alerts", *consortium.currency]
+    terms += [*readers, "--filer-report", "alerts", *consortium.currency, *consortium.no_floor]
     cutoff = time.time() + 7200
     each(lambda node: node.ok(*order("night", cutoff, lead_minutes=60), *terms), nodes)
 
@@ -178,7 +178,7 @@ def test_a_member_publishes_another_programs_tables(consortium: Consortium) -> N
 
 def test_a_newcomers_order_needs_no_file_and_waits_for_its_joining(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
-    due = order("nightly", time.time() + 3600, lead_minutes=61)
+    due = order("nightly", time.time() + 3600, lead_minutes=61) + consortium.no_floor
     each(lambda node: node.ok(*due, *consortium.clearing, "--publisher", "alder"), nodes)
     elm = consortium.add("elm")
     roster = consortium.propose(alder, "--add", elm.card)
@@ -219,7 +219,7 @@ def test_a_publisher_that_gives_up_is_told_that_only_a_quorums_check_is_missing(
     via, publisher = listen(consortium, alder), consortium.adopt("secretariat")
     card = publisher.ok("publisher", "init", "sec", "--roster", alder.json("status")["roster"])
     terms = [*consortium.currency, "--publisher", consortium.write("sec.json", card)]
-    command = [*order("nightly", time.time() + 40_000), *terms]
+    command = [*order("nightly", time.time() + 40_000), *terms, *consortium.no_floor]
     each(lambda node: node.ok(*command), nodes)
     publish = ["publish", "nightly", "--catalogue", consortium.catalogue, "--via", via]
     assert "It needs reviews" in publisher.answer(*publish, "--revision", 1).stderr
@@ -236,7 +236,13 @@ def test_a_series_takes_no_limits_in_another_currency(consortium: Consortium) ->
     card = publisher.ok("publisher", "init", "sec", "--roster", alder.json("status")["roster"])
     far, card_file = time.time() + 40_000, consortium.write("sec.json", card)
     for prefix, name in [("outside", str(card_file)), ("inside", "alder")]:
-        command = [*order(prefix, far), *consortium.currency, "--publisher", name]
+        command = [
+            *order(prefix, far),
+            *consortium.currency,
+            "--publisher",
+            name,
+            *consortium.no_floor,
+        ]
         each(lambda node: node.ok(*command), nodes)  # noqa: B023
     alder.ok(*order("fixed", far), *consortium.currency, "--catalogue", consortium.catalogue)
 

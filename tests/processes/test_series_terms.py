@@ -27,6 +27,7 @@ DAY = 86_400
 CUTOFF = 1_893_499_200
 """Noon on the day of `TONIGHT`."""
 TONIGHT = "n-2030-01-01"
+FLOOR = "--concentrated-above"
 OWN = (
     "axis cell\n{}\ninput amount[cell]: decimal(2) gross 1_000_000.00\n"
     "output alert[cell]: integer = sum({}amount, bank) > 5{}\n"
@@ -41,9 +42,14 @@ class Series:
         self.clock.move(CUTOFF - 7200)
         self.nodes, self.revision = consortium.found(), 0
         self.alder = self.nodes[0]
+        # What an order with a publisher says of the floor, where it may say anything.
+        self.floor = consortium.no_floor
 
     def command(self, *terms: object, cutoff: int = CUTOFF, layout: Path = LAYOUT) -> list[object]:
         self.revision += 1
+        words = set(map(str, terms))
+        if words & {"--follow", "--publisher"} and not words & {"--program", "cells", FLOOR}:
+            terms = (*terms, *self.floor)
         return [*order("n", cutoff, 60, layout), *terms, "--revision", self.revision]
 
     def order(self, *terms: object, nodes: Sequence[Node] = (), **options: Any) -> str:
@@ -240,6 +246,7 @@ def test_a_floor_stays_through_orders_and_publications_until_one_names_another(
     series: Series,
 ) -> None:
     catalogue, birch = series.consortium.catalogue, series.nodes[1]
+    series.floor = []
     series.follow(*series.consortium.clearing, "--concentrated-above", "250.5")
     for job in ([], ["--currency", "USD"], ["--disclose", "groups"], ["--catalogue", catalogue]):
         assert "above 250.50 in size" in series.order("--follow", "alder", *job, nodes=[birch])
@@ -253,6 +260,37 @@ def test_a_floor_stays_through_orders_and_publications_until_one_names_another(
     cells = series.command("--follow", "alder", "--disclose", "cells", "--concentrated-above", 5)
     refused = birch.answer(*cells)
     assert refused.returncode == 2 and "leave out --concentrated-above" in refused.stderr
+
+
+def test_new_terms_with_a_publisher_or_many_groups_state_a_floor(series: Series) -> None:
+    consortium, (alder, birch, *_) = series.consortium, series.nodes
+    series.floor = []
+
+    def is_asked(node: Node, *command: object) -> bool:
+        done = node.answer(*command)
+        assert done.returncode in (0, 2), done
+        return "need --concentrated-above" in done.stderr
+
+    for groups in (4096, 4097):
+        rows = "".join(f"c{group},g{group},1\n" for group in range(groups))
+        long = ["--catalogue", consortium.write("long.csv", "cell,group,limit\n" + rows)]
+        assert is_asked(alder, "approve", f"of-{groups}", *long, "--yes") == (groups > 4096)
+    assert not is_asked(alder, "approve", "cells", *long, "--disclose", "cells", "--yes")
+    long += consortium.currency
+    assert is_asked(alder, *series.command(*long))
+    series.order(*long, "--keep", "1d", FLOOR, "none")
+    # Those are now the terms in force, so they may be given again as before.
+    assert not is_asked(birch, *series.command(*long, "--keep", "1d"))
+    assert is_asked(birch, *series.command("--follow", "alder"))
+
+    # The floor alone leaves the series its other terms, and its tables.
+    command = series.command("--follow", "alder", FLOOR, 7)
+    for node in [*series.nodes, birch]:
+        summary = node.ok(*command)
+        assert "above 7.00 in size" in summary and "amount[cell: 4097]" in summary
+    series.until(lambda node: state(node)["in_force"] == series.revision)
+    series.become_due()
+    assert "\nkeep " in series.opened_on("program.tw")
 
 
 def test_a_followers_first_order_can_be_repeated(series: Series) -> None:

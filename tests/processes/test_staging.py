@@ -284,7 +284,7 @@ def test_a_series_that_has_no_job_yet_holds_up_no_test_run(
 ) -> None:
     nodes = consortium.found()
     bare = [*order("night", time.time() + 6 * 3600), "--publisher", "alder", *consortium.currency]
-    each(lambda node: node.ok(*bare), nodes)
+    each(lambda node: node.ok(*bare, *consortium.no_floor), nodes)
     package.install(NEXT)
     stage(nodes)
     approve(nodes)

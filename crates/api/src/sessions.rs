@@ -29,6 +29,7 @@ pub enum Program {
         disclose: Option<Disclosure>,
         /// An amount, such as `"1000000.00"`, or `"none"`. With an amount, `concentrated` is given only for a
         /// group in which some position is above it, or which t+3 banks hold. Without it, a standing order keeps its own.
+        /// New terms with a publisher or over 4,096 groups must give it.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         #[schema(value_type = Option<String>)]
         concentrated_above: Option<Floor>,

@@ -4,6 +4,7 @@
 
 mod clocks;
 mod endings;
+pub(crate) mod floor;
 mod keeping;
 mod lookalikes;
 mod night;

@@ -1,6 +1,6 @@
 //! From a client's request to a standing order.
 
-use super::{keeping, sources::kept_terms};
+use super::{floor, keeping, sources::kept_terms};
 use crate::{
     api::{Code, Problem, Program, ScheduleRequest, TextFile, Timetable},
     hub::{Hub, NodeView, unix_ms},
@@ -12,7 +12,7 @@ use tidewater_base::{Digest, Precedence, Revision, fresh_entropy};
 use tidewater_program::{
     Job,
     kept::{Last, Read, unbound},
-    library::{ClearingText, Disclosure, Floor, level, split_currency},
+    library::{ClearingText, Disclosure, Floor, level, split_currency, with_floor},
 };
 use tidewater_protocol::{
     MAX_LASTING_NAMES, Refusal,
@@ -212,6 +212,12 @@ pub(crate) fn read_order(
 ) -> Result<(Standing, JobSource), Problem> {
     let ScheduleRequest { mut timetable, mut program, mut cold, holidays_before, layout } = request;
     queries::name_series(&mut program, &timetable.prefix);
+    let has_publisher = timetable.follow.is_some() || timetable.publisher.is_some();
+    let is_unstated = floor::is_unstated(&program);
+    let new_floor = floor::alone(hub, &timetable.prefix, &program).filter(|_| has_publisher);
+    if new_floor.is_some() {
+        program = Program::Order(timetable.prefix.clone());
+    }
     keep_disclosure(hub, &timetable.prefix, &mut program)?;
     let view = hub.view();
     let service = view.service()?;
@@ -226,11 +232,15 @@ pub(crate) fn read_order(
     {
         return Err(Problem::invalid(format_args!("the publisher {stranger:?} is no member")));
     }
-    let has_publisher = timetable.follow.is_some() || timetable.publisher.is_some();
     let blame = proposals::blame(&program);
+    let mut moves_floor = false;
     let (job, gives_tables) = match program {
         Program::Order(prefix) if prefix == timetable.prefix => {
-            let (terms, job) = kept_terms(hub, &prefix)?;
+            let (terms, mut job) = kept_terms(hub, &prefix)?;
+            moves_floor = new_floor.is_some_and(|new| new != Floor::of(&job.source));
+            if moves_floor {
+                job = with_floor(Job::clone(&job), new_floor).map_err(Problem::invalid)?.into();
+            }
             cold |= terms.cold;
             if earlier.is_none() && has_publisher && level(&job) == Some(Disclosure::Cells) {
                 return Err(Problem::invalid(
@@ -255,9 +265,11 @@ pub(crate) fn read_order(
             // An order that names no currency keeps the one that it had.
             let before = view.newest_order(&timetable.prefix).or(earlier.as_ref());
             let had = before.and_then(|it| split_currency(&it.job.source).0);
+            let is_clearing = matches!(program, Program::Clearing { .. });
             let job = proposals::job_in(had, program, &banks).map_err(&blame)?;
             super::check_groups(hub, &timetable.prefix, &job.source, &job)?;
-            (job, has_publisher)
+            let in_force = is_clearing.then(|| floor::as_in_force(hub, &timetable.prefix, &job));
+            (in_force.flatten().unwrap_or(job), has_publisher)
         }
     };
     // It would read the same nights for ever, and name no count of its own earlier reads.
@@ -265,8 +277,14 @@ pub(crate) fn read_order(
         return Err(Problem::invalid("a series reads the newest nights: give --read-last"));
     }
     let order = Standing::new(timetable, job, cold).map_err(Problem::invalid)?;
+    if is_unstated && !floor::is_in_force(&view, &order) {
+        floor::require(&order.job, order.terms().publishing.is_some())?;
+    }
     let given = (&order.timetable, is_own_job.then_some(&order.job), cold);
-    let request = Digest::of("tidewater 1 order request", &given);
+    let mut request = Digest::of("tidewater 1 order request", &given);
+    if let Some(floor) = new_floor {
+        request = Digest::of("tidewater 1 order request with a floor", &(request, floor));
+    }
     let order = Standing { layout, request, gives_tables, ..order };
     let (bank, is_followed) = (service.bank(), view.as_followed(&order.timetable.prefix).is_some());
     // Its own tables would match no other bank's, and it would miss every night.
@@ -295,7 +313,7 @@ pub(crate) fn read_order(
     if holidays_before.is_none() && present.is_none_or(|present| times(&present) != times(&order)) {
         keeping::check_room(hub, &order, &view)?;
     }
-    let source = match (is_own_job, holidays_before) {
+    let source = match (is_own_job || moves_floor, holidays_before) {
         (true, None) => JobSource::Request,
         (true, Some(_)) => return Err(Problem::invalid("`holidays_before` keeps the order's job")),
         (false, before) => before.map_or(JobSource::Kept, JobSource::Holidays),

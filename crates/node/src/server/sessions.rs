@@ -7,7 +7,7 @@ use crate::{
     handover::upgrade::interrupted,
     hub::{Hub, NodeView, parsing, unix_ms},
     proposals, queries,
-    schedule::job_of,
+    schedule::{floor, job_of},
     series::{Series, is_night_of},
     terms,
 };
@@ -174,6 +174,8 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         let banks = view.service()?.banks();
         let cutoff = cutoff_unix_s.map_or(Cutoff::Manual, Cutoff::At);
         let is_own_job = !matches!(program, Program::Interrupted(_) | Program::Order(_));
+        let is_clearing = matches!(program, Program::Clearing { .. });
+        let is_unstated = is_clearing && floor::is_unstated(&program);
         let (job, cold, rerun_of) = match program {
             Program::Interrupted(old) => {
                 let terms = interrupted::terms(&hub, &old, &name)?;
@@ -182,12 +184,19 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
             Program::Order(prefix) => (job_of(&hub, &prefix)?, cold, None),
             program => (proposals::job(program, &banks)?, cold, None),
         };
-        let proposal = Proposal { name, job, cutoff, cold };
+        let in_force =
+            is_clearing.then(|| floor::as_in_force(&hub, Series::of(&name).stem(), &job)).flatten();
+        let is_unstated = is_unstated && in_force.is_none();
+        let proposal = Proposal { name, job: in_force.unwrap_or(job), cutoff, cold };
         let is_by_order = is_by_order(&hub, &view, &proposal);
         let proposal = queries::resolved_by_hand(&hub, &view, proposal, is_by_order)?;
         let mut preview = proposals::preview(&proposal, &banks)?;
+        let has_opened = terms::opened(&view, &proposal.name) == Some(preview.proposal);
+        if is_unstated && !has_opened {
+            floor::require(&proposal.job, false)?;
+        }
         // A late bank must be able to match terms that others have approved.
-        let is_approved = terms::opened(&view, &proposal.name) == Some(preview.proposal)
+        let is_approved = has_opened
             || view.engine.approvals.iter().any(|other| other.proposal == preview.proposal);
         if is_own_job && !is_approved {
             let (prefix, job) = (Series::of(&proposal.name).stem(), &proposal.job);

@@ -30,7 +30,10 @@ impl Office {
         let mut request = order(far(), "", None);
         request.timetable.publisher = Publisher::create(&path, "sec", consortium.roster.id()).ok();
         request.timetable.allow = Some(vec!["limits".into(), "cells".into()]);
-        if let Program::Clearing { catalogue, disclose, .. } = &mut request.program {
+        if let Program::Clearing { catalogue, disclose, concentrated_above, .. } =
+            &mut request.program
+        {
+            *concentrated_above = Some(tidewater_program::library::Floor::None);
             (*catalogue, *disclose) = (TextFile::default(), Some(Disclosure::Groups));
         }
         let summary = consortium.banks[0].client().preview_schedule(&request).unwrap().explanation;
