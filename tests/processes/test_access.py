@@ -46,7 +46,7 @@ def test_a_readers_slow_preview_keeps_no_order_waiting(consortium: Consortium) -
     alder = consortium.found()[0]
     rows = "".join(f"counterparty-{n}/product,counterparty-{n},1000.00\n" for n in range(30_000))
     catalogue = consortium.write("large.csv", f"cell,group,limit\n{rows}")
-    terms = ["--catalogue", catalogue, *consortium.currency]
+    terms = ["--catalogue", catalogue, *consortium.currency, *consortium.no_floor]
     command = alder.command(*order("nightly", time.time() + 7200), *terms)
     head = (
         f"POST /v1/preview HTTP/1.1\r\nHost: {consortium.host}\r\n"

@@ -223,7 +223,8 @@ def test_proposals_has_standing_terms_and_publications(consortium: Consortium) -
 def test_a_confirmed_publication_that_needs_reviews_is_done(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     when = order("night", time.time() + 7200)
-    each(lambda node: node.ok(*when, "--publisher", "alder", *consortium.currency), nodes)
+    when += ["--publisher", "alder", *consortium.currency, *consortium.no_floor]
+    each(lambda node: node.ok(*when), nodes)
     anna = token(alder, "anna", "anna")
     impose(alder, "approvers = 2")
     digest = ask(alder, "publish", "night", "--revision", 7, "--catalogue", consortium.catalogue)

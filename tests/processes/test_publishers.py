@@ -178,8 +178,9 @@ def test_a_member_publishes_another_programs_tables(consortium: Consortium) -> N
 
 def test_a_newcomers_order_needs_no_file_and_waits_for_its_joining(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
-    due = order("nightly", time.time() + 3600, lead_minutes=61) + consortium.no_floor
-    each(lambda node: node.ok(*due, *consortium.clearing, "--publisher", "alder"), nodes)
+    due = order("nightly", time.time() + 3600, lead_minutes=61)
+    terms = [*consortium.clearing, "--publisher", "alder", *consortium.no_floor]
+    each(lambda node: node.ok(*due, *terms), nodes)
     elm = consortium.add("elm")
     roster = consortium.propose(alder, "--add", elm.card)
     elm.ok("join", *roster)

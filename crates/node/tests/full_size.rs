@@ -3,7 +3,7 @@
 use tidewater_base::{Committee, Digest, PublicKey};
 use tidewater_node::FilersConfig;
 use tidewater_program::{
-    Filer, Footprint, Job, Plan,
+    Filer, Job, Plan,
     library::{Disclosure, Floor, clearing, with_filers, with_floor},
 };
 use tidewater_protocol::{Cutoff, Limits, Proposal, Resources};
@@ -12,16 +12,16 @@ const GIB: u64 = 1 << 30;
 
 /// The plan that approval admits, which bounds a book's shares. A group has a hundred cells.
 fn night(level: Disclosure, banks: usize, cells: usize, filers: usize) -> Plan {
-    admitted(level, banks, (cells, cells / 100), filers, |job| (job, false))
+    admitted(level, banks, (cells, cells / 100), filers, |job| job)
 }
 
-/// The same with any number of groups. `shape` may change the job, and says whether it is cold.
+/// The same with any number of groups. `shape` may change the job.
 fn admitted(
     level: Disclosure,
     banks: usize,
     (cells, groups): (usize, usize),
     filers: usize,
-    shape: impl FnOnce(Job) -> (Job, bool),
+    shape: impl FnOnce(Job) -> Job,
 ) -> Plan {
     let labels = |count: usize| Vec::from_iter((0..count).map(|label| format!("c{label:06}")));
     let group_of = (0..cells).map(|cell| (cell % groups) as u32).collect();
@@ -31,8 +31,8 @@ fn admitted(
         let filer = |name| Filer { key: PublicKey(Digest::of("test filer", &name).0), name };
         job = with_filers(job, level, &Vec::from_iter(labels(filers).into_iter().map(filer)));
     }
-    let (name, (job, cold)) = ("night".into(), shape(job));
-    let proposal = Proposal { name, job: job.into(), cutoff: Cutoff::Manual, cold };
+    let (name, job) = ("night".into(), shape(job));
+    let proposal = Proposal { name, job: job.into(), cutoff: Cutoff::Manual, cold: false };
     let plan = Limits::default().admit(&proposal, &labels(banks)).unwrap();
     assert!(plan.terms_bytes() < tidewater_protocol::MAX_DOCUMENT as u64);
     assert!(plan.cost().proved >= 5 * cells as u64, "the gross has its whole proof");
@@ -42,11 +42,7 @@ fn admitted(
 /// A node with so many GiB approves the night.
 #[track_caller]
 fn assert_approved(plan: &Plan, memory: u64, disk: u64) {
-    assert_needs_fit(plan, plan.footprint(), memory, disk);
-}
-
-#[track_caller]
-fn assert_needs_fit(plan: &Plan, needs: Footprint, memory: u64, disk: u64) {
+    let needs = plan.footprint();
     let n = plan.banks();
     let for_liars = Committee { n }.t() as u64 * tidewater_net::most_held_for_a_peer(n);
     let resources = Resources {
@@ -96,9 +92,10 @@ fn so_is_the_largest_catalogue() {
 #[test]
 fn a_credit_register_is_approved_among_a_hundred_with_and_without_a_floor() {
     for floor in ["1000000", "none"].map(|floor| floor.parse::<Floor>().unwrap()) {
-        let cold = |job| (with_floor(job, Some(floor)).unwrap(), true);
-        let plan = admitted(Disclosure::Groups, 100, (4_000_000, 1_000_000), 0, cold);
+        let floored = |job| with_floor(job, Some(floor)).unwrap();
+        let plan = admitted(Disclosure::Groups, 100, (4_000_000, 1_000_000), 0, floored);
+        assert!(plan.is_cold() && plan.window_mib() > 1900);
         assert!(plan.terms_bytes() < tidewater_protocol::MAX_TABLES as u64 / 2);
-        assert_needs_fit(&plan, plan.footprint().when(true), 15, 28);
+        assert_approved(&plan, 15, 26);
     }
 }

@@ -84,6 +84,16 @@ impl Plan {
         (books as u64 * self.delta_disk() * (2 * t + 1)).div_ceil(t + 1)
     }
 
+    /// The part of the room for long books' fragments that a wide window of stock shares.
+    ///
+    /// The fragments are there only if members fail, and even then a node has a third fewer Δ than are reserved
+    /// for it, as dealers seed it. The rest is needed only if t members ack nothing while a cheat is exposed, or
+    /// while as many banks correct their books as may.
+    pub(crate) fn disk_lent_to_stock(&self) -> u64 {
+        let fragments = self.dispersed_disk(self.banks()) - self.books_bytes();
+        if self.has_long_books() { fragments / 2 } else { 0 }
+    }
+
     /// The disk that is taken for a while, beside the accepted books.
     ///
     /// Before the seal, corrections lie beside their drafts, and one that broke off stays there. After it the

@@ -35,7 +35,7 @@ pub(crate) fn fitting(
 fn widest_window(plan: &Plan, disk: u64) -> u32 {
     let (least, most) = WINDOW_MIB.into_inner();
     let sure = plan.cost_under(|_| 0).demand.bytes().div_ceil(1 << 20);
-    let room = disk.saturating_sub(plan.footprint().disk_to_approve());
+    let room = disk.saturating_sub(plan.footprint().disk_to_approve()) + plan.disk_lent_to_stock();
     let affordable = u64::from(least) + room / plan.disk_for_further_mib();
     sure.min(affordable).clamp(least.into(), most.into()) as u32
 }

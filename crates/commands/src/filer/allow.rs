@@ -6,7 +6,10 @@ use clap::Args;
 use serde_json::json;
 use std::path::PathBuf;
 use tidewater_filer::Filer;
-use tidewater_program::{kept::Period, library::{Floor, Gets}};
+use tidewater_program::{
+    kept::Period,
+    library::{Floor, Gets},
+};
 use tidewater_tables::Source;
 
 /// The arguments of `filer allow`.

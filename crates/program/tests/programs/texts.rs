@@ -161,14 +161,15 @@ fn a_night_that_would_not_fit_the_usual_disk_is_cold_with_the_widest_window_that
     assert_eq!(u64::from(roomy.window_mib()), sure.div_ceil(1 << 20));
     assert!(roomy.explain().contains("It runs cold"));
 
-    let (least, most) = (disk(&within(&job, 0)), disk(&roomy));
+    let with_window = |mib| Job { source: library::with_window(&job.source, mib), ..job.clone() };
+    let (least, most) = (disk(&within(&with_window(Some(352)), 0)), disk(&roomy));
+    assert_eq!(disk(&within(&job, 0)), least);
     let tight = within(&job, least.midpoint(most));
     assert!((least.midpoint(most) - (8 << 20)..=least.midpoint(most)).contains(&disk(&tight)));
     assert_eq!(tight.fingerprint(), roomy.fingerprint());
 
     // A window that the terms name stays, and so does the plan of any other program.
-    let named = Job { source: library::with_window(&job.source, Some(400)), ..job.clone() };
-    assert_eq!(within(&named, warm / 2).window_mib(), 400);
+    assert_eq!(within(&with_window(Some(400)), warm / 2).window_mib(), 400);
     assert!(!within(&Job { source: format!("# Ours.\n{}", job.source), ..job }, 0).is_cold());
 }
 
