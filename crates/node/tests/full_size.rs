@@ -1,10 +1,13 @@
 //! The manual's largest nights, which no one machine can run, against the limits that they must meet.
 
-use tidewater_base::{Committee, Digest, PublicKey};
+use tidewater_base::{Committee, Digest, PublicKey, Secrets};
 use tidewater_node::FilersConfig;
 use tidewater_program::{
-    Filer, Job, Plan,
-    library::{Disclosure, Floor, clearing, with_filers, with_floor},
+    Filer, Job, Plan, Reader, ReaderKey, compile,
+    library::{
+        Disclosure, Floor, Gets, clearing, source_at, with_filers, with_floor, with_readers,
+    },
+    reviews::{GROUP_REVIEWED, REVIEWED},
 };
 use tidewater_protocol::{Cutoff, Limits, Proposal, Resources};
 
@@ -98,4 +101,24 @@ fn a_credit_register_is_approved_among_a_hundred_with_and_without_a_floor() {
         assert!(plan.terms_bytes() < tidewater_protocol::MAX_TABLES as u64 / 2);
         assert_approved(&plan, 15, 26);
     }
+}
+
+/// A publisher's guard makes the reader's outputs conditional, and so longer.
+#[test]
+fn a_reader_gets_a_registers_group_nets_and_is_told_to_ask_for_no_more() {
+    let reader = Reader { name: "sup".into(), key: ReaderKey::of(&Secrets::from_seed([1; 32])) };
+    let published = |mut job: Job| {
+        for (guard, axis) in [(REVIEWED, "cell"), (GROUP_REVIEWED, "group")] {
+            job.params.insert(guard.into(), vec![1; job.axes[axis].len()]);
+        }
+        job.source = source_at(Disclosure::Groups, &job);
+        let job = with_floor(job, "1000000".parse().ok()).unwrap();
+        with_readers(job, &[(reader.clone(), Gets::GroupNets)])
+    };
+    let plan = admitted(Disclosure::Groups, 100, (4_000_000, 1_000_000), 0, published);
+    assert_approved(&plan, 16, 28);
+    let greedy = with_readers(Job::clone(plan.job()), &[(reader, Gets::Nets)]);
+    drop(plan);
+    let refusal = compile(greedy.into(), 100).map(drop).unwrap_err().cause;
+    assert!(refusal.contains("give it `group-nets` in place of `nets`"), "{refusal}");
 }
