@@ -5,8 +5,10 @@ import os
 import re
 import socket
 import subprocess
+import time
 import urllib.request
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -59,6 +61,21 @@ class Browser:
         )
         self.until_drawn()
 
+    def type(self, text: str) -> None:
+        """Searches with five keys a second, until the rows of the whole text show."""
+        self.script(
+            "const ask = fetch; fetch = (url, how) => "
+            "{ window.last = url.includes('report') ? url : window.last; return ask(url, how); }"
+        )
+        for end in range(1, len(text) + 1):
+            self.script(
+                f"$('search').value = {json.dumps(text[:end])}; "
+                "$('search').dispatchEvent(new Event('input'))"
+            )
+            time.sleep(0.2)
+        soon(lambda: f"search={text}&" in self.script("return decodeURIComponent(last)"), 120, 0.02)
+        self.until_drawn()
+
 
 def time_page(watch: Watch, node: Node, profile: Path, group: str) -> None:
     with ExitStack() as stack:
@@ -82,4 +99,5 @@ def time_page(watch: Watch, node: Node, profile: Path, group: str) -> None:
         watch.time("page: the last", lambda: browser.choose("page", 10**9))
         watch.time("page: search for a letter", lambda: browser.choose("search", group[0]))
         watch.time("page: search for a group", lambda: browser.choose("search", group))
+        watch.time("page: type a group's name", partial(browser.type, group))
         watch.time("page: the workbook", download)

@@ -24,6 +24,9 @@ let isWidened = false;
 // Answers to earlier asks are dropped.
 let newestAsk = 0;
 let typing;
+// The last search, and whether another waits for it.
+let searching = Promise.resolve();
+let hasNextSearch = false;
 
 const pageRows = () => Number(byId("size").value);
 const path = (kind) => `${resultPath(byId("night").value)}/report${kind}`;
@@ -91,6 +94,16 @@ async function load(wanted) {
     if (!error.lasting) setTimeout(() => mine === newestAsk && load(from), RETRY_MS);
   }
   byId("findings").ariaBusy = "false";
+}
+
+// A register takes a second to search, and the node answers in turn. So only the newest text waits for that.
+function search() {
+  if (hasNextSearch) return;
+  hasNextSearch = true;
+  searching = searching.then(() => {
+    hasNextSearch = false;
+    return load(0);
+  });
 }
 
 function openNight(name) {
@@ -185,7 +198,7 @@ for (const id of ["show", "sort", "size"]) {
 byId("search").addEventListener("input", () => {
   remember();
   clearTimeout(typing);
-  typing = setTimeout(() => load(0), TYPING_MS);
+  typing = setTimeout(search, TYPING_MS);
 });
 byId("page").addEventListener("change", () => {
   const page = Math.min(Math.floor(byId("page").valueAsNumber) || 1, Math.ceil(matching / pageRows()));

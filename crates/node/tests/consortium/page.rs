@@ -547,6 +547,36 @@ fn next_stays_within_the_rows_of_a_search_just_typed() {
 
 #[test]
 #[ignore = "needs Chromium and chromedriver on PATH"]
+fn only_the_newest_text_waits_for_a_slow_search() {
+    let consortium = Consortium::found(4);
+    consortium.night(&clearing("night", CATALOGUE), "acme-fx,200\nbolt-fx,200\n");
+    let browser = Browser::open();
+    browser.visit(&consortium.banks[0]);
+    browser.shows("#rows", "1 to 4 of 4");
+    // Each key comes after the page's pause for typing, and no search is answered until the last.
+    browser.script(
+        "const real = window.fetch;
+        window.searches = [];
+        const typed = (async () => {
+          for (const text of ['b', 'bo', 'bol', 'bolt-']) {
+            document.querySelector('#search').value = text;
+            document.querySelector('#search').dispatchEvent(new Event('input'));
+            await new Promise((done) => setTimeout(done, 300));
+          }
+        })();
+        window.fetch = async (path, options) => {
+          const text = new URL(path, location).searchParams.get('search');
+          if (text) searches.push(text);
+          await typed;
+          return real(path, options);
+        };",
+    );
+    browser.shows("#rows", "1 to 1 of 1");
+    assert_eq!(browser.script("return searches"), json!(["b", "bolt-"]));
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
 fn an_idle_session_is_stalled_only_since_its_quorum_went() {
     let mut consortium = Consortium::found(4);
     consortium.approve(&clearing("night", CATALOGUE));
