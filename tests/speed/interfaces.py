@@ -46,6 +46,9 @@ class Benchmark:
         self.consortium.binary = str(self.install(options.binary, self.release))
         self.reader, self.publisher = (Node(root / it, self.consortium.binary) for it in "rp")
         self.terms = [*options.terms.split(), "--currency", "USD"]
+        if self.release >= 7 and "--concentrated-above" not in self.terms:
+            self.terms += ["--concentrated-above", "none"]
+        self.floor = {"concentrated_above": "none"} if self.release >= 7 else {}
         self.terms += ["--readers", root / "readers.csv"]
 
     def install(self, binary: str, release: int) -> Path:
@@ -206,7 +209,7 @@ class Benchmark:
             "save_result": partial(client.save_result, night, out),
             "save_report": partial(client.save_report, night, out / "report.xlsx"),
             "receipt": partial(client.receipt, night),
-            "preview": partial(client.preview, "other", self.catalogue, disclose="alerts"),
+            "preview": partial(client.preview, "other", self.catalogue, **self.floor),
             "publication": partial(client.publication, "nightly", 1),
         }
         for name, call in calls.items():

@@ -3,6 +3,7 @@
 //! `night` attends to one session, and `sources` gives it the job. `orders` says which orders stand.
 
 mod clocks;
+mod copies;
 mod endings;
 pub(crate) mod floor;
 mod keeping;
@@ -15,6 +16,7 @@ mod status;
 mod summary;
 
 pub(crate) use clocks::agreed_unix_ms;
+pub(crate) use copies::check_copies;
 pub(crate) use lookalikes::check_groups;
 pub(crate) use orders::{save, set};
 pub(crate) use request::{JobSource, counts_its_tables, read_order};
