@@ -63,6 +63,14 @@ impl StoreDisk {
         self.failure().map_or(Ok(()), Err)
     }
 
+    /// Commits, and gives the file system what scattered removals have freed, if that is much. It may then take as
+    /// long as writing all small values again, so it is for quiet times.
+    pub fn give_back_space(&mut self) -> std::result::Result<(), DiskError> {
+        self.commit()?;
+        self.attempt(|files| if files.lock.is_some() { files.index.pack() } else { Ok(()) });
+        self.failure().map_or(Ok(()), Err)
+    }
+
     /// Sends the next large or secret values to a device that fails.
     #[cfg(test)]
     pub(crate) fn redirect(&mut self, device: &str) {

@@ -93,6 +93,8 @@ pub struct Index {
     weight: u64,
     /// The greatest weight since the last compaction.
     peak_weight: u64,
+    /// The same since the index was opened or [packed](Index::pack).
+    unpacked_weight: u64,
 }
 
 impl Index {
@@ -137,7 +139,8 @@ impl Index {
         let weight = places.iter().map(|(key, place)| place.weight(key)).sum();
         let peak_weight = fs::metadata(&path).at(&path)?.len();
         let lookup = Arc::new(Lookup { path, database: database.into(), places: places.into() });
-        Ok(Self { lookup, changes: BTreeMap::new(), aside: BTreeMap::new(), weight, peak_weight })
+        let (changes, aside) = Default::default();
+        Ok(Self { lookup, changes, aside, weight, peak_weight, unpacked_weight: weight })
     }
 
     pub fn lookup(&self) -> &Arc<Lookup> {
@@ -202,11 +205,25 @@ impl Index {
     pub fn shrink(&mut self) -> Result<()> {
         let Lookup { path, database, .. } = &*self.lookup;
         self.peak_weight = self.peak_weight.max(self.weight);
+        self.unpacked_weight = self.unpacked_weight.max(self.weight);
         if self.weight < self.peak_weight / 2
             && fs::metadata(path).at(path)?.len() > 4 * self.weight + SLACK_BYTES
         {
             self.peak_weight = self.weight;
             attempt(|| Ok(exclusive(database).compact(CompactionMode::Balanced)?)).at(path)?;
+        }
+        Ok(())
+    }
+
+    /// Gives back the unused space within the file's pages too, once an eighth of its contents has gone. Entries
+    /// that are removed here and there free no whole page. This rewrites most of the file.
+    pub fn pack(&mut self) -> Result<()> {
+        let Lookup { path, database, .. } = &*self.lookup;
+        if self.weight < self.unpacked_weight - self.unpacked_weight / 8
+            && fs::metadata(path).at(path)?.len() > self.weight * 3 / 2 + SLACK_BYTES
+        {
+            (self.peak_weight, self.unpacked_weight) = (self.weight, self.weight);
+            attempt(|| Ok(exclusive(database).compact(CompactionMode::Maximum)?)).at(path)?;
         }
         Ok(())
     }

@@ -132,6 +132,26 @@ fn removal_frees_space() {
 }
 
 #[test]
+fn values_that_shrink_here_and_there_give_their_space_back() {
+    let folder = tempdir().unwrap();
+    let mut disk = open(&folder);
+    let mut fill = |len| {
+        (0..10_000).for_each(|at| disk.put(&format!("record/{at}"), noise(at, len)));
+        disk.commit().unwrap();
+        let committed = space(folder.path());
+        disk.give_back_space().unwrap();
+        (committed, space(folder.path()))
+    };
+    let (before, after) = fill(1500);
+    assert_eq!(before, after, "nothing has gone, so nothing is written again");
+    let (before, after) = fill(800);
+    assert!(before > 15_000_000 && after < 11_000_000, "{before} {after}");
+    drop(disk);
+    let mut disk = open(&folder);
+    assert!((0..10_000).all(|at| disk.get(&format!("record/{at}")) == Some(noise(at, 800))));
+}
+
+#[test]
 fn removed_replaced_and_uncommitted_secrets_are_in_no_file() {
     let folder = tempdir().unwrap();
     let secrets: Vec<Bytes> = (0..4).map(|seed| noise(seed, 24)).collect();
