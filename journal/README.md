@@ -177,6 +177,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | Entry | Decided | Gained | Today |
 | --- | --- | --- | --- |
 | [records-of-long-catalogues](records-of-long-catalogues.md) | Of more than 4,096 groups, records have only the breached ones. | Records no longer grow with banks times groups. | Holds |
+| [age](age.md) | Records are listed, fetched and put back many at a time, and a night looks only at what has changed. | A restore is no longer bound by round trips. A start still grows with age. | Holds |
 | [owner-and-tokens](owner-and-tokens.md) | The owner is a socket's peer. A token needs the disk and the ledger, and a port speaks TLS. | No restore revives a token, and no secret goes to whoever takes a port. | Holds |
 | [node-threads](node-threads.md) | The log and the engine each have a thread and a disk. The status is a copy. | The status takes 11 ms at the 99th percentile, where a query takes 202. | In part. See [disk-thread](disk-thread.md) |
 | [disk-thread](disk-thread.md) | The engine's disk syncs on a thread of its own, and releases each turn afterwards. Writes go through the page cache. | 1.3 to 3.3 s of CPU leave the engine's thread. On fast disks a night is no shorter. | Holds |

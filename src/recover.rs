@@ -11,12 +11,20 @@ use serde_json::json;
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
+    thread,
 };
 use tidewater_folder::RecoverySecrets;
 use tidewater_node::api::{Code, Readiness, RecordKind, SealedRecord, Status};
+use zeroize::Zeroizing;
 
 /// How many nights and orders an error names.
 const NAMED: usize = 10;
+
+/// A request has at most this many records, and several have at most this many bytes. The node commits each request once.
+const BATCH: (usize, usize) = (512, 4 << 20);
+
+/// The records that are fetched at once. Each waits for the end of a turn of the node's engine.
+const AT_ONCE: usize = 16;
 
 const GIVE_UP: &str = "If the old key is gone for good, `tidewater recover --reseal --give-up` discards those records";
 
@@ -48,6 +56,28 @@ struct Outcome {
     closed: Vec<SealedRecord>,
     /// How many more it does not open, and need not.
     resealed: usize,
+}
+
+/// Records of one kind that go to the node together.
+#[derive(Default)]
+struct Opened {
+    records: Vec<SealedRecord>,
+    plain: Vec<Zeroizing<Vec<u8>>>,
+}
+
+impl Opened {
+    fn has_room(&self, len: usize) -> bool {
+        let bytes = self.plain.iter().map(|it| it.len()).sum::<usize>();
+        self.records.len() < BATCH.0 && bytes + len <= BATCH.1
+    }
+}
+
+/// Whether two records are among those that every night has. Those are small, and the node takes all of a kind or none.
+fn go_together(first: &SealedRecord, second: &SealedRecord) -> bool {
+    use RecordKind::{Notes, Positions, PrivateOutputs, Proof};
+    first.kind == second.kind
+        && matches!(first.kind, Notes | Positions | PrivateOutputs | Proof)
+        && first.session_id.is_some()
 }
 
 impl Recover {
@@ -113,33 +143,62 @@ impl Recover {
         records: Vec<SealedRecord>,
         outcome: &mut Outcome,
     ) -> Result<()> {
-        for record in records {
-            let sealed = context.insist(&self.patience, |node| match node.record(&record.id) {
-                // The bank has discarded it since it was listed.
+        for alike in records.chunk_by(go_together) {
+            let mut opened = Opened::default();
+            let ended = alike.chunks(AT_ONCE).try_for_each(|some| {
+                for (record, sealed) in some.iter().zip(self.fetch(context, some)) {
+                    let Some(sealed) = sealed? else { continue };
+                    let Some(plain) = secrets.open(&sealed) else {
+                        // An earlier run of this command has sealed it to the new key.
+                        match self.reseal && record.is_from_this_disk && !record.has_other_key {
+                            true => outcome.resealed += 1,
+                            false => outcome.closed.push(record.clone()),
+                        }
+                        continue;
+                    };
+                    if !opened.has_room(plain.len()) {
+                        self.hand_over(context, std::mem::take(&mut opened), outcome)?;
+                    }
+                    opened.records.push(record.clone());
+                    opened.plain.push(plain);
+                }
+                anyhow::Ok(())
+            });
+            // A record that does not come keeps none before it from the node.
+            ended.and(self.hand_over(context, opened, outcome))?;
+        }
+        Ok(())
+    }
+
+    /// Each record's bytes, unless the bank has discarded it since it was listed.
+    fn fetch(&self, context: &Context, records: &[SealedRecord]) -> Vec<Result<Option<Vec<u8>>>> {
+        let fetch = |record: &SealedRecord| {
+            context.insist(&self.patience, |node| match node.record(&record.id) {
                 Err(error) if error.code() == Some(Code::NotFound) => Ok(None),
                 answer => answer.map(Some),
-            })?;
-            let Some(sealed) = sealed else { continue };
-            let Some(plain) = secrets.open(&sealed) else {
-                // An earlier run of this command has sealed it to the new key.
-                match self.reseal && record.is_from_this_disk && !record.has_other_key {
-                    true => outcome.resealed += 1,
-                    false => outcome.closed.push(record),
-                }
-                continue;
-            };
-            let refusal =
-                context.insist(&self.patience, |node| match node.restore_record(&plain) {
-                    Err(error) if matches!(error.code(), Some(Code::Closed | Code::Conflict)) => {
-                        Ok(error.code())
-                    }
-                    answer => answer.map(|()| None),
-                })?;
-            match refusal {
-                None => outcome.back.push(record),
-                Some(Code::Closed) => outcome.spent.push(record),
-                Some(_) => outcome.lost.push(record),
+            })
+        };
+        thread::scope(|scope| {
+            let threads = Vec::from_iter(records.iter().map(|it| scope.spawn(move || fetch(it))));
+            threads.into_iter().map(|it| it.join().expect("a request does not panic")).collect()
+        })
+    }
+
+    fn hand_over(&self, context: &Context, opened: Opened, outcome: &mut Outcome) -> Result<()> {
+        if opened.records.is_empty() {
+            return Ok(());
+        }
+        let body = Zeroizing::new(Vec::from_iter(opened.plain.iter().map(|it| &it[..])).concat());
+        let refusal = context.insist(&self.patience, |node| match node.restore_record(&body) {
+            Err(error) if matches!(error.code(), Some(Code::Closed | Code::Conflict)) => {
+                Ok(error.code())
             }
+            answer => answer.map(|()| None),
+        })?;
+        match refusal {
+            None => outcome.back.extend(opened.records),
+            Some(Code::Closed) => outcome.spent.extend(opened.records),
+            Some(_) => outcome.lost.extend(opened.records),
         }
         Ok(())
     }

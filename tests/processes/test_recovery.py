@@ -1,5 +1,6 @@
 """What `recover` brings back after a lost disk, and what nothing else does."""
 
+import itertools
 import json
 import shutil
 import time
@@ -208,6 +209,29 @@ def test_every_node_is_wiped_in_turn_and_then_recovers(consortium: Consortium) -
         recover(node)
         expect(positions(node, "monday") == own, "the positions are lost")
         assert proves(node, "monday", book)
+
+
+def test_the_order_waits_only_for_its_own_nights_and_records_go_back_together(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    nights = ["monday", "tuesday", "night-2020-01-01"]
+    book = consortium.write("book.csv", BREACH)
+    for night in nights:
+        consortium.night(night, nodes, book=book)
+    before = [positions(alder, night) for night in nights]
+    alder.ok(*order("night", time.time() + 6 * 3600), *consortium.clearing)
+    wipe(alder)
+    alder.ok("status", "--wait")
+
+    listed = tidewater.Client.from_folder(alder.folder)._line.ask("GET", "/v1/records")
+    steps = [(it["kind"], it.get("session") in nights[:2]) for it in listed]
+    steps = [step for step, _ in itertools.groupby(steps)]
+    kinds = ["notes", "proof", "positions"]
+    assert steps == [*((it, False) for it in [*kinds, "order"]), *((it, True) for it in kinds)]
+    alder.ok("recover", "--key", key_of(alder))
+    assert [positions(alder, night) for night in nights] == before
+    assert (alder.folder / "audit.log").read_text().count('"POST /v1/records"') == len(steps)
 
 
 def test_the_nodes_key_alone_opens_nothing(consortium: Consortium) -> None:

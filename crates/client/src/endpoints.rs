@@ -295,7 +295,7 @@ impl Client {
         self.send(self.decision(Method::POST, path), &[], Duration::ZERO, DONE).map(drop)
     }
 
-    /// Hands the node what a record holds.
+    /// Hands the node what a record holds, or what several do, one after another.
     pub fn restore_record(&self, opened: &[u8]) -> Result<()> {
         let request = self.request(Method::POST, "/v1/records").header("content-type", BYTES);
         self.send(request, opened, Duration::ZERO, DONE).map(drop)

@@ -17,7 +17,7 @@ use tidewater_protocol::{
     Accusation,
     archive::{self, LISTING, Listed, Place, Stored},
 };
-use tidewater_store::{Owner, Store, StoreError, released};
+use tidewater_store::{Owner, Store, StoreDisk, StoreError, released};
 
 pub(crate) const EPOCHS: Table<(), Vec<Epoch>> = Table::public("terms", 4);
 pub(crate) const APPROVED: Table<(), Epoch> = Table::public("approved", 4);
@@ -46,7 +46,7 @@ pub(crate) fn disk_name(release: u32) -> String {
 /// durable when its method returns.
 #[derive(Clone)]
 pub(crate) struct Archive {
-    disk: Arc<Mutex<dyn Disk + Send>>,
+    disk: Arc<Mutex<StoreDisk>>,
 }
 
 /// A killed node keeps its lock until its last write to a busy disk has returned.
@@ -170,6 +170,11 @@ impl Archive {
             Some(value) => table.put(disk, &key, value),
             None => table.remove(disk, &key),
         })
+    }
+
+    /// See [`StoreDisk::give_back_space`].
+    pub fn give_back_space(&self) -> Result<()> {
+        self.disk.lock().expect("the archive's lock is not poisoned").give_back_space()
     }
 
     /// Commits after reads too, since that is where a failed read shows.

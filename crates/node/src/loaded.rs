@@ -3,7 +3,7 @@
 use crate::api::{Alerts, Contribution, Overview, ResultSummary, RosterFile, Warning};
 use serde::{Deserialize, Serialize};
 use std::{
-    sync::{Arc, Mutex, atomic::AtomicBool},
+    sync::{Arc, Mutex},
     time::Instant,
 };
 use tidewater_program::Status;
@@ -63,8 +63,7 @@ pub(crate) struct Recent {
     pub reporting: Mutex<()>,
     /// Held while positions are taken from a book, which may then be erased.
     pub positions: Mutex<()>,
-    /// Whether an older result's positions may have come since the records were last looked over.
-    pub has_new_positions: AtomicBool,
+    pub unsettled: crate::records::Unsettled,
     /// Held while the orders' records are made.
     pub sealing_orders: tokio::sync::Mutex<()>,
 }

@@ -5,7 +5,7 @@ use crate::{
     hub::{Hub, NodeView, blocking},
 };
 use std::{sync::Arc, time::Duration};
-use tidewater_protocol::{Input, Phase, filers::SeatProver};
+use tidewater_protocol::{Input, filers::SeatProver};
 use tokio::time::{Instant, sleep};
 
 /// The time between two passes. There is also one at each start and each change of roster.
@@ -17,9 +17,7 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
     let roster =
         |view: &NodeView| view.service.as_ref().map(|service| service.identity.roster.id());
     let can_mend = |view: &NodeView| view.engine.active || view.has_left();
-    let is_quiet = |view: &NodeView| {
-        can_mend(view) && view.engine.sessions.iter().all(|session| session.phase <= Phase::Open)
-    };
+    let is_quiet = |view: &NodeView| can_mend(view) && view.is_quiet();
     loop {
         let view = hub.view_when(Duration::MAX, can_mend).await;
         for index in 0..view.results.len() as u64 {

@@ -28,7 +28,7 @@ pub struct Status {
     /// How many of those are parked, and so still that its turns pass them over.
     pub resting: usize,
     /// The names of the delivered sessions, in delivery order.
-    pub delivered: Vec<String>,
+    pub delivered: std::sync::Arc<Vec<String>>,
     /// Those of them that still await their annexes.
     pub annexes: Vec<AnnexStatus>,
     /// The nights that keep arrays, from their opening until they are forgotten, oldest first.

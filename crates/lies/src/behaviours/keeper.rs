@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tidewater_base::{Digest, Party, codec};
 use tidewater_protocol::{
     Request,
-    records::{self, Bucket, Kind, Lane, Listing, Name, News, Piece, Summary},
+    records::{self, Batch, Bucket, Kind, Lane, Listing, Name, News, Piece, Summary},
 };
 
 /// Its flood ends after this many times its cap, so that a night can.
@@ -80,20 +80,28 @@ impl Lie for LyingKeeper {
                 summary.buckets.iter_mut().for_each(|(_, digest)| *digest = Digest::default());
                 codec::encode(&summary)
             }
-            records::Request::Listing(_) => {
+            records::Request::Listing(..) => {
                 let mut listing = codec::decode::<Listing>(&truth)?;
-                listing.pieces.iter_mut().for_each(|(_, (version, _))| version.serial = u64::MAX);
+                let entries = listing.buckets.iter_mut().flat_map(|(_, entries)| entries);
+                entries.for_each(|(_, (version, _))| version.serial = u64::MAX);
                 codec::encode(&listing)
             }
-            records::Request::Piece(spot) => {
-                let mut piece = codec::decode::<Piece>(&truth)?;
-                match spot.id.0[0] % 4 {
-                    0 => return scene.lie(None),
-                    1 => piece = blanked(scene, piece.head.name),
-                    2 => piece.head.version.serial = u64::MAX,
-                    _ => piece.body = piece.body.iter().map(|byte| !byte).collect(),
+            records::Request::Pieces(first, _) => {
+                let mut batch = codec::decode::<Batch>(&truth)?;
+                for piece in &mut batch.pieces {
+                    match piece.head.name.id().0[0] % 3 {
+                        0 => *piece = blanked(scene, piece.head.name),
+                        1 => piece.head.version.serial = u64::MAX,
+                        _ => piece.body = piece.body.iter().map(|byte| !byte).collect(),
+                    }
                 }
-                codec::encode(&piece)
+                match first.id.0[1] % 4 {
+                    0 => return scene.lie(None),
+                    // It says that the rest did not fit, and so is asked again for ever.
+                    1 => batch.next = Some(first),
+                    _ => {}
+                }
+                codec::encode(&batch)
             }
         };
         scene.lie(Some(told.into()))

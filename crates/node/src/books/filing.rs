@@ -6,7 +6,7 @@ use crate::{
     hub::{Hub, blocking},
     results,
 };
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 use tidewater_base::{Disk, DiskError};
 use tidewater_protocol::{Command, Engine, Offer, Reply, Sender};
 
@@ -73,7 +73,9 @@ pub(crate) async fn submit(
         Err(problem) => return Err(problem),
     };
     // After a lost disk, the book may come again once its result is here.
-    hub.recent.has_new_positions.fetch_or(hub.view().result(session).is_some(), Relaxed);
+    if hub.view().result(session).is_some() {
+        hub.recent.unsettled.mark(session);
+    }
     tracing::info!(session, %revision, version, "book submitted");
     OwnBooks::of(hub, session).await?.take(version).ok_or_else(Problem::interrupted)
 }

@@ -170,7 +170,7 @@ impl EngineSeat {
         let mut status = engine.status(self.clock());
         let plan =
             |name: &String| Some((name.clone(), engine.approved(name).zip(engine.plan(name))?));
-        let crate::hub::NodeView { engine: before, plans, opened: known, .. } = hub.view();
+        let crate::hub::NodeView { engine: before, plans, .. } = hub.view();
         let is_alike = |(old, new): (&SessionStatus, &SessionStatus)| {
             (old.proposal, old.approved) == (new.proposal, new.approved)
                 && (new.approved || new.parked)
@@ -182,16 +182,9 @@ impl EngineSeat {
         } else {
             Arc::new(status.sessions.iter().filter_map(|session| plan(&session.name)).collect())
         };
-        let names = &engine.ledger().names;
-        let opened = if names.opened().eq(known.iter()) {
-            known
-        } else {
-            Arc::new(names.opened().cloned().collect())
-        };
         move || {
             logs::changes(&service.identity.roster, &hub.view().engine, &status);
             hub.update(|view| {
-                view.opened = opened;
                 if status.active {
                     view.confirmed = Some(status.decisions.clone());
                 }

@@ -133,7 +133,6 @@ impl RunningRoster {
             view.engine = Arc::default();
             view.published = None;
             view.plans = Arc::default();
-            view.opened = Arc::default();
         });
         seat.ok().flatten()
     }

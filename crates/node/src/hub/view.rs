@@ -9,7 +9,7 @@ use crate::{
     standing::OrdersView,
 };
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -33,8 +33,6 @@ pub(crate) struct NodeView {
     /// The plans of the sessions that this bank approved, each with its proposal's digest, so that
     /// checking a book needs no engine.
     pub plans: Arc<BTreeMap<String, (Digest, Plan)>>,
-    /// The names of all sessions that have opened under this roster.
-    pub opened: Arc<BTreeSet<String>>,
     /// In the order in which they arrived here.
     pub results: Arc<Vec<ResultSummary>>,
     /// The fingerprints of the rosters that this node knows of, oldest first.
@@ -175,6 +173,16 @@ impl NodeView {
         self.engine.sessions.iter().find(|session| session.name == name)
     }
 
+    /// Whether a session of this name has opened under this roster.
+    pub fn has_opened(&self, name: &str) -> bool {
+        self.engine.names.has_opened(name)
+    }
+
+    /// Whether no result is being worked out, so that chores hold up none.
+    pub fn is_quiet(&self) -> bool {
+        self.engine.sessions.iter().all(|session| session.phase <= Phase::Open)
+    }
+
     /// Whether a session takes no more books.
     pub fn is_sealed(&self, name: &str) -> bool {
         self.session(name)
@@ -204,7 +212,9 @@ impl NodeView {
 
     /// The result that was sealed last.
     pub fn latest(&self) -> Option<&ResultSummary> {
-        self.in_seal_order().pop()
+        // Each roster's are listed in their order.
+        let last = self.results.last().filter(|it| self.rosters.last() == Some(&it.roster));
+        last.or_else(|| self.results.iter().max_by_key(|result| self.seal_of(result)))
     }
 
     fn seal_of(&self, result: &ResultSummary) -> (Option<usize>, u64) {
@@ -264,7 +274,7 @@ impl NodeView {
     /// Whether a session of this name has a result, or has opened under the roster in service. Two
     /// quorums share an honest member, so one that has opened since an upgrade had not before it.
     pub fn has_run(&self, name: &str) -> bool {
-        self.result(name).is_some() || self.opened.contains(name)
+        self.result(name).is_some() || self.has_opened(name)
     }
 
     /// The refusal for a name that an interrupted session has used up.
@@ -300,7 +310,7 @@ impl NodeView {
             let may_come = self.service.is_some() && !self.engine.caught_up;
             return if may_come { self.behind() } else { refusal };
         }
-        if !self.engine.active || (self.opened.contains(name) && self.session(name).is_none()) {
+        if !self.engine.active || (self.has_opened(name) && self.session(name).is_none()) {
             return Refusal::CatchingUp.into();
         }
         if self.ran_earlier(name) {

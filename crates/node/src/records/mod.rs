@@ -1,27 +1,27 @@
 //! The records that the node makes, where the engine makes the others: positions, notes, link keys, terms and standing orders.
 
 mod orders;
+mod restoring;
+mod settled;
 mod terms;
 
 use orders::{PAUSE, POLL};
 pub(crate) use orders::{admit_order, secure_order};
+pub(crate) use restoring::{restore, sort_for_restoring};
+use settled::Settled;
+pub(crate) use settled::Unsettled;
 pub(crate) use terms::secure_terms;
 
 use crate::{
-    api::{Code, Level, Problem, ResultSummary},
+    api::{Code, Problem, ResultSummary},
     hub::{Hub, NodeView, blocking},
     known_readers,
-    results::{self, positions, sealed_books},
+    results::{self, positions},
     service::Service,
 };
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tidewater_protocol::{
     Engine, Input, Phase,
-    archive::{CERTIFICATES, EXPIRED, Place, is_absent},
     decisions::Subject,
     records::{Bucket, Content, Head, Kind, Tagged},
 };
@@ -35,12 +35,10 @@ const LAST_RESULTS: u64 = 8;
 
 /// Leaves all that the node knows with its peers, for as long as it runs.
 pub(crate) async fn keep(hub: Arc<Hub>) {
-    let mut settled = BTreeSet::new();
+    let mut settled = Settled::default();
     loop {
+        settled.take(&hub.recent.unsettled, || hub.view());
         let view = hub.view();
-        if hub.recent.has_new_positions.swap(false, Relaxed) {
-            settled.clear();
-        }
         // What fails now is tried again at the next turn.
         drop(tend(&hub, &view, &mut settled).await);
         let state = |view: &NodeView| {
@@ -54,23 +52,19 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
     }
 }
 
-async fn tend(hub: &Arc<Hub>, view: &NodeView, settled: &mut BTreeSet<u64>) -> Result<(), Problem> {
+async fn tend(hub: &Arc<Hub>, view: &NodeView, settled: &mut Settled) -> Result<(), Problem> {
     let service = view.service()?;
     let is_current = service.query(|engine, _| engine.records().is_current()).await?;
     // A leaver may never hear a quorum again.
     if is_current || service.has_left {
-        let (own, sealed) = (hub.clone(), service.query(|it, _| it.records().sealed()).await?);
-        let inputs = BTreeSet::from_iter(sealed.iter().filter_map(|head| head.name.kind.input()));
-        blocking(move || positions::retain_recovered(&own, &inputs)).await?;
+        tend_positions(hub, service, settled).await?;
     }
     if !is_current {
         return Ok(());
     } else if service.has_left {
-        for result in view.results.iter().rev() {
-            if !settled.contains(&result.index)
-                && seal_positions(hub, service, result).await.is_ok()
-            {
-                settled.insert(result.index);
+        for index in settled.open(view.results.len()) {
+            if seal_positions(hub, service, &view.results[index]).await.is_ok() {
+                settled.settle(index);
             }
         }
         return Ok(());
@@ -89,22 +83,43 @@ async fn tend(hub: &Arc<Hub>, view: &NodeView, settled: &mut BTreeSet<u64>) -> R
     // Only then does the engine know which blanks are due again.
     let is_final = service.query(|engine, _| engine.has_made_records()).await?;
     // The newest come first, as their books are about to be erased.
-    for result in view.results.iter().rev() {
-        if !settled.contains(&result.index)
-            && seal_notes(hub, &result.name).await.is_ok()
+    for index in settled.open(view.results.len()) {
+        let result = &view.results[index];
+        if seal_notes(hub, &result.name).await.is_ok()
             && seal_positions(hub, service, result).await.is_ok()
             && is_final
         {
-            settled.insert(result.index);
-        }
-    }
-    let sealed = service.query(|engine, _| engine.records().sealed()).await?;
-    for name in sealed.iter().map(|head| head.name).filter(|_| !hub.config.keep_positions) {
-        if let Kind::Groups(input) | Kind::Cells(input) = name.kind {
-            service.tell(Input::Keep((name.bucket, name.kind, input), None));
+            settled.settle(index);
         }
     }
     seal_recovered(hub, service).await
+}
+
+/// Erases the recovered positions whose records are gone, and discards the records of those that the bank does not keep.
+async fn tend_positions(
+    hub: &Arc<Hub>,
+    service: &Service,
+    settled: &mut Settled,
+) -> Result<(), Problem> {
+    let changes = service.query(|engine, _| engine.records().changes()).await?;
+    let now = Some((service.identity.roster.id(), changes));
+    let discards = !hub.config.keep_positions && !service.has_left;
+    let own = hub.clone();
+    if settled.positions != now
+        && (discards || blocking(move || positions::has_recovered(&own)).await?)
+    {
+        let sealed = service.query(|engine, _| engine.records().sealed()).await?;
+        let inputs = BTreeSet::from_iter(sealed.iter().filter_map(|head| head.name.kind.input()));
+        let own = hub.clone();
+        blocking(move || positions::retain_recovered(&own, &inputs)).await?;
+        for name in sealed.iter().map(|head| head.name).filter(|_| discards) {
+            if let Kind::Groups(input) | Kind::Cells(input) = name.kind {
+                service.tell(Input::Keep((name.bucket, name.kind, input), None));
+            }
+        }
+    }
+    settled.positions = now;
+    Ok(())
 }
 
 /// Without these, a member that was away or has left finds nobody to ask under its own roster.
@@ -127,9 +142,7 @@ async fn seal_link_keys(hub: &Arc<Hub>, service: &Service) -> Result<(), Problem
 async fn seal_recovered(hub: &Arc<Hub>, service: &Service) -> Result<(), Problem> {
     let due = service.query(|engine, _| {
         let own = engine.records();
-        Vec::from_iter(
-            own.sealed().into_iter().filter(|it| own.has_other_key(it) && !own.doubts_key()),
-        )
+        if own.doubts_key() { Vec::new() } else { own.sealed_to_other_keys() }
     });
     for name in due.await?.into_iter().map(|head| head.name) {
         let (Kind::Groups(input) | Kind::Cells(input)) = name.kind else { continue };
@@ -223,9 +236,9 @@ pub(crate) async fn secure_notes(hub: &Arc<Hub>, name: &str) {
     let view = hub.view();
     if let (Ok(service), Ok(records)) = (view.service(), seal_notes(hub, name).await) {
         for record in records {
-            // A new engine seals nothing at first, so the results are looked over again.
+            // A new engine seals nothing at first, so the result is looked over again.
             if is_kept_within(service, record, BRIEFLY).await != Ok(true) {
-                return hub.recent.has_new_positions.store(true, Relaxed);
+                return hub.recent.unsettled.mark(name);
             }
         }
     }
@@ -302,10 +315,10 @@ pub(crate) async fn reseal(
     service.tell(Input::Reseal);
     service.query(|engine, _| engine.records().check_key()).await??;
     // If this request is broken off, the node goes on by itself.
-    hub.recent.has_new_positions.store(true, Relaxed);
+    hub.recent.unsettled.mark_all();
     let end = Instant::now() + wait;
     let is_final = holds_within(service, wait, Engine::has_made_records).await?;
-    tend(hub, &hub.view(), &mut BTreeSet::new()).await?;
+    tend(hub, &hub.view(), &mut Settled::default()).await?;
     orders::discard_forgotten(hub).await?;
     let is_done = |engine: &Engine| engine.has_made_records() && engine.records().are_all_kept();
     let cause = "a quorum has yet to store the records under the new keys, so keep the old key. This \
@@ -335,74 +348,4 @@ pub(crate) async fn give_up(service: &Service, wait: Duration) -> Result<(), Pro
     let cause = "a quorum has yet to discard those records; repeat the request to be sure of it";
     let is_done = holds_within(service, wait, |engine| engine.records().are_all_kept()).await?;
     is_done.then_some(()).ok_or(Problem::new(Code::Pending, cause))
-}
-
-/// Succeeds if the result at a record's place is on this disk.
-async fn check_result(service: &Service, place: Option<Place>) -> Result<(), Problem> {
-    let spent = || Problem::new(Code::Closed, "only the certificate of that result is kept");
-    let place = place.ok_or_else(spent)?;
-    let checked = service.query(move |_, disk| {
-        if EXPIRED.contains(disk, &place) {
-            return Err(spent());
-        }
-        let is_here = CERTIFICATES.contains(disk, &place) && !is_absent(disk, place);
-        let cause = "that result rests on an earlier one's record, which has not been put back";
-        is_here.then_some(()).ok_or(Problem::new(Code::Conflict, cause))
-    });
-    checked.await?
-}
-
-/// Puts back what an opened record holds. It is durable if this succeeds.
-pub(crate) async fn restore(
-    hub: &Arc<Hub>,
-    service: &Service,
-    content: Content,
-) -> Result<(), Problem> {
-    let own = hub.clone();
-    match content {
-        Content::Groups { .. }
-        | Content::BreachedGroups { .. }
-        | Content::Cells { .. }
-        | Content::Book(..)
-            if !hub.config.keep_positions =>
-        {
-            return Err(Problem::new(Code::Closed, "this node keeps no positions"));
-        }
-        Content::Book(key, figures) => {
-            blocking(move || sealed_books::put_back(&own, key, &figures)).await?
-        }
-        Content::Groups { input, positions } => {
-            blocking(move || positions::recover(&own, (input, Level::Group), None, &positions))
-                .await?;
-        }
-        Content::BreachedGroups { input, groups, positions } => {
-            blocking(move || {
-                positions::recover(&own, (input, Level::Group), Some(groups), &positions)
-            })
-            .await?;
-        }
-        Content::Cells { input, cells, positions } => {
-            blocking(move || {
-                positions::recover(&own, (input, Level::Cell), Some(cells), &positions)
-            })
-            .await?;
-        }
-        Content::Note(encoded) => blocking(move || results::recover_note(&own, &encoded)).await?,
-        Content::LinkKey(roster, me, key) => {
-            hub.with_archive(move |hub| hub.archive.set_link_key(roster, me, key)).await?;
-            hub.update(|view| view.regained_link_keys += 1);
-        }
-        Content::Order(encoded) => orders::restore(hub, encoded).await?,
-        Content::Result(ref result) => {
-            let place = result.place();
-            service.tell(Input::Recovered(content.into()));
-            check_result(service, place).await?;
-        }
-        Content::Opening(_) | Content::Rows(..) | Content::Terms(_) => {
-            service.tell(Input::Recovered(content.into()));
-            service.query(|_, _| ()).await?;
-        }
-    }
-    hub.recent.has_new_positions.store(true, Relaxed);
-    Ok(())
 }

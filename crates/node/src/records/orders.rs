@@ -106,7 +106,7 @@ pub(super) async fn discard_forgotten(hub: &Hub) -> Result<(), Problem> {
             [0, 1].iter().any(|slot| record(prefix, *slot, Digest::default()).1 == kind)
         })
     };
-    for head in service.query(|engine, _| engine.records().sealed()).await? {
+    for head in service.query(|engine, _| engine.records().sealed_in(Bucket::ORDERS)).await? {
         if matches!(head.name.kind, Kind::Order(_))
             && view.engine.active
             && !is_known(head.name.kind)

@@ -82,7 +82,8 @@ pub(super) async fn tend(hub: &Hub) -> Result<(), Problem> {
     let service = view.service()?;
     let asked = service.query(move |engine, _| {
         let open = engine.ledger().sessions.values().map(|session| session.terms.proposal);
-        (lone(engine), Vec::from_iter(open), engine.records().sealed(), engine.decisions())
+        let sealed = engine.records().sealed_in(Bucket::ORDERS);
+        (lone(engine), Vec::from_iter(open), sealed, engine.decisions())
     });
     let (mut wanted, open, sealed, decisions) = asked.await?;
     for head in sealed {

@@ -55,6 +55,7 @@ pub(crate) async fn discard_old(hub: Arc<Hub>) {
         if !secure_orphans(&hub, ripe.clone()).await {
             ripe.clear();
         }
+        let is_idle = ripe.is_empty();
         for summary in ripe {
             if sweeper.audited <= summary.index {
                 audit(&hub, &summary).await;
@@ -62,6 +63,10 @@ pub(crate) async fn discard_old(hub: Arc<Hub>) {
             }
             let own = hub.clone();
             drop(blocking(move || have_discarded(&own, &summary)).await);
+        }
+        // Other banks' discards free space too. A failure stops the node.
+        if is_idle && hub.view().is_quiet() {
+            drop(hub.with_archive(|hub| hub.archive.give_back_space()).await);
         }
         tokio::time::sleep(pause).await;
     }

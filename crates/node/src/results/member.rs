@@ -16,10 +16,7 @@ use crate::{
     series::Series,
 };
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::HashSet,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{collections::HashSet, sync::Arc};
 use tidewater_base::Table;
 use tidewater_program::nets_plain_amounts;
 use tidewater_report::{Before, Comparison, Night, Recollection};
@@ -276,7 +273,9 @@ pub(super) fn note_orphans(
             if changes.is_some() || !breaches.is_empty() {
                 let is_new =
                     hub.transact(|disk| note_comparison(disk, &night.name, breaches, changes))?;
-                hub.recent.has_new_positions.fetch_or(is_new, Relaxed);
+                if is_new {
+                    hub.recent.unsettled.mark(&night.name);
+                }
                 orphans.push(night.name.clone());
             }
         }
@@ -284,10 +283,14 @@ pub(super) fn note_orphans(
     Ok(orphans)
 }
 
-/// Takes back a note from its record, and has the reports that lacked it made again.
-pub(crate) fn recover_note(hub: &Hub, encoded: &[u8]) -> Result<(), Problem> {
-    let night = take_back(hub, encoded)?.and_then(|name| hub.view().result(&name).cloned());
-    night.map_or(Ok(()), |night| forget_since(hub, &night))
+/// Takes back notes from their records, and has the reports that lacked them made again.
+pub(crate) fn recover_notes(hub: &Hub, notes: &[bytes::Bytes]) -> Result<(), Problem> {
+    let nights = hub.transact(|disk| Vec::from_iter(notes.iter().map(|it| take_back(disk, it))))?;
+    let view = hub.view();
+    for night in nights.iter().flatten().flatten().filter_map(|name| view.result(name)) {
+        forget_since(hub, night)?;
+    }
+    nights.into_iter().try_for_each(|night| night.map(drop))
 }
 
 /// Has the reports of a series made again from this night on, as more is known of its night before.

@@ -22,7 +22,7 @@ pub(crate) use self::{
     counted::Counted,
     cutoffs::cutoff,
     expiry::{discard_old, missed},
-    member::recover_note,
+    member::recover_notes,
     noted::{
         book_records, forget_replaced, known_edition, mark_lost_notes, note_book, note_edition,
         note_refused, notes_to_seal, replaced_notes,
@@ -72,7 +72,7 @@ impl NodeView {
             let serving = self.service.as_ref().map(|service| service.identity.roster.id());
             it.name == name
                 && serving.is_some_and(|serving| serving != it.roster)
-                && self.opened.contains(name)
+                && self.has_opened(name)
         });
         if found.len() < 2 && !is_running {
             return Ok(found.pop());

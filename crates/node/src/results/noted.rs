@@ -14,10 +14,7 @@ use crate::{
     hub::{Hub, unix_ms},
 };
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::atomic::Ordering::Relaxed,
-};
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Disk, Revision, Table, codec};
 use tidewater_protocol::name_digest;
 use tidewater_report::{Changes, Sighting};
@@ -261,7 +258,7 @@ pub(super) fn edition(hub: &Hub, session: &str, terms: Digest) -> Result<Option<
         Some(edition) => {
             note_edition(hub, session, terms, edition)?;
             // The result's other records may have been made already.
-            hub.recent.has_new_positions.store(true, Relaxed);
+            hub.recent.unsettled.mark(session);
             Ok(Some(edition))
         }
         None => Ok(noted),
@@ -297,21 +294,18 @@ pub(crate) fn notes_to_seal(hub: &Hub, session: &str) -> Result<Vec<(u64, Vec<u8
 }
 
 /// Saves a note from a record. Gives its night, if it tells that night's report something new.
-pub(super) fn take_back(hub: &Hub, encoded: &[u8]) -> Result<Option<String>, Problem> {
+pub(super) fn take_back(disk: &mut dyn Disk, encoded: &[u8]) -> Result<Option<String>, Problem> {
     let refusal = || Problem::invalid("the record holds no note that this release reads");
     let (Sealed { session, serial, note }, rest) =
         codec::decode_prefix(encoded).ok_or_else(refusal)?;
     // Padding reads as none.
     let changes = codec::decode_prefix::<Option<Changes>>(rest).and_then(|(changes, _)| changes);
     let (night, is_comparison) = (name_digest(&session), matches!(note, Note::Unconfirmed(_)));
-    let is_new = hub.transact(|disk| {
-        let is_new = !NOTES.contains(disk, &(night, serial))
-            || changes.is_some() && !CHANGES.contains(disk, &(night, serial));
-        save(disk, &session, serial, note);
-        changes.iter().for_each(|changes| CHANGES.put(disk, &(night, serial), changes));
-        DAMAGED_NOTES.clear_under(disk, &night);
-        is_new
-    })?;
+    let is_new = !NOTES.contains(disk, &(night, serial))
+        || changes.is_some() && !CHANGES.contains(disk, &(night, serial));
+    save(disk, &session, serial, note);
+    changes.iter().for_each(|changes| CHANGES.put(disk, &(night, serial), changes));
+    DAMAGED_NOTES.clear_under(disk, &night);
     Ok((is_comparison && is_new).then_some(session))
 }
 
@@ -335,12 +329,13 @@ pub(super) fn forget(disk: &mut dyn Disk, night: &Digest) {
 /// Erases the notes on sessions that have ended without a result.
 pub(super) fn forget_ended(hub: &Hub) -> Result<(), Problem> {
     let view = hub.view();
-    let delivered = BTreeSet::from_iter(view.results.iter().map(|it| name_digest(&it.name)));
+    let has_notes = |disk: &mut dyn Disk, night: &Digest| {
+        [NOTES, BOOK_NOTES].iter().any(|table| !table.keys_under(disk, night).is_empty())
+    };
     hub.transact(|disk| {
-        for key @ (night, _) in BTreeMap::from_iter(all_keys(disk)) {
-            if !delivered.contains(&night)
-                && read_note(disk, key).is_some_and(|it| view.ending(&it.session).is_some())
-            {
+        for (name, _) in view.engine.names.ended() {
+            let night = name_digest(name);
+            if has_notes(disk, &night) && view.ending(name).is_some() {
                 forget(disk, &night);
             }
         }

@@ -15,7 +15,7 @@ use crate::{
     sealer::{MAX_RECORDED_GROUPS, position_bound},
 };
 use std::collections::{BTreeSet, HashSet};
-use tidewater_base::Digest;
+use tidewater_base::{Digest, Disk};
 use tidewater_protocol::{
     archive::OPENINGS,
     name_digest,
@@ -72,17 +72,19 @@ pub(crate) fn to_seal(
     Ok([groups, cells])
 }
 
-/// Saves recovered positions until the report takes them: of the cells or groups at these places, or else of all.
-pub(crate) fn recover(
-    hub: &Hub,
-    (input, level): (Digest, Level),
-    places: Option<Vec<u32>>,
-    positions: &Amounts,
-) -> Result<(), Problem> {
+/// Saves the positions that a record holds, if any, until the report takes them.
+pub(crate) fn recover(disk: &mut dyn Disk, content: &Content) {
+    let (input, level, places, positions) = match content {
+        Content::Groups { input, positions } => (input, Level::Group, None, positions),
+        Content::BreachedGroups { input, groups, positions } => {
+            (input, Level::Group, Some(groups), positions)
+        }
+        Content::Cells { input, cells, positions } => (input, Level::Cell, Some(cells), positions),
+        _ => return,
+    };
     let values = positions.values();
-    let places = places.unwrap_or_else(|| (0..values.len() as u32).collect());
-    let positions = places.into_iter().zip(values).collect();
-    hub.transact(|disk| RECOVERED.put(disk, &(input, level as u64), &positions))
+    let places = places.cloned().unwrap_or_else(|| (0..values.len() as u32).collect());
+    RECOVERED.put(disk, &(*input, level as u64), &places.into_iter().zip(values).collect());
 }
 
 /// What their record held, while those are saved.
@@ -126,6 +128,10 @@ pub(crate) fn of_open_night(
         }
     }
     Ok(None)
+}
+
+pub(crate) fn has_recovered(hub: &Hub) -> Result<bool, Problem> {
+    hub.transact(|disk| !RECOVERED.keys(disk).is_empty())
 }
 
 /// Erases the recovered positions of all other inputs, such as drafts.

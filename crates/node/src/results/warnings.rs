@@ -102,11 +102,11 @@ pub(crate) fn warnings(
 async fn recorded_notes(hub: &Hub, result: &ResultSummary) -> Result<Vec<u64>, Problem> {
     let bucket = Bucket::of(result.roster, &result.name);
     let serial = move |head: Head| match head.name.kind {
-        Kind::Note(serial) if head.name.bucket == bucket => Some(serial),
+        Kind::Note(serial) => Some(serial),
         _ => None,
     };
     let view = hub.view();
-    let all = view.service()?.query(|engine, _| engine.records().sealed()).await?;
+    let all = view.service()?.query(move |engine, _| engine.records().sealed_in(bucket)).await?;
     Ok(all.into_iter().filter_map(serial).collect())
 }
 

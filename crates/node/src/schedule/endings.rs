@@ -42,7 +42,7 @@ impl NodeView {
             Some((roster, ended)) => {
                 (place(result.roster), result.sequence) >= (place(roster), ended.sealed)
             }
-            None => !self.opened.contains(name) && self.rosters.last() == Some(&result.roster),
+            None => !self.has_opened(name) && self.rosters.last() == Some(&result.roster),
         }
     }
 }

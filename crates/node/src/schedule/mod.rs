@@ -184,7 +184,7 @@ fn due_sessions(view: &NodeView, order: &Standing, now_s: u64) -> Vec<Scheduled>
     let has_publisher = view.followed(order).is_some_and(|it| it.terms.publisher.is_some());
     let quorum = view.service.as_ref().map_or(usize::MAX, |it| it.identity.committee().quorum());
     let has_quorum = |name: &String| {
-        view.opened.contains(name)
+        view.has_opened(name)
             || has_publisher
                 && own.contains(name)
                 && view.engine.series.decisions.approvers(name) >= quorum
@@ -194,7 +194,7 @@ fn due_sessions(view: &NodeView, order: &Standing, now_s: u64) -> Vec<Scheduled>
         late_s.is_some_and(|late_s| late_s <= LATEST_JOIN_S || has_quorum(&night.name))
     };
     let grace_s = match waiting.contains(&&next.name) {
-        true if view.opened.contains(&next.name) => u64::MAX,
+        true if view.has_opened(&next.name) => u64::MAX,
         true => LATEST_JOIN_S,
         false => TOLERATED_SKEW_MS / 1000,
     };

@@ -52,7 +52,7 @@ pub(super) async fn records(
         engine.can_recover().then(|| {
             (
                 Vec::from_iter(heads),
-                records.doubts_key(),
+                (records.doubts_key(), engine.decisions()),
                 (engine.lost_rosters(), engine.lost_results()),
             )
         })
@@ -69,17 +69,10 @@ pub(super) async fn records(
                 session_id: None,
             }
         });
-    let Some((mut heads, doubts, lost)) = heads.await? else {
+    let Some((mut heads, (doubts, decisions), lost)) = heads.await? else {
         let of_use = Vec::from_iter(books.filter(|book| book.session.is_some()));
         return if of_use.is_empty() { Err(not_yet()) } else { Ok(Json(of_use)) };
     };
-    // A job goes on as soon as its order is back, and must then find all of its report. Its book is
-    // compared as soon as the proof is, and must be read with the layout in the notes.
-    heads.sort_by_key(|(head, _)| match head.name.kind {
-        Kind::Note(_) => 0,
-        Kind::Order(_) => 2,
-        _ => 1,
-    });
     // The status lags behind the engine, and one that is read after this answer must agree with it.
     let agrees = |view: &NodeView| {
         view.engine.doubts_recovery_key == doubts
@@ -89,6 +82,7 @@ pub(super) async fn records(
     if !agrees(&view) {
         return Err(Problem::interrupted());
     }
+    records::sort_for_restoring(&view, &decisions, &mut heads);
     let open = view.engine.sessions.iter().map(|it| (service.identity.roster.id(), &it.name));
     let all = view.results.iter().map(|result| (result.roster, &result.name)).chain(open);
     let names = BTreeMap::from_iter(all.map(|(roster, name)| (Bucket::of(roster, name), name)));
@@ -144,6 +138,7 @@ pub(super) async fn record(
 
 /// Put back what an opened record holds. A repeat changes nothing.
 ///
+/// The body may have several, one after another, and the node stops at the first that it refuses.
 /// The code is `closed` if the bank has discarded or replaced that, and `conflict` if it cannot be put back.
 #[utoipa::path(post, path = "/v1/records",
     request_body(content = FileBytes, content_type = "application/octet-stream"),
@@ -153,15 +148,24 @@ pub(super) async fn restore(
     body: Bytes,
 ) -> Result<StatusCode, Problem> {
     let refusal = || Problem::invalid("the body is no opened record of this release");
-    let content = blocking(move || codec::decode(&body).ok_or_else(refusal)).await?;
+    let contents = blocking(move || {
+        let (mut contents, mut rest) = (Vec::new(), &body[..]);
+        while contents.is_empty() || !rest.is_empty() {
+            let content;
+            (content, rest) = codec::decode_prefix(rest).ok_or_else(refusal)?;
+            contents.push(content);
+        }
+        Ok(contents)
+    });
+    let contents = contents.await?;
     let service = hub.view().service()?.clone();
-    if !matches!(content, Content::Book(..))
+    if !contents.iter().all(|it| matches!(it, Content::Book(..)))
         && !service.query(|engine, _| engine.can_recover()).await?
     {
         return Err(not_yet());
     }
     authorization::exercise().await?;
-    records::restore(&hub, &service, content).await?;
+    records::restore(&hub, &service, contents).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

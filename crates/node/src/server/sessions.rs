@@ -157,7 +157,7 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         // A session that exists may be approved late, and a lost answer asked for again.
         let known = view.session(&name).is_some()
             || view.result(&name).is_some()
-            || view.opened.contains(&name)
+            || view.has_opened(&name)
             || view.ending(&name).is_some()
             || view.ran_earlier(&name)
             || view.engine.approvals.iter().any(|other| other.name == name);
@@ -293,7 +293,7 @@ pub(super) async fn progress(
         None => {
             view.ending(&name).is_some()
                 || view.interruption(&name).is_some_and(|it| it.code == Code::Closed)
-                || (seen && !view.opened.contains(&name))
+                || (seen && !view.has_opened(&name))
                 || view.named_result(&name).is_err()
         }
     };

@@ -88,7 +88,7 @@ fn nights_near<'a>(view: &'a NodeView, prefix: &str, unix_s: u64) -> BTreeSet<&'
     let sessions = view.engine.sessions.iter().map(|it| &*it.name);
     // After a restore, the ledger knows them before their results are here.
     let earlier = view.engine.names.earlier().plain.keys().filter(|it| view.ran_earlier(it));
-    let opened = view.opened.iter().filter(|it| view.ending(it).is_none());
+    let opened = view.engine.names.opened().filter(|it| view.ending(it).is_none());
     let results = view.results.iter().map(|it| &it.name).chain(earlier).chain(opened);
     let names = sessions.chain(results.map(|it| &**it));
     names

@@ -168,7 +168,7 @@ fn is_for_a_summary(request: &Request) -> bool {
 }
 
 fn is_for_a_piece(request: &Request) -> bool {
-    matches!(request, Request::Records(records::Request::Piece(_)))
+    matches!(request, Request::Records(records::Request::Pieces(..)))
 }
 
 /// Gives the switch that keeps those requests back.

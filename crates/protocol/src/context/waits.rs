@@ -81,6 +81,8 @@ waits! {
     Room = 0.25;
     /// For a proposal or a result from one peer, before asking another as well.
     Source = 3.0;
+    /// The same for a small piece of a record. A second copy costs little, and a node files no book until it has them all.
+    SmallPiece = 1.0;
     /// Between the checks of two publications of a series, and again for each MiB of the first.
     Version = 1.0;
     /// For a product from its king, before rebuilding it from fragments.

@@ -608,7 +608,7 @@ impl Conduct for Engine {
             Input::Expire(place) if self.shared.active || self.shared.has_left() => {
                 let Tasks { results, proposals, .. } = &mut self.tasks;
                 results.expire(disk, &self.shared.ledger, proposals, place);
-                self.tasks.records.review();
+                self.tasks.records.review_discard(&self.tasks.results, place);
             }
             Input::Expire(_) | Input::ChoreDone | Input::DamagedRecord => {}
             Input::Parting(pieces) => self.tasks.records.take_parting(disk, pieces),

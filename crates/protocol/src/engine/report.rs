@@ -37,12 +37,7 @@ impl Engine {
                 .map(|session| self.open_status(clock, &outlook, session))
                 .chain(waiting)
                 .collect(),
-            delivered: tasks
-                .results
-                .delivered()
-                .iter()
-                .map(|verdict| verdict.session.clone())
-                .collect(),
+            delivered: tasks.results.delivered_names(),
             annexes: self.annexes(clock, &outlook),
             kept: tasks.keeping.status(ledger),
             unkept: ledger.kept.denied.iter().cloned().collect(),

@@ -204,7 +204,7 @@ impl Tasks {
             self.works.retain(|id, _| ids.contains(id));
             let next_id = cx.ledger.record.next_id;
             storage::sweep_sessions(cx.disk, |id| id >= next_id || ids.contains(&id));
-            self.proposals.sweep(cx.disk, proposals, self.results.proposals());
+            self.proposals.sweep(cx.disk, proposals, |it| self.results.names_proposal(it));
             self.swept = now;
         }
     }

@@ -15,6 +15,8 @@ const KEYS_BYTES: usize = (4 << 20) + 8;
 pub(super) struct Census {
     /// How many sessions had ended unsealed when it began.
     endings: Option<usize>,
+    /// The names among which those were last counted.
+    names: crate::Names,
     /// The digest of the keys that this member knew then. A peer with the same sends none.
     known: Digest,
     awaited: PartySet,
@@ -25,12 +27,13 @@ pub(super) struct Census {
 impl Census {
     /// Gives the keys that have just got an honest witness.
     pub fn advance(&mut self, cx: &mut Cx, known: Digest) -> Vec<PublicKey> {
-        if cx.changed || self.endings.is_none() {
+        if !self.names.is_clone_of(&cx.ledger.names) {
             let endings = Some(cx.ledger.names.ended().count());
             if endings != self.endings {
                 let awaited = if endings > Some(0) { cx.others() } else { PartySet::default() };
-                *self = Self { endings, known, awaited, witnesses: BTreeMap::new() };
+                *self = Self { endings, known, awaited, ..Self::default() };
             }
+            self.names = cx.ledger.names.clone();
         }
         let mut sure = Vec::new();
         if self.awaited.is_empty() {

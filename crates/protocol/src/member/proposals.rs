@@ -16,6 +16,8 @@ const MAX_SOUGHT: usize = 4;
 
 pub(crate) struct Proposals {
     stored: BTreeSet<Digest>,
+    /// Those of them that no sweep has found to be a result's. Only its discard ends one that is.
+    loose: BTreeSet<Digest>,
     /// Each with a digest of all that it follows from.
     plans: BTreeMap<Digest, (Digest, Plan)>,
     pursuits: BTreeMap<Digest, Pursuit>,
@@ -43,8 +45,10 @@ impl Limits {
 
 impl Proposals {
     pub fn open(disk: &mut dyn Disk) -> Self {
+        let stored = BTreeSet::from_iter(PROPOSALS.keys(disk));
         Self {
-            stored: PROPOSALS.keys(disk).into_iter().collect(),
+            loose: stored.clone(),
+            stored,
             plans: BTreeMap::new(),
             pursuits: BTreeMap::new(),
             sought: Vec::new(),
@@ -54,6 +58,7 @@ impl Proposals {
     pub fn put(&mut self, disk: &mut dyn Disk, digest: Digest, encoded: Bytes) {
         if !self.has(digest) {
             self.stored.insert(digest);
+            self.loose.insert(digest);
             PROPOSALS.put_bytes(disk, &digest, encoded);
         }
     }
@@ -66,7 +71,7 @@ impl Proposals {
     pub fn approved(&self, own: &OwnDecisions) -> BTreeSet<Digest> {
         let is_moving =
             |it: &Subject| matches!(it, Subject::Approval(_)) && own.pending(it).is_some();
-        let left = own.all().any(|(it, _)| is_moving(it)).then_some(&self.stored);
+        let left = own.all().any(|(it, _)| is_moving(it)).then_some(&self.loose);
         own.approvals().map(|it| it.1).chain(left.into_iter().flatten().copied()).collect()
     }
 
@@ -76,6 +81,7 @@ impl Proposals {
 
     pub fn remove(&mut self, disk: &mut dyn Disk, digest: Digest) {
         self.stored.remove(&digest);
+        self.loose.remove(&digest);
         PROPOSALS.remove(disk, &digest);
     }
 
@@ -105,6 +111,7 @@ impl Proposals {
     /// Looks again at which proposals are here, as a damaged one has been removed.
     pub fn recount(&mut self, disk: &mut dyn Disk) {
         self.stored = PROPOSALS.keys(disk).into_iter().collect();
+        self.loose = self.stored.clone();
     }
 
     /// Whether the proposal is here. If not, it is sought.
@@ -156,19 +163,20 @@ impl Proposals {
         self.plan(terms.proposal).filter(|plan| limits.method(plan) == terms.method)
     }
 
-    /// Forgets the plans that are not `live`, and erases the proposals that are not `kept` either.
+    /// Forgets the plans that are not `live`, and erases the proposals that are no result's either.
     pub fn sweep(
         &mut self,
         disk: &mut dyn Disk,
         live: &BTreeSet<Digest>,
-        kept: impl Iterator<Item = Digest>,
+        is_a_results: impl Fn(Digest) -> bool,
     ) {
         self.plans.retain(|digest, _| live.contains(digest));
-        let kept: BTreeSet<_> = kept.chain(live.iter().copied()).chain(KEPT.keys(disk)).collect();
-        self.pursuits.retain(|digest, _| kept.contains(digest));
-        self.stored
-            .extract_if(.., |key| !kept.contains(key))
-            .for_each(|key| PROPOSALS.remove(disk, &key));
+        let kept: BTreeSet<_> = live.iter().copied().chain(KEPT.keys(disk)).collect();
+        self.pursuits.retain(|digest, _| kept.contains(digest) || is_a_results(*digest));
+        self.loose.retain(|digest| !is_a_results(*digest));
+        for digest in &self.loose - &kept {
+            self.remove(disk, digest);
+        }
     }
 }
 
@@ -196,7 +204,7 @@ mod tests {
         station.bare_turn(&bench, |cx| cx.decide(leave)).unwrap();
         for is_kept in [true, false] {
             let live = station.bare_turn(&bench, |cx| proposals.approved(&cx.decisions()));
-            proposals.sweep(&mut station.disk, &live, [].into_iter());
+            proposals.sweep(&mut station.disk, &live, |_| false);
             assert_eq!([old, new].map(|it| proposals.has(it)), [is_kept, true]);
             bench.decide([0], subject.clone(), second.after(Some(first)));
         }

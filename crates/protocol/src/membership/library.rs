@@ -136,7 +136,7 @@ impl Library {
             (self.results, self.records, self.read_at) = (Bygone::default(), BTreeMap::new(), now);
         }
         let mut effects = Effects::default();
-        let serve = |request: &Request, asker: Party, _| match request {
+        let serve = |request: &Request, asker: Party, paid| match request {
             Request::Session(request) => self.results.serve(disk, &self.readers[&asker], request),
             // A key that its bank has replaced is given no roster, and so nothing.
             Request::Records(request) if !self.readers[&asker].is_empty() => {
@@ -144,7 +144,7 @@ impl Library {
                     load(disk, (&self.roster, &self.readers, &self.limits), &mut self.copies, asker)
                 };
                 let own = self.records.entry(asker).or_insert_with(load);
-                answer_from(own, disk, &self.limits, *request, 0)
+                answer_from(own, disk, &self.limits, (*request, paid), 0)
             }
             _ => Serve::Never,
         };

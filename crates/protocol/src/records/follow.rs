@@ -3,29 +3,18 @@
 //! Peers are followed apart from each other, so a liar holds up only what is asked of itself.
 
 use super::{
-    piece::{Bucket, FRAMING, Head, Name, Piece, Spot},
+    comparison::{Claims, Comparison},
+    piece::{FRAMING, Head, Name, Piece},
     signers::Signers,
-    store::{Held, Store},
-    wire::{Lane, Listing, NEWS_BYTES, News, Request, Summary},
+    store::Store,
+    wire::{Batch, Lane, NEWS_BYTES, News, Request, batch_bytes},
 };
-use crate::{
-    Limits,
-    context::{cx::Cx, waits::Wait},
-};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use crate::{Limits, context::cx::Cx};
+use std::{collections::BTreeMap, time::Duration};
 use tidewater_base::{Digest, Party, PartySet, codec};
 
-/// The buckets that one peer is asked to list at once.
-const LISTINGS_AT_ONCE: usize = 4;
-/// The pieces that it is asked for at once.
-const PIECES_AT_ONCE: usize = 16;
-/// They take at most as many bytes as this many of the largest.
-const WINDOW: usize = 2;
 /// Room for one entry of a summary or a listing.
-const ENTRY_BYTES: usize = 128;
+const ENTRY_BYTES: usize = 160;
 /// What all peers together may make this party read and write a second, in each of three queues.
 const BYTES_PER_S: f64 = (64 << 20) as f64;
 /// What a peer that has been quiet may send at once.
@@ -39,8 +28,7 @@ pub(super) struct Following {
     compared: PartySet,
     /// What was asked on the last turn, and of whom.
     asked: BTreeMap<Request, PartySet>,
-    /// Until when a piece is left to the peer that was asked for it first.
-    claims: BTreeMap<Spot, Duration>,
+    claims: Claims,
     /// The peers of the last turn, if nothing but an answer can change what is wanted of any.
     settled: Option<PartySet>,
 }
@@ -59,7 +47,7 @@ struct Peer {
 }
 
 enum Phase {
-    Comparing(Comparison),
+    Comparing(Box<Comparison>),
     /// All that it held has come. This is the position in its other lane.
     Following(u64),
     /// It gave an answer that no honest party gives.
@@ -68,22 +56,8 @@ enum Phase {
 
 impl Default for Phase {
     fn default() -> Self {
-        Self::Comparing(Comparison { next_page: Some(Bucket::default()), ..Default::default() })
+        Self::Comparing(Box::default())
     }
-}
-
-#[derive(Default)]
-struct Comparison {
-    next_page: Option<Bucket>,
-    /// Where the peer's lane ended at the first page.
-    position: Option<u64>,
-    /// Where listings are yet to start, each with the peer's digest of that bucket if it is the first.
-    unlisted: Vec<(Spot, Option<Digest>)>,
-    listings: BTreeSet<Spot>,
-    /// What the peer has listed, and this party lacks.
-    wanted: BTreeMap<Spot, Held>,
-    /// Those of them that it is asked for.
-    fetching: BTreeSet<Spot>,
 }
 
 fn queue(request: Request) -> usize {
@@ -91,11 +65,10 @@ fn queue(request: Request) -> usize {
 }
 
 pub(crate) fn max_len(limits: &Limits, request: Request) -> usize {
-    let piece = limits.tuning.piece_bytes + FRAMING;
     match request {
-        Request::News(..) => NEWS_BYTES + piece,
-        Request::Summary(_) | Request::Listing(_) => (limits.list_len + 1) * ENTRY_BYTES,
-        Request::Piece(_) => piece,
+        Request::News(..) => NEWS_BYTES + limits.tuning.piece_bytes + FRAMING,
+        Request::Summary(_) | Request::Listing(..) => (limits.list_len + 1) * ENTRY_BYTES,
+        Request::Pieces(..) => batch_bytes(limits) + ENTRY_BYTES,
     }
 }
 
@@ -246,28 +219,16 @@ impl Peer {
                 return Some(pieces);
             }
             (Request::Summary(_), Phase::Comparing(it)) => {
-                let Summary { mut buckets, next, position } = codec::decode(bytes)?;
-                // Each peer starts elsewhere, so that few list what another is about to send.
-                let first = buckets.len() * party / cx.committee.n;
-                buckets.rotate_left(first);
-                let start = |(bucket, digest)| (Spot { bucket, ..Spot::default() }, Some(digest));
-                it.unlisted.extend(buckets.into_iter().map(start));
-                it.next_page = next;
-                it.position.get_or_insert(position);
+                it.hear_summary(cx, party, codec::decode(bytes)?);
             }
-            (Request::Listing(from), Phase::Comparing(it)) => {
-                let Listing { pieces, next } = codec::decode(bytes)?;
-                let spot = |(id, index)| Spot { id, index, ..from };
-                it.listings.remove(&from);
-                it.unlisted.extend(next.map(|next| (spot(next), None)));
-                it.wanted.extend(pieces.into_iter().map(|(at, held)| (spot(at), held)));
+            (Request::Listing(from, last), Phase::Comparing(it)) => {
+                it.hear_listing((from, last), codec::decode(bytes)?);
             }
-            (Request::Piece(spot), Phase::Comparing(it)) => {
-                it.wanted.remove(&spot);
-                it.fetching.remove(&spot);
-                if !bytes.is_empty() {
-                    return Some(vec![codec::decode(bytes)?]);
-                }
+            (Request::Pieces(first, last), Phase::Comparing(it)) => {
+                let Batch { mut pieces, next } = codec::decode(bytes)?;
+                let mut asked = it.hear_batch((first, last), next);
+                pieces.retain(|piece| asked.remove(&piece.head.spot()));
+                return Some(pieces);
             }
             _ => {}
         }
@@ -280,7 +241,7 @@ impl Peer {
         cx: &mut Cx,
         party: Party,
         store: &Store,
-        claims: &mut BTreeMap<Spot, Duration>,
+        claims: &mut Claims,
     ) -> Vec<Request> {
         let mut requests = Vec::new();
         if let Phase::Comparing(comparison) = &mut self.phase {
@@ -300,54 +261,6 @@ impl Peer {
             Phase::Shunned => return Vec::new(),
         }
         requests.push(Request::News(Lane::Books, self.books));
-        requests
-    }
-}
-
-impl Comparison {
-    /// The position to follow from, once nothing is left to compare.
-    fn end(&self) -> Option<u64> {
-        let is_listed = self.next_page.is_none() && self.unlisted.is_empty();
-        self.position.filter(|_| is_listed && self.listings.is_empty() && self.wanted.is_empty())
-    }
-
-    fn requests(
-        &mut self,
-        cx: &mut Cx,
-        store: &Store,
-        claims: &mut BTreeMap<Spot, Duration>,
-    ) -> Vec<Request> {
-        self.wanted.retain(|spot, (version, _)| store.lacks(*spot, *version));
-        self.fetching.retain(|spot| self.wanted.contains_key(spot));
-        let piece_bytes = cx.limits.tuning.piece_bytes;
-        let mut bytes: usize = self.fetching.iter().map(|spot| self.wanted[spot].1 as usize).sum();
-        for (spot, (_, len)) in &self.wanted {
-            if self.fetching.len() >= PIECES_AT_ONCE || bytes >= WINDOW * piece_bytes {
-                break;
-            }
-            if self.fetching.contains(spot) {
-                continue;
-            }
-            if let Some(until) = claims.get(spot) {
-                cx.wake_at(*until);
-                continue;
-            }
-            claims.insert(*spot, cx.now() + cx.wait(Wait::Source));
-            self.fetching.insert(*spot);
-            bytes += *len as usize;
-        }
-        let mut requests = Vec::from_iter(self.fetching.iter().copied().map(Request::Piece));
-        // This bounds what a peer's endless lists make this party remember.
-        while self.wanted.len() < cx.limits.list_len
-            && self.listings.len() < LISTINGS_AT_ONCE
-            && let Some((from, digest)) = self.unlisted.pop()
-        {
-            if digest.is_none() || store.digest(from.bucket) != digest {
-                self.listings.insert(from);
-            }
-        }
-        requests.extend(self.listings.iter().copied().map(Request::Listing));
-        requests.extend(self.next_page.filter(|_| self.unlisted.is_empty()).map(Request::Summary));
         requests
     }
 }

@@ -15,7 +15,7 @@
 //! | `content` | What a record holds once it is opened, and the driver's seal |
 //! | `piece`, `signers` | Names, cuts, signs and checks records |
 //! | `store`, `usage`, `room` | Keeps every bank's pieces, up to its caps |
-//! | `wire`, `serve`, `follow` | The exchange |
+//! | `wire`, `serve`, `follow`, `comparison` | The exchange |
 //! | `own` | Makes this bank's records, and blanks those that it no longer needs |
 //! | `discards` | Records each discard, and repeats it after a lost disk |
 //! | `floor` | Signs them again, and has all that is older dropped |
@@ -36,6 +36,7 @@
 //!   under a roster that the bank has approved. Here t is the greater of the two rosters'.
 //! - Its copies of such results: Before its node is ready for that roster.
 
+mod comparison;
 mod content;
 mod copied;
 mod copies;
@@ -67,4 +68,4 @@ pub use stand_ins::stand_ins;
 pub use store::read_whole;
 pub(crate) use store::{CopyIndex, Store};
 pub use task::Records;
-pub use wire::{Lane, Listing, News, Request, Summary};
+pub use wire::{Batch, Lane, Listing, News, Request, Summary};

@@ -53,8 +53,11 @@ pub(super) struct Own {
     pub sealer: Option<Arc<dyn Sealer>>,
     /// Whether some record is sealed to another key, once that was asked since the last review.
     has_other_keys: OnceCell<bool>,
-    /// Whether the records of nights without a result have been looked over since then.
-    has_seen_the_rest: bool,
+    /// How many earlier rosters were whole when the records of nights without a result were looked over, if they
+    /// have been since then.
+    rest_seen_with: Option<usize>,
+    /// See [`super::Records::changes`].
+    pub changes: u64,
     /// How many records have found no room since one was last discarded.
     refusals: usize,
     pub lanes: Lanes,
@@ -68,6 +71,8 @@ pub(super) struct Own {
     pub last_keys: BTreeMap<String, PublicKey>,
     /// Whether some result that needs a copy has found no room for one, since the last review.
     pub lacks_room_for_copies: bool,
+    /// The same for any other record, or for a result that its record has had to leave out.
+    pub has_lacked_room: bool,
     /// The results that were copied without an annex that may yet come.
     pub unannexed: BTreeSet<Place>,
     pub discards: Discards,
@@ -75,6 +80,8 @@ pub(super) struct Own {
     kept: BTreeSet<Bucket>,
     /// The listed results before this one have been looked over.
     next: usize,
+    /// Those of them that are due again.
+    stale: BTreeSet<usize>,
     /// The inputs of open sessions whose records are in the lane of books.
     offered: BTreeSet<(SessionId, Digest)>,
     /// The sessions of the ledger when those that had ended were last looked over.
@@ -89,7 +96,8 @@ impl Own {
         Self {
             sealer: None,
             has_other_keys: OnceCell::new(),
-            has_seen_the_rest: false,
+            rest_seen_with: None,
+            changes: 0,
             refusals: 0,
             lanes,
             serials: Default::default(),
@@ -97,10 +105,12 @@ impl Own {
             successor: None,
             last_keys: BTreeMap::new(),
             lacks_room_for_copies: false,
+            has_lacked_room: false,
             unannexed: BTreeSet::new(),
             discards: Discards::load(disk),
             kept: BTreeSet::new(),
             next: 0,
+            stale: BTreeSet::new(),
             offered,
             swept: None,
             unsigned,
@@ -109,12 +119,29 @@ impl Own {
 
     /// Looks over everything again, as the disk or the store has changed behind it.
     pub fn review(&mut self) {
-        (self.next, self.swept, self.has_other_keys, self.has_seen_the_rest) = Default::default();
-        (self.lacks_room_for_copies, self.unannexed) = Default::default();
+        (self.next, self.swept, self.has_other_keys, self.rest_seen_with) = Default::default();
+        (self.lacks_room_for_copies, self.has_lacked_room) = Default::default();
+        (self.unannexed, self.stale) = Default::default();
+        self.changes += 1;
+    }
+
+    /// Looks over a discarded result again, and the next, whose record may rest on it. Any other can gain only room.
+    pub fn review_discard(&mut self, results: &Results, place: Place) {
+        if self.has_lacked_room || self.lacks_room_for_copies {
+            return self.review();
+        }
+        let after = Place { sequence: place.sequence.saturating_add(1), ..place };
+        let indexes = [place, after].into_iter().filter_map(|it| results.index_of(it));
+        self.stale.extend(indexes.filter(|index| *index < self.next));
     }
 
     pub fn has_looked_over(&self, results: &Results) -> bool {
-        self.next == results.listing().len() && self.has_seen_the_rest
+        self.next_index(results).is_none() && self.rest_seen_with.is_some()
+    }
+
+    /// The listed result that is to be looked over next.
+    fn next_index(&self, results: &Results) -> Option<usize> {
+        self.stale.first().copied().or((self.next < results.listing().len()).then_some(self.next))
     }
 
     fn key(&self) -> Digest {
@@ -143,17 +170,20 @@ impl Own {
             && head.stamp.0[HALF..] != self.key().0[HALF..]
     }
 
-    fn under_other_keys<'a>(&self, store: &'a Store) -> impl Iterator<Item = &'a Head> {
-        store.own_from(Bucket::default()).filter(|it| it.is_sealed() && self.has_other_key(it))
+    /// It looks at no record while none is known to be one.
+    pub fn under_other_keys<'a>(&self, store: &'a Store) -> impl Iterator<Item = &'a Head> {
+        let all = || {
+            store.own_from(Bucket::default()).filter(|it| it.is_sealed() && self.has_other_key(it))
+        };
+        let has_any = *self.has_other_keys.get_or_init(|| all().next().is_some());
+        has_any.then(all).into_iter().flatten()
     }
 
     /// Whether the present key may not be the bank's, so that nobody could open what it seals.
     pub fn doubts_key(&self, store: &Store) -> bool {
         match store.own(Bucket::ORDERS, CHOICE) {
             Some(choice) => self.has_other_key(choice),
-            None => {
-                *self.has_other_keys.get_or_init(|| self.under_other_keys(store).next().is_some())
-            }
+            None => self.under_other_keys(store).next().is_some(),
         }
     }
 
@@ -263,8 +293,12 @@ impl Own {
                     "this bank's records are at their cap, so peers keep no more"
                 );
             }
-            self.refusals += 1;
+            (self.refusals, self.has_lacked_room) = (self.refusals + 1, true);
             return None;
+        }
+        // It may replace the last of those.
+        if self.has_other_keys.get() == Some(&true) {
+            self.has_other_keys.take();
         }
         let is_offered = |input| self.offered.iter().any(|(_, offered)| *offered == input);
         let is_awaited = match kind {
@@ -298,6 +332,7 @@ impl Own {
         for kind in Vec::from_iter(kinds.filter(|kind| is_over(*kind))) {
             self.write(cx, store, (bucket, kind, Digest::default()), Bytes::new());
             SEALED_HERE.remove(cx.disk, &store.name(bucket, kind).id());
+            self.changes += u64::from(kind.input().is_some());
             // A book may be waiting for that room.
             if std::mem::take(&mut self.refusals) > 0 {
                 self.offered.clear();
@@ -389,20 +424,20 @@ impl Own {
         for place in Vec::from_iter(annexed) {
             self.follow_copy(cx, store, results, place, true);
         }
-        let listing = results.listing();
-        let end = listing.len().min(self.next + PER_TURN);
-        while self.next < end {
-            (self.next, self.has_seen_the_rest) = (self.next + 1, false);
-            let has_sealed_it =
-                self.look_over(cx, store, results, &listing[self.next - 1]).is_some();
-            if has_sealed_it {
+        for _ in 0..PER_TURN {
+            let Some(index) = self.next_index(results) else { break };
+            if !self.stale.remove(&index) {
+                self.next += 1;
+            }
+            if self.look_over(cx, store, results, index).is_some() {
                 break;
             }
         }
         self.discards.pass(cx, self.next as u64);
-        if self.next < listing.len() {
+        let whole = Some(results.whole_rosters().count());
+        if self.next_index(results).is_some() {
             cx.again();
-        } else if !std::mem::replace(&mut self.has_seen_the_rest, true) && !cx.io.has_left() {
+        } else if std::mem::replace(&mut self.rest_seen_with, whole) != whole && !cx.io.has_left() {
             self.blank_unrun(cx, store, results);
             // Those of nights whose results are still to come.
             for name in Vec::from_iter(self.under_other_keys(store).map(|head| head.name)) {
@@ -469,9 +504,9 @@ impl Own {
         cx: &mut Cx,
         store: &mut Store,
         results: &Results,
-        listed: &Listed,
+        index: usize,
     ) -> Option<()> {
-        let Listed { name, place, abandoned } = listed;
+        let Listed { name, place, abandoned } = &results.listing()[index];
         let epoch = results.epoch(place.roster)?;
         let verdict = CERTIFICATES.get(cx.disk, place)?.statement;
         let bucket = Bucket::of(place.roster, name);
@@ -502,7 +537,7 @@ impl Own {
         if let Some(head) = noted.filter(|_| !is_discarded) {
             // No retired key takes the proof of a book away.
             let proof = sealed.filter(|_| head.version.serial < self.serials.0);
-            if self.discards.heed(cx, (self.next as u64 - 1, *place), proof) {
+            if self.discards.heed(cx, (index as u64, *place), proof) {
                 return None;
             }
         }

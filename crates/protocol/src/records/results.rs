@@ -122,7 +122,7 @@ impl Own {
                 >= FULL_PERCENT
         {
             // Its certificate still leads to the results after it.
-            documents = None;
+            (documents, self.has_lacked_room) = (None, true);
         }
         let tag = tag(documents.is_some(), documents.is_some() && base.is_some());
         let is_left_out = is_here && documents.is_none();

@@ -3,12 +3,15 @@
 use super::{
     piece::{Bucket, FRAMING, Spot},
     store::Store,
-    wire::{Lane, Listing, NEWS_BYTES, News, Request, Summary},
+    wire::{Batch, Lane, Listing, NEWS_BYTES, News, Request, Summary, batch_bytes},
 };
 use crate::{Limits, context::serving::Serve};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use tidewater_base::{Disk, Party, PartySet, codec};
+
+/// Finding a piece on the disk costs about as much as reading this many bytes.
+const READ_BYTES: usize = 16 << 10;
 
 /// This bank's pieces of this run, in the order in which peers take them.
 pub(super) struct Lanes {
@@ -27,12 +30,12 @@ fn now(answer: &impl Serialize) -> Serve {
     Serve::Now(codec::encode(answer).into())
 }
 
-/// Answers from a store alone, whose bank's [`Lane::Rest`] ends at `position`.
+/// Answers from a store alone, whose bank's [`Lane::Rest`] ends at `position`. `paid` is the view's.
 pub(crate) fn answer_from(
     store: &Store,
     disk: &mut dyn Disk,
     limits: &Limits,
-    request: Request,
+    (request, paid): (Request, bool),
     position: u64,
 ) -> Serve {
     match request {
@@ -42,14 +45,33 @@ pub(crate) fn answer_from(
             let buckets = page.filter_map(|it| Some((it, store.digest(it)?))).collect();
             now(&Summary { buckets, next: all.next(), position })
         }
-        Request::Listing(from) => {
-            let all = store.spots(from).take_while(|(spot, _)| spot.bucket == from.bucket);
-            let mut all = all.map(|(spot, held)| ((spot.id, spot.index), held));
-            let pieces = all.by_ref().take(limits.list_len).collect();
-            now(&Listing { pieces, next: all.next().map(|(next, _)| next) })
+        Request::Listing(from, last) => {
+            let mut all = store.spots(from).take_while(|(spot, _)| spot.bucket <= last);
+            let page = Vec::from_iter(all.by_ref().take(limits.list_len));
+            let buckets = page.chunk_by(|a, b| a.0.bucket == b.0.bucket).map(|own| {
+                (own[0].0.bucket, own.iter().map(|(at, held)| ((at.id, at.index), *held)).collect())
+            });
+            now(&Listing { buckets: buckets.collect(), next: all.next().map(|(next, _)| next) })
         }
-        Request::Piece(spot) => {
-            store.read(disk, spot).map_or(Serve::Now(Default::default()), |piece| now(&piece))
+        Request::Pieces(first, last) => {
+            let (mut spots, mut bytes, mut next) = (Vec::new(), 0, None);
+            for (spot, (_, len)) in store.spots(first).take_while(|(spot, _)| *spot <= last) {
+                let more = bytes + len as usize + FRAMING;
+                if !spots.is_empty()
+                    && (more > batch_bytes(limits) || spots.len() >= limits.list_len)
+                {
+                    next = Some(spot);
+                    break;
+                }
+                bytes = more;
+                spots.push(spot);
+            }
+            // Endless spans have the same pieces, so a liar's requests need never be repeats.
+            if !paid {
+                return Serve::Dear(bytes + spots.len() * READ_BYTES);
+            }
+            let pieces = spots.into_iter().filter_map(|spot| store.read(disk, spot)).collect();
+            now(&Batch { pieces, next })
         }
         Request::News(..) => Serve::Never,
     }

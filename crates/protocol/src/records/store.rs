@@ -52,6 +52,8 @@ pub(crate) struct Store {
     serials: BTreeMap<Digest, BTreeSet<(u64, Digest, u32)>>,
     /// Each own record's head with the greatest version.
     own: BTreeMap<(Bucket, Kind), Head>,
+    /// Their keys, by the ids of their names.
+    own_ids: BTreeMap<Digest, (Bucket, Kind)>,
     /// A head of each of this bank's copies that a peer has offered, and that found no room.
     unheld: BTreeMap<(Bucket, Kind), Head>,
     /// A head of each copy, of any bank.
@@ -128,6 +130,7 @@ impl Store {
             used,
             serials,
             own,
+            own_ids: BTreeMap::new(),
             unheld: BTreeMap::new(),
             copies,
             hollow,
@@ -235,6 +238,7 @@ impl Store {
                 self.hollow.remove(&id);
                 if bank == self.bank {
                     self.own.remove(&(name.bucket, name.kind));
+                    self.own_ids.remove(&id);
                 }
             }
         }
@@ -330,6 +334,7 @@ impl Store {
         shelf.digest.take();
         if bank == self.bank && is_greatest {
             self.own.insert((spot.bucket, head.name.kind), *head);
+            self.own_ids.insert(spot.id, (spot.bucket, head.name.kind));
         }
         match head.name.kind {
             Kind::Copy(_) if !is_greatest => {}
@@ -426,6 +431,11 @@ impl Store {
     /// A head of one of this bank's records.
     pub fn own(&self, bucket: Bucket, kind: Kind) -> Option<&Head> {
         self.own.get(&(bucket, kind))
+    }
+
+    /// The same, by the id of its name.
+    pub fn own_with_id(&self, id: Digest) -> Option<&Head> {
+        self.own.get(self.own_ids.get(&id)?)
     }
 
     /// Whether every piece of a record is here.

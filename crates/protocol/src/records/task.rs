@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Limits, Refusal, Resources,
-    archive::{EXPIRED, OPENINGS, OWN_ROWS, POSTED, REGAINED},
+    archive::{EXPIRED, OPENINGS, OWN_ROWS, POSTED, Place, REGAINED},
     context::{
         cx::{Cx, Timer, one},
         serving::Serve,
@@ -75,12 +75,28 @@ impl Records {
         self.is_current
     }
 
-    /// This bank's sealed records, with each roster's results in their order.
+    /// This bank's sealed records, with each roster's results in their order. It looks at all, so it is
+    /// not for every night.
     pub fn sealed(&self) -> Vec<Head> {
         let heads = self.store.own_from(Bucket::default()).filter(|head| head.is_sealed());
         let mut heads = Vec::from_iter(heads.copied());
         heads.sort_by_key(|head| head.name.kind);
         heads
+    }
+
+    /// Those of one bucket.
+    pub fn sealed_in(&self, bucket: Bucket) -> Vec<Head> {
+        self.store.own_in(bucket).filter(|head| head.is_sealed()).copied().collect()
+    }
+
+    /// Those that are sealed to another recovery key than the present one.
+    pub fn sealed_to_other_keys(&self) -> Vec<Head> {
+        self.own.under_other_keys(&self.store).copied().collect()
+    }
+
+    /// Rises whenever a record of a book may have come back from peers, or has been discarded.
+    pub fn changes(&self) -> u64 {
+        self.own.changes
     }
 
     /// Whether one of those is sealed to another recovery key than the present one.
@@ -121,8 +137,7 @@ impl Records {
 
     /// This bank's record with this id. Its bytes are None while part of it is missing.
     pub fn read(&self, disk: &mut dyn Disk, id: Digest) -> Option<Option<Bytes>> {
-        let mut heads = self.store.own_from(Bucket::default());
-        let head = heads.find(|head| head.len > 0 && head.name.id() == id)?;
+        let head = self.store.own_with_id(id).filter(|head| head.len > 0)?;
         let whole = self.store.whole(disk, head);
         if let Kind::LastCells(input) = head.name.kind {
             require(parting::stamp(disk, input, whole.as_ref()?)? == head.stamp)?;
@@ -256,6 +271,11 @@ impl Records {
         self.own.review();
     }
 
+    /// The same, where only the result at this place has been discarded.
+    pub(crate) fn review_discard(&mut self, results: &Results, place: Place) {
+        self.own.review_discard(results, place);
+    }
+
     pub(crate) fn link_up(&mut self, peer: Party) {
         self.following.compare_again(peer);
         self.own.lanes.link_reset(peer);
@@ -297,7 +317,7 @@ impl Records {
             for place in std::mem::take(&mut self.own.discards.revived) {
                 results.expire(cx.disk, cx.ledger, proposals, place);
                 match EXPIRED.contains(cx.disk, &place) {
-                    true => self.review(),
+                    true => self.review_discard(results, place),
                     false => _ = self.own.discards.revived.insert(place),
                 }
             }
@@ -567,7 +587,13 @@ impl Records {
     pub(crate) fn serve(&mut self, view: &mut View, request: Request, asker: Party) -> Serve {
         let Request::News(lane, position) = request else {
             let position = self.own.lanes.position();
-            return answer_from(&self.store, view.disk, view.limits, request, position);
+            return answer_from(
+                &self.store,
+                view.disk,
+                view.limits,
+                (request, view.paid),
+                position,
+            );
         };
         let (roster, ledger) = (view.identity.roster.id(), view.ledger);
         let is_open = |bucket| {

@@ -1,3 +1,5 @@
+mod comparing;
+
 use super::{signers::Signers, *};
 use crate::{Attested, Statement, Tuning, avss::Posted};
 use bytes::Bytes;
@@ -272,14 +274,17 @@ fn a_piece_that_found_no_room_is_fetched_once_a_blank_makes_some() {
     let spot = live.head.spot();
     let summary =
         Summary { buckets: vec![(spot.bucket, Digest([1; 32]))], next: None, position: 0 };
-    let listing = Listing { pieces: vec![((spot.id, 0), (live.head.version, 1))], next: None };
+    let listing = Listing {
+        buckets: vec![(spot.bucket, vec![((spot.id, 0), (live.head.version, 1))])],
+        next: None,
+    };
     let answers = [
         (Request::Summary(Bucket::default()), codec::encode(&summary)),
         (
-            Request::Listing(Spot { bucket: spot.bucket, ..Default::default() }),
+            Request::Listing(Spot { bucket: spot.bucket, ..Default::default() }, spot.bucket),
             codec::encode(&listing),
         ),
-        (Request::Piece(spot), codec::encode(&live)),
+        (Request::Pieces(spot, spot), codec::encode(&Batch { pieces: vec![live], next: None })),
     ];
     for (first, is_held) in [(stale, false), (blank, true)] {
         assert!(store.put(&mut station.disk, &first));
@@ -461,10 +466,12 @@ fn a_liar_that_lists_a_piece_again_and_again_does_not_keep_it_from_an_honest_pee
     };
     let piece = record(&bank(2), name(2, 0), 1, vec![7]).remove(0);
     let spot = piece.head.spot();
-    let from = Request::Listing(piece::Spot { bucket: spot.bucket, ..Default::default() });
+    let first = Spot { bucket: spot.bucket, ..Default::default() };
+    let (from, fetch) = (Request::Listing(first, spot.bucket), Request::Pieces(spot, spot));
+    let batch = |pieces| codec::encode(&Batch { pieces, next: None });
     let listing = |is_endless: bool| {
-        let pieces = vec![((spot.id, spot.index), (piece.head.version, 1))];
-        codec::encode(&Listing { pieces, next: is_endless.then(Default::default) })
+        let buckets = vec![(spot.bucket, vec![((spot.id, spot.index), (piece.head.version, 1))])];
+        codec::encode(&Listing { buckets, next: is_endless.then_some(first) })
     };
     turn(&mut station);
     for peer in [liar, honest] {
@@ -475,17 +482,17 @@ fn a_liar_that_lists_a_piece_again_and_again_does_not_keep_it_from_an_honest_pee
         station.hear_on(peer, from, listing(peer == liar));
         turn(&mut station);
     }
-    assert_eq!(station.asks(Request::Piece(spot)), set([liar]));
+    assert_eq!(station.asks(fetch), set([liar]));
 
-    station.hear_on(liar, Request::Piece(spot), Bytes::new());
+    station.hear_on(liar, fetch, batch(Vec::new()));
     turn(&mut station);
     station.hear_on(liar, from, listing(true));
     turn(&mut station);
     let wait = station.bare_turn(&bench, |cx| cx.wait(crate::context::waits::Wait::Source));
     station.now += wait;
     turn(&mut station);
-    assert_eq!(station.asks(Request::Piece(spot)), set([honest]));
-    station.hear_on(honest, Request::Piece(spot), codec::encode(&piece));
+    assert_eq!(station.asks(fetch), set([honest]));
+    station.hear_on(honest, fetch, batch(vec![piece]));
     turn(&mut station);
     assert_eq!(following.compared(), set([honest]));
 }

@@ -1,11 +1,17 @@
 //! What parties ask each other about records.
 
-use super::piece::{Bucket, Piece, Spot, Version};
+use super::piece::{Bucket, FRAMING, Piece, Spot, Version};
+use crate::Limits;
 use serde::{Deserialize, Serialize};
 use tidewater_base::Digest;
 
 /// News takes no more pieces once it has this many bytes. All of a book's then go in one answer.
 pub(super) const NEWS_BYTES: usize = 1 << 20;
+
+/// The most bytes in a [`Batch`], where each piece counts with its [`FRAMING`]. Any one piece fits.
+pub(super) fn batch_bytes(limits: &Limits) -> usize {
+    limits.tuning.piece_bytes.max(8 << 10) + FRAMING
+}
 
 /// A request about records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -15,10 +21,10 @@ pub enum Request {
     News(Lane, u64),
     /// A [`Summary`] from this bucket on.
     Summary(Bucket),
-    /// A [`Listing`] of one bucket, from this spot on.
-    Listing(Spot),
-    /// The [`Piece`] at this spot. The answer is empty if there is none.
-    Piece(Spot),
+    /// A [`Listing`] from this spot to the end of this bucket.
+    Listing(Spot, Bucket),
+    /// A [`Batch`] of the pieces from the first of these spots to the second.
+    Pieces(Spot, Spot),
 }
 
 /// A bank's new pieces go in two lanes, so that no large record holds up a receipt.
@@ -34,7 +40,7 @@ pub enum Lane {
 
 impl Request {
     pub(crate) fn is_bulk(self) -> bool {
-        matches!(self, Self::News(Lane::Rest | Lane::Cramped, _) | Self::Piece(_))
+        matches!(self, Self::News(Lane::Rest | Lane::Cramped, _) | Self::Pieces(..))
     }
 }
 
@@ -61,18 +67,31 @@ pub struct Summary {
     pub position: u64,
 }
 
-/// A page of the pieces in a bucket.
+/// A piece's record and index, with its version and length.
+pub type Entry = ((Digest, u32), (Version, u32));
+
+/// A page of the pieces in some buckets. It leaves none out.
 #[derive(Serialize, Deserialize)]
 pub struct Listing {
-    /// Each one's record and index, with its version and length.
-    pub pieces: Vec<((Digest, u32), (Version, u32))>,
+    /// Each bucket, with its pieces.
+    pub buckets: Vec<(Bucket, Vec<Entry>)>,
     /// Where the next page starts.
-    pub next: Option<(Digest, u32)>,
+    pub next: Option<Spot>,
+}
+
+/// The pieces that a party holds between two spots.
+#[derive(Serialize, Deserialize)]
+pub struct Batch {
+    /// As many as fit, from the first.
+    pub pieces: Vec<Piece>,
+    /// The first that did not.
+    pub next: Option<Spot>,
 }
 
 #[cfg(test)]
 tidewater_golden::pin!(
     format::<News>("record-news"),
     format::<Summary>("record-summary"),
-    format::<Listing>("record-listing")
+    format::<Listing>("record-listing"),
+    format::<Batch>("record-batch")
 );

@@ -23,13 +23,8 @@ impl Bygone {
         let chain = |roster: Digest| self.0.get(&roster).filter(|_| rosters.contains_key(&roster));
         let answer = match *request {
             Request::Proposal(digest) => {
-                let mut named = rosters.keys().flat_map(|roster| self.0[roster].proposals());
-                Some(
-                    named
-                        .any(|it| it == digest)
-                        .then(|| PROPOSALS.salvage_bytes(disk, &digest))
-                        .flatten(),
-                )
+                let is_named = rosters.keys().any(|it| self.0[it].names_proposal(digest));
+                Some(is_named.then(|| PROPOSALS.salvage_bytes(disk, &digest)).flatten())
             }
             Request::Outcome(place) => {
                 chain(place.roster).map(|it| it.outcome(disk, place.sequence))

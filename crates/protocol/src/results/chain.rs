@@ -17,14 +17,18 @@ use crate::{
     session::Request,
 };
 use bytes::Bytes;
-use std::{cell::RefCell, collections::BTreeMap};
+use std::{cell::RefCell, collections::BTreeMap, sync::Arc};
 use tidewater_base::{Digest, Disk, PartySet, codec};
 use tidewater_evidence::Outcome;
 
 /// Room for a certificate of the largest consortium.
 pub(super) const CERTIFICATE_BYTES: usize = 64 << 10;
-/// The most results in one batch, whose signatures take a turn about 0.1 s to check at 100 banks.
-const BATCH_RESULTS: usize = 32;
+/// The most signatures in one batch, which take a turn about 0.1 s to check. A result counts as one for each member.
+const BATCH_SIGNATURES: usize = 3200;
+/// Room for their certificates.
+const BATCH_CERTIFICATE_BYTES: usize = 32 * CERTIFICATE_BYTES;
+/// The most results in one batch, for the other work that each takes.
+const BATCH_RESULTS: usize = 256;
 /// The most bytes of proposals and outcomes in one batch.
 const BATCH_BYTES: usize = 16 << 20;
 
@@ -38,6 +42,10 @@ pub(super) struct Chain {
     pub verdicts: Vec<Verdict>,
     /// The place of each, by name. Every waiting request for a receipt is looked up on every turn.
     pub places: BTreeMap<String, usize>,
+    /// Their names in order, which each status shares.
+    pub sessions: Arc<Vec<String>>,
+    /// The place of each, by its proposal.
+    proposals: BTreeMap<Digest, u64>,
     /// The digests of those verdicts.
     pub digests: Vec<Digest>,
     /// The digests of the outcomes that are saved and not yet delivered.
@@ -81,6 +89,8 @@ impl Chain {
         self.stripes = Stripes::default();
         self.digests.push(verdict.digest());
         self.places.insert(verdict.session.clone(), self.verdicts.len());
+        Arc::make_mut(&mut self.sessions).push(verdict.session.clone());
+        self.proposals.insert(verdict.proposal, verdict.sequence);
         self.verdicts.push(Verdict { inputs: Vec::new(), ..verdict });
     }
 
@@ -144,7 +154,7 @@ impl Chain {
             return self.complete(cx, epoch, proposals);
         }
         let request = Request::Results(self.end());
-        let room = BATCH_BYTES + BATCH_RESULTS * CERTIFICATE_BYTES;
+        let room = BATCH_BYTES + BATCH_CERTIFICATE_BYTES;
         let misfits = RefCell::new(Vec::new());
         let check = |bytes: Bytes| {
             let batch = codec::decode::<Backlog>(&bytes)?;
@@ -159,7 +169,8 @@ impl Chain {
         let batch = pursuit.answer(cx, request, epoch.members_of(&cx.identity.roster), room, check);
         self.batch = pursuit;
         misfits.into_inner().iter().for_each(|misfit| self.halt_if_forked(cx, misfit));
-        for (at, (certificate, documents)) in batch?.into_iter().take(BATCH_RESULTS).enumerate() {
+        let most = batch_len(epoch.roster.committee().n);
+        for (at, (certificate, documents)) in batch?.into_iter().take(most).enumerate() {
             if at > 0 && !(lacks(self) && self.is_next(epoch, &certificate)) {
                 break;
             }
@@ -325,10 +336,10 @@ impl Chain {
         statement.inputs.iter().flatten().for_each(|input| OPENINGS.remove(disk, input));
     }
 
-    /// The proposal of each result that is kept, or on its way.
-    pub fn proposals(&self) -> impl Iterator<Item = Digest> {
-        let kept = self.verdicts.iter().filter(|own| !self.gaps.is_discarded(own.sequence));
-        kept.chain(self.next.as_ref().map(|next| &next.statement)).map(|verdict| verdict.proposal)
+    /// Whether a result that is kept, or on its way, has this proposal.
+    pub fn names_proposal(&self, digest: Digest) -> bool {
+        self.proposals.get(&digest).is_some_and(|sequence| !self.gaps.is_discarded(*sequence))
+            || self.next.as_ref().is_some_and(|next| next.statement.proposal == digest)
     }
 
     /// The names of the sessions at these places.
@@ -351,8 +362,11 @@ impl Chain {
     pub fn batch(&self, disk: &mut dyn Disk, from: u64) -> Option<Bytes> {
         let mut batch = Backlog::new();
         let mut room = BATCH_BYTES;
-        for place in (from..self.count()).take(BATCH_RESULTS).map(|sequence| self.place(sequence)) {
+        for place in (from..self.count()).map(|sequence| self.place(sequence)) {
             let certificate = CERTIFICATES.get(disk, &place)?;
+            if batch.len() >= batch_len(certificate.statement.inputs.len()) {
+                break;
+            }
             if self.gaps.lacks(place.sequence) {
                 batch.push((certificate, None));
                 continue;
@@ -372,6 +386,11 @@ impl Chain {
         }
         (!batch.is_empty()).then(|| codec::encode(&batch).into())
     }
+}
+
+/// The most results of so many members in one batch.
+fn batch_len(members: usize) -> usize {
+    (BATCH_SIGNATURES / members.max(1)).min(BATCH_RESULTS)
 }
 
 /// Whether these are the encoded proposal and outcome that a verdict names.

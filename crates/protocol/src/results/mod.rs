@@ -4,8 +4,8 @@
 //! the certificate. A party that was away fetches certified results, of this roster and of earlier ones.
 //!
 //! A party that lacks an outcome asks one holder for the whole. If it is large, it also asks up to
-//! 16 for a stripe each, since one link may be slow. A party that was away fetches up to 32 results
-//! at a time. A certificate verifies without the log, so it begins before it has caught up.
+//! 16 for a stripe each, since one link may be slow. A party that was away fetches 32 results
+//! at a time among 100 members, and more among fewer. A certificate verifies without the log, so it begins before it has caught up.
 
 pub mod archive;
 mod bygone;
@@ -42,7 +42,10 @@ use chain::Chain;
 use listing::Listing;
 use parts::Parts;
 use signatures::Signing;
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 use tidewater_base::{Committee, Digest, Disk, Identity, Party, Roster};
 
 pub(crate) struct Results {
@@ -102,13 +105,23 @@ impl Results {
         &self.listing.entries
     }
 
+    /// Where the result at a place stands in that listing.
+    pub fn index_of(&self, place: Place) -> Option<usize> {
+        self.listing.index_of(place)
+    }
+
+    /// The names of the sessions delivered under this roster, in order.
+    pub fn delivered_names(&self) -> Arc<Vec<String>> {
+        self.chain.sessions.clone()
+    }
+
     fn chains(&self) -> impl Iterator<Item = &Chain> {
         self.earlier.values().chain([&self.chain])
     }
 
-    /// The proposal of every result that is here or on its way.
-    pub fn proposals(&self) -> impl Iterator<Item = Digest> {
-        self.chains().flat_map(Chain::proposals)
+    /// Whether a result that is here or on its way has this proposal.
+    pub fn names_proposal(&self, digest: Digest) -> bool {
+        self.chains().any(|chain| chain.names_proposal(digest))
     }
 
     /// The sessions whose results are damaged, and being fetched again.

@@ -49,6 +49,11 @@ impl Names {
         self.opened.keys()
     }
 
+    /// Whether this is a clone of that, and neither has changed since. It looks at no name.
+    pub(crate) fn is_clone_of(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.opened, &other.opened) && Arc::ptr_eq(&self.earlier, &other.earlier)
+    }
+
     /// Those of earlier epochs.
     pub fn earlier(&self) -> &EarlierNames {
         &self.earlier

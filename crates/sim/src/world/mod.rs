@@ -246,7 +246,7 @@ impl World {
             let status = self.status(party).expect("it is up");
             let is_whole = self.has_caught_up(party, &status) && status.sessions.is_empty();
             is_whole
-                && status.delivered == self.checkers.agreement.sealed
+                && *status.delivered == self.checkers.agreement.sealed
                 && self.clients[party].is_settled()
         };
         let has_opened = |night| self.ledger().names.contains(&Scenario::name(night));

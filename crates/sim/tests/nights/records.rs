@@ -388,3 +388,56 @@ fn records_that_the_last_fault_held_back_arrive_before_the_last_checks() -> Outc
     world.play([Step::Feed(set([0]))])?;
     world.finish().map(drop)
 }
+
+#[test]
+fn hundreds_of_nights_records_come_back_in_few_answers_beside_a_liar() -> Outcome {
+    const NIGHTS: usize = 300;
+    let mut world = World::new(with_liars(long_night(4, SUMS, 900), set([3]), How::LyingKeeper));
+    (0..4).for_each(|party| world.limits(party).tuning.record_bytes = 1 << 20);
+    world.play([Step::Crash(everyone(4)), Step::Restart(everyone(4))])?;
+    await_receipts(&mut world, set(0..3))?;
+    let roster = world.identity(0).roster.id();
+    let buckets = Vec::from_iter((0..NIGHTS).map(|it| Bucket::of(roster, &format!("old {it}"))));
+    for (bucket, serial) in buckets.iter().flat_map(|it| [0, 1, 2].map(|serial| (*it, serial))) {
+        let record = (bucket, Kind::Note(serial), Digest::default());
+        world.tell(1, Input::Keep(record, Some(records::Content::Note("note".into()).into())));
+    }
+    world.run_for(seconds(30))?;
+
+    let answers = std::rc::Rc::new(std::cell::Cell::new(0));
+    let (count, old) = (answers.clone(), buckets.clone());
+    world.set_snare(move |it| {
+        let is_batch = matches!(it.answers, Some(Request::Records(records::Request::Pieces(first, _))) if old.contains(&first.bucket));
+        count.set(count.get() + usize::from(is_batch && it.to == 0 && it.from != 3));
+        false
+    });
+    wipe(&mut world, 0)?;
+    let last = name(&world, 1, Kind::Note(2));
+    assert!(
+        buckets.iter().all(|it| world.records(0).unwrap().holds(&Name { bucket: *it, ..last }))
+    );
+    assert!(world.has_lied(3) && answers.get() < NIGHTS * 3 / 2, "{}", answers.get());
+    Ok(())
+}
+
+/// An entry that does not decode fails the disk as soon as it is read.
+#[test]
+fn neither_a_new_night_nor_a_discard_looks_at_the_other_nights() -> Outcome {
+    let mut scenario = Scenario::calm(4, 1, &[SUMS; 5]);
+    scenario.nights[4].cutoff = Cutoff::At(300);
+    let mut world = World::new(scenario);
+    world.play([Step::Until(3, Milestone::Over), Step::Wait(seconds(30))])?;
+    let place = |sequence| Place { roster: world.identity(0).roster.id(), sequence };
+    let (first, other) = (place(0), place(3));
+    let input = CERTIFICATES.get(world.disk(0), &first).unwrap().statement.inputs[0].unwrap();
+    CERTIFICATES.put_bytes(world.disk(0), &other, "junk".into());
+    tidewater_base::Disk::put(world.disk(0), &format!("{}/junk@1", REGAINED.name()), "junk".into());
+
+    world.tell(0, Input::Expire(first));
+    world.play([Step::Wait(seconds(400))])?;
+    assert_eq!(world.status(0).unwrap().delivered.len(), 5);
+    assert!(world.engine(0).unwrap().has_made_records());
+    assert_eq!(holders(&world, &name(&world, 0, Kind::Opening(input))), set([]));
+    assert!(tidewater_base::Disk::failure(world.disk(0)).is_none());
+    Ok(())
+}

@@ -79,7 +79,10 @@ fn a_bank_away_for_many_nights_fetches_them_in_order() -> Outcome {
     world.reach(11, Milestone::Over)?;
     world.play([Step::Restart(set([3]))])?;
     world.finish()?;
-    assert_eq!(world.status(3).unwrap().delivered, (0..12).map(Scenario::name).collect::<Vec<_>>());
+    assert_eq!(
+        *world.status(3).unwrap().delivered,
+        (0..12).map(Scenario::name).collect::<Vec<_>>()
+    );
     assert!(world.tally().of("snapshots restored") > 0);
     Ok(())
 }

@@ -1,0 +1,57 @@
+# What a consortium's age costs
+
+## The problem
+
+A soak of four banks on 0.5.0 showed that each night paid for all earlier ones, and that a lost disk took minutes to come back.
+`tests/benchmarks/age.py` repeats it. A night of four banks leaves 20 records at each member, four of which `recover` opens.
+
+| Cause | How it showed |
+| --- | --- |
+| The node copied and sorted all of the bank's records several times on each pass over them | 24% of the samples at 2,500 nights |
+| A record was found by hashing the names of all | 64% of the samples during `recover` |
+| A comparison listed four nights at once, and fetched 16 pieces | 189 s for 1,030 nights at a round trip of 400 ms, of which the node computed for 25 |
+| Results came 32 to a round trip, among any number of members | 32 round trips for 1,000 nights, by calculation |
+| `recover` made two requests, a commit and a line of the audit log for each record, one after another | 75 s for 1,030 nights |
+| After each result, the engine looked at all records of nights without one. After each discard it looked at all results. Each status copied all names, and each sweep of proposals all digests | By reading |
+| A discard leaves a smaller entry in each page of the index, and frees no page | 1,001 discards took a folder from 101 to 99 MiB |
+
+## The design
+
+- **A listing covers several nights, and a request for pieces covers a run** that the peer has listed side by side. An empty disk lacks all of a listing, so that is one request.
+  An answer is no longer than one piece could be, and as many are awaited as before, so a liar parks no more memory. A liar can name the same pieces in endless ways, so each
+  batch draws on the budget for dear answers. The rule for having caught up is unchanged.
+- **A peer has one second for a small piece**, and no longer three, before another is asked. In the simulator a liar that was asked first kept a starting bank from its night.
+  That was so before too, but a liar is now asked for more at once.
+- **`recover` fetches 16 records at once, and hands over up to 512 of a kind in one request**, which is one commit.
+- **The order comes before the old nights, and not before all.** A job that waits for its order goes on at once, and would save a report without positions. So the open nights and
+  the last 32 of each order go first. A job that waits for an older night than that can still get ahead of its records, by seconds.
+- **A night looks only at what has changed.** A discard has that result and the next looked at again, and all only if something has lacked room.
+- **The archive's index is packed once an eighth of it has gone**, while no result is being worked out.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Wider windows, with the same requests | Not built. Each request may be answered with a megabyte, so a liar could park a gigabyte. And 128 listings at once let it keep 65,000 wanted pieces, which each turn looks at |
+| Requests that carry lists of pieces | Not built. A peer may have 4,096 requests waiting, so their size must be fixed |
+| A tree of digests over the nights | Not built. It would save a start one round trip for each 512 nights, and a restore nothing |
+| The order before all else | Not built, for the reason above |
+| Packing at every commit that has freed enough | Not built. The roster's own disk shrinks in the middle of a night, and would be rewritten several times in it |
+
+## Figures
+
+Four nodes on one overloaded machine, with their folders in memory, after 1,000 nights. Each figure is of one run. Trust the processor times more than the others.
+
+| | 0.5.0 | Now |
+| --- | --- | --- |
+| From an empty disk until caught up, at a round trip of 400 ms | 189 s, with 25 s of CPU | 24 s, with 5.2 s of CPU |
+| Then `recover`, still fetching one record at a time | 75 s, with 45 s of CPU | 21 s, with 4.5 s of CPU |
+| CPU of a start until caught up, and in the 8 s after | 1.5 and 1.8 s | 1.0 and 0.9 s |
+
+## What still grows
+
+- **A start** checks every page of the index, reads the head of every record, and then looks over every result once. That finds damage while peers still have good copies. The keys and
+  heads also stay in memory. Ending either needs an index that is read on demand, and another way to find damage.
+- **A newcomer** must hold every bank's records, so it fetches them all. Peers together may make a node check 4,096 pieces a second. Among 100 banks that is eight nights.
+- The ledger has every name that was ever used, and a result is looked up by its name in a list.
+- A bank that keeps no positions, or that has recovered some which no report has read, still looks at all its records after each discard.
