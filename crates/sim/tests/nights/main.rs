@@ -41,6 +41,7 @@ mod seeds;
 mod series;
 mod sessions;
 mod slips;
+mod slow_hosts;
 mod spoiling;
 mod stranded;
 mod tight_disks;
