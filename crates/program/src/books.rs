@@ -30,7 +30,7 @@ pub struct LongBooks {
 
 impl Default for LongBooks {
     fn default() -> Self {
-        Self { above_bytes: 4 << 20, piece_bytes: 1 << 20, spare_corrections: 8 }
+        Self { above_bytes: 4 << 20, piece_bytes: 1 << 20, spare_corrections: 4 }
     }
 }
 
@@ -41,15 +41,12 @@ impl LongBooks {
     pub const LEAST_WINDOW: usize = 4;
     /// The most bytes in the Δ that a dealer disperses at once, unless one alone has more.
     pub const DISPERSED_BYTES: usize = 128 << 20;
+    /// The complainers whose long Δ a judge downloads at once. A complete book is judged without that.
+    pub const HEARINGS: usize = 2;
 
     /// The corrections of long books that a session takes at once.
     pub fn corrections(&self, committee: Committee) -> usize {
         committee.n.min(committee.t() + self.spare_corrections)
-    }
-
-    /// The complainers whose long Δ a judge downloads at once. Liars that stall leave one place.
-    pub fn hearings(committee: Committee) -> usize {
-        committee.t() + 1
     }
 }
 
@@ -106,7 +103,7 @@ impl Plan {
         }
         let corrections = self.dispersed_disk(self.long_books().corrections(committee));
         let exposure = committee.quorum() as u64 * self.delta_disk();
-        let heard = LongBooks::hearings(committee) as u64 * self.delta_disk();
+        let heard = LongBooks::HEARINGS as u64 * self.delta_disk();
         // A repair's masks are as long as a Δ, and n dealings give n-2t times their length.
         let repairs = REPAIRS * self.books_bytes() / (committee.n - 2 * committee.t()) as u64;
         corrections.max(2 * wires + exposure) + heard + repairs

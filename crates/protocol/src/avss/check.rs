@@ -72,6 +72,10 @@ pub(super) fn dispersed_delta(
     party: Party,
 ) -> Option<Bytes> {
     let blob = *dealing.dispersed.get(&party)?;
+    // The disk has no room for a long Δ of every complainer.
+    if session.is_long(dealing.slot()) {
+        return blobs.take(cx, session, blob);
+    }
     match blobs.obtain(cx, session, blob) {
         Whole::Sought => None,
         Whole::Corrupt => Some(Bytes::new()),

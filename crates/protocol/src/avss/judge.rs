@@ -7,7 +7,8 @@
 //! many complaints open, and those about filers' books do not count towards that.
 //!
 //! A complainer's long Δ is downloaded to the disk, and only one of each complainer's at a time.
-//! The disk has room for those of t+1 complainers, so liars that stall always leave a place.
+//! The disk has room for two, which liars may hold by stalling. That delays only the conviction of a cheat whose
+//! book never counts: a complete book has a blob for each unseeded complainer, which is heard with no place.
 
 use super::{
     Fault, Grounds, Motion, Topic, Whole,
@@ -45,8 +46,8 @@ struct Exhibits {
 
 impl Exhibits {
     /// Whether a hearing has a place, which it takes if one is free.
-    fn place(&mut self, cx: &Cx, hearing: (Party, DealingId)) -> bool {
-        if self.placed.len() < LongBooks::hearings(cx.committee) {
+    fn place(&mut self, hearing: (Party, DealingId)) -> bool {
+        if self.placed.len() < LongBooks::HEARINGS {
             self.placed.insert(hearing);
         }
         self.placed.contains(&hearing)
@@ -202,7 +203,7 @@ fn long_evidence(
         *download = Download::new(cx, (&shape, &header), (complainer, list), source);
     }
     let (download, key) = (download.as_mut()?, (id, Use::Heard(complainer)));
-    crate::require(exhibits.place(cx, (complainer, id)))?;
+    crate::require(exhibits.place((complainer, id)))?;
     let pile = exhibits.piles.pile(cx.disk, session.id, key);
     crate::require(download.advance(cx, session, pile) == Progress::Whole)?;
     exhibits.piles.join(cx.disk, key, download.pieces())

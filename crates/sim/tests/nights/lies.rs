@@ -174,14 +174,34 @@ fn need_the_victim(world: &mut World, all: PartySet, corrupt: PartySet) -> Outco
 
 /// A liar that finds the victim seeded may have to cheat another party, and is convicted too soon.
 /// So this takes the first seed in which it is not.
-fn cheat_a_starved_victim(program: Program, how: How) -> Result<World, Breach> {
+fn sealed_with_a_cheat(program: Program, how: How) -> Result<World, Breach> {
     for seed in 1..=20 {
-        let mut world = starve_a_victim(Scenario { seed, ..long_night(4, program, 15) }, how)?;
+        let world = starve_a_victim(Scenario { seed, ..long_night(4, program, 15) }, how)?;
         if world.has_lied(3) && world.ledger().record.convicts.is_empty() {
-            return need_the_victim(&mut world, everyone(4), set([3])).map(|()| world);
+            return Ok(world);
         }
     }
     panic!("no seed let {how} go unseen until the seal")
+}
+
+fn cheat_a_starved_victim(program: Program, how: How) -> Result<World, Breach> {
+    let mut world = sealed_with_a_cheat(program, how)?;
+    need_the_victim(&mut world, everyone(4), set([3])).map(|()| world)
+}
+
+/// Liars may hold every place in which a judge downloads a complainer's Δ.
+#[test]
+fn a_sealed_long_book_is_judged_although_no_piece_of_its_victims_ever_comes() -> Outcome {
+    use tidewater_protocol::{Request, Topic, avss};
+    let long = Program { lanes: 200, wide: true, bulky: true, ..SUMS };
+    let mut world = sealed_with_a_cheat(long, How::PoisonedInput)?;
+    world.set_snare(|packet| {
+        let Some(Request::In(_, Topic::Avss(topic))) = packet.answers else { return false };
+        matches!(topic, avss::Topic::Piece(avss::Whole::Evidence(_), _))
+    });
+    need_the_victim(&mut world, everyone(4), set([3]))?;
+    assert!(world.tally().of("pieces shown to judges") > 0, "none was held up");
+    Ok(())
 }
 
 /// A liar that forges dispersals does so in lots too, so its night has none.

@@ -206,11 +206,11 @@ fn a_complainers_long_deltas_are_heard_one_at_a_time_and_then_erased() {
 }
 
 #[test]
-fn the_long_deltas_of_only_t_plus_one_complainers_are_downloaded_at_once() {
+fn the_long_deltas_of_only_two_complainers_are_downloaded_at_once() {
     let mut rig = Rig::long();
     let input = Input::honest(&rig.bench, 2);
     let id = rig.begin(&input);
-    let complainers = [3, 4, 5, 6];
+    let complainers = [3, 5, 6];
     for party in complainers {
         assert_eq!(rig.bench.cast([party], input.complaint(&rig.bench, id, party)), None);
     }
@@ -220,14 +220,14 @@ fn the_long_deltas_of_only_t_plus_one_complainers_are_downloaded_at_once() {
     }
     rig.run(0);
     let piece = |index| Topic::Piece(Whole::Evidence(id), index);
-    assert_eq!(rig.station.awaits(piece(0)), set([3, 4, 5]));
-    // Two stall for ever, and the third is heard out.
+    assert_eq!(rig.station.awaits(piece(0)), set([3, 5]));
+    // One stalls for ever, and the other is heard out.
     for (index, bytes) in (0..).zip(rig.pieces(&input, 5)) {
         rig.station.hear(5, piece(index), bytes);
         rig.run(0);
     }
     rig.run(0);
-    assert_eq!(rig.station.awaits(piece(0)), set([3, 4, 6]));
+    assert_eq!(rig.station.awaits(piece(0)), set([3, 6]));
 }
 
 #[test]
