@@ -1,6 +1,6 @@
 //! Dealing this bank's input. That takes seconds, so it is a [chore](crate::Chore).
 
-use super::{Dealer, Dealt, Unfinished, long::LongBook};
+use super::{Dealer, Dealt, LongBook, Unfinished};
 use crate::{
     Halt, Purpose,
     avss::{

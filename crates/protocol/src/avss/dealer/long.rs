@@ -4,7 +4,7 @@
 //! miscomputed piece would show its asker a difference under the pad of the true one.
 
 use super::{
-    Dealer,
+    Dealer, LongBook,
     input::Input,
     serve::{Own, dear},
 };
@@ -16,27 +16,8 @@ use crate::{
 };
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use tidewater_base::{Digest, Party, PartySet};
-use tidewater_sharing::dealing::{PieceMaker, is_listed};
-
-/// What the pieces of this bank's newest long book are computed from.
-pub(super) struct LongBook {
-    /// The digest of its header.
-    pub header: Digest,
-    pub maker: PieceMaker,
-    /// The lists that the header names. After a restart each is computed when its party first asks.
-    pub lists: BTreeMap<Party, Bytes>,
-    /// The parties that have been sent a piece since the last turn.
-    pub pulling: PartySet,
-    /// Whether a piece has come out otherwise than it is listed.
-    pub is_unsound: bool,
-}
-
-impl LongBook {
-    pub fn new(header: Digest, maker: PieceMaker, lists: BTreeMap<Party, Bytes>) -> Self {
-        Self { header, maker, lists, pulling: PartySet::default(), is_unsound: false }
-    }
-}
+use tidewater_base::Party;
+use tidewater_sharing::dealing::is_listed;
 
 impl Dealer {
     /// The list of the asker's Δ of a long book of this party's. It is empty if the figures are lost.

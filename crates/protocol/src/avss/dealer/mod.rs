@@ -19,7 +19,6 @@ use crate::{
     require,
 };
 use bytes::Bytes;
-use long::LongBook;
 use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
@@ -72,6 +71,25 @@ struct Dealt {
     slips: BTreeMap<Party, Bytes>,
     /// What computes the pieces of a long book.
     maker: Option<PieceMaker>,
+}
+
+/// What the pieces of this bank's newest long book are computed from.
+struct LongBook {
+    /// The digest of its header.
+    header: Digest,
+    maker: PieceMaker,
+    /// The lists that the header names. After a restart each is computed when its party first asks.
+    lists: BTreeMap<Party, Bytes>,
+    /// The parties that have been sent a piece since the last turn.
+    pulling: PartySet,
+    /// Whether a piece has come out otherwise than it is listed.
+    is_unsound: bool,
+}
+
+impl LongBook {
+    fn new(header: Digest, maker: PieceMaker, lists: BTreeMap<Party, Bytes>) -> Self {
+        Self { header, maker, lists, pulling: PartySet::default(), is_unsound: false }
+    }
 }
 
 #[derive(Default)]
