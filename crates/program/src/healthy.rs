@@ -48,7 +48,8 @@ impl Plan {
         let needs = self.footprint_in(sizes).when(cold);
         let committee = self.committee();
         let (n, t) = (committee.n as u64, committee.t() as u64);
-        let Cost { demand, opened_bytes: opened, .. } = self.cost();
+        // Few flags of a screen are 1, as a rule.
+        let Cost { demand, opened_bytes: opened, .. } = self.cost_under(|_| 0);
         let making: u64 = demand.iter().map(|(item, count)| sent_to_make(item) * count).sum();
         let items: u64 = demand.iter().map(|(item, count)| item.bytes() * count).sum();
         let finished = self.finished_disk(&demand);
@@ -56,8 +57,13 @@ impl Plan {
         let whole = (u128::from(making) * u128::from(resident) / u128::from(items.max(1))) as u64;
         let stock = making.min(finished + whole + sizes.in_the_making / 2) + opened / (t + 1);
         let reserve = self.disk_needs(cold);
-        // A cold session saves its wires at every checkpoint.
-        let run = if cold { stock.min(reserve.run) + 2 * self.most_in_wires() } else { stock };
+        // A cold session keeps its window and a few checkpoints, and saves its wires at each.
+        let window = u64::from(self.window_mib()) << 20;
+        let least = Footprint::WINDOWS * Footprint::WINDOW;
+        // Kinds share lots, whose dealings stay until the last kind is used up.
+        let shared = if demand.iter().count() > 1 { 3 * least } else { 0 };
+        let kept = window - least + Footprint::MOST_KEPT_WHEN_COLD + shared;
+        let run = if cold { stock.min(kept) + 2 * self.most_in_wires() } else { stock };
         // The reserve for filers, readers and kept nights is for a healthy run already.
         let of_banks = self.dispersed_disk(committee.n) + self.passing_disk(self.most_in_wires());
         let rest = needs.disk - reserve.run - of_banks;
