@@ -200,7 +200,7 @@ fn a_sealed_long_book_is_judged_although_no_piece_of_its_victims_ever_comes() ->
         matches!(topic, avss::Topic::Piece(avss::Whole::Evidence(_), _))
     });
     need_the_victim(&mut world, everyone(4), set([3]))?;
-    assert!(world.tally().of("pieces shown to judges") > 0, "none was held up");
+    assert_eq!(world.tally().of("pieces shown to judges"), 0);
     Ok(())
 }
 
