@@ -2,7 +2,7 @@
 
 > **Since then.** The bytes sent count [whole steps and packed books](cliffs.md#the-estimate).
 > Approval asks for [twice the estimate, and for what liars can queue](memory-under-liars.md). A cold session with several kinds of stock [counts more disk](cold-sessions.md#they-did-not-explain-it).
-> The disk has [room for corrections and fragments](bugs/disks-correction-beside-a-dead-member.md), and with filers [books and lots count together](bugs/disks-memory-of-long-books-beside-filers.md).
+> Long books have [bounds of their own](long-books-in-pieces.md#what-approval-asks). The disk has [room for corrections and fragments](bugs/disks-correction-beside-a-dead-member.md), and with filers [books and lots count together](bugs/disks-memory-of-long-books-beside-filers.md).
 
 ## The problem
 

@@ -40,8 +40,53 @@ These are of development builds, on a machine with ten times as many busy thread
 | The mean node's bytes sent, MiB | 2,104 | 2,336 |
 | Its CPU, s | 45 | 66 |
 
-Among four members the stock sets the peak, so this shows only that pieces work on real nodes. The cause of the further 11% of bytes is not known. Pieces add under 0.01% to a book, and starved nodes resend and make stock again.
-Nothing has measured a receiver's memory among many members.
+Among four members the stock sets the peak, so this shows only that pieces work on real nodes. The further 11% of bytes was noise, and not pieces. The same pair again, on a machine as starved, sent 2,415 MiB with 0.5.0 and 1,897 in pieces.
+A node's whole book is under 1% of that. The likely cause of the spread is stock that starved nodes make again, which was not traced.
+
+| Seven banks on one busy machine, cold, a development build, one run each, all exact | After the cut-off, s | Sent, MiB | Memory, MiB | Disk, MiB |
+| --- | --- | --- | --- | --- |
+| 160,000 cells in 40,000 groups, with no floor | 8 | 1,236 | 1,432 | 1,170 |
+| 1,000,000 cells in 250,000 groups, with a floor | 28 | 3,596 | 2,438 | 2,258 |
+| The same, with an inconsistent dealer, and a disk that is emptied after its bank's receipt | 42 | 4,331 | 2,332 | 2,187 |
+
+## What approval asks
+
+A credit register's Δ has about 72 MiB among 100 members, so the disk is best counted in those. A healthy night uses 67.
+
+| Δ on one of 100 nodes | Before | First try | Now | The bound |
+| --- | --- | --- | --- | --- |
+| Accepted books, with the fragments of t members' shares | 213 | 197 | 197 | The store adds next to nothing to a piece, so the twelfth went |
+| Pending corrections, before the seal | 213 | 81 | 73 | The ledger takes t+4, and first took t+8 |
+| Or one exposure, after it, beside the wires | Not counted | 67 | 67 | Only unseeded holders have a Δ |
+| Hearings | Not counted | 34 | 2 | See below |
+| Two repairs' lots | Not counted | 6 | 6 | |
+
+The first try asked 26 GiB in all, and a machine with a disk of 32 GiB has only 23.5 free. It gave each liar a place to stall a hearing in, and one more. But a complete book has a blob for every unseeded complainer, so it can be judged with no complainer's help.
+A download only convicts a cheat sooner, and two places do for that.
+
+| Idea | Why not |
+| --- | --- |
+| Count on being seeded in a third of the books | The seeds go to slow members first, so liars can keep a node unseeded. With a margin for bad luck it saves 17 Δ |
+| Download only t+1 holders' Δ in an exposure, and widen on a stall | It halves the usual traffic. But liars can still fill t piles, so the reserve stays unless piles are evicted |
+| Check a Δ as its pieces stream by, and keep none | It would free the room for exposures, at twice their traffic. The room for corrections is as large, so it gains little alone |
+
+For memory, approval asked twice the estimate. With long books it asks a quarter more than the estimate, the lots again, and one dispersal and one recovery. For the register among 100 that is 13.2 GiB with the links' allowance, of which the estimate is 6.5.
+
+Writing the test of the hearings' places found an older bug. Judges ask every complainer of one dealing the same question, and the first hearing took and dropped all the answers. So a liar that complained and stalled hid the evidence of later complainers, until their blobs came.
+
+## The traps
+
+Each of these changes was made to the code, and the tests beside it then failed.
+
+| Change | What failed |
+| --- | --- |
+| A miscomputed piece leaves; a list is not compared with the header; a piece is free after the ack | One test each in `avss/dealer/long.rs` |
+| A restarted dealer says that its figures are lost | One there, and `a_dealer_that_restarts_in_mid_book_…` |
+| Saved pieces pass for a checked Δ; a repair starts while pieces come | One each in `avss/tests/receiver/long.rs` |
+| A party that pulls is not waited for; or is waited for without end | `avss/tests/dealer/long.rs` |
+| A turn computes any number of pieces | `a_turn_computes_only_so_many_heavy_answers_…` |
+| Every piece of a repair takes the first piece's masks, on both sides | The simulator's check of masks, although the shares come out right |
+| Corrections have no cap | The ledger's test, and the simulator's on the least disk |
 
 ## Wrong guesses
 
@@ -50,7 +95,8 @@ Nothing has measured a receiver's memory among many members.
   In the simulator a slip is ten times as long as the Δ, and the quorum came only at the end. A real long book's slips are the smaller part.
 - Two tests of nights that wait for disk expect every book to count although the seal is overdue, and count a running night's books twice. Whole books complete in one commit, and so pass. Long ones complete apart,
   and one that has no receipt yet is left out. No promise of the simulator broke. Those tests now pin short books, and nothing tests that case with long ones.
+- Two tests of seeds failed when pieces came, and were taken for broken promises. Neither was. Each demanded a rare path that its seeds had reached by luck.
 
 ## Not done
 
-The estimates of memory and disk do not know of pieces yet. So approval still asks for the memory of whole books, and reserves no disk for the piles of hearings and exposures.
+No test has nights wait for disk with long books and an overdue seal. The limits on a catalogue's entries and on a file were not raised, so 16 million cells are still refused.
