@@ -48,6 +48,7 @@ A node's whole book is under 1% of that. The likely cause of the spread is stock
 | 160,000 cells in 40,000 groups, with no floor | 8 | 1,236 | 1,432 | 1,170 |
 | 1,000,000 cells in 250,000 groups, with a floor | 28 | 3,596 | 2,438 | 2,258 |
 | The same, with an inconsistent dealer, and a disk that is emptied after its bank's receipt | 42 | 4,331 | 2,332 | 2,187 |
+| 4,000,000 cells in 1,000,000 groups, with a floor and the same faults, on the least window | 342 | 17,112 | 4,771 | 5,258 |
 
 ## What approval asks
 
