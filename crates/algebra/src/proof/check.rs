@@ -1,10 +1,14 @@
 //! A party's check of its answers, at its spots.
 
 use super::rows::Blinding;
-use super::weights::{CODE, LINEAR, PRODUCTS, Relation};
+use super::weights::{Batch, CODE, LINEAR, PRODUCTS, Relation};
 use super::{Mixes, Point, Tests};
 use crate::ring::{self, Column, ColumnView, Draws, Joined, Matrix, Scalar};
+use rayon::prelude::*;
 use std::collections::BTreeMap;
+
+/// The fewest batches of weights that are worth another thread.
+const BATCHES_PER_TASK: usize = 2;
 
 /// A spot, with its column of each tree.
 pub struct Opened {
@@ -139,8 +143,7 @@ impl Tests<'_> {
         let width = self.sizes.width;
         let mut sums = Column::zeros(self.sizes.top(), columns.len());
         // The rows of weights are first added up under a column's values, which leaves one R.
-        let mut at_places = BTreeMap::<_, Column>::new();
-        for batch in relation.batches() {
+        let of_batch = |batch: Batch| {
             batch.read(|rows| {
                 let modulus = rows[0].modulus();
                 let values =
@@ -149,9 +152,17 @@ impl Tests<'_> {
                     Matrix::new(columns.len(), rows.len(), Column::concat(modulus, values));
                 let mut own = Column::zeros(modulus, columns.len() * width);
                 values.apply_into(rows, &mut own.view_mut().chunks_mut(width));
-                at_places.entry(modulus).and_modify(|sum| sum.add(&own)).or_insert(own);
-            });
-        }
+                BTreeMap::from([(modulus, own)])
+            })
+        };
+        let join = |mut sums: BTreeMap<_, Column>, more: BTreeMap<_, _>| {
+            for (modulus, own) in more {
+                sums.entry(modulus).and_modify(|sum| sum.add(&own)).or_insert(own);
+            }
+            sums
+        };
+        let batches = relation.batches().into_par_iter().with_min_len(BATCHES_PER_TASK);
+        let at_places = batches.map(of_batch).reduce(BTreeMap::new, join);
         for (modulus, rows) in at_places {
             let at_spots = rows.chunks(width).into_iter().zip(&from_places);
             let at_spots = at_spots.map(|(row, weights)| row.dot(weights));
