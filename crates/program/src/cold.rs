@@ -31,11 +31,11 @@ pub(crate) fn fitting(
     Ok(plan.with_window(mib))
 }
 
-/// The least window that holds all the sure stock, or else the widest that `disk` bytes have room for.
+/// The least window that holds the sure stock and the head starts, or else the widest that `disk` bytes have room for.
 fn widest_window(plan: &Plan, disk: u64) -> u32 {
     let (least, most) = WINDOW_MIB.into_inner();
-    let sure = plan.cost_under(|_| 0).demand.bytes().div_ceil(1 << 20);
+    let ahead = plan.stock_ahead().bytes().div_ceil(1 << 20);
     let room = disk.saturating_sub(plan.footprint().disk_to_approve()) + plan.disk_lent_to_stock();
     let affordable = u64::from(least) + room / plan.disk_for_further_mib();
-    sure.min(affordable).clamp(least.into(), most.into()) as u32
+    ahead.min(affordable).clamp(least.into(), most.into()) as u32
 }

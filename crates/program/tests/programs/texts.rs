@@ -156,14 +156,14 @@ fn a_night_that_would_not_fit_the_usual_disk_is_cold_with_the_widest_window_that
     assert!(!within(&job, warm).is_cold());
 
     let roomy = within(&job, warm - 1);
-    let sure = roomy.cost().demand.bytes() - roomy.screened_stock().bytes();
     assert!(roomy.is_cold() && roomy.has_screens() && disk(&roomy) < warm);
-    assert_eq!(u64::from(roomy.window_mib()), sure.div_ceil(1 << 20));
+    assert_eq!(u64::from(roomy.window_mib()), roomy.stock_ahead().bytes().div_ceil(1 << 20));
     assert!(roomy.explain().contains("It runs cold"));
 
     let with_window = |mib| Job { source: library::with_window(&job.source, mib), ..job.clone() };
-    let (least, most) = (disk(&within(&with_window(Some(352)), 0)), disk(&roomy));
-    assert_eq!(disk(&within(&job, 0)), least);
+    let (least, most) = (disk(&within(&job, 0)), disk(&roomy));
+    // A window in the terms makes those a few bytes longer.
+    assert!((least..least + 100).contains(&disk(&within(&with_window(Some(352)), 0))));
     let tight = within(&job, least.midpoint(most));
     assert!((least.midpoint(most) - (8 << 20)..=least.midpoint(most)).contains(&disk(&tight)));
     assert_eq!(tight.fingerprint(), roomy.fingerprint());
