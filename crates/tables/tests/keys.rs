@@ -115,6 +115,23 @@ fn a_key_that_says_nothing_matches_nothing() {
 }
 
 #[test]
+fn a_workbooks_number_is_the_key_that_it_shows_unless_it_may_have_lost_digits() {
+    let read = |key: f64, format: &str| {
+        let mut workbook = rust_xlsxwriter::Workbook::new();
+        let format = rust_xlsxwriter::Format::new().set_num_format(format);
+        let sheet = workbook.add_worksheet().write_row(0, 0, ["party", "amount"]).unwrap();
+        sheet.write_with_format(1, 0, key, &format).unwrap().write(1, 1, 5).unwrap();
+        let file = Source::new("book.xlsx", workbook.save_to_buffer().unwrap());
+        read_book(&plan("1"), &[], &[file]).map(|book| book.figures[1]).map_err(|it| it.to_string())
+    };
+    assert_eq!(read(4711.0, "0"), Ok(number("4711")));
+    assert_eq!(read(4711.0, "00000000"), Ok(number("00004711")));
+    for (key, format) in [(4_000_123_412_341_230.0, "0"), (1.1, "0.00")] {
+        assert!(read(key, format).unwrap_err().contains("store the column as text"));
+    }
+}
+
+#[test]
 fn check_digits_are_tested() {
     for (kind, good, bad) in [
         ("lei", "5493001KJTIIGC8Y1R12", ["5493001KJTIIGC8Y1R13", "5493001KJTIIGC8Y1R1", "ZENITH"]),

@@ -1,6 +1,7 @@
 //! From a key's text to its number. Every bank and every reader must get the same, so this never changes.
 
 use crate::{
+    cells::FieldKind,
     rows::Rows,
     words::{is_missing, is_total},
 };
@@ -11,6 +12,9 @@ use unicode_normalization::UnicodeNormalization;
 
 /// Divides a key's parts where one column has them all.
 const DIVIDER: char = '|';
+
+/// A spreadsheet keeps so many digits of a number, and turns the rest into zeros.
+const SHEET_DIGITS: usize = 15;
 
 /// What ties the keys' numbers to one night, so that a collision lasts no longer.
 pub struct Salt(Sha256);
@@ -55,8 +59,8 @@ impl Flaw {
             Self::Invalid(KeyKind::Iban) => "is no IBAN, or its check digits are wrong",
             Self::Invalid(_) => "is no LEI, or its check digits are wrong",
             Self::Respelled => {
-                "is written as a float or under a number's format, so other banks may spell it \
-                 otherwise; store the column as text"
+                "is stored as a float, or as a number that a spreadsheet may have changed, so other \
+                 banks may spell it otherwise; store the column as text"
             }
             Self::Total => "says that this is a row of totals",
             Self::Stray => "stands below the end of the table",
@@ -76,7 +80,12 @@ pub(crate) struct Cleaned(String);
 impl Cleaned {
     /// The key in a wanted column of the current row. Each of several columns is one part.
     pub fn of_row(rows: &Rows, column: usize, kind: KeyKind) -> Result<Self, Flaw> {
-        if rows.shown(column).is_some_and(|shown| shown != rows.field(column)) {
+        let is_cut = |&place: &usize| {
+            let is_number = matches!(rows.kind_at(place), FieldKind::Number(_));
+            is_number && rows.sheet.text.sheet.is_some() && rows.at(place).len() > SHEET_DIGITS
+        };
+        let is_padded = rows.shown(column).is_some_and(|shown| shown != rows.field(column));
+        if is_padded || rows.sheet.places[column].iter().any(is_cut) {
             return Err(Flaw::Respelled);
         }
         match &rows.sheet.places[column][..] {
