@@ -55,5 +55,9 @@ The median, the top share and the cover-two fund keep theirs too, since each can
 
 Ten banks with 10,000 clients each first ran on one busy machine over the standard WAN, and were exact against a dictionary. `explain` gave 3.7 GB a node, and the mean was 3.62. But the nearest nodes sent up to 4.17 GB and the farthest 2.63, which the estimate does not show.
 
-A sixth of those bytes compared a count from 0 to 10 under a mask of 61 bits. On so few values the test is a polynomial, of nine products. That change alone took the estimate to 3.0 GB, and from 82 layers to 84.
+A sixth of those bytes compared a count from 0 to 10 under a mask of 61 bits. On so few values the test is a polynomial, of nine products. That change alone took the estimate to 3.0 GB, and from 82 layers to 84. The same books then took 2.90 GB on average, and 3.52 at most.
 Among 100 banks the powers would take seven layers in place of three, so the comparison stays from 33 banks on.
+
+## Reading reports
+
+The first decoder took 19 s for 4,100 reports, and 69 s on a busy machine. Nearly all of that was `nmod_poly.roots`. The same library's `fmpz_mod_poly.roots` takes 3 s of processor time, beside 1 s for Newton's identities.

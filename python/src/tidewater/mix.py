@@ -89,7 +89,7 @@ def decode(tags: Sequence[int], words: Sequence[int]) -> list[str]:
     A tag that came twice loses its own reports, and no others. What is not printable text becomes
     U+FFFD, since a report may be anyone's.
     """
-    from flint import nmod_poly
+    from flint import fmpz_mod_poly_ctx, nmod_poly
 
     # Newton's identities give the product of all (1 - tag * z).
     product = [1]
@@ -97,9 +97,9 @@ def decode(tags: Sequence[int], words: Sequence[int]) -> list[str]:
         product.append(
             -sum(map(operator.mul, reversed(product), tags)) * pow(k, -1, _PRIME) % _PRIME
         )
-    polynomial = nmod_poly(product, _PRIME)
-    # Its roots are the inverses of the tags.
-    roots = polynomial.roots()
+    polynomial = fmpz_mod_poly_ctx(_PRIME)([*product])
+    # Its roots are the inverses of the tags. This type finds them without factoring it whole.
+    roots = [(int(root), times) for root, times in polynomial.roots()]
     if sum(times for _, times in roots) != polynomial.degree():
         raise InvalidError("there are more reports than sums; make the axes low and high longer")
     factors = (nmod_poly([-root, 1], _PRIME) for root, _ in roots)
