@@ -4,11 +4,15 @@ import json
 import re
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
-from consortium import PATIENCE, Consortium
+from clock import Clock
+from consortium import PATIENCE, Consortium, each, order, utc
+from steps import restore
 from test_readers import admit, listen
+from test_recovery import key_of
 
 from tidewater import Client, InvalidError, mix
 
@@ -167,3 +171,30 @@ def test_anonymous_reports_reach_everyone_and_a_liar_spoils_only_its_own(
     wanted = [*sorted(text for own in texts for text in own), "\N{REPLACEMENT CHARACTER}" * 2]
     assert mix.read(clients[0], "tips", seed=seeds[0]) == wanted
     assert not seeds[0].exists() and seeds[1].stat().st_mode & 0o077 == 0
+
+
+def test_a_published_series_labels_by_its_layout_also_after_a_lost_disk(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // 86400 + 1.5) * 86400
+    clock.move(noon - 3600)
+    alder, *_ = nodes = consortium.found()
+    source = (PROGRAMS / "invoices.tw").read_text().replace("secret 1000", "secret 3")
+    source = "param floor: integer\n" + source.replace("!= 0", "> floor")
+    job = ["--program", consortium.write("own.tw", source)]
+    job += ["--table", consortium.write("floor.csv", "floor\n10\n")]
+    book = consortium.write("book.csv", "Seller,No,amount\nZenith,INV-7,90.50\nOrbital,8,5.00\n")
+    layout, options = consortium.root / "layout.txt", ["--column", "invoice=Seller+No"]
+    options += ["--currency", "USD", "--gross", "10..900"]
+    alder.ok("layout", "new", book, *job, *options, "--out", layout)
+    assert not KEYS.search(layout.read_bytes())
+    due = order("invoices", noon, lead_minutes=120, layout=layout)
+    each(lambda node: node.ok(*due, *job, "--cold", "--publisher", "alder"), nodes)
+    consortium.file(name := utc("invoices-%F", noon), nodes, book)
+    clock.move(noon + 60)
+    each(lambda node: node.ok("result", name, "--wait"), nodes)
+    wanted = "bank,invoice,twice\nalder,Zenith/INV-7,1\nalder,Orbital/8,0\n"
+    assert alder.ok("result", name, "--table", "invoices", "--book", book) == wanted
+    restore(alder)
+    alder.ok("recover", "--key", key_of(alder))
+    assert alder.ok("result", name, "--wait", "--table", "invoices", "--book", book) == wanted
