@@ -22,6 +22,8 @@ A soak of four banks on 0.5.0 showed that each night paid for all earlier ones, 
   batch draws on the budget for dear answers. The rule for having caught up is unchanged.
 - **A peer has one second for a small piece**, and no longer three, before another is asked. In the simulator a liar that was asked first kept a starting bank from its night.
   That was so before too, but a liar is now asked for more at once.
+- **All peers together are asked for 32 MiB at once**, and not each for 2. A second test failed because a starting bank fetched a liar's flood from an honest peer, two pieces to a round trip.
+  The first guess was another claim, and asking every peer for the last few pieces changed nothing. A liar's flood, up to its cap, is still fetched before a new disk has caught up.
 - **`recover` fetches 16 records at once, and hands over up to 512 of a kind in one request**, which is one commit.
 - **The order comes before the old nights, and not before all.** A job that waits for its order goes on at once, and would save a report without positions. So the open nights and
   the last 32 of each order go first. A job that waits for an older night than that can still get ahead of its records, by seconds.
@@ -47,6 +49,30 @@ Four nodes on one overloaded machine, with their folders in memory, after 1,000 
 | From an empty disk until caught up, at a round trip of 400 ms | 189 s, with 25 s of CPU | 24 s, with 5.2 s of CPU |
 | Then `recover`, still fetching one record at a time | 75 s, with 45 s of CPU | 21 s, with 4.5 s of CPU |
 | CPU of a start until caught up, and in the 8 s after | 1.5 and 1.8 s | 1.0 and 0.9 s |
+
+| Older consortia | 0.5.0, in the first soak | Now |
+| --- | --- | --- |
+| CPU for one more night, after 3,750 against after 250 | 291 against 141 ms | 192 against 182 ms, run side by side |
+| After 3,830 nights, at 400 ms: until caught up; then `recover`, with an unoptimised command | Not run; unfinished after 400 s | 62 s; 45 s |
+| CPU of a start after 3,750 nights, against after 250 | 2.9 against 0.4 s | 2.9 against 0.5 s |
+| The archive after all banks have discarded all nights | 98% | 24%, of 330 nights |
+
+The changes were measured only together. The goals were 15 s and 5 s after 1,000 nights, and both are missed.
+
+## Slow hosts
+
+`slow_hosts.rs` in the simulator's tests times a night of four banks beside one faulty member, on links of up to 400 ms. These are the means of four seeds, in virtual seconds, with a cut-off that comes
+before the stock is sure to be made.
+
+| That member | Until the others' receipts | From the seal to the result |
+| --- | --- | --- |
+| Is dead | 7.8 | 4.8 |
+| Sends 2 kB a second | 9.6 | 4.1 |
+| Sends only every 2 s, like one with a slow disk | 7.6 | 5.0 |
+| Is killed every 8 s | 6.5 | 3.9 |
+| Is killed every 3.5 s | 10.5 | 7.6, and 11.2 at worst |
+
+So a member that is killed every few seconds, or has a very thin link, still costs more than a dead one. That is not mended, and its cause is not traced.
 
 ## What still grows
 

@@ -19,12 +19,14 @@ use tidewater_base::{Digest, Party};
 const LISTINGS_AT_ONCE: usize = 4;
 /// The batches that it is asked for at once.
 const BATCHES_AT_ONCE: usize = 16;
-/// They take at most as many bytes as this many of the largest pieces.
-const WINDOW: usize = 2;
+/// Those of all peers take about as many bytes as this many of the largest pieces, and each peer's at least two.
+const WINDOW: usize = 32;
 /// The pieces that all peers together are asked for at once. About a second goes into checking and saving them.
 const PIECES_AT_ONCE: usize = 4096;
 /// The most in a piece for which a peer gets only a [short wait](Wait::SmallPiece).
 const SMALL_BYTES: u32 = 4 << 10;
+/// A listing spans at least so many buckets, since some have only one piece.
+const LEAST_SPAN: usize = 4;
 /// A bank has about this many pieces in a night's bucket.
 const PIECES_A_NIGHT: usize = 6;
 
@@ -70,7 +72,7 @@ impl Comparison {
 
     pub fn hear_summary(&mut self, cx: &Cx, party: Party, summary: Summary) {
         let Summary { buckets, next, position } = summary;
-        let count = (cx.limits.list_len / (PIECES_A_NIGHT * cx.committee.n)).max(1);
+        let count = (cx.limits.list_len / (PIECES_A_NIGHT * cx.committee.n)).max(LEAST_SPAN);
         let mut spans = Vec::from_iter(buckets.chunks(count).map(<[_]>::to_vec));
         // Each peer starts elsewhere, so that few list what another is about to send.
         let first = spans.len() * party / cx.committee.n;
@@ -134,9 +136,10 @@ impl Comparison {
         let asked = self.batches.iter().flat_map(|(first, last)| self.wanted.range(first..=last));
         let asked = BTreeMap::from_iter(asked.map(|(spot, ((_, len), _))| (*spot, *len as usize)));
         let (mut pieces, mut bytes) = (asked.len(), asked.values().sum::<usize>());
+        let window = (WINDOW / cx.committee.n).max(2) * cx.limits.tuning.piece_bytes;
         let mut runs = Vec::<Run>::new();
         for (&spot, &((_, len), number)) in &self.wanted {
-            if pieces >= most_pieces(cx) || bytes >= WINDOW * cx.limits.tuning.piece_bytes {
+            if pieces >= most_pieces(cx) || bytes >= window {
                 break;
             }
             if asked.contains_key(&spot) {
