@@ -293,14 +293,12 @@ impl<'a> Lowering<'a> {
         let to = self.axis_named(to)?;
         let targets = self.given("map", name, &self.job.maps, self.axes[from].len)?;
         let AxisInfo { name: to_name, len: to_len, .. } = self.axes[to];
-        let mut counts = BTreeMap::<u32, usize>::new();
-        for run in targets.chunk_by(u32::eq) {
-            *counts.entry(run[0]).or_default() += run.len();
-        }
-        if counts.keys().any(|&target| target as usize >= to_len) {
+        let mut sorted = targets.to_vec();
+        sorted.sort_unstable();
+        if sorted.last().is_some_and(|&target| target as usize >= to_len) {
             return self.refuse(format!("map `{name}` points past the end of axis `{to_name}`"));
         }
-        let fan_in = counts.into_values().max().unwrap_or(0);
+        let fan_in = sorted.chunk_by(u32::eq).map(<[u32]>::len).max().unwrap_or(0);
         self.define(name, Binding::Map(Map { name, from, to, fan_in }))
     }
 
