@@ -75,8 +75,9 @@ pub(crate) fn choose_layout(
                 let present = present?;
                 let cause = "this disk has lost the layout that first read it, and the order has changed \
                              since it was first set. Run `tidewater recover` if you have not";
-                let is_unchanged = |order: Revision| {
-                    order <= Revision::FIRST || resent == Resent::Restarted(Some(order.get()))
+                let is_unchanged = |order: Revision| match resent {
+                    Resent::Restarted(Some(then)) => order.get() == then,
+                    _ => order <= Revision::FIRST,
                 };
                 let is_known =
                     present.is_none() || order_revision(view, session).is_some_and(is_unchanged);
