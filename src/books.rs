@@ -238,7 +238,7 @@ impl Submit {
             if let Some(mark) = new_mark {
                 let order = match node.order_for(&self.session) {
                     Err(error) if error.is_transient() => return Err(error),
-                    order => order.ok().and_then(|order| order.revision),
+                    order => order.ok().map(|order| order.revision.unwrap_or(0)),
                 };
                 if let Err(error) = mark.write(order) {
                     return Ok(Err(error));

@@ -14,7 +14,8 @@ use tidewater_base::Revision;
 use tidewater_node::api::Resent;
 use tidewater_tables::Readers;
 
-/// The mark of one revision of a night's book. It holds the revision that the bank's order had at the time.
+/// The mark of one revision of a night's book. It holds the revision that the bank's order had at the time,
+/// or 0 if it had none.
 #[derive(Clone)]
 pub struct Mark(PathBuf);
 

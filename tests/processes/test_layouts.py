@@ -613,6 +613,21 @@ def test_a_daily_job_that_is_killed_as_the_node_answers_gets_no_newer_layout(
         assert "net -300.00" in alder.ok("submit", series.night, series.book)
 
 
+def test_a_job_that_began_without_an_order_gets_no_layout_from_the_first(
+    consortium: Consortium,
+) -> None:
+    series = Series(consortium)
+    alder, path = series.alder, f"/v1/sessions/{series.night}/submissions"
+
+    def again(order: int) -> tuple[int, str]:
+        resent = f"restarted; order={order}"
+        return call(alder, secret_of(alder), "POST", path, book("300.00"), Tidewater_Resent=resent)
+
+    status, answer = again(0)
+    assert status != 200 and "lost the layout" in answer, answer
+    assert again(1)[0] == 200
+
+
 @both
 def test_a_daily_job_that_had_its_receipt_gets_no_newer_layout(
     consortium: Consortium, client: str

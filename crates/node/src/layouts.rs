@@ -178,8 +178,9 @@ pub(crate) fn of_night(
             let Some(((first_terms, _), text)) = noted.iter().rfind(|(book, _)| book.1 == revision)
             else {
                 let present = present?;
-                let is_unchanged = |order: Revision| {
-                    order <= Revision::FIRST || resent == Resent::Restarted(Some(order.get()))
+                let is_unchanged = |order: Revision| match resent {
+                    Resent::Restarted(Some(then)) => order.get() == then,
+                    _ => order <= Revision::FIRST,
                 };
                 let is_known = present.is_none()
                     || order_revision(view, session).is_some_and(is_unchanged)

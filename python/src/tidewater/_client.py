@@ -395,9 +395,9 @@ class Client:
         early: NotYetError | None = None
         due, pause = 0.0, 0.1
 
-        def order(left: float) -> int | None:
+        def order(left: float) -> int:
             asked = self._line.within(left).ask("GET", f"{_session(session)}/book/order")
-            return None if asked["revision"] is None else int(asked["revision"])
+            return int(asked["revision"] or 0)
 
         def send(left: float) -> Json:
             nonlocal early, due, pause

@@ -25,7 +25,7 @@ class Sending:
         self.mark, self.is_taken = mark, False
 
     @contextmanager
-    def attempt(self, ask_order: Callable[[], int | None]) -> Iterator[dict[str, str]]:
+    def attempt(self, ask_order: Callable[[], int]) -> Iterator[dict[str, str]]:
         """The headers for one try."""
         if self.is_taken:
             yield self.headers | {"Tidewater-Resent": "true"}
