@@ -28,7 +28,7 @@ A soak of four banks on 0.5.0 showed that each night paid for all earlier ones, 
 - **The order comes before the old nights, and not before all.** A job that waits for its order goes on at once, and would save a report without positions. So the open nights and
   the last 32 of each order go first. A job that waits for an older night than that can still get ahead of its records, by seconds.
 - **A night looks only at what has changed.** A discard has that result and the next looked at again, and all only if something has lacked room.
-- **The archive's index is packed once an eighth of it has gone**, while no result is being worked out.
+- **The archive's index is packed once an eighth of it has gone**, while no session is open or approved. The engine waits meanwhile, and that has not been timed on a large index.
 
 ## Options
 

@@ -64,8 +64,10 @@ pub(crate) async fn discard_old(hub: Arc<Hub>) {
             let own = hub.clone();
             drop(blocking(move || have_discarded(&own, &summary)).await);
         }
-        // Other banks' discards free space too. A failure stops the node.
-        if is_idle && hub.view().is_quiet() {
+        // Other banks' discards free space too. All members may do this at once, and their engines wait
+        // meanwhile, so no session may be open or approved. A failure stops the node.
+        let engine = hub.view().engine;
+        if is_idle && engine.caught_up && engine.sessions.is_empty() {
             drop(hub.with_archive(|hub| hub.archive.give_back_space()).await);
         }
         tokio::time::sleep(pause).await;
