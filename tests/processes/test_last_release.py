@@ -300,11 +300,10 @@ def test_a_recorded_folder_opens_whole_after_a_kill_at_each_write_of_the_switch(
 
 
 def test_a_draft_of_the_last_release_shows_its_figures_without_the_salt(
-    consortium: Consortium,
+    consortium: Consortium, package: Package, clock: Clock
 ) -> None:
-    root = consortium.unpack("sixth-settled")[0].folder.parent
-    night = next(iter(json.loads((root / "nights.json").read_text())))
-    fund = Node(root / "fund", "tidewater-outsider")
+    old = Recorded(consortium, package, clock, "sixth-settled", LAST_RELEASE)
+    root, fund, night = old.root, old.fund, old.nights[0]
     (fund.folder / "release").write_text(f"{OWN}\n")
     (fund.folder / "filer.salt").unlink()
     verify = ["filer", "verify", night, "--book", root / "fund.csv"]

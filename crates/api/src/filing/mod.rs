@@ -109,6 +109,9 @@ pub struct Wanted {
     /// The milliseconds from an upload to its book's completion here, of late. It is 0 if that is not known.
     #[serde(default)]
     pub usual_ms: u32,
+    /// Always 0. A filer of release 6 reads no offer without it, and learns from an offer that it is outdated.
+    #[serde(default)]
+    pub packing: usize,
 }
 
 /// What members have signed of a result. It names all else that a reader fetches.

@@ -135,7 +135,7 @@ pub(super) async fn invitations(
             else {
                 return None;
             };
-            let wanted = Wanted { hint: hint.iter().collect(), usual_ms: 0 };
+            let wanted = Wanted { hint: hint.iter().collect(), ..Wanted::default() };
             let (receipt, barred, is_held, has_queue) = (None, None, false, false);
             let state =
                 State::Running { receipt, confirmation: None, barred, is_held, has_queue, wanted };
@@ -206,7 +206,8 @@ async fn running(
     };
     let barred = barred.map(|cause| cause.to_string());
     let hint = night.unfinished.iter().flat_map(|it| it.counter.hint.iter()).collect();
-    let wanted = Wanted { hint, usual_ms: usual.as_millis().try_into().unwrap_or(u32::MAX) };
+    let usual_ms = usual.as_millis().try_into().unwrap_or(u32::MAX);
+    let wanted = Wanted { hint, usual_ms, ..Wanted::default() };
     Ok(State::Running {
         receipt,
         confirmation,
