@@ -41,7 +41,9 @@ impl Lookout {
         let (via, secrets) = (via.to_vec(), secrets.clone());
         let rests = move |time| alive.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
         // A blocked read cannot be interrupted, so nobody waits for this thread.
-        thread::spawn(move || watched.watch(&via, &secrets, &rests).map(|tip| outbox.send(tip)));
+        thread::spawn(move || {
+            watched.watch(&via, &secrets, &rests).map(|tip| outbox.send(tip).is_ok())
+        });
         Self { tips, _alive }
     }
 
