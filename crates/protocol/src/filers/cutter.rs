@@ -5,6 +5,9 @@
 //! and until folds take no more than an eighth of the member's uplink. Members vote at once if a
 //! full tranche waits, or if the cut-off is under a minute away. A full tranche is 256 books, or
 //! 1,024 that are encrypted. A cut takes two at most.
+//!
+//! Folds of encrypted books are cheaper. There the hearings take 1 s, and a member calls for the next cut
+//! as soon as it has done its part of this one, which saves a trip.
 
 use super::{
     Motion,
@@ -43,17 +46,20 @@ pub(super) struct Cutter {
 }
 
 impl Cutter {
-    pub fn advance(&mut self, cx: &mut Cx, session: &Session) {
+    /// `has_folded` says whether this member has done its part of the fold in flight.
+    pub fn advance(&mut self, cx: &mut Cx, session: &Session, has_folded: bool) {
         let filers = &session.filers;
         self.follow(filers);
         let is_first = self.last_cut.is_none();
         let has_waited = is_first || cx.after(&mut self.patience, cx.wait(Wait::Tranche));
         let has_rested = is_first || cx.after(&mut self.pace, rest(cx, session));
         let Some(spare) = filers.spare.filter(|_| !filers.cuts.contains(cx.me)) else { return };
-        let has_heard = cx.after(&mut self.hearings, cx.wait(Wait::Tranche) / 10);
+        let is_cheap = session.masks_keys(spare);
+        let hearings = cx.wait(Wait::Tranche) / if is_cheap { 20 } else { 10 };
+        let has_heard = cx.after(&mut self.hearings, hearings);
         let is_due = if session.is_tranche_spoilt() {
             cx.after(&mut self.spoilt, cx.io.log_delay * SPOILT_TRIPS)
-        } else if filers.tranche.is_some() {
+        } else if filers.tranche.is_some() && !(is_cheap && has_folded) {
             false
         } else {
             let is_urgent = filers.is_full || filers.is_refold_due();

@@ -78,7 +78,6 @@ enum FoldPhase {
 impl Folder {
     /// `plan` is the filers' side.
     pub fn advance(&mut self, cx: &mut Cx, session: &Session, plan: &Plan, from: &mut Sources) {
-        self.cutter.advance(cx, session);
         // A member that has slept needs z, and has until the seal to fetch it.
         for base in [session.filers.base, session.filers.evaluated_base()].into_iter().flatten() {
             from.blobs.obtain(cx, session, base.blob);
@@ -88,6 +87,9 @@ impl Folder {
             base_shares(cx, session, session.filers.base, &base_columns(session, plan), from)
         };
         self.follow_tranche(cx, session, &totals, from, &old);
+        let has_folded =
+            self.fold.as_ref().is_some_and(|it| matches!(it.phase, FoldPhase::Done(_)));
+        self.cutter.advance(cx, session, has_folded);
     }
 
     /// Computes the fold in flight, of a base with these columns.

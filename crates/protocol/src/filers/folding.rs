@@ -157,6 +157,11 @@ impl Session {
         self.filers.cuts = PartySet::default();
     }
 
+    /// Whether a lot has the next fold's mask, and that is for the keys of encrypted books. It is then short.
+    pub(crate) fn masks_keys(&self, lot: LotId) -> bool {
+        self.filers.spare == Some(lot) && self.cipher().is_some()
+    }
+
     /// The weight of the books for which a fold waits at most.
     pub(super) fn full_tranche(&self, limits: &Limits) -> usize {
         let is_encrypted =

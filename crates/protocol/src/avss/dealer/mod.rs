@@ -203,9 +203,7 @@ impl Dealer {
         let lots = session.recent_lots().filter(|lot| self.room.takes(lot));
         let due = Vec::from_iter(lots.map(|lot| lot.id).filter(is_due));
         // Every filer waits for the next fold's mask. One for keys is so short that it delays no stock.
-        let is_for_keys =
-            |lot: &LotId| session.filers.spare == Some(*lot) && session.cipher().is_some();
-        let lot = match due.iter().copied().find(is_for_keys) {
+        let lot = match due.iter().copied().find(|lot| session.masks_keys(*lot)) {
             Some(mask) => mask,
             None => due.first().copied().filter(|_| self.has_room(cx, session))?,
         };
