@@ -132,6 +132,28 @@ fn false_books_are_struck_and_leave_no_noise_in_the_total() -> Outcome {
     Ok(())
 }
 
+/// A row without that book would differ from its true one by its share of the book's key. The others wait for
+/// their quorum, so they would find any row of the victim's wrong.
+#[test]
+fn a_member_that_lacks_a_book_sends_no_row_until_it_has_that() -> Outcome {
+    let mut scenario = encrypted(2);
+    let late = &mut scenario.nights[0].filers[1];
+    (late.cheat, late.seeded) = (Some(Cheat::InconsistentDealing(set([6]))), Some(set(5..7)));
+    let mut world = World::new(scenario);
+    // Its complaint is not heard.
+    world.reach(0, Milestone::Carried)?;
+    world.play([Step::Gag(set([6]), Traffic::Of(tidewater_sim::Machine::Log))])?;
+    world.play([Step::Deafen(set(3..6), Traffic::SecondHops)])?;
+    world.reach(0, Milestone::Cut)?;
+    assert_eq!(filers(&world).tranche.as_ref().unwrap().books.len(), 2);
+    world.run_for(seconds(15))?;
+    assert!(filers(&world).base.is_none() && world.accused().is_empty());
+    world.play([Step::Feed(set(3..6)), Step::Feed(set([6]))])?;
+    await_filers(&mut world)?;
+    assert!(!close(&mut world)?.is_empty() && world.accused().is_empty());
+    Ok(())
+}
+
 /// Parties 0 to 3 learn z, but are no quorum. The checkers compare all that is sent after the restart.
 #[test]
 fn restarts_and_a_restore_in_the_midst_of_a_fold_open_nothing_twice() -> Outcome {

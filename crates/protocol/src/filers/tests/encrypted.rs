@@ -66,6 +66,39 @@ fn a_carrier_takes_no_ciphertext_with_false_checks_or_a_false_digest() {
     }));
 }
 
+/// A second dealing would open more columns of the first tree than its pad hides.
+#[test]
+fn a_kept_draft_is_dealt_again_to_the_byte() {
+    let rig = Rig::encrypted();
+    let draft = rig.draft(0, 1, 7);
+    let first = rig.form.deal_draft(&secrets(0), &draft, &[7; 3]).unwrap();
+    let (kept, sent) =
+        (codec::decode(&codec::encode(&draft)).unwrap(), first.docket.header.digest());
+    let again = rig.form.deal_again(&secrets(0), &kept, sent, &[7; 3]).unwrap();
+    let of_members = (0..7).flat_map(|it| [PacketPart::Columns(it), PacketPart::Delta(it)]);
+    let mut parts = of_members.chain([PacketPart::Answers, PacketPart::Text]);
+    assert!(
+        again.docket == first.docket
+            && parts.all(|it| again.parts.read(it) == first.parts.read(it))
+    );
+    assert!(rig.form.deal_again(&secrets(0), &kept, sent, &[8; 3]).is_err());
+}
+
+#[test]
+fn a_mask_for_keys_waits_for_no_dealer_beyond_a_quorum() {
+    let is_cut = |mut rig: Rig| {
+        rig.carry(0, &rig.book(0, 1), 0..7);
+        let purpose = Purpose::Lot { lot: rig.filers().spare.unwrap(), nonce: [0; 16] };
+        let (header, label, revision) = Default::default();
+        let deal = avss::Motion::Deal { purpose, seeded: set(0..3), header, label, revision };
+        // These two post their dealings, and die.
+        assert_eq!(rig.bench.cast(5..7, deal), None);
+        rig.cut();
+        rig.filers().tranche.is_some()
+    };
+    assert_eq!([Rig::encrypted(), Rig::new()].map(is_cut), [true, false]);
+}
+
 /// A night that is opened again under its name has another id, or another roster.
 #[test]
 fn each_session_has_multipliers_of_its_own() {
