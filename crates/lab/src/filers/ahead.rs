@@ -14,14 +14,19 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 /// A core deals packets at about this rate.
 const BYTES_PER_CORE_S: f64 = 50e6;
+/// The same if they are encrypted. They are shorter, and take as long.
+const ENCRYPTED_BYTES_PER_CORE_S: f64 = 5e6;
 /// So many are under way for each core, since most of their time goes on round trips.
 const PER_CORE: u64 = 4;
 const POLL: Duration = Duration::from_millis(20);
 
 /// Whether the filers of a rush would keep over half a core of each host busy. Its peak is nearly twice that.
 pub(super) fn deals_ahead(run: &Run) -> bool {
-    let bytes = run.seats() as u64 * run.workload.plan().packet_bytes();
-    let core_s = bytes as f64 / BYTES_PER_CORE_S / run.hosts.names.len() as f64;
+    let plan = run.workload.plan();
+    let is_encrypted = plan.for_filers().is_some_and(|theirs| theirs.is_encrypted());
+    let rate = if is_encrypted { ENCRYPTED_BYTES_PER_CORE_S } else { BYTES_PER_CORE_S };
+    let bytes = run.seats() as u64 * plan.packet_bytes();
+    let core_s = bytes as f64 / rate / run.hosts.names.len() as f64;
     run.workload.rush().is_some_and(|rush| 2.0 * core_s > rush.as_secs_f64())
 }
 
