@@ -210,6 +210,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [book-record-and-verdict](book-record-and-verdict.md) | Each book has one record and one verdict. | A resent book keeps its layout. The code grew by 620 lines. | Holds |
 | [unsafe-defaults](unsafe-defaults.md) | Five defaults that warned now refuse. | No unattended job passes over those warnings. | Holds |
 | [control](control.md) | A policy, two persons and a signed audit log, all local to a node. | No one token gives a bank's vote. | Holds |
+| [long-reports](long-reports.md) | A report saves only its breaches, workbooks are written directly and shared, and a test run shortens its night. | A page of a million groups takes 0.6 s, and 64 workbooks 1.4 s in place of 238. | Holds |
 
 ## Testing
 
