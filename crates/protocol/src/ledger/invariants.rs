@@ -119,7 +119,8 @@ impl Session {
             stock.add(item, span.end - span.start);
         }
         ensure!(stock == attempt.stock);
-        ensure!(attempt.wanted.iter().all(|(item, count)| count <= self.terms.demand.get(item)));
+        let mut named = attempt.wants.values().chain([&attempt.wanted]).flat_map(Demand::iter);
+        ensure!(named.all(|(item, count)| count <= self.terms.demand.get(item)));
         if let Some(refill) = &self.preprocessing.refill {
             // No lot is in both stocks, and the old one is whole.
             ensure!(self.is_stocked() && attempt.tape.iter().all(|entry| entry.lot < refill.from));
