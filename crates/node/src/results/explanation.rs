@@ -89,6 +89,13 @@ impl WholeReport {
             "A group is concentrated if the Herfindahl index of the {holders} positions in it is \
              above 1/4, as it always is with one to three holders."
         ));
+        let flags = brief.alerts.iter().find(|it| it.output == "groups.concentrated");
+        if let Some(blank @ 1..) = flags.map(|it| it.unknown) {
+            notes.push(format!(
+                "That flag is blank, which is no 0, for {blank} of the groups. Such a group is not \
+                 reviewed, or the terms have a floor, and no position in it is above that."
+            ));
+        }
         notes
     }
 

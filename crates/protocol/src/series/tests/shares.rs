@@ -37,6 +37,25 @@ fn the_publication_in_force_is_measured_against_each_new_review() {
 }
 
 #[test]
+fn a_catalogue_that_becomes_long_keeps_its_terms_and_their_floor() {
+    let of = |groups: usize, floor| {
+        let labels = || Vec::from_iter((0..groups).map(|at| at.to_string()));
+        let group_of = (0..groups as u32).collect();
+        let job =
+            library::clearing(Disclosure::Groups, labels(), labels(), group_of, vec![1; groups]);
+        library::with_floor(job, Some(floor)).unwrap()
+    };
+    let floor = library::Floor::Above(500);
+    let reviewed = of(library::LONG_GROUPS - 1, floor);
+    let mut rig = Rig::running(terms_of(&reviewed, "limits,cells"), &reviewed);
+    // The publisher's own copy of the job has no floor.
+    rig.offer(&of(library::LONG_GROUPS, library::Floor::None), &[]).unwrap();
+    let job = rig.job();
+    let text = library::ClearingText::of(&job).unwrap();
+    assert!(text.is_long && text.floor == floor && terms_of(&job, "limits,cells") == rig.terms);
+}
+
+#[test]
 fn tighter_terms_measure_the_publication_in_force() {
     let mut rig = Rig::usual("limits");
     rig.offer(&tables(USUAL, 1), &[]).unwrap();
