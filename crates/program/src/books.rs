@@ -44,6 +44,11 @@ impl LongBooks {
     /// The complainers whose long Δ a judge downloads at once. A complete book is judged without that.
     pub const HEARINGS: usize = 2;
 
+    /// The corrections that have room while a wide window has borrowed the rest of their disk.
+    pub fn corrections_beside_stock(&self, committee: Committee) -> usize {
+        self.corrections(committee) / 3
+    }
+
     /// The corrections of long books that a session takes at once.
     pub fn corrections(&self, committee: Committee) -> usize {
         committee.n.min(committee.t() + self.spare_corrections)
@@ -81,14 +86,22 @@ impl Plan {
         (books as u64 * self.delta_disk() * (2 * t + 1)).div_ceil(t + 1)
     }
 
-    /// The part of the room for long books' fragments that a wide window of stock shares.
-    ///
-    /// The fragments are there only if members fail, and even then a node has a third fewer Δ than are reserved
-    /// for it, as dealers seed it. The rest is needed only if t members ack nothing while a cheat is exposed, or
-    /// while as many banks correct their books as may.
-    pub(crate) fn disk_lent_to_stock(&self) -> u64 {
-        let fragments = self.dispersed_disk(self.banks()) - self.books_bytes();
-        if self.has_long_books() { fragments / 2 } else { 0 }
+    /// The part of the [passing disk](Self::passing_disk) that is free while few long books are being corrected,
+    /// and none is exposed. The ledger drops any stock that lies there before that changes.
+    pub(crate) fn disk_to_lend(&self) -> u64 {
+        if !self.has_long_books() {
+            return 0;
+        }
+        let (books, committee, wires) = (self.long_books(), self.committee(), self.most_in_wires());
+        let few = self.dispersed_disk(books.corrections_beside_stock(committee));
+        self.corrected_or_exposed(wires) - few.max(2 * wires)
+    }
+
+    /// The disk for long books' corrections, or else for the `wires` and an exposure.
+    fn corrected_or_exposed(&self, wires: u64) -> u64 {
+        let committee = self.committee();
+        let corrections = self.dispersed_disk(self.long_books().corrections(committee));
+        corrections.max(2 * wires + committee.quorum() as u64 * self.delta_disk())
     }
 
     /// The disk that is taken for a while, beside the accepted books.
@@ -101,12 +114,10 @@ impl Plan {
         if !self.has_long_books() {
             return self.dispersed_disk(committee.n).max(2 * wires);
         }
-        let corrections = self.dispersed_disk(self.long_books().corrections(committee));
-        let exposure = committee.quorum() as u64 * self.delta_disk();
         let heard = LongBooks::HEARINGS as u64 * self.delta_disk();
         // A repair's masks are as long as a Δ, and n dealings give n-2t times their length.
         let repairs = REPAIRS * self.books_bytes() / (committee.n - 2 * committee.t()) as u64;
-        corrections.max(2 * wires + exposure) + heard + repairs
+        self.corrected_or_exposed(wires) + heard + repairs
     }
 
     /// A bank sends shares to all but itself and the t that get a seed, and slips to those too. On average

@@ -27,15 +27,18 @@ pub(crate) fn fitting(
     if plan.declarations().window_mib.is_some() {
         return Ok(plan);
     }
-    let mib = widest_window(&plan, allowance.usual_disk);
-    Ok(plan.with_window(mib))
+    Ok(with_widest_window(plan, allowance.usual_disk))
 }
 
-/// The least window that holds the sure stock and the head starts, or else the widest that `disk` bytes have room for.
-fn widest_window(plan: &Plan, disk: u64) -> u32 {
+/// The plan with the least window that holds all its stock ahead, or else with the widest that `disk` bytes
+/// have room for. It borrows long books' spare room only for what it cannot reserve.
+fn with_widest_window(plan: Plan, disk: u64) -> Plan {
     let (least, most) = WINDOW_MIB.into_inner();
     let ahead = plan.stock_ahead().bytes().div_ceil(1 << 20);
-    let room = disk.saturating_sub(plan.footprint().disk_to_approve()) + plan.disk_lent_to_stock();
-    let affordable = u64::from(least) + room / plan.disk_for_further_mib();
-    ahead.min(affordable).clamp(least.into(), most.into()) as u32
+    let further = ahead.clamp(least.into(), most.into()) - u64::from(least);
+    let (room, each) =
+        (disk.saturating_sub(plan.footprint().disk_to_approve()), plan.disk_for_further_mib());
+    let reserved = further.min(room / each);
+    let lent = (further - reserved).min(plan.disk_to_lend() / each);
+    plan.with_window(least + (reserved + lent) as u32, lent as u32)
 }

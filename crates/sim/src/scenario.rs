@@ -30,6 +30,8 @@ pub struct Scenario {
     pub encrypts: bool,
     /// Whether books of any length travel whole. Otherwise most are long, and travel in pieces.
     pub has_short_books: bool,
+    /// The MiB that a cold night's window borrows from long books, beside its own 352.
+    pub borrowed_mib: u32,
     /// Whom a cheating dealer cheats, if not a party of its own choice.
     pub victim: Option<Party>,
     /// How the network behaves.
@@ -105,7 +107,7 @@ impl Scenario {
         if self.has_short_books {
             limits.long_books.above_bytes = usize::MAX;
         }
-        limits
+        Limits { borrowed_mib: self.borrowed_mib, ..limits }
     }
 
     /// The longest that one plot's restores may take together. A plot holds each up for 65 s, and the
@@ -154,6 +156,7 @@ impl Scenario {
             rash_liars: false,
             encrypts: false,
             has_short_books: false,
+            borrowed_mib: 0,
             decides: false,
             victim: None,
             weather: Weather::calm(),

@@ -167,6 +167,9 @@ fn a_night_that_would_not_fit_the_usual_disk_is_cold_with_the_widest_window_that
     let tight = within(&job, least.midpoint(most));
     assert!((least.midpoint(most) - (8 << 20)..=least.midpoint(most)).contains(&disk(&tight)));
     assert_eq!(tight.fingerprint(), roomy.fingerprint());
+    // Only a window that does not fit borrows the room of corrections.
+    let lent = [&roomy, &tight].map(|plan| plan.disk_needs(true).lent_mib);
+    assert!(lent[0] == 0 && lent[1] > 0, "{lent:?}");
 
     // A window that the terms name stays, and so does the plan of any other program.
     assert_eq!(within(&with_window(Some(400)), warm / 2).window_mib(), 400);

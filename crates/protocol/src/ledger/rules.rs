@@ -115,6 +115,7 @@ impl Session {
         self.settle_books(env);
         self.seal(env, may_seal);
         self.settle_lots(env);
+        self.narrow_window(env);
         self.settle_attempt(env);
         self.settle_folds(env);
         self.open_repairs(env, with_books);

@@ -20,6 +20,7 @@ mod debts;
 mod forecast;
 mod king;
 pub(crate) mod lots;
+mod narrowing;
 mod products;
 mod queries;
 mod reduction;

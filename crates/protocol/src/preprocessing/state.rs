@@ -19,6 +19,8 @@ pub struct Preprocessing {
     pub condemned_attempts: u32,
     /// Whether other sessions have all the places or need its disk, so that no lot of stock opens.
     pub is_queued: bool,
+    /// Whether its window has given back the disk that long books had lent it.
+    pub is_narrowed: bool,
     /// Who has voted that later sessions should give their stock up for this one.
     pub wants_way: PartySet,
     /// The next attempt's stock, if that is made beside this one's.
@@ -33,6 +35,7 @@ impl Preprocessing {
             recent_from,
             condemned_attempts: 0,
             is_queued: false,
+            is_narrowed: false,
             wants_way: PartySet::default(),
             refill: None,
         }

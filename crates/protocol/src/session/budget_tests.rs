@@ -13,8 +13,15 @@ use std::ops::Range;
 use tidewater_base::{Digest, Party, Revision};
 use tidewater_program::DiskNeeds;
 
-const NEEDS: DiskNeeds =
-    DiskNeeds { empty: 1, banks_book: 10, filers_book: 0, folds: 0, full: 200, run: 1000 };
+const NEEDS: DiskNeeds = DiskNeeds {
+    empty: 1,
+    banks_book: 10,
+    filers_book: 0,
+    folds: 0,
+    full: 200,
+    run: 1000,
+    lent_mib: 0,
+};
 
 fn offer(bench: &mut Bench, members: Range<Party>, bytes: u64) {
     bench.commit(members.map(|member| (member, Vote::Offer(bytes))));

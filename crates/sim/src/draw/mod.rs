@@ -253,6 +253,7 @@ impl Draw {
             rash_liars: seed % 3 == 2,
             encrypts: false,
             has_short_books: false,
+            borrowed_mib: 0,
             victim: starved.iter().next().filter(|_| self.theme == Theme::Ambush || self.one_in(2)),
             weather: self.weather(corrupt),
             plots,

@@ -2,7 +2,7 @@
 
 use crate::*;
 use tidewater_program::Demand;
-use tidewater_sim::{Milestone, Mix};
+use tidewater_sim::{Filer, Milestone, Mix};
 
 const SCREENED: Program = Program { lanes: 24, screens: true, ..SUMS };
 
@@ -83,17 +83,103 @@ fn all_parties_restart_after_each_count() -> Outcome {
 }
 
 #[test]
-fn a_new_attempt_begins_with_the_sure_stock_and_counts_again() -> Outcome {
+fn a_new_attempt_makes_at_once_what_the_last_had_counted() -> Outcome {
     let mut world = night_of(3);
     world.reach(0, Milestone::Sealed)?;
     let sure = wanted(&world);
     world.run_until(|world| wanted(world) != sure)?;
+    let counted = wanted(&world);
     world.play([Step::Crash(set([2]))])?;
     world.play(replace(3, Loss::Empty))?;
     world.run_until(|world| world.session(0).unwrap().online.attempt.number == 1)?;
-    assert_eq!(wanted(&world), sure);
+    assert!(wanted(&world) >= counted && counted > sure);
     world.play([Step::Restart(set([2]))])?;
     world.finish().map(drop)
+}
+
+#[test]
+fn a_night_of_sixteen_that_loses_seven_behind_a_screen_stalls_and_ends_once_two_return() -> Outcome
+{
+    let mut scenario = cold(Scenario::calm(16, 1, &[Program { lanes: 6, ..SCREENED }]));
+    let books = scenario.nights[0].banks.iter_mut().flat_map(|bank| &mut bank.books);
+    books.for_each(|(_, book)| book[1..].fill(1));
+    let mut world = World::new(scenario);
+    world.reach(0, Milestone::Sealed)?;
+    let sure = wanted(&world);
+    world.run_until(|world| wanted(world) != sure)?;
+    for returning in [set([]), set([9])] {
+        world.play([if returning.is_empty() {
+            Step::Crash(set(9..16))
+        } else {
+            Step::Restart(returning)
+        }])?;
+        world.run_for(seconds(60))?;
+        assert!((0..9).all(|party| world.delivery(party, 0).is_none()));
+    }
+    world.play([Step::Restart(set([10]))])?;
+    world.run_for(seconds(120))?;
+    assert!((0..11).all(|party| world.delivery(party, 0).is_some()));
+    world.play([Step::Restart(set(11..16))])?;
+    world.finish().map(drop)
+}
+
+#[test]
+fn screens_meet_a_correction_filers_readers_a_kept_night_and_old_and_tight_disks() -> Outcome {
+    for encrypts in [false, true] {
+        let mut scenario = cold(long_night(4, Program { private: true, ..SCREENED }, 90));
+        scenario.encrypts = encrypts;
+        let night = &mut scenario.nights[0];
+        // The draft would leave every screen empty.
+        for bank in &mut night.banks {
+            bank.books = vec![(seconds(0), vec![-1; 25]), (seconds(20), vec![3; 25])];
+            (1..).zip(&mut bank.books).for_each(|(tag, (_, book))| book[0] = tag);
+        }
+        night.filers = (0..2).map(|seat| Filer::honest(seat, SCREENED.lanes, [1])).collect();
+        (night.readers, night.kept.seconds) = (1, Some(100_000));
+        scenario.add_query(&[1], Some(0));
+        let mut world = World::new(scenario);
+        world.play([Step::Cramp(set([0])), Step::Backup(3)])?;
+        world.reach(0, Milestone::Opened)?;
+        let sure = wanted(&world);
+        world.run_until(|world| wanted(world) != sure)?;
+        assert!(wanted(&world) > sure);
+        world.play(replace(3, Loss::Old))?;
+        world.finish()?;
+        assert_eq!(tags(&mut world, 0), [2; 4]);
+    }
+    Ok(())
+}
+
+/// The most that party 0 holds until the seal of a night of long books, which all may correct at once.
+fn peak_disk(borrowed_mib: u32, corrects: bool) -> Outcome<usize> {
+    let program = Program { lanes: 1200, wide: true, bulky: true, products: true, ..SUMS };
+    let mut scenario = Scenario { borrowed_mib, ..cold(long_night(7, program, 300)) };
+    for bank in scenario.nights[0].banks.iter_mut().filter(|_| corrects) {
+        bank.books.push((seconds(120), [&[2], &bank.books[0].1[1..]].concat()));
+    }
+    let (mut world, mut peak) = (World::new(scenario), 0);
+    world.reach(0, Milestone::Opened)?;
+    while world.now() < seconds(290) {
+        peak = peak.max(world.disk(0).size());
+        world.run_for(ms(50))?;
+    }
+    let is_narrowed = world.session(0).unwrap().preprocessing.is_narrowed;
+    assert_eq!(is_narrowed, corrects && borrowed_mib > 0);
+    world.finish()?;
+    assert_eq!(tags(&mut world, 0), [1 + i128::from(corrects); 7]);
+    Ok(peak)
+}
+
+#[test]
+fn a_borrowed_window_and_corrections_never_fill_the_disk_together() -> Outcome {
+    let borrowed = 3 * 352;
+    let (neither, corrections) = (peak_disk(0, false)?, peak_disk(0, true)?);
+    let (stock, both) = (peak_disk(borrowed, false)?, peak_disk(borrowed, true)?);
+    let (least, most) = (corrections.min(stock), corrections.max(stock));
+    // Each takes much by itself, and the two together take little more than the larger.
+    let peaks = [neither, corrections, stock, both];
+    assert!(least > neither + neither / 8 && both < most + (least - neither) / 2, "{peaks:?}");
+    Ok(())
 }
 
 #[test]

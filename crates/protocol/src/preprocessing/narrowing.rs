@@ -1,0 +1,111 @@
+//! When a wide window gives its disk back.
+//!
+//! A member's disk has room for long books that are corrected or exposed, which few nights use. So a night
+//! that is cold by itself may keep part of its stock there, and need not make that after the cut-off. Once the
+//! books may need the room, the stock is dropped, and the window stays without that part. This happens at most
+//! once in a session, and costs only time.
+
+use crate::ledger::{Env, Session};
+
+impl Session {
+    /// The MiB of stock that it makes ahead now, if it is cold.
+    pub(super) fn window_mib(&self) -> u32 {
+        let lent = if self.preprocessing.is_narrowed { self.terms.disk.lent_mib } else { 0 };
+        self.terms.window_mib.saturating_sub(lent)
+    }
+
+    pub(crate) fn narrow_window(&mut self, env: &mut Env) {
+        if self.terms.disk.lent_mib == 0 || self.preprocessing.is_narrowed || !self.needs_room(env)
+        {
+            return;
+        }
+        self.preprocessing.is_narrowed = true;
+        let attempt = &self.online.attempt;
+        let used = attempt.checkpoints.last().map_or(0, |newest| newest.used.bytes());
+        let coming = self.expected_stock(env.committee, env.limits, env.record).bytes();
+        // An evaluation that has used most of its stock goes on.
+        if coming.saturating_sub(used) > env.limits.windows * self.window_bytes(env.limits) {
+            self.begin_attempt(env.record, attempt.number);
+        }
+    }
+
+    /// Whether more books are being corrected than have room beside the stock, or a cheat's may be exposed.
+    fn needs_room(&self, env: &Env) -> bool {
+        let corrects = |bank: &&usize| self.inputs_of(**bank).iter().all(Option::is_some);
+        let most = env.limits.long_books.corrections_beside_stock(env.committee);
+        self.filings.keys().filter(corrects).count() > most
+            || self.accepted().any(|book| book.upheld)
+    }
+}
+
+#[cfg(any(test, feature = "hooks"))]
+impl crate::Terms {
+    /// The same terms, with a window that borrows so many MiB more.
+    pub(crate) fn borrowing(mut self, mib: u32) -> Self {
+        self.window_mib += mib;
+        self.disk.lent_mib += mib;
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{
+        Cutoff, Purpose, avss,
+        bench::{Bench, set},
+        session::Motion,
+    };
+    use tidewater_base::{Digest, Party, Revision};
+
+    /// Seven banks have filed long books for a cold session, whose window is eight times the least.
+    fn wide(lent_mib: u32) -> Bench {
+        let mut bench = Bench::cold(1 << 20);
+        let session = bench.ledger.sessions.values_mut().next().unwrap();
+        (session.terms.window_mib, session.terms.disk.lent_mib) = (8 * 352, lent_mib);
+        session.piece_bytes = Some(16);
+        // The lots that the ledger opens are never dealt here, so the tape is as if they had been.
+        let (item, _) = session.terms.demand.iter().next().unwrap();
+        session.extend_tape(crate::LotId(0), &[(item, 10_000)].into_iter().collect());
+        bench.file("night", 0..7);
+        bench
+    }
+
+    fn begin_correction(bench: &mut Bench, bank: Party) {
+        let [header, label] = [Digest::default(); 2];
+        let (purpose, seeded) = (Purpose::Input { version: 2 }, set(0..2));
+        let revision = Revision::new(2).unwrap();
+        let deal = avss::Motion::Deal { purpose, seeded, header, label, revision };
+        assert_eq!(bench.cast([bank], deal), None);
+    }
+
+    /// Its window in MiB, and whether it has its first stock.
+    fn state(bench: &Bench) -> (u32, bool) {
+        (bench.session().window_mib(), !bench.session().online.attempt.tape.is_empty())
+    }
+
+    #[test]
+    fn stock_in_lent_room_goes_once_corrections_need_that_and_only_then() {
+        for (lent_mib, after) in [(7 * 352, (352, false)), (0, (8 * 352, true))] {
+            let mut bench = wide(lent_mib);
+            begin_correction(&mut bench, 0);
+            assert_eq!(state(&bench), (8 * 352, true));
+            begin_correction(&mut bench, 1);
+            assert_eq!(state(&bench), after);
+            let attempt = bench.session().online.attempt.id;
+            begin_correction(&mut bench, 2);
+            assert_eq!(bench.session().online.attempt.id, attempt);
+        }
+    }
+
+    #[test]
+    fn it_goes_before_a_cheats_book_is_exposed() {
+        let mut bench = wide(7 * 352);
+        bench.cast(0..5, Motion::Seal(Cutoff::Manual));
+        assert_eq!(state(&bench), (8 * 352, true));
+        let session = bench.ledger.sessions.values_mut().next().unwrap();
+        let book = session.accepted().next().unwrap().id;
+        session.avss.dealings.get_mut(&book).unwrap().upheld = true;
+        bench.cast([5], Motion::Seal(Cutoff::Manual));
+        assert_eq!(state(&bench), (352, false));
+    }
+}
