@@ -256,12 +256,12 @@ impl Filing<'_> {
         let (is_repeat, has_news) = (self.is_repeat()?, self.has_news());
         let accepted = self.accepted.expect("a filing is settled only by an accepted book");
         let (name, revision) = (self.night.name(), accepted.revision);
-        let which = if revision == self.wishes.revision { ", with other figures" } else { "" };
+        let which = if revision == self.wishes.revision { ", with other figures," } else { "" };
         let stands = format!("revision {revision} of this filer's book{which}");
         let message = match (&accepted.evidence, revision.next()) {
             _ if is_repeat => return Ok(accepted),
             (Evidence::Root(_), _) => {
-                format!("it is too late: {name} has its result, and {stands}, is in it")
+                format!("it is too late: {name} has its result, and {stands} is in it")
             }
             (_, Some(next)) => format!(
                 "{stands} is accepted for {name}. If this book corrects that, give it --revision {next} \
