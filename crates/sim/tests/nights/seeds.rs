@@ -66,6 +66,17 @@ fn cheats_with_long_books_break_no_promise() {
     assert_seen(&tally, &["convictions", "pieces shown to judges", "pieces exposed"]);
 }
 
+/// A real book travels whole up to 4 MiB, but a drawn one only if it has a few lanes. Here all do.
+#[test]
+fn books_that_travel_whole_break_no_promise() {
+    let tally = run_all(0..40, |seed| {
+        let mix = [Mix::Liars, Mix::Crashes][seed as usize % 2];
+        World::new(Scenario { has_short_books: true, ..Scenario::draw(seed, mix, 4..=4) }).finish()
+    });
+    assert_seen(&tally, &["liars caught", "empty disks", "repair answers"]);
+    assert_eq!(tally.of("pieces dealt"), 0);
+}
+
 #[test]
 fn crashes_and_lost_disks_break_no_promise() {
     let tally = all_pass(0..70, |seed| run(seed, Mix::Crashes, 4));
