@@ -104,7 +104,7 @@ A fourth model read the changes to existing tests from 35054488 to ba0b02fa. It 
 
 | Tests | Is one as strict left? |
 | --- | --- |
-| Every drawn scenario, in which a book is now long from 256 bytes on | **No.** No seed sets `has_short_books`. So books that travel whole, as real ones do up to 4 MiB, now meet random faults only with a few lanes. Before, they had up to 1,200. Some seeds should keep their books short |
+| Every drawn scenario, in which a book is now long from 256 bytes on | **No.** No seed sets `has_short_books`. So books that travel whole, as real ones do up to 4 MiB, now meet random faults only with a few lanes. Before, they had up to 1,200. `books_that_travel_whole_break_no_promise` now draws 40 such seeds, but no campaign does |
 | The two tests of `books_held` in `crowds.rs`, which pin short books | Yes, for short books. With long ones they failed, because a book that waits for disk can miss an overdue seal. It had no receipt, so no promise broke. `waiting_books.rs` and `tight_disks.rs` bound the disk with long books, but no test has twelve such nights |
 | The thin bank, which pins short books | Yes. Its long twin needs a cut-off of 200 s in place of 120, which is [a cost of pieces](long-books-in-pieces.md#wrong-guesses) |
 | `liars_break_no_promise` | Stricter. It has the same seeds, and all its old demands. Only a demand that was new moved to `cheats_with_long_books_break_no_promise` |
@@ -113,8 +113,8 @@ A fourth model read the changes to existing tests from 35054488 to ba0b02fa. It 
 | The sample of crashes, which demands no pieces | Yes. It demands what it did before |
 | The memory in two tests of `crowds.rs`, and in the test of what liars leave | Yes. A node still has one and a half times what a night asks |
 | Heavy requests, and the checks of masks and privacy | Stricter. They count pieces, and follow the steps behind a screen. What went was about packed rows. No check looks at a fold's ciphertext, which is public |
-| The machine's harness, and `differential` | Yes. A plan without screens must still take exactly its cost, and any plan exactly what it asked for. Each program still runs twice. **None of them has encrypted filers** |
-| The simulator's `packing.rs` | Four tests have twins in `encrypted.rs`, and the known issue now passes. Five were about lowering. A draft that is released late has `a_draft_that_a_carrier_held_back_...`, on plain books |
+| The machine's harness, and `differential` | Yes. A plan without screens must still take exactly its cost, and any plan exactly what it asked for. Each program still runs twice. `random_sums_over_filers_are_exact` has the encrypted filers |
+| The simulator's `packing.rs` | Four tests have twins in `encrypted.rs`, and the known issue now passes. Four were about lowering. A draft that is released late has `a_draft_that_a_carrier_held_back_...`, on plain books |
 | `a_member_that_lacks_a_book_sends_no_row_until_it_has_that` | **No.** It was not about rungs. A row without one book still differs from the true row by the member's share of that book's key. No test now asserts that such a member stays silent |
 | The protocol's `packing.rs`, and the node's `filers_rungs.rs` | Yes. The undo and the blobs are in `encrypted.rs`, unsigned revisions and losses in `rules.rs`, and the rest in `filers_undos.rs`. **That last file has only plain books**, so no test of the real filer shows that an encrypted undo is the same packet. The protocol's `a_fault_that_passes_every_check_...` shows it for the header |
 | The sharing's `packed.rs`, and the proof's tests without a packing | Yes. The packed opening is gone, and each forgery is still tried. The pad's bound is halved with the number of dealings, and the test of an undo guards that |
