@@ -128,3 +128,32 @@ Two changes had had no reader.
 | --- | --- |
 | a7e22c7d, a gateway's tags | Sound. The node signs both shares, and the gateway's is fresh, so no leg can be replayed. A tag covers its message's number. Only addresses from rosters and notices count as dialled, and no connection migrates |
 | f51090e9, the mark before a book is sent | Sound where the bank has an order. The revision is asked for before the book is read, so a race can only refuse a book. A mark does not tell "no order" from "unknown". So a book that was read without any order, and lost with its disk, is read with the layout of a first order that is set meanwhile. That was not reproduced |
+
+## Long reports, floors, sooner cuts and subtotals
+
+A fifth model read these changes, up to 2e737c92. It wrote none of them, and ran no test. It found no leak, no lost data and no right that is passed by.
+
+| Change | Verdict |
+| --- | --- |
+| 007831a3, a report that saves only its breaches | Sound. Every line with a breach or a change is still saved, and so is every suppressed group. The counts come from those lines alone. The places of release 6's cures are mapped in order, which holds because a cure is doubted only after it is saved or noted |
+| The same, readers that share a report | Sound. Each reader passes the guard and gets its own audit line first. The key has the one right on which a report depends. A slot closes before its work begins, and a refusal is never shared |
+| The same, the workbook's writer | Sound. It writes no formula, and all text is an escaped inline string. It no longer checks a sheet's name or a text's length, and relies on the limits of tables' names and labels. No spreadsheet program has opened its files |
+| e4c587cb, `group-nets` | Sound. A list with only `nets` gives the text that it gave before. A filer's blank or `public` does not cover `group-nets`, and `group-nets` does not cover `nets`. The guard on unreviewed groups stays |
+| b6d78348, merging a catalogue by place | The same job. Rows, groups, sums and guards come in the old order, and no map's order decides anything. This was compared by reading, and no test runs the old code beside the new |
+| ad77dfed, the shortened test run | Sound. Members shorten alike, and a job that no longer compiles runs whole. A long series that is warm is tried only cold |
+| b972e20d, 375152a7, 6d2eee38 and the memory for readers' pads | Sound. The estimates were not checked against a run |
+| be47ae17, a word on the floor | Sound. A silent order takes its series' floor, and terms in force are not asked. A publisher's terms have the short text at any size, so a series from release 6 keeps its terms. From 200,000 groups on its nights get the long text, as was meant |
+| ae7af08d, a filer's floor | Sound. A pin and the floor's check know the clearing text by one function. `init` refuses a folder that exists, so it cannot clear a floor. A new filer that names none trusts its first night |
+| 72cc213c, a night that is cold by itself | Sound. The choice takes only the job, the number of banks and constants, in whole numbers. Members and filers compile through one function. So the estimate of disk now decides the plan, and must not change within a rulebook |
+| 975a89ad, the screens' totals across attempts | Sound. The totals only grow, stay within the terms, and need t+1 members. A member whose count is higher in a new attempt votes again |
+| ee5c3e44, sooner cuts | Sound. A call stands until the fold in flight has ended or is spoilt, and each tranche still gets a mask of its own. Masks were always sized for a quorum of dealers. No undo or carrier changed, so their tests stand as they did |
+| bf3d2726, offers for filers of release 6 | Sound. It adds one constant field |
+| 45aed2b6 and 63282959, subtotals and units | Sound. They decide only whether a book is refused, and change no figure. No released layout has `may-be-blank` |
+| de2f75e7, a job that began without an order | Sound for a job that is started again. **At that commit, a job that keeps running still has the gap.** Once the node has taken its book it sends `Tidewater-Resent: true`, which names no order, and for which any first order passes as unchanged. It takes a lost disk and a first order in that time, and was not reproduced |
+
+Two things cost only time.
+
+- A bank may have set a fixed catalogue of 200,000 groups or more under release 6, which no quorum had named by the switch. It keeps the short text when it gives that catalogue again, while the other banks get the long one. Their terms then differ until it names a floor with them, or changes the tables.
+- A series from release 6 with a publisher must state its floor when it changes its publisher's key, as those are new terms.
+
+A search for repeated code gave 29 pairs. Only one has the same logic: two tests in `test_night.py` move an order to `--follow` in the same words. The others are signatures of traits and routes, conversions for serde, lists of variants, and tests' last assertions.
