@@ -90,7 +90,17 @@ impl Blobs {
         for id in
             self.lost.iter().take(cx.limits.tuning.regained_at_once).copied().collect::<Vec<_>>()
         {
+            self.regain(cx, session, id);
+        }
+    }
+
+    /// Seeks a lost fragment. It saves no other party's Δ, as a book may have t of those, and the disk
+    /// has room only for their fragments.
+    fn regain(&mut self, cx: &mut Cx, session: &Session, id: BlobId) {
+        if !matches!(session.blobs[&id].kind, BlobKind::Delta(_, owner) if owner != cx.me) {
             self.obtain(cx, session, id);
+        } else if let Ok((_, encoded)) = self.rebuild(cx, session, id) {
+            self.fragments.put(cx.disk, id, encoded.fragment(cx.me));
         }
     }
 

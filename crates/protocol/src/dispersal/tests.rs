@@ -5,7 +5,7 @@ use super::{
     blobs::{Blobs, Whole},
 };
 use crate::{
-    BlobId,
+    BlobId, DealingId,
     bench::{Bench, Station, set},
     ledger::{Blob, BlobKind},
 };
@@ -99,6 +99,27 @@ fn large_blobs_are_rebuilt_one_after_another() {
     assert!(rig.asked(1).is_empty());
     rig.hear(&[1, 2, 3], &first);
     assert!(rig.turn() == Whole::Here && rig.asked(1) == [1, 2, 3, 4]);
+}
+
+/// A night may have t of those blobs for each book, and the disk has room only for their fragments.
+#[test]
+fn a_lost_fragment_of_anothers_delta_is_regained_without_saving_that() {
+    let encoded = encode(1, 100);
+    let mut rig = Rig::new(&[&encoded]);
+    let id = rig.ids[0];
+    let session = rig.bench.ledger.sessions.values_mut().next().unwrap();
+    let blob = session.blobs.get_mut(&id).unwrap();
+    (blob.kind, blob.holders) = (BlobKind::Delta(DealingId(0), 6), set(0..6));
+    let has_loss = |rig: &mut Rig| {
+        rig.station.turn(&rig.bench, |cx, session| rig.blobs.advance(cx, session));
+        rig.blobs.has_loss()
+    };
+    assert!(has_loss(&mut rig));
+    rig.hear(&[1, 2, 3], &encoded);
+    has_loss(&mut rig);
+    assert!(!has_loss(&mut rig));
+    assert_eq!(rig.blobs.fragments.get(&mut rig.station.disk, id), Some(encoded.fragment(0)));
+    assert!(!rig.blobs.wholes.has(id), "it saved the whole Δ");
 }
 
 /// The t holders that party 0 asks first each answer just before it would have asked others.
