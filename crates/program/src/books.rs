@@ -1,6 +1,7 @@
 //! What the banks' books take of a node, whole or in pieces.
 //!
-//! A *Δ* is one member's shares of one book. The disk here is a bound, which holds whatever t members do.
+//! A *Δ* is one member's shares of one book. The disk here is a bound, which holds whatever t members do,
+//! unless they leave repairs open. That is known issue 160.
 
 use crate::{Footprint, Plan};
 use serde::Serialize;

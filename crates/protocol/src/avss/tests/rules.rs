@@ -85,33 +85,49 @@ fn it_takes_more_than_t_judges_to_convict_and_the_convict_loses_its_input() {
     assert_eq!(bench.cast([2], input.motion()), Some(Rejected::Discredited));
 }
 
+/// Has a quorum deal the lot of this party's repair, and all ack that.
+fn deal_repair(bench: &mut Bench, owner: usize) -> crate::LotId {
+    let lot = bench.session().repair_of(owner).expect("it is this party's turn").id;
+    assert_eq!(bench.cast([owner], Motion::Repaired(lot)), Some(Rejected::WrongPhase));
+    for dealer in 0..5 {
+        let mut motion = Input::honest(bench, dealer).motion();
+        let Motion::Deal { purpose, seeded, .. } = &mut motion else { unreachable!() };
+        *purpose = super::super::Slot::Lot(lot).purpose();
+        *seeded = set(0..3);
+        bench.cast([dealer], motion);
+        bench.cast(0..7, Motion::Ack(bench.session().preprocessing.lots[&lot].dealings[&dealer]));
+    }
+    lot
+}
+
+/// Known issue 160. Approval reserves the disk only for the repairs that are dealt at once.
+#[test]
+#[should_panic(expected = "more repairs are open than have room")]
+fn repairs_that_liars_leave_open_stay_within_the_reserved_disk() {
+    let mut bench = Bench::open(0);
+    bench.ledger.sessions.values_mut().next().unwrap().piece_bytes = Some(16);
+    let input = Input::honest(&bench, 2).post(&mut bench, 0..7);
+    for liar in [5, 6] {
+        bench.cast([liar], Motion::Repair(vec![input]));
+        if bench.session().repair_of(liar).is_some() {
+            deal_repair(&mut bench, liar);
+        }
+    }
+    let open = bench.session().repair_lots().count();
+    assert!(open <= bench.limits.repairs_at_once, "more repairs are open than have room");
+}
+
 #[test]
 fn repairs_take_turns_and_one_left_open_holds_up_nothing() {
     let mut bench = Bench::open(0);
     let input = Input::honest(&bench, 2).post(&mut bench, 0..7);
-    let deal = |bench: &mut Bench, owner| {
-        let lot = bench.session().repair_of(owner).expect("it is this party's turn").id;
-        assert_eq!(bench.cast([owner], Motion::Repaired(lot)), Some(Rejected::WrongPhase));
-        for dealer in 0..5 {
-            let mut motion = Input::honest(bench, dealer).motion();
-            let Motion::Deal { purpose, seeded, .. } = &mut motion else { unreachable!() };
-            *purpose = super::super::Slot::Lot(lot).purpose();
-            *seeded = set(0..3);
-            bench.cast([dealer], motion);
-            bench.cast(
-                0..7,
-                Motion::Ack(bench.session().preprocessing.lots[&lot].dealings[&dealer]),
-            );
-        }
-        lot
-    };
     bench.cast([0], Motion::Repair(vec![input]));
-    let first = deal(&mut bench, 0);
+    let first = deal_repair(&mut bench, 0);
     bench.cast([0], Motion::Repaired(first));
     bench.cast([5], Motion::Repair(vec![input]));
     bench.cast([0, 6], Motion::Repair(vec![input]));
-    let left_open = deal(&mut bench, 5);
-    deal(&mut bench, 6);
+    let left_open = deal_repair(&mut bench, 5);
+    deal_repair(&mut bench, 6);
     assert_eq!(bench.session().repair_of(0).unwrap().phase(), LotPhase::Dealing);
     assert!(bench.session().preprocessing.recent_from > left_open);
 }
