@@ -149,7 +149,7 @@ A fifth model read these changes, up to 2e737c92. It wrote none of them, and ran
 | ee5c3e44, sooner cuts | Sound. A call stands until the fold in flight has ended or is spoilt, and each tranche still gets a mask of its own. Masks were always sized for a quorum of dealers. No undo or carrier changed, so their tests stand as they did |
 | bf3d2726, offers for filers of release 6 | Sound. It adds one constant field |
 | 45aed2b6 and 63282959, subtotals and units | Sound. They decide only whether a book is refused, and change no figure. No released layout has `may-be-blank` |
-| de2f75e7, a job that began without an order | Sound for a job that is started again. **At that commit, a job that keeps running still has the gap.** Once the node has taken its book it sends `Tidewater-Resent: true`, which names no order, and for which any first order passes as unchanged. It takes a lost disk and a first order in that time, and was not reproduced |
+| de2f75e7, a job that began without an order | Sound for a job that is started again. **At that commit, a job that keeps running still has the gap.** Once the node has taken its book it sends `Tidewater-Resent: true`, which names no order, and for which any first order passes as unchanged. It takes a lost disk and a first order in that time. It has since been fixed in the node, and so for `submit` too: a bank without an order must have approved the night by hand, and a first order then no longer passes for unchanged |
 
 Two things cost only time.
 

@@ -136,6 +136,12 @@ pub(crate) fn order_revision(view: &NodeView, session: &str) -> Option<Revision>
     Some(view.decision_on(&prefix_of(view, session)?)?.revision)
 }
 
+/// Whether the bank has approved a session itself, and not through its order.
+pub(crate) fn is_approved_by_hand(view: &NodeView, session: &str) -> bool {
+    let approval = view.engine.decisions.latest(&Subject::Approval(session.to_owned()));
+    approval.is_some_and(|approval| approval.revision != Revision::BY_ORDER)
+}
+
 /// A restored node's ledger may be as old as its orders, so it knows none until it has caught up.
 pub(crate) fn check_orders_are_known(view: &NodeView, session: &str) -> Result<(), Problem> {
     match view.engine.active || Series::of(session).date.is_none() {

@@ -8,7 +8,7 @@ use super::{BookRecord, BookRecords, OwnBooks, ReadWith};
 use crate::{
     api::{Problem, Resent},
     hub::NodeView,
-    layouts::{NAME, fits, of_series, order_revision},
+    layouts::{NAME, fits, is_approved_by_hand, of_series, order_revision},
 };
 use tidewater_base::{Digest, Revision};
 use tidewater_program::Declarations;
@@ -77,7 +77,8 @@ pub(crate) fn choose_layout(
                              since it was first set. Run `tidewater recover` if you have not";
                 let is_unchanged = |order: Revision| match resent {
                     Resent::Restarted(Some(then)) => order.get() == then,
-                    _ => order <= Revision::FIRST,
+                    // A bank that approved the night by hand may have had no order when it filed.
+                    _ => order <= Revision::FIRST && !is_approved_by_hand(view, session),
                 };
                 let is_known =
                     present.is_none() || order_revision(view, session).is_some_and(is_unchanged);
