@@ -149,11 +149,11 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     }
     let admitted = holder.clone().and_then(|holder| admit(&hub, &holder, &method, &route));
     // Reads and endings work at a node that the others have left behind.
-    let admitted =
-        match method == Method::GET || method == Method::DELETE || route == "/v1/upgrade/staging" {
-            true => admitted,
-            false => admitted.and_then(|()| hub.view().check_release()),
-        };
+    let is_read = method == Method::GET || route.starts_with("/v1/results/");
+    let admitted = match is_read || method == Method::DELETE || route == "/v1/upgrade/staging" {
+        true => admitted,
+        false => admitted.and_then(|()| hub.view().check_release()),
+    };
     let is_secret =
         route.starts_with("/v1/results/") || route.ends_with("/proof") || route.ends_with("/saved");
     let is_audited = admitted.is_err() || method != Method::GET || is_secret;

@@ -99,7 +99,7 @@ fn an_order_approves_no_night_that_the_policy_forbids() {
 }
 
 /// The requests that one person may make, beside every `GET` and `DELETE`.
-const FOR_ONE: [&str; 13] = [
+const FOR_ONE: [&str; 17] = [
     "POST /v1/preview",
     "POST /v1/layout",
     "POST /v1/schedule/preview",
@@ -111,6 +111,10 @@ const FOR_ONE: [&str; 13] = [
     "POST /v1/sessions/{name}/cancel",
     "POST /v1/sessions/{name}/abandon",
     "POST /v1/sessions/{name}/forget",
+    "POST /v1/results/{name}/tables",
+    "POST /v1/results/{name}/tables/{table}",
+    "POST /v1/results/{name}/columns",
+    "POST /v1/results/{name}/private",
     "POST /v1/records",
     "POST /v1/records/reseal",
 ];
