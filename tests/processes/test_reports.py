@@ -307,7 +307,7 @@ def test_a_download_that_is_under_way_decides_no_other_answer(consortium: Consor
     book = consortium.write("book.csv", f"cell,amount\n{rows}")
     alder, *_ = nodes = consortium.found()
     token = alder.token("read").read_text().strip()
-    consortium.open("monday", nodes, ["--catalogue", catalogue])
+    consortium.open("monday", nodes, ["--catalogue", catalogue, *consortium.no_floor])
     consortium.file("monday", nodes, book)
     consortium.finish("monday", nodes)
     path = "/v1/results/monday/report?group=acme&show=all"

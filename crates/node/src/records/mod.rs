@@ -37,7 +37,7 @@ const LAST_RESULTS: u64 = 8;
 pub(crate) async fn keep(hub: Arc<Hub>) {
     let mut settled = Settled::default();
     loop {
-        settled.take(&hub.recent.unsettled, || hub.view());
+        settled.take(&hub.recent.unsettled, || hub.view().results);
         let view = hub.view();
         // What fails now is tried again at the next turn.
         drop(tend(&hub, &view, &mut settled).await);

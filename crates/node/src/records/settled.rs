@@ -1,7 +1,10 @@
 //! Which results' records need no further look, so that a night's work is not that of all earlier ones.
 
-use crate::hub::NodeView;
-use std::{collections::BTreeSet, sync::Mutex};
+use crate::api::ResultSummary;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+};
 use tidewater_base::Digest;
 
 /// The results of which the node has learnt more, since their records were last looked over.
@@ -36,12 +39,16 @@ pub(super) struct Settled {
 
 impl Settled {
     /// Opens the results that are marked.
-    pub fn take(&mut self, unsettled: &Unsettled, view: impl FnOnce() -> NodeView) {
+    pub fn take(
+        &mut self,
+        unsettled: &Unsettled,
+        results: impl FnOnce() -> Arc<Vec<ResultSummary>>,
+    ) {
         let marks = std::mem::take(&mut *unsettled.0.lock().expect("the lock is not poisoned"));
         if marks.all {
             *self = Self::default();
         } else if !marks.names.is_empty() {
-            let results = view().results;
+            let results = results();
             let is_marked = |index: &usize| marks.names.contains(&results[*index].name);
             self.open.extend((0..self.listed).filter(is_marked));
         }
@@ -71,11 +78,10 @@ mod tests {
             let listed = Listed { name: format!("n{sequence}"), place, abandoned: false };
             crate::archive::summary(sequence, &listed, 0)
         };
-        let results = Vec::from_iter((0..5).map(result)).into();
-        let view = NodeView { results, ..NodeView::default() };
+        let results = Arc::new(Vec::from_iter((0..5).map(result)));
         let (mut settled, unsettled) = (Settled::default(), Unsettled::default());
         let mut look = |count| {
-            settled.take(&unsettled, || view.clone());
+            settled.take(&unsettled, || results.clone());
             let open = settled.open(count);
             // The look at the second fails.
             open.iter().filter(|index| **index != 1).for_each(|index| settled.settle(*index));
