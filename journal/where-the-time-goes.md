@@ -76,6 +76,23 @@ Seven machines ran the same night in 251 s, and 87 s after the cut-off. Each sen
 Two things stand out.
 
 - **After the cut-off, nodes mostly wait.** The cells take 15 s. Then each of four screens waits for its stock, for 10, 19, 9 and 16 s. Three of those need so little that they are only a lot's trips through the log, and the last took two rounds of lots.
-- **Before it there is one long tail.** The lab's first host had its receipt 139 s after every other bank. Its engine was busy all the time, and sent a sixth of what the others did.
+- **Before it there is one long tail.** One bank had its receipt 139 s after every other. Its engine was busy all the time, and sent a sixth of what the others did.
+  That was the lab's first host, so we blamed the lab. But with another first host, another slow machine was 114 s behind.
+
+A second run had `wan-killed`, eight steps in flight in place of one, and an eighth of the checkpoints. It took 458 s, and 89 s after the cut-off, of which 47% were waits for stock.
+The cells took 10 s in place of 15, although 33 members had just died. The mean node sent 20.8 GB.
+
+## The first changes
+
+| What the profile showed (m) | Change |
+| --- | --- |
+| Each screen waited for a lot, although three of four pass about one entry in 100 | **Head starts.** An eighth more stock is made ahead, in even parts for the screens |
+| The screen `notable` needs the most stock, and was counted only after the cells | **Light gates go first,** and gates behind screens last. So that stock is made while the cells run |
+| Slips were checked one at a time, on the engine's thread alone. That was 55 to 69% of its samples while they came | **A slip's linear test runs on all cores** |
+| A turn served seven pieces of the bank's own book, and a slow machine's turns take half a second or more. A book has 4,800 pieces | **A turn serves up to 30** |
+
+A test caught one wrong guess. Ordering the gates was not enough, since a step filled its last bytes with an entry from behind a screen, and then waited for that entry's stock.
+
+The questions for the next 100 machines were these. Is the night approved there with no option? What do these changes gain? Do the nights with liars, with 33 killed and with no floor meet their targets?
 
 Filers' typical and slowest waits are in [the rush at scale](the-rush-at-scale.md).
