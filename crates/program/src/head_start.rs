@@ -9,8 +9,10 @@ use crate::circuit::NodeId;
 use crate::{Demand, Plan};
 use std::collections::BTreeMap;
 
-/// All head starts together take this part of the stock that every run takes.
+/// All head starts together take at most this part of the stock that every run takes.
 const SURE_ONE_IN: u64 = 8;
+/// None is for more than this part of its screen's flags, however little they cost.
+const FLAGS_ONE_IN: usize = 32;
 
 impl Plan {
     /// The stock that is made before any screen is counted: what every run takes, and the head starts.
@@ -43,7 +45,8 @@ impl Plan {
         let takers = for_each_flag.values().filter(|bytes| **bytes > 0).count();
         let each = budget as usize / takers.max(1);
         let flags = |(screen, bytes): (NodeId, usize)| {
-            (screen, each.checked_div(bytes).unwrap_or(0).min(self.nodes()[screen].len))
+            let most = self.nodes()[screen].len.div_ceil(FLAGS_ONE_IN);
+            (screen, each.checked_div(bytes).unwrap_or(0).min(most))
         };
         for_each_flag.into_iter().map(flags).collect()
     }
