@@ -619,13 +619,15 @@ def test_a_job_that_began_without_an_order_gets_no_layout_from_the_first(
     series = Series(consortium)
     alder, path = series.alder, f"/v1/sessions/{series.night}/submissions"
 
-    def again(order: int) -> tuple[int, str]:
-        resent = f"restarted; order={order}"
-        return call(alder, secret_of(alder), "POST", path, book("300.00"), Tidewater_Resent=resent)
+    def again(resent: str) -> str:
+        token = secret_of(alder)
+        return call(alder, token, "POST", path, book("300.00"), Tidewater_Resent=resent)[1]
 
-    status, answer = again(0)
-    assert status != 200 and "lost the layout" in answer, answer
-    assert again(1)[0] == 200
+    assert "lost the layout" in again("restarted; order=0")
+    # Without an order it would have approved the night by hand.
+    alder.ok("approve", series.night, "--proposed-by", "birch", "--revision", 2, "--yes")
+    assert "lost the layout" in again("true")
+    assert '"net":"300.00"' in again("restarted; order=1")
 
 
 @both

@@ -180,7 +180,8 @@ pub(crate) fn of_night(
                 let present = present?;
                 let is_unchanged = |order: Revision| match resent {
                     Resent::Restarted(Some(then)) => order.get() == then,
-                    _ => order <= Revision::FIRST,
+                    // A bank that approved the night by hand may have had no order when it filed.
+                    _ => order <= Revision::FIRST && !is_approved_by_hand(view, session),
                 };
                 let is_known = present.is_none()
                     || order_revision(view, session).is_some_and(is_unchanged)
@@ -224,6 +225,12 @@ fn unclear(revision: Revision, cause: &str) -> Problem {
 /// The revision of the order of a session's series. Each has only ever had one layout.
 pub(crate) fn order_revision(view: &View, session: &str) -> Option<Revision> {
     Some(view.decision_on(&prefix_of(view, session)?)?.revision)
+}
+
+/// Whether the bank has approved a session itself, and not through its order.
+fn is_approved_by_hand(view: &View, session: &str) -> bool {
+    let approval = view.engine.decisions.latest(&Subject::Approval(session.to_owned()));
+    approval.is_some_and(|approval| approval.revision != Revision::IMPORTED)
 }
 
 /// A restored node's ledger may be as old as its orders, so it knows none until it has caught up.

@@ -466,7 +466,8 @@ mod tests {
 
     #[test]
     fn a_new_note_replaces_none_that_is_unreadable_although_the_clock_was_set_back() {
-        const GARBLED: Table<(Digest, u64), ()> = Table::secret("night-note", 1);
+        const OF_NOTES: &str = "night-note";
+        const GARBLED: Table<(Digest, u64), ()> = Table::secret(OF_NOTES, 1);
         // The second is what a copy of the archive keeps of a damaged note.
         for table in [GARBLED, DAMAGED_NOTES] {
             let (disk, ahead) = (&mut tidewater_base::MemoryDisk::default(), 2 * unix_ms());
