@@ -28,7 +28,7 @@ pub(crate) struct Origin {
     /// What the entries can be if only one bank has any figure but zero, where that is known. For a
     /// value with a row from each bank, it is about the other banks' rows.
     pub alone: Option<Interval>,
-    /// Whether the program, its tables or a bank's choice tell some banks from the others on the way to it.
+    /// Whether the program, its tables or a bank's choice tell some banks or positions from the others on the way to it.
     pub by_name: bool,
     /// How much one of its entries can say.
     pub grain: Grain,

@@ -111,6 +111,26 @@ fn one_count_or_flag_that_treats_all_banks_alike_is_not_flagged() {
 }
 
 #[test]
+fn counts_and_flags_that_could_spell_a_figure_out_are_flagged() {
+    let bit = |at| format!("output b{at}: integer = bit({})\n", 1 << at);
+    let bits = format!(
+        "function bit(w) {{ return divide(most, w, 0, floor) != 2 * divide(most, 2 * w, 0, floor) }}\n{}",
+        String::from_iter((0..4).map(bit))
+    );
+    for outputs in [
+        &bits,
+        "output a: integer = sum(x == most, bank)  output b: integer = sum(2 * x > most, bank)",
+        "output o: integer = sum(most > index(step), step)",
+        "output o: integer = sum(most > cumsum(1 + 0 * index(step), step), step)",
+        "output o: integer = sum(x == most and most > index(step))",
+    ] {
+        let summary = summary(&format!("axis step = 30  let most = max(x, bank)\n{outputs}"));
+        assert!(summary.contains("may not be aggregated"), "{outputs}");
+        assert!(!summary.contains("one count or flag"), "{outputs}");
+    }
+}
+
+#[test]
 fn gridlock_and_contagion_have_no_warning() {
     for (_, source) in EXAMPLES.iter().filter(|it| ["gridlock", "contagion"].contains(&it.0)) {
         assert_eq!(plan(job(source), 7).warnings(), [""; 0]);
