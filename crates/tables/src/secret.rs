@@ -64,7 +64,7 @@ impl Listing {
             let Some(column) = column_of(axis, input) else { continue };
             for sheet in sheets {
                 drop(sheet.rows().each_among(&|_| false, |rows| {
-                    let Ok(key) = Cleaned::of_row(rows, column, axis.kind) else { return Ok(()) };
+                    let Ok(key) = Cleaned::of_book(rows, column, axis.kind) else { return Ok(()) };
                     let is_full = found.len() == axis.rows;
                     match found.entry(salt.number(&key)) {
                         Entry::Occupied(first) if first.get().0 != key => {
@@ -107,7 +107,7 @@ impl Listing {
 
     /// The position of the current row's key, or why it has none.
     pub fn place(&self, rows: &Rows, column: usize) -> Result<usize, Flaw> {
-        let key = Cleaned::of_row(rows, column, self.kind)?;
+        let key = Cleaned::of_book(rows, column, self.kind)?;
         let flaw = || if self.collided.contains(&key) { Flaw::Collides } else { Flaw::Stray };
         self.positions.get(&key).copied().ok_or_else(flaw)
     }

@@ -132,6 +132,31 @@ fn a_workbooks_number_is_the_key_that_it_shows_unless_it_may_have_lost_digits() 
 }
 
 #[test]
+fn a_float_in_any_spelling_is_refused() {
+    for float in ["4711.00", "4711,0", "4,711.00", "4711.000", "-4711.0", "1.23457E11", "1,2e-05"] {
+        let refusal = read(&plan("1"), &format!("\"{float}\",1\n")).err().expect(float).to_string();
+        assert!(refusal.contains("store the column as text"), "{float}: {refusal}");
+    }
+    for key in ["4,000", "1.234.000", "4711.10", "1.2.0", "12E34", "12E-34", "E.00"] {
+        assert_eq!(number(&format!("\"{key}\"")), number(&key.replace(['.', ',', '-'], "")));
+    }
+}
+
+#[test]
+fn a_client_may_be_called_total_if_the_book_has_no_totals() {
+    let plan = plan("2");
+    let read = |options: &[_]| {
+        read_book(&plan, &[], &[file("party,amount\nTotal|7,1\nZENITH|7,20\n", options)])
+    };
+    assert!(read(&[]).err().unwrap().to_string().contains("--subtotals none"));
+    assert!(read(&[("subtotals", "none"), ("footer", "skip")]).is_err());
+    assert_eq!(
+        labelled(&plan, &[read(&[("subtotals", "none")]).unwrap()]),
+        "bank,party,total\nbank-000,Total|7,1\nbank-000,ZENITH|7,20\n"
+    );
+}
+
+#[test]
 fn check_digits_are_tested() {
     for (kind, good, bad) in [
         ("lei", "5493001KJTIIGC8Y1R12", ["5493001KJTIIGC8Y1R13", "5493001KJTIIGC8Y1R1", "ZENITH"]),

@@ -1,6 +1,7 @@
 //! From a key's text to its number. Every bank and every reader must get the same, so this never changes.
 
 use crate::{
+    Footer, Subtotals,
     cells::FieldKind,
     rows::Rows,
     words::{is_missing, is_total},
@@ -60,9 +61,12 @@ impl Flaw {
             Self::Invalid(_) => "is no LEI, or its check digits are wrong",
             Self::Respelled => {
                 "is stored as a float, or as a number that a spreadsheet may have changed, so other \
-                 banks may spell it otherwise; store the column as text"
+                 banks may spell it otherwise; store the column as text, and write such a key without \
+                 its point"
             }
-            Self::Total => "says that this is a row of totals",
+            Self::Total => {
+                "says that this is a row of totals (if it is a name, give --subtotals none and no --footer)"
+            }
             Self::Stray => "stands below the end of the table",
         }
     }
@@ -78,6 +82,18 @@ impl Flaw {
 pub(crate) struct Cleaned(String);
 
 impl Cleaned {
+    /// The key in a wanted column of a book's current row. A client may be called Total, but only the options can say so.
+    pub fn of_book(rows: &Rows, column: usize, kind: KeyKind) -> Result<Self, Flaw> {
+        let reading = rows.sheet.reading();
+        let may_have_totals =
+            reading.subtotals != Some(Subtotals::None) || reading.footer == Some(Footer::Skip);
+        let mut parts = rows.sheet.places[column].iter().flat_map(|at| rows.at(*at).split(DIVIDER));
+        if may_have_totals && parts.any(is_total) {
+            return Err(Flaw::Total);
+        }
+        Self::of_row(rows, column, kind)
+    }
+
     /// The key in a wanted column of the current row. Each of several columns is one part.
     pub fn of_row(rows: &Rows, column: usize, kind: KeyKind) -> Result<Self, Flaw> {
         let is_cut = |&place: &usize| {
@@ -106,8 +122,6 @@ impl Cleaned {
             let cleaned: String = capitals.filter(|c| c.is_alphanumeric()).collect();
             if is_missing(part) || matches!(&*cleaned, "" | "NA" | "NONE") {
                 return Err(Flaw::Missing);
-            } else if is_total(part) {
-                return Err(Flaw::Total);
             } else if is_float(part) {
                 return Err(Flaw::Respelled);
             } else if at == 0 && !is_valid(cleaned.as_bytes(), kind) {
@@ -120,15 +134,24 @@ impl Cleaned {
     }
 }
 
-/// Whether text is like `1.23457E+11` or `4711.0`. Without its signs it would be another key.
+/// Whether text is like `1.23457E+11`, `1.23457e11` or `4711,00`. Without its signs it would be another key.
 fn is_float(text: &str) -> bool {
+    const MARKS: [char; 2] = ['.', ','];
     let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
-    let is_scientific = ["E+", "e+"].into_iter().any(|mark| {
-        text.split_once(mark).is_some_and(|(mantissa, exponent)| {
-            is_digits(exponent) && mantissa.splitn(2, ['.', ',']).all(is_digits)
+    let text = text.strip_prefix('-').unwrap_or(text);
+    if let Some((mantissa, exponent)) = text.split_once(['E', 'e']) {
+        // `12E34` and `12E-34` may well be names.
+        return (exponent.starts_with('+') || mantissa.contains(MARKS))
+            && is_digits(exponent.strip_prefix(['+', '-']).unwrap_or(exponent))
+            && mantissa.splitn(2, MARKS).all(is_digits);
+    }
+    [('.', ','), (',', '.')].into_iter().any(|(mark, grouping)| {
+        text.split_once(mark).is_some_and(|(whole, places)| {
+            let is_thousands = whole.len() <= 3 && places.len() == 3;
+            let is_zero = !places.is_empty() && places.bytes().all(|it| it == b'0');
+            is_zero && !is_thousands && whole.split(grouping).all(is_digits)
         })
-    });
-    is_scientific || text.strip_suffix(".0").is_some_and(is_digits)
+    })
 }
 
 /// ISO 17442 and ISO 13616. Read with A as 10 and so on, each leaves 1 modulo 97.
