@@ -243,6 +243,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [review-of-release-5-tests](review-of-release-5-tests.md) | Tests that were changed for 0.4.0, and the history check with 17 members | Seven tests were weakened or lost, and none hid a bug. Two stories no longer hold. The check fails on 0.3.0, and found a token that was refused for good as its disk failed. | The seven are strict again, and the refusal is fixed |
 | [review-of-release-6-tests](review-of-release-6-tests.md) | Tests that were changed late for 0.4.0, and for 0.5.0 | Several checks and excuses had outlived their causes. | Most are mended, and the entry names the rest |
 | [review-of-release-7](review-of-release-7.md) | The first changes for 0.6.0, and the tests that changed with them | A bank that had left under release 5 could not start release 7. | Fixed, and the entry names what to watch |
+| [review-of-secret-keys](review-of-secret-keys.md) | The reader of keys, their endpoints and the quieter summary, and `recover` when it is killed | Several flags could spell a figure out with no warning, some floats became other keys, and a client called Total shut a book out. | Fixed |
 | [review-of-networks](review-of-networks.md) | Tunnels, gateways, proxies, balancers and runs of losses | Liars could stall an honest relay, `doctor` did not ask for doors, and the security review promised too much of a proxy. | Fixed |
 | [test-of-encrypted-books](test-of-encrypted-books.md) | Encrypted books on 16 real nodes, with faults, backups and the switch from 0.5.0 | Every night was exact. A folder of 0.5.0 lacked `filer night` after the switch. | The entry names what was not tried |
 | [test-of-the-register](test-of-the-register.md) | The bounds of long books, and two series of a register on four real nodes | Every night was exact. The reserved disk failed in two ways. | One is fixed, and the other is known issue 160 |
