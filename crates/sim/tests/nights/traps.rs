@@ -40,7 +40,12 @@ fn pry(
 
 /// A night with all its inputs and stock and a long wait to its cut-off, in which party 3 is corrupt.
 fn stocked() -> Result<World, Breach> {
-    let mut world = World::new(Scenario { corrupt: set([3]), ..long_night(4, PRODUCTS, 300) });
+    stocked_with(false)
+}
+
+fn stocked_with(has_short_books: bool) -> Result<World, Breach> {
+    let night = long_night(4, PRODUCTS, 300);
+    let mut world = World::new(Scenario { corrupt: set([3]), has_short_books, ..night });
     world.reach(0, Milestone::Filed(4))?;
     world.reach(0, Milestone::Lot(LotPhase::Decided))?;
     Ok(world)
@@ -66,6 +71,9 @@ fn nobody_reveals_a_good_slice_or_an_honest_input() -> Outcome {
         &[
             Topic::Avss(avss::Topic::Exposure(input)),
             Topic::Avss(avss::Topic::Evidence(input)),
+            Topic::Avss(avss::Topic::Piece(avss::Whole::Exposed(input), 0)),
+            Topic::Avss(avss::Topic::Piece(avss::Whole::Evidence(input), 0)),
+            Topic::Avss(avss::Topic::Piece(avss::Whole::Repair(lot), 0)),
             header,
         ],
     ]
@@ -78,7 +86,13 @@ fn nobody_reveals_a_good_slice_or_an_honest_input() -> Outcome {
 /// If a repair's masks came from a lot of stock, liars could burn it and read them in the audit.
 #[test]
 fn a_false_repair_gets_fresh_masks_that_no_audit_reveals_and_is_rationed() -> Outcome {
-    let mut world = stocked()?;
+    [true, false].into_iter().try_for_each(ask_for_false_repairs)
+}
+
+fn ask_for_false_repairs(has_short_books: bool) -> Outcome {
+    let mut world = stocked_with(has_short_books)?;
+    let pieces = world.session(0).unwrap().extents_of_pieces(world.identity(0).committee());
+    assert_eq!(pieces.is_empty(), has_short_books);
     let session = world.session(0).unwrap().id;
     let input = input_of(&world, 0);
     let mut masked = Vec::new();
@@ -98,14 +112,24 @@ fn a_false_repair_gets_fresh_masks_that_no_audit_reveals_and_is_rationed() -> Ou
                 )),
             ),
         );
-        let topics = [avss::Topic::Repair(lot).into(), answer(lot)];
-        let answers = pry(&mut world, 3, &topics)?;
-        assert_eq!(answers.keys().collect::<Vec<_>>(), [&topics[0]]);
-        let dealt = world.session(0).unwrap().dealt();
-        let [a, b] = [0, 1].map(|from| ring::decode(&dealt, &answers[&topics[0]][&from]).unwrap());
-        let values =
-            a.iter().zip(&b).map(|(a, b)| ring::reconstruct(&[0, 1], &[a.view(), b.view()]));
-        masked.push(values.collect::<Vec<_>>());
+        // A short book is served only whole, and a long one only in its pieces.
+        let whole = Topic::from(avss::Topic::Repair(lot));
+        let piece = |index| Topic::from(avss::Topic::Piece(avss::Whole::Repair(lot), index));
+        let mut served: BTreeMap<_, _> =
+            (0..).zip(&pieces).map(|(index, extent)| (piece(index), vec![*extent])).collect();
+        if has_short_books {
+            served.insert(whole, world.session(0).unwrap().dealt());
+        }
+        let topics = (0..=pieces.len() as u32).map(piece).chain([whole, answer(lot)]);
+        let answers = pry(&mut world, 3, &topics.collect::<Vec<_>>())?;
+        assert_eq!(Vec::from_iter(answers.keys()), Vec::from_iter(served.keys()));
+        let mut values = Vec::new();
+        for (topic, extents) in &served {
+            let [a, b] = [0, 1].map(|from| ring::decode(extents, &answers[topic][&from]).unwrap());
+            let both = a.iter().zip(&b);
+            values.extend(both.map(|(a, b)| ring::reconstruct(&[0, 1], &[a.view(), b.view()])));
+        }
+        masked.push(values);
         world.cast(3, &Vote::In(session, Motion::Avss(avss::Motion::Repaired(lot))));
         world.run_for(seconds(5))?;
     }
