@@ -10,6 +10,7 @@ It then used secret keys and the faster restore on four real nodes, from the man
 | The summary gave no warning for ten flags that were the ten bits of the largest bank's figure. Nor did it for one count of the steps that this figure is above. The need for `--allow-unaggregated` had not changed | At most three outputs go without the warning, and one count among them. A count must be of the banks' own flags, with no index or parameter along any axis |
 | `4711.00`, `4711,0`, `1.23457e11` and a Parquet decimal with zeros after its point became other keys, which failed to match in silence. Only `4711.0` and `E+` were refused | All are refused. `4,000` is still the key `4000` |
 | A seller called Total, or an invoice numbered `SUM`, had the book refused, whatever the options | `--subtotals none` makes it a name, unless `--footer skip` is given too |
+| `mix.submit` answered a long report, or one too many, with "unknown word; spell it as the catalogue does" | It names the cause |
 
 A limit on the bits of all such outputs was the first thought. But `contagion` among 256 banks needs ten bits, as many as the program that showed the fault.
 One count can still show a figure of up to 256 if the program is written to that end. The summary says that one bank's figures can decide it.
@@ -18,6 +19,7 @@ One count can still show a figure of up to 256 if the program is written to that
 
 - Four nights with an axis of 8 were exact against a dictionary, by the command. One was also filed and labelled by the API, and with a data frame in Python. The banks spelled keys in other case, spacing and Unicode forms, and saved them with other separators and encodings.
 - Those nights had a correction, an empty book, a bank whose `[policy]` forbade the program, an old disk in mid-session and another after the result, and a change of members that was approved while a session was open.
+- `mules` refused a wrong check digit without quoting it, set it aside when told to, and was exact. Reports in several scripts came back whole.
 - A draft, an empty book and another bank's book labelled no row. A token without `read` was refused. A key such as `=X(1)` came back guarded.
 - The supervisor got just the keys that two banks held. Their numbers were those of the manual's recipe.
 - No key was in any node's folder, log, metrics or status, or in an error, while the books were filed or afterwards. Nor were the first night's numbers, as eight bytes or as digits.
@@ -28,8 +30,9 @@ One count can still show a figure of up to 256 if the program is written to that
 
 - A key that a spreadsheet has turned into a date, or whose leading zeros it has dropped, is another key. So is a placeholder such as `unknown`, which then matches at every bank. No reader can tell those from names.
 - A file with its keys across the top has them quoted to its sender, in the message that names the columns found.
+- A result's warning says that rows were set aside "for cells that the catalogue lacks", also where it was for their keys.
 - Python's daily job saves rows without labels, and with no warning, if a revision with other keys has counted. The command warns.
 
 ## Not tried
 
-Liars, more than four nodes, a tight disk, a staged upgrade, LEIs and IBANs on real nodes, and `tidewater.mix`, which was only read. The three fixes have tests in their crates, and have not run on real nodes.
+Liars, more than four nodes, a tight disk, a staged upgrade, and LEIs on real nodes. The first three fixes have tests in their crates, and have not run on real nodes.

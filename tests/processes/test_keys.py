@@ -162,6 +162,9 @@ def test_anonymous_reports_reach_everyone_and_a_liar_spoils_only_its_own(
     clients = [Client.from_folder(node.folder) for node in nodes]
     seeds = [node.folder.with_suffix(".seed") for node in nodes]
     texts = [["Same", "Same", "d", 'Müller, "Zürich"\n1,234'], ["x" * 259, "Same"], []]
+    for own, cause in [(["x" * 260], "too long"), (["x"] * 11, "more reports")]:
+        with pytest.raises(InvalidError, match=cause):
+            mix.submit(clients[0], "tips", own, seed=seeds[0])
     for client, own, seed in [*zip(clients, texts, seeds, strict=False)] * 2:
         mix.submit(client, "tips", own, seed=seed)
     tags = consortium.write("tags.csv", "report,tag\n0,5\n1,5\n2,0\n3,9\n")

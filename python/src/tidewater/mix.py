@@ -28,6 +28,10 @@ __all__ = ["decode", "encode", "read", "submit"]
 _PRIME = 2**61 - 1
 _WORD_BYTES = 7
 _REPLACEMENT = "\N{REPLACEMENT CHARACTER}"
+_TOO_MUCH = {
+    "report": "there are more reports than the program's axis `report` takes",
+    "word": "a report is too long for the program's axis `word`, at seven bytes of UTF-8 a word",
+}
 
 
 def submit(
@@ -45,7 +49,14 @@ def submit(
     wrote these reports, so give it to `read`, which erases it.
     """
     tables = (io.StringIO(table) for table in encode(texts, session, _seed(Path(seed))))
-    return node.submit(session, *tables, revision=revision, timeout=timeout)
+    try:
+        return node.submit(session, *tables, revision=revision, timeout=timeout)
+    except InvalidError as refusal:
+        # The node speaks of the rows of tables that the caller has never seen.
+        for axis, cause in _TOO_MUCH.items():
+            if f"unknown {axis};" in str(refusal):
+                raise InvalidError(cause) from refusal
+        raise
 
 
 def read(
