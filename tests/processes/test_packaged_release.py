@@ -1,10 +1,12 @@
 """The last release as this build's package has it: its last bug-fix build."""
 
+import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clock import Clock
-from consortium import PATIENCE, Consortium, soon, start
+from consortium import PATIENCE, Consortium, Node, soon, start
 from releases import (
     LAST_RELEASE,
     OWN,
@@ -89,7 +91,20 @@ def test_a_new_filer_can_repeat_its_book_before_the_switch_and_after(
 
     run("night-1")
     assert release_of(fund) == OWN - 1
+    daily = Node(shutil.copytree(fund.folder, consortium.root / "daily"), fund.binary)
     switch_to(OWN, nodes)
     assert "counted" in fund.ok(*file, "--session", "night-1")
     run("night-2")
     assert release_of(fund) == OWN
+
+    # The last release has no daily job, so this one must run it in that release's folder.
+    consortium.open("night-3", nodes, [*consortium.clearing, *register])
+    job = ["filer", "night", *file[2:], "--session", "night-3", "--out", consortium.root / "out"]
+    with ThreadPoolExecutor() as pool:
+        assert release_of(daily) == OWN - 1
+        done = pool.submit(daily.ok, *job)
+        receipt = daily.folder / "nights/night-3/receipt.json"
+        assert soon(lambda: done.done() or receipt.exists(), PATIENCE)
+        consortium.file("night-3", nodes)
+        consortium.finish("night-3", nodes)
+        assert "counted" in done.result() and release_of(daily) == OWN

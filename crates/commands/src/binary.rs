@@ -47,7 +47,10 @@ pub fn choose() -> Result<()> {
         && arguments.iter().any(|word| word == "join" || is_waiting(word))
         && bank.config_path().exists()
         && !bank.roster_path().exists();
+    // Release 6 has no daily job for filers, so it could never follow the switch for one.
+    let is_job = |words: &[OsString; 2]| *words == ["filer", "night"];
     if is_joining
+        || wanted < own && arguments.array_windows().any(is_job)
         || arguments.array_windows().any(is_for_any_folder)
         || !MARKS.iter().any(|mark| folder.join(mark).exists())
     {
@@ -82,6 +85,14 @@ pub fn run(release: u32, arguments: impl IntoIterator<Item = OsString>) -> Error
 /// Gives a folder that names no release to this one, so that installing the next changes nothing.
 pub fn claim(folder: &Path) -> Result<()> {
     if release::of(folder).is_none() {
+        release::set(folder, release_number())?;
+    }
+    Ok(())
+}
+
+/// Gives a client's folder of an earlier release to this one, which its members are proven to serve.
+pub fn advance(folder: &Path) -> Result<()> {
+    if release::of(folder).is_some_and(|release| release < release_number()) {
         release::set(folder, release_number())?;
     }
     Ok(())

@@ -53,7 +53,11 @@ impl Via {
                     }
                     _ => follow_or_classify(filer, cause),
                 });
-                let done = work(night?, via, wishes);
+                let night = night?;
+                if night.form().check_release().is_ok() {
+                    binary::advance(filer.path())?;
+                }
+                let done = work(night, via, wishes);
                 if is_watched {
                     eprint!("{CLEAR_LINE}");
                 }
