@@ -93,6 +93,14 @@ fn so_is_the_largest_catalogue() {
 }
 
 #[test]
+fn a_million_cells_with_a_thousand_filers_are_approved_among_a_hundred() {
+    let floored = |job| with_floor(job, "1000000".parse().ok()).unwrap();
+    let plan = admitted(Disclosure::Groups, 100, (1_000_000, 250_000), 1000, floored);
+    assert!(plan.for_filers().unwrap().is_encrypted());
+    assert_approved(&plan, 15, 23);
+}
+
+#[test]
 fn a_credit_register_is_approved_among_a_hundred_with_and_without_a_floor() {
     for floor in ["1000000", "none"].map(|floor| floor.parse::<Floor>().unwrap()) {
         let floored = |job| with_floor(job, Some(floor)).unwrap();

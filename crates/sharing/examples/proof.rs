@@ -1,13 +1,13 @@
 //! What one filer's book of the clearing job costs its filer, its carrier and each member, on one core.
 //!
-//! `cargo run --release -p tidewater-sharing --example proof -- [MEMBERS] [CELLS] [RUNS]`
+//! `cargo run --release -p tidewater-sharing --example proof -- [MEMBERS] [CELLS] [RUNS] [GROUPS]`
 
 mod timing;
 
 use tidewater_algebra::cipher::Cipher;
 use tidewater_base::{Digest, Identity, Secrets, codec};
 use tidewater_program::Filer;
-use tidewater_program::library::{Disclosure, clearing, with_filers};
+use tidewater_program::library::{Disclosure, clearing, with_filers, with_floor};
 use tidewater_sharing::dealing::{Encoder, Key, Mixer, Shape, is_proven, prove};
 
 /// The node's allocator. With the system's, page faults take as long as the arithmetic.
@@ -32,19 +32,17 @@ fn main() {
     let (roster, committee) = (&member.roster, member.committee());
     let cells = argument(2, 200_000);
     let runs = argument(3, 3);
+    let groups = argument(4, cells.div_ceil(100));
 
     let labels = |count: usize| (0..count).map(|label| label.to_string()).collect();
-    let group_of = (0..cells as u32).map(|cell| cell / 100).collect();
-    let job = clearing(
-        Disclosure::Groups,
-        labels(cells),
-        labels(cells.div_ceil(100)),
-        group_of,
-        vec![1; cells],
-    );
+    let group_of = (0..cells).map(|cell| (cell / cells.div_ceil(groups)) as u32).collect();
+    let job = clearing(Disclosure::Groups, labels(cells), labels(groups), group_of, vec![1; cells]);
     let key = |seat: u32| Secrets::from_seed(Digest::of("example", &seat).0).public_key();
     let register = (0..10_000).map(|seat| Filer { name: format!("f{seat}"), key: key(seat) });
     let job = with_filers(job, Disclosure::Groups, &Vec::from_iter(register));
+    // Only a long catalogue needs a floor.
+    let job =
+        with_floor(job, "1000000".parse().ok().filter(|_| groups > 4096)).expect("it is a floor");
     let plan = tidewater_program::compile(job.into(), committee.n).expect("it compiles");
     let plan = plan.for_filers().expect("it has filers");
     let plain = Shape::plain(Digest::default(), 0, plan.dealt());

@@ -84,6 +84,8 @@ fn a_member_with_a_false_digest_rebuilds_its_true_strip_and_neither_acks_nor_ser
     victim.waits(&mut rig, 5);
     assert!(victim.station.awaits(Topic::OwnStrip(id)).is_empty(), "no fold has begun");
     rig.cut();
+    victim.turns(&rig);
+    assert!(victim.station.awaits(Topic::OwnStrip(id)).is_empty(), "the fold is not overdue");
     let mut liar = None;
     while !victim.holdings.has_strip(id) {
         assert!(victim.station.now < Duration::from_secs(60), "it has no strip");
