@@ -12,7 +12,10 @@ def series(consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyP
     last = package.place(f"lib/{OWN - 1}", built(LAST_RELEASE))
     with monkeypatch.context() as patch:
         patch.setenv("PATH", str(last.parent), prepend=":")
-        return Series(consortium, monkeypatch)
+        series = Series(consortium, monkeypatch)
+    # That release knows no floor, and terms in force need none afterwards.
+    series.floor = []
+    return series
 
 
 def switch(series: Series) -> None:
