@@ -38,7 +38,6 @@ impl Session {
     }
 }
 
-#[cfg(any(test, feature = "hooks"))]
 impl crate::Terms {
     /// The same terms, with a window that borrows so many MiB more.
     pub(crate) fn borrowing(mut self, mib: u32) -> Self {
