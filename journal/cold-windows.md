@@ -1,5 +1,7 @@
 # A cold session's window is one of its terms
 
+> **Since then.** Only a session whose stock fits one round plans that [for a quorum](screens.md#the-bytes-of-lots).
+
 ## The problem
 
 A cold night evaluates one window in each lot's latency, whatever disk the banks have. And with dealers gone, its first window [fell short](bugs/open-slow-cold-night.md), which cost a round of lots.

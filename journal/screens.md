@@ -47,9 +47,68 @@ Seven banks ran `lab night --cold` on one machine, and every result equalled pla
 | That without filers, with `wan-restart` | Screens | 476 | 20.3 | 685 | 385 | 45.1 |
 | 160,000 cells in 40,000 groups, all in breach and all shown | Screens | 3,211 | 79.1 | 1,451 | 1,827 | 133.8 |
 
-The bytes vary by a quarter between two runs of one folder, and 0.5.0 had sent 2,394 MiB for such a night on a calmer machine. We first blamed the books, which was wrong. We suspect lots that are sealed without slow dealers, but have not looked. The target of 1.35 GB, or 1,287 MiB, was met in one run of four.
+The bytes vary by a quarter between two runs of one folder, and 0.5.0 had sent 2,394 MiB for such a night on a calmer machine. We first blamed the books, which was wrong. See [the bytes of lots](#the-bytes-of-lots).
 
 Among seven banks, five holders make a group widely held, so 6% of the groups are shown, and not 0.5%. In the long night, the evaluation stood still twice for 5 to 10 s, while a lot was made for the next screen.
+
+Sixteen banks ran 70,000 cells in 35,000 groups with a floor, and seven were killed in the evaluation. The night stalled, and ended exactly once two had come back (m).
+
+## Cold by itself
+
+A clearing job whose warm plan would ask over 23 GiB of disk compiles cold. A host with 32 GiB had 23.5 free (m).
+
+| Option | Why, or why not |
+| --- | --- |
+| Set `cold` in each night's proposal | Every place that makes a proposal would have to compile it first, and its digest would depend on an estimate |
+| Decide by the member's own disk | Members would disagree on the plan |
+| Do so for every program | A consortium with large disks could no longer run its own program warm |
+| **Derive it in the compiler, for the clearing job** | Chosen. Members, filers, `explain` and the lab get it from one place. Such a night compiles twice, in about 3 s together at a million groups (m) |
+
+New terms with a short text cannot be told from those in force, so the rule holds for both. Only the way of running changes.
+
+Among 100, the books' reserve leaves little for a window. We tried three charges for it.
+
+| Charge | Window, with a floor | What was wrong |
+| --- | --- | --- |
+| All that is sent to make the stock, 7 times its size | The least | A finished lot keeps only its items and some fragments, 1.1 times their size (c) |
+| That, sharing half of the room for books' fragments | All of it | No rule kept both from being full at once |
+| **That, borrowing the room for corrections and exposures, which the ledger takes back** | 2,151 MiB, of which 1,389 are borrowed; without a floor 3,653 and 2,465 (e) | Thirteen corrections at once, or an exposed cheat, cost the stock that was made ahead |
+
+In the simulator a node's disk peaks at 581 kB, at 767 with corrections, at 765 with a borrowed window, and at 780 with both (m). The rule has not fired on real nodes, as only a large consortium borrows.
+
+## Checkpoints
+
+A cold session saves its wires at every checkpoint. We expected 0.5 GB each time, but flags are already saved in a byte.
+On shares of zero, the register's night saves 31 to 163 MiB at a time: 1.5 GiB in all with a floor, and 3.5 without (m). That is below the 10 GB at which we would have changed the format.
+
+## The bytes of lots
+
+A dealer's bytes for one sharing go with 1/(d−t), where d is the number of dealers that the lot is planned for. Among seven that is a fifth for all, and a third for a quorum.
+A cold session planned its first 384 MiB for a quorum, and later lots for as many as were in time for the last. On a starved machine that is five, six or seven by chance. This explains the spread (c), though we did not record each lot's dealers.
+
+Now only a session whose stock fits one round plans that for a quorum. Seven banks at 160,000 cells in 40,000 groups had sent 1,368 and 1,398 MiB each at a load of about 100 (m). With the same books they now sent 1,234 MiB, in one run at a load of 500 (m). The target is 1,287.
+
+The estimate for the register among 100, with its flags, is 17.0 GB (c). Nights have sent 20.5 and 22.3 (m), so it is up to 24% low.
+
+## Planted faults
+
+Each was compiled in, and switched on by itself.
+
+| Fault | Caught by |
+| --- | --- |
+| A value that two screens need takes either | `random_chains_of_screens_…` |
+| A condition that is repeated counts as long | `a_short_condition_is_no_screen_…`, `the_usual_night_has_the_same_plan_…` |
+| `counted` is a screen | `flags_that_are_known_before_the_seal_…` |
+| A gate with no entries is dropped before it is skipped | `a_gate_with_no_entries_…` |
+| A restored machine forgets what its counts called for | Nine of the machine's tests, and none of the simulator's |
+| The outline is asked before a restored machine has counted | `all_parties_restart_after_each_count` |
+| One party's `Want` is enough | `screened_stock_is_made_only_on_an_honest_word_…` |
+| Spare items are erased before a later screen | Five of the simulator's nights stall |
+| An unreviewed group shows whether it is notable | `every_form_gives_the_plain_results_on_shares` |
+| A secret condition is opened, and so screens | `a_secret_condition_screens_nothing`. The simulator has no check for this |
+| Items serve twice behind a screen | The simulator's check of masks, in five nights |
+| A borrowed window is never given back | Both tests in `narrowing.rs` |
+| A gate with no entries is skipped before its late operand has come | **Nothing.** By reading, that frees only a wire which nothing else reads |
 
 ## Choices within it
 
@@ -60,7 +119,10 @@ Among seven banks, five holders make a group widely held, so 6% of the groups ar
 | A value that two screens need takes the wider, if the other is a product with it | The trial computed such a value everywhere. In the long text that was the square of the gross, for every group |
 | A gate's depth allows for its late operand | A screen can delay that operand. Two comparisons at one depth share a mask, which is safe only if neither depends on the other |
 | Flags from before the seal, such as `counted`, are no screen | Peers are asked for the first steps before the seal, and a correction could still change those flags |
-| A filer's pin covers both lengths and any floor | A series crosses 200,000 groups without new terms. The floor is the members' choice, as the limits are |
+| A filer's pin covers both lengths | A series crosses 200,000 groups without new terms |
+| A filer agrees to each floor | Its pin first covered any floor. But no floor reveals only less than another, not even a higher one: a floor that moves from night to night finds a lone holder's figure. A new folder that names none keeps to that of its first night |
+| A floor beside a new publisher keeps the series' job | New terms with a publisher must state one, and any other option of the job starts from the defaults and without tables |
+| A new attempt keeps what the screens have called for | The sealed books give the same counts again |
 | The summary does not warn of the floor | Its condition admits one holder, which the compiler warns of in any program. Here that is the purpose, so the output's description says it, and a client that refuses warnings can still approve |
 | The simulator's check of masks replays the opened values | It used to learn each step's columns from a run on zeros, which counts every screen wrongly |
 
@@ -78,4 +140,5 @@ None of these was built.
 | One mask for both tests of the index | They compare different secrets, so the difference would show |
 | t+3 holders as the screen of `concentrated` | It shows which condition hid a net, and misses a name with eight lenders |
 | A floor under the gross | One bank can shift that threshold, and find the others' gross to 0.1% in ten nights |
+| The former window gate for cold sessions, and the groups' nets from the cells' totals | We ran out of time. They would save about 2.2 and 0.9 GB of the register's bytes (c) |
 | A secret floor of half the group's limit | It adds a layer, saves nothing, and can be probed by banks and the publisher |
