@@ -157,3 +157,21 @@ Two things cost only time.
 - A series from release 6 with a publisher must state its floor when it changes its publisher's key, as those are new terms.
 
 A search for repeated code gave 29 pairs. Only one has the same logic: two tests in `test_night.py` move an order to `--follow` in the same words. The others are signatures of traits and routes, conversions for serde, lists of variants, and tests' last assertions.
+
+## Screens, pieces, encrypted books and secret keys
+
+A model that wrote none of them read each against its design's traps: the pass that finds screens with the machine's counts and `Want`; the dealer, download, hearing, exposure and repair of pieces; the sampler, statement, strips, rounding and fold of encrypted books; the tree and guards of `matched`; and the batched comparison of records. It found no wrong answer or leak. It also read the policy and the second person's confirmation, and found nothing.
+
+| Find | What became of it |
+| --- | --- |
+| A filer's pin took any floor, so the members could remove one unseen | A filer keeps to one floor |
+| A new attempt forgot what the screens had called for | It keeps that |
+| A carrier encoded a book again for each late member's strip | It keeps the encoder |
+| All members pack their archives at one moment, under a lock | They wait until no session is open or approved. It is not timed on a large index |
+| An exposure downloads from all holders, where t+1 would do | Open. The reserve covers it |
+
+| Changed test | Verdict |
+| --- | --- |
+| `a_cold_sessions_first_lots_…` | **Weaker on purpose.** A session of 20 lots no longer plans its first for a quorum, which the test now asserts. The simulator's test of the slow cold night that this once cured is unchanged |
+| `a_false_repair_gets_fresh_masks_…` | Stricter. It runs on short and on long books |
+| A new attempt's stock in `screens::` | It follows the change above |

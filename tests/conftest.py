@@ -1,5 +1,6 @@
 import ctypes
 import fcntl
+import itertools
 import os
 import socket
 import struct
@@ -14,6 +15,13 @@ from releases import Package
 CLONE_NEWNET = 0x4000_0000
 SIOCSIFFLAGS = 0x8914
 IFF_UP = 1
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Starts the long tests first, and apart, since each worker begins with two tests in a row."""
+    long = [item for item in items if item.get_closest_marker("long")]
+    others = [item for item in items if not item.get_closest_marker("long")]
+    items[:] = filter(None, itertools.chain(*itertools.zip_longest(long, others)))
 
 
 @pytest.fixture

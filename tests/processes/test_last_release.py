@@ -282,6 +282,7 @@ def test_a_bank_that_was_killed_in_mid_night_needs_only_this_release(
         *(("sixth-settled", PACKAGED, first) for first in (1, 2, 3)),
     ],
 )
+@pytest.mark.long
 def test_a_recorded_folder_opens_whole_after_a_kill_at_each_write_of_the_switch(
     consortium: Consortium, package: Package, clock: Clock, case: str, build: str, first: int
 ) -> None:

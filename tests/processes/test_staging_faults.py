@@ -49,6 +49,7 @@ def serve_one_epoch(consortium: Consortium, nodes: list[Node]) -> None:
 
 
 @pytest.mark.parametrize("restores", [False, True], ids=["kills", "restores"])
+@pytest.mark.long
 def test_a_node_that_fails_at_each_step_ends_in_the_same_epoch(
     consortium: Consortium, package: Package, restores: bool
 ) -> None:
@@ -118,6 +119,7 @@ def kills_at_syncs(
 
 
 @pytest.mark.parametrize("first", [1, 2, 3])
+@pytest.mark.long
 def test_a_kill_before_or_after_each_write_of_the_switch_loses_nothing(
     consortium: Consortium, package: Package, tmp_path: Path, first: int
 ) -> None:

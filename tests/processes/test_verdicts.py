@@ -39,6 +39,7 @@ def one_verdict(nodes: Sequence[Node], night: str) -> str | None:
 
 
 @pytest.mark.parametrize("cancels", [False, True])
+@pytest.mark.long
 def test_restores_in_turn_do_not_split_the_order(
     consortium: Consortium, relay: Relay, cancels: bool
 ) -> None:
@@ -92,6 +93,7 @@ def test_restores_in_turn_do_not_split_the_order(
 
 
 @pytest.mark.parametrize("has_run_before", [False, True])
+@pytest.mark.long
 def test_restored_signers_do_not_give_one_night_two_verdicts(
     consortium: Consortium, relay: Relay, has_run_before: bool
 ) -> None:
