@@ -46,13 +46,15 @@ It took 26.3 s, or 2.5 times the limit, and 3.4 s after the cut-off, or 1.8 time
 
 | Phase | Half | 90% | Last | Computing | Sending | Disk | Waiting, and for what | Why the last were last |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Approval | 1.8 | 2.4 | 2.6 | 27% | 2% | 3% | 67%: approvals | They are the farthest, and saw it last |
+| Approval | 1.8 | 2.4 | 2.6 | 27% | 2% | 3% | 67%: approvals | Not known† |
 | Books | 10.4 | 10.9 | 13.5 | 32% | 32% | 8% | 29%: books | 5 slower machines, and 5 waited |
 | The rest of the stock | 19.7 | 19.7 | 19.9 | 26% | 18% | 2% | 55%: lots' trips through the log | 5 slower machines, and 5 waited |
 | The cut-off's notice | 23.0 | 23.0 | 23.0 | 2% | | | 97%: the cut-off | |
 | Seal | 23.1 | 23.1 | 23.1 | 3% | 21% | | 75%: the log | They waited |
 | Evaluation | 25.1 | 25.2 | 25.3 | 19% | 25% | | 55%: openings | 6 slower machines, and 4 waited |
 | Certificate | 26.2 | 26.2 | 26.3 | 4% | 1% | | 94%: the log and signatures | They waited |
+
+† The lab says *more work* of the last nodes to approve. That is an artefact: they had begun on the stock by then, and the others had not when they approved.
 
 ### 4,000,000 cells in 1,000,000 groups, with a floor
 
@@ -63,7 +65,7 @@ The lab's own process took 1.7 GB on each host, and 3.3 GB on the one that check
 
 | Phase | Half | 90% | Last | Computing | Sending | Disk | Waiting, and for what | Why the last were last |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Approval | 14.5 | 16.2 | 19.0 | 31% | 3% | 3% | 63%: the API reads and compiles the job | Slower machines |
+| Approval | 14.5 | 16.2 | 19.0 | 31% | 3% | 3% | 63%: the API reads and compiles the job | Not known† |
 | Books | 175 | 216 | 377 | 81% | 10% | | 8%: books and stock | 9 slower machines, and 1 with more work |
 | The rest of the stock | 252 | 252 | 257 | 55% | 25% | 2% | 18%: lots | 4 slower machines, and 6 waited |
 | Until the cut-off | 380 | 380 | 380 | 2% | | | 98%: one bank's book | |
@@ -96,3 +98,31 @@ A test caught one wrong guess. Ordering the gates was not enough, since a step f
 The questions for the next 100 machines were these. Is the night approved there with no option? What do these changes gain? Do the nights with liars, with 33 killed and with no floor meet their targets?
 
 Filers' typical and slowest waits are in [the rush at scale](the-rush-at-scale.md).
+
+## After those changes
+
+These runs had no option but the command's own, on other machines than before. Each had 23.8 GiB of free disk.
+
+The night with a floor took 317 s, or 2.5 times the limit, and 33 s after the cut-off, or 1.7 times.
+
+| Phase | Half | 90% | Last | Computing | Sending | Disk | Waiting, and for what | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Approval | 17 | 20 | 31 | 35% | 4% | 3% | 58%: the API reads and compiles the job | Not known† |
+| Books | 169 | 206 | 268 | 77% | 13% | 1% | 8%: books and stock | 7 slower machines, 1 with more work, and 2 waited |
+| The rest of the stock | 281.0 | 281.0 | 281.1 | 58% | 28% | | 14%: lots | 1 slower machine, and 9 waited |
+| The cut-off's notice | 284.2 | 284.2 | 284.2 | 7% | | | 93%: the cut-off | |
+| Seal | 284.3 | 284.4 | 284.5 | 30% | 6% | | 64%: the log and openings | 3 slower machines, and 7 waited |
+| Evaluation | 315.6 | 315.7 | 316.2 | 34% | 12% | 11% | 36%: openings; 6%: stock | 3 slower machines, 2 with more work, and 5 waited |
+| Certificate | 317.2 | 317.2 | 317.3 | 4% | | | 95%: the log and signatures | Most waited |
+
+| Night | After the cut-off, s | In all, s | The mean node sent, GB | The largest node's memory; disk, GiB |
+| --- | --- | --- | --- | --- |
+| With a floor | 33 | 317 | 22.3 | 4.9; 11.1 |
+| With a floor and `wan-liars` | 37 | 352 | 25.1 | 5.4; 10.7 |
+| With no floor | 41 | 450 | 33.2 | 4.6; 13.1 |
+
+The changes were not run apart among 100, but the nodes' readings show what each gained.
+
+- **Head starts** removed three waits for a lot, of 10, 9 and 16 s. They cost more bytes than we had guessed: the night sent 1.8 GB more, where we expected 0.7. So each is now capped at one in 32 of its screen's flags.
+- **The order of the gates** hid all but 3 s of the fourth wait, which had been 19 s. The cells took 3 s longer, as they now share the links with that lot.
+- **Slips and pieces** moved the fastest receipt from 127 to 87 s, and the slowest from 363 to 237. The median stayed at about 150 s, since the cores are full then. The machines differed, so the gain in the tail is not certain.
