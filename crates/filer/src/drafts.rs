@@ -4,7 +4,7 @@
 //! until a receipt shows that it can never count. Its file is named by its revision and its digest, and
 //! is encrypted under the filer's key.
 
-use super::{Filer, Night, released::sixth_draft};
+use super::{Filer, Night};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use serde::{Deserialize, Serialize};
 use std::{fs, io, path::PathBuf};
@@ -55,7 +55,7 @@ impl Filer {
         let open = |domain| self.cipher(domain, name).decrypt(&Nonce::default(), &sealed[..]).ok();
         Ok(match open(DOMAIN) {
             Some(bytes) => codec::decode(&bytes),
-            None => sixth_draft(open).or_else(|| self.fifth_draft(night, open)),
+            None => self.earlier_draft(night, open),
         })
     }
 

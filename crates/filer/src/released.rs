@@ -38,13 +38,6 @@ type Entry = (u32, PublicKey, Option<Digest>);
 /// A draft of release 5: its entry, its seeded members, its packing and its nonce.
 type FifthDraft = (filers::Entry, PartySet, usize, [u8; 32]);
 
-/// A draft that release 6 kept, which has its label too. `open` decrypts its file.
-pub(super) fn sixth_draft(open: impl Fn(&'static str) -> Option<Vec<u8>>) -> Option<KeptDraft> {
-    let (context, (draft, label), header, figures) =
-        codec::decode(&open("tidewater 2 filer's draft")?)?;
-    Some(KeptDraft { context, draft: unpacked(draft, label)?, header, figures })
-}
-
 fn unpacked((entry, seeded, _, nonce): FifthDraft, label: Digest) -> Option<filers::Draft> {
     codec::decode(&codec::encode(&(entry, seeded, nonce, label)))
 }
@@ -67,12 +60,16 @@ impl Filer {
         Ok(via.iter().map(|it| it.knowing(&books)).collect())
     }
 
-    /// A draft that release 5 kept, with the label that it was sent with. `open` decrypts its file.
-    pub(super) fn fifth_draft(
+    /// A draft that release 6 or 5 kept, with the label that it was sent with. `open` decrypts its file.
+    pub(super) fn earlier_draft(
         &self,
         night: &Night,
         open: impl Fn(&'static str) -> Option<Vec<u8>>,
     ) -> Option<KeptDraft> {
+        if let Some(sixth) = open("tidewater 2 filer's draft") {
+            let (context, (draft, label), header, figures) = codec::decode(&sixth)?;
+            return Some(KeptDraft { context, draft: unpacked(draft, label)?, header, figures });
+        }
         let (context, draft, header, figures): (_, FifthDraft, _, Vec<i128>) =
             codec::decode(&open("tidewater 1 filer's draft")?)?;
         let label = self.fifth_label(night, draft.0.revision, &figures);
