@@ -142,3 +142,20 @@ None of these was built.
 | A floor under the gross | One bank can shift that threshold, and find the others' gross to 0.1% in ten nights |
 | The former window gate for cold sessions, and the groups' nets from the cells' totals | We ran out of time. They would save about 2.2 and 0.9 GB of the register's bytes (c) |
 | A secret floor of half the group's limit | It adds a layer, saves nothing, and can be probed by banks and the publisher |
+
+## Against 0.5.0, in turn
+
+Release builds of 866a187b and aaeacc1f ran in turn, three times each, on an otherwise idle machine of 32 cores. All nights were timed and exact (m).
+
+| Night | Figure | 0.5.0 | Now |
+| --- | --- | --- | --- |
+| Seven banks, 160,000 cells in 40,000 groups, cold, `wan` | After the cut-off, s | 30.1, 29.1, 27.9 | 20.8, 23.9, 20.3 |
+| | The mean node sent, MB | 2,425, 2,416, 2,369 | 1,259, 1,258, 1,283 |
+| | The busiest node sent, MB | 2,542, 2,638, 2,582 | 1,382, 1,372, 1,426 |
+| | CPU, s | 48, 45, 48 | 25, 26, 26 |
+| 16 banks, 200,000 cells in 2,000 groups, `wan` | After the cut-off, s | 3.69, 3.01, 3.40 | 3.03, 3.18, 3.15 |
+| | The mean node sent, MB | 667, 655, 656 | 657, 667, 659 |
+| 100 banks, 5,000 cells, `wan-faulty` | After the cut-off, s | 6.13, 5.75, 6.67 | 5.60, 6.47, 6.47 |
+| | The largest node's memory, MB | 188, 190, 190 | 205, 197, 203 |
+
+The mean node meets the target of 1.35 GB, and the busiest misses it by up to 6%. The two other nights are as fast as they were. Among 100 a node takes 7% more memory, for a reason that we have not traced.
