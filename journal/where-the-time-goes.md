@@ -1,6 +1,6 @@
 # Where the time goes
 
-Marks: **(m)** is measured, and **(c)** is calculated. Every run here was exact against plain integers, and each figure is of one run.
+Marks: **(m)** is measured, and **(c)** is calculated. Every run that finished was exact against plain integers, and each figure is of one run. [Three did not finish](#with-the-cap).
 
 ## The questions
 
@@ -126,3 +126,47 @@ The changes were not run apart among 100, but the nodes' readings show what each
 - **Head starts** removed three waits for a lot, of 10, 9 and 16 s. They cost more bytes than we had guessed: the night sent 1.8 GB more, where we expected 0.7. So each is now capped at one in 32 of its screen's flags.
 - **The order of the gates** hid all but 3 s of the fourth wait, which had been 19 s. The cells took 3 s longer, as they now share the links with that lot.
 - **Slips and pieces** moved the fastest receipt from 127 to 87 s, and the slowest from 363 to 237. The median stayed at about 150 s, since the cores are full then. The machines differed, so the gain in the tail is not certain.
+
+## With the cap
+
+This build also plans a long cold session's first lots for all dealers. It ran on the same machines, with no option.
+
+The night with a floor took 313 s, or 2.5 times the limit, and 34 s after the cut-off, or 1.7 times. The two changes together saved 1.0 GB.
+
+| Phase | Half | 90% | Last | Computing | Sending | Disk | Waiting, and for what | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Approval | 14 | 17 | 21 | 35% | 4% | 3% | 58%: the API reads and compiles the job | Not known† |
+| Books | 160 | 197 | 228 | 77% | 12% | 1% | 9%: books and stock | 6 slower machines, 3 with more work, and 1 waited |
+| The rest of the stock | 275.6 | 275.8 | 275.9 | 57% | 26% | 1% | 15%: lots | 2 slower machines, and 8 waited |
+| The cut-off's notice | 279.0 | 279.0 | 279.0 | 7% | | | 93%: the cut-off | |
+| Seal | 279.4 | 279.5 | 279.6 | 14% | 3% | | 83%: the log and openings | 2 slower machines, and 8 waited |
+| Evaluation | 312.0 | 312.1 | 312.4 | 35% | 12% | 13% | 35%: openings; 4%: stock | 6 slower machines, 1 with more work, and 3 waited |
+| Certificate | 313.3 | 313.3 | 313.4 | 5% | | | 94%: the log and signatures | Most waited |
+
+| Night | After the cut-off, s | In all, s | The mean node sent, GB | The largest node's memory; disk, GiB | The target: s; GB |
+| --- | --- | --- | --- | --- | --- |
+| With a floor | 34 | 313 | 21.3, and the busiest 23.5 | 4.6; 10.0 | 420; 22. The goal of 16.5 GB is missed |
+| With `wan-liars` | 45 | 386 | 24.5 | 4.8; 10.3 | 1,200; 50 |
+| With `wan-killed` | **Two runs did not reach the cut-off** | | | | 600. Only the trial build has shown it, in 89 s |
+| With no floor | **One run did not reach the cut-off** | | | | 600; 30. The build before took 41 s, and **missed** with 33.2 GB |
+| 200,000 cells in 2,000 groups | 4.0 | 30 | 0.94 | 0.9; 0.6 | The first run took 3.4 and 26 s. See below |
+
+**Three runs did not finish, so they checked no result.** The lab holds the cut-off back until every honest bank has its receipt, and in each of them one bank had none. The other 99 had theirs, and the stock was full.
+
+- With `wan-killed`, the lab gave up after 180 s without progress, about 460 s in. No member had been killed yet.
+- With no floor, we stopped the run after 590 s. We then replaced the machine that the first run had waited for, and which was far behind in this one too.
+- With `wan-killed` again, another bank was still missing after 400 s, and our time was up.
+
+That machine's host had taken about a sixth of its processor time away since its start, and three others had lost about as much. Its engine was busy throughout, and it sent 5 to 30 MB/s, where others send 80.
+The short night ran between those runs, with the same slow machines. That may be why it was slower, but we have not shown so. Nor have we ruled out that this build makes slow machines slower.
+
+## What stands in the way
+
+| Obstacle | The measurement | What might remove it |
+| --- | --- | --- |
+| **A slow bank's own book waits behind its work on stock.** In a real night it would miss a cut-off that came within ten minutes of its submission, if the stock were being made then | That machine had no receipt after eight minutes. Well after the stock was full, 103 of its engine's 146 samples were still spent on finishing lots that it had fallen behind on | Leave lots alone while peers ask for pieces of the bank's own book. The engine does so for a short book, which it sees in its queues. Pieces are computed on demand, so it never sees a long one there |
+| **Bytes.** A node sends 1.5 times the least, and that alone is 173 s on the link | 21.3 GB. Stock for the cells' alerts is about half of it, and books a quarter (c) | A cheaper gate for the cells in cold sessions, which should save 2.2 GB (c). The night with no floor needs that and a little more |
+| **One thread before the cut-off.** Slips, pieces and lots all go through the engine's turns | The engine is busy for 77% of the books' phase, while the node uses 1.9 cores and sends 77 of 123 MB/s | Check slips and compute pieces as chores. A node and its tunnels need 175 s of four cores, so that can save a third at most |
+| **The cells after the cut-off** take about 18 s, one step at a time, and every step saves all wires | Saving is 30% of the engine's samples then, and the wait for the disk is 13% of the evaluation | Eight steps in flight and fewer checkpoints took them from 15 to 10 s in the trial. We did not ship that, as the window's rules have run with one step only |
+| **The chain of screens** takes 11 s for 18 steps | Each is a hop or two | A shallower text |
+| **Head starts are guesses.** A register with other proportions waits 10 s or more for each screen that passes more | The first run's four waits | Start from the last night's counts, which would also waste no bytes |
