@@ -1,4 +1,4 @@
-# One bank's gateway, to go with kubernetes.yml. See docs/networks.md.
+# One bank's gateway, to go with kubernetes.yml. See docs/guides/networks.md.
 #
 # 1. In kubernetes.yml, add "--gateway", "tidewater-gateway:8443" to the arguments of `init`, and remove
 #    the Service tidewater-peers.

@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their numbers, what failed and why one was chosen. An entry describes the code
 as it was then, and its figures are of that time. [The manual](../README.md#documentation) describes today's product, and
-[Performance](../docs/performance.md) has today's figures.
+[Performance](../docs/reference/performance.md) has today's figures.
 
 The last column says whether the decision still stands. Where it stands only *in part*, or was *replaced*, a note at the top of the entry says what has changed.
 A gain is often from a single run, or from several changes together: the entry says which. Sizes are for one node, and for 100 banks with 200,000 cells unless
@@ -253,9 +253,9 @@ A model made each of these by reading code that it had not written. None is an a
 
 | Entry | Subject | Today |
 | --- | --- | --- |
-| [night](night.md) | The default night on 100 machines, change by change, beside its floors | [Performance](../docs/performance.md) has the current figures |
+| [night](night.md) | The default night on 100 machines, change by change, beside its floors | [Performance](../docs/reference/performance.md) has the current figures |
 | [cost-of-bookkeeping](cost-of-bookkeeping.md) | Revisions, decisions, epochs, seats and records together: a tenth more CPU, and no time after the cut-off | A record |
-| [small-books-measured](small-books-measured.md) | The new proof, packing, fewer hops and the fence together, on one machine | [Performance](../docs/performance.md) has the current figures |
+| [small-books-measured](small-books-measured.md) | The new proof, packing, fewer hops and the fence together, on one machine | [Performance](../docs/reference/performance.md) has the current figures |
 | [side-by-side](side-by-side.md) | The cheaper proof and the six hops were timed in turn with the code before them: 12 to 27% less CPU, and 8% more bytes with filers. The late fixes of 0.4.0 changed little but memory | A record |
 | [first-release](first-release.md) | The first release's figures | A record |
 | [final-figures](final-figures.md) | Version 0.4.0 on 100 machines, run by run | A record |

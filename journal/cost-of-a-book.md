@@ -12,7 +12,7 @@ The check took about 10 of that, and the transport 4. A night without filers too
 ## The argument counted false columns twice
 
 We set out to make the linear test's kernel quicker, and asked first why it ran at all eight spots. The bound let a false answer pass at every false column. But the code's test fails at those, unless its own answer is false too,
-and then that test alone catches the cheat. So a spot passes with 1/2 + D/2M and not 1/2 + D/M, and the linear test only has to beat 2D/M. [The security model](../docs/security.md#the-proof) has the cases, and [a second model](proof-check.md) checked them.
+and then that test alone catches the cheat. So a spot passes with 1/2 + D/2M and not 1/2 + D/M, and the linear test only has to beat 2D/M. [The security model](../docs/internals/security.md#the-proof) has the cases, and [a second model](proof-check.md) checked them.
 
 | At 2^-101 for each hash | Spots, M | For each member | For the linear test | Packet |
 | --- | --- | --- | --- | --- |

@@ -2,11 +2,11 @@
 
 > **Since then.** Most of the findings that were not fixed then have been. Nodes link only if their [rules agree](upgrade-path.md), sampling
 > is exactly uniform, and private outputs are unpadded at delivery. Local clients use a Unix socket, the parts of a document are
-> [bounded](charging-peers.md), and tickets start at 56 random bits. [The security model](../docs/security.md#what-is-not-promised) lists those that
+> [bounded](charging-peers.md), and tickets start at 56 random bits. [The security model](../docs/internals/security.md#what-is-not-promised) lists those that
 > stand. The fields and pairwise masks that it speaks of are gone.
 
 A model made this review by reading code that it had not written. It is no audit. It read the
-code against `docs/security.md`, and asked at each step what the argument assumes and which line checks it.
+code against `docs/internals/security.md`, and asked at each step what the argument assumes and which line checks it.
 
 ## Findings that were fixed
 
@@ -47,7 +47,7 @@ Tests: `a_party_whose_release_would_use_the_stock_otherwise_opens_nothing`, and
 
 ## Findings that were not fixed
 
-All but the last two are now in `docs/security.md`. They come from reading, and none was reproduced.
+All but the last two are now in `docs/internals/security.md`. They come from reading, and none was reproduced.
 
 | Severity | Finding |
 | --- | --- |
@@ -146,7 +146,7 @@ peer can grow without bound. Only the asking moved: every guard on an answer sti
 
 The reading did not find the lost product of seed 20115 ([simulator](simulator.md)), in code beside these changes. A campaign did.
 
-One low finding stands, from reading, and is in `docs/security.md`. A peer's lag counts from the first answer to a request, so a liar
+One low finding stands, from reading, and is in `docs/internals/security.md`. A peer's lag counts from the first answer to a request, so a liar
 that answers early makes honest peers look slow in the status. Steps were already asked for ahead; checks now are too.
 
 **The changed tests are as strict.** The ration of approvals is now checked at every moment instead of one. The store's test gained a

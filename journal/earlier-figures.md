@@ -1,10 +1,10 @@
 # Figures of versions 0.2.0 and 0.3.0
 
-These have not been measured again, so they have left [the manual](../docs/performance.md), whose method they follow. They are of version 0.2.0, unless stated.
+These have not been measured again, so they have left [the manual](../docs/reference/performance.md), whose method they follow. They are of version 0.2.0, unless stated.
 
 ## With 33 liars
 
-One kind of [lie](../docs/lab.md#scenarios) at a time, by 33 banks spread over the delays, on the standard WAN. Each row is one run, on machines where a night without liars took 22 s.
+One kind of [lie](../docs/internals/lab.md#scenarios) at a time, by 33 banks spread over the delays, on the standard WAN. Each row is one run, on machines where a night without liars took 22 s.
 
 | Lie | After the cut-off | In total | Sent | Memory |
 | --- | --- | --- | --- | --- |
@@ -27,7 +27,7 @@ Jitter costs about as much as its largest delay, or less. These are the total ti
 
 ## Cold sessions
 
-A cold session's disk holds its inputs, its live values, a fixed window of stock, and the fragments of its [newest checkpoints](../docs/protocol-evaluation.md#checkpoints). Fragments are largest with few banks.
+A cold session's disk holds its inputs, its live values, a fixed window of stock, and the fragments of its [newest checkpoints](../docs/internals/protocol-evaluation.md#checkpoints). Fragments are largest with few banks.
 These are single runs of `night --banks 4 --cold` with no scenario.
 
 | Cells | 200,000 | 1,000,000 | 2,000,000 | 4,000,000 |

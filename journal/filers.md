@@ -10,7 +10,7 @@ disk until the result (20 GB a node for 10,000 books of 200,000 cells, calculate
 ## Choice
 
 Members fold books into one masked total, z = T + g, and forget them. A receipt comes only after the fold, so the seal needs no earlier close, and a
-lost disk is cured by a fold of no books. [The protocol](../docs/protocol-filers.md) has the rules.
+lost disk is cured by a fold of no books. [The protocol](../docs/internals/protocol-filers.md) has the rules.
 
 Repairing the wiped member's share of T lost. It leaves out that member's fragments of what slow members still need: at n = 10, with two liars and
 two slow members, two wipes in turn leave three honest fragments of the four needed.

@@ -1,6 +1,6 @@
 # The figures of version 0.4.0
 
-Written by a model. [Performance](../docs/performance.md) has the method.
+Written by a model. [Performance](../docs/reference/performance.md) has the method.
 
 ## The question
 

@@ -42,7 +42,7 @@ faults, and their cells give the median and the worst.
 | Peak memory with a full stock | 924 (946) MiB | 4 GiB | 1 GiB |
 | Growth of the bytes from 16 to 256 banks | 1.46× | 1.5× | None, **missed** |
 
-Each of the yardstick's wires is an operand of two products, so it takes [bundles](../docs/language.md#bundles). A program whose products share no operand, or
+Each of the yardstick's wires is an operand of two products, so it takes [bundles](../docs/reference/language.md#bundles). A program whose products share no operand, or
 a cold session, sends about 84 bytes per multiplication. A night peaks at 1.4 GiB.
 
 Most of the total with `wan-faulty` is the lab's wait before the cut-off: for four banks on links of 100 Mbit/s, and then for the liars. Pauses added

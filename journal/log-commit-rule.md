@@ -84,7 +84,7 @@ of leaders that held, over 40 attacked rounds:
 | n = 7 | | 0.65 | 0.72 | 0.75 | 0.78 |
 
 So this scheduler cannot tell r+4 from r+1. It does not equivocate, and the case for r+4 rests on the argument in
-`docs/log.md`. With the coin one round sooner I could not show that the safe slots are fixed before it is known.
+`docs/internals/log.md`. With the coin one round sooner I could not show that the safe slots are fixed before it is known.
 
 ## Do the tests see a wrong rule?
 

@@ -7,7 +7,7 @@ A dispersal encoded up to 33 of them together, and a repair or an exposure gathe
 
 ## The decision
 
-A book whose shares take over 4 MiB is *long*, and its Δ travel in pieces of 1 MiB. [The protocol](../docs/protocol-sharing.md#long-books) has the rules. Lots, filers' books and shorter books deal exactly as before.
+A book whose shares take over 4 MiB is *long*, and its Δ travel in pieces of 1 MiB. [The protocol](../docs/internals/protocol-sharing.md#long-books) has the rules. Lots, filers' books and shorter books deal exactly as before.
 
 **The header has no new field.** Its digest of a long Δ is the digest of the list of the pieces' digests. Encrypted filers' books will need a digest of each member's strip before the first challenge.
 That is a list of its own beside the roots, which is empty for any other dealing, so neither change touches the other's part of the header.

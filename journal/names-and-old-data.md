@@ -27,7 +27,7 @@ The rule that it proposed was: convert once, and keep no branch at run time. Tha
 | `Orders`, for the desk's terms and for roster commands | `Consent`, and `handover/approval.rs` |
 | `Verdict`, for a filter's and a publication's | `Match`, `Checked` |
 
-These stay. The [glossary](../docs/glossary.md) has the standard term for most.
+These stay. The [glossary](../docs/reference/glossary.md) has the standard term for most.
 
 | Word | Why |
 | --- | --- |

@@ -14,7 +14,7 @@ One check had been loosened to hide a fault of the product's, and is strict agai
 | `unserved_dispersals_hold_up_no_honest_one`, `junk_votes_are_rationed_and_repairs_take_turns` | `9495ba2` has the liars vote for the cut-off an hour late | The assertions and the limit of twice the usual time are the same. The liars are milder, as they no longer hurry the seal | No. Up to t honest banks without a receipt may be left out, so the test asked for more than is promised |
 | The crowds at a listener | `8fe5648` sets `memory_mib` to 8,192 | Yes. That only gets the job approved. The system's cap on the nodes' memory did not move | No |
 | `jobs_that_would_stop_the_consortium_are_refused_and_the_next_night_runs` | `3c2629a` raises the nodes' memory from 4,096 to 6,144 MiB | Yes. The same four jobs are refused, each for its own cause, and the first against a higher limit | No. Approval had come to ask for more, so the second job was refused for another cause |
-| `however_many_filers_cheat_each_is_struck_and_no_member_halts_or_is_blamed` | `0f9a3a6e` lets the book of a cheat with one victim count | No: in two of its three cases, any of the books may now count. Every cheat must still be struck, and the result be exact | No. [A tranche cannot change](../docs/protocol-filers.md#a-cheat-in-a-tranche), and t+1 honest holders fix the figures |
+| `however_many_filers_cheat_each_is_struck_and_no_member_halts_or_is_blamed` | `0f9a3a6e` lets the book of a cheat with one victim count | No: in two of its three cases, any of the books may now count. Every cheat must still be struck, and the result be exact | No. [A tranche cannot change](../docs/internals/protocol-filers.md#a-cheat-in-a-tranche), and t+1 honest holders fix the figures |
 
 ## Changed with the fixes of books
 

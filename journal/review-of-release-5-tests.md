@@ -73,7 +73,7 @@ These are the faults of 0.3.0 that gave a wrong answer, lost data or gave access
 ## The history checker
 
 **It did not check `recover`.** Each owner now runs that once on each new disk. The promise `Recovery` then wants a proof that fits just the book that counted, and positions that equal that book's. With another recovery key in the folders it broke in 12 of 35 tests.
-[Promises](../docs/promises.md#what-is-not-checked) lists what it still leaves out.
+[Promises](../docs/internals/promises.md#what-is-not-checked) lists what it still leaves out.
 
 **Drills ended at once with "its node has stopped".** The one such log of a drill that was kept said that a port was in use. A test claimed its block of ports by one of them, and the claim ends with the test, while a killed test's recorder and nodes go on.
 A claim now tries every port. We did not see the first two failures' logs, so that is the likely cause, and not a proven one.

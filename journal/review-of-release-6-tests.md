@@ -164,7 +164,7 @@ A model that wrote none of them read the changed tests from `d019f933` to `0808e
 | `absentees.sh` | Its kills now thin out until the change gets through, as the limit on such kills allows. It newly fails a victim that dies of anything else |
 | The tests of rates | The same bounds on a virtual clock, so they no longer cover real threads' timing |
 | The simulator's epochs and its count of floors, and the tests of consent, held nights and the last room | Sound. Each follows a changed rule, and keeps an exact check. A held night now opens 15 s later |
-| The `- 1` in `a_schedule_survives_a_restart_…` | **It may stay,** against the verdict above. [The promise](../docs/promises.md) allows a seal in the last second while no book is pending, which a client cannot see. `a_pending_book_holds_the_early_seal_off_…` checks the rest |
+| The `- 1` in `a_schedule_survives_a_restart_…` | **It may stay,** against the verdict above. [The promise](../docs/internals/promises.md) allows a seal in the last second while no book is pending, which a client cannot see. `a_pending_book_holds_the_early_seal_off_…` checks the rest |
 
 | Row | Verdict |
 | --- | --- |

@@ -17,7 +17,7 @@ It looked for lost data, a wrong answer, a leak, honest members that decide diff
 | --- | --- |
 | 7bb53474, the frozen state | Sound, but for the leaver. The frozen layout equals the one that 866a187b pinned. Each conversion carries every field and cannot fail. The exceptions are a hold and an extension for any terms, which the probe refuses, and a pending import's extent, which nothing reads. A state is abridged by its own format |
 | 347e2221, the deletion of old releases' code | Sound. The variants that moved are in votes, requests and notices, which cross no release. No stored table changed its layout. Two removed tables have a migration, and release 6 had emptied the third. `saved_epochs` drops only an uncertified last roster, and what replaces it needs a quorum's signatures |
-| 52a2d863, and the gate on both branches | Sound. It only withholds a member's own votes. The choice drops every unsealed session, so no withheld seal keeps an epoch from closing. A liar can hold up the switch, as `docs/limits.md` says, and holds nights back only until the approval lapses. On both branches the golden ledgers are unchanged, and the binaries of 0.4.2 and 0.5.1 that the reader had gave the rulebooks of 0.4.0 and 0.5.0 |
+| 52a2d863, and the gate on both branches | Sound. It only withholds a member's own votes. The choice drops every unsealed session, so no withheld seal keeps an epoch from closing. A liar can hold up the switch, as `docs/reference/limits.md` says, and holds nights back only until the approval lapses. On both branches the golden ledgers are unchanged, and the binaries of 0.4.2 and 0.5.1 that the reader had gave the rulebooks of 0.4.0 and 0.5.0 |
 | c7aea8d0, known issue 53 | Sound. The witnesses are a quorum of the others, so one honest witness has any block that was ordered. A member that has chosen a further roster names nobody |
 | 20bc997a, tables at a wrong scale | Sound. It only withholds an approval |
 | 76fd06c8, 2884cdec, b878c8fd and d4ab29cb, the defaults | Sound. An axis of another length is refused when a query is bound, so old results still compile. The statement `allow` takes no name from old programs |
@@ -95,7 +95,7 @@ A third model read what was left. It wrote none of it.
 | A forgotten manual session, and an approver that withholds its vote | Each costs only time, and a quorum's `cancel` or the night's own cut-off ends it |
 | The serial of a new note | It could replace an unreadable note if the clock had been set back. It now comes from the keys |
 | An order's `last_night` in a record | The digest leaves it out, so the owner alone could have put another program or other tables in it. It is now kept only with the order's own program, and the tables that the ledger names |
-| `recover` and a result past the bank's term | The guessed race was not the cause. A term begins anew on an empty disk, so any result that the others discard while the bank is down was missed for a whole term. An order's night is now judged by its date, and [the limits](../docs/limits.md) have the rest |
+| `recover` and a result past the bank's term | The guessed race was not the cause. A term begins anew on an empty disk, so any result that the others discard while the bank is down was missed for a whole term. An order's night is now judged by its date, and [the limits](../docs/reference/limits.md) have the rest |
 | A confirmed `publish` that needs reviews | It is now done once it is listed, and its details compare only tables |
 
 ## The tests that pieces, screens and encrypted books changed

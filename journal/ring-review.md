@@ -5,7 +5,7 @@
 
 A model made this review by reading code that it had not written. It is no audit and no proof. It followed the change from
 the field 2^127−1 to shares modulo powers of 65521. At each step it asked whether t parties can learn more than the outputs,
-cause a wrong result, or get an honest party convicted. The arguments that came of it are in `docs/security.md`.
+cause a wrong result, or get an honest party convicted. The arguments that came of it are in `docs/internals/security.md`.
 
 ## The fault that it found
 

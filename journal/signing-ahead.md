@@ -33,7 +33,7 @@ That removed the separate vote. It also means that `abandon` exits 0 only when t
 ## The price
 
 A ready member that restarts cannot know that it did not sign. Two guards keep that rare and curable. A member becomes ready only for a job that it has finished before, so a first night is slow. And it saves a mark before it signs, so its operator can vouch with `--not-restored`.
-With no liars and no restores a night can always be ended: t+1 that have the outcome fix it, and otherwise a quorum has not signed. What remains is in [the limits](../docs/limits.md#lost-disks).
+With no liars and no restores a night can always be ended: t+1 that have the outcome fix it, and otherwise a quorum has not signed. What remains is in [the limits](../docs/reference/limits.md#lost-disks).
 
 ## Not worth building
 

@@ -87,6 +87,6 @@ A book of 40,000 cells stays in the cache, and costs about 30% less for each cel
 
 ## What is open
 
-- Only models have read the argument. [The security model](../docs/security.md#the-proof) says which steps are unproven.
+- Only models have read the argument. [The security model](../docs/internals/security.md#the-proof) says which steps are unproven.
 - A fault in a column that nobody opens harms no member, and the dealer cannot see it. An undo would then have another root, so that filer could not correct that book. Encoding twice would find it, for a third more time.
 - Of 40 planted faults, five first failed no test. Four do now. The fifth draws the second tree's blinding from the public challenge alone, which no test of outputs can tell.

@@ -7,7 +7,7 @@ Two releases get no link. So while 34 to 66 of 100 banks had upgraded, no night 
 ## The decision
 
 A package has two binaries, and the folder says which runs. A bank stages the new one. At an approved time the staged nodes make a test run of it and come back, and the old ledger alone chooses.
-Staging is the idea of Cosmos' cosmovisor. [The manual](../docs/staging.md) has the steps.
+Staging is the idea of Cosmos' cosmovisor. [The manual](../docs/guides/upgrade.md) has the steps.
 
 | Question | Chosen | What lost |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 > **Since then.** [The final figures](final-figures.md) repeat most of these runs, and [encrypted books](encrypted-books.md#the-rushes-on-100-machines) have replaced the rungs.
 
-Written by a model. Figures are for 100 members on 100 four-core machines, the standard WAN and 200,000 cells. Each is one run. [Performance](../docs/performance.md) has the current ones.
+Written by a model. Figures are for 100 members on 100 four-core machines, the standard WAN and 200,000 cells. Each is one run. [Performance](../docs/reference/performance.md) has the current ones.
 
 ## What one machine could not answer
 

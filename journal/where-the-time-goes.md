@@ -14,7 +14,7 @@ One machine cannot hold 100 nodes of this size, so these needed 100 virtual mach
 
 Each bank had a virtual machine of four cores, on the standard WAN. The command was `tidewater lab night --timed --scenario wan --banks 100 --hosts …`, with `--generate 200000` or with
 `--generate 4000000 --register-shaped 1000000 --concentrated-above 1000000`. The builds were optimised, without LTO.
-The lab reads each node's metrics ten times a second, and [its page](../docs/lab.md#where-the-time-goes) says how each moment is counted. Times are in seconds from the approval.
+The lab reads each node's metrics ten times a second, and [its page](../docs/internals/lab.md#where-the-time-goes) says how each moment is counted. Times are in seconds from the approval.
 
 The machines' traffic passes through tunnels that use their own cores, and their speeds differ by up to a factor of two. In a test, all 100 sent UDP packets of 1,452 bytes to all others for 3 s (m).
 

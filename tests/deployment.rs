@@ -70,7 +70,7 @@ if command -v dpkg; then
     dpkg-deb --field packages/*.deb Maintainer | grep -E '^.+ <.+@.+>$'
     dpkg-deb --extract packages/*.deb installed
     cmp installed/usr/lib/systemd/system/tidewater.service unpacked/deploy/tidewater.service
-    cmp installed/usr/share/doc/tidewater/docs/deployment.md "$repository/docs/deployment.md"
+    cmp installed/usr/share/doc/tidewater/docs/start/tutorial.md "$repository/docs/start/tutorial.md"
     cmp installed/usr/bin/tidewater unpacked/tidewater
     [ "$(ls -v installed/usr/lib/tidewater | xargs)" = "$((release - 1)) $release" ]
     PATH=$PWD/installed/usr/bin:$PATH
@@ -82,7 +82,7 @@ fn the_guide_founds_runs_three_nights_and_changes_the_roster() {
     let root = tempfile::tempdir().unwrap();
     let repository = format!("repository='{}' release={RELEASE}", env!("CARGO_MANIFEST_DIR"));
     let transcript = run(
-        &[&repository, INSTALL, &script(include_str!("../docs/deployment.md"))].concat(),
+        &[&repository, INSTALL, &script(include_str!("../docs/start/tutorial.md"))].concat(),
         root.path(),
     );
     let rows = |name: &str| {
@@ -116,7 +116,7 @@ fn the_guide_founds_runs_three_nights_and_changes_the_roster() {
 #[test]
 fn the_page_on_staging_rehearses_a_whole_switch() {
     let root = tempfile::tempdir().unwrap();
-    let page = script(include_str!("../docs/staging.md"));
+    let page = script(include_str!("../docs/guides/upgrade.md"));
     let transcript = run(&format!("export TMPDIR=$PWD\n{page}"), root.path());
     for line in ["is staged at 3 of 4 members", "needs release 8", "Release 8 is in service."] {
         assert!(transcript.contains(line), "{line}\n{transcript}");

@@ -7,7 +7,7 @@
 
   | Cause | Fix |
   | --- | --- |
-  | A member cast no vote in a founding until [its wait](../../docs/log.md#the-wait-at-every-start) in the throwaway log was over. Those 20 rounds need all six, and each kill began them again. | It votes at once. No such vote can contradict a lost one. The rounds that it may sign are the same as before. |
+  | A member cast no vote in a founding until [its wait](../../docs/internals/log.md#the-wait-at-every-start) in the throwaway log was over. Those 20 rounds need all six, and each kill began them again. | It votes at once. No such vote can contradict a lost one. The rounds that it may sign are the same as before. |
   | A start tests the processor twice, one test after the other. That took about 170 ms. | Both run at once. |
   | TLS's library then seeded its generator during the first handshake, for about 80 ms. So a node was away for most of the gap between two kills. | It is seeded from the start, beside those tests. |
 

@@ -68,7 +68,7 @@ with the second program. The nodes refused that order's night with the reason, a
 
 ## Cost
 
-[The manual](../../docs/performance.md#what-a-long-book-needs) has the estimates. For the default night among 100 banks, a node's memory goes from 0.7 GiB measured to an estimated 2, and a filer uploads almost 700 MB in place of 130. Its 100 nodes no
+[The manual](../../docs/reference/performance.md#what-a-long-book-needs) has the estimates. For the default night among 100 banks, a node's memory goes from 0.7 GiB measured to an estimated 2, and a filer uploads almost 700 MB in place of 130. Its 100 nodes no
 longer fit one machine of 125 GB, so **that night has not been run at its size**. With 2,000 filers a node sends an estimated four times as much, and so their receipts will take several times as long.
 
 A long input beside a `field` input, or under a G of 2^100 or more, may be proven by bits, at up to several hundred bytes an entry. Approval refuses three kinds of program that 0.2.0 ran: a G of 2^60 − 1 beside a `field` input, a proof by

@@ -7,4 +7,4 @@
 - **Tests.** `a_bank_catches_up_however_often_it_loses_its_disk_in_one_night`, which was expected to fail before. `corrections_do_not_renew_the_ration_of_repairs` shows that t votes are not enough.
 - **Tried and dropped.** [One more repair after the seal](core-lost-disks-use-up-repairs.md) did not help.
 - **Cost.** A new vote. In a session of a day, a liar can have each book repaired about 11 more times, within the ration over all sessions until the seal.
-- **Left.** A party past that ration still waits for the seal. The ledger still takes its word for [lost stock or filers' books](../../docs/protocol-recovery.md) only four times in a session.
+- **Left.** A party past that ration still waits for the seal. The ledger still takes its word for [lost stock or filers' books](../../docs/internals/protocol-recovery.md) only four times in a session.

@@ -10,7 +10,7 @@ and caught up with the rest. After ten meetings the lone member had a receipt th
 **Cause.** A node took its disk for old only if the quorum that answered its hello had blocks that it lacked. That quorum counts the node itself, so
 it can miss the one slow peer that has them. The node then said that it had caught up, and signed the same rounds again, as often as it was restored.
 
-**Fix.** Nothing can tell a restore from a restart, so every start now [waits](../../docs/log.md#the-wait-at-every-start) as a wiped node did. It signs no round
+**Fix.** Nothing can tell a restore from a restart, so every start now [waits](../../docs/internals/log.md#the-wait-at-every-start) as a wiped node did. It signs no round
 below those that a quorum reported, runs the log 17 rounds past them, and voids its lost parcels with an empty one. The event and the table that marked an old disk are gone.
 
 **Tests.** `crates/log/src/tests/restores.rs`. Each of these failed with its rule taken out:

@@ -6,6 +6,6 @@
 
 **Cause.** The next roster's file was only on the lost disk. A node without a link to that roster was taken for a leaver, and left its old word standing.
 
-**Fix.** A node that lacks the file takes its word back. It counts again once its bank repeats `roster approve`. That it does not fetch the file by itself is part of a [known issue](../../docs/known-issues.md).
+**Fix.** A node that lacks the file takes its word back. It counts again once its bank repeats `roster approve`. That it does not fetch the file by itself is part of a [known issue](../../docs/reference/known-issues.md).
 
 **Tests.** `test_a_restored_node_vouches_for_no_roster_that_it_cannot_see`.

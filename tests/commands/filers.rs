@@ -1,4 +1,4 @@
-//! A filer's commands, as `docs/filers.md` gives them.
+//! A filer's commands, as `docs/guides/filers.md` gives them.
 
 use crate::Desk;
 use std::{

@@ -30,7 +30,7 @@ from test_readers import admit, fetch, listen
 import tidewater
 
 REFUSED, UNSOUND = 4, 6
-PAGE = Path(__file__).parents[2] / "docs" / "kept.md"
+PAGE = Path(__file__).parents[2] / "docs/guides/queries.md"
 SHOCK = "scenario,group,shock\ncrash,acme,0.1000\nrally,acme,-0.0500\n"
 FIGURES = """axis cell
 axis group

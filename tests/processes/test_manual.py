@@ -21,7 +21,7 @@ BOOK = "cell,amount\nacme/fx,3000000.00\n"
 def test_an_analyst_files_a_book_and_reads_the_report(consortium: Consortium) -> None:
     alder, *others = nodes = consortium.found()
     root, own = consortium.root, {"TIDEWATER_FOLDER": str(alder.folder)}
-    night, layout = blocks("files")
+    night, layout = blocks("reference/files")
     check, submit, *reading = night.splitlines()
     consortium.write("book.csv", BOOK)
     consortium.open("monday", nodes)
@@ -36,7 +36,7 @@ def test_an_analyst_files_a_book_and_reads_the_report(consortium: Consortium) ->
     assert "negate = side=Short" in (root / "layout.txt").read_text()
 
     consortium.night("nightly-2030-01-31", nodes)
-    *views, save = blocks("report")[0].splitlines()
+    *views, save = blocks("reference/report")[0].splitlines()
     assert all("acme" in sh(view, root, **own) for view in views)
     sh(save, root, **own)
     assert (root / "report.xlsx").exists()
@@ -44,7 +44,7 @@ def test_an_analyst_files_a_book_and_reads_the_report(consortium: Consortium) ->
 
 def test_an_auditor_checks_a_night_with_no_node(consortium: Consortium) -> None:
     nodes, root = consortium.found(), consortium.root
-    save, check = blocks("auditors")
+    save, check = blocks("guides/auditors")
     consortium.night("monday", nodes, book=consortium.write("book.csv", BOOK))
     sh(save, root, TIDEWATER_FOLDER=str(nodes[0].folder))
     each(Node.kill, nodes)
@@ -58,7 +58,9 @@ def test_an_auditor_checks_a_night_with_no_node(consortium: Consortium) -> None:
 
 def test_a_filer_files_a_book_and_gets_its_report(consortium: Consortium) -> None:
     nodes, root, name = consortium.found(), consortium.root, "clearing-2030-01-31"
-    page = "\0".join(blocks("filers")).replace("FINGERPRINT", nodes[0].json("status")["roster"])
+    page = "\0".join(blocks("guides/filers")).replace(
+        "FINGERPRINT", nodes[0].json("status")["roster"]
+    )
     for node in nodes[:2]:
         node.kill()
         node.configure(filers=f'{{listen = "{(listener := consortium.free_address())}"}}')
@@ -87,7 +89,7 @@ def test_a_host_gets_from_the_package_to_its_first_night(
 ) -> None:
     """Folders stand in for hosts, and this for systemd. deployment.rs unpacks the package."""
     root, nodes = consortium.root, [consortium.adopt(name) for name in BANKS]
-    (page,) = (it for it in blocks("deployment", "console") if "dpkg" in it)
+    (page,) = (it for it in blocks("start/tutorial", "console") if "dpkg" in it)
     _, steps = page.split("alias tw='sudo -u tidewater tidewater -C /var/lib/tidewater'\n")
     before, after = steps.split("sudo systemctl enable --now tidewater\n")
     init, card, *join = before.splitlines()

@@ -321,7 +321,7 @@ def test_a_result_that_is_to_come_and_one_that_never_will_have_two_codes(
 
 
 def test_the_manuals_daily_job_runs(consortium: Consortium) -> None:
-    manual = (Path(__file__).parents[2] / "docs" / "timetable.md").read_text()
+    manual = (Path(__file__).parents[2] / "docs/guides/timetables.md").read_text()
     setup, job, correction = re.findall(r"```sh\n(.*?)```", manual, re.DOTALL)
     nodes, cutoff = consortium.found(), soon_in(45)
     setup = setup.replace("17:00 Europe/London", f"{cutoff:%T} {cutoff.tzinfo}")

@@ -1,4 +1,4 @@
-"""Folders of the first five releases open whole, by the steps of `docs/upgrade.md`.
+"""Folders of the first five releases open whole, by the steps of `docs/reference/older-folders.md`.
 
 The package's binary of release 6 converts them, and this build takes over from that.
 `tests/golden/folders/record.py` tells each folder's story.

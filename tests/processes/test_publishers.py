@@ -28,7 +28,7 @@ from test_readers import listen
 
 import tidewater
 
-INIT, ORDER, PUBLISH, STATUS, REVIEW = blocks("publishers")
+INIT, ORDER, PUBLISH, STATUS, REVIEW = blocks("guides/publishers")
 DAY = 86_400
 
 

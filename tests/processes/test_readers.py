@@ -20,7 +20,7 @@ from steps import everyone, restore
 from test_recovery import rotate_and_erase
 
 INVALID, UNAVAILABLE, REFUSED, TIMEOUT, UNSOUND = 2, 3, 4, 5, 6
-PAGE = Path(__file__).parents[2] / "docs" / "readers.md"
+PAGE = Path(__file__).parents[2] / "docs/guides/readers.md"
 DRILL = """reader supervisor
 input x: decimal(2) in 0 .. 1000
 output drill.total: decimal(2) = sum(x, bank)

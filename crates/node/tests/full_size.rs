@@ -67,7 +67,7 @@ fn assert_approved(plan: &Plan, memory: u64, disk: u64) {
     assert_eq!(resources.shortfall(&needs), None);
 }
 
-/// The figures of `docs/performance.md`. Run it with `--nocapture` for the estimates.
+/// The figures of `docs/reference/performance.md`. Run it with `--nocapture` for the estimates.
 #[test]
 fn the_default_night_is_approved_on_the_machines_of_the_manual() {
     for (banks, filers, memory, disk) in [

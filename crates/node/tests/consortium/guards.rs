@@ -45,7 +45,7 @@ fn references(value: &Value) -> Vec<&str> {
 fn every_endpoint_is_described_in_full_and_needs_the_token() {
     let consortium = lone_node();
     let bank = &consortium.banks[0];
-    let manual = include_str!("../../../../docs/api.md");
+    let manual = include_str!("../../../../docs/reference/api.md");
     let token = bank.folder.token().unwrap();
     let (_, description) = call(bank, "GET", "/v1/openapi.json", "none", "");
     for reference in references(&description) {
@@ -158,7 +158,7 @@ fn a_lone_node_says_whom_it_waits_for() {
     assert_eq!((status.readiness, status.margin), (Readiness::Founding, -2));
     assert_eq!(status.stall.unwrap().waiting_for, ["bank-001", "bank-002", "bank-003"]);
 
-    let manual = include_str!("../../../../docs/monitoring.md");
+    let manual = include_str!("../../../../docs/guides/monitoring.md");
     let metrics = client.metrics().unwrap();
     assert!(metrics.contains("\ntidewater_peer_up{peer=\"bank-001\"} 0\n"));
     let rules = include_str!("../../../../deploy/alerts.yml");

@@ -33,7 +33,7 @@ fn measures_stay_within_their_layers_and_bytes() {
     }
 }
 
-/// The figures of `docs/language.md`. The layers leave out the output's.
+/// The figures of `docs/reference/language.md`. The layers leave out the output's.
 #[test]
 fn each_operation_costs_what_the_manual_says() {
     const LEN: u64 = 10_000;

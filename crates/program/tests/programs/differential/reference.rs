@@ -1,4 +1,4 @@
-//! What `docs/language.md` says that each expression means, in integers of any size.
+//! What `docs/reference/language.md` says that each expression means, in integers of any size.
 //!
 //! It shares no code with the compiler, and knows nothing of ranges, circuits or shares.
 
