@@ -62,7 +62,8 @@ impl Archive {
             return Err(Error::start(StoreError::Damaged(path.into())));
         }
         let store = patiently(|| Store::open(path, owner(release)))?;
-        let archive = Self { disk: Arc::new(Mutex::new(store.disk(&disk_name(release.number)))) };
+        let disk = store.disk(&disk_name(release.number)).sharing_chunks();
+        let archive = Self { disk: Arc::new(Mutex::new(disk)) };
         // A disk that did not open says so at its first commit.
         archive.transact(|_| ())?;
         Ok(archive)

@@ -1,57 +1,60 @@
 //! The [`Disk`] of a real node.
 
-use crate::error::{At, Result, StoreError};
-use crate::files;
-use crate::index::{self, Index, Lookup, Place};
-use crate::packs::{self, Packs};
+use crate::chunks::{Chunked, HIDDEN, MIN_SHARED};
+use crate::error::{Result, StoreError};
+use crate::index::Lookup;
+use crate::plain::Plain;
 use bytes::Bytes;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tidewater_base::{Disk, DiskError, SECRET_PREFIX};
 
-/// Larger values go to packs. So do all secret ones, since the index's freed pages keep their old
-/// contents.
-const MAX_INLINE: usize = 32 << 10;
-
 /// One independently committed map in a [`Store`](crate::Store). Its first failure is final: after
 /// a failed sync, nobody knows what the files hold until they are opened again.
 pub struct StoreDisk {
     state: std::result::Result<Files, DiskError>,
     has_met_damage: bool,
+    shares_chunks: bool,
     _store_lock: Option<Arc<File>>,
 }
 
 struct Files {
-    index: Index,
-    packs: Packs,
-    /// A disk without it is only read.
-    lock: Option<File>,
+    plain: Plain,
+    chunked: Chunked,
 }
 
 impl StoreDisk {
     pub(crate) fn open(store: &Path, name: &str, store_lock: Arc<File>) -> Self {
         Self {
-            state: Files::open(store, name).map_err(to_disk_error),
+            state: Plain::open(store, name).and_then(Files::new).map_err(to_disk_error),
             has_met_damage: false,
+            shares_chunks: false,
             _store_lock: Some(store_lock),
         }
     }
 
     /// A disk on a private copy of the index. Its commits do nothing.
     pub(crate) fn read_only(folder: &Path) -> Self {
-        let files = |index| Files { index, packs: Packs::untouched(folder), lock: None };
         Self {
-            state: Index::open_copy(folder).map(files).map_err(to_disk_error),
+            state: Plain::read_only(folder).and_then(Files::new).map_err(to_disk_error),
             has_met_damage: false,
+            shares_chunks: false,
             _store_lock: None,
         }
     }
 
+    /// The same disk, on which long public values from now on store only once what they have in common. Such a
+    /// disk is not for a [`WriteBehind`](crate::WriteBehind), which reads only whole values.
+    pub fn sharing_chunks(self) -> Self {
+        Self { shares_chunks: true, ..self }
+    }
+
     /// What another thread needs to read the disk: its folder and its index.
     pub(crate) fn lookup(&self) -> std::result::Result<(PathBuf, Arc<Lookup>), DiskError> {
-        let files = self.state.as_ref().map_err(DiskError::clone)?;
-        Ok((files.packs.folder().into(), files.index.lookup().clone()))
+        assert!(!self.shares_chunks, "another thread would not find the values in chunks");
+        let Files { plain, .. } = self.state.as_ref().map_err(DiskError::clone)?;
+        Ok((plain.packs.folder().into(), plain.index.lookup().clone()))
     }
 
     /// A commit that calls `durable` as soon as it is, and only then erases what it removed.
@@ -59,7 +62,7 @@ impl StoreDisk {
         &mut self,
         durable: impl FnOnce(),
     ) -> std::result::Result<(), DiskError> {
-        self.attempt(|files| files.commit(durable));
+        self.attempt(|files| files.plain.commit(durable));
         self.failure().map_or(Ok(()), Err)
     }
 
@@ -67,14 +70,16 @@ impl StoreDisk {
     /// long as writing all small values again, so it is for quiet times.
     pub fn give_back_space(&mut self) -> std::result::Result<(), DiskError> {
         self.commit()?;
-        self.attempt(|files| if files.lock.is_some() { files.index.pack() } else { Ok(()) });
+        self.attempt(
+            |Files { plain, .. }| if plain.lock.is_some() { plain.index.pack() } else { Ok(()) },
+        );
         self.failure().map_or(Ok(()), Err)
     }
 
     /// Sends the next large or secret values to a device that fails.
     #[cfg(test)]
     pub(crate) fn redirect(&mut self, device: &str) {
-        self.state.as_mut().unwrap().packs.redirect(device);
+        self.state.as_mut().unwrap().plain.packs.redirect(device);
     }
 
     /// Runs `operation`, unless the disk has failed. Any failure gives the default result.
@@ -97,21 +102,8 @@ impl Disk for StoreDisk {
     }
 
     fn salvage(&mut self, key: &str) -> Option<Bytes> {
-        let was_here = self.attempt(|files| Ok(files.index.lookup().place(key).is_some()));
-        let value = self.attempt(|files| match (files.get(key), files.index.lookup().place(key)) {
-            (Err(StoreError::Damaged(pack)), Some(Place::Packed(_))) => {
-                packs::note_damage(&pack, key);
-                files.remove(key);
-                Ok(None)
-            }
-            // A disk that is only read is being copied, and a later start would not find the value in the copy.
-            (Err(StoreError::Unreadable(pack)), _) if files.lock.is_some() => {
-                packs::note_damage(&pack, key);
-                files.index.set_aside(key);
-                Ok(None)
-            }
-            (read, _) => read,
-        });
+        let was_here = self.attempt(|files| Ok(files.has(key)));
+        let value = self.attempt(|files| files.salvage(key));
         self.has_met_damage |= was_here && value.is_none();
         value
     }
@@ -121,11 +113,19 @@ impl Disk for StoreDisk {
     }
 
     fn keys(&mut self, prefix: &str) -> Vec<String> {
-        self.attempt(|files| Ok(files.index.lookup().keys(prefix)))
+        self.attempt(|files| Ok(files.keys(prefix)))
     }
 
     fn put(&mut self, key: &str, value: Bytes) {
-        self.attempt(|files| files.put(key, value));
+        let is_shared =
+            self.shares_chunks && value.len() >= MIN_SHARED && !key.starts_with(SECRET_PREFIX);
+        self.attempt(|files| {
+            files.remove(key);
+            match is_shared {
+                true => files.chunked.put(key, &value, &mut files.plain),
+                false => files.plain.put(key, value),
+            }
+        });
     }
 
     fn remove(&mut self, key: &str) {
@@ -136,7 +136,8 @@ impl Disk for StoreDisk {
 
     fn remove_prefix(&mut self, prefix: &str) {
         if let Ok(files) = &mut self.state {
-            let keys = [files.index.lookup().keys(prefix), files.index.keys_set_aside(prefix)];
+            let chunked = files.chunked.keys(prefix).cloned().collect();
+            let keys = [files.keys(prefix), files.plain.index.keys_set_aside(prefix), chunked];
             keys.concat().iter().for_each(|key| files.remove(key));
         }
     }
@@ -157,59 +158,43 @@ impl Disk for StoreDisk {
 }
 
 impl Files {
-    fn open(store: &Path, name: &str) -> Result<Self> {
-        let folder = &store.join(name);
-        let mark = &format!("{name}.made");
-        files::make_folder(folder)?;
-        let lock = files::lock(folder)?;
-        // A disk that has lost its index, or its whole folder, must not pass for a new one.
-        if !store.join(mark).try_exists().at(store)? {
-            if !folder.join(index::FILE).try_exists().at(folder)? && Packs::list(folder)?.is_empty()
-            {
-                Index::create(folder)?;
-            }
-            files::create_whole(store, mark, |file| file.sync_all())?;
-        }
-        let index = Index::open(folder)?;
-        let live = index.extents().into_iter();
-        Ok(Self { packs: Packs::open(folder, live)?, index, lock: Some(lock) })
+    fn new(plain: Plain) -> Result<Self> {
+        Ok(Self { chunked: Chunked::load(&plain)?, plain })
     }
 
-    fn get(&self, key: &str) -> Result<Option<Bytes>> {
-        match self.index.lookup().place(key) {
-            Some(Place::Inline(_)) => self.index.read(key),
-            Some(Place::Packed(extent)) => packs::read(self.packs.folder(), key, extent).map(Some),
-            None => Ok(None),
+    fn has(&self, key: &str) -> bool {
+        self.chunked.has(key) || self.plain.len(key).is_some()
+    }
+
+    fn get(&mut self, key: &str) -> Result<Option<Bytes>> {
+        if !self.chunked.has(key) {
+            return self.plain.get(key);
+        }
+        let joined = self.chunked.join(key, &mut self.plain, |plain, chunk| plain.get(chunk))?;
+        joined.map(Some).ok_or_else(|| StoreError::Damaged(self.plain.packs.folder().into()))
+    }
+
+    fn salvage(&mut self, key: &str) -> Result<Option<Bytes>> {
+        match self.chunked.has(key) {
+            true => self.chunked.join(key, &mut self.plain, Plain::salvage),
+            false => self.plain.salvage(key),
         }
     }
 
-    fn put(&mut self, key: &str, value: Bytes) -> Result<()> {
-        self.remove(key);
-        if value.len() > MAX_INLINE || key.starts_with(SECRET_PREFIX) {
-            self.index.insert(key, Place::Packed(self.packs.write(key, &value)?), None);
-        } else {
-            self.index.insert(key, Place::Inline(value.len()), Some(value));
+    fn keys(&self, prefix: &str) -> Vec<String> {
+        let mut keys = self.plain.keys(prefix);
+        keys.retain(|key| !key.starts_with(HIDDEN));
+        let whole = keys.len();
+        keys.extend(self.chunked.keys(prefix).filter(|key| self.chunked.has(key)).cloned());
+        if keys.len() > whole {
+            keys.sort();
         }
-        Ok(())
+        keys
     }
 
     fn remove(&mut self, key: &str) {
-        let removed = self.index.remove(key);
-        if let Some(Place::Packed(extent)) = removed {
-            self.packs.release(extent);
-        }
-    }
-
-    fn commit(&mut self, durable: impl FnOnce()) -> Result<()> {
-        if !self.index.is_dirty() || self.lock.is_none() {
-            durable();
-            return Ok(());
-        }
-        self.packs.sync()?;
-        self.index.commit()?;
-        self.index.shrink()?;
-        durable();
-        self.packs.erase_released()
+        self.chunked.remove(key, &mut self.plain);
+        self.plain.remove(key);
     }
 }
 
@@ -247,14 +232,14 @@ mod tests {
         for key in ["secret/left", "secret/removed", "secret/replaced", "secret/swept/1"] {
             disk.put(key, "old".into());
             disk.commit().unwrap();
-            disk.state.as_mut().unwrap().index.set_aside(key);
+            disk.state.as_mut().unwrap().plain.index.set_aside(key);
         }
         assert!(disk.keys("").is_empty());
         disk.remove("secret/removed");
         disk.put("secret/replaced", "new".into());
         disk.remove_prefix("secret/swept/");
         disk.commit().unwrap();
-        assert_eq!(super::Packs::list(&folder.path().join("engine")).unwrap().len(), 2);
+        assert_eq!(crate::packs::Packs::list(&folder.path().join("engine")).unwrap().len(), 2);
         drop(disk);
         let mut disk = store.disk("engine");
         assert_eq!(

@@ -14,6 +14,7 @@
 //! pages that the device never got.
 
 mod behind;
+mod chunks;
 mod disk;
 mod error;
 mod files;
@@ -21,6 +22,7 @@ mod folder;
 mod index;
 mod packs;
 mod pages;
+mod plain;
 pub mod released;
 
 pub use behind::{Durable, WriteBehind};

@@ -394,3 +394,89 @@ fn damage_to_an_open_index_is_noticed() {
     }
     assert!(disk.commit().unwrap_err().0.contains("index is missing or damaged"));
 }
+
+const MIB: usize = 1 << 20;
+
+/// A night's terms: its name, and then a catalogue that all nights have.
+fn terms(name: &str) -> Bytes {
+    [name.as_bytes(), &noise(7, 8 * MIB)].concat().into()
+}
+
+#[test]
+fn long_values_store_what_they_have_in_common_once_until_the_last_of_them_goes() {
+    let folder = tempdir().unwrap();
+    let mut disk = open(&folder).sharing_chunks();
+    let names = ["a", "bb", "ccc", "dddd"];
+    names.iter().for_each(|name| disk.put(&format!("terms/{name}"), terms(name)));
+    disk.put("terms/b", "short".into());
+    disk.commit().unwrap();
+    assert!(space(folder.path()) < 12 * MIB as u64);
+    drop(disk);
+
+    // Any disk reads them, also the copy from which an upgrade starts.
+    let mut copy = tidewater_store::released::read(folder.path(), "engine");
+    assert_eq!(copy.keys(""), ["terms/a", "terms/b", "terms/bb", "terms/ccc", "terms/dddd"]);
+    assert!(copy.get("terms/ccc").unwrap() == terms("ccc"));
+    let mut disk = open(&folder);
+    disk.remove("terms/a");
+    disk.put("terms/ccc", "short".into());
+    disk.remove_prefix("terms/b");
+    disk.commit().unwrap();
+    assert!(disk.get("terms/dddd").unwrap() == terms("dddd"));
+    assert_eq!(disk.get("terms/ccc").unwrap(), "short");
+    disk.remove("terms/dddd");
+    disk.commit().unwrap();
+    assert_eq!(disk.keys(""), ["terms/ccc"]);
+    assert!(space(folder.path()) < 2 * MIB as u64);
+}
+
+#[test]
+fn a_crash_keeps_the_chunks_of_a_value_whose_removal_was_not_committed() {
+    let (folder, crashed) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut disk = open(&folder).sharing_chunks();
+    disk.put("old", terms("old"));
+    disk.commit().unwrap();
+    disk.remove("old");
+    disk.put("new", terms("new"));
+    copy(folder.path(), crashed.path());
+    disk.commit().unwrap();
+    assert!(contents(&mut open(&crashed)) == [(Some(terms("old")), "old".into())]);
+    assert!(contents(&mut disk) == [(Some(terms("new")), "new".into())]);
+}
+
+#[test]
+fn a_damaged_chunk_breaks_every_value_that_has_it_until_one_brings_it_back() {
+    let damaged = |folder: &Path| {
+        let mut disk = open(folder).sharing_chunks();
+        ["a", "b"].iter().for_each(|name| disk.put(name, terms(name)));
+        disk.commit().unwrap();
+        flip(&folder.join("engine/0.pack"), 4 * MIB as u64);
+        disk
+    };
+    let folder = tempdir().unwrap();
+    let mut disk = damaged(folder.path());
+    assert!(disk.salvage("a").is_none() && disk.has_met_damage());
+    assert_eq!(disk.keys(""), ["b"]);
+    disk.put("a", terms("a"));
+    disk.commit().unwrap();
+    assert!(["a", "b"].iter().all(|name| disk.get(name).unwrap() == terms(name)));
+
+    // A new value does not rest on damage that nobody has met.
+    let folder = tempdir().unwrap();
+    let mut disk = damaged(folder.path());
+    disk.put("c", terms("c"));
+    assert!(["a", "c"].iter().all(|name| disk.get(name).unwrap() == terms(name)));
+
+    let folder = tempdir().unwrap();
+    let mut disk = damaged(folder.path());
+    assert!(disk.get("a").is_none() && disk.commit().is_err());
+}
+
+#[test]
+fn a_secret_value_shares_nothing() {
+    let folder = tempdir().unwrap();
+    let mut disk = open(&folder).sharing_chunks();
+    ["secret/a", "secret/b"].iter().for_each(|name| disk.put(name, terms(name)));
+    disk.commit().unwrap();
+    assert!(space(folder.path()) > 16 * MIB as u64);
+}

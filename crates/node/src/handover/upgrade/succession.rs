@@ -37,7 +37,7 @@ pub(crate) fn succeed(folder: &Folder, own: Release, ask: Ask) -> Result<(), Err
     tracing::info!(from, to = own.number, "converting the archive");
     let name = archive::disk_name(own.number);
     released::erase(&path, &name).map_err(Error::start)?;
-    let mut new = store.disk(&name);
+    let mut new = store.disk(&name).sharing_chunks();
     let old = || released::read(&path, &archive::disk_name(from));
     copy::copy(&mut old(), &mut new)?;
     mark_lost_notes(&mut old(), &mut new);
