@@ -4,8 +4,12 @@ use crate::{
     api::{Code, OwnBook, Problem, Submission, SubmissionState},
     hub::{Hub, NodeView},
 };
+use std::time::Duration;
 use tidewater_base::Revision;
 use tidewater_protocol as protocol;
+
+/// The longest wait for the status to follow the engine. It ends sooner unless the engine has stopped.
+const STATUS_LAG: Duration = Duration::from_secs(10);
 
 /// The refusal for the books of a night without a result.
 pub(crate) fn abandoned(name: &str) -> Problem {
@@ -36,6 +40,15 @@ impl OwnBooks {
             (engine.books(disk, &session), engine.records().is_current())
         });
         let (engine, has_records) = asked.await?;
+        if engine.counted.is_some() {
+            // A caller that hears of its book must find it in the status too, which is published a little later.
+            let me = service.identity.me;
+            let shows_it = |view: &NodeView| {
+                view.result(name).is_some()
+                    || view.session(name).is_none_or(|open| open.filed.contains(&me))
+            };
+            hub.view_when(STATUS_LAG, shows_it).await;
+        }
         let mut books = Self {
             name: name.to_owned(),
             submissions: engine.submissions.iter().cloned().map(Into::into).collect(),

@@ -238,3 +238,24 @@ fn a_node_whose_disk_fails_stops_without_answering() {
     assert!(answer.is_err_and(|error| error.is_transient()));
     assert!(matches!(bank.node.take().unwrap().wait(), Err(Error::Disk(_))));
 }
+
+#[test]
+fn the_status_shows_a_book_as_soon_as_its_bank_has_heard_that_it_counts() {
+    let consortium = Consortium::found(4);
+    for night in ["one", "two", "three"] {
+        consortium.approve(&clearing(night, CATALOGUE));
+        for bank in consortium.running() {
+            let (client, name) = (bank.client(), bank.client().status().unwrap().bank);
+            client.submit_csv(night, &book(""), None).unwrap();
+            // No pause, since the status follows the engine within a twentieth of a second.
+            let began = std::time::Instant::now();
+            while client.submissions(night).unwrap()[0].state != SubmissionState::Accepted {
+                assert!(began.elapsed() < WAIT, "no receipt came");
+            }
+            let open =
+                client.status().unwrap().sessions.into_iter().find(|open| open.name == night);
+            assert!(open.unwrap().filed.contains(&name));
+        }
+        consortium.finish(night);
+    }
+}
