@@ -11,6 +11,7 @@ It then used secret keys and the faster restore on four real nodes, from the man
 | `4711.00`, `4711,0`, `1.23457e11` and a Parquet decimal with zeros after its point became other keys, which failed to match in silence. Only `4711.0` and `E+` were refused | All are refused. `4,000` is still the key `4000` |
 | A seller called Total, or an invoice numbered `SUM`, had the book refused, whatever the options | `--subtotals none` makes it a name, unless `--footer skip` is given too |
 | `mix.submit` answered a long report, or one too many, with "unknown word; spell it as the catalogue does" | It names the cause |
+| Python's daily job saved rows without labels, and with no warning, if a revision with other keys had counted | It warns, as the command does. This was fixed later |
 
 A limit on the bits of all such outputs was the first thought. But `contagion` among 256 banks needs ten bits, as many as the program that showed the fault.
 One count can still show a figure of up to 256 if the program is written to that end. The summary says that one bank's figures can decide it.
@@ -31,7 +32,6 @@ One count can still show a figure of up to 256 if the program is written to that
 - A key that a spreadsheet has turned into a date, or whose leading zeros it has dropped, is another key. So is a placeholder such as `unknown`, which then matches at every bank. No reader can tell those from names.
 - A file with its keys across the top has them quoted to its sender, in the message that names the columns found.
 - A result's warning says that rows were set aside "for cells that the catalogue lacks", also where it was for their keys.
-- Python's daily job saves rows without labels, and with no warning, if a revision with other keys has counted. The command warns.
 
 ## Not tried
 

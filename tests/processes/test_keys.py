@@ -14,7 +14,7 @@ from steps import restore
 from test_readers import admit, listen
 from test_recovery import key_of
 
-from tidewater import Client, InvalidError, mix
+from tidewater import Client, InvalidError, RefusedError, mix
 
 INVALID = 2
 ROOT = Path(__file__).parents[2]
@@ -106,6 +106,12 @@ def test_the_daily_job_labels_its_rows(consortium: Consortium) -> None:
     for book, out in jobs[:2]:
         first = book.read_text().splitlines()[1]
         assert (out / "mules.csv").read_text().splitlines()[1].endswith(first)
+
+    # A book with other keys comes too late, and must not label the rows of the one that counted.
+    other, out = jobs[2]
+    with pytest.warns(match="have no labels"), pytest.raises(RefusedError):
+        client.night("flags", other, out=out, session="flags-1", revision=2)
+    assert "secret position" in (out / "mules.csv").read_text().splitlines()[0]
 
 
 # For each of its four banks, the last column of its own table.

@@ -8,6 +8,7 @@ import os
 import re
 import time
 import uuid
+import warnings
 from collections.abc import Callable
 from contextlib import suppress
 from copy import copy
@@ -159,10 +160,15 @@ class DailyJob:
             rows = node._line.fetch("GET", f"{path}/tables/{quote(table)}")
             return b"secret position" in rows.partition(b"\n")[0]
 
-        with suppress(RefusedError, InvalidError):
+        try:
             if any(map(lacks_keys, node.summary(name)["private_tables"])):
                 book = {"files": [file.as_json() for file in self.files]}
                 return node._save_result(name, self.out, book)
+        except InvalidError as error:
+            warnings.warn(f"the rows by secret key have no labels: {error}", stacklevel=1)
+        except RefusedError:
+            # The night has no such tables, and the saving below says why.
+            pass
         return node.save_result(name, self.out)
 
     def save(self, name: str, sending: Sending) -> Report:
