@@ -1,5 +1,6 @@
-"""Fails if a link in the repository's Markdown leads to no file or heading: `links.py`.
+"""Fails if a link in the repository's Markdown leads to no file or heading: `links.py [FOLDER]`.
 
+With a folder, such as an unpacked package, it checks the pages in that instead.
 Links to other sites are not tried, so that the check needs no network.
 """
 
@@ -66,5 +67,8 @@ def faults(page: Path) -> Iterator[str]:
 
 
 if __name__ == "__main__":
-    pages = subprocess.check_output(["git", "ls-files", "*.md"], text=True).splitlines()
+    if len(sys.argv) > 1:
+        pages = [str(page) for page in Path(sys.argv[1]).rglob("*.md")]
+    else:
+        pages = subprocess.check_output(["git", "ls-files", "*.md"], text=True).splitlines()
     sys.exit("\n".join(fault for page in pages for fault in faults(Path(page))) or None)

@@ -1,4 +1,4 @@
-# One bank's node. Set the image, the name, the address, the recovery key and the sizes. See docs/start/tutorial.md.
+# One bank's node. Set the image, the name, the address, the recovery key and the sizes. See docs/reference/installation.md.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:

@@ -18,7 +18,7 @@ Each holder now also leaves a *copy* among the records, encrypted to the last ca
 
 **Discards.** A bank's copy shrinks to the certificate, and it erases the bodies of the others' copies. Its stamp says so, or a lost disk would bring the result back. A leaver's copies stay with the members that cannot open them. A bank that has discarded a result counts as holding its copies, or one discard would let a single absent member stop every change.
 
-So once other members have discarded a result, its last holder may make no copy, or find nobody to keep one. A bank that is away can then lose it when that holder leaves. Copies do not make a result outlast its discards: that bank would lose it just so if the holder lost its disk, with no change of roster. The manual says to [keep results](../docs/start/tutorial.md#keeping-results) for longer than a member could be away. This was reasoned, not run.
+So once other members have discarded a result, its last holder may make no copy, or find nobody to keep one. A bank that is away can then lose it when that holder leaves. Copies do not make a result outlast its discards: that bank would lose it just so if the holder lost its disk, with no change of roster. The manual says to [keep results](../docs/reference/capacity.md#keeping-results) for longer than a member could be away. This was reasoned, not run.
 
 **Cost.** Such a result takes two records for each holder, where it took one. A change waits for a quorum to store them. Copies leave no job out, since a reader needs one night alone, so about a hundred nights of 200,000 cells take 1 GiB. That figure is an estimate.
 

@@ -1,4 +1,4 @@
-//! Follows the deployment guide's own commands with the packaged binary, and loads the sample configuration.
+//! Follows the tutorial and the pages on rosters and upgrades with the packaged binary, and loads the sample configuration.
 
 use std::{
     env, fs,
@@ -13,10 +13,20 @@ use tidewater_ports::free_address;
 
 const PATIENCE: Duration = Duration::from_secs(300);
 
-/// A page's `sh` blocks, on ports that are free here.
-fn script(page: &str) -> String {
-    let blocks = page.split("```sh\n").skip(1);
-    let mut script: String = blocks.map(|rest| rest.split_once("```").unwrap().0).collect();
+/// A page's `sh` blocks.
+fn blocks(page: &str) -> Vec<&str> {
+    page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0).collect()
+}
+
+/// A page's `sh` blocks, as the shell functions `NAME_1`, `NAME_2` and so on.
+fn functions(name: &str, page: &str) -> String {
+    let defined =
+        (1..).zip(blocks(page)).map(|(number, block)| format!("{name}_{number}() {{\n{block}}}\n"));
+    defined.collect::<String>().replace("FINGERPRINT", "$fingerprint")
+}
+
+/// The script, with ports that are free here in place of the manual's.
+fn on_free_ports(mut script: String) -> String {
     for port in 7410..7415 {
         let free = free_address();
         script = script.replace(&format!("127.0.0.1:{port}\n"), &format!("{free}\n"));
@@ -65,6 +75,7 @@ mkdir unpacked
 tar -xf packages/*.tar.gz -C unpacked --strip-components 1
 cmp unpacked/deploy/tidewater.service "$repository/deploy/tidewater.service"
 grep -q '^rustls v' unpacked/THIRD-PARTY.txt
+python3 "$repository/.ci/links.py" unpacked
 PATH=$PWD/unpacked:$PATH
 if command -v dpkg; then
     dpkg-deb --field packages/*.deb Maintainer | grep -E '^.+ <.+@.+>$'
@@ -81,10 +92,18 @@ fi
 fn the_guide_founds_runs_three_nights_and_changes_the_roster() {
     let root = tempfile::tempdir().unwrap();
     let repository = format!("repository='{}' release={RELEASE}", env!("CARGO_MANIFEST_DIR"));
-    let transcript = run(
-        &[&repository, INSTALL, &script(include_str!("../docs/start/tutorial.md"))].concat(),
-        root.path(),
-    );
+    let mut tutorial = blocks(include_str!("../docs/start/tutorial.md"));
+    let stop = tutorial.pop().unwrap();
+    let script = [
+        &repository,
+        INSTALL,
+        &tutorial.concat(),
+        &functions("members", include_str!("../docs/guides/members.md")),
+        &functions("rosters", include_str!("../docs/reference/rosters.md")),
+        include_str!("roster_guide.sh"),
+        stop,
+    ];
+    let transcript = run(&on_free_ports(script.concat()), root.path());
     let rows = |name: &str| {
         let text = fs::read_to_string(root.path().join(name)).unwrap();
         text.lines().skip(1).collect::<Vec<_>>().join(" ")
@@ -116,7 +135,7 @@ fn the_guide_founds_runs_three_nights_and_changes_the_roster() {
 #[test]
 fn the_page_on_staging_rehearses_a_whole_switch() {
     let root = tempfile::tempdir().unwrap();
-    let page = script(include_str!("../docs/guides/upgrade.md"));
+    let page = on_free_ports(blocks(include_str!("../docs/reference/upgrades.md")).concat());
     let transcript = run(&format!("export TMPDIR=$PWD\n{page}"), root.path());
     for line in ["is staged at 3 of 4 members", "needs release 8", "Release 8 is in service."] {
         assert!(transcript.contains(line), "{line}\n{transcript}");

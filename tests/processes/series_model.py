@@ -1,4 +1,4 @@
-"""What docs/guides/timetables.md and docs/guides/publishers.md say of a series among four banks."""
+"""What docs/reference/series.md says of a series among four banks."""
 
 from collections import Counter
 from dataclasses import dataclass, field

@@ -23,6 +23,7 @@ from consortium import (
     switch,
     utc,
 )
+from manual import blocks
 from releases import NEXT, Package, approve, stage, wait
 from steps import await_leaving, propose
 from test_readers import admit, fetch, listen
@@ -30,7 +31,6 @@ from test_readers import admit, fetch, listen
 import tidewater
 
 REFUSED, UNSOUND = 4, 6
-PAGE = Path(__file__).parents[2] / "docs/guides/queries.md"
 SHOCK = "scenario,group,shock\ncrash,acme,0.1000\nrally,acme,-0.0500\n"
 FIGURES = """axis cell
 axis group
@@ -83,9 +83,8 @@ def await_kept(nodes: Sequence[Node], names: list[str]) -> None:
 
 def test_the_page_works(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
-    night, query, result, series, forget, dry = re.findall(
-        r"(?s)```sh\n(.*?)\n```", PAGE.read_text()
-    )
+    night, query, result, forget = blocks("guides/queries")
+    series, dry = blocks("reference/kept-nights")
 
     def shell(script: str, node: Node) -> str:
         command, env = (

@@ -1,7 +1,6 @@
 """The daily job, as a command and as a call in Python."""
 
 import json
-import re
 import signal
 import subprocess
 import sys
@@ -13,6 +12,7 @@ from zoneinfo import ZoneInfo
 
 import pytest
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, soon, start
+from manual import blocks
 from test_recovery import recover, rotate_and_erase, wipe
 
 import tidewater
@@ -321,8 +321,7 @@ def test_a_result_that_is_to_come_and_one_that_never_will_have_two_codes(
 
 
 def test_the_manuals_daily_job_runs(consortium: Consortium) -> None:
-    manual = (Path(__file__).parents[2] / "docs/guides/timetables.md").read_text()
-    setup, job, correction = re.findall(r"```sh\n(.*?)```", manual, re.DOTALL)
+    setup, job, correction = blocks("guides/timetables")
     nodes, cutoff = consortium.found(), soon_in(45)
     setup = setup.replace("17:00 Europe/London", f"{cutoff:%T} {cutoff.tzinfo}")
     setup = setup.replace("mon,tue,wed,thu,fri", "mon,tue,wed,thu,fri,sat,sun")
@@ -330,8 +329,8 @@ def test_the_manuals_daily_job_runs(consortium: Consortium) -> None:
     def day(node: Node) -> None:
         (node.folder / "catalogue.csv").write_text(CATALOGUE)
         for name in ("book.csv", "corrected.csv"):
-            (node.folder / name).write_text("cell,amount\nacme/fx,300000000.00\n")
-        script = setup + (correction if node is nodes[0] else job)
+            (node.folder / name).write_text("cell,amount\nacme/fx,3000000.00\n")
+        script = f"{setup}\n{correction if node is nodes[0] else job}"
         subprocess.run(["sh", "-ec", script], cwd=node.folder, check=True, timeout=PATIENCE)
         assert len(list(node.folder.glob("nights/*/report.csv"))) == 1
 

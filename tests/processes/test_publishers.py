@@ -28,7 +28,14 @@ from test_readers import listen
 
 import tidewater
 
-INIT, ORDER, PUBLISH, STATUS, REVIEW = blocks("guides/publishers")
+INIT, ORDER, PUBLISH, REVIEW, MISSING = (
+    block.replace("FINGERPRINT", "$FINGERPRINT")
+    .replace("https://filers.alder.example:7402", "$ALDER")
+    .replace("https://filers.birch.example:7402", "$BIRCH")
+    for block in blocks("guides/publishers")
+)
+REVIEW += " --yes"
+STATUS = MISSING.removesuffix(" --missing")
 DAY = 86_400
 
 
@@ -104,6 +111,7 @@ def test_a_month_takes_one_command_a_day_and_two_reviews(
     assert nodes[0].json("status")["scheduled"]["name"] == "nightly-2030-02-01"
     status = sh(STATUS, root, **names)
     assert "20300130" in status and status.count("alder, birch, cedar, dogwood") == 3, status
+    assert "alder, birch, cedar, dogwood" in sh(MISSING, root)
 
 
 def test_what_a_publisher_adds_gets_no_report_and_no_net(

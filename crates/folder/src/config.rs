@@ -16,23 +16,23 @@ use std::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// The UDP socket for peers. The address that they dial is on the bank's card.
+    /// The local UDP socket for the other banks. The address that they dial is on the bank's card.
     pub listen: SocketAddr,
     /// The inside `host:port` of the bank's gateway, and of any spares. With one, the node opens no
-    /// socket for peers, and `listen` only says whether they are dialled over IPv6.
+    /// socket for the other banks, and `listen` only says whether they are dialled over IPv6.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub gateways: Vec<String>,
-    /// A TCP socket for the API, beside the Unix sockets. With port 0 the node picks one, and notes it
-    /// in its folder.
+    /// A TCP socket for the API, beside the Unix sockets. With port 0 the node picks one, and writes it
+    /// to the file `endpoint`.
     pub api: Option<SocketAddr>,
-    /// Whether that port speaks plain HTTP, which only loopback allows.
+    /// Whether the API's port speaks plain HTTP. It must then be on loopback.
     ///
     /// It spares clients the certificate. It is off because any user of the host can take the port while
     /// the node is down, and is then sent tokens and books. So set it only on a host with no other
     /// users. See `journal/owner-and-tokens.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub plain: bool,
-    /// The rate, in Mbit/s, that this node may send to all its peers together.
+    /// The rate, in Mbit/s, that this node may send to all the other banks together.
     pub mbit_s: u32,
     /// The largest packet on the path, in bytes. Without it, each link discovers its own.
     ///
@@ -40,9 +40,9 @@ pub struct Config {
     /// ones. It is unset because too large a value keeps links down, so set it only if every path is
     /// known to carry it. The frames are in `journal/long-packets.md`.
     pub mtu: Option<u16>,
-    /// Threads for field arithmetic, the engine's own included. 0 means one for each core.
+    /// The number of threads for arithmetic. 0 means one for each core.
     pub compute_threads: usize,
-    /// Whether to keep this bank's positions in each group and breach, for its reports.
+    /// Whether to keep this bank's books that counted, so that its reports show its positions.
     pub keep_positions: bool,
     /// Whether a `read` token also gets the bank's positions in cells that have no row in a report.
     ///
@@ -56,30 +56,30 @@ pub struct Config {
     /// it once the bank knows how long it must keep them. `journal/one-clock.md` says how a wrong
     /// clock is kept from discarding them early.
     pub keep_results: Option<String>,
-    /// The API's certificate. Without one, the node makes its own.
+    /// A table with the API's certificate. Without one, the node makes its own.
     pub tls: Option<Tls>,
     /// A shell command that prints the bank's secret keys, so that they need not lie in `keys/`.
     pub key_command: Option<String>,
-    /// Where filers bring their books. Without it, this node carries none.
+    /// A table that opens the listener for filers, readers and publishers.
     pub filers: Option<FilersConfig>,
-    /// The memory, in MiB, that a session may take. Without it, all that the host allows the process.
+    /// The memory, in MiB, that a night may take. Without it, all that the host allows the process.
     pub memory_mib: Option<u64>,
-    /// The most disk, in MiB, that this node offers for sessions. Without it, about all that is free.
+    /// The most disk, in MiB, that this node offers for nights. Without it, about all that is free.
     pub disk_mib: Option<u64>,
-    /// Sessions to do no work for, so that a node which one of them crashes can vote to abandon it.
+    /// Nights that the node does no work for. If a night crashes the node, this lets the bank vote to abandon it.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub hold: BTreeSet<String>,
-    /// Sessions that a flag day may interrupt although they have receipts, and the fingerprint of a roster that
-    /// it may end although a result or a handover is under way. Only the converter acts on it.
+    /// Nights that the conversion of an older folder may interrupt although they have receipts. With a
+    /// roster's fingerprint, it may also end that roster while a result or a change of roster is under way.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub may_interrupt: BTreeSet<String>,
-    /// How it uses TCP where UDP fails.
+    /// A table that says how the node uses TCP where UDP fails.
     #[serde(skip_serializing_if = "NetworkConfig::is_default")]
     pub network: NetworkConfig,
-    /// Addresses to dial instead of those on the cards, by member's name.
+    /// A table of addresses to dial instead of those on the cards, such as `birch = "10.20.0.2:7400"`.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub addresses: BTreeMap<String, String>,
-    /// Limits on what the bank approves and files for.
+    /// A table that limits what the bank approves and submits books to.
     #[serde(skip_serializing_if = "Policy::is_empty")]
     pub policy: Policy,
 }
@@ -90,7 +90,7 @@ pub struct Config {
 pub struct Tls {
     /// The certificate, followed by any intermediate ones.
     pub certificate: PathBuf,
-    /// Its private key.
+    /// The certificate's private key.
     pub key: PathBuf,
 }
 
@@ -98,16 +98,16 @@ pub struct Tls {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FilersConfig {
-    /// Its TCP socket.
+    /// The listener's TCP socket.
     pub listen: SocketAddr,
     /// The `host:port` in the address that filers are given, if that is not `listen`.
     pub address: Option<String>,
-    /// Its certificate, which only a socket on loopback can do without.
+    /// The listener's `certificate` and `key`, as under `[tls]`. Only a listener on loopback can do without.
     pub tls: Option<Tls>,
-    /// The disk, in MiB, for packets that have yet to count.
+    /// The disk space, in MiB, for filers' books that are not accepted yet.
     #[serde(default = "FilersConfig::default_spool_mib")]
     pub spool_mib: u64,
-    /// The addresses of the load balancers in front of it, such as `10.1.0.0/24`. Each of their
+    /// The addresses of the load balancers in front of the listener, such as `10.1.0.0/24`. Each of their
     /// connections must start with a PROXY protocol header, which names the true caller.
     #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "ranges")]
     pub balancers: Vec<IpNet>,

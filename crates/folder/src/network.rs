@@ -14,7 +14,7 @@ const CREDENTIALS: &str = "proxy_credentials_command";
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NetworkConfig {
-    /// The TCP socket at which members may open tunnels, or `none`.
+    /// The TCP socket at which other banks may open tunnels, or `none`.
     pub door: Option<String>,
     /// The HTTP proxy for all TCP that the node dials, as `http://host:port`.
     pub proxy: Option<String>,

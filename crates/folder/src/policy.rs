@@ -15,10 +15,12 @@ use tidewater_program::{
 pub struct Policy {
     /// How many persons must agree to terms, an order, a publication, a roster, an upgrade or a token.
     pub approvers: Option<u8>,
-    /// The levels at which the bank takes part in the clearing job.
+    /// The disclosure levels at which the bank takes part in the clearing job.
     pub disclose: Option<Vec<Disclosure>>,
-    /// The [digests](Self::digest_of) of the other programs that it takes part in. Any of those could
-    /// show more than a level does, so with `disclose` set, the default is none.
+    /// The digests of the other programs that the bank takes part in. Any of those could show more
+    /// than a level does, so with `disclose` set, the default is none.
+    ///
+    /// [`Self::digest_of`] gives a program's digest.
     pub programs: Option<Vec<Digest>>,
     /// The keys of the readers that a job may have. A name would not do, since any key can be given any name.
     pub readers: Option<Vec<String>>,

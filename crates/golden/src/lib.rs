@@ -9,6 +9,8 @@
 //! ```
 //!
 //! A table that a release has written also needs a higher version, and a migration.
+//!
+//! [`page`] does the same for the manual's pages that are generated from the code.
 
 mod layout;
 
@@ -63,19 +65,53 @@ fn table_file(name: &str) -> String {
 }
 
 fn path(file: &str) -> PathBuf {
-    [env!("CARGO_MANIFEST_DIR"), "../../tests/golden/formats", file].iter().collect()
+    repository().join("tests/golden/formats").join(file)
 }
 
 fn check(file: &str, now: &str) {
+    compare(&format!("tests/golden/formats/{file}"), now, "--workspace --lib golden");
+}
+
+/// Checks the generated part of a page in `docs/reference`. The text above its marker is written by hand.
+pub fn page(name: &str, generated: &str) {
+    const MARKER: &str =
+        "<!-- The rest of this page is generated from the code. See CONTRIBUTING.md. -->";
+    let file = format!("docs/reference/{name}.md");
+    let recorded = fs::read_to_string(repository().join(&file)).expect("the page exists");
+    let (introduction, _) = recorded.split_once(MARKER).expect("the page has the marker");
+    let now = format!("{introduction}{MARKER}\n\n{}\n", generated.trim());
+    compare(&file, &now, "--workspace --lib --test consortium golden_page");
+}
+
+/// A table in Markdown.
+pub fn markdown_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let lines = [header.map(String::from), [(); N].map(|()| "---".into())].into_iter().chain(rows);
+    lines
+        .map(|cells| format!("| {} |\n", cells.map(|cell| cell.replace('|', r"\|")).join(" | ")))
+        .collect()
+}
+
+/// The root of the checkout.
+pub fn repository() -> PathBuf {
+    [env!("CARGO_MANIFEST_DIR"), "../.."].iter().collect()
+}
+
+/// Compares a file of the repository with what it should hold, or records that. `tests` are the
+/// arguments with which `cargo test` runs the caller.
+fn compare(file: &str, now: &str, tests: &str) {
+    let path = repository().join(file);
     if std::env::var_os("GOLDEN").is_some_and(|mode| mode == "record") {
-        return fs::write(path(file), now).expect("the golden folder is writable");
+        return fs::write(path, now).expect("the checkout is writable");
     }
-    let recorded = fs::read_to_string(path(file)).unwrap_or_default();
+    let recorded = fs::read_to_string(path).unwrap_or_default();
     let (was, is) = (recorded.lines().chain(["nothing"]), now.lines().chain(["nothing"]));
     if let Some((line, (was, is))) = (1..).zip(was.zip(is)).find(|(_, (was, is))| was != is) {
         panic!(
-            "tests/golden/formats/{file}:{line} was `{}` and is `{}`. If that is meant, run\n\
-             GOLDEN=record cargo test --workspace --lib golden",
+            "{file}:{line} was `{}` and is `{}`. If that is meant, run\n\
+             GOLDEN=record cargo test {tests}",
             was.trim(),
             is.trim()
         );

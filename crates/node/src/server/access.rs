@@ -34,7 +34,7 @@ const AS_OWNER: &str =
 
 /// Any one of these rights admits a request; with none listed, only the owner is admitted. `None`
 /// admits every token. A route that is not named here needs `approve` to change anything.
-fn needs(method: &Method, route: &str) -> Option<&'static [Right]> {
+pub(super) fn needs(method: &Method, route: &str) -> Option<&'static [Right]> {
     use Right::{Approve, File, Read};
     let reads = matches!(*method, Method::GET | Method::HEAD);
     let parts = route.split('/').skip(1).collect::<Vec<_>>();

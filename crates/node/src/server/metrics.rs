@@ -37,28 +37,40 @@ fn node(page: &mut Page, status: &Status) {
         ("roster", status.roster.to_string()),
         ("release", status.release.clone()),
     ];
-    page.family("info", "Which node this is.", [(about, 1.0)]);
+    page.family(
+        "info",
+        "Always 1. The labels bank, roster and release identify the node.",
+        [(about, 1.0)],
+    );
     let mut one = |name, help, value| page.family(name, help, [(SampleLabels::new(), value)]);
     let at_least = |readiness| f64::from(status.readiness >= readiness);
     one("active", "1 if the node votes and takes commands.", at_least(Readiness::Active));
-    one("caught_up", "1 if it holds all that it should.", at_least(Readiness::CaughtUp));
+    one(
+        "caught_up",
+        "1 if the node holds all the data that it should.",
+        at_least(Readiness::CaughtUp),
+    );
     one(
         "quorum_margin",
-        "Linked members not proven to lie, less the quorum.",
+        "Connected banks that are not proven dishonest, less the quorum.",
         status.margin as f64,
     );
-    one("log_round", "The round of its newest block.", status.round as f64);
+    one(
+        "log_round",
+        "The round of the node's newest block in the replicated log.",
+        status.round as f64,
+    );
     let stall_s = status.stall.as_ref().map_or(0, |stall| stall.seconds);
-    one("log_stall_seconds", "How long the log has been stalled.", stall_s as f64);
+    one("log_stall_seconds", "How long the replicated log has been stalled.", stall_s as f64);
     one("sent_bytes_total", "UDP payload sent, resends included.", status.bytes_sent as f64);
     one(
         "uplink_bits_per_second",
-        "The rate that its uplink has carried.",
+        "The rate that the node's uplink has carried.",
         status.uplink_mbit_s * 1e6,
     );
     one("results_total", "Results delivered.", status.results as f64);
     let witnesses = status.twin_seen_by.len() as f64;
-    one("twin_witnesses", "Peers that say that another node uses this bank's key.", witnesses);
+    one("twin_witnesses", "Banks that say that another node uses this bank's key.", witnesses);
     for (certificate, expiry, refused) in [
         (
             &status.api_certificate,
@@ -72,10 +84,14 @@ fn node(page: &mut Page, status: &Status) {
         ),
     ] {
         let Some(certificate) = certificate else { continue };
-        one(expiry, "When the one in service expires.", certificate.expires_unix_s as f64);
+        one(
+            expiry,
+            "When the TLS certificate in service expires.",
+            certificate.expires_unix_s as f64,
+        );
         one(
             refused,
-            "1 if the one in the files cannot be served.",
+            "1 if the TLS certificate in the files cannot be used.",
             certificate.refused.is_some().into(),
         );
     }
@@ -83,31 +99,35 @@ fn node(page: &mut Page, status: &Status) {
     let changes = (rosters.len() + upgrades.len()) as f64;
     one(
         "awaiting_changes",
-        "Rosters and upgrades that others approve, and this bank does not.",
+        "Rosters and upgrades that other banks have approved, and this bank has not.",
         changes,
     );
     let drops_own_key = rosters.iter().any(|roster| roster.drops_own_key);
     one(
         "own_key_would_go",
-        "1 if such a roster removes or replaces this bank's key.",
+        "1 if a proposed roster removes or replaces this bank's key.",
         drops_own_key.into(),
     );
     one(
         "timetables_differing",
-        "Orders for which more than t members have other nights.",
+        "Standing orders for which more than t banks have another timetable.",
         timetables.len() as f64,
     );
     let interrupted = status.interrupted.len() as f64;
-    one("interrupted_sessions", "Sessions that an upgrade interrupted.", interrupted);
+    one("interrupted_sessions", "Nights that an upgrade interrupted.", interrupted);
     let refused =
         !status.lost_orders.is_empty() || status.orders.iter().any(|night| night.error.is_some());
-    one("schedule_refused", "1 if a standing order cannot approve its session.", refused.into());
+    one("schedule_refused", "1 if a standing order cannot approve its night.", refused.into());
     let overdue = status.orders.iter().map(|order| {
         let since_s = order.missing.as_ref().map_or(u64::MAX, |night| night.cutoff_unix_s);
         let overdue_s = (status.now_unix_ms / 1000).saturating_sub(since_s);
         (vec![("prefix", order.prefix.clone())], overdue_s as f64)
     });
-    page.family("order_overdue_seconds", "How long a cut-off has been without a result.", overdue);
+    page.family(
+        "order_overdue_seconds",
+        "How long a series' cut-off has been without a result, by prefix.",
+        overdue,
+    );
 }
 
 fn access(page: &mut Page, hub: &Hub) {
@@ -126,30 +146,66 @@ fn access(page: &mut Page, hub: &Hub) {
 fn results(page: &mut Page, view: &NodeView) {
     let last_ms = view.latest().map_or(0, |last| last.delivered_unix_ms);
     let delivered = [(SampleLabels::new(), last_ms as f64 / 1000.0)];
-    page.family("last_result_timestamp_seconds", "When the newest was delivered.", delivered);
+    page.family(
+        "last_result_timestamp_seconds",
+        "When the newest result was delivered.",
+        delivered,
+    );
     let last =
         view.last_brief().and(view.last_with_books.as_deref()).filter(|_| view.knows_the_latest());
     let counted =
         last.map(|last| (SampleLabels::new(), f64::from(last.own == Contribution::Counted)));
-    page.family("last_result_counted", "1 if the newest that had books counts this bank.", counted);
+    page.family(
+        "last_result_counted",
+        "1 if this bank counted in the last result that had books.",
+        counted,
+    );
     let alerts = || last.into_iter().flat_map(Brief::public_alerts);
     let label = |output: &String| vec![("output", output.clone())];
     // A zero would say that all is well.
     let known = alerts().filter(|one| one.checked > 0 || one.unknown == 0);
     let raised = known.map(|one| (label(&one.output), one.raised as f64));
-    page.family("last_result_alerts", "The alerts that its public tables raised.", raised);
+    page.family("last_result_alerts", "The alerts in the last result, by output.", raised);
     let unknown = alerts().map(|one| (label(&one.output), one.unknown as f64));
-    page.family("last_result_unknown_alerts", "Those that they suppressed.", unknown);
+    page.family(
+        "last_result_unknown_alerts",
+        "The alerts that the last result hides, by output.",
+        unknown,
+    );
     let faulty = [(SampleLabels::new(), f64::from(view.engine.is_ledger_faulty))];
-    page.family("ledger_faulty", "Whether the ledger has broken one of its invariants.", faulty);
+    page.family(
+        "ledger_faulty",
+        "1 if the ledger has broken one of its invariants, which is a bug.",
+        faulty,
+    );
     let damaged = [(SampleLabels::new(), view.engine.damaged.len() as f64)];
-    page.family("damaged_results", "Results that are being fetched again.", damaged);
+    page.family(
+        "damaged_results",
+        "Results that were damaged on disk, and are being fetched again.",
+        damaged,
+    );
     let used = [(SampleLabels::new(), view.engine.records_used_percent as f64 / 100.0)];
-    page.family("records_used_ratio", "The part of their cap that the bank's records take.", used);
+    page.family(
+        "records_used_ratio",
+        "The share of their allowed space that the bank's records take.",
+        used,
+    );
     for (name, help, bytes) in [
-        ("disk_budget_bytes", "The disk that all sessions may take.", view.engine.disk_budget),
-        ("disk_charged_bytes", "The part of it that they have.", Some(view.engine.disk_charged)),
-        ("disk_offered_bytes", "The disk that this node has for them.", view.engine.disk_offered),
+        (
+            "disk_budget_bytes",
+            "The disk space that all nights together may take.",
+            view.engine.disk_budget,
+        ),
+        (
+            "disk_charged_bytes",
+            "The part of the disk budget that nights have taken.",
+            Some(view.engine.disk_charged),
+        ),
+        (
+            "disk_offered_bytes",
+            "The disk space that this node offers for nights.",
+            view.engine.disk_offered,
+        ),
     ] {
         page.family(name, help, bytes.map(|bytes| (SampleLabels::new(), bytes as f64)));
     }
@@ -158,7 +214,7 @@ fn results(page: &mut Page, view: &NodeView) {
 fn sessions(page: &mut Page, sessions: &[Session], bank: &String, view: &NodeView) {
     let label = |session: &Session| ("session", session.name.clone());
     let phases = sessions.iter().map(|one| (vec![label(one), ("phase", word(one.phase))], 1.0));
-    page.family("session_phase", "Each unfinished session's phase.", phases);
+    page.family("session_phase", "Always 1. The label phase gives the night's phase.", phases);
     let takes_books = |one: &&Session| {
         view.plans.get(&one.name).is_none_or(|(_, plan)| !plan.declarations().is_query())
     };
@@ -166,28 +222,38 @@ fn sessions(page: &mut Page, sessions: &[Session], bank: &String, view: &NodeVie
         .iter()
         .filter(|one| takes_books(one) && !one.passed_over)
         .map(|one| (vec![label(one)], one.filed.contains(bank).into()));
-    page.family("session_own_filed", "1 if this bank has an accepted input.", own);
+    page.family("session_own_filed", "1 if this bank's book has been accepted.", own);
     let cutoffs =
         sessions.iter().filter_map(|one| Some((vec![label(one)], one.cutoff_unix_s? as f64)));
-    page.family("session_cutoff_timestamp_seconds", "When its inputs close.", cutoffs);
+    page.family("session_cutoff_timestamp_seconds", "The night's cut-off.", cutoffs);
     let starved = view.engine.sessions.iter();
     let starved = starved.map(|one| (vec![("session", one.name.clone())], one.awaits_stock.into()));
-    page.family("session_awaits_stock", "1 if its evaluation waits for stock.", starved);
+    page.family("session_awaits_stock", "1 if the computation is waiting for stock.", starved);
     let mut each = |name, help, value: fn(&Session) -> u64| {
         page.family(name, help, sessions.iter().map(|one| (vec![label(one)], value(one) as f64)));
     };
-    each("session_filed", "Banks with an accepted input.", |one| one.filed.len() as u64);
-    each("session_filers_filed", "Filers that can get a receipt.", |one| {
+    each("session_filed", "Banks whose books have been accepted.", |one| one.filed.len() as u64);
+    each("session_filers_filed", "Filers whose books have been accepted.", |one| {
         one.filers.map_or(0, |filers| filers.filed)
     });
-    each("session_filers_pending", "Filers' books that are posted, and not added up.", |one| {
-        one.filers.map_or(0, |filers| filers.pending)
+    each(
+        "session_filers_pending",
+        "Filers' books that have arrived, and are not accepted yet.",
+        |one| one.filers.map_or(0, |filers| filers.pending),
+    );
+    each(
+        "session_parked",
+        "1 if the night has given up its stock while it waits for books.",
+        |one| one.parked.into(),
+    );
+    each("session_abandon_votes", "Votes to abandon the night.", |one| one.abandoning.len() as u64);
+    each("session_attempt", "How often the night has started again with new stock.", |one| {
+        one.attempt.into()
     });
-    each("session_parked", "1 if it has given up its stock.", |one| one.parked.into());
-    each("session_abandon_votes", "Votes to abandon it.", |one| one.abandoning.len() as u64);
-    each("session_attempt", "The attempt, from 0.", |one| one.attempt.into());
-    each("session_step", "Openings finished in this attempt.", |one| one.step);
-    each("session_stall_seconds", "How long the session has been stalled.", |one| {
+    each("session_step", "Steps of the computation that this attempt has finished.", |one| {
+        one.step
+    });
+    each("session_stall_seconds", "How long the night has been stalled.", |one| {
         one.stall.as_ref().map_or(0, |stall| stall.seconds)
     });
     let mut items = |name, help, stock: fn(&Session) -> &Stock| {
@@ -199,8 +265,10 @@ fn sessions(page: &mut Page, sessions: &[Session], bank: &String, view: &NodeVie
         });
         page.family(name, help, samples);
     };
-    items("session_stock", "Checked items made for this attempt.", |one| &one.stock);
-    items("session_demand", "Items that the program needs.", |one| &one.demand);
+    items("session_stock", "Items of stock that are ready for this attempt, by kind.", |one| {
+        &one.stock
+    });
+    items("session_demand", "Items of stock that the program needs, by kind.", |one| &one.demand);
 }
 
 fn peers(page: &mut Page, status: &Status) {
@@ -214,30 +282,42 @@ fn peers(page: &mut Page, status: &Status) {
     each("peer_mtu_blocked", "1 if the path drops the link's long packets.", &|one| {
         Some(one.blocked_mtu.is_some().into())
     });
-    each("peer_rtt_seconds", "The link's round trip.", &|one| Some(one.rtt_ms? / 1000.0));
-    each("peer_lag_seconds", "The age of the oldest request that the peer owes.", &|one| {
-        Some(one.lag_ms as f64 / 1000.0)
+    each("peer_rtt_seconds", "The link's round-trip time.", &|one| Some(one.rtt_ms? / 1000.0));
+    each(
+        "peer_lag_seconds",
+        "The age of the oldest request that the bank has not answered.",
+        &|one| Some(one.lag_ms as f64 / 1000.0),
+    );
+    each(
+        "peer_rounds_behind",
+        "How many rounds the bank is behind in the replicated log.",
+        &|one| Some(one.rounds_behind as f64),
+    );
+    each("peer_backlog_bytes", "Bytes that are queued for the bank.", &|one| {
+        Some(one.backlog_bytes as f64)
     });
-    each("peer_rounds_behind", "How far its log trails.", &|one| Some(one.rounds_behind as f64));
-    each("peer_backlog_bytes", "Bytes queued for it.", &|one| Some(one.backlog_bytes as f64));
-    each("peer_clock_skew_seconds", "How far its clock is ahead.", &|one| {
+    each("peer_clock_skew_seconds", "How far the bank's clock is ahead of this node's.", &|one| {
         Some(one.clock_skew_ms? as f64 / 1000.0)
     });
-    each("peer_forked", "1 if it has signed two blocks for one round.", &|one| {
+    each("peer_forked", "1 if the bank has signed two blocks for one round.", &|one| {
         Some(status.forkers.contains(&one.name).into())
     });
-    each("peer_proven_lies", "Lies proven against it.", &|one| {
+    each("peer_proven_lies", "Lies that are proven against the bank.", &|one| {
         Some(status.liars.iter().filter(|lie| lie.bank == one.name).count() as f64)
     });
     let paths = status.peers.iter().filter_map(|one| {
         Some((vec![("peer", one.name.clone()), ("path", one.path.clone()?)], 1.0))
     });
-    page.family("peer_path", "1 for the path that the link takes, while it is up.", paths);
+    page.family("peer_path", "1 while the link is up. The label path gives its route.", paths);
     let refused = status.peers.iter().flat_map(|one| {
         let labels = |reason: &String| vec![("peer", one.name.clone()), ("reason", reason.clone())];
         one.refused_votes.iter().map(move |(reason, count)| (labels(reason), *count as f64))
     });
-    page.family("peer_refused_votes_total", "Its votes that were ignored.", refused);
+    page.family(
+        "peer_refused_votes_total",
+        "The bank's votes that were ignored, by reason.",
+        refused,
+    );
 }
 
 fn threads(page: &mut Page, service: &Service) {
@@ -246,9 +326,13 @@ fn threads(page: &mut Page, service: &Service) {
         let samples = meters.map(|(thread, one)| (vec![("thread", thread.to_owned())], value(one)));
         page.family(name, help, samples);
     };
-    each("turns_total", "Turns taken.", |one| one.turns() as f64);
-    each("compute_seconds_total", "Time in turns.", |one| one.computing().as_secs_f64());
-    each("commit_seconds_total", "Time spent waiting for commits.", |one| {
+    each("turns_total", "Batches of events that the node has handled, by thread.", |one| {
+        one.turns() as f64
+    });
+    each("compute_seconds_total", "Time spent handling events, by thread.", |one| {
+        one.computing().as_secs_f64()
+    });
+    each("commit_seconds_total", "Time spent waiting for writes to disk, by thread.", |one| {
         one.committing().as_secs_f64()
     });
 }

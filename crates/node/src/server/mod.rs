@@ -10,6 +10,8 @@ mod description;
 mod forgetting;
 mod labelled;
 mod layouts;
+#[cfg(test)]
+mod manual;
 mod metrics;
 mod policy;
 mod readers;

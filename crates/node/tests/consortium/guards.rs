@@ -45,7 +45,7 @@ fn references(value: &Value) -> Vec<&str> {
 fn every_endpoint_is_described_in_full_and_needs_the_token() {
     let consortium = lone_node();
     let bank = &consortium.banks[0];
-    let manual = include_str!("../../../../docs/reference/api.md");
+    let manual = include_str!("../../../../docs/reference/endpoints.md");
     let token = bank.folder.token().unwrap();
     let (_, description) = call(bank, "GET", "/v1/openapi.json", "none", "");
     for reference in references(&description) {
@@ -142,14 +142,38 @@ fn a_preview_refuses_groups_that_look_alike_or_warns_of_allowed_ones() {
     assert_eq!(warnings(&format!("cell,group,limit\n{twins}")).len(), 10);
 }
 
-#[test]
-fn a_lone_node_says_whom_it_waits_for() {
-    // Some of the metrics that the alerts name are those of a certificate.
+/// Some metrics exist only if the node has certificates.
+fn lone_node_with_certificates() -> Consortium {
     let mut consortium = Consortium::create(4);
     certify(&consortium.banks[0].folder, "127.0.0.1", [2000, 2200]);
     let tls = Some(Tls { certificate: "api.crt".into(), key: "api.key".into() });
     listen(&consortium.banks[0], FilersConfig { tls, ..anywhere() });
     drop(with_tls(&mut consortium.banks[0]));
+    consortium
+}
+
+#[test]
+fn golden_page_of_metrics_is_current() {
+    let consortium = lone_node_with_certificates();
+    let client = consortium.banks[0].client();
+    eventually("the engine runs", || client.metrics().unwrap().contains("tidewater_turns_total"));
+    let metrics = client.metrics().unwrap();
+    let described =
+        |prefix| metrics.lines().filter_map(move |line| line.strip_prefix(prefix)?.split_once(' '));
+    let mut rows: Vec<_> = described("# HELP ")
+        .zip(described("# TYPE "))
+        .map(|((name, help), (_, kind))| [format!("`{name}`"), kind.into(), help.into()])
+        .collect();
+    rows.sort();
+    tidewater_golden::page(
+        "metrics",
+        &tidewater_golden::markdown_table(["Metric", "Type", "Meaning"], rows),
+    );
+}
+
+#[test]
+fn a_lone_node_says_whom_it_waits_for() {
+    let consortium = lone_node_with_certificates();
     let client = consortium.banks[0].client();
     let wait = Duration::from_secs(11);
     let start = Instant::now();
@@ -158,7 +182,7 @@ fn a_lone_node_says_whom_it_waits_for() {
     assert_eq!((status.readiness, status.margin), (Readiness::Founding, -2));
     assert_eq!(status.stall.unwrap().waiting_for, ["bank-001", "bank-002", "bank-003"]);
 
-    let manual = include_str!("../../../../docs/guides/monitoring.md");
+    let manual = include_str!("../../../../docs/reference/metrics.md");
     let metrics = client.metrics().unwrap();
     assert!(metrics.contains("\ntidewater_peer_up{peer=\"bank-001\"} 0\n"));
     let rules = include_str!("../../../../deploy/alerts.yml");
