@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one design decision: the problem, the options with their numbers, what failed and why one was chosen. An entry describes the code
-as it was then, and its figures are of that time. [The manual](../README.md#documentation) describes today's product, and
+as it was then, and its figures are of that time. [The manual](../docs/README.md) describes today's product, and
 [Performance](../docs/reference/performance.md) has today's figures.
 
 The last column says whether the decision still stands. Where it stands only *in part*, or was *replaced*, a note at the top of the entry says what has changed.
@@ -220,6 +220,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [fault-checks](fault-checks.md) | A checker judges only what clients saw, with its own arithmetic. | It found two faults in the handover that lost results or receipts. Its last run on 17 machines was clean. | Holds |
 | [outsiders-checks](outsiders-checks.md) | The checker also records readers, reports, a publisher, queries and a staged upgrade. | Each new check fails on a forged record. | Holds |
 | [differential-test](differential-test.md) | Random programs are compared with an evaluator that follows the manual. | It found a flaw in a proof that other tests had missed. | Holds |
+| [manual](manual.md) | The manual has five parts. Its guides have one task each, and five reference pages are generated. | Start, concepts and guides have about 10,500 words, where an operator's path alone had 19,700. | Holds |
 | [secret-seeds](secret-seeds.md) | A secret seed is a type that only entropy can make. | All 23 planted faults are caught, where 15 were. | Holds |
 | [lab-fault-timing](lab-fault-timing.md) | A wrapper round the engine strikes each fault at its moment. | Faults fire however short the night is. | Holds |
 | [lab-hosts](lab-hosts.md) | Every host runs the same command, and they share only facts. | One driver serves one machine and a hundred. | In part. See [one-driver](one-driver.md) |
