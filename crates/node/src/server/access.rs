@@ -1,9 +1,6 @@
 //! Admits requests by their tokens, audits them, and manages the tokens.
 
-use super::{
-    confirmations::needs_persons,
-    wire::{LedgerWait, Meant, Numbered, parse},
-};
+use super::wire::{LedgerWait, Meant, Numbered, parse};
 use crate::{
     accept::Caller,
     api::MIN_TOKEN,
@@ -32,11 +29,18 @@ const MAX_LIFETIME_S: u64 = 3660 * 86_400;
 const AS_OWNER: &str =
     "run the command as the node's user with no --url or --token-file, or use admin.sock";
 
+/// Whether a request changes nothing. A result's tables are also fetched by `POST`, with the book that labels them.
+fn only_reads(method: &Method, route: &str) -> bool {
+    let parts = route.split('/').skip(2).collect::<Vec<_>>();
+    matches!(*method, Method::GET | Method::HEAD)
+        || matches!(parts[..], ["results", _, "tables" | "columns" | "private", ..])
+}
+
 /// Any one of these rights admits a request; with none listed, only the owner is admitted. `None`
 /// admits every token. A route that is not named here needs `approve` to change anything.
 pub(super) fn needs(method: &Method, route: &str) -> Option<&'static [Right]> {
     use Right::{Approve, File, Read};
-    let reads = matches!(*method, Method::GET | Method::HEAD);
+    let reads = only_reads(method, route);
     let parts = route.split('/').skip(1).collect::<Vec<_>>();
     Some(match parts[..] {
         [] | ["metrics"] | ["v1", "status"] => return None,
@@ -49,13 +53,31 @@ pub(super) fn needs(method: &Method, route: &str) -> Option<&'static [Right]> {
         ["v1", "sessions", _, "submissions" | "book", ..] if reads => &[Read, File],
         ["v1", "sessions", _, "submissions" | "check"] => &[File],
         ["v1", "layout"] => &[File, Approve],
-        ["v1", "results" | "audit", ..] => &[Read],
+        ["v1", "results" | "audit", ..] if reads => &[Read],
         ["v1", "preview"] | ["v1", "schedule", "preview"] | ["v1", "sessions", _, "terms"] => {
             &[Read, Approve]
         }
         _ if reads => &[Read, Approve],
         _ => &[Approve],
     })
+}
+
+/// Whether a request needs as many persons as the policy says. A route that is not named here does.
+///
+/// One person may read, file a book, time or end a session, end any decision, and bring back the bank's records.
+/// None of these gives the bank's vote to anything new that discloses a figure or changes the members.
+fn needs_persons(method: &Method, route: &str) -> bool {
+    let parts = route.split('/').skip(2).collect::<Vec<_>>();
+    let is_for_one = matches!(
+        parts[..],
+        ["preview" | "layout"]
+            | ["schedule", "preview"]
+            | ["sessions", _, "terms" | "check" | "submissions"]
+            | ["sessions", _, "cutoff" | "extend" | "cancel" | "abandon" | "forget"]
+            | ["records"]
+            | ["records", "reseal"]
+    );
+    !is_for_one && !only_reads(method, route) && method != Method::DELETE
 }
 
 /// Whether some token may `GET` this path, and not the owner alone.
@@ -149,7 +171,7 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     }
     let admitted = holder.clone().and_then(|holder| admit(&hub, &holder, &method, &route));
     // Reads and endings work at a node that the others have left behind.
-    let is_read = method == Method::GET || route.starts_with("/v1/results/");
+    let is_read = only_reads(&method, &route);
     let admitted = match is_read || method == Method::DELETE || route == "/v1/upgrade/staging" {
         true => admitted,
         false => admitted.and_then(|()| hub.view().check_release()),

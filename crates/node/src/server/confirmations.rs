@@ -11,7 +11,7 @@ use axum::{
     Extension, Json, Router,
     body::{Body, to_bytes},
     extract::{Path, Query, Request, State},
-    http::{Method, StatusCode},
+    http::StatusCode,
     middleware::Next,
     response::Response,
 };
@@ -19,25 +19,6 @@ use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use std::sync::Arc;
 use tidewater_base::Digest;
-
-/// Whether a request needs as many persons as the policy says. A route that is not named here does.
-///
-/// One person may read, file a book, time or end a session, end any decision, and bring back the bank's records.
-/// None of these gives the bank's vote to anything new that discloses a figure or changes the members.
-pub(super) fn needs_persons(method: &Method, route: &str) -> bool {
-    let parts = route.split('/').skip(2).collect::<Vec<_>>();
-    let is_for_one = matches!(
-        parts[..],
-        ["preview" | "layout"]
-            | ["schedule", "preview"]
-            | ["sessions", _, "terms" | "check" | "submissions"]
-            | ["sessions", _, "cutoff" | "extend" | "cancel" | "abandon" | "forget"]
-            | ["results", ..]
-            | ["records"]
-            | ["records", "reseal"]
-    );
-    !is_for_one && !matches!(*method, Method::GET | Method::HEAD | Method::DELETE)
-}
 
 /// Keeps a request that may have to wait for a second person. Its body has been received by now.
 pub(super) async fn keep_request(request: Request, next: Next) -> Result<Response, Problem> {
