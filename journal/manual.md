@@ -16,8 +16,8 @@ An earlier limit on the manual's bytes had caused much of that: facts were kept 
 | Part | Words |
 | --- | --- |
 | Start, concepts and guides | About 10,500. The longest page is the tutorial, with 770 |
-| Reference, written by hand | About 48,000 |
-| Reference, generated | About 21,000, most of it options that several commands share |
+| Reference, written by hand | About 47,000 |
+| Reference, generated | About 22,000, most of it options that several commands share |
 | Internals | About 30,000 |
 
 So the manual has grown. The same rules take more words in whole sentences. We had expected the guides to need all of 14,000 words, and they did not, once every rare case had a page to go to.
