@@ -456,6 +456,110 @@ const FILED: &[(&str, Forgery)] = &[
     ),
 ];
 
+/// The same for a run in which night 0 matches secret keys, a policy forbids night 1, and night 2 is a register's.
+const GUARDED: &[(&str, Forgery)] = &[
+    (
+        "does not give each key its total",
+        ("Keys", true, |history| {
+            each(history, "labelled", |line| {
+                replace_in(&mut line["answers"], "\\nbank", "0\\nbank")
+            })
+        }),
+    ),
+    (
+        "by a book that did not count",
+        ("Keys", true, |history| {
+            each(history, "labelled", |line| {
+                line["answers"] = json!([0; 3].map(|_| json!({"Ok": "\n,"})))
+            })
+        }),
+    ),
+    (
+        "not the totals of its keys",
+        ("Keys", true, |history| {
+            edit_table(history, "own", |csv| csv.replace(",0\n", ",1\n") + ",")
+        }),
+    ),
+    (
+        "rows by key",
+        ("Privacy", true, |history| {
+            first(history, "delivered")["result"]["padded"][0] = json!("0")
+        }),
+    ),
+    (
+        "acts alone",
+        ("Control", true, |history| {
+            each(history, "acted-alone", |line| line["answers"][1] = Value::Null)
+        }),
+    ),
+    (
+        "acts alone",
+        ("Control", true, |history| {
+            each(history, "acted-alone", |line| line["is_decided"] = json!(true))
+        }),
+    ),
+    (
+        "audit log is spoilt",
+        ("Control", true, |history| {
+            each(history, "audited", |line| line["faults"] = json!(["cut"]))
+        }),
+    ),
+    (
+        "its node answers",
+        ("Control", true, |history| {
+            each(history, "forbidden", |line| line["answers"][1] = Value::Null)
+        }),
+    ),
+    (
+        "whose policy forbids it",
+        ("Control", true, |history| {
+            each(history, "delivered", |line| {
+                let csv = &mut line["result"]["tables"]["cells"];
+                *csv = json!(csv.as_str().unwrap().replace("bank-001/0,0", "bank-001/0,1"));
+            })
+        }),
+    ),
+    (
+        "uses UDP",
+        ("Paths", true, |history| each(history, "linked", |line| line["paths"] = json!(["udp"]))),
+    ),
+    (
+        "night-002: the tables are not",
+        ("Exactness", true, |history| {
+            // A group below the floor gets a flag.
+            each(history, "delivered", |line| {
+                replace_in(&mut line["result"]["tables"], ",0,,,", ",0,0,,")
+            })
+        }),
+    ),
+    ("0 banks behind gateways", ("Coverage", true, |history| drop_all(history, "linked"))),
+    (
+        "0 approvals with screens",
+        ("Coverage", true, |history| {
+            each(history, "approved", |line| line["explanation"] = json!(""))
+        }),
+    ),
+];
+
+#[test]
+fn screens_secret_keys_tunnels_and_a_policy_hold_under_faults_and_each_forgery_shows() {
+    let run = Run::plan(
+        "--banks 4 --nights 3 --cells 50 --seed 14 --keys 0 --forbidden 1 --registers 2 --policy \
+         --tunnels --faults kills,pauses,outages,disks",
+    );
+    let genuine = assert_caught(&run, 4, GUARDED.iter().copied());
+    let plan: Value = serde_json::from_slice(&fs::read(run.path("plan.json")).unwrap()).unwrap();
+    let is_pause = |line: &Value| {
+        line["fault"].as_u64().is_some_and(|fault| plan["faults"][fault as usize]["kind"] == "slow")
+    };
+    for (bank, mut history) in genuine.into_iter().enumerate() {
+        history.retain(|line| !is_pause(line));
+        write(&run, bank, &history);
+    }
+    let report = run.check().1;
+    assert!(report.contains("the run had 0 pauses, and needs 2"), "{report}");
+}
+
 #[test]
 fn each_forged_filing_breaks_its_promise() {
     let run = Run::plan(
@@ -497,11 +601,12 @@ fn each_forged_ending_or_handover_breaks_its_promise() {
     assert_caught(&run, 5, EVENTFUL.iter().copied());
 }
 
+/// Returns the genuine histories.
 fn assert_caught(
     run: &Run,
     banks: usize,
     forgeries: impl Iterator<Item = (&'static str, Forgery)>,
-) {
+) -> Vec<History> {
     run.finish();
     let genuine: Vec<_> = (0..banks).map(|bank| run.history(bank)).collect();
     let holder = (0..banks).find(|bank| genuine[*bank].iter().any(is_receipt)).unwrap();
@@ -516,6 +621,7 @@ fn assert_caught(
         let caught = broken(&report).contains(&promise) && report.contains(words);
         assert!(!clean && caught, "forgery {number}:\n{report}");
     }
+    genuine
 }
 
 #[test]
@@ -580,6 +686,11 @@ fn first<'a>(history: &'a mut History, event: &str) -> &'a mut Value {
 
 fn each(history: &mut History, event: &str, edit: fn(&mut Value)) {
     history.iter_mut().filter(|line| line["event"] == event).for_each(edit);
+}
+
+/// Replaces a text wherever it stands in a value's JSON.
+fn replace_in(value: &mut Value, old: &str, new: &str) {
+    *value = value.to_string().replace(old, new).parse().unwrap();
 }
 
 fn drop_all(history: &mut History, event: &str) {

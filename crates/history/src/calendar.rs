@@ -47,16 +47,34 @@ pub(crate) struct Calendar {
     /// Nights on which nobody files, and a query reads the same members' earlier clearing nights
     #[arg(long, value_name = "NIGHTS", value_delimiter = ',')]
     pub queries: Vec<usize>,
+    /// Cold nights on a credit register's catalogue, with a floor and screens
+    #[arg(long, value_name = "NIGHTS", value_delimiter = ',')]
+    #[serde(default)]
+    pub registers: Vec<usize>,
+    /// Nights that match secret keys
+    #[arg(long, value_name = "NIGHTS", value_delimiter = ',')]
+    #[serde(default)]
+    pub keys: Vec<usize>,
+    /// Nights that run a program which bank 1's policy forbids
+    #[arg(long, value_name = "NIGHTS", value_delimiter = ',')]
+    #[serde(default)]
+    pub forbidden: Vec<usize>,
 }
 
 impl Calendar {
     pub fn check(&self, load: &Load) -> Result<()> {
         let timed = [&self.timed, &self.late, &self.extended, &self.parked];
-        let manual = [&self.reprieved, &self.cancelled, &self.abandoned, &self.queries];
+        let manual =
+            [&self.reprieved, &self.cancelled, &self.abandoned, &self.queries, &self.forbidden];
         let special: Vec<_> = timed.into_iter().chain(manual).flatten().copied().collect();
         for night in &special {
             let once = special.iter().filter(|other| *other == night).count() == 1;
             ensure!(once && *night < load.nights, "night {night} is named twice, or is too late");
+        }
+        let jobs = [&self.registers, &self.keys, &self.forbidden, &self.queries];
+        for night in self.registers.iter().chain(&self.keys) {
+            let once = jobs.iter().filter(|all| all.contains(night)).count() == 1;
+            ensure!(once && *night < load.nights, "night {night} has two jobs, or is too late");
         }
         for next in self.parked.iter().map(|night| night + 1) {
             ensure!(
@@ -90,6 +108,26 @@ impl Calendar {
         Ok(())
     }
 
+    /// What a night computes, unless it is a query. Level `cells` needs no stock, so it is the rarest.
+    pub fn job(&self, night: usize) -> Job {
+        let [alerts, groups, cells] =
+            [Level::Alerts, Level::Groups, Level::Cells].map(Job::Clearing);
+        let week = [groups, groups, Job::Products, alerts, cells, Job::Products, groups];
+        let named = [
+            (&self.registers, Job::Register),
+            (&self.keys, Job::Keys),
+            (&self.forbidden, Job::Unlisted),
+        ];
+        let named = named.into_iter().find(|(nights, _)| nights.contains(&night));
+        named.map_or(week[night % week.len()], |(_, job)| job)
+    }
+
+    /// Only a cold session has screens, and only a warm one takes bundles.
+    pub fn is_cold(&self, night: usize) -> bool {
+        let job = self.job(night);
+        job == Job::Register || night % 2 == 1 && job != Job::Products
+    }
+
     /// The first night of each era but the first.
     fn changes(&self) -> impl Iterator<Item = usize> {
         self.handover.into_iter().chain(self.staged)
@@ -106,7 +144,7 @@ impl Calendar {
 
     /// Whether filers file for a night. They pin the default level.
     pub fn has_filers(&self, load: &Load, night: usize) -> bool {
-        let is_default = Load::terms(night).0 == Job::Clearing(Level::Groups);
+        let is_default = self.job(night).level() == Some(Level::Groups);
         load.filers > 0 && is_default && self.is_clearing(night)
     }
 
@@ -116,7 +154,7 @@ impl Calendar {
 
     /// Whether a night runs the clearing job.
     fn is_clearing(&self, night: usize) -> bool {
-        Load::terms(night).0 != Job::Products && !self.is_query(night)
+        self.job(night).level().is_some() && !self.is_query(night)
     }
 
     pub fn is_query(&self, night: usize) -> bool {
@@ -127,8 +165,12 @@ impl Calendar {
     pub fn read_by(&self, query: usize) -> impl Iterator<Item = usize> {
         let first = self.handover.filter(|first| *first <= query).unwrap_or(0);
         let unsure = [&self.cancelled, &self.abandoned];
-        (first..query)
-            .filter(move |it| self.is_clearing(*it) && !unsure.iter().any(|all| all.contains(it)))
+        (first..query).filter(move |night| {
+            // The nights of one query have one catalogue.
+            self.is_clearing(*night)
+                && !self.registers.contains(night)
+                && !unsure.iter().any(|all| all.contains(night))
+        })
     }
 
     /// The last query that reads a night, if it is kept. The banks then forget it.

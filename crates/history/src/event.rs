@@ -7,7 +7,7 @@ use crate::{
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
 };
 use tidewater_lab::driver;
@@ -250,6 +250,36 @@ pub(crate) enum Event {
         proven: Vec<usize>,
         positions: Vec<(String, Option<String>)>,
     },
+    /// The bank has asked for its private table with each of its books, and got that with keys or a refusal's code.
+    Labelled {
+        night: usize,
+        disk: usize,
+        answers: Vec<Result<String, String>>,
+    },
+    /// The node shows links that are up over these kinds of path.
+    Linked {
+        paths: BTreeSet<String>,
+    },
+    /// The bank's persons have their tokens.
+    Appointed,
+    /// Every later life of the node has the bank's policy.
+    PolicySet,
+    /// One person has asked for an approval, and tried to confirm it with her second token and with one that is
+    /// nobody's. `answers` are the refusals' codes.
+    ActedAlone {
+        answers: Vec<Option<String>>,
+        /// Whether the node lists any such approval, now or of an earlier try, as the bank's decision.
+        is_decided: bool,
+    },
+    /// The node has checked its audit log.
+    Audited {
+        faults: Vec<String>,
+    },
+    /// The bank has approved an open night that its policy forbids, and sent a book. These are the refusals' codes.
+    Forbidden {
+        night: usize,
+        answers: [Option<String>; 2],
+    },
     /// A submission is late, and the node shows receipts for the inputs with these digests.
     Standing {
         night: usize,
@@ -348,6 +378,8 @@ impl Event {
             | Self::Overdue { night, .. }
             | Self::Vouched { night, .. }
             | Self::Owned { night, .. }
+            | Self::Labelled { night, .. }
+            | Self::Forbidden { night, .. }
             | Self::Reused { night, .. }
             | Self::Retried { night, .. }
             | Self::Polled { night, .. }

@@ -70,6 +70,10 @@ pub(crate) fn draw(
         calendar.held.is_empty() || hosts == 1 && !has(Drill::Away) && in_turn.is_empty(),
         "a held night needs one host, and goes with none of away, wipes and restores"
     );
+    ensure!(
+        calendar.forbidden.is_empty() || in_turn.is_empty(),
+        "wipes and restores wait for every bank's receipt, which a forbidden night lacks"
+    );
     ensure!(calendar.handover.is_some() || !has(Drill::Sleeper), "sleeper needs a handover");
     ensure!(calendar.late.is_empty() || !has(Drill::Away), "a late night waits for every bank");
     ensure!(
@@ -79,6 +83,10 @@ pub(crate) fn draw(
     let liars = if has(Drill::Lies) { (t / 2).max(1) } else { 0 };
     let liars: Vec<_> = (0..liars).map(|liar| 2 + 4 * liar).collect();
     let absentee = (has(Drill::Away) || has(Drill::Sleeper)).then_some(founders - 1);
+    ensure!(
+        calendar.forbidden.is_empty() || liars.len() + absentee.iter().count() < t,
+        "the bank that forbids a night counts among the t that file no book"
+    );
     let mut faults = Vec::new();
     for night in 0..load.nights {
         let members = calendar.members(load, night);

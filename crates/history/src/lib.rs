@@ -24,6 +24,12 @@
 //! which book counted. Filers correct and repeat their books likewise. Five nights in seven run the
 //! clearing job, warm and cold in turn. The others run a program with a private output.
 //!
+//! `--registers` nights are cold, on a credit register's catalogue with a floor, so they have screens. With
+//! `--groups 66000` their books travel in pieces. Filers encrypt among 16 banks or more, given 2,000 cells. `--keys`
+//! nights match secret keys, and each bank then asks for its rows with each of its books. With `--tunnels` every second
+//! bank has no UDP, and a gateway restarts whenever its node is killed or cut off. With `--policy` the same banks need
+//! two persons, of whom one tries to act alone, and bank 1 refuses the `--forbidden` nights.
+//!
 //! With `--readers`, two readers fetch and verify each clearing night through each member alone, one
 //! of them only when all nights are over, and filers fetch their reports. `--queries` keeps nights,
 //! reads them and forgets them. `--series` adds nights that standing orders run by the clock, on the
@@ -37,7 +43,8 @@
 //!
 //! - Cross a staged upgrade: Give `new` `--staged NIGHT`. Install the lab's binary as `7/tidewater`
 //!   and as `8/tidewater`, which passes for the next release, and plan and record with the first. To
-//!   cross from the last release, install its lab as `6/tidewater`, and use that one.
+//!   cross from the last release, install its lab as `6/tidewater`, and plan with that one. Then add this
+//!   release's options to `plan.json`, for nights after the switch, and record with `7/tidewater`.
 //! - Use several hosts: Give `new` their names with `--hosts`, copy its folder to each, and run
 //!   `record --host-index I` there. Gather the records in one folder to check them.
 //! - Cut a host's power: Hosts need no link but the nodes' own. `--hold NIGHT` keeps a night from
@@ -48,6 +55,9 @@
 //! - No session waits for a timed change of roster. No bank both loses a disk
 //!   and changes its key. A removal goes with no series, query or staged upgrade. No clock is wrong.
 //! - No recording resumes once a bank has left, since its restarted node serves no token.
+//! - No token expires, no policy changes, and none meets a restore of the whole folder.
+//! - A series has no floor, screen or secret key, and no query reads a register's night.
+//! - A summary says that a night has screens, long books or encrypted ones. No client can see that they ran.
 //! - No book breaks its layout, and no client uses TLS.
 //! - The publisher asks no liar, and no holiday in force falls within a run.
 //! - The checker works out the tables of a query or a series' night, but not the digests of its terms

@@ -2,6 +2,7 @@
 
 use crate::{
     bank_name,
+    books::{Catalogue, FLOOR},
     calendar::Calendar,
     check::Signers,
     command::{copy_files, succeed, tidewater},
@@ -22,7 +23,7 @@ use std::{
     path::{Path, PathBuf},
 };
 use tidewater_base::{Roster, Upgrade};
-use tidewater_lab::fault::Fault;
+use tidewater_lab::{Path as Route, fault::Fault};
 use tidewater_node::{Config, Folder, RELEASE, api::RosterFile};
 use tidewater_oracle::Level;
 
@@ -50,10 +51,16 @@ pub struct NewArgs {
     /// A lost disk takes the whole folder, and the bank restores that as the manual says
     #[arg(long, conflicts_with = "staged")]
     whole_folders: bool,
+    /// Every second bank has no UDP of its own: it has a gateway, a proxy or only a door
+    #[arg(long)]
+    tunnels: bool,
+    /// Every second bank sets a policy with two approvers, and one of its persons tries to act alone
+    #[arg(long, conflicts_with = "whole_folders")]
+    policy: bool,
     /// The hosts' names. Bank B runs on host B mod their number [default: loopback]
     #[arg(long, value_name = "H0,H1,...", value_delimiter = ',')]
     hosts: Vec<String>,
-    /// Bank B uses UDP port PORT+B, and listens for outsiders on TCP port PORT+B+1 of loopback
+    /// Bank B has port PORT+B for its peers, and listens for outsiders on TCP port PORT+BANKS+B of loopback
     #[arg(long, default_value_t = 7500, value_parser = value_parser!(u16).range(1..65000))]
     port: u16,
 }
@@ -76,6 +83,10 @@ pub(crate) struct Load {
     /// Number of cells in each night's catalogue
     #[arg(long, value_parser = within(1, 1_000_000))]
     pub cells: usize,
+    /// Number of groups in a register's catalogue. With fewer it has no screens, and from 66,000 on its books are long
+    #[arg(long, default_value_t = LEAST_GROUPS, value_parser = within(LEAST_GROUPS as u64, 1_000_000))]
+    #[serde(default)]
+    pub groups: usize,
     /// Nights that each bank works on at once
     #[arg(long, default_value_t = 1, value_parser = within(1, 4))]
     pub overlap: usize,
@@ -87,6 +98,8 @@ pub(crate) struct Load {
     pub wan: bool,
 }
 
+const LEAST_GROUPS: usize = 33_000;
+
 fn within(least: u64, most: u64) -> clap::builder::RangedU64ValueParser<usize> {
     (least..=most).into()
 }
@@ -95,13 +108,47 @@ fn within(least: u64, most: u64) -> clap::builder::RangedU64ValueParser<usize> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Job {
     Clearing(Level),
+    /// The clearing job at the default level, with a floor, on a catalogue so long that a cold night has screens.
+    Register,
     /// The program [`PRODUCTS`].
     Products,
+    /// The same under another text, which no bank's policy lists.
+    Unlisted,
+    /// The program [`KEYS`].
+    Keys,
+}
+
+impl Job {
+    /// Its level, if it is the clearing job.
+    pub fn level(self) -> Option<Level> {
+        match self {
+            Self::Clearing(level) => Some(level),
+            Self::Register => Some(Level::Groups),
+            Self::Products | Self::Unlisted | Self::Keys => None,
+        }
+    }
+
+    /// Its text, if it is not.
+    pub fn source(self) -> Option<&'static str> {
+        match self {
+            Self::Clearing(_) | Self::Register => None,
+            Self::Products => Some(PRODUCTS),
+            Self::Unlisted => Some(concat!("# Not reviewed.\n", include_str!("products.tw"))),
+            Self::Keys => Some(KEYS),
+        }
+    }
+
+    /// The floor under `concentrated`, in cents.
+    pub fn floor(self) -> Option<i128> {
+        (self == Self::Register).then_some(FLOOR)
+    }
 }
 
 /// A deep program in the narrow field, with a private output.
 pub(crate) const PRODUCTS: &str = include_str!("products.tw");
-/// Its table of which each bank gets only its own row.
+/// A program that matches secret keys.
+pub(crate) const KEYS: &str = include_str!("keys.tw");
+/// Their table of which each bank gets only its own rows.
 pub(crate) const PRIVATE_TABLE: &str = "own";
 /// The program of every query.
 pub(crate) const QUERY: &str = include_str!("query.tw");
@@ -112,22 +159,15 @@ pub(crate) const SERIES_LAYOUT: &str = "currency=USD\ngross=1000..99000\n";
 /// Both get the nets. The first asks after each night, and the second only once all are over.
 pub(crate) const READERS: [&str; 2] = ["daily", "offline"];
 
+/// The bank whose policy lists the programs that it takes part in.
+pub(crate) const STRICT_BANK: usize = 1;
+
 /// How many of a roster's members may be faulty.
 pub(crate) fn tolerated(members: usize) -> usize {
     (members - 1) / 3
 }
 
 impl Load {
-    /// A night's job, and whether it is cold. Level `cells` needs no stock, so it is the rarest.
-    pub fn terms(night: usize) -> (Job, bool) {
-        let [alerts, groups, cells] =
-            [Level::Alerts, Level::Groups, Level::Cells].map(Job::Clearing);
-        let week = [groups, groups, Job::Products, alerts, cells, Job::Products, groups];
-        let job = week[night % week.len()];
-        // A cold session takes no bundles.
-        (job, night % 2 == 1 && job != Job::Products)
-    }
-
     /// A generator for one purpose.
     pub fn stream(&self, purpose: &str, indices: &[usize]) -> ChaCha8Rng {
         let name = format!("{} {purpose} {indices:?}", self.seed);
@@ -146,6 +186,10 @@ pub(crate) struct Plan {
     pub faults: Vec<Fault>,
     #[serde(default)]
     pub whole_folders: bool,
+    #[serde(default)]
+    pub tunnels: bool,
+    #[serde(default)]
+    pub policy: bool,
     /// Each filer's key, in hex.
     pub filer_keys: Vec<String>,
     /// Each reader's.
@@ -162,6 +206,31 @@ impl Plan {
         let plan = read().with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(plan.format == FORMAT, "{} is not in format {FORMAT}", path.display());
         Ok(plan)
+    }
+
+    pub fn catalogue(&self, night: usize) -> Catalogue {
+        Catalogue::new(self.load, night, self.calendar.job(night))
+    }
+
+    /// The step of the staged upgrade.
+    pub fn upgrade(&self) -> Option<Upgrade> {
+        self.rosters.iter().find_map(|roster| roster.upgrade)
+    }
+
+    /// How a bank reaches its peers. All have doors but those behind a proxy.
+    pub fn route(&self, bank: usize) -> Route {
+        let others = [Route::Gateway, Route::Proxy, Route::Tcp];
+        if self.tunnels && bank % 2 == 1 { others[bank / 2 % others.len()] } else { Route::Udp }
+    }
+
+    /// Whether a bank sets a policy. No such bank lies or leaves.
+    pub fn has_policy(&self, bank: usize) -> bool {
+        self.policy && bank % 2 == 1 && bank < self.calendar.stayers(&self.load)
+    }
+
+    /// Whether a bank's policy forbids a night. Only one lists programs, so that a quorum is left.
+    pub fn forbids(&self, bank: usize, night: usize) -> bool {
+        bank == STRICT_BANK && self.calendar.forbidden.contains(&night)
     }
 
     pub fn members(&self, night: usize) -> usize {
@@ -206,7 +275,7 @@ impl Plan {
 
     /// Where a bank's node listens for them.
     pub fn listener(&self, bank: usize) -> String {
-        format!("127.0.0.1:{}", usize::from(self.port) + bank + 1)
+        format!("127.0.0.1:{}", usize::from(self.port) + self.load.banks + bank)
     }
 
     pub fn is_leaver(&self, bank: usize) -> bool {
@@ -220,8 +289,9 @@ impl Plan {
 
 /// Makes every bank's keys in one place, which only a test may do, and writes the plan.
 pub(crate) fn found(args: NewArgs) -> Result<()> {
-    let NewArgs { dir, load, calendar, series, handover_in, faults, whole_folders, hosts, port } =
-        args;
+    let NewArgs { dir, load, calendar, series, handover_in, faults, hosts, port, .. } = args;
+    let NewArgs { whole_folders, tunnels, policy, .. } = args;
+    ensure!(policy || calendar.forbidden.is_empty(), "only a --policy forbids a night");
     ensure!(!dir.exists(), "{} exists; name a new folder", dir.display());
     let listen = if hosts.is_empty() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
     let hosts = if hosts.is_empty() { vec![listen.to_string()] } else { hosts };
@@ -275,6 +345,8 @@ pub(crate) fn found(args: NewArgs) -> Result<()> {
         port,
         faults,
         whole_folders,
+        tunnels,
+        policy,
         filer_keys,
         reader_keys,
         series,

@@ -19,6 +19,7 @@ pub mod driver;
 pub mod fault;
 mod filers;
 mod fit;
+mod frontage;
 mod generate;
 mod listeners;
 mod profile;
@@ -33,7 +34,9 @@ mod workload;
 
 pub use args::{CircuitArgs, Command, DemoArgs, GenerateArgs, NightArgs, NodeArgs, ProgramArgs};
 pub use demo::demo;
+pub use frontage::Frontage;
 pub use rig::Rig;
+pub use scenario::Path;
 pub use usage::Usage;
 
 use anyhow::Result;

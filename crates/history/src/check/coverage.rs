@@ -36,7 +36,8 @@ pub(super) fn planned(plan: &Plan) -> BTreeMap<Promise, usize> {
         }
         add(&[Contributors, Once, Innocence], plan.members(night));
         add(&[Receipts, Identity], honest);
-        add(&[Exactness, Recovery], 2 * counted);
+        add(&[Exactness], 2 * counted);
+        add(&[if calendar.keys.contains(&night) { Keys } else { Recovery }], 2 * counted);
         add(&[Filers], plan.filers(night).len());
         if calendar.has_readers(load, night) {
             add(&[Readers], READERS.len() * honest);
@@ -53,6 +54,7 @@ pub(super) fn planned(plan: &Plan) -> BTreeMap<Promise, usize> {
     add(&[Durability], 2 * stayers);
     add(&[Decisions], stayers);
     add(&[Handover], (plan.rosters.len() - 1) * stayers);
+    add(&[Control], (0..load.banks).filter(|bank| plan.has_policy(*bank)).count() * load.nights);
     add(&[Lateness], calendar.late.len());
     add(&[Extension], calendar.extended.len());
     add(&[Cancellation], calendar.reprieved.len());

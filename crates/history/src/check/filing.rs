@@ -10,7 +10,7 @@ use super::{
 use crate::{
     event::{Acceptance, Event, Fate, Note, Signed},
     night_name,
-    plan::{Job, Load, PRODUCTS, QUERY},
+    plan::{Job, QUERY},
 };
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_oracle::decimal;
@@ -29,7 +29,7 @@ pub(super) fn check_signatures(records: &Records, night: usize, report: &mut Rep
                     let as_sent = if records.plan.calendar.is_query(night) {
                         source == QUERY
                     } else {
-                        (Load::terms(night).0 != Job::Products || source == PRODUCTS)
+                        records.plan.calendar.job(night).source().is_none_or(|text| source == text)
                             && *proposal
                                 == proposal_digest(&records.plan, night, source, cutoff_unix_s)
                     };
@@ -62,8 +62,7 @@ impl Night<'_> {
         for event in self.events(bank) {
             match event {
                 Event::Note(Note::Sent { book, hash, .. }) => {
-                    let planned = blake3::hash(self.catalogue.book_csv(bank, *book).as_bytes());
-                    report.expect(Exactness, planned.to_string() == *hash, || {
+                    report.expect(Exactness, self.catalogue.hash(bank, *book) == *hash, || {
                         format!("{}: bank {bank} sent a book that is not the plan's", self.name)
                     });
                 }
@@ -84,11 +83,17 @@ impl Night<'_> {
     }
 
     fn control_totals(&self, bank: usize, book: usize) -> String {
-        let figures = self.catalogue.book(bank, book);
-        let rows = figures.iter().filter(|figure| **figure != 0).count();
-        let sums = [figures.iter().sum(), figures.iter().map(|figure| figure.abs()).sum()];
-        let [net, gross] = sums.map(|sum| decimal(sum, self.catalogue.places()));
-        format!("amount: {rows} rows, {rows} non-zero entries, net {net}, gross {gross}")
+        let totals = |input: &str, figures: Vec<i128>| {
+            let rows = figures.iter().filter(|figure| **figure != 0).count();
+            let sums = [figures.iter().sum(), figures.iter().map(|figure| figure.abs()).sum()];
+            let [net, gross] = sums.map(|sum| decimal(sum, self.catalogue.places()));
+            format!("{input}: {rows} rows, {rows} non-zero entries, net {net}, gross {gross}")
+        };
+        let mut text = totals("amount", self.catalogue.book(bank, book));
+        if self.job() == Job::Keys {
+            text += &totals("owed", self.catalogue.clients(bank, book).into_values().collect());
+        }
+        text
     }
 
     /// A key has one version, and a version has one receipted dealing, on whichever disk.

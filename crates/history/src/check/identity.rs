@@ -76,6 +76,6 @@ pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
 }
 
 /// A result's era, and its place in that roster's chain.
-fn place(records: &Records, result: &Delivery) -> Option<(usize, usize)> {
+pub(super) fn place(records: &Records, result: &Delivery) -> Option<(usize, usize)> {
     Some((records.era(result)?, result.certificate.statement.sequence))
 }

@@ -3,6 +3,7 @@
 use super::{
     Records,
     endings::{Callers, SKEW_MS},
+    identity::place,
     nights::Night,
     report::{Promise::*, Report},
 };
@@ -23,7 +24,12 @@ fn answer(records: &Records, query: usize) -> Option<Tables> {
     let mut contributors = "night,bank,status\n".to_owned();
     let mut net = "night,cell,net\n".to_owned();
     let mut largest = "night,group,largest\n".to_owned();
-    for index in records.plan.calendar.read_by(query) {
+    // They come in the order of their seals.
+    let mut nights = Vec::from_iter(records.plan.calendar.read_by(query));
+    nights.sort_by_key(|night| {
+        records.result(&night_name(*night)).and_then(|result| place(records, result))
+    });
+    for index in nights {
         let night = Night::read(records, index, records.result(&night_name(index))?)?;
         let Night { name, catalogue, marked, result, .. } = &night;
         let books = night.counted_books();

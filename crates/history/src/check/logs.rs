@@ -1,11 +1,11 @@
-//! The promise that a node logs none of its bank's figures.
+//! The promise that a node logs none of its bank's figures or secret keys.
 
 use super::{
     Records,
     report::{Promise::Privacy, Report},
 };
 use crate::{
-    books::{Catalogue, MAX_BOOKS},
+    books::{Catalogue, KEY_STEM, MAX_BOOKS},
     event::log_path,
 };
 use anyhow::{Context, Result};
@@ -17,9 +17,14 @@ const TELLING: i128 = 100_000;
 pub(super) fn check(records: &Records, dir: &Path, bank: usize, report: &mut Report) -> Result<()> {
     let path = log_path(dir, bank);
     let log = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let logged = numbers(&String::from_utf8_lossy(&log));
+    let log = String::from_utf8_lossy(&log);
+    let logged = numbers(&log);
+    if !records.plan.calendar.keys.is_empty() {
+        let has_keys = log.to_lowercase().contains(KEY_STEM);
+        report.expect(Privacy, !has_keys, || format!("bank {bank}'s node logged a secret key"));
+    }
     for night in 0..records.plan.load.nights {
-        let catalogue = Catalogue::new(records.plan.load, night);
+        let catalogue = records.plan.catalogue(night);
         report.expect(Privacy, !shows_figures(&logged, &catalogue, bank), || {
             format!("bank {bank}'s node logged figures of night {night}")
         });
@@ -48,7 +53,8 @@ fn pairs(numbers: impl IntoIterator<Item = i128>) -> impl Iterator<Item = (i128,
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::plan::Load;
+    use crate::plan::{Job, Load};
+    use tidewater_oracle::Level;
 
     #[test]
     fn figures_in_a_log_are_found_as_text_or_as_integers() {
@@ -58,11 +64,12 @@ mod tests {
             readers: false,
             nights: 1,
             cells: 50,
+            groups: 0,
             overlap: 1,
             seed: 1,
             wan: false,
         };
-        let catalogue = Catalogue::new(load, 0);
+        let catalogue = Catalogue::new(load, 0, Job::Clearing(Level::Groups));
         for (line, found) in [
             (catalogue.book_csv(0, 1), true),
             (format!("{:?}", &catalogue.book(0, 2)[20..23]), true),

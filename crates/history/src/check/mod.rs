@@ -1,6 +1,7 @@
 //! Checks the histories of a run against each promise.
 
 mod columns;
+mod control;
 mod coverage;
 mod decisions;
 mod disclosure;
@@ -10,9 +11,11 @@ mod filing;
 mod identity;
 mod jobs;
 mod kept;
+mod keys;
 mod logs;
 mod nights;
 mod nodes;
+mod occasions;
 mod products;
 mod readers;
 mod recovery;
@@ -128,10 +131,11 @@ pub(crate) fn check(dir: &Path) -> Result<Report> {
     records.honest().for_each(|bank| tokens::check(&records, bank, &mut report));
     records.honest().for_each(|bank| decisions::check(&records, bank, &mut report));
     records.honest().for_each(|bank| recovery::check(&records, bank, &mut report));
+    records.honest().for_each(|bank| control::check(&records, bank, &mut report));
     filers::check_progress(&records, &mut report);
     series::check(&records, &mut report);
     nodes::check_stalls(&records, &mut report);
     records.honest().try_for_each(|bank| logs::check(&records, dir, bank, &mut report))?;
-    report.expect_coverage(coverage::planned(&records.plan));
+    report.expect_coverage(coverage::planned(&records.plan), &occasions::count(&records));
     Ok(report)
 }

@@ -12,7 +12,7 @@ use crate::{
     books::{Catalogue, MAX_BOOKS},
     event::{CONVICTION, Delivery, Event},
     night_name,
-    plan::{Job, Load, PRIVATE_TABLE},
+    plan::{Job, PRIVATE_TABLE},
 };
 use std::collections::BTreeSet;
 use tidewater_oracle::{Clearing, Column, Level};
@@ -61,13 +61,13 @@ pub(super) fn check(records: &Records, index: usize, report: &mut Report) {
     night.check_filers(report);
     night.check_readers(report);
     night.check_reports(report);
+    night.check_forbidden(report);
     records.plan.honest_in(index).for_each(|bank| night.check_filing(bank, report));
     records.plan.honest_in(index).for_each(|bank| night.check_own(bank, report));
 }
 
 impl<'a> Night<'a> {
     pub fn read(records: &'a Records, index: usize, result: &'a Delivery) -> Option<Self> {
-        let load = records.plan.load;
         let name = night_name(index);
         let members = records.plan.members(index);
         let second_column = |table: &str| -> Option<Vec<&str>> {
@@ -77,7 +77,7 @@ impl<'a> Night<'a> {
         let alerts = second_column("cells")?;
         let code = |word| STATUSES.iter().position(|status| *status == word);
         let statuses: Vec<_> = words.into_iter().map(code).collect::<Option<_>>()?;
-        let catalogue = Catalogue::new(load, index);
+        let catalogue = records.plan.catalogue(index);
         let sizes = [statuses.len(), result.certificate.statement.inputs.len(), alerts.len()];
         (sizes == [members, members, catalogue.cells.len()]).then_some(())?;
         let marks = |bank| {
@@ -87,6 +87,10 @@ impl<'a> Night<'a> {
         let filers = records.plan.filers(index);
         let filers_marked = filers.map(|filer| marks(catalogue.as_bank(filer))).collect();
         Some(Self { records, index, name, catalogue, result, statuses, marked, filers_marked })
+    }
+
+    pub fn job(&self) -> Job {
+        self.records.plan.calendar.job(self.index)
     }
 
     /// What a bank sent and heard about this night.
@@ -119,11 +123,16 @@ impl<'a> Night<'a> {
     /// The tables and the certified digest are those of the marked books.
     fn check_arithmetic(&self, report: &mut Report) {
         let books = self.counted_books();
-        let (mut columns, private) = match Load::terms(self.index).0 {
-            Job::Clearing(level) => (self.clearing_columns(&books, level, report), None),
-            Job::Products => {
+        let (mut columns, private) = match self.job().level() {
+            Some(level) => (self.clearing_columns(&books, level, report), Vec::new()),
+            None if self.job() == Job::Keys => {
+                let values = books.nets().into_iter().map(Some).collect();
+                let nets = Column { table: "cells", name: "net", places: 0, values };
+                (vec![nets], self.check_keys(report))
+            }
+            None => {
                 let (columns, totals) = products::evaluate(&books.banks);
-                (columns, Some(totals))
+                (columns, vec![self.check_private(&totals, report)])
             }
         };
         let mut tables = columns::tables(&self.catalogue, &columns);
@@ -134,9 +143,9 @@ impl<'a> Night<'a> {
         tables.extend(self.filers_table().map(|table| ("filers".into(), table)));
         let name = &self.name;
         let mut given = self.result.tables.clone();
-        if let Some(totals) = private {
+        if !private.is_empty() {
             given.remove(PRIVATE_TABLE);
-            columns.push(self.check_private(&totals, report));
+            columns.extend(private);
         }
         report.expect(Exactness, tables == given, || {
             format!("{name}: the tables are not those of the counted books")
@@ -157,8 +166,9 @@ impl<'a> Night<'a> {
         books.banks.iter().for_each(|book| night.count(book));
         books.filers.iter().for_each(|book| night.count_filer(book));
         let mut columns = night.columns(level, t);
-        if let (Level::Groups, [.., net, sum_squares]) = (level, &mut columns[..]) {
-            let shown = disclosure::groups(&self.catalogue, books, t);
+        if let (Level::Groups, [.., concentrated, net, sum_squares]) = (level, &mut columns[..]) {
+            let shown = disclosure::groups(&self.catalogue, books, t, self.job().floor());
+            concentrated.values = shown.iter().map(|group| group.concentrated).collect();
             net.values = shown.iter().map(|group| group.net).collect();
             sum_squares.values = shown.iter().map(|group| group.sum_squares).collect();
             report.tally_groups(&self.name, &shown);

@@ -8,10 +8,18 @@ use super::{
 use crate::event::Event;
 use tidewater_oracle::decimal;
 
+/// With more groups than this, a disk that is lost before the result has left no record of the positions in them.
+const RECORDED_GROUPS: usize = 4096;
+
 pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
+    let mut has_order = false;
     for event in records.events(bank) {
+        has_order |= matches!(event, Event::OrderReran { is_accepted: true, .. });
         if let Event::Recovered { refusal, .. } = event {
-            report.expect(Recovery, refusal.is_none(), || {
+            // A disk that dies before an order is confirmed may leave its vote without its record.
+            let is_unconfirmed =
+                |text: &String| !has_order && text.contains("holds the order for side, so");
+            report.expect(Recovery, refusal.as_ref().is_none_or(is_unconfirmed), || {
                 format!("bank {bank}'s `recover` failed: {refusal:?}")
             });
         }
@@ -37,7 +45,9 @@ impl Night<'_> {
                 )
             });
             // A disk that is lost before the result has left no record of the cells.
-            let is_due = |row: &String| *disk == 0 || self.catalogue.groups.contains(row);
+            let groups = &self.catalogue.groups;
+            let is_due =
+                |row| *disk == 0 || groups.len() <= RECORDED_GROUPS && groups.contains(row);
             let wrong = positions.iter().find(|(row, own)| match own {
                 Some(own) => *own != sum(row).to_string(),
                 None => is_due(row),

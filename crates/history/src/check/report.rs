@@ -1,6 +1,6 @@
 //! What a run went through, and how each promise fared.
 
-use super::{Records, disclosure::Shown};
+use super::{Records, disclosure::Shown, occasions::Occasion};
 use crate::{
     event::{Entry, Event, Fate, Note, Vote},
     faults::is_hold,
@@ -80,9 +80,15 @@ pub(super) enum Promise {
     Privacy,
     /// A token works until it is ended, and never again, whatever is restored.
     Tokens,
+    /// A bank gets the exact total for each of its secret keys, under that key, and only with the book that counted.
+    Keys,
+    /// No one person gives the bank's vote, a forbidden night gets no book, and no crash spoils the audit log.
+    Control,
+    /// A node without UDP of its own uses none.
+    Paths,
     /// A stalled node names whom it waits for.
     Stalls,
-    /// The run tested each of the others at least half as often as planned.
+    /// The run tested each of the others at least half as often as planned, and likewise had each kind of event.
     Coverage,
 }
 
@@ -130,9 +136,20 @@ impl Report {
     }
 
     /// A run that has broken a promise may have ended early, and fails anyway.
-    pub(super) fn expect_coverage(&mut self, planned: BTreeMap<Promise, usize>) {
+    pub(super) fn expect_coverage(
+        &mut self,
+        planned: BTreeMap<Promise, usize>,
+        occasions: &[Occasion],
+    ) {
+        let counts = occasions.iter().map(|Occasion { kind, seen, .. }| format!("{seen} {kind}"));
+        self.summary.push(format!("planned events: {}", Vec::from_iter(counts).join(", ")));
         if !self.is_clean() {
             return;
+        }
+        for Occasion { kind, seen, least } in occasions {
+            self.expect(Promise::Coverage, seen >= least, || {
+                format!("the run had {seen} {kind}, and needs {least}")
+            });
         }
         for (promise, planned) in planned.into_iter().filter(|(_, planned)| *planned > 0) {
             let tests = self.promises.get(&promise).map_or(0, |(tests, _)| *tests);
@@ -146,9 +163,11 @@ impl Report {
     pub(super) fn tally_groups(&mut self, name: &str, groups: &[Shown]) {
         let nets = groups.iter().filter(|group| group.net.is_some()).count();
         let squares = groups.iter().filter(|group| group.sum_squares.is_some()).count();
+        let flags = groups.iter().filter(|group| group.concentrated.is_some()).count();
         let all = groups.len();
-        self.summary
-            .push(format!("{name} shows {nets} nets and {squares} sums of squares, of {all}"));
+        self.summary.push(format!(
+            "{name} shows {flags} flags, {nets} nets and {squares} sums of squares, of {all}"
+        ));
     }
 
     pub fn is_clean(&self) -> bool {

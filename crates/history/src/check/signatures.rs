@@ -1,13 +1,12 @@
 //! What receipts and certificates sign, worked out again from the hash and signature libraries.
 
 use crate::{
-    books::Catalogue,
     event::{
         Acceptance, End, Epoch, Filed, FoldedBook, Leaf, SEATS, Seat, SeatsRoot, Signed, Transfer,
         Verdict,
     },
     filer_name, night_name,
-    plan::{Job, Load, PRIVATE_TABLE, Plan, READERS, tolerated},
+    plan::{Plan, READERS, tolerated},
 };
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::Serialize;
@@ -126,10 +125,10 @@ pub(super) fn proposal_digest(
     source: &str,
     cutoff_unix_s: Option<u64>,
 ) -> String {
-    let catalogue = Catalogue::new(plan.load, night);
+    let catalogue = plan.catalogue(night);
     let label = |filer| format!("{} {}", filer_name(filer), plan.filer_keys[filer]);
     let register = Vec::from_iter(plan.filers(night).map(label));
-    let (job, cold) = Load::terms(night);
+    let (job, cold) = (plan.calendar.job(night), plan.calendar.is_cold(night));
     let cells = || catalogue.cells.iter();
     let mut axes = vec![("cell", Vec::from_iter(cells().map(|cell| &cell.name)))];
     let mut maps = Vec::new();
@@ -137,7 +136,7 @@ pub(super) fn proposal_digest(
     if !register.is_empty() {
         axes.push(("filer", register.iter().collect()));
     }
-    if job != Job::Products {
+    if job.level().is_some() {
         axes.push(("group", catalogue.groups.iter().collect()));
         maps.push(("group_of", Vec::from_iter(cells().map(|cell| cell.group))));
         params.push(("limit", Vec::from_iter(cells().map(|cell| cell.limit))));
@@ -157,12 +156,15 @@ pub(super) fn outcome_digest(
     seats: Option<&Vec<Option<i128>>>,
 ) -> String {
     let outputs = columns.iter().map(|Column { table, name, places, values }| {
-        let axis = match *table {
-            "cells" => "cell",
-            "groups" => "group",
-            _ => "bank",
+        let axes = match *table {
+            "cells" => vec!["cell"],
+            "groups" => vec!["group"],
+            _ if values.len() == statuses.len() => vec!["bank"],
+            _ => vec!["bank", "party"],
         };
-        (format!("{table}.{name}"), vec![axis], places, *table == PRIVATE_TABLE, values)
+        let name = if table.is_empty() { name.to_string() } else { format!("{table}.{name}") };
+        let is_private = axes[0] == "bank";
+        (name, axes, places, is_private, values)
     });
     let seats = seats.map(|values| (SEATS.to_owned(), Vec::new(), &0, false, values));
     digest("outcome", &(statuses, outputs.chain(seats).collect::<Vec<_>>()))

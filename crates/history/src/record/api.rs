@@ -1,12 +1,27 @@
 //! A node's answers. They have only the fields that are needed, so they fit the next release too.
 
 use crate::event::{Acceptance, Signed, Transfer};
+use anyhow::Result;
 use serde::Deserialize;
 use serde_json::Value;
 use std::collections::BTreeMap;
+use tidewater_lab::driver::code;
 use tidewater_node::api::{FilerCounts, Phase, Readiness, Stall, UpgradeStatus};
 
 pub(super) type Submission = tidewater_lab::driver::Submission<Signed<Acceptance>>;
+
+/// The code of a refusal that is to be recorded. Any other error stays one.
+pub(super) fn refusal(error: anyhow::Error) -> Result<String> {
+    match code(&error) {
+        "" | "unavailable" => Err(error),
+        code => Ok(code.to_owned()),
+    }
+}
+
+/// The same for an answer, which has none if it is a success.
+pub(super) fn refusal_of<T>(answer: Result<T>) -> Result<Option<String>> {
+    answer.err().map(refusal).transpose()
+}
 
 #[derive(Deserialize)]
 pub(super) struct Status {
@@ -17,6 +32,7 @@ pub(super) struct Status {
     #[serde(default)]
     pub proposals: Vec<Proposed>,
     pub liars: Vec<Liar>,
+    pub peers: Vec<Peer>,
     #[serde(default)]
     pub upgrade: UpgradeStatus,
     #[serde(default)]
@@ -27,6 +43,12 @@ impl Status {
     pub fn has_left(&self) -> bool {
         self.handover["stage"] == "left"
     }
+}
+
+#[derive(Deserialize)]
+pub(super) struct Peer {
+    pub up: bool,
+    pub path: Option<String>,
 }
 
 #[derive(Deserialize)]

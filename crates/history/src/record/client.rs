@@ -2,7 +2,7 @@
 
 use super::{
     Bank, Run, TICK,
-    api::{Session, Status},
+    api::{Session, Status, refusal_of},
     decisions::Reruns,
     kept::{KeptSeen, query},
     reader::{Reader, receipts},
@@ -14,7 +14,7 @@ use crate::{
     books::Catalogue,
     event::{Acceptance, Event, Fate, Note, Signed, now_ms},
     filer_name, night_name,
-    plan::{Job, KEEP, Load, PRODUCTS, readers_csv},
+    plan::{KEEP, readers_csv},
 };
 use anyhow::Result;
 use serde_json::{Value, json};
@@ -28,6 +28,7 @@ use tidewater_lab::{
     fault::When,
 };
 use tidewater_node::api::{Phase, Readiness};
+use tidewater_oracle::decimal;
 
 pub(super) struct Client<'a> {
     pub run: &'a Run<'a>,
@@ -66,7 +67,7 @@ impl<'a> Client<'a> {
 
     fn step(&mut self, line: &Line) -> Result<()> {
         let status = self.reader.read(line)?;
-        self.stage(&status)?;
+        self.stage(line, &status)?;
         if status.readiness < Readiness::Active || status.has_left() {
             return Ok(());
         }
@@ -105,7 +106,9 @@ impl<'a> Client<'a> {
     fn reuse_names(&self, line: &Line) -> Result<()> {
         let plan = self.run.plan;
         let calendar = &plan.calendar;
-        for night in (0..plan.load.nights).filter(|it| !calendar.is_query(*it)) {
+        let me = self.bank.index;
+        let is_own = |night: &usize| !calendar.is_query(*night) && !plan.forbids(me, *night);
+        for night in (0..plan.load.nights).filter(is_own) {
             let journal = self.bank.journal();
             let known = &journal.nights[night];
             let is_past = journal.era > Some(calendar.era(night));
@@ -114,12 +117,7 @@ impl<'a> Client<'a> {
             if !is_due {
                 continue;
             }
-            let answer = line.post::<Value>("sessions", &self.terms(night, None));
-            let answer = match answer {
-                Ok(_) => None,
-                Err(error) if ["", "unavailable"].contains(&code(&error)) => return Err(error),
-                Err(error) => Some(code(&error).to_owned()),
-            };
+            let answer = refusal_of(line.post::<Value>("sessions", &self.terms(night, None)))?;
             self.bank.note(Event::Reused { night, answer })?;
         }
         Ok(())
@@ -155,6 +153,9 @@ impl<'a> Client<'a> {
         let known = self.bank.journal().nights[night].clone();
         if known.over {
             return Ok(());
+        }
+        if self.run.plan.forbids(self.bank.index, night) {
+            return self.defy_policy(line, night, session);
         }
         self.collect_receipts(line, night, Duration::ZERO)?;
         if known.diary.lacks_approval(line.disk) {
@@ -248,19 +249,22 @@ impl<'a> Client<'a> {
         if plan.calendar.is_query(night) {
             return query(&night_name(night), plan.calendar.read_by(night));
         }
-        let (job, cold) = Load::terms(night);
-        let catalogue = json!({"name": "catalogue.csv", "text": self.catalogue(night).csv()});
-        let mut program = match job {
-            Job::Clearing(level) => {
+        let (job, cold) = (plan.calendar.job(night), plan.calendar.is_cold(night));
+        let catalogue = json!({"name": "catalogue.csv", "text": plan.catalogue(night).csv()});
+        let mut program = match job.level() {
+            Some(level) => {
                 json!({"clearing": {"catalogue": catalogue, "disclose": format!("{level:?}").to_lowercase()}})
             }
-            Job::Products => {
-                let source = json!({"name": "products.tw", "text": PRODUCTS});
+            None => {
+                let source = json!({"name": "program.tw", "text": job.source()});
                 let mut table = catalogue;
                 table["ignore"] = json!(["group", "limit"]);
                 json!({"custom": {"source": source, "tables": [table]}})
             }
         };
+        if let Some(floor) = job.floor() {
+            program["clearing"]["concentrated_above"] = json!(decimal(floor, 2).to_string());
+        }
         let row = |filer| format!("{},{}\n", filer_name(filer), plan.filer_keys[filer]);
         let rows = String::from_iter(plan.filers(night).map(row));
         if !rows.is_empty() {
@@ -279,10 +283,13 @@ impl<'a> Client<'a> {
         }
         json!({"name": night_name(night), "program": program, "cold": cold, "cutoff_unix_s": cutoff_unix_s})
     }
+}
 
-    fn catalogue(&self, night: usize) -> Catalogue {
-        Catalogue::new(self.run.plan.load, night)
-    }
+/// A bank's book, as the body of a request.
+pub(super) fn book_json(catalogue: &Catalogue, bank: usize, book: usize) -> String {
+    let files = catalogue.files(bank, book).into_iter();
+    let files = Vec::from_iter(files.map(|(name, text)| json!({"name": name, "text": text})));
+    json!({"files": files}).to_string()
 }
 
 impl Driver for Client<'_> {
@@ -301,13 +308,13 @@ impl Driver for Client<'_> {
     }
 
     fn upload(&self, night: usize, book: usize) -> Result<Upload> {
-        let text = self.catalogue(night).book_csv(self.bank.index, book);
+        let catalogue = self.run.plan.catalogue(night);
         // Its books are of any size, whatever last night's was.
         Ok(Upload {
             query: "unusual=true".to_owned(),
             is_csv: false,
-            hash: blake3::hash(text.as_bytes()).to_string(),
-            body: serde_json::to_vec(&json!({"files": [{"name": "book.csv", "text": text}]}))?,
+            hash: catalogue.hash(self.bank.index, book),
+            body: book_json(&catalogue, self.bank.index, book).into_bytes(),
         })
     }
 }

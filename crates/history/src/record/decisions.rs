@@ -12,7 +12,8 @@ use std::collections::BTreeSet;
 use tidewater_lab::driver::{Line, code};
 use tidewater_node::api::Phase;
 
-const PROGRAM: &str = "input x: integer in 0 .. 9\noutput total: integer = sum(x)\n";
+/// That of the order.
+pub(super) const PROGRAM: &str = "input x: integer in 0 .. 9\noutput total: integer = sum(x)\n";
 const DAY_S: u64 = 86_400;
 
 #[derive(Default)]

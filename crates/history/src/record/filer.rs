@@ -6,8 +6,8 @@
 
 use super::{Bank, Run, TICK};
 use crate::{
-    books::Catalogue,
-    command::{Refusal, ask, copy_files, ignore_absence, tables_in, tidewater},
+    books::FLOOR,
+    command::{Refusal, ask, copy_files, ignore_absence, succeed, tables_in, tidewater},
     event::{Event, FilersEvidence},
     filer_name, night_name,
 };
@@ -19,6 +19,7 @@ use std::{
     thread,
 };
 use tidewater_lab::fault::When;
+use tidewater_oracle::decimal;
 
 /// How the JSON of an error says that another revision stands.
 const TAKEN: &str = r#""error":"taken""#;
@@ -88,6 +89,9 @@ impl Filer<'_> {
         // Each attempt begins at another carrier, so the same packet comes by several.
         let carriers = banks.iter().cycle().skip(self.attempts).take(CARRIERS.min(banks.len()));
         let carriers = Vec::from_iter(carriers.map(|bank| bank.index));
+        if self.run.plan.calendar.registers.contains(&night) {
+            self.allow_floor()?;
+        }
         if !self.patron.journal().nights[night].filers_sent.contains(&(filer, book)) {
             self.patron.note(Event::FilerSent { night, filer, book })?;
         }
@@ -154,6 +158,13 @@ impl Filer<'_> {
         events.into_iter().try_for_each(|event| self.patron.note(event))
     }
 
+    /// A filer keeps to one floor unless it is told otherwise, and only a register's nights have one.
+    fn allow_floor(&self) -> Result<()> {
+        let floors = ["none".to_owned(), decimal(FLOOR, 2).to_string()];
+        let options = floors.iter().flat_map(|floor| ["--concentrated-above", floor]);
+        succeed(tidewater(&self.folder())?.args(["filer", "allow"]).args(options)).map(drop)
+    }
+
     fn folder(&self) -> PathBuf {
         self.run.dir.join("filers").join(filer_name(self.index))
     }
@@ -204,7 +215,7 @@ impl Filer<'_> {
 
     fn write_book(&self, night: usize, book: usize) -> Result<PathBuf> {
         let Self { run, index, .. } = *self;
-        let catalogue = Catalogue::new(run.plan.load, night);
+        let catalogue = run.plan.catalogue(night);
         let path = run.dir.join("filers").join(format!("{}-{night}-{book}.csv", filer_name(index)));
         fs::write(&path, catalogue.book_csv(catalogue.as_bank(index), book))?;
         Ok(path)

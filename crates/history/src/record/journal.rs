@@ -50,6 +50,10 @@ pub(super) struct Journal<'a> {
     reads: BTreeSet<(usize, usize, usize, Option<usize>)>,
     pub struck: BTreeSet<usize>,
     pub tokens_ended: usize,
+    pub has_persons: bool,
+    pub has_policy: bool,
+    /// How often one person has tried to act alone.
+    lone_tries: usize,
     has_cleared_order: bool,
     /// The job that sets the order has run again since then.
     has_rerun_order: bool,
@@ -133,6 +137,9 @@ impl<'a> Journal<'a> {
             reads: BTreeSet::new(),
             struck: BTreeSet::new(),
             tokens_ended: 0,
+            has_persons: false,
+            has_policy: false,
+            lone_tries: 0,
             has_cleared_order: false,
             has_rerun_order: false,
             fault_ends_ms: 0,
@@ -249,6 +256,11 @@ impl<'a> Journal<'a> {
         self.tokens_ended <= self.fetched && !self.has_left
     }
 
+    /// Whether one person has yet to try to act alone, as she does at first and after each result.
+    pub fn is_lone_try_due(&self) -> bool {
+        self.lone_tries <= self.fetched
+    }
+
     /// Whether a token or the order has yet to be ended, or to be tried after that.
     pub fn has_endings_due(&self) -> bool {
         self.is_token_due() || !self.has_rerun_order
@@ -281,9 +293,19 @@ impl<'a> Journal<'a> {
                 let calendar = &self.plan.calendar;
                 let past = calendar.cancelled.iter().filter(|night| calendar.era(**night) < era);
                 past.for_each(|night| self.nights[*night].over = true);
+                // A key's number depends on the roster.
+                let keyed =
+                    calendar.keys.iter().filter(|night| self.held.get(night) == Some(&true));
+                self.unasked.extend(keyed);
             }
             Event::ApprovedRoster { disk } => self.approved_roster = Some(disk),
             Event::Token { step: event::TokenStep::Ended, .. } => self.tokens_ended += 1,
+            Event::Appointed => self.has_persons = true,
+            Event::PolicySet => self.has_policy = true,
+            Event::ActedAlone { .. } => self.lone_tries += 1,
+            Event::Forbidden { night, answers: [_, filed] } => {
+                self.nights[night].diary.closed = filed.as_deref() != Some("not-found")
+            }
             Event::OrderCleared => self.has_cleared_order = true,
             Event::OrderReran { .. } => self.has_rerun_order = self.has_cleared_order,
             Event::Left => {
@@ -343,7 +365,9 @@ impl<'a> Journal<'a> {
                 self.recovered = disk;
                 self.caught_up |= disk == self.disk && refusal.is_none();
             }
-            Event::Owned { night, disk, .. } if disk == self.disk => {
+            Event::Owned { night, disk, .. } | Event::Labelled { night, disk, .. }
+                if disk == self.disk =>
+            {
                 _ = self.unasked.remove(&night)
             }
             Event::Note(note) => self.take(&note),

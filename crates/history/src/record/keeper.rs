@@ -1,9 +1,9 @@
 //! Strikes one bank's node as the plan says, through the lab's rig.
 
-use super::{Bank, Run, TICK, folders};
+use super::{Bank, Run, TICK, folders, policy};
 use crate::{
+    bank_name,
     event::{Event, now_ms},
-    faults::is_hold,
 };
 use anyhow::Result;
 use std::{
@@ -15,7 +15,7 @@ use std::{
 };
 use tidewater_folder::release;
 use tidewater_lab::{
-    Rig, Usage,
+    Frontage, Rig, Usage,
     fault::{DiskState, Kind, Restart},
 };
 use tidewater_node::{Config, RELEASE};
@@ -24,6 +24,7 @@ pub(super) struct Keeper<'a> {
     run: &'a Run<'a>,
     bank: &'a Bank<'a>,
     rig: Rig,
+    frontage: Frontage,
     /// When each fault's moment came.
     due: BTreeMap<usize, Instant>,
     /// The last life of the node that was seen to lie.
@@ -40,11 +41,18 @@ impl<'a> Keeper<'a> {
             run,
             bank,
             rig,
+            frontage: Frontage::default(),
             due: BTreeMap::new(),
             confessed: None,
             measured,
-            release: RELEASE,
+            release: run.plan.upgrade().map_or(RELEASE, |step| step.from),
         };
+        if keeper.release < RELEASE {
+            keeper.rig.run_with(release::binary(keeper.release)?);
+        }
+        if run.plan.has_policy(bank.index) {
+            keeper.rig.confirm_with(policy::approvers());
+        }
         keeper.keep().map_err(|error| keeper.rig.explain(error))
     }
 
@@ -65,9 +73,25 @@ impl<'a> Keeper<'a> {
     fn step(&mut self) -> Result<()> {
         self.watch()?;
         if !self.bank.is_busy() {
+            self.set_policy_if_due()?;
+        }
+        if !self.bank.is_busy() {
             self.strike_if_due()?;
         }
         if self.bank.is_busy() { self.recover() } else { Ok(()) }
+    }
+
+    /// A node reads its policy when it starts.
+    fn set_policy_if_due(&mut self) -> Result<()> {
+        let journal = self.bank.journal();
+        if !journal.has_persons || journal.has_policy {
+            return Ok(());
+        }
+        drop(journal);
+        self.bank.set_busy(true);
+        self.rig.strike(Kind::Restarted(Restart::after(0.0)))?;
+        self.configure()?;
+        self.bank.note(Event::PolicySet)
     }
 
     fn has_switched(&self) -> bool {
@@ -79,6 +103,7 @@ impl<'a> Keeper<'a> {
         if self.has_switched() && !self.rig.is_up() {
             self.release += 1;
             self.rig.run_with(release::binary(self.release)?);
+            self.configure()?;
         }
         Ok(())
     }
@@ -103,14 +128,33 @@ impl<'a> Keeper<'a> {
         self.bank.note(Event::Back)
     }
 
-    fn configure(&self) -> Result<()> {
-        let folder = &self.bank.folder;
-        let config = folder.config()?;
+    fn configure(&mut self) -> Result<()> {
+        let (plan, folder) = (self.run.plan, &self.bank.folder);
+        let before = folder.config()?;
         let hold = self.bank.journal().holds.clone();
-        if !config.plain || config.hold != hold {
-            folder.set_config(&Config { plain: true, hold, ..config })?;
+        let mut config = Config { plain: true, hold, ..before.clone() };
+        if self.bank.journal().has_persons {
+            config.policy = policy::of(self.bank.index);
+        }
+        if plan.tunnels && self.release >= RELEASE {
+            self.tunnel(&mut config)?;
+        }
+        if config != before {
+            folder.set_config(&config)?;
         }
         self.listen_for_outsiders()
+    }
+
+    /// Sets the bank's route up. A gateway that runs already is started anew, and forgets its connections.
+    fn tunnel(&mut self, config: &mut Config) -> Result<()> {
+        let plan = self.run.plan;
+        let members = || plan.rosters.iter().flat_map(|roster| &roster.members);
+        let hosts = members().filter_map(|card| Some(card.address.rsplit_once(':')?.0.to_owned()));
+        self.frontage.configure(plan.route(self.bank.index), hosts.collect(), config)?;
+        let name = bank_name(self.bank.index);
+        let mut cards = Vec::from_iter(members().filter(|card| card.name == name).cloned());
+        cards.dedup();
+        self.frontage.open(config.listen, cards)
     }
 
     fn listen_for_outsiders(&self) -> Result<()> {
@@ -161,7 +205,9 @@ impl<'a> Keeper<'a> {
             self.bank.note(Event::Struck { fault: index })?;
             self.rig.strike(fault.kind)?;
             self.strike_folder(fault.kind)?;
-            if is_hold(fault, &self.run.plan.calendar) {
+            // A restored folder may name a proxy that has ended with its recorder.
+            let is_restart = matches!(fault.kind, Kind::Restarted(_));
+            if is_restart || self.run.plan.tunnels && matches!(fault.kind, Kind::CutOff { .. }) {
                 self.configure()?;
             }
             break;

@@ -14,6 +14,7 @@ mod journal;
 mod keeper;
 mod kept;
 mod monitor;
+mod policy;
 mod publisher;
 mod reader;
 mod recovery;
@@ -98,6 +99,11 @@ impl<'a> Bank<'a> {
         self.busy.store(busy, SeqCst);
     }
 
+    /// Whether the folder has reached this release. The one before it knows no policy.
+    fn is_current(&self) -> bool {
+        release::of(self.folder.path()) >= Some(RELEASE)
+    }
+
     fn is_busy(&self) -> bool {
         self.busy.load(SeqCst)
     }
@@ -124,8 +130,8 @@ struct Run<'a> {
 pub(crate) fn run(args: &RecordArgs) -> Result<()> {
     let plan = &Plan::read(&args.dir)?;
     ensure!(args.host_index < plan.hosts, "--host-index must be below {}", plan.hosts);
-    if plan.calendar.staged.is_some() {
-        release::binary(RELEASE + 1).context("this plan has a staged upgrade")?;
+    if let Some(upgrade) = plan.upgrade() {
+        release::binary(upgrade.to).context("this plan has a staged upgrade")?;
     }
     let records = args.records.clone().unwrap_or(args.dir.join("records"));
     fs::create_dir_all(&records)?;
@@ -172,6 +178,10 @@ pub(crate) fn run(args: &RecordArgs) -> Result<()> {
                 workers.push(scope.spawn(move || end(recovery::work(run, bank, &owners))));
                 let owners = rig.switchboard();
                 workers.push(scope.spawn(move || end(monitor::work(run, bank, &owners))));
+            }
+            if plan.has_policy(bank.index) {
+                let persons = rig.switchboard();
+                workers.push(scope.spawn(move || end(policy::work(run, bank, &persons))));
             }
             workers.push(scope.spawn(move || end(keeper::Keeper::work(run, bank, rig))));
             workers.push(scope.spawn(move || end(client::Client::work(run, bank, &switchboard))));
@@ -249,6 +259,7 @@ impl<'a> Run<'a> {
                     && journal.has_finished_series(bank.index)
                     && journal.due_reads().is_empty()
                     && !journal.keeps_any()
+                    && !(self.plan.has_policy(bank.index) && journal.is_lone_try_due())
                     && if self.plan.is_leaver(bank.index) {
                         journal.has_left
                     } else {
@@ -326,6 +337,10 @@ impl<'a> Run<'a> {
         let in_turn =
             self.plan.faults.iter().any(|it| it.cue.when == When::Cutoff && it.kind.loses_disk());
         let awaited = |bank| self.is_due(bank, night, When::Cutoff) || in_turn && !bank.is_sound();
-        self.hold == Some(night) || self.members(night).any(awaited)
+        let has_yet_to_try = |bank: &Bank| {
+            self.plan.forbids(bank.index, night) && !bank.journal().nights[night].diary.closed
+        };
+        self.hold == Some(night)
+            || self.members(night).any(|bank| awaited(bank) || has_yet_to_try(bank))
     }
 }

@@ -1,13 +1,14 @@
 //! A bank's owner, who runs `recover` once on each disk but the first, as soon as that has caught up, or at once
-//! on a whole folder. For each result it then asks for the proof of the bank's book and for its positions.
+//! on a whole folder. For each result it then asks for the proof of the bank's book and for its positions, or for
+//! its rows by secret key.
 
-use super::{Bank, Run, TICK};
+use super::{Bank, Run, TICK, api::refusal, client::book_json};
 use crate::{
-    books::{Catalogue, MAX_BOOKS},
+    books::MAX_BOOKS,
     command::tidewater,
     event::Event,
     night_name,
-    plan::{Job, Load},
+    plan::{Job, PRIVATE_TABLE},
 };
 use anyhow::Result;
 use serde::Deserialize;
@@ -75,20 +76,35 @@ fn recover(bank: &Bank, disk: usize) -> Result<()> {
 }
 
 fn ask(run: &Run, bank: &Bank, line: &Line, night: usize) -> Result<Event> {
-    let name = night_name(night);
+    let (name, job) = (night_name(night), run.plan.calendar.job(night));
+    if job == Job::Keys {
+        return label(run, bank, line, night);
+    }
     let proof = match line.get::<BookProof>(&format!("sessions/{name}/proof")) {
         Err(error) if ["", "unavailable"].contains(&code(&error)) => return Err(error),
         answer => answer.ok(),
     };
-    let catalogue = Catalogue::new(run.plan.load, night);
+    let catalogue = run.plan.catalogue(night);
     let is_proven = |book: &usize| {
         proof.as_ref().is_some_and(|it| it.is_for(&catalogue.book(bank.index, *book)))
     };
     let mut positions = Vec::new();
-    if Load::terms(night).0 != Job::Products {
+    if job.level().is_some() {
         let Report { rows } = line.get(&format!("results/{name}/report?show=all&limit={ROWS}"))?;
         positions.extend(rows.into_iter().map(|row| (row.cell.unwrap_or(row.group), row.own)));
     }
     let proven = (0..MAX_BOOKS).filter(is_proven).collect();
     Ok(Event::Owned { night, disk: line.disk, proven, positions })
+}
+
+fn label(run: &Run, bank: &Bank, line: &Line, night: usize) -> Result<Event> {
+    let path = format!("results/{}/tables/{PRIVATE_TABLE}", night_name(night));
+    let catalogue = run.plan.catalogue(night);
+    let with_book = |book| match line.send("POST", &path, &book_json(&catalogue, bank.index, book))
+    {
+        Ok(table) => Ok(Ok(String::from_utf8(table)?)),
+        Err(error) => refusal(error).map(Err),
+    };
+    let answers = (0..MAX_BOOKS).map(with_book).collect::<Result<_>>()?;
+    Ok(Event::Labelled { night, disk: line.disk, answers })
 }

@@ -2,7 +2,7 @@
 //! back. The ended tokens' holders try them again in each life of the node and under each roster, from
 //! its first moment.
 
-use super::{Bank, Run, TICK};
+use super::{Bank, Run, TICK, policy};
 use crate::{
     command::ignore_absence,
     event::{Event, TokenStep},
@@ -13,7 +13,7 @@ use tidewater_base::Revision;
 use tidewater_lab::driver::Switchboard;
 use tidewater_node::{
     Client, ClientError,
-    api::{Code, Grant, NewToken, Right},
+    api::{Code, Grant, NewToken, Problem, Right},
 };
 
 /// How long a request waits, so that the end of the run is noticed.
@@ -31,6 +31,10 @@ pub(super) fn work<'a>(run: &Run, bank: &'a Bank<'a>, switchboard: &Switchboard)
     let mut owner = Owner { bank, node, tried: BTreeSet::new() };
     while !run.has_ended() {
         if let Some(life) = switchboard.call(|line| Ok(line.life))? {
+            // The backup of `tokens.json` that it puts back must have the persons.
+            if run.plan.has_policy(bank.index) {
+                policy::appoint(bank, &owner.node)?;
+            }
             owner.step(life)?;
         }
         thread::sleep(2 * TICK);
@@ -70,7 +74,7 @@ impl Owner<'_> {
 
     /// What does not succeed is tried again at the next step.
     fn make_and_end(&self, number: usize) -> Result<()> {
-        match self.node.set_token(&token(number, Revision::FIRST)).map_err(|error| error.code()) {
+        match self.set(&self.node, &token(number, Revision::FIRST)).map_err(|error| error.code()) {
             Ok(_) => {
                 self.note(number, TokenStep::Made)?;
                 self.try_out(number)?;
@@ -96,8 +100,18 @@ impl Owner<'_> {
         let next = token(number, Revision::SECOND);
         match number % 2 {
             0 => self.node.revoke_token(&next.grant.name),
-            _ => self.node.clone().with_revision(Revision::SECOND).set_token(&next).map(drop),
+            _ => self.set(&self.node.clone().with_revision(Revision::SECOND), &next),
         }
+    }
+
+    /// Under a policy, a second person confirms it.
+    fn set(&self, node: &Client, token: &NewToken) -> Result<(), ClientError> {
+        let pending = match node.set_token(token) {
+            Err(ClientError::Refused(Problem { pending: Some(digest), .. })) => *digest,
+            answer => return answer.map(drop),
+        };
+        let second = Client::for_token(&self.bank.folder, &policy::approvers()[0]);
+        second.within(2 * WAIT).deciding_within(WAIT).confirm(pending).map(drop)
     }
 
     fn note(&self, number: usize, step: TokenStep) -> Result<()> {

@@ -11,7 +11,6 @@ use crate::{
     bank_name,
     event::{CONVICTION, Event, Vote, extension_s, now_ms},
     night_name,
-    plan::Load,
 };
 use anyhow::Result;
 use serde_json::{Value, json};
@@ -191,7 +190,7 @@ impl Client<'_> {
             session.late && have_filed(session, &honest)
         } else {
             let is_stocked =
-                Load::terms(night).1 || calendar.held.contains(&night) || session.is_stocked();
+                calendar.is_cold(night) || calendar.held.contains(&night) || session.is_stocked();
             let all_filed = session.filed.len() == plan.members(night);
             is_stocked && (all_filed || has_lingered) && has_filers_books
         };

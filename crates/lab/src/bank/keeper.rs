@@ -2,11 +2,10 @@
 
 use super::{
     Event,
-    frontage::Frontage,
     strike::{Strike, Trigger},
 };
 use crate::{
-    bank_name,
+    Frontage, Path, bank_name,
     board::now,
     child::{Harm, LinkState, Notice, Traffic, Wire, Wires, whole},
     driver::night_name,
@@ -106,7 +105,9 @@ impl<'a> Keeper<'a> {
             filers: (self.run.seats() > 0).then(listener).transpose()?,
             ..Config::default()
         };
-        self.frontage.configure(self.run, self.place, &mut config)?;
+        if self.run.scenario.has_tunnels() || link.path == Path::Gateway {
+            self.frontage.configure(link.path, self.run.hosts.names.clone(), &mut config)?;
+        }
         self.rig.create(bank_name(self.place.bank), self.place.address.clone(), config)
     }
 
@@ -118,7 +119,7 @@ impl<'a> Keeper<'a> {
             Event::Notice(_, Notice::Harmed(harm, keys)) => self.note_harm(harm, &keys),
             Event::Notice(life, _) if life != self.rig.life() => {}
             Event::Notice(_, Notice::Created(card)) => {
-                self.frontage.open(self.place, &card)?;
+                self.frontage.open(self.place.listen, vec![card.clone()])?;
                 self.run.board.bank(self.place.bank, |facts| facts.card = Some(card))
             }
             Event::Notice(life, Notice::Reached(wires)) => {

@@ -6,7 +6,6 @@
 
 mod clerk;
 mod collect;
-mod frontage;
 mod keeper;
 mod sampler;
 mod session;

@@ -45,6 +45,8 @@ pub(crate) enum Order {
         path: Option<LinkState>,
         lie: Option<Lie>,
         wires: Wires,
+        /// The last release's lab sends none.
+        #[serde(default)]
         lean: bool,
     },
     Impair(LinkState),

@@ -8,8 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 #[serde(rename_all = "kebab-case", tag = "event")]
 #[expect(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Note<Receipt> {
-    /// The node has taken the approval. It showed this text of the program, which needs so many bundles.
-    Approved { night: usize, disk: usize, proposal: String, source: String, bundles: u64 },
+    /// The node has taken the approval. It showed this text of the program, which needs so many bundles, and this summary.
+    Approved {
+        night: usize,
+        disk: usize,
+        proposal: String,
+        source: String,
+        bundles: u64,
+        #[serde(default)]
+        explanation: String,
+    },
     /// A book is about to be sent. `key` names that try in these notes.
     Sent { night: usize, book: usize, key: String, hash: String },
     /// The node has saved it, and read these control totals in it.

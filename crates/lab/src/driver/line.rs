@@ -23,6 +23,8 @@ pub struct Line {
     agent: Agent,
     address: SocketAddr,
     token: String,
+    /// The tokens of those who confirm a request that needs further persons.
+    pub(crate) approvers: Vec<String>,
     /// How many times the node had been killed.
     pub life: usize,
     /// How many data folders it had lost.
@@ -56,6 +58,7 @@ impl Switchboard {
 struct Refusal {
     code: String,
     message: String,
+    pending: Option<String>,
 }
 
 impl fmt::Display for Refusal {
@@ -67,7 +70,7 @@ impl fmt::Display for Refusal {
 impl std::error::Error for Refusal {}
 
 fn lost(cause: impl ToString) -> Refusal {
-    Refusal { code: "unavailable".into(), message: cause.to_string() }
+    Refusal { code: "unavailable".into(), message: cause.to_string(), pending: None }
 }
 
 /// The code of a refusal, or nothing for another error.
@@ -75,11 +78,30 @@ pub fn code(error: &anyhow::Error) -> &str {
     error.downcast_ref().map_or("", |refusal: &Refusal| &refusal.code)
 }
 
+/// The digest of the change that a refusal says must be confirmed.
+pub fn pending(error: &anyhow::Error) -> Option<&str> {
+    error.downcast_ref::<Refusal>()?.pending.as_deref()
+}
+
 impl Line {
     pub(crate) fn new(address: SocketAddr, token: String, life: usize, disk: usize) -> Self {
         let config = Agent::config_builder().proxy(None).http_status_as_error(false);
         let agent = config.timeout_global(Some(PATIENCE)).build().into();
-        Self { agent, address, token, life, disk }
+        Self { agent, address, token, approvers: Vec::new(), life, disk }
+    }
+
+    /// The same line for another token's holder, whose requests nobody confirms.
+    pub fn as_holder(&self, token: &str) -> Self {
+        Self { token: token.into(), approvers: Vec::new(), ..self.clone() }
+    }
+
+    /// Has each approver confirm a change, until it is carried out or refused.
+    pub fn confirm(&self, digest: &str) -> Result<Vec<u8>> {
+        let path = format!("confirmations/{digest}");
+        let by = |token: &String| self.as_holder(token).send("POST", &path, "");
+        let mut answers = self.approvers.iter().map(by);
+        let last = answers.find(|answer| answer.as_ref().err().and_then(pending).is_none());
+        last.context("the approvers are too few")?
     }
 
     /// Paths are given without `/v1/`.
@@ -109,7 +131,13 @@ impl Line {
         headers: &[(&str, &str)],
         body: &[u8],
     ) -> Result<Vec<u8>> {
-        self.request(method, &format!("v1/{path}"), headers, body)
+        let ask = || self.request(method, &format!("v1/{path}"), headers, body);
+        let answer = ask();
+        let waiting = answer.as_ref().err().and_then(pending);
+        let Some(digest) = waiting.filter(|_| !self.approvers.is_empty()) else { return answer };
+        let confirmation = self.confirm(digest)?;
+        // A repeat gives the request's own answer, unless it would be a change of its own.
+        ask().or_else(|error| if pending(&error).is_some() { Ok(confirmation) } else { Err(error) })
     }
 
     fn request(

@@ -10,7 +10,7 @@ mod diary;
 mod line;
 
 pub use diary::{Diary, Draft, Fate, Habits, Note};
-pub use line::{Line, Switchboard, code};
+pub use line::{Line, Switchboard, code, pending};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -76,13 +76,14 @@ pub trait Driver {
     fn approve(&mut self, line: &Line, night: usize, terms: &impl Serialize) -> Result<()> {
         // Whoever runs the lab has all the books, so no output shows them anything new.
         let approved = line.post("sessions?allow_unaggregated=true", terms);
-        let Preview { proposal, source, cost } = match approved {
+        let Preview { proposal, source, explanation, cost } = match approved {
             // The bank has decided since, on a lost disk, and this one takes that up by itself.
             Err(error) if code(&error) == "taken" => line.post("preview", terms)?,
             answer => answer?,
         };
         let bundles = cost.demand.bundles;
-        self.note(line, Note::Approved { night, disk: line.disk, proposal, source, bundles })
+        let disk = line.disk;
+        self.note(line, Note::Approved { night, disk, proposal, source, bundles, explanation })
     }
 
     /// Sends the next book that the bank's habits call for. True once it can file no more, or need not.
@@ -145,6 +146,7 @@ pub trait Driver {
 struct Preview {
     proposal: String,
     source: String,
+    explanation: String,
     cost: Cost,
 }
 

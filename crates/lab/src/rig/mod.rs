@@ -49,6 +49,7 @@ pub struct Rig {
     /// How many data folders it has lost.
     disk: usize,
     switchboard: Switchboard,
+    approvers: Vec<String>,
     heard: Arc<Mutex<Heard>>,
     on_notice: Arc<dyn Fn(usize, Notice) + Send + Sync>,
     /// A node that nothing will ever impair has none, and sends straight to its socket.
@@ -94,6 +95,7 @@ impl Rig {
             life: 0,
             disk: 0,
             switchboard: Switchboard::default(),
+            approvers: Vec::new(),
             heard: Arc::default(),
             on_notice: Arc::new(on_notice),
             path,
@@ -133,8 +135,15 @@ impl Rig {
             lean: self.is_lean,
         })?;
         let api = lock(&self.heard).api.context("its node does not listen")?;
-        self.switchboard.connect(Some(Line::new(api, self.folder.token()?, self.life, self.disk)));
+        let mut line = Line::new(api, self.folder.token()?, self.life, self.disk);
+        line.approvers.clone_from(&self.approvers);
+        self.switchboard.connect(Some(line));
         Ok(())
+    }
+
+    /// Has these persons' tokens confirm whatever later lines ask for.
+    pub fn confirm_with(&mut self, approvers: Vec<String>) {
+        self.approvers = approvers;
     }
 
     /// Has later processes run another release's executable.

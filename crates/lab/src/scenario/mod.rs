@@ -73,7 +73,8 @@ pub(crate) struct Link {
 /// How a bank's node reaches its peers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub(crate) enum Path {
+pub enum Path {
+    /// It has UDP.
     #[default]
     Udp,
     /// It has a door, and no UDP.

@@ -1,11 +1,12 @@
 //! What stands between a bank's node and its peers, if the scenario gives it no UDP of its own.
 
-use crate::{run::Run, scenario::Path, site::Place};
+use crate::scenario::Path;
 use anyhow::Result;
 use std::{
     io::{self, BufRead, BufReader, Read, Write},
     net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
     thread,
+    time::{Duration, Instant},
 };
 use tidewater_base::Card;
 use tidewater_net::{Gateway, GatewayConfig};
@@ -14,39 +15,50 @@ use tidewater_ports::Claim;
 
 /// The longest request that the proxy reads.
 const MAX_REQUEST: u64 = 4096;
+/// How long the ports of a stopped gateway may stay taken, by a child process that is just being started.
+const RELEASE_OF_PORTS: Duration = Duration::from_secs(30);
 
-/// A bank's gateway, if it has one. It runs in the lab's own process, so no fault strikes it.
+/// A bank's gateway or proxy, if it has one. Both run in this process, so no fault of the node's strikes them.
 #[derive(Default)]
-pub(super) struct Frontage {
+pub struct Frontage {
     inside: Option<Claim>,
     gateway: Option<Gateway>,
+    proxy: Option<SocketAddr>,
 }
 
 impl Frontage {
-    /// Sets the node up for its path. If any bank lacks UDP, every one that can has a door.
-    pub fn configure(&mut self, run: &Run, place: &Place, config: &mut Config) -> Result<()> {
-        let path = run.scenario.link(place.bank).path;
+    /// Sets a node up for its path, in a consortium where some lack UDP. Every one that can then has a door.
+    /// A proxy reaches only `hosts`.
+    pub fn configure(&mut self, path: Path, hosts: Vec<String>, config: &mut Config) -> Result<()> {
         config.network.udp = matches!(path, Path::Udp | Path::Gateway);
         match path {
-            Path::Udp if !run.scenario.has_tunnels() => {}
-            Path::Udp | Path::Tcp => config.network.door = Some(place.listen.to_string()),
+            Path::Udp | Path::Tcp => config.network.door = Some(config.listen.to_string()),
             Path::Proxy => {
-                let proxy = start_proxy(run.hosts.names.clone())?;
-                config.network.proxy = Some(format!("http://{proxy}"));
+                let proxy = self.proxy.map_or_else(|| start_proxy(hosts), Ok)?;
+                config.network.proxy = Some(format!("http://{}", self.proxy.insert(proxy)));
             }
             Path::Gateway => {
-                config.gateways = vec![self.inside.insert(Claim::new(1)?).address().to_string()];
+                let inside = self.inside.take().map_or_else(|| Claim::new(1), Ok)?;
+                config.gateways = vec![self.inside.insert(inside).address().to_string()];
             }
         }
         Ok(())
     }
 
-    /// Starts the gateway, now that the bank has a card.
-    pub fn open(&mut self, place: &Place, card: &Card) -> Result<()> {
+    /// Starts the gateway for the bank's cards, in place of any that runs.
+    pub fn open(&mut self, listen: SocketAddr, cards: Vec<Card>) -> Result<()> {
         let Some(inside) = self.inside.as_ref().map(Claim::address) else { return Ok(()) };
-        let config = GatewayConfig { cards: vec![card.clone()], listen: place.listen, inside };
-        self.gateway = Some(Gateway::start(config)?);
-        Ok(())
+        let patience = self.gateway.take().map_or(Duration::ZERO, |_| RELEASE_OF_PORTS);
+        let stopped = Instant::now();
+        loop {
+            match Gateway::start(GatewayConfig { cards: cards.clone(), listen, inside }) {
+                Err(_) if stopped.elapsed() < patience => thread::sleep(Duration::from_millis(20)),
+                started => {
+                    self.gateway = Some(started?);
+                    return Ok(());
+                }
+            }
+        }
     }
 }
 
