@@ -13,7 +13,7 @@ use tidewater_program::{Allowance, Encryption, Job, Plan, compile_within, limits
 const PRIME: u128 = MODULUS.prime();
 const MOST_NOISE: i128 = NOISE_BOUND as i128 * MAX_SEATS as i128;
 
-fn plan(job: Job, banks: usize, encryption: Encryption) -> Plan {
+pub fn plan(job: Job, banks: usize, encryption: Encryption) -> Plan {
     compile_within(job.into(), banks, Allowance { encryption, ..Allowance::default() }).unwrap()
 }
 
