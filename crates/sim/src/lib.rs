@@ -8,7 +8,7 @@
 //!
 //! ```text
 //! cargo test -p tidewater-sim                                   # some hundred seeds, and the scripted tests
-//! cargo run -p tidewater-sim -- seeds liars --count 10000       # or honest, crashes, restores, refills, disks, filers, readers, kept, all
+//! cargo run -p tidewater-sim -- seeds liars --count 10000       # or honest, crashes, restores, refills, disks, filers, readers, kept, keys, whole, all
 //! cargo run -p tidewater-sim -- seeds all --handover            # each run crosses three changes of roster
 //! cargo run -p tidewater-sim -- series                          # a lying publisher, through a change of roster
 //! cargo run -p tidewater-sim -- writes                          # a crash at every write of one night
@@ -26,8 +26,8 @@
 //!
 //! - The transport, the store and the node's threads are not run, nor is the node's throttle on
 //!   each peer. The lab covers them.
-//! - No program has `field` inputs, so nothing is shared modulo 2^61−1. The lab's circuit covers
-//!   that. Only scripted nights multiply matrices.
+//! - No program has `field` inputs, so only secret keys have anything shared modulo 2^61−1. The lab's circuit covers
+//!   those inputs. Only scripted nights multiply matrices.
 //! - Only uplinks have a bandwidth, and no answer is large enough to travel in parts.
 //! - Liars do not adapt to what they learn or time their answers, and the schedule does not know
 //!   the coin. The log's own tests use a schedule that does.

@@ -3,10 +3,14 @@
 use tidewater_base::Party;
 use tidewater_program::Job;
 
+/// The rows of the secret axis.
+pub(crate) const KEY_ROWS: usize = 2;
+
 /// A program, made of the parts that are switched on.
 ///
 /// A book is a tag and then one figure from −3 to 3 for each lane. The tags are revealed, so a
-/// result says which of a bank's submissions it counted.
+/// result says which of a bank's submissions it counted. With secret keys, a 1 for each row follows, and then
+/// their numbers and digest.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Program {
     /// The length of its arrays, from 1 to 1,200.
@@ -32,6 +36,9 @@ pub struct Program {
     pub bulky: bool,
     /// An output that only its own bank may read.
     pub private: bool,
+    /// Each bank lists secret keys, and learns the sum of their holders' tags. All is then shared modulo 2^61−1.
+    /// Not with `wide`, filers or kept values.
+    pub keys: bool,
 }
 
 impl Program {
@@ -71,11 +78,23 @@ impl Program {
                  output rough[lane]: integer = significant(37 * abs(a), 1) when is_far",
             ),
             (self.private, "private output own[bank]: integer = sum(x, lane) * sum(a, lane) + 7"),
+            (
+                self.keys,
+                &format!(
+                    "axis row secret {KEY_ROWS}  input listed[row]: integer in 0 .. 1
+                     private output met[bank]: integer = sum(matched(tag * listed, row), row)"
+                ),
+            ),
         ];
         for (_, line) in parts.iter().filter(|(on, _)| *on) {
             source += &format!("{line}\n");
         }
         Job { source, ..Job::default() }
+    }
+
+    /// The figures in a book.
+    pub(crate) fn book_len(&self) -> usize {
+        1 + self.lanes + if self.keys { 2 * KEY_ROWS + 1 } else { 0 }
     }
 
     /// The outputs as `reader` should see them. A bank that is not counted has a book of zeros, and
@@ -86,8 +105,22 @@ impl Program {
         let total: i128 = a.iter().sum();
         let lanes = |each: &dyn Fn(usize) -> i128| (0..self.lanes).map(each).map(Some).collect();
         let own = |bank: Party| {
-            (reader == Some(bank)).then(|| books[bank][1..].iter().sum::<i128>() * total + 7)
+            (reader == Some(bank))
+                .then(|| books[bank][1..=self.lanes].iter().sum::<i128>() * total + 7)
         };
+        let keys = |bank: Party| {
+            books[bank]
+                .iter()
+                .skip(1 + self.lanes + KEY_ROWS)
+                .take(KEY_ROWS)
+                .filter(|key| **key != 0)
+        };
+        let tags = |key| {
+            (0..books.len())
+                .filter(move |bank| keys(*bank).any(|own| own == key))
+                .map(|bank| books[bank][0])
+        };
+        let met = |bank: Party| (reader == Some(bank)).then(|| keys(bank).flat_map(tags).sum());
         let parts = [
             (true, books.iter().map(|book| Some(book[0])).collect()),
             (self.products, lanes(&|k| a[k] * (a[k] + k as i128) * (a[k] + 1))),
@@ -111,6 +144,7 @@ impl Program {
             (self.screens, lanes(&|k| (a[k] > 2).into())),
             (self.screens, a.iter().map(|&a| (a > 2).then(|| leading_digit(37 * a))).collect()),
             (self.private, (0..books.len()).map(own).collect()),
+            (self.keys, (0..books.len()).map(met).collect()),
         ];
         parts.into_iter().filter(|(on, _)| *on).map(|(_, values)| values).collect()
     }

@@ -1,10 +1,11 @@
 //! Everything that happens in one run, apart from the network's dice.
 
-use crate::{Dice, Filer, Keeping, Program, Step, Weather, filer, ms, reader};
-use rand::{Rng, SeedableRng};
+use crate::{Dice, Filer, Keeping, Program, Step, Weather, filer, ms, program::KEY_ROWS, reader};
+use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use std::{fmt, sync::Arc, time::Duration};
 use tidewater_base::{Committee, Party, PartySet};
 use tidewater_lies::How;
+use tidewater_program::keys;
 use tidewater_protocol::{Cutoff, Limits, Proposal};
 
 /// One run's cast and story.
@@ -187,5 +188,13 @@ impl Scenario {
 /// A random book with this tag.
 pub(crate) fn book(dice: &mut Dice, program: &Program, tag: usize) -> Vec<i128> {
     let figures = (0..program.lanes).map(|_| dice.random_range(-3..=3));
-    [tag as i128].into_iter().chain(figures).collect()
+    let mut book = Vec::from_iter([tag as i128].into_iter().chain(figures));
+    if program.keys {
+        // So few that banks share them. Zero is a blank row.
+        let mut numbers =
+            [0, 0, 1, 2, 1 << 40, keys::MOST_NUMBER].into_iter().choose_multiple(dice, KEY_ROWS);
+        numbers.sort_unstable();
+        book.extend([1; KEY_ROWS].into_iter().chain(keys::figures(&numbers)));
+    }
+    book
 }

@@ -200,7 +200,7 @@ fn check_outcome(
         };
         let published = inputs[bank].is_some() == (status != Standing::Absent);
         require(plausible && published, format!("bank {bank} is {status} with tag {tag}"))?;
-        books.push(book.map_or(vec![0; night.program.lanes + 1], |(_, book)| book.clone()));
+        books.push(book.map_or(vec![0; night.program.book_len()], |(_, book)| book.clone()));
     }
     let expected = night.program.outputs(&books, inputs[reader].map(|_| reader));
     // What a register adds is checked once the filers have their receipts.

@@ -40,6 +40,9 @@
 //!   the annex is held up, parties restart, lose disks and vote to forget it.
 //! - Kept values (`kept`): The same faults, with nights that keep, later ones that read them, and
 //!   queries. Parties lose disks in between, or say so, and nights expire or are forgotten.
+//! - Secret keys (`keys`): The same faults without filers. Every night also matches two keys of each bank, and so is
+//!   shared modulo 2^61−1.
+//! - Whole books (`whole`): The same faults. In every other mix a book of over 256 bytes travels in pieces.
 //! - Epochs (`--handover`): A run has four, each with faults of its own, and one change replaces a
 //!   member. Operators approve a successor and withdraw in turns, and grant and end tokens
 //!   throughout. Parties switch at different moments, some without the lasting state, and the old
@@ -92,6 +95,10 @@ pub enum Mix {
     Disks,
     /// The faults of `readers`, with nights that keep and sessions that read them.
     Kept,
+    /// The faults of `readers` but for filers', in nights that match secret keys.
+    Keys,
+    /// The faults of `readers`, with books that travel whole however long they are.
+    Whole,
 }
 
 /// A coincidence that independent draws would seldom arrange.
@@ -119,6 +126,7 @@ struct Draw {
     dice: Dice,
     committee: Committee,
     nights: usize,
+    has_keys: bool,
 }
 
 impl Scenario {
@@ -136,8 +144,10 @@ impl Scenario {
             Mix::Restores,
             Mix::Refills,
         ];
-        let mix =
-            if has_readers || keeps { *others.choose(&mut dice).expect("a choice") } else { mix };
+        let (has_keys, is_whole) = (mix == Mix::Keys, mix == Mix::Whole);
+        let borrows_faults = has_readers || keeps || has_keys || is_whole;
+        let mix = if borrows_faults { *others.choose(&mut dice).expect("a choice") } else { mix };
+        let mix = if has_keys && mix == Mix::Filers { Mix::All } else { mix };
         let is_tight = mix == Mix::Disks;
         let has_filers = mix == Mix::Filers || is_tight && dice.random_ratio(1, 4);
         let has_readers = has_readers || (is_tight || keeps) && dice.random_ratio(1, 4);
@@ -155,16 +165,15 @@ impl Scenario {
             Mix::Crashes => &[Theme::Backups, Theme::Attrition, Theme::Remorse, Theme::Amnesia],
             Mix::Restores => &[Theme::Meetings; 8],
             Mix::Refills => &[Theme::Refill; 8],
-            Mix::All | Mix::Filers | Mix::Readers | Mix::Kept | Mix::Disks => {
-                &[Theme::Ambush, Theme::Backups, Theme::Attrition, Theme::Remorse, Theme::Amnesia]
-            }
+            _ => &[Theme::Ambush, Theme::Backups, Theme::Attrition, Theme::Remorse, Theme::Amnesia],
         };
         let theme = themes.get(dice.random_range(0..8)).copied().unwrap_or(Theme::None);
         // A disk for one night would refuse the next.
         let nights = if theme == Theme::Refill { 1 } else { nights };
         let nights = if is_tight { nights + 2 } else { nights };
-        let mut draw = Draw { theme, dice, committee: Committee { n }, nights };
+        let mut draw = Draw { theme, dice, committee: Committee { n }, nights, has_keys };
         let mut scenario = draw.scenario(seed, mix);
+        scenario.has_short_books = is_whole;
         if has_filers {
             draw.add_filers(&mut scenario);
         }
@@ -214,9 +223,7 @@ impl Draw {
             Mix::Restores if self.one_in(4) => 0,
             Mix::Restores => t - 1,
             Mix::Refills => self.dice.random_range(0..t),
-            Mix::All | Mix::Filers | Mix::Readers | Mix::Kept | Mix::Disks => {
-                self.dice.random_range(0..=t)
-            }
+            _ => self.dice.random_range(0..=t),
         };
         let corrupt = self.some_of(all, liars);
         let crashes = matches!(mix, Mix::Crashes | Mix::All);
@@ -307,6 +314,13 @@ impl Draw {
             screens: false,
             bulky: false,
             private: self.one_in(2),
+            keys: self.has_keys,
+        };
+        // Wide products would not fit that field, and a comparison in it takes over a thousand products.
+        let program = if self.has_keys {
+            Program { wide: false, comparison: false, ..program }
+        } else {
+            program
         };
         // Only a stock of several lots can be partly made.
         let is_large = self.theme == Theme::Refill && self.one_in(3);

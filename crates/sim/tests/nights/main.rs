@@ -69,6 +69,7 @@ const SUMS: Program = Program {
     screens: false,
     bulky: false,
     private: false,
+    keys: false,
 };
 /// Needs one lot of triples, and passes checkpoints.
 const PRODUCTS: Program = Program { lanes: 100, products: true, private: true, ..SUMS };

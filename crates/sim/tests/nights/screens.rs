@@ -196,8 +196,8 @@ fn no_lie_spoils_a_screened_night() -> Outcome {
 #[test]
 fn every_mix_draws_screened_nights_and_they_keep_every_promise() -> Outcome {
     let mixes = <Mix as clap::ValueEnum>::value_variants();
-    // Only a warm night has a refill, and that mix has no other night.
-    for &mix in mixes.iter().filter(|&&mix| mix != Mix::Refills) {
+    // Only a warm night has a refill, and that mix has no other night. Nights with secret keys compare nothing.
+    for &mix in mixes.iter().filter(|mix| ![Mix::Refills, Mix::Keys].contains(mix)) {
         let has_screens = |scenario: &Scenario| {
             scenario
                 .nights

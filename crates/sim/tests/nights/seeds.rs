@@ -78,6 +78,15 @@ fn books_that_travel_whole_break_no_promise() {
 }
 
 #[test]
+fn nights_with_secret_keys_break_no_promise() {
+    let tally = all_pass(0..12, |seed| run(seed, Mix::Keys, 4));
+    assert_seen(
+        &tally,
+        &["corrections counted", "liars caught", "empty disks", "masked values compared"],
+    );
+}
+
+#[test]
 fn crashes_and_lost_disks_break_no_promise() {
     let tally = all_pass(0..70, |seed| run(seed, Mix::Crashes, 4));
     assert_seen(&tally, &["crashes in a write", "empty disks", "old disks", "repair answers"]);
