@@ -16,8 +16,8 @@ use tidewater_program::{
     library::{Disclosure, EXAMPLES, QUERIES, clearing_source},
     name_members,
 };
-use tidewater_sharing::dealing::Shape;
 use tidewater_report::{Before, Night, Positions};
+use tidewater_sharing::dealing::Shape;
 use tidewater_tables::{differences, job_files, lookalikes, tabulate, to_json};
 
 const NAMES: [&str; 14] = [

@@ -12,7 +12,7 @@ use tidewater_fuzz::{
 use tidewater_program::{
     Plan, Status, compile, declarations,
     kept::{self, Night, Read},
-    library,
+    keys, library,
 };
 use tidewater_tables::bank_names;
 
@@ -28,7 +28,13 @@ fn run(plan: &Plan) -> Option<Night> {
             let count = input.array.axes.iter().filter_map(|axis| plan.axis_len(axis)).product();
             std::iter::repeat_n(if greatest { input.max } else { input.min }, count)
         });
-        Some(entries.collect::<Vec<_>>())
+        // A secret axis has only blank rows, or else a key in each.
+        let rows = plan.declarations().secret_axis().map(|axis| axis.rows as i128);
+        let numbers =
+            rows.map(|rows| Vec::from_iter((1..=rows).map(|key| key * i128::from(greatest))));
+        Some(Vec::from_iter(
+            entries.chain(numbers.iter().flat_map(|numbers| keys::figures(numbers))),
+        ))
     };
     let books = [book(false), book(true), Some(vec![0; plan.input_len()]), None];
     assert_eq!(plan.evaluate_parts(&books, &[]).len(), plan.parts().len());

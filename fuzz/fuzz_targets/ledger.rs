@@ -23,8 +23,7 @@ fn arbitrary_votes(script: &mut Script, ledger: &Ledger) -> Vec<(Party, Bytes)> 
     // The ledger rightly trusts the sizes in these once a quorum agrees on them.
     let sized = matches!(
         vote,
-        Vote::Terms(..)
-            | Vote::In(_, Motion::Online(online::Motion::Checkpoint(..)))
+        Vote::Terms(..) | Vote::In(_, Motion::Online(online::Motion::Checkpoint(..)))
     );
     let votes = |party: &Party| if sized { *party == LIAR } else { voters >> party & 1 == 1 };
     (0..PARTIES).filter(votes).map(|party| (party, vote.encode())).collect()
