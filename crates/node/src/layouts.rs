@@ -6,7 +6,6 @@
 use crate::{
     api::{Code, Problem},
     hub::{Hub, NodeView},
-    series::{Series, date_in},
     standing::{BETWEEN_LAYOUTS, Standing},
 };
 use std::{sync::Arc, time::Duration};
@@ -18,6 +17,7 @@ use tidewater_program::{
 use tidewater_protocol::{
     Refusal,
     decisions::{Decision, Subject, Value},
+    orders::{NightName, date_in},
 };
 use tidewater_tables::Layout;
 
@@ -69,7 +69,7 @@ pub(crate) fn declare(
         view.decision_on(prefix).is_none().then(|| view.given_orders().remove(prefix));
     let earlier = view.newest_order(prefix).cloned().or(unconfirmed.flatten());
     let age = if earlier.is_some() { Age::Old } else { age };
-    if age == Age::New && Series::of(&format!("{prefix}-2000-01-01")).stem() != prefix {
+    if age == Age::New && NightName::of(&format!("{prefix}-2000-01-01")).stem() != prefix {
         return Err(Problem::invalid(
             "a date in a prefix would pass for each night's; leave it out",
         ));
@@ -144,7 +144,7 @@ pub(crate) fn is_approved_by_hand(view: &NodeView, session: &str) -> bool {
 
 /// A restored node's ledger may be as old as its orders, so it knows none until it has caught up.
 pub(crate) fn check_orders_are_known(view: &NodeView, session: &str) -> Result<(), Problem> {
-    match view.engine.active || Series::of(session).date.is_none() {
+    match view.engine.active || NightName::of(session).date.is_none() {
         true => Ok(()),
         false => Err(Refusal::CatchingUp.into()),
     }

@@ -85,7 +85,6 @@ mod results;
 mod schedule;
 mod scrub;
 mod sealer;
-mod series;
 mod server;
 mod service;
 mod spool;

@@ -120,7 +120,7 @@ pub(crate) async fn state(
     let (state, series) = (view.series_state(prefix)?, view.series(prefix));
     let last = series.and_then(|it| it.nights.iter().map(|night| night.name.clone()).max());
     let Some(name) = session.clone().or(last) else { return Ok(state) };
-    if !crate::series::is_night_of(&name, prefix) {
+    if !tidewater_protocol::orders::is_night_of(&name, prefix) {
         return Err(Problem::invalid(format_args!("{name:?} is no night of {prefix:?}")));
     }
     let fixed = series.and_then(|it| it.night(&name));

@@ -6,12 +6,11 @@ use crate::{
     hub::{Hub, NodeView, blocking, parsing},
     proposals::{self, stored},
     queries, results,
-    series::Series,
     service::{Service, names},
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::Digest;
-use tidewater_protocol::{Cutoff, Input, Phase, Proposal};
+use tidewater_protocol::{Cutoff, Input, Phase, Proposal, orders::NightName};
 use tidewater_tables::{differences, job_files};
 use tokio::time::{Instant, sleep};
 
@@ -143,7 +142,7 @@ pub(crate) async fn show(
         let earlier = match request.against {
             None => earlier,
             Some(mut program) => {
-                queries::name_series(&mut program, Series::of(&proposal.name).stem());
+                queries::name_series(&mut program, NightName::of(&proposal.name).stem());
                 let own = Proposal { job: proposals::job(program, &banks)?, ..proposal.clone() };
                 let own = queries::resolved_by_hand(&hub, &view, own, false)?;
                 proposals::preview(&own, &banks)?;

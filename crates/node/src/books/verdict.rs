@@ -4,11 +4,11 @@ use super::{OwnBooks, abandoned, listing::doubt};
 use crate::{
     api::{BookGoal, BookVerdict, Code, Counting, Doubt, NextStep, Problem, Submission, word},
     hub::NodeView,
-    series::Series,
 };
 use tidewater_base::Revision;
 use tidewater_protocol::{
     Asked, Awaited, BookVerdict as Verdict, Compared, Exclusion, Lag, Refusal, Taken, Uncertainty,
+    orders::NightName,
 };
 
 impl OwnBooks {
@@ -129,7 +129,7 @@ impl OwnBooks {
     pub fn weigh_unread(&self, view: &NodeView, revision: Revision, refusal: Problem) -> Problem {
         let asked = Asked::Refused { revision, barred_by: None, compared: Compared::IfPossible };
         let is_lost = self.judge(view, asked) == Verdict::Pending(Awaited::Recovery);
-        if refusal.code != Code::Invalid || !is_lost || Series::of(&self.name).date.is_none() {
+        if refusal.code != Code::Invalid || !is_lost || NightName::of(&self.name).date.is_none() {
             return refusal;
         }
         let cause = "one of this bank's books counts, which this disk has lost with its layout; run \

@@ -4,7 +4,6 @@ use crate::{
     api::{ApiCertificate, Code, Epoch, Problem, ResultSummary},
     fates::{Fate, Fates},
     loaded::Brief,
-    series::date_in,
     service::{CandidateView, Service},
     standing::OrdersView,
 };
@@ -17,6 +16,7 @@ use tidewater_base::{Digest, Manifest, Roster};
 use tidewater_program::Plan;
 use tidewater_protocol::{
     Accusation, Ending, Phase, Refusal, SessionStatus, Status, Usage, decisions::Subject,
+    orders::date_in,
 };
 
 /// An engine that has published nothing for this long is stuck. A sound one does so every second.

@@ -8,12 +8,14 @@
 use crate::{
     api::{Scheduled, cutoff_unix_s},
     hub::{NodeView, unix_ms},
-    series::{Series, Timing, is_night_of, utc_date},
     standing::LOOK_BACK_S,
 };
 use std::collections::BTreeSet;
 use tidewater_program::kept::{Last, Read};
-use tidewater_protocol::{Cutoff, Ending, Proposal};
+use tidewater_protocol::{
+    Cutoff, Ending, Proposal,
+    orders::{NightName, Timing, is_night_of, utc_date},
+};
 
 /// Their names, oldest first. A place that no night fills has a stand-in, which is missing.
 pub(super) fn newest(view: &NodeView, reader: &Proposal, last: &Last) -> Vec<String> {
@@ -112,7 +114,7 @@ impl<'a> Candidates<'a> {
                 name < own || name.strip_prefix(own).is_some_and(|time| time.starts_with('-'))
             }
             Some(Cutoff::Manual) if self.kept_time(name).is_none() => {
-                self.readers_date().is_none_or(|date| Series::of(name).date <= Some(date))
+                self.readers_date().is_none_or(|date| NightName::of(name).date <= Some(date))
             }
             _ => true,
         }
@@ -121,7 +123,7 @@ impl<'a> Candidates<'a> {
     /// The reader's own day, if it is an order's night. The date in another name says nothing.
     fn readers_date(&self) -> Option<&str> {
         let day_before = utc_date(self.before_s.saturating_sub(86_400));
-        let date = Series::of(&self.reader.name).date;
+        let date = NightName::of(&self.reader.name).date;
         date.filter(|date| self.reader.cutoff != Cutoff::Manual && **date >= *day_before)
     }
 
@@ -154,8 +156,8 @@ impl<'a> Candidates<'a> {
             Timing { cutoff_s, time_s: cutoff_s.or(self.kept_time(name)), seal }
         };
         let nights =
-            Vec::from_iter(names.iter().map(|name| Series::of(&name[self.series.len()..])));
-        let mut ranked = Vec::from_iter(Series::ranks(&nights, timing).into_iter().zip(&names));
+            Vec::from_iter(names.iter().map(|name| NightName::of(&name[self.series.len()..])));
+        let mut ranked = Vec::from_iter(NightName::ranks(&nights, timing).into_iter().zip(&names));
         ranked.sort();
         ranked.into_iter().map(|(_, name)| *name).collect()
     }

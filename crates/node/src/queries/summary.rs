@@ -7,7 +7,6 @@ use crate::{
     proposals::stored,
     results,
     schedule::standing_terms,
-    series::is_night_of,
     service::names,
 };
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -16,7 +15,7 @@ use tidewater_program::{
     kept::{Description, Last, Read, unbound},
     reviews::GROUP_REVIEWED,
 };
-use tidewater_protocol::{KeptStatus, Proposal};
+use tidewater_protocol::{KeptStatus, Proposal, orders::is_night_of};
 use tidewater_tables::{Register, differences};
 
 /// The most labels that a line names. Banks, filers and sessions are all named.

@@ -5,7 +5,6 @@ use crate::{
     api::{Code, Problem},
     hub::{Hub, NodeView, blocking},
     results::{self, positions, sealed_books},
-    series::date_in,
     service::Service,
 };
 use std::{collections::BTreeSet, sync::Arc};
@@ -13,6 +12,7 @@ use tidewater_protocol::{
     Input,
     archive::{CERTIFICATES, EXPIRED, Place, is_absent},
     decisions::{OwnDecisions, Subject},
+    orders::date_in,
     records::{Bucket, Content, Head, Kind},
 };
 

@@ -5,9 +5,9 @@ use crate::{
     api::{Alerts, Contribution, Problem, ResultSummary},
     hub::{Hub, NodeView},
     loaded::Brief,
-    series::Series,
 };
 use tidewater_program::{Status, declarations, kept};
+use tidewater_protocol::orders::NightName;
 use tidewater_tables::{Field, Grid, Table};
 
 /// By the result's index. A damaged one is made again.
@@ -107,11 +107,11 @@ pub(super) fn previous_cutoff(
     fits: impl Fn(Option<&Brief>) -> bool,
 ) -> Result<Option<ResultSummary>, Problem> {
     let view = hub.view();
-    let (mut results, own) = (view.in_seal_order(), Series::of(name));
+    let (mut results, own) = (view.in_seal_order(), NightName::of(name));
     // One that was sealed later must not count, or a report would depend on when it is made.
     results.truncate(results.iter().rposition(|it| it.name == name).unwrap_or(usize::MAX));
-    results.retain(|it| own.is_with(Series::of(&it.name)));
-    let cutoffs = Series::cutoffs(results.iter().map(|it| Series::of(&it.name)).chain([own]));
+    results.retain(|it| own.is_with(NightName::of(&it.name)));
+    let cutoffs = NightName::cutoffs(results.iter().map(|it| NightName::of(&it.name)).chain([own]));
     let was_held = |night: &str| {
         let has_ended = view.ending(night).is_some() || view.interruption(night).is_some();
         has_ended || results.iter().any(|result| result.name == night)

@@ -15,7 +15,6 @@ use super::{
 use crate::{
     api::{AuditEntry, Code, Problem, ResultSummary},
     hub::{Hub, NodeView, blocking, unix_ms},
-    series::{date_in, is_night_of, utc_date},
     service::TOLERATED_SKEW_MS,
     tokens::KEEP_RESULTS,
 };
@@ -25,7 +24,13 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::{Disk, Table};
-use tidewater_protocol::{Input, archive::LISTING, name_digest, records::Bucket};
+use tidewater_protocol::{
+    Input,
+    archive::LISTING,
+    name_digest,
+    orders::{date_in, is_night_of, utc_date},
+    records::Bucket,
+};
 
 /// How many results have had their time of delivery confirmed, or else replaced.
 pub(crate) const CONFIRMED: Table<(), u64> = Table::public("times-confirmed", 1);

@@ -13,12 +13,12 @@ use crate::{
     api::*,
     hub::Hub,
     loaded::{Brief, Loaded},
-    series::Series,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, sync::Arc};
 use tidewater_base::Table;
 use tidewater_program::nets_plain_amounts;
+use tidewater_protocol::orders::NightName;
 use tidewater_report::{Before, Comparison, Night, Recollection};
 
 /// By the result's index. A damaged one is made again.
@@ -241,8 +241,8 @@ pub(super) fn compare_with_expiring(
     rest: &[ResultSummary],
 ) -> Result<(), Problem> {
     for night in rest.iter().filter(|night| !night.abandoned) {
-        let series = Series::of(&night.name);
-        if expiring.iter().any(|old| series.is_with(Series::of(&old.name)))
+        let series = NightName::of(&night.name);
+        if expiring.iter().any(|old| series.is_with(NightName::of(&old.name)))
             && !hub.transact(|disk| COMPARED_WITH.contains(disk, &night.index))?
             && !has_expired(hub, night)?
             && brief(hub, night)?.is_clearing
@@ -296,10 +296,10 @@ pub(crate) fn recover_notes(hub: &Hub, notes: &[bytes::Bytes]) -> Result<(), Pro
 /// Has the reports of a series made again from this night on, as more is known of its night before.
 fn forget_since(hub: &Hub, night: &ResultSummary) -> Result<(), Problem> {
     let _alone = hub.recent.reporting.lock().expect("the lock is not poisoned");
-    let (view, series) = (hub.view(), Series::of(&night.name));
+    let (view, series) = (hub.view(), NightName::of(&night.name));
     let later = view.results.iter().filter(|result| result.index >= night.index);
     // Another series' rest on none of these, and their own nights before may be gone.
-    let later = later.filter(|result| series.is_with(Series::of(&result.name)));
+    let later = later.filter(|result| series.is_with(NightName::of(&result.name)));
     hub.transact(|disk| {
         later.for_each(|result| REPORTS.remove(disk, &result.index));
         if AWAITED.contains(disk, &night.index) {

@@ -7,7 +7,6 @@ use crate::{
     api::{Code, Problem},
     authorization,
     hub::{Hub, NodeView, blocking},
-    series::date_in,
     standing::{Standing, StandingOrders, store::DOCUMENTS},
 };
 use std::{
@@ -18,6 +17,7 @@ use tidewater_base::Digest;
 use tidewater_protocol::{
     Phase, Refusal, SessionStatus,
     decisions::{Command, Decision, Subject},
+    orders::date_in,
 };
 
 /// The longest between two tries of an order that the ledger has yet to take.

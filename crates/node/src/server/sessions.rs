@@ -8,7 +8,6 @@ use crate::{
     hub::{Hub, NodeView, parsing, unix_ms},
     proposals, queries,
     schedule::{floor, job_of},
-    series::{Series, is_night_of},
     terms,
 };
 use axum::{
@@ -26,6 +25,7 @@ use tidewater_program::{
 use tidewater_protocol::{
     Command, Cutoff, Proposal, Refusal,
     decisions::{self, Subject},
+    orders::{NightName, is_night_of},
 };
 use utoipa::IntoParams;
 
@@ -135,7 +135,7 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
     let hub = hub.clone();
     let SessionRequest { name, mut program, cutoff_unix_s, cold } =
         parsing(move || parse(&body)).await?;
-    queries::name_series(&mut program, Series::of(&name).stem());
+    queries::name_series(&mut program, NightName::of(&name).stem());
     if let Program::Proposed(digest) = program {
         let proposal = terms::fetch_patiently(&hub, &name, digest).await?;
         if cutoff_unix_s.is_some_and(|at| Cutoff::At(at) != proposal.cutoff)
@@ -184,8 +184,9 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
             Program::Order(prefix) => (job_of(&hub, &prefix)?, cold, None),
             program => (proposals::job(program, &banks)?, cold, None),
         };
-        let in_force =
-            is_clearing.then(|| floor::as_in_force(&hub, Series::of(&name).stem(), &job)).flatten();
+        let in_force = is_clearing
+            .then(|| floor::as_in_force(&hub, NightName::of(&name).stem(), &job))
+            .flatten();
         let is_unstated = is_unstated && in_force.is_none();
         let proposal = Proposal { name, job: in_force.unwrap_or(job), cutoff, cold };
         let is_by_order = is_by_order(&hub, &view, &proposal);
@@ -199,7 +200,7 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         let is_approved = has_opened
             || view.engine.approvals.iter().any(|other| other.proposal == preview.proposal);
         if is_own_job && !is_approved {
-            let (prefix, job) = (Series::of(&proposal.name).stem(), &proposal.job);
+            let (prefix, job) = (NightName::of(&proposal.name).stem(), &proposal.job);
             crate::schedule::check_groups(&hub, prefix, &job.source, job)?;
         }
         queries::inform(&hub, &proposal, &mut preview)?;
@@ -227,7 +228,7 @@ fn is_by_order(hub: &Hub, view: &NodeView, proposal: &Proposal) -> bool {
             || view.engine.approvals.iter().any(|it| it.proposal == digest && it.by.len() > t)
     };
     let as_night = || queries::resolved(hub, view, proposal.clone()).map(|it| it.digest());
-    let prefix = Series::of(name).stem();
+    let prefix = NightName::of(name).stem();
     let bare = |job: &Job| unbound(job.clone());
     Last::of(job).is_some()
         && is_night_of(name, prefix)

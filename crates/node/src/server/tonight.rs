@@ -4,7 +4,6 @@ use crate::{
     api::{Code, Problem, Tonight},
     hub::{Hub, NodeView, unix_ms},
     schedule::agreed_unix_ms,
-    series::{date_in, is_night_of},
 };
 use axum::{
     Json,
@@ -12,7 +11,10 @@ use axum::{
 };
 use jiff::{Timestamp, tz::offset};
 use std::{collections::BTreeSet, sync::Arc};
-use tidewater_protocol::Refusal;
+use tidewater_protocol::{
+    Refusal,
+    orders::{date_in, is_night_of},
+};
 use utoipa::IntoParams;
 
 #[derive(serde::Deserialize, IntoParams)]

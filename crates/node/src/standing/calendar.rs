@@ -3,7 +3,6 @@
 use crate::{
     api::{Scheduled, Timetable},
     names::check_name,
-    series::session_name,
 };
 use jiff::{
     Timestamp, ToSpan,
@@ -11,6 +10,7 @@ use jiff::{
     tz::{TimeZone, TimeZoneDatabase},
 };
 use std::collections::{BTreeMap, BTreeSet};
+use tidewater_protocol::orders::session_name;
 
 const DAYS: [&str; 7] = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
 const DEFAULT_LEAD_MINUTES: u32 = 720;
@@ -181,7 +181,7 @@ pub(super) fn lead_s(timetable: &Timetable) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::series::date_in;
+    use tidewater_protocol::orders::date_in;
 
     fn timetable(cutoff: &str) -> Timetable {
         Timetable { prefix: "n".into(), cutoff: cutoff.into(), ..Timetable::default() }

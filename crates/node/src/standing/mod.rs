@@ -4,10 +4,7 @@ mod calendar;
 pub(crate) mod publishing;
 pub(crate) mod store;
 
-use crate::{
-    api::{Code, Problem, Scheduled, Timetable},
-    series::{date_in, was_night_of},
-};
+use crate::api::{Code, Problem, Scheduled, Timetable};
 use calendar::Calendar;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -20,6 +17,7 @@ use tidewater_protocol::{
     Cutoff, Proposal,
     decisions::Value,
     ledger::Ended,
+    orders::{date_in, was_night_of},
     series::{Day, Document, Order, StandingTerms, split},
 };
 

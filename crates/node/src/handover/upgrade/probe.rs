@@ -9,7 +9,6 @@ use crate::{
     archive::disk_name,
     handover::staging::{Probed, callers_conditions},
     proposals, resources,
-    series::is_night_of,
     standing::store,
 };
 use std::collections::BTreeMap;
@@ -18,6 +17,7 @@ use tidewater_protocol::{
     Cutoff, Ledger, Proposal,
     archive::{CERTIFICATES, PROPOSALS, listing},
     ledger::{Lasting, Leftover},
+    orders::is_night_of,
     series::{Document, StandingTerms},
     this_manifest, this_release,
 };

@@ -1,11 +1,12 @@
 //! The order of a series' nights. Names give it, but for a day on which the timetable has changed.
 
-use super::Series;
+use super::names::NightName;
 use std::collections::BTreeMap;
 
 /// What is known of when a night ran.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Timing {
+pub struct Timing {
+    /// Its cut-off, if that is timed.
     pub cutoff_s: Option<u64>,
     /// That, or the time of its result if its cut-off is manual.
     pub time_s: Option<u64>,
@@ -15,7 +16,7 @@ pub(crate) struct Timing {
 
 /// What sorts a night among those of its series. A rerun has its night's.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Rank<'a> {
+pub struct Rank<'a> {
     date: Option<&'a str>,
     /// Its cut-off, if those of all its day's nights are known.
     cutoff_s: Option<u64>,
@@ -33,7 +34,7 @@ impl Timing {
     }
 }
 
-impl<'a> Series<'a> {
+impl<'a> NightName<'a> {
     /// The rank of each of these sessions. `timing` takes a position in the list. It is asked only about the first
     /// session of each night, and only on a day that has several nights.
     pub fn ranks(all: &[Self], timing: impl Fn(usize) -> Timing) -> Vec<Rank<'a>> {
@@ -72,8 +73,8 @@ mod tests {
 
     fn sorted(nights: &[(&'static str, Timing)]) -> Vec<&'static str> {
         let names = Vec::from_iter(nights.iter().map(|night| format!("n-2030-01-{}", night.0)));
-        let series = Vec::from_iter(names.iter().map(|name| Series::of(name)));
-        let ranks = Series::ranks(&series, |at| nights[at].1);
+        let series = Vec::from_iter(names.iter().map(|name| NightName::of(name)));
+        let ranks = NightName::ranks(&series, |at| nights[at].1);
         let ranked = BTreeMap::from_iter(ranks.into_iter().zip(nights));
         ranked.into_values().map(|night| night.0).collect()
     }
