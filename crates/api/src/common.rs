@@ -1,7 +1,7 @@
 //! Limits and refusals, which all endpoints share.
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Receipt, Refusal};
+use tidewater_protocol::{Receipt, Refusal, orders::Setback};
 use utoipa::ToSchema;
 
 /// The largest request body, in bytes.
@@ -135,6 +135,31 @@ impl Problem {
     /// The node stopped the request midway.
     pub fn interrupted() -> Self {
         Self::new(Code::Unavailable, "the node is stopping or changing roster; try again shortly")
+    }
+}
+
+impl From<Setback> for Problem {
+    fn from(setback: Setback) -> Self {
+        let code = match setback {
+            Setback::Unavailable(_) => Code::Unavailable,
+            Setback::Invalid(_) => Code::Invalid,
+            Setback::Policy(_) => Code::Policy,
+            Setback::NotFound(_) => Code::NotFound,
+            Setback::Conflict(_) => Code::Conflict,
+        };
+        Self::new(code, setback)
+    }
+}
+
+impl From<Problem> for Setback {
+    fn from(Problem { code, message, .. }: Problem) -> Self {
+        match code {
+            Code::Unavailable => Self::Unavailable(message),
+            Code::Invalid => Self::Invalid(message),
+            Code::Policy => Self::Policy(message),
+            Code::NotFound => Self::NotFound(message),
+            _ => Self::Conflict(message),
+        }
     }
 }
 

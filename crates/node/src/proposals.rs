@@ -233,8 +233,15 @@ pub(crate) async fn approve_by_order(
     Ok(())
 }
 
-/// Refuses a name that an earlier roster used, and readies the node for an approval.
+/// Readies the engine for an approval, unless the node refuses that.
 fn prepare(hub: &Hub, proposal: &Proposal) -> Result<(), Problem> {
+    let resources = check_approval(hub, proposal)?;
+    hub.view().service()?.tell(Input::Resources(resources));
+    Ok(())
+}
+
+/// Refuses what the bank's policy forbids, and a name that an earlier roster used. It gives what the host can spare now.
+pub(crate) fn check_approval(hub: &Hub, proposal: &Proposal) -> Result<Resources, Problem> {
     let view = hub.view();
     let service = view.service()?;
     let name = proposal.name.clone();
@@ -248,8 +255,7 @@ fn prepare(hub: &Hub, proposal: &Proposal) -> Result<(), Problem> {
     if may_be_used(&view, &name) {
         return Err(Refusal::CatchingUp.into());
     }
-    service.tell(Input::Resources(hub.resources(&service.identity.roster)));
-    Ok(())
+    Ok(hub.resources(&service.identity.roster))
 }
 
 /// Whether a result of this name may be on its way from a roster whose transfer lists no names. Results

@@ -10,7 +10,7 @@ use crate::{
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::Digest;
-use tidewater_protocol::{Cutoff, Input, Phase, Proposal, orders::NightName};
+use tidewater_protocol::{Cutoff, Input, Proposal, orders::NightName};
 use tidewater_tables::{differences, job_files};
 use tokio::time::{Instant, sleep};
 
@@ -29,7 +29,7 @@ pub(crate) fn proposed(view: &NodeView, service: &Service) -> Vec<Proposed> {
 
 /// The digest of the terms that an unfinished session has opened on.
 pub(crate) fn opened(view: &NodeView, name: &str) -> Option<Digest> {
-    view.session(name).filter(|session| session.phase != Phase::Approving).map(|own| own.proposal)
+    view.engine.opened_on(name)
 }
 
 /// The terms with this digest, from this node's disk or else from those who approved them.

@@ -6,6 +6,7 @@ use crate::{
     decisions::{self, Decision, Subject},
     filers::{Confirmed, FilerReceipt, Upload},
     membership,
+    orders::{OrderApproval, OrderHost, Orders},
     records::{Content, Sealer, Tagged},
     series,
 };
@@ -80,6 +81,8 @@ pub enum Input {
     FormerReaders(std::collections::BTreeSet<tidewater_base::PublicKey>),
     /// One of them has been opened after a lost disk.
     Recovered(Box<Content>),
+    /// The bank's standing orders, and what the host does for them. Each start of the engine needs this again.
+    Orders(Arc<Orders>, Arc<dyn OrderHost>),
     /// What this party can spare for a session.
     Resources(Resources),
     /// A filer's packets, which are synced to disk. After a start the driver offers all that it still
@@ -153,6 +156,8 @@ pub struct Effects {
     pub receipts: Vec<FilerReceipt>,
     /// The answers to filers' challenges.
     pub confirmations: Vec<crate::Attested<Confirmed>>,
+    /// The approvals that the bank's standing orders have given.
+    pub ordered: Vec<OrderApproval>,
     /// What to compute beside the engine, such as the dealing of a book.
     pub chores: Vec<Chore>,
     /// When to take another turn, if no input comes first. It may be now.

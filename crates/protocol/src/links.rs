@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 use std::{ops::RangeInclusive, time::Duration};
 use tidewater_base::{Committee, Party, PartySet};
 
+/// Wall clocks that differ by no more than this agree.
+pub const TOLERATED_SKEW_MS: u64 = 60_000;
+
 /// How soon an answer should leave. An earlier class goes before a later one, across all peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
@@ -36,6 +39,8 @@ pub struct Links {
     pub behind_in_log: PartySet,
     /// Whether at most t peers' wall clocks agree with this party's.
     pub is_clock_doubted: bool,
+    /// How far each linked peer's wall clock is ahead of this party's, as far as that is known.
+    pub clock_skews_ms: Vec<i64>,
 }
 
 /// The state of the link to one peer.

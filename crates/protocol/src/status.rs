@@ -1,11 +1,12 @@
 //! What a party can say about itself. None of it is secret.
 
 use crate::{
-    Cutoff, Names, Rejected,
-    decisions::OwnDecisions,
+    Cutoff, Names, Rejected, Usage,
+    decisions::{OwnDecisions, Subject},
     kept::KeptRoom,
     ledger::{Ended, Session},
     membership::{Handover, Upgrades},
+    orders::OrdersStatus,
     series::SeriesStatus,
 };
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,9 @@ pub struct Status {
     /// The series.
     #[serde(skip)]
     pub series: SeriesStatus,
+    /// How the bank's standing orders are getting on.
+    #[serde(skip)]
+    pub orders: Arc<OrdersStatus>,
     /// Every name that a session has used.
     pub names: Names,
     /// The last sessions to end before their seals under this roster, oldest first.
@@ -96,6 +100,39 @@ pub struct Status {
     pub handover: Option<Handover>,
     /// What the ledger has of the next release.
     pub upgrades: Upgrades,
+}
+
+impl Status {
+    /// The session of this name, if this bank has approved it or it is open, until its result is here.
+    pub fn session(&self, name: &str) -> Option<&SessionStatus> {
+        self.sessions.iter().find(|session| session.name == name)
+    }
+
+    /// The digest of the terms that an unfinished session has opened on.
+    pub fn opened_on(&self, name: &str) -> Option<Digest> {
+        let session = self.session(name).filter(|session| session.phase != Phase::Approving);
+        session.map(|session| session.proposal)
+    }
+
+    /// Whether this node takes the bank's book for an unfinished session.
+    pub fn has_approved(&self, name: &str) -> bool {
+        self.session(name).is_some_and(|session| session.approved)
+    }
+
+    /// Whether the bank's last word on a night that is not over is `cancel`.
+    pub fn has_cancelled(&self, name: &str) -> bool {
+        self.decisions.has_ended(&Subject::Approval(name.to_owned()))
+    }
+
+    /// Whether a session of this name has its verdict under an earlier roster, which this node may lack.
+    pub fn ran_earlier(&self, name: &str) -> bool {
+        self.names.earlier().usage(name) == Some(Usage::Sealed)
+    }
+
+    /// The night of this name that keeps arrays, from its opening until it is forgotten.
+    pub fn kept_night(&self, name: &str) -> Option<&KeptStatus> {
+        self.kept.iter().find(|night| night.name == name)
+    }
 }
 
 /// A delivered session whose annex is not fixed. It keeps its place and its shares.

@@ -66,8 +66,12 @@ impl AuditLog {
             }
         }
         let audit = self.clone();
-        let written = tokio::task::spawn_blocking(move || audit.append(entry)).await;
-        if let Ok(Err(cause)) = written {
+        drop(tokio::task::spawn_blocking(move || audit.write(entry)).await);
+    }
+
+    /// The same on this thread, for a line that no request has caused.
+    pub fn write(&self, entry: AuditEntry) {
+        if let Err(cause) = self.append(entry) {
             self.lost.fetch_add(1, Ordering::Relaxed);
             tracing::warn!(%cause, "a line of the audit log is lost");
         }

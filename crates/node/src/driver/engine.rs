@@ -14,6 +14,7 @@ use crate::{
     hooks::Hooks,
     hub::{Hub, unix_ms},
     logs,
+    schedule::{self, OrderFeed},
     service::{Answer, EngineWork as Work, Query, Service},
 };
 use std::{
@@ -243,6 +244,7 @@ pub(super) fn drive(
     let mut nights = [0; 2];
     let mut measured = Instant::now();
     let mut has_begun = false;
+    let mut orders = OrderFeed::default();
     loop {
         if measured.elapsed() >= MEASURING {
             measured = Instant::now();
@@ -257,7 +259,8 @@ pub(super) fn drive(
         let until = seat.throttle.due().map_or(due, |parked| parked.min(due));
         let works = batch(inbox, until.saturating_sub(seat.start.elapsed()));
         let began = Instant::now();
-        let Some(held) = seat.feed(works) else {
+        let news = orders.news(hub).map(|input| Work::Input(input, None));
+        let Some(held) = seat.feed(news.into_iter().chain(works)) else {
             seat.disk.drain()?;
             return Ok(seat);
         };
@@ -286,6 +289,11 @@ pub(super) fn drive(
                 .chores
                 .drain(..)
                 .try_for_each(|chore| begin(hub, service, pool.clone(), chore))?;
+            for approval in effects.ordered.drain(..) {
+                service.network.expect_transfers();
+                let hub = hub.clone();
+                when_durable.push(Box::new(move || schedule::audit(&hub, approval)));
+            }
             let delivered = seat.deliver(hub)?;
             let wake = effects.wake;
             when_durable.push(Box::new(seat.outbox.hold(service.clone(), effects)));

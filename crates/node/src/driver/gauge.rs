@@ -42,6 +42,7 @@ impl LinkReadings {
                 peers,
                 behind_in_log,
                 is_clock_doubted: !service.clock_agrees(),
+                clock_skews_ms: service.clock_skews_ms(),
             };
             self.rates_read = Some(Instant::now());
         }

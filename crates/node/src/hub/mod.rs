@@ -9,17 +9,9 @@ pub(crate) use tidewater_clock::unix_ms;
 pub(crate) use view::{Approved, NodeView, Stamp};
 
 use crate::{
-    Config, Error, Folder,
-    api::Problem,
-    archive::Archive,
-    audit::AuditLog,
-    authorization::Changes,
-    fates::fates,
-    kept_store::KeptStore,
-    loaded::Recent,
-    resources,
-    sealer::AgeSealer,
-    standing::{OrdersView, store},
+    Config, Error, Folder, api::Problem, archive::Archive, audit::AuditLog, authorization::Changes,
+    fates::fates, kept_store::KeptStore, loaded::Recent, resources, sealer::AgeSealer,
+    standing::store,
 };
 use bulletins::Bulletins;
 use std::{
@@ -76,15 +68,13 @@ impl Hub {
     }
 
     pub fn new(folder: Folder, archive: Archive) -> Result<Self, Error> {
-        let view = NodeView {
+        let mut view = NodeView {
             results: archive.summaries(unix_ms())?.into(),
-            orders: OrdersView {
-                documents: archive.transact(store::all)?.into(),
-                ..OrdersView::default()
-            },
             fates: archive.transact(fates)?.into(),
             ..NodeView::default()
         };
+        let documents = archive.transact(store::all)?;
+        view.change_orders(|none| *none = documents);
         let view = watch::Sender::new(view);
         let end = watch::Sender::new(None);
         let ending = end.clone();

@@ -15,8 +15,8 @@ use std::{
 use tidewater_base::{Digest, Manifest, Roster};
 use tidewater_program::Plan;
 use tidewater_protocol::{
-    Accusation, Ending, Phase, Refusal, SessionStatus, Status, Usage, decisions::Subject,
-    orders::date_in,
+    Accusation, Ending, Phase, Refusal, SessionStatus, Status, Usage,
+    orders::{Delivered, OrderView, date_in},
 };
 
 /// An engine that has published nothing for this long is stuck. A sound one does so every second.
@@ -124,7 +124,28 @@ pub(crate) struct Approved {
     pub epoch: Epoch,
 }
 
+impl Delivered for NodeView {
+    fn has(&self, name: &str) -> bool {
+        self.result(name).is_some()
+    }
+
+    fn by_seal(&self) -> Vec<&String> {
+        self.in_seal_order().into_iter().map(|result| &result.name).collect()
+    }
+}
+
 impl NodeView {
+    /// What the bank's orders go by, as they do in the engine.
+    pub fn order_view(&self) -> OrderView<'_> {
+        OrderView {
+            status: &self.engine,
+            identity: self.service.as_ref().map(|service| &service.identity),
+            orders: &self.orders.for_engine,
+            results: self,
+            now_s: tidewater_clock::unix_ms() / 1000,
+        }
+    }
+
     /// The age of the engine's status, if that is too old to say how things stand.
     pub fn frozen_for(&self) -> Option<Duration> {
         self.published.map(|at| at.elapsed()).filter(|age| *age >= FROZEN)
@@ -170,7 +191,7 @@ impl NodeView {
     }
 
     pub fn session(&self, name: &str) -> Option<&SessionStatus> {
-        self.engine.sessions.iter().find(|session| session.name == name)
+        self.engine.session(name)
     }
 
     /// Whether a session of this name has opened under this roster.
@@ -190,12 +211,12 @@ impl NodeView {
     }
 
     pub fn has_approved(&self, name: &str) -> bool {
-        self.session(name).is_some_and(|session| session.approved)
+        self.engine.has_approved(name)
     }
 
     /// Whether the bank's last word on a night that is not over is `cancel`.
     pub fn has_cancelled(&self, name: &str) -> bool {
-        self.engine.decisions.has_ended(&Subject::Approval(name.to_owned()))
+        self.engine.has_cancelled(name)
     }
 
     pub fn result(&self, name: &str) -> Option<&ResultSummary> {
@@ -223,8 +244,7 @@ impl NodeView {
 
     /// How a session ended, if it did before its seal.
     pub fn ending(&self, name: &str) -> Option<Ending> {
-        let is_here = self.session(name).is_some() || self.result(name).is_some();
-        self.engine.names.ending(name).filter(|_| !is_here)
+        self.order_view().ending(name)
     }
 
     /// Whether the bank has left the roster, so that its node only serves its results.
@@ -245,7 +265,7 @@ impl NodeView {
 
     /// Whether a session of this name has its verdict under an earlier roster, which this node may lack.
     pub fn ran_earlier(&self, name: &str) -> bool {
-        self.engine.names.earlier().usage(name) == Some(Usage::Sealed)
+        self.engine.ran_earlier(name)
     }
 
     /// The interrupted sessions that await this bank's word. None is sure to be so until every
@@ -274,7 +294,7 @@ impl NodeView {
     /// Whether a session of this name has a result, or has opened under the roster in service. Two
     /// quorums share an honest member, so one that has opened since an upgrade had not before it.
     pub fn has_run(&self, name: &str) -> bool {
-        self.result(name).is_some() || self.has_opened(name)
+        self.order_view().has_run(name)
     }
 
     /// The refusal for a name that an interrupted session has used up.

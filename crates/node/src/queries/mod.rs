@@ -1,11 +1,9 @@
 //! Sessions that read kept nights: which nights those are, and what their approvers are told.
 
 mod choice;
-mod newest;
 mod nights;
 mod summary;
 
-pub(crate) use choice::{check, chosen, name_nights, name_series, resolved, resolved_by_hand};
-pub(crate) use newest::scheduled;
+pub(crate) use choice::{check, name_nights, name_series, resolved, resolved_by_hand};
 pub(crate) use nights::list;
 pub(crate) use summary::inform;

@@ -1,17 +1,18 @@
 //! The kept nights, as this node has them.
 
 use crate::{
-    api::{Code, KeptNight, KeptState, Problem},
+    api::{KeptNight, KeptState, Problem},
     hub::{Hub, NodeView},
     service::names,
 };
+use tidewater_base::Digest;
 use tidewater_program::kept::Description;
 use tidewater_protocol::{KeptPhase, KeptStatus, Refusal, kept::store::DESCRIPTIONS};
 
 impl NodeView {
     /// The night of this name, from its opening until it is forgotten.
     pub fn kept(&self, name: &str) -> Option<&KeptStatus> {
-        self.engine.kept.iter().find(|night| night.name == name)
+        self.engine.kept_night(name)
     }
 
     /// Until the node has caught up, its list of nights and their reads may be a backup's.
@@ -21,11 +22,9 @@ impl NodeView {
     }
 }
 
-pub(super) fn description(hub: &Hub, night: &KeptStatus) -> Result<Description, Problem> {
-    hub.transact(|disk| DESCRIPTIONS.get(disk, &night.description))?.ok_or_else(|| {
-        let cause = format!("the description of {:?} has yet to arrive; try again", night.name);
-        Problem::new(Code::Unavailable, cause)
-    })
+/// The description with this digest, if it has arrived. A failed disk has stopped the node.
+pub(super) fn description(hub: &Hub, digest: Digest) -> Option<Description> {
+    hub.transact(|disk| DESCRIPTIONS.get(disk, &digest)).ok()?
 }
 
 pub(crate) fn list(hub: &Hub) -> Result<Vec<KeptNight>, Problem> {
@@ -33,7 +32,7 @@ pub(crate) fn list(hub: &Hub) -> Result<Vec<KeptNight>, Problem> {
     view.check_kept()?;
     let service = view.service()?;
     let listed = |night: &KeptStatus| {
-        let arrays = description(hub, night).map(|it| it.arrays).unwrap_or_default();
+        let arrays = description(hub, night.description).map(|it| it.arrays).unwrap_or_default();
         let [counted, holders, forgetting] = [&night.counted, &night.holders, &night.forgetting]
             .map(|parties| names(service, parties.iter().copied()));
         KeptNight {

@@ -15,7 +15,10 @@ use tidewater_program::{
     kept::{Description, Last, Read, unbound},
     reviews::GROUP_REVIEWED,
 };
-use tidewater_protocol::{KeptStatus, Proposal, orders::is_night_of};
+use tidewater_protocol::{
+    KeptStatus, Proposal,
+    orders::{is_night_of, undescribed},
+};
 use tidewater_tables::{Register, differences};
 
 /// The most labels that a line names. Banks, filers and sessions are all named.
@@ -33,7 +36,8 @@ pub(crate) fn inform(hub: &Hub, proposal: &Proposal, preview: &mut Preview) -> R
     for read in &reads {
         match view.kept(&read.night).filter(|it| Some(it.description) == read.description) {
             Some(night) => {
-                let description = description(hub, night)?;
+                let description =
+                    description(hub, night.description).ok_or_else(|| undescribed(night))?;
                 lines.push(format!("  {}, which itself gives:", night.name));
                 lines.extend(outputs(&description.job));
                 nights.push((night, description));

@@ -15,7 +15,6 @@ use super::{
 use crate::{
     api::{AuditEntry, Code, Problem, ResultSummary},
     hub::{Hub, NodeView, blocking, unix_ms},
-    service::TOLERATED_SKEW_MS,
     tokens::KEEP_RESULTS,
 };
 use std::{
@@ -25,7 +24,7 @@ use std::{
 };
 use tidewater_base::{Disk, Table};
 use tidewater_protocol::{
-    Input,
+    Input, TOLERATED_SKEW_MS,
     archive::LISTING,
     name_digest,
     orders::{date_in, is_night_of, utc_date},

@@ -1,13 +1,10 @@
-//! Which of the orders on this disk stand.
-//!
-//! The disk has only documents. The ledger has the digest of the one in force for each prefix, so a
-//! backup's order is just a document that it does not name.
+//! Saves and erases the documents of orders, and posts the decisions that put them in force.
 
 use crate::{
     api::{Code, Problem},
     authorization,
     hub::{Hub, NodeView, blocking},
-    standing::{Standing, StandingOrders, store::DOCUMENTS},
+    standing::{Documents, Standing, StandingOrders, store::DOCUMENTS},
 };
 use std::{
     sync::Arc,
@@ -17,7 +14,7 @@ use tidewater_base::Digest;
 use tidewater_protocol::{
     Phase, Refusal, SessionStatus,
     decisions::{Command, Decision, Subject},
-    orders::date_in,
+    orders::{Orders, date_in},
 };
 
 /// The longest between two tries of an order that the ledger has yet to take.
@@ -30,9 +27,18 @@ impl Standing {
 }
 
 impl NodeView {
+    /// Changes which orders this disk is known to have. The engine hears of that before its next turn.
+    pub fn change_orders(&mut self, change: impl FnOnce(&mut Documents)) {
+        change(Arc::make_mut(&mut self.orders.documents));
+        let all = self.orders.documents.iter();
+        let documents = all.map(|(digest, order)| (*digest, order.for_engine().into())).collect();
+        let interrupted = self.fates.keys().cloned().collect();
+        self.orders.for_engine = Orders { documents, interrupted }.into();
+    }
+
     /// The bank's last decision on a prefix, in the ledger or on its way there.
     pub fn decision_on(&self, prefix: &str) -> Option<Decision> {
-        self.engine.decisions.latest(&Subject::Order(prefix.to_owned()))
+        self.order_view().decision_on(prefix)
     }
 
     /// The order that the bank gave last for a prefix, if this disk has it. It may not be in force yet.
@@ -42,35 +48,27 @@ impl NodeView {
 
     /// Whether this order approves nights. None of a prefix does while a change of it is on its way.
     pub fn is_in_force(&self, order: &Standing) -> bool {
-        let (decisions, subject) = (&self.engine.decisions, order.subject());
-        self.engine.active
-            && decisions.in_force(&subject) == Some(order.digest)
-            && decisions.pending(&subject).is_none()
+        self.order_view().is_in_force(&order.for_engine())
     }
 
     /// Whether this order waits for the ledger.
     pub fn is_pending(&self, order: &Standing) -> bool {
-        let decisions = &self.engine.decisions;
-        decisions.pending(&order.subject()).and_then(Decision::in_force) == Some(order.digest)
+        self.order_view().is_pending(&order.for_engine())
     }
 
     /// Whether the ledger is known not to name this order.
     pub fn is_outdated(&self, order: &Standing) -> bool {
-        let named = self.decision_on(&order.timetable.prefix).and_then(Decision::in_force);
-        self.engine.active && named != Some(order.digest) && !self.is_pending(order)
+        self.order_view().is_outdated(&order.for_engine())
     }
 
-    /// The order that users see for each prefix that has not been cleared. If the disk lacks the bank's
-    /// newest, it is the one that the disk has, so that the status can say which nights go unapproved.
+    /// The document of each order that [users see](tidewater_protocol::orders::OrderView::given).
     pub fn given_orders(&self) -> StandingOrders {
-        let documents = self.orders.documents.values();
-        let mut shown =
-            Vec::from_iter(documents.filter(|it| !self.engine.decisions.has_ended(&it.subject())));
-        shown.sort_by_key(|it| {
-            let named = self.decision_on(&it.timetable.prefix).and_then(Decision::in_force);
-            (named == Some(it.digest), it.set_unix_ms)
-        });
-        shown.into_iter().map(|it| (it.timetable.prefix.clone(), self.with_holidays(it))).collect()
+        let given = self.order_view().given();
+        let is_given = |order: &&Arc<Standing>| {
+            given.get(&order.timetable.prefix).is_some_and(|shown| shown.digest() == order.digest)
+        };
+        let shown = self.orders.documents.values().filter(is_given);
+        shown.map(|order| (order.timetable.prefix.clone(), self.with_holidays(order))).collect()
     }
 
     /// An order with its series' holidays on its calendar.
@@ -192,14 +190,14 @@ pub(crate) async fn save(hub: &Arc<Hub>, order: Arc<Standing>) -> Result<(), Pro
         hub.archive.transact(|disk| DOCUMENTS.put(disk, &saved.digest, &saved))
     })
     .await?;
-    hub.update(|view| _ = Arc::make_mut(&mut view.orders.documents).insert(order.digest, order));
+    hub.update(|view| view.change_orders(|all| _ = all.insert(order.digest, order)));
     Ok(())
 }
 
 async fn erase(hub: &Arc<Hub>, digest: Digest) -> Result<(), Problem> {
     hub.with_archive(move |hub| hub.archive.transact(|disk| DOCUMENTS.remove(disk, &digest)))
         .await?;
-    hub.update(|view| _ = Arc::make_mut(&mut view.orders.documents).remove(&digest));
+    hub.update(|view| view.change_orders(|all| _ = all.remove(&digest)));
     Ok(())
 }
 

@@ -286,7 +286,8 @@ pub(crate) fn read_order(
         request = Digest::of("tidewater 1 order request with a floor", &(request, floor));
     }
     let order = Standing { layout, request, gives_tables, ..order };
-    let (bank, is_followed) = (service.bank(), view.as_followed(&order.timetable.prefix).is_some());
+    let (bank, is_followed) =
+        (service.bank(), view.order_view().as_followed(&order.timetable.prefix).is_some());
     // Its own tables would match no other bank's, and it would miss every night.
     if is_followed && is_own_job && !has_publisher && !order.timetable.until_agreed {
         return Err(Problem::invalid(format_args!(

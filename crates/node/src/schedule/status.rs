@@ -1,14 +1,18 @@
 //! What the status says of the standing orders.
 
 use crate::{
-    api::{Code, EndedNight, MissingNight, ResultSummary, Right, Scheduled},
+    api::{EndedNight, MissingNight, ResultSummary, Right, Scheduled},
     authorization,
     hub::NodeView,
-    standing::{LATEST_JOIN_S, LOOK_BACK_S, Remark, Standing},
+    standing::Standing,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::Digest;
-use tidewater_protocol::{Phase, series::Signer};
+use tidewater_protocol::{
+    Phase,
+    orders::{LATEST_JOIN_S, LOOK_BACK_S, Remark},
+    series::Signer,
+};
 
 const PENDING: &str = "a change of this order waits for the ledger";
 const NO_TABLES: &str = "it waits for a publication, and for `schedule review` at more banks than can be faulty. As many can \
@@ -113,14 +117,12 @@ impl NodeView {
 
     /// Whether this bank has cancelled a session, or a quorum has ended it.
     pub fn is_cancelled(&self, name: &str) -> bool {
-        self.has_cancelled(name) || self.ending(name).is_some()
+        self.order_view().is_cancelled(name)
     }
 
     /// Whether a standing order goes on with the night after this one.
     pub fn is_passed_over(&self, name: &str) -> bool {
-        self.is_cancelled(name)
-            || self.result(name).is_some()
-            || self.interruption(name).is_some_and(|it| it.code == Code::Closed)
+        self.order_view().is_passed_over(name)
     }
 
     /// The digest of this bank's terms for each session that is open, or that it has approved. The log has
@@ -140,7 +142,7 @@ impl NodeView {
         if let Some(cause) = self.objection(order) {
             return Remark::error(cause);
         }
-        let remark = self.orders.remarks.get(name).cloned().unwrap_or_default();
+        let remark = self.engine.orders.remarks.get(name).cloned().unwrap_or_default();
         let trouble =
             order.trouble(self).filter(|it| it.error.is_some() || remark == Remark::default());
         let remark = trouble.unwrap_or(remark);
@@ -150,18 +152,7 @@ impl NodeView {
 
     /// Why an order approves nothing until it is set again, if so.
     pub fn objection(&self, order: &Standing) -> Option<String> {
-        let prefix = &order.timetable.prefix;
-        self.is_outdated(order).then(|| match self.decision_on(prefix) {
-            Some(standing) => format!(
-                "the bank has replaced this order, which a restore has brought back, so it approves \
-                 nothing. Run `tidewater recover`, or set it again with a `--revision` above {}",
-                standing.revision
-            ),
-            None => format!(
-                "this order is from before the upgrade and may be a backup's, so it approves nothing. \
-                 Confirm it with `tidewater schedule set {prefix}` and today's file, or clear it"
-            ),
-        })
+        self.order_view().objection(&order.for_engine())
     }
 
     /// That a series' newest publication needs reviews, if it does. The cause may quote its tables.

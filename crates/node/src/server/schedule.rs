@@ -178,8 +178,9 @@ pub(super) async fn set_schedule(
     let may_read = authorization::has_any(&[Right::Read]);
     let schedule = blocking(move || describe(&own, &new, &view, may_read)).await?;
     // If a session is already due, the client may file to it straight after this answer.
-    let is_attended =
-        |view: &NodeView| view.orders.attended.contains(&order.digest) || !view.is_in_force(&order);
+    let is_attended = |view: &NodeView| {
+        view.engine.orders.attended.contains(&order.digest) || !view.is_in_force(&order)
+    };
     hub.view_when(ATTENDANCE, is_attended).await;
     let Preview { name, proposal, .. } = &schedule.next;
     authorization::describe(format_args!("from {name}, on the terms {proposal}"));

@@ -14,7 +14,9 @@ use crate::{
 use std::sync::{Arc, Mutex, mpsc};
 use tidewater_base::{Disk, Identity, Party};
 use tidewater_net::{Network, Permit};
-use tidewater_protocol::{Command, Engine, Input, Refusal, Reply, archive::Place, series};
+use tidewater_protocol::{
+    Command, Engine, Input, Refusal, Reply, TOLERATED_SKEW_MS, archive::Place, series,
+};
 use tidewater_store::Durable;
 use tokio::sync::oneshot;
 
@@ -59,9 +61,6 @@ pub(crate) struct Service {
     engine: mpsc::Sender<EngineWork>,
     log: mpsc::Sender<LogWork>,
 }
-
-/// Clocks that differ by no more than this agree.
-pub(crate) const TOLERATED_SKEW_MS: u64 = 60_000;
 
 impl Service {
     pub fn new(
@@ -135,9 +134,14 @@ impl Service {
         Ok(reply)
     }
 
+    /// How far each linked peer's clock is ahead of this node's.
+    pub fn clock_skews_ms(&self) -> Vec<i64> {
+        self.network.peers().into_iter().filter_map(|peer| peer.clock_skew_ms).collect()
+    }
+
     /// Whether t+1 peers' clocks, and so an honest one, agree with this node's.
     pub fn clock_agrees(&self) -> bool {
-        let skews = self.network.peers().into_iter().filter_map(|peer| peer.clock_skew_ms);
+        let skews = self.clock_skews_ms().into_iter();
         let agreeing = skews.filter(|skew| skew.unsigned_abs() <= TOLERATED_SKEW_MS).count();
         agreeing > self.identity.committee().t()
     }

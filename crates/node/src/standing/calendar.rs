@@ -1,157 +1,66 @@
-//! When a timetable's sessions are.
+//! Reads a timetable as the API has it.
 
-use crate::{
-    api::{Scheduled, Timetable},
-    names::check_name,
-};
+use crate::{api::Timetable, names::check_name};
 use jiff::{
-    Timestamp, ToSpan,
-    civil::{Date, Time},
-    tz::{TimeZone, TimeZoneDatabase},
+    civil::{Date, Time, Weekday},
+    tz::TimeZoneDatabase,
 };
-use std::collections::{BTreeMap, BTreeSet};
-use tidewater_protocol::orders::session_name;
+use std::collections::BTreeSet;
+use tidewater_protocol::orders::{Calendar, session_name};
 
 const DAYS: [&str; 7] = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
 const DEFAULT_LEAD_MINUTES: u32 = 720;
 const MAX_LEAD_MINUTES: u32 = 1440;
 pub(super) const MAX_LEAD_S: u64 = 60 * MAX_LEAD_MINUTES as u64;
 const MAX_CUTOFFS: usize = 24;
-const DAY_S: u64 = 86_400;
 const MAX_HOLIDAYS: usize = 1000;
 
-/// A valid timetable.
-pub(super) struct Calendar<'a> {
-    timetable: &'a Timetable,
-    /// The cut-offs' times of day, in order.
-    times: Vec<Time>,
-    zone: TimeZone,
-    holidays: BTreeSet<Date>,
+/// The calendar of a timetable, if that is valid.
+pub(super) fn read(timetable: &Timetable) -> Result<Calendar, String> {
+    let cutoff = timetable.cutoff.trim();
+    let (times, zone) = cutoff.rsplit_once(' ').unwrap_or((cutoff, ""));
+    let times = times_of_day(times)?;
+    let first_time = (times.len() > 1).then_some(times[0]);
+    check_name(&session_name(&timetable.prefix, Date::constant(2000, 1, 1), first_time))?;
+    // Every bank must derive the same second, and their hosts' databases may differ. `EST` and
+    // the like are refused, since they ignore summer time.
+    let known = TimeZoneDatabase::bundled().get(zone.trim()).ok();
+    let is_place_or_utc = zone.contains('/') || zone.trim().eq_ignore_ascii_case("UTC");
+    let zone = known
+        .filter(|_| is_place_or_utc)
+        .ok_or("the cut-off needs a time zone, as in `17:00 America/New_York` or `22:00 UTC`")?;
+    let weekday = |day: &String| {
+        let mut week = DAYS.iter().zip(Weekday::Monday.cycle_forward());
+        let found = week.find_map(|(name, weekday)| (name == day).then_some(weekday));
+        found.ok_or_else(|| format!("{day:?} is no day; use {}", DAYS.join(", ")))
+    };
+    let days = timetable.days.iter().map(weekday).collect::<Result<_, _>>()?;
+    if timetable.lead_minutes.is_some_and(|minutes| !(1..=MAX_LEAD_MINUTES).contains(&minutes)) {
+        return Err(format!("lead_minutes must be 1 to {MAX_LEAD_MINUTES}"));
+    }
+    if timetable.holidays.len() > MAX_HOLIDAYS {
+        return Err(format!("a schedule has at most {MAX_HOLIDAYS} holidays"));
+    }
+    let date = |text: &String| {
+        let date = Date::strptime("%Y-%m-%d", text).ok().filter(|date| date.year() >= 1970);
+        date.ok_or(format!("the holiday {text:?} is no date like 2030-12-25"))
+    };
+    let holidays = timetable.holidays.iter().map(date).collect::<Result<_, _>>()?;
+    let lead_s = 60 * u64::from(timetable.lead_minutes.unwrap_or(DEFAULT_LEAD_MINUTES));
+    Ok(Calendar { prefix: timetable.prefix.clone(), times, zone, days, holidays, lead_s })
 }
 
-impl<'a> Calendar<'a> {
-    pub fn new(timetable: &'a Timetable) -> Result<Self, String> {
-        let cutoff = timetable.cutoff.trim();
-        let (times, zone) = cutoff.rsplit_once(' ').unwrap_or((cutoff, ""));
-        let times = times_of_day(times)?;
-        let first_time = (times.len() > 1).then_some(times[0]);
-        check_name(&session_name(&timetable.prefix, Date::constant(2000, 1, 1), first_time))?;
-        // Every bank must derive the same second, and their hosts' databases may differ. `EST` and
-        // the like are refused, since they ignore summer time.
-        let known = TimeZoneDatabase::bundled().get(zone.trim()).ok();
-        let is_place_or_utc = zone.contains('/') || zone.trim().eq_ignore_ascii_case("UTC");
-        let zone = known.filter(|_| is_place_or_utc).ok_or(
-            "the cut-off needs a time zone, as in `17:00 America/New_York` or `22:00 UTC`",
-        )?;
-        if let Some(day) = timetable.days.iter().find(|day| !DAYS.contains(&day.as_str())) {
-            return Err(format!("{day:?} is no day; use {}", DAYS.join(", ")));
-        }
-        if timetable.lead_minutes.is_some_and(|minutes| !(1..=MAX_LEAD_MINUTES).contains(&minutes))
-        {
-            return Err(format!("lead_minutes must be 1 to {MAX_LEAD_MINUTES}"));
-        }
-        if timetable.holidays.len() > MAX_HOLIDAYS {
-            return Err(format!("a schedule has at most {MAX_HOLIDAYS} holidays"));
-        }
-        let date = |text: &String| {
-            let date = Date::strptime("%Y-%m-%d", text).ok().filter(|date| date.year() >= 1970);
-            date.ok_or(format!("the holiday {text:?} is no date like 2030-12-25"))
-        };
-        let holidays = timetable.holidays.iter().map(date).collect::<Result<_, _>>()?;
-        Ok(Self { timetable, times, zone, holidays })
-    }
-
-    /// The same with further holidays.
-    pub fn without(mut self, dates: impl Iterator<Item = Date>) -> Self {
-        self.holidays.extend(dates);
-        self
-    }
-
-    /// Refuses a zone that is two hours or more from what most people mean by it. An order that was
-    /// stored with one goes on.
-    pub fn check_zone(&self) -> Result<(), String> {
-        let name = self.zone.iana_name().unwrap_or_default();
-        if name.starts_with("Etc/GMT+") || name.starts_with("Etc/GMT-") {
-            return Err(format!(
-                "the sign in {name} is the reverse of the usual one; name a place, as in \
+/// Refuses a zone that is two hours or more from what most people mean by it. An order that was
+/// stored with one goes on.
+pub(super) fn check_zone(calendar: &Calendar) -> Result<(), String> {
+    let name = calendar.zone.iana_name().unwrap_or_default();
+    if name.starts_with("Etc/GMT+") || name.starts_with("Etc/GMT-") {
+        return Err(format!(
+            "the sign in {name} is the reverse of the usual one; name a place, as in \
                  `17:00 Europe/Paris`, or give the time in UTC"
-            ));
-        }
-        Ok(())
+        ));
     }
-
-    /// The sessions whose cut-offs are after `unix_s`. Each is approved after the cut-off before it.
-    pub fn after(&self, unix_s: u64) -> impl Iterator<Item = Scheduled> {
-        // From yesterday, whose last cut-off may bound the approval of today's first.
-        let yesterday = Timestamp::from_second(unix_s as i64 - DAY_S as i64).unwrap_or_default();
-        let dates = self.zone.to_datetime(yesterday).date().series(1.day());
-        let cutoffs = dates.filter(|date| self.is_listed(*date)).flat_map(|date| self.on(date));
-        let nights = cutoffs.scan(0, |previous_s, (cutoff_unix_s, name)| {
-            let earliest_s = std::mem::replace(previous_s, cutoff_unix_s);
-            let usual_s = cutoff_unix_s.saturating_sub(lead_s(self.timetable));
-            Some(Scheduled {
-                prefix: self.timetable.prefix.clone(),
-                name,
-                approval_unix_s: usual_s.max(earliest_s),
-                cutoff_unix_s,
-                note: None,
-                error: None,
-                missing: None,
-                ended: None,
-                differing: Vec::new(),
-            })
-        });
-        nights.filter(move |night| night.cutoff_unix_s > unix_s)
-    }
-
-    /// The session with this name, which has this date in it.
-    pub fn named(&self, name: &str, date: Date) -> Option<Scheduled> {
-        let (cutoff_s, _) = self.on(date).into_iter().find(|(_, own)| own == name)?;
-        let first = self.after(cutoff_s.checked_sub(1)?).next();
-        first.filter(|night| night.name == name)
-    }
-
-    /// The date of this moment in its zone, whether that day has sessions, and what they would be called.
-    pub fn today(&self, unix_s: u64) -> (Date, bool, Vec<String>) {
-        let now = Timestamp::from_second(unix_s as i64).unwrap_or_default();
-        let date = self.zone.to_datetime(now).date();
-        (date, self.is_listed(date), self.on(date).into_values().collect())
-    }
-
-    /// The first second of the day before this moment's, of its own and of the next, each with that of the
-    /// day after.
-    pub fn days_around(&self, unix_s: u64) -> Vec<(u64, u64)> {
-        let start = |date: Date| {
-            let first = date.to_zoned(self.zone.clone()).ok()?.timestamp();
-            u64::try_from(first.as_second()).ok()
-        };
-        let (today, ..) = self.today(unix_s);
-        let dates = today.yesterday().unwrap_or(today).series(1.day()).take(3);
-        dates.filter_map(|date| start(date).zip(start(date.tomorrow().ok()?))).collect()
-    }
-
-    /// Whether a session on this date would have this name, were that no holiday.
-    pub fn has_time_of(&self, name: &str, date: Date) -> bool {
-        self.on(date).values().any(|own| own == name)
-    }
-
-    fn is_listed(&self, date: Date) -> bool {
-        let days = &self.timetable.days;
-        let day = DAYS[date.weekday().to_monday_zero_offset() as usize];
-        !self.holidays.contains(&date) && (days.is_empty() || days.iter().any(|own| own == day))
-    }
-
-    /// A day's cut-offs and their sessions' names, in order. A time that the clocks skip comes an hour
-    /// later, unless another is there, and one that they repeat comes the first time.
-    fn on(&self, date: Date) -> BTreeMap<u64, String> {
-        let session = |time: &Time| {
-            let cutoff = self.zone.to_timestamp(date.to_datetime(*time)).ok()?;
-            let named_time = (self.times.len() > 1).then_some(*time);
-            let name = session_name(&self.timetable.prefix, date, named_time);
-            Some((u64::try_from(cutoff.as_second()).ok()?, name))
-        };
-        self.times.iter().filter_map(session).collect()
-    }
+    Ok(())
 }
 
 /// Reads a list such as `10:00,14:00`.
@@ -174,14 +83,11 @@ fn times_of_day(list: &str) -> Result<Vec<Time>, String> {
     Ok(times.into_iter().collect())
 }
 
-pub(super) fn lead_s(timetable: &Timetable) -> u64 {
-    60 * u64::from(timetable.lead_minutes.unwrap_or(DEFAULT_LEAD_MINUTES))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tidewater_protocol::orders::date_in;
+    use jiff::Timestamp;
+    use tidewater_protocol::orders::PlannedNight;
 
     fn timetable(cutoff: &str) -> Timetable {
         Timetable { prefix: "n".into(), cutoff: cutoff.into(), ..Timetable::default() }
@@ -189,14 +95,14 @@ mod tests {
 
     fn nights(timetable: &Timetable, from: &str) -> Vec<String> {
         let from = from.parse::<Timestamp>().unwrap().as_second() as u64;
-        let spell = |night: Scheduled| {
+        let spell = |night: PlannedNight| {
             format!(
                 "{} {}",
                 night.name,
                 Timestamp::from_second(night.cutoff_unix_s as i64).unwrap()
             )
         };
-        Calendar::new(timetable).unwrap().after(from).take(3).map(spell).collect()
+        read(timetable).unwrap().after(from).take(3).map(spell).collect()
     }
 
     #[test]
@@ -228,8 +134,8 @@ mod tests {
                 "n-2027-03-28-1400 2027-03-28T12:00:00Z"
             ]
         );
-        let calendar = Calendar::new(&twice).unwrap();
-        let named = |name| calendar.named(name, date_in(name, "n")?);
+        let calendar = read(&twice).unwrap();
+        let named = |name| calendar.named(name);
         let [first, second] =
             ["n-2027-03-28-1000", "n-2027-03-28-1400"].map(|it| named(it).unwrap());
         assert_eq!(first.approval_unix_s, first.cutoff_unix_s - 12 * 3600);
@@ -243,7 +149,7 @@ mod tests {
         assert_eq!(merged[0], "n-2027-03-28-0330 2027-03-28T01:30:00Z");
         assert!(merged[1].starts_with("n-2027-03-29-0230"));
         for bad in ["10:00,10:00 UTC", "10:00, UTC", "10:00 14:00 UTC"] {
-            assert!(Calendar::new(&timetable(bad)).is_err(), "{bad}");
+            assert!(read(&timetable(bad)).is_err(), "{bad}");
         }
     }
 
@@ -253,24 +159,24 @@ mod tests {
         let seconds = |time: &str| time.parse::<Timestamp>().unwrap().as_second() as u64;
         let starts = ["03-26T23", "03-27T23", "03-28T22", "03-29T22"];
         let starts = starts.map(|start| seconds(&format!("2027-{start}:00Z")));
-        let days = Calendar::new(&berlin).unwrap().days_around(starts[1]);
+        let days = read(&berlin).unwrap().days_around(starts[1]);
         assert_eq!(days, Vec::from_iter(starts.windows(2).map(|day| (day[0], day[1]))));
     }
 
     #[test]
     fn a_bad_timetable_is_refused() {
-        assert!(Calendar::new(&timetable("00:00:30 UTC")).is_ok());
+        assert!(read(&timetable("00:00:30 UTC")).is_ok());
         for cutoff in
             ["24:00 UTC", "6pm UTC", "18:00+01:00", "18:00", "18:00 EST", "18:00 Mars/Gale", ""]
         {
-            assert!(Calendar::new(&timetable(cutoff)).is_err(), "{cutoff}");
+            assert!(read(&timetable(cutoff)).is_err(), "{cutoff}");
         }
         for bad in [
             Timetable { days: vec!["monday".into()], ..timetable("18:00 UTC") },
             Timetable { holidays: vec!["01/02/2030".into()], ..timetable("18:00 UTC") },
             Timetable { lead_minutes: Some(0), ..timetable("18:00 UTC") },
         ] {
-            assert!(Calendar::new(&bad).is_err(), "{bad:?}");
+            assert!(read(&bad).is_err(), "{bad:?}");
         }
     }
 }

@@ -4,8 +4,7 @@ mod calendar;
 pub(crate) mod publishing;
 pub(crate) mod store;
 
-use crate::api::{Code, Problem, Scheduled, Timetable};
-use calendar::Calendar;
+use crate::api::{Scheduled, Timetable};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,14 +16,10 @@ use tidewater_protocol::{
     Cutoff, Proposal,
     decisions::Value,
     ledger::Ended,
-    orders::{date_in, was_night_of},
+    orders::{Calendar, LOOK_BACK_S, Orders, PlannedNight, StandingOrder, date_in, was_night_of},
     series::{Day, Document, Order, StandingTerms, split},
 };
 
-/// How long after its cut-off a bank that was away still joins by itself a night that has not opened.
-pub(crate) const LATEST_JOIN_S: u64 = 7 * 86_400;
-/// How far back a night can be missing.
-pub(crate) const LOOK_BACK_S: u64 = 31 * 86_400;
 /// A line that no layout has.
 pub(crate) const BETWEEN_LAYOUTS: &str = "\n\0\n";
 
@@ -38,47 +33,10 @@ pub(crate) type Documents = BTreeMap<Digest, Arc<Standing>>;
 #[derive(Clone, Default)]
 pub(crate) struct OrdersView {
     pub documents: Arc<Documents>,
-    /// The digests of the orders that were in force when their sessions were last attended to.
-    pub attended: Vec<Digest>,
+    /// The same, as the engine has them.
+    pub for_engine: Arc<Orders>,
     /// The last sessions to end unsealed, each with the fingerprint of its roster.
     pub ended: Arc<Vec<(Digest, Ended)>>,
-    /// By the name of the session.
-    pub remarks: Arc<BTreeMap<String, Remark>>,
-}
-
-/// What the status says of a session that is due.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Remark {
-    /// What the order waits for.
-    pub note: Option<String>,
-    /// What somebody must look into.
-    pub error: Option<String>,
-    /// What stands for either, if it may quote terms, to a token that may not read those.
-    pub unquoted: Option<String>,
-}
-
-impl Remark {
-    pub fn note(text: String) -> Self {
-        Self { note: Some(text), ..Self::default() }
-    }
-
-    pub fn error(text: String) -> Self {
-        Self { error: Some(text), ..Self::default() }
-    }
-
-    /// The error that the order's terms were refused.
-    pub fn refusal(problem: &Problem) -> Self {
-        let unquoted = matches!(problem.code, Code::Invalid | Code::Policy).then(|| {
-            "this node refuses its terms; a token with the right `read` is told why".into()
-        });
-        Self { unquoted, ..Self::error(problem.message.clone()) }
-    }
-
-    /// The same, to a token that may not read terms.
-    pub fn without_terms(self) -> Self {
-        let text = |own: Option<String>| own.map(|own| self.unquoted.clone().unwrap_or(own));
-        Self { note: text(self.note), error: text(self.error), unquoted: None }
-    }
 }
 
 /// A schedule whose timetable is valid.
@@ -117,14 +75,14 @@ pub(crate) struct Standing {
 
 impl Standing {
     pub fn new(timetable: Timetable, job: Arc<Job>, cold: bool) -> Result<Self, String> {
-        Calendar::new(&timetable)?.check_zone()?;
+        calendar::check_zone(&calendar::read(&timetable)?)?;
         let order = Self::stored(timetable, job, cold)?;
         order.terms().check_allowances().map(|()| order)
     }
 
     /// The same without the checks for likely slips, which an order that has been running has outlived.
     pub fn stored(timetable: Timetable, job: Arc<Job>, cold: bool) -> Result<Self, String> {
-        Calendar::new(&timetable)?;
+        calendar::read(&timetable)?;
         publishing::of(&timetable)?;
         let (layout, request, salt, digest, named, published_holidays) = Default::default();
         Ok(Self {
@@ -177,20 +135,34 @@ impl Standing {
         Value::Order(self.named)
     }
 
-    pub fn terms(&self) -> StandingTerms {
+    /// As much of it as says what to approve.
+    pub fn for_engine(&self) -> StandingOrder {
         let mut publishing = publishing::of(&self.timetable).expect("it was valid when it was set");
         // Only the clearing job has limits that are known to be harmless.
         if self.timetable.allow.is_none() && level(&self.job).is_none() {
             publishing.iter_mut().for_each(|it| it.allow.clear());
         }
-        let job = if publishing.is_some() { split(&self.job).0.into() } else { self.job.clone() };
-        StandingTerms { prefix: self.timetable.prefix.clone(), job, cold: self.cold, publishing }
+        StandingOrder {
+            named: self.named,
+            calendar: self.calendar(),
+            set_unix_ms: self.set_unix_ms,
+            since_unix_ms: self.since_unix_ms,
+            job: self.job.clone(),
+            cold: self.cold,
+            publishing,
+            gives_tables: self.gives_tables,
+            last_night: self.last_night.clone(),
+            previous: self.previous,
+        }
+    }
+
+    pub fn terms(&self) -> StandingTerms {
+        self.for_engine().terms()
     }
 
     /// The tables that it reviews or publishes.
     pub fn tables(&self) -> Option<Document> {
-        let job = self.last_night.as_ref().unwrap_or(&self.job);
-        self.gives_tables.then(|| Document::of(&split(job).1))
+        self.for_engine().tables()
     }
 
     /// The same order, with the holidays added and removed that make `before` into `after`.
@@ -205,7 +177,7 @@ impl Standing {
             holidays: holidays.into_iter().cloned().collect(),
             ..self.timetable.clone()
         };
-        Calendar::new(&timetable)?;
+        calendar::read(&timetable)?;
         Ok(Self { timetable, ..self.clone() }.hashed())
     }
 
@@ -237,9 +209,26 @@ impl Standing {
         self.layout.iter().flat_map(|all| all.split(BETWEEN_LAYOUTS))
     }
 
-    fn calendar(&self) -> Calendar<'_> {
-        let calendar = Calendar::new(&self.timetable).expect("it was valid when it was set");
-        calendar.without(self.published_holidays.iter().map(|day| day.date()))
+    fn calendar(&self) -> Calendar {
+        let mut calendar = calendar::read(&self.timetable).expect("it was valid when it was set");
+        calendar.holidays.extend(self.published_holidays.iter().map(|day| day.date()));
+        calendar
+    }
+
+    /// One of its sessions as the API shows it.
+    fn scheduled(&self, night: PlannedNight) -> Scheduled {
+        let PlannedNight { name, approval_unix_s, cutoff_unix_s } = night;
+        Scheduled {
+            prefix: self.timetable.prefix.clone(),
+            name,
+            approval_unix_s,
+            cutoff_unix_s,
+            note: None,
+            error: None,
+            missing: None,
+            ended: None,
+            differing: Vec::new(),
+        }
     }
 
     /// The session with the first cut-off after `unix_s`.
@@ -249,11 +238,7 @@ impl Standing {
 
     /// The same, among those that are wanted.
     pub fn first(&self, unix_s: u64, is_wanted: impl Fn(&str) -> bool) -> Scheduled {
-        let calendar = self.calendar();
-        calendar
-            .after(unix_s)
-            .find(|night| is_wanted(&night.name))
-            .expect("its holidays come to an end")
+        self.scheduled(self.calendar().first(unix_s, is_wanted))
     }
 
     /// [`Calendar::today`].
@@ -268,12 +253,13 @@ impl Standing {
 
     /// The sessions on its calendar whose cut-offs are after `from_s`, and that are due by `until_s`.
     pub fn due_between(&self, from_s: u64, until_s: u64) -> Vec<Scheduled> {
-        self.calendar().after(from_s).take_while(|it| it.approval_unix_s <= until_s).collect()
+        let nights = self.calendar().due_between(from_s, until_s);
+        nights.into_iter().map(|night| self.scheduled(night)).collect()
     }
 
     /// The session of this name, if the order stands for it.
     pub fn named(&self, name: &str) -> Option<Scheduled> {
-        self.calendar().named(name, date_in(name, &self.timetable.prefix)?)
+        Some(self.scheduled(self.calendar().named(name)?))
     }
 
     /// Whether the session of this name and cut-off is one of this order's nights. A time that the

@@ -166,6 +166,12 @@ waits! {
     /// For the last t peers' records, before a bank raises its floor. It is slack for more than t faults.
     Floor = 60.0;
 
+    // Standing orders.
+    /// Between two rounds through the bank's orders, while the ledger has no news for them.
+    Round = 1.0;
+    /// Before an order tries a night again after a refusal, which is likely to last. Each try compiles the job.
+    Refused = 15.0;
+
     // Stalls.
     /// The most of a step's time that lengthens a wait. Members may hang while their links stay up.
     Longest = 600.0;

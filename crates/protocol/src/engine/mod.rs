@@ -13,7 +13,7 @@ mod lacks;
 pub(crate) mod night;
 mod report;
 mod review;
-mod tasks;
+pub(crate) mod tasks;
 mod watch;
 
 use crate::{
@@ -24,7 +24,7 @@ use crate::{
         serving::{Serve, Serving},
         view::View,
     },
-    decisions::{self, Decision, OwnDecisions, Subject},
+    decisions::{Decision, OwnDecisions, Subject},
     filers::{Barred, Counter, Entry},
     member::{
         desk::Desk,
@@ -32,6 +32,7 @@ use crate::{
         proposals::Proposals,
     },
     membership::{self, Membership, Start},
+    orders::OrderTask,
     records::Records,
     results::{Results, archive::Listed},
     series::Editor,
@@ -97,6 +98,8 @@ pub trait Conduct {
 pub struct Engine {
     pub(crate) shared: EngineState,
     pub(crate) tasks: Tasks,
+    /// It gives commands to the other tasks, as the bank's client does.
+    orders: OrderTask,
     serving: Serving,
     /// Until the state that the epoch starts from is here.
     start: Option<Start>,
@@ -189,6 +192,7 @@ impl Engine {
                 outline: Default::default(),
                 swept: None,
             },
+            orders: OrderTask::default(),
             serving: Serving::new(committee.n),
             start,
             coin: None,
@@ -543,6 +547,14 @@ impl Engine {
         Effects { wake, halt: io.halt, ..effects }
     }
 
+    /// Lets the bank's orders act on the status that the other tasks have left.
+    fn attend_orders(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) {
+        if self.orders.is_ready(&mut self.shared.cx(clock, disk, links), &self.tasks) {
+            let status = self.status(clock).into();
+            self.orders.advance(&mut self.shared.cx(clock, disk, links), &mut self.tasks, status);
+        }
+    }
+
     /// Hands this party's messages to itself straight back, and says whether there were any.
     fn loop_back(&mut self, clock: Clock, sends: &mut Vec<(Party, Message)>) -> bool {
         let me = self.shared.identity.me;
@@ -586,14 +598,8 @@ impl Conduct for Engine {
                 self.tasks.records.link_up(peer);
                 self.serving.link_up();
             }
-            Input::Resources(resources) => {
-                if self.tasks.desk.holds_others_than(&resources) {
-                    self.shared.io.rest.wake_all();
-                }
-                self.shared.io.asking.longest_document = resources.longest_document();
-                self.tasks.records.set_resources(&resources);
-                self.tasks.desk.set_resources(resources)
-            }
+            Input::Resources(resources) => self.tasks.set_resources(&mut self.shared.io, resources),
+            Input::Orders(orders, host) => self.orders.set_orders(orders, host),
             Input::Past(terms) => self.tasks.results.set_past(disk, terms),
             Input::Left(leavers) => {
                 self.shared.io.leavers = leavers | one(self.shared.identity.me);
@@ -650,6 +656,7 @@ impl Conduct for Engine {
             Input::SeekReceipt { proposal, seat } => self.tasks.receipts.seek(proposal, seat),
             Input::DamagedSeats(session) => self.tasks.results.roots.recheck(disk, &session),
             Input::Lineage(rosters) => {
+                self.orders.set_lineage(rosters.iter().map(|roster| roster.id()).collect());
                 self.tasks.records.set_lineage(disk, &rosters);
                 self.tasks.results.roots.set_lineage(rosters);
             }
@@ -675,27 +682,7 @@ impl Conduct for Engine {
             return Err(Refusal::CatchingUp);
         }
         self.number_endings(clock, disk);
-        let links = Links::default();
-        let cx = &mut self.shared.cx(clock, disk, &links);
-        match command {
-            Command::Decide(decisions::Command::Start(Subject::Forget(name), ..))
-                if self.tasks.results.is_unforgotten(cx, &name) =>
-            {
-                Err(Refusal::nothing_to_forget(&name))
-            }
-            Command::Membership(own) => {
-                self.tasks.membership.command(own);
-                Ok(Reply::Done)
-            }
-            Command::Series(own) => {
-                self.tasks.editor.command(cx, own);
-                Ok(Reply::Done)
-            }
-            command => {
-                let Tasks { desk, proposals, results, records, .. } = &mut self.tasks;
-                desk.command(cx, proposals, results, command, records)
-            }
-        }
+        self.tasks.command(&mut self.shared.cx(clock, disk, &Links::default()), command)
     }
 
     fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
@@ -722,6 +709,7 @@ impl Conduct for Engine {
         self.tasks.advance(&mut cx);
         self.shared.epoch = cx.epoch;
         self.shared.changed = false;
+        self.attend_orders(clock, disk, links);
         let EngineState { io, limits, .. } = &mut self.shared;
         effects.sends = io.asking.flush(io.reachable, limits.list_len);
         self.loop_back(clock, &mut effects.sends);
@@ -738,6 +726,7 @@ impl Conduct for Engine {
         effects.wake = wakes.into_iter().flatten().min();
         effects.confirmations = std::mem::take(&mut self.tasks.receipts.confirmed);
         effects.receipts = std::mem::take(&mut self.tasks.receipts.gathered);
+        effects.ordered = std::mem::take(&mut self.orders.approvals);
         effects.votes = std::mem::take(&mut self.shared.io.votes);
         effects.chores = std::mem::take(&mut self.shared.io.chores);
         match self.shared.io.halt {

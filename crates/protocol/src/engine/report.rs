@@ -47,6 +47,7 @@ impl Engine {
             lacked_terms: tasks.desk.lacked_terms(&self.decisions()),
             decisions: self.decisions(),
             series: tasks.editor.status(ledger),
+            orders: self.orders.status.clone(),
             names: ledger.names.clone(),
             last_ended: ledger.record.last_ended.iter().cloned().collect(),
             has_left_without_last: self.shared.has_left() && tasks.results.lacks_the_last(),

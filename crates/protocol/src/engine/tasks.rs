@@ -2,9 +2,15 @@
 
 use super::{keeping::Keeping, night::NightWork};
 use crate::{
-    Ledger, Request, SessionId, Statement, Topic,
+    Command, Ledger, Refusal, Reply, Request, Resources, SessionId, Statement, Topic,
     avss::holdings::Holdings,
-    context::{cx::Cx, serving::Serve, storage, view::View},
+    context::{
+        cx::{Cx, Io},
+        serving::Serve,
+        storage,
+        view::View,
+    },
+    decisions::{self, Subject},
     filers::{carrier::Carrier, receipts::Receipts},
     ledger::Session,
     member::{desk::Desk, proposals::Proposals, room::Space},
@@ -29,7 +35,7 @@ pub(crate) struct Tasks {
     /// The packets that filers gave this party. They outlast a session's work, which may be dropped.
     pub carriers: BTreeMap<SessionId, Carrier>,
     pub receipts: Receipts,
-    pub(super) proposals: Proposals,
+    pub proposals: Proposals,
     /// What the last turn had, in brief, so that resting sessions need no walk.
     pub(super) outline: ([usize; 4], Option<SessionId>),
     /// The live sessions and proposals at the last sweep of the disk.
@@ -37,6 +43,38 @@ pub(crate) struct Tasks {
 }
 
 impl Tasks {
+    /// Gives a command of the bank's to the task that it is for. The party has caught up.
+    pub fn command(&mut self, cx: &mut Cx, command: Command) -> Result<Reply, Refusal> {
+        match command {
+            Command::Decide(decisions::Command::Start(Subject::Forget(name), ..))
+                if self.results.is_unforgotten(cx, &name) =>
+            {
+                Err(Refusal::nothing_to_forget(&name))
+            }
+            Command::Membership(own) => {
+                self.membership.command(own);
+                Ok(Reply::Done)
+            }
+            Command::Series(own) => {
+                self.editor.command(cx, own);
+                Ok(Reply::Done)
+            }
+            command => {
+                let Tasks { desk, proposals, results, records, .. } = self;
+                desk.command(cx, proposals, results, command, records)
+            }
+        }
+    }
+
+    pub fn set_resources(&mut self, io: &mut Io, resources: Resources) {
+        if self.desk.holds_others_than(&resources) {
+            io.rest.wake_all();
+        }
+        io.asking.longest_document = resources.longest_document();
+        self.records.set_resources(&resources);
+        self.desk.set_resources(resources)
+    }
+
     pub(super) fn advance(&mut self, cx: &mut Cx) {
         self.records.fetch(cx);
         self.keeping.advance(cx, &self.desk, &self.proposals, &self.results);

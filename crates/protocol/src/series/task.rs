@@ -112,6 +112,11 @@ impl Editor {
         !self.lacks_listed && ledger.documents_in_use().all(|digest| self.stored.contains(&digest))
     }
 
+    /// The documents that it is fetching, in order.
+    pub fn missing(&self) -> impl Iterator<Item = &Digest> {
+        self.pursuits.keys()
+    }
+
     pub fn status(&self, ledger: &Ledger) -> SeriesStatus {
         let objection = |(prefix, check): (&String, &Check)| {
             let too_large = check.is_too_large.then(|| TOO_LARGE.to_owned());
@@ -122,7 +127,7 @@ impl Editor {
         SeriesStatus {
             all: ledger.series.clone(),
             decisions: ledger.decisions.clone(),
-            missing: self.pursuits.keys().copied().collect(),
+            missing: self.missing().copied().collect(),
             objections: self.checks.iter().filter_map(objection).collect(),
         }
     }

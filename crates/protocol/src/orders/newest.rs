@@ -5,20 +5,23 @@
 //! that no bank has approved yet, and its results add those whose names the ledger has only as digests. Banks
 //! can differ in both, so a night that only these know of is never read: its place is missing.
 
-use crate::{
-    api::{Scheduled, cutoff_unix_s},
-    hub::{NodeView, unix_ms},
-    standing::LOOK_BACK_S,
+use super::{
+    calendar::PlannedNight,
+    names::{NightName, is_night_of, utc_date},
+    order::LOOK_BACK_S,
+    sorting::Timing,
+    view::OrderView,
 };
+use crate::{Cutoff, Ending, Proposal};
 use std::collections::BTreeSet;
 use tidewater_program::kept::{Last, Read};
-use tidewater_protocol::{
-    Cutoff, Ending, Proposal,
-    orders::{NightName, Timing, is_night_of, utc_date},
-};
+
+fn cutoff_unix_s(cutoff: Cutoff) -> Option<u64> {
+    if let Cutoff::At(unix_s) = cutoff { Some(unix_s) } else { None }
+}
 
 /// Their names, oldest first. A place that no night fills has a stand-in, which is missing.
-pub(super) fn newest(view: &NodeView, reader: &Proposal, last: &Last) -> Vec<String> {
+pub(super) fn newest(view: &OrderView, reader: &Proposal, last: &Last) -> Vec<String> {
     let candidates = Candidates::new(view, reader, &last.series);
     let mut places = candidates.places().into_iter().rev();
     let name = |at| places.next().flatten().cloned().unwrap_or(Read::none(at).night);
@@ -31,23 +34,22 @@ pub(super) fn newest(view: &NodeView, reader: &Proposal, last: &Last) -> Vec<Str
 /// The ledger knows none that is not due yet, that awaits its tables, or that an outage kept every bank from approving.
 ///
 /// Fewer votes to cancel can keep a night from opening too, but one bank that changes its mind then lets it run.
-pub(crate) fn scheduled(view: &NodeView, prefix: &str, before_s: u64) -> Vec<Scheduled> {
+pub(super) fn scheduled(view: &OrderView, prefix: &str, before_s: u64) -> Vec<PlannedNight> {
     // One whose change is on its way counts too, or a reader would not wait in that moment.
-    let order = view.given_orders().remove(prefix);
-    let Some((order, service)) = order.zip(view.service.as_ref()) else { return Vec::new() };
+    let order = view.given().remove(prefix);
+    let Some((order, identity)) = order.zip(view.identity) else { return Vec::new() };
     let since_s = (order.since_unix_ms / 1000).max(before_s.saturating_sub(LOOK_BACK_S));
-    let mut nights = order.due_between(since_s, before_s);
+    let mut nights = order.calendar.due_between(since_s, before_s);
     nights.retain(|night| {
         night.cutoff_unix_s < before_s
-            && view.engine.series.decisions.refusers(&night.name)
-                < service.identity.committee().quorum()
+            && view.status.series.decisions.refusers(&night.name) < identity.committee().quorum()
     });
     nights
 }
 
 /// What this node knows of the nights that one session may read.
 struct Candidates<'a> {
-    view: &'a NodeView,
+    view: &'a OrderView<'a>,
     reader: &'a Proposal,
     /// The prefix of the series that is read.
     series: &'a str,
@@ -55,21 +57,24 @@ struct Candidates<'a> {
     before_s: u64,
     /// The most members that may be faulty.
     t: usize,
-    scheduled: Vec<Scheduled>,
+    scheduled: Vec<PlannedNight>,
+    /// The names of this node's results, in the order of their seals.
+    sealed: Vec<&'a String>,
 }
 
 impl<'a> Candidates<'a> {
-    fn new(view: &'a NodeView, reader: &'a Proposal, series: &'a str) -> Self {
-        let t = view.service.as_ref().map_or(0, |service| service.identity.committee().t());
-        let before_s = cutoff_unix_s(reader.cutoff).unwrap_or_else(|| unix_ms() / 1000 + 1);
-        Self { view, reader, series, before_s, t, scheduled: scheduled(view, series, before_s) }
+    fn new(view: &'a OrderView<'a>, reader: &'a Proposal, series: &'a str) -> Self {
+        let t = view.identity.map_or(0, |identity| identity.committee().t());
+        let before_s = cutoff_unix_s(reader.cutoff).unwrap_or(view.now_s + 1);
+        let (scheduled, sealed) = (scheduled(view, series, before_s), view.results.by_seal());
+        Self { view, reader, series, before_s, t, scheduled, sealed }
     }
 
     /// One place for each night, oldest first. A night that never opened loses its place once a later one has. One
     /// that only this node's results know of has a place and no name, as a newcomer may lack those results.
     fn places(&self) -> Vec<Option<&String>> {
         let (opened, to_come) = (self.opened(), self.to_come());
-        let delivered = self.earlier_among(self.view.results.iter().map(|result| &result.name));
+        let delivered = self.earlier_among(self.sealed.iter().copied());
         let mut nights = self.in_order(opened.iter().chain(&to_come).chain(&delivered).copied());
         let past = nights.iter().rposition(|name| opened.contains(name)).map_or(0, |at| at + 1);
         let later = nights.split_off(past).into_iter();
@@ -80,16 +85,16 @@ impl<'a> Candidates<'a> {
 
     /// The nights that the ledger knows to have opened, under any roster.
     fn opened(&self) -> BTreeSet<&String> {
-        let engine = &self.view.engine;
-        let used = engine.names.opened().chain(engine.names.earlier().plain.keys());
-        self.earlier_among(used.chain(engine.kept.iter().map(|night| &night.name)))
+        let status = self.view.status;
+        let used = status.names.opened().chain(status.names.earlier().plain.keys());
+        self.earlier_among(used.chain(status.kept.iter().map(|night| &night.name)))
     }
 
     /// The timed nights that more than t banks stand behind, and those that are due by this bank's order.
     fn to_come(&self) -> BTreeSet<&String> {
-        let expected = self.view.engine.series.decisions.expected(self.t);
+        let expected = self.view.status.series.decisions.expected(self.t);
         let expected = expected.filter(|name| self.cutoff(name).and_then(cutoff_unix_s).is_some());
-        let now_s = unix_ms() / 1000;
+        let now_s = self.view.now_s;
         let due = self.scheduled.iter().filter(|night| night.approval_unix_s <= now_s);
         self.earlier_among(expected.chain(due.map(|night| &night.name)))
     }
@@ -100,7 +105,7 @@ impl<'a> Candidates<'a> {
             is_night_of(name, self.series)
                 && **name != self.reader.name
                 && self.is_earlier(name)
-                && self.view.engine.names.ending(name) != Some(Ending::Cancelled)
+                && self.view.status.names.ending(name) != Some(Ending::Cancelled)
         };
         names.filter(is_meant).collect()
     }
@@ -129,29 +134,28 @@ impl<'a> Candidates<'a> {
 
     /// A night's cut-off, if it is kept or open, or more than t banks approve the same terms for it.
     fn cutoff(&self, name: &str) -> Option<Cutoff> {
-        let mut offers = self.view.engine.approvals.iter();
+        let mut offers = self.view.status.approvals.iter();
         let offered = offers.find(|offer| offer.name == name && offer.by.len() > self.t);
-        let kept = self.view.kept(name).map(|night| night.cutoff);
+        let kept = self.view.status.kept_night(name).map(|night| night.cutoff);
         let cutoff = kept.or(offered.map(|offer| offer.cutoff));
-        cutoff.or(self.view.session(name).map(|session| session.cutoff))
+        cutoff.or(self.view.status.session(name).map(|session| session.cutoff))
     }
 
     fn kept_time(&self, name: &str) -> Option<u64> {
-        self.view.kept(name)?.time
+        self.view.status.kept_night(name)?.time
     }
 
     /// These nights, oldest first and each once.
     fn in_order<'b>(&self, names: impl Iterator<Item = &'b String>) -> Vec<&'b String> {
         let names = Vec::from_iter(BTreeSet::from_iter(names));
-        let sealed = self.view.in_seal_order();
         let timing = |at: usize| {
             let name = &**names[at];
             let scheduled = self.scheduled.iter().find(|night| night.name == name);
             let by_order = scheduled.map(|night| night.cutoff_unix_s);
             let cutoff_s = self.cutoff(name).map_or(by_order, cutoff_unix_s);
             let is_ahead =
-                self.view.session(name).is_some() || !self.view.engine.names.contains(name);
-            let seal = sealed.iter().rposition(|result| result.name == name);
+                self.view.status.session(name).is_some() || !self.view.status.names.contains(name);
+            let seal = self.sealed.iter().rposition(|result| *result == name);
             let seal = seal.or(is_ahead.then_some(usize::MAX));
             Timing { cutoff_s, time_s: cutoff_s.or(self.kept_time(name)), seal }
         };
