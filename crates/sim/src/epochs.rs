@@ -212,7 +212,7 @@ impl World {
     }
 
     /// What ends the epoch, once any party has its certificate.
-    fn certified_end(&self) -> Option<EpochChange> {
+    pub(crate) fn certified_end(&self) -> Option<EpochChange> {
         self.scenario.committee.all().iter().find_map(|party| match self.stage(party)? {
             HandoverPhase::Certified(signed) => Some(signed.statement),
             _ => None,

@@ -11,6 +11,7 @@
 //! cargo run -p tidewater-sim -- seeds liars --count 10000       # or honest, crashes, restores, refills, disks, filers, readers, kept, keys, whole, all
 //! cargo run -p tidewater-sim -- seeds all --handover            # each run crosses three changes of roster
 //! cargo run -p tidewater-sim -- series                          # a lying publisher, through a change of roster
+//! cargo run -p tidewater-sim -- orders all                      # standing orders under the faults of a mix, likewise
 //! cargo run -p tidewater-sim -- writes                          # a crash at every write of one night
 //! cargo run -p tidewater-sim -- seeds all --from 785 --count 1 --verbose
 //! ```
@@ -26,6 +27,7 @@
 //!
 //! - The transport, the store and the node's threads are not run, nor is the node's throttle on
 //!   each peer. The lab covers them.
+//! - A standing order's nights open, but have no books. So no order reads a kept night.
 //! - No program has `field` inputs, so only secret keys have anything shared modulo 2^61−1. The lab's circuit covers
 //!   those inputs. Only scripted nights multiply matrices.
 //! - Only uplinks have a bandwidth, and no answer is large enough to travel in parts.
@@ -46,6 +48,7 @@ pub mod handover;
 mod keeping;
 mod network;
 mod node;
+pub mod orders;
 mod plot;
 mod program;
 mod reader;

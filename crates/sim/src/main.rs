@@ -40,12 +40,19 @@ enum Campaign {
     Writes,
     /// Draw a series with a lying publisher from each seed.
     Series,
+    /// Draw standing orders from each seed, with a publisher or without.
+    Orders {
+        /// Which faults to draw.
+        mix: Mix,
+    },
 }
 
 impl Arguments {
     fn cases(&self) -> Range<u64> {
         let all = || match self.campaign {
-            Campaign::Seeds { .. } | Campaign::Series => self.from.saturating_add(100),
+            Campaign::Seeds { .. } | Campaign::Series | Campaign::Orders { .. } => {
+                self.from.saturating_add(100)
+            }
             Campaign::Writes => campaign::crash_at_write(0)
                 .map_or(1, |report| 1 + report.writes * campaign::CRASHES_PER_WRITE),
         };
@@ -62,6 +69,7 @@ impl Arguments {
             }
             Campaign::Writes => campaign::crash_at_write(case),
             Campaign::Series => series::drawn(case, 4..=10),
+            Campaign::Orders { mix } => series::under_faults(case, mix, 4..=10),
         }
     }
 

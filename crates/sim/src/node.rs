@@ -2,7 +2,7 @@
 
 use crate::{
     Scenario, check::own_votes::OwnVotes, client::Errand, epochs::Epoch, founding::founded, ms,
-    seal, spool::Spool, uplink::Uplink,
+    orders::OrderShelf, seal, spool::Spool, uplink::Uplink,
 };
 use bytes::Bytes;
 use std::{cell::Cell, time::Duration};
@@ -71,6 +71,7 @@ pub(crate) struct Node {
     /// It is lost and restored with the engine's disk.
     pub spool: Spool,
     spool_backup: Vec<Upload>,
+    pub orders: OrderShelf,
     pub process: Option<Process>,
     /// The crashes that no restart has yet answered. Plots may overlap.
     pub outages: u32,
@@ -109,6 +110,7 @@ impl Node {
             disks,
             spool: Spool::default(),
             spool_backup: Vec::new(),
+            orders: OrderShelf::default(),
             process: None,
             outages: 1,
             armed: None,
@@ -154,6 +156,7 @@ impl Node {
         };
         let mut engine_inbox = epoch.preamble(own.me);
         engine_inbox.extend(self.resources.clone().map(Input::Resources));
+        engine_inbox.extend(self.orders.input());
         engine_inbox.extend(seal::preamble(scenario, own));
         engine_inbox.extend(self.spool.refill(self.spool.uploads()));
         self.process = Some(Process {
@@ -188,13 +191,15 @@ impl Node {
     pub fn back_up(&mut self) {
         self.backup = self.disks.clone();
         self.spool_backup = self.spool.uploads();
+        self.orders.backup = self.orders.saved.clone();
     }
 
     pub fn lose(&mut self, loss: Loss) {
         match loss {
-            Loss::Empty => self.spool = Spool::default(),
+            Loss::Empty => (self.spool, self.orders.saved) = Default::default(),
             Loss::Old | Loss::Torn(Machine::Engine) => {
-                _ = self.spool.refill(self.spool_backup.clone())
+                _ = self.spool.refill(self.spool_backup.clone());
+                self.orders.saved = self.orders.backup.clone();
             }
             Loss::Torn(Machine::Log) => {}
         }
@@ -257,6 +262,7 @@ impl Node {
         let process = self.process.as_mut()?;
         let disk = &mut self.disks[Machine::Engine as usize];
         links.behind_in_log = process.log.status().behind();
+        links.clock_skews_ms = self.orders.clock_skews_ms.clone();
         let engine = &mut process.engine;
         process.chores.extract_if(.., |(done, _)| *done <= now).for_each(|(_, chore)| chore.run());
         process.engine_inbox.drain(..).for_each(|input| engine.handle(clock, disk, input));

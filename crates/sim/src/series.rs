@@ -1,7 +1,8 @@
-//! A series with a lying publisher, lying banks and lost disks, through a change of roster.
+//! A series under the banks' standing orders, through a change of roster. It may have a lying publisher, lying
+//! banks and lost disks.
 //!
-//! The banks' orders act as a node's do: they call each night due, and approve it on the version that the
-//! ledger fixes. A night is cancelled once it has opened, since other runs cover all that follows.
+//! A night is cancelled once every honest bank has joined it. The last of the first roster may be left open instead,
+//! and must then open again under the second.
 
 use crate::{
     Breach, Dice, Loss, Mix, Program, Promise, Report, Scenario, Step, Traffic, World,
@@ -9,6 +10,7 @@ use crate::{
     epochs::{Epoch, archive_of, successors},
     ms,
     network::up_to,
+    orders::{self, CUTOFF_HOUR, PREFIX, night as name},
     plot::Plot,
     set,
 };
@@ -20,13 +22,13 @@ use tidewater_program::{
     library::{self, Disclosure},
 };
 use tidewater_protocol::{
-    Command, Cutoff, Input, Ledger, Proposal, Resources,
-    decisions::{self, Decision, Subject, Value},
-    membership::{Change, HandoverPhase},
+    Command, Ledger,
+    decisions::{Decision, Subject, Value},
+    membership::Change,
+    orders::StandingOrder,
     series::{self, *},
 };
 
-pub(crate) const PREFIX: &str = "daily";
 pub(crate) const PERCENT: usize = 10;
 /// What a night may take to open, and an honest publication to come into force.
 const PATIENCE: Duration = ms(900_000);
@@ -36,6 +38,10 @@ const PATIENCE: Duration = ms(900_000);
 pub struct Story {
     /// How many nights there are under each of the two rosters.
     pub nights: usize,
+    /// Whether it has a publisher. Otherwise the tables are part of its terms.
+    pub has_publisher: bool,
+    /// Whether the last night of the first roster is open at the switch.
+    pub carries: bool,
     /// Whether the publisher publishes every second, while t honest members are a minute behind.
     pub floods: bool,
     /// Whether it may add cells.
@@ -50,11 +56,14 @@ struct Run {
     dice: Dice,
     key: Secrets,
     terms: StandingTerms,
+    order: Arc<StandingOrder>,
+    /// The faults of the first night, in place of those that it would draw.
+    faults: Vec<Vec<Step>>,
     revision: u64,
     /// All tables that anybody has made, by their digests.
     tables: BTreeMap<Digest, Rows>,
-    /// The night that is due, and when it is at each bank.
-    tonight: Option<(String, Vec<Duration>)>,
+    /// The day that comes next, and when it does at each bank that it has yet to come to.
+    dawn: (usize, BTreeMap<Party, Duration>),
     auditor: Auditor,
 }
 
@@ -63,10 +72,44 @@ pub fn drawn(seed: u64, sizes: RangeInclusive<usize>) -> Result<Report, Breach> 
     let Scenario { committee, corrupt, weather, .. } = Scenario::draw(seed, Mix::All, sizes);
     let scenario =
         Scenario { corrupt, weather, ..Scenario::calm(committee.n, seed, &[Program::default()]) };
-    run(scenario, Story { nights: 3, floods: seed.is_multiple_of(3), adds_cells: seed % 4 != 1 })
+    let (floods, adds_cells) = (seed.is_multiple_of(3), seed % 4 != 1);
+    run(scenario, Story { nights: 3, has_publisher: true, carries: false, floods, adds_cells })
 }
 
-/// Runs a story with this scenario's banks, liars and weather.
+/// The run that a seed draws with the liars and the faults of a mix, as far as those need no night with books.
+pub fn under_faults(seed: u64, mix: Mix, sizes: RangeInclusive<usize>) -> Result<Report, Breach> {
+    let Scenario { committee, corrupt, lies, weather, plots, .. } =
+        Scenario::draw(seed, mix, sizes);
+    let mut dice = Dice::seed_from_u64(seed);
+    let mut adapt = |step| match step {
+        Step::Until(..) => Some(Step::Wait(up_to(&mut dice, ms(30_000)))),
+        Step::Wait(_)
+        | Step::Lie(_)
+        | Step::Crash(_)
+        | Step::CrashInWrite(..)
+        | Step::Restart(_)
+        | Step::Backup(_)
+        | Step::Lose(..)
+        | Step::Joined(_)
+        | Step::CaughtUp(_)
+        | Step::Recovery(_)
+        | Step::Starve(..)
+        | Step::Deafen(..)
+        | Step::Gag(..)
+        | Step::Feed(_)
+        | Step::Silence(_)
+        | Step::Throttle(..)
+        | Step::Reset(_) => Some(step),
+        _ => None,
+    };
+    let plots = plots.into_iter().map(|plot| plot.into_iter().filter_map(&mut adapt).collect());
+    let calm = Scenario::calm(committee.n, seed, &[Program::default()]);
+    let scenario = Scenario { corrupt, lies, weather, plots: plots.collect(), ..calm };
+    let (has_publisher, carries) = (dice.random(), dice.random_ratio(3, 4));
+    run(scenario, Story { nights: 2, has_publisher, carries, floods: false, adds_cells: true })
+}
+
+/// Runs a story with this scenario's banks, liars and weather. Its plots begin with the first night.
 pub fn run(mut scenario: Scenario, story: Story) -> Result<Report, Breach> {
     scenario.nights[0].banks.fill(Default::default());
     let key = Secrets::from_seed([5; 32]);
@@ -81,12 +124,15 @@ pub fn run(mut scenario: Scenario, story: Story) -> Result<Report, Breach> {
         max_holidays: 0,
     };
     let first = Rows::from_iter((0..20).map(|cell| (cell, (cell / 4, 100))));
-    let job = split(&job_of(&first)).0.into();
-    let terms =
-        StandingTerms { prefix: PREFIX.into(), job, cold: false, publishing: Some(publishing) };
-    let (dice, (tables, tonight, auditor)) =
-        (Dice::seed_from_u64(scenario.seed), Default::default());
-    let mut run = Run { story, dice, key, terms, revision: 0, tables, tonight, auditor };
+    let (job, publishing) = match story.has_publisher {
+        true => (split(&job_of(&first)).0, Some(publishing)),
+        false => (job_of(&first), None),
+    };
+    let terms = StandingTerms { prefix: PREFIX.into(), job: job.into(), cold: false, publishing };
+    let (order, faults) = (orders::daily(&terms, 0), std::mem::take(&mut scenario.plots));
+    let (dice, (tables, dawn, auditor)) = (Dice::seed_from_u64(scenario.seed), Default::default());
+    let mut run =
+        Run { story, dice, key, terms, order, faults, revision: 0, tables, dawn, auditor };
     let first = run.remember(first).digest();
 
     let mut world = World::new(scenario.clone());
@@ -95,14 +141,14 @@ pub fn run(mut scenario: Scenario, story: Story) -> Result<Report, Breach> {
     // The same banks lie, and each has moved up one place.
     let n = scenario.committee.n;
     scenario.corrupt = set(scenario.corrupt.iter().map(|liar| (liar + n - 1) % n));
+    scenario.lies.iter_mut().for_each(|(liar, _)| *liar = (*liar + n - 1) % n);
+    run.auditor.seen.clear();
+    run.count_losses(&world);
     let mut world = World::starting(scenario, hand_over(&mut world)?.into());
     run.epoch(&mut world, first, story.nights)?;
+    run.count_losses(&world);
     let (took, tally, trace) = (world.now(), run.auditor.tally, Digest::default());
     Ok(Report { took, after_faults: Duration::ZERO, turns: 0, writes: 0, trace, tally })
-}
-
-fn name(night: usize) -> String {
-    format!("{PREFIX}-{}", Day(22_000 + night as u16))
 }
 
 fn job_of(rows: &Rows) -> Job {
@@ -123,8 +169,8 @@ fn hand_over(world: &mut World) -> Result<Epoch, Breach> {
         (world.scenario.committee.all(), successors(&world.epoch.members, true, false));
     let change = loop {
         world.operate(Change::to(members[0].roster.id(), None), all)?;
-        if let Some(HandoverPhase::Certified(signed)) = world.stage(1) {
-            break signed.statement;
+        if let Some(change) = world.certified_end() {
+            break change;
         }
     };
     let disks =
@@ -158,50 +204,81 @@ impl Run {
         document
     }
 
+    /// Adds a world's lost disks to the tally.
+    fn count_losses(&mut self, world: &World) {
+        for what in ["empty disks", "old disks"] {
+            self.auditor.tally.add(what, world.tally().of(what));
+        }
+    }
+
     /// One roster's nights. Before and after them the publisher behaves, and must get its way.
     fn epoch(&mut self, world: &mut World, first: Digest, from: usize) -> Result<(), Breach> {
-        let resources = Resources {
-            held: (0..2 * self.story.nights).map(name).collect(),
-            ..Resources::default()
-        };
-        for party in world.scenario.committee.all().iter() {
-            world.nodes[party].resources = Some(resources.clone());
-            world.tell(party, Input::Resources(resources.clone()));
+        let Story { nights, has_publisher, carries, .. } = self.story;
+        // A switch comes on the day of the last night before it.
+        world.begin_day(from.saturating_sub(1));
+        if from > 0 {
+            let noon = orders::hour(from - 1, 12);
+            world.scenario.committee.all().iter().for_each(|party| world.set_time(party, noon));
         }
         self.until(world, "no terms come into force", |_, world| {
             !world.ledger().series.is_empty()
         })?;
-        if from == 0 {
+        if from == 0 && has_publisher {
             self.publish_honestly(world, first)?;
         }
-        for name in (from..from + self.story.nights).map(name) {
+        if from > 0 && carries {
+            self.open(world, &name(from - 1))?;
+            self.cancel(world, &name(from - 1))?;
+            self.auditor.tally.count("nights that opened again");
+        }
+        for day in from..from + nights {
             let spread = ms(*[1000, 30_000].iter().choose(&mut self.dice).expect("a choice"));
-            let due = world
-                .nodes
-                .iter()
-                .map(|_| world.now() + ms(10_000) + up_to(&mut self.dice, spread));
-            self.tonight = Some((name.clone(), due.collect()));
+            let dawn = |party| (party, world.now() + ms(10_000) + up_to(&mut self.dice, spread));
+            self.dawn = (day, world.scenario.committee.all().iter().map(dawn).collect());
             self.plot(world);
-            self.until(world, "a night does not open", |run, world| {
-                run.misbehave(world);
-                world.ledger().names.contains(&name)
-            })?;
-            self.until(world, "a member does not catch up", |_, world| {
-                for party in world.present().iter() {
-                    tell(world, party, Command::cancel(name.clone()));
-                }
-                world.plots.is_empty() && world.ledger().sessions.is_empty()
-            })?;
+            self.open(world, &name(day))?;
+            if !(carries && day + 1 == nights) {
+                self.cancel(world, &name(day))?;
+            }
             self.auditor.tally.count("nights of a series");
         }
-        self.publish_honestly(
-            world,
-            series_of(world).reviewed.as_ref().map_or(first, |it| it.tables),
-        )?;
+        if has_publisher {
+            let reviewed = series_of(world).reviewed.as_ref().map_or(first, |it| it.tables);
+            self.publish_honestly(world, reviewed)?;
+        }
         let has_caught_up =
             |world: &World, party| world.status(party).is_some_and(|it| it.caught_up);
         self.until(world, "a member lacks tables", |_, it| {
             it.present().iter().all(|p| has_caught_up(it, p))
+        })
+    }
+
+    /// Runs until a night has opened on the terms that the orders approve, and every honest bank has joined it.
+    fn open(&mut self, world: &mut World, name: &str) -> Result<(), Breach> {
+        self.until(world, "a night does not open", |run, world| {
+            if run.story.has_publisher {
+                run.misbehave(world);
+            }
+            world.ledger().names.contains(name)
+        })?;
+        let has_joined =
+            |world: &World, party| world.status(party).is_some_and(|own| own.has_approved(name));
+        self.until(world, "a bank does not join an open night", |run, world| {
+            run.dawn.1.is_empty()
+                && world.plots.is_empty()
+                && world.present().iter().all(|party| has_joined(world, party))
+        })?;
+        let opened = world.ledger().session_named(name).map(|session| &session.terms.proposal);
+        let why = || format!("{name} has opened on other terms than the orders'");
+        Promise::Series.require(opened == self.auditor.proposals.get(name), why)
+    }
+
+    fn cancel(&mut self, world: &mut World, name: &str) -> Result<(), Breach> {
+        self.until(world, "a night cannot be cancelled", |_, world| {
+            for party in world.present().iter() {
+                tell(world, party, Command::cancel(name.into()));
+            }
+            world.ledger().sessions.is_empty()
         })
     }
 
@@ -215,7 +292,11 @@ impl Run {
         let deadline = world.now() + PATIENCE;
         while !done(self, world) {
             Promise::Series.require(world.now() < deadline, || otherwise.into())?;
-            world.present().iter().try_for_each(|party| self.attend(world, party))?;
+            let (day, now) = (self.dawn.0, world.now());
+            for (party, _) in self.dawn.1.extract_if(.., |_, dawn| *dawn <= now) {
+                world.set_time(party, orders::hour(day, CUTOFF_HOUR - 12));
+            }
+            world.present().iter().try_for_each(|party| self.operate(world, party))?;
             let end = world.now() + ms(1000);
             let mut verdict = Ok(());
             world.run_until(|world| {
@@ -223,70 +304,45 @@ impl Run {
                 verdict.is_err() || world.now() >= end
             })?;
             verdict?;
+            self.auditor.follow_orders(world)?;
         }
         Ok(())
     }
 
-    /// What an honest bank's node does.
-    fn attend(&mut self, world: &mut World, party: Party) -> Result<(), Breach> {
+    /// What an honest bank's operator does: it sets the order, and recovers it after a lost disk.
+    fn operate(&mut self, world: &mut World, party: Party) -> Result<(), Breach> {
         let Some(status) = world.status(party).filter(|it| it.active) else { return Ok(()) };
-        let (terms, subject) = (self.terms.id(), Subject::Order(PREFIX.into()));
-        if status.decisions.latest(&subject).is_none() {
-            let order = Value::Order(Order { terms, ..Order::default() });
-            tell(world, party, decisions::Command::Start(subject, Revision::FIRST, order));
-        }
         let version = status.series.all.get(PREFIX).and_then(|it| it.version.as_ref());
         let lacks = version
             .is_some_and(|it| Document::load(world.disk(party), it.reviewed.tables).is_none());
         Promise::Series.require(!(lacks && status.caught_up), || {
             format!("party {party} has caught up without its tables")
         })?;
-        // A newcomer, and a bank that has lost its disk, have no file.
-        let has_file = world.epoch.past.is_empty() && !world.nodes[party].has_lost_disk;
-        if has_file && status.series.missing.contains(&terms.digest) {
-            tell(world, party, series::Command::Keep(Document::of(&self.terms)));
-        }
-        let due = self
-            .tonight
-            .as_ref()
-            .filter(|(name, due)| due[party] <= world.now() && !status.names.contains(name));
-        let Some(((name, _), series)) = due.zip(status.series.all.get(PREFIX)) else {
-            return Ok(());
-        };
-        let Some(night) = series.night(name) else {
-            let (subject, value) = (Subject::Due(name.clone()), Value::Digest(terms.digest));
-            tell(world, party, decisions::Command::Start(subject, Revision::FIRST, value));
-            return Ok(());
-        };
-        let tables =
-            night.tables.map(|it| Document::load(world.disk(party), it)?.read::<Job>().ok());
-        if let ([Some(published), Some(reviewed)], None) =
-            (tables, status.decisions.latest(&Subject::Approval(name.clone())))
-        {
-            let job =
-                self.terms.build(&published, &reviewed).map_err(|it| Promise::Series.breach(it))?;
-            self.auditor.approved(night, &job)?;
-            let proposal = Proposal {
-                name: name.clone(),
-                job: job.into(),
-                cutoff: Cutoff::At(1 << 30),
-                cold: false,
-            };
-            tell(world, party, Command::ApproveByOrder(proposal, None));
+        // So a newcomer, and a bank that has lost its disk, must get the terms from their peers.
+        if status.caught_up {
+            match status.decisions.latest(&self.order.subject()) {
+                Some(_) => world.save_order(party, &self.order),
+                None => _ = world.set_order(party, &self.order, 1),
+            }
         }
         Ok(())
     }
 
     /// Draws a night's faults.
     fn plot(&mut self, world: &mut World) {
-        let (honest, t) = (world.scenario.honest(), world.scenario.committee.t());
+        if !self.faults.is_empty() {
+            let since = world.now();
+            let plots = self.faults.drain(..).map(|steps| Plot { steps: steps.into(), since });
+            return world.plots.extend(plots);
+        }
+        let (honest, t) = (world.present(), world.scenario.committee.t());
         let party = honest.iter().choose(&mut self.dice).expect("a party");
         let (one, pause) = (set([party]), Step::Wait(up_to(&mut self.dice, ms(20_000))));
         let loss = if self.dice.random() { Loss::Empty } else { Loss::Old };
         let steps = if self.story.floods {
             let slow = set(honest.iter().choose_multiple(&mut self.dice, t));
             vec![Step::Starve(slow, Traffic::All), Step::Wait(ms(60_000)), Step::Feed(slow)]
-        } else if world.scenario.corrupt.len() < t {
+        } else if world.nodes.len() - honest.len() < t {
             let lose = [
                 Step::Crash(one),
                 Step::Lose(party, loss),
@@ -345,7 +401,12 @@ impl Run {
         self.revision += 1;
         let signed = self.sign(world, self.revision, tables);
         self.until(world, "a liar cannot post a publication", |run, world| {
-            let liars = world.scenario.corrupt;
+            // One that lies in other ways too may never get a vote into the log.
+            let is_willing = |liar: &Party| {
+                world.status(*liar).is_some()
+                    && world.scenario.lies.iter().all(|lie| lie.0 != *liar)
+            };
+            let liars = set((world.scenario.corrupt - world.silent).iter().filter(is_willing));
             liars.iter().for_each(|liar| run.carry(world, liar, signed.clone()));
             liars.is_empty() || series_of(world).newest() == Some(&signed.publication)
         })?;

@@ -1,17 +1,22 @@
 //! Only what an honest bank has reviewed shows a total, the publisher keeps to its share, and a night has one job.
+//! An order approves a night only once it is due.
 
 use super::{Breach, Promise, Tally};
 use crate::{
     World,
-    series::{PERCENT, PREFIX},
+    orders::{self, CUTOFF_HOUR, Ordered, PREFIX},
+    series::PERCENT,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use tidewater_base::Digest;
+use tidewater_base::{Digest, Party};
 use tidewater_program::Job;
-use tidewater_protocol::series::{Document, Fixed, Series};
+use tidewater_protocol::{
+    Cutoff,
+    series::{Document, Fixed, Series},
+};
 
 #[derive(Default)]
 pub(crate) struct Auditor {
@@ -26,6 +31,10 @@ pub(crate) struct Auditor {
     /// For each night, how many reviews had come into force when it was fixed.
     reviews: BTreeMap<String, u64>,
     jobs: BTreeMap<String, Job>,
+    /// By name, the digest of the first proposal that an order has approved.
+    pub proposals: BTreeMap<String, Digest>,
+    /// How many of each party's approvals it has seen, under this roster.
+    pub seen: BTreeMap<Party, usize>,
 }
 
 /// Each cell's group and limit.
@@ -72,8 +81,33 @@ impl Auditor {
         Ok(())
     }
 
+    /// Looks at the approvals that orders have given since the last look. Only honest banks have orders.
+    pub fn follow_orders(&mut self, world: &World) -> Result<(), Breach> {
+        for party in world.scenario.honest().iter() {
+            let all = world.ordered(party);
+            let seen = self.seen.insert(party, all.len()).unwrap_or(0);
+            for Ordered { proposal, version, at } in &all[seen..] {
+                let (name, digest) = (&proposal.name, proposal.digest());
+                let require = |holds, why| {
+                    Promise::Series.require(holds, || format!("{name}: bank {party} {why}"))
+                };
+                let is_due = |day| {
+                    let cutoff = Cutoff::At(orders::hour(day, CUTOFF_HOUR).as_secs());
+                    (name, proposal.cutoff) == (&orders::night(day), cutoff)
+                        && *at >= orders::hour(day, CUTOFF_HOUR - 12)
+                };
+                require((0..orders::MAX_NIGHTS).any(is_due), "approves a night that is not due")?;
+                let first = *self.proposals.entry(name.clone()).or_insert(digest);
+                require(first == digest, "approves other terms than an honest bank has")?;
+                version.iter().try_for_each(|night| self.approved(night, &proposal.job))?;
+                self.tally.count("approvals by orders");
+            }
+        }
+        Ok(())
+    }
+
     /// Looks at the job that an honest bank approves for a night.
-    pub fn approved(&mut self, night: &Fixed, job: &Job) -> Result<(), Breach> {
+    fn approved(&mut self, night: &Fixed, job: &Job) -> Result<(), Breach> {
         let require =
             |holds, why| Promise::Series.require(holds, || format!("{}: {why}", night.name));
         if let Some(first) = self.jobs.get(&night.name) {

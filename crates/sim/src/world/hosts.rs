@@ -104,7 +104,18 @@ impl World {
         self.nodes[party].process.as_mut().map_or(Ok(()), |it| it.own_votes.check(party, event))
     }
 
+    /// How far the clock of each peer that a party has a link to is ahead of its own.
+    fn clock_skews_ms(&self, party: Party) -> Vec<i64> {
+        let unix_ms = |party: Party| self.nodes[party].clock(self.now).unix.as_millis() as i64;
+        let linked =
+            self.peers(party).filter(|peer| self.network.connection(party, *peer).is_some());
+        linked.map(|peer| unix_ms(peer) - unix_ms(party)).collect()
+    }
+
     fn turn_engine(&mut self, party: Party) -> Result<(), Breach> {
+        if !self.nodes[party].orders.saved.documents.is_empty() {
+            self.nodes[party].orders.clock_skews_ms = self.clock_skews_ms(party);
+        }
         let turn = self.nodes[party].turn_engine(self.now);
         if let Some(halt) = turn.as_ref().and_then(|(effects, _)| effects.halt) {
             self.nodes[party].halted = Some(halt);
@@ -151,6 +162,10 @@ impl World {
         if let Some(uplink) = &mut self.nodes[party].uplink {
             let saved = effects.withdrawn.iter().map(|(to, ticket)| uplink.withdraw(*to, *ticket));
             self.checkers.tally.add("bytes withdrawn", saved.sum::<usize>() as u64);
+        }
+        for approval in effects.ordered {
+            let node = &mut self.nodes[party];
+            node.orders.note(approval.proposal, node.clock(self.now).unix);
         }
         for (to, message) in effects.sends {
             self.post(party, to, &message)?;

@@ -24,6 +24,7 @@ mod lateness;
 mod lies;
 mod meanwhile;
 mod noise;
+mod orders;
 mod outages;
 mod pace;
 mod patience;

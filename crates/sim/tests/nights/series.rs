@@ -9,7 +9,9 @@ use tidewater_sim::{
 #[test]
 fn nights_open_although_the_publisher_floods_and_the_liars_only_check() -> Outcome {
     let scenario = Scenario { corrupt: set([2, 5]), ..Scenario::calm(7, 1, &[SUMS]) };
-    let tally = series::run(scenario, Story { nights: 2, floods: true, adds_cells: true })?.tally;
+    let story =
+        Story { nights: 2, has_publisher: true, carries: false, floods: true, adds_cells: true };
+    let tally = series::run(scenario, story)?.tally;
     assert!(
         tally.of("nights of a series") == 4 && tally.of("publications in force") > 20,
         "{tally:?}"
