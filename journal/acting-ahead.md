@@ -1,5 +1,7 @@
 # Members no longer act ahead of the log
 
+> Members sign ahead again, with [warrants](warrants.md). They still give no book up.
+
 **Problem.** 0.4.0 saved two trips through the log, by [signing ahead](signing-ahead.md) and by [forgoing books](faulty-nights.md). Each was a word that could not be taken back, given on a guess.
 The first [left a night without any verdict](bugs/verdicts-signed-night-could-not-be-abandoned.md), and the second [sealed beside a pending book](bugs/verdicts-book-given-up-before-the-cut-off.md).
 

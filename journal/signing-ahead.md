@@ -1,6 +1,6 @@
 # Signing ahead of the log
 
-> Signing ahead was removed in 0.5.0: see [acting-ahead](acting-ahead.md).
+> Signing ahead was removed in 0.5.0: see [acting-ahead](acting-ahead.md). It came back in 0.6.0 with other rules: see [warrants](warrants.md).
 
 ## The problem
 

@@ -135,7 +135,9 @@ fn explain(missing: Missing) -> &'static str {
         Missing::State => "what the last roster left to this one, from the members that stayed",
         Missing::Log => "a quorum's word on how far the log has got",
         Missing::Results => "results that its peers have delivered, which it is fetching",
-        Missing::Verdict => "the outcome of a sealed session, which it may have had before",
+        Missing::Verdict => {
+            "the outcome of a sealed session, which it may have had before, or a quorum's word that none is being signed"
+        }
         Missing::InputShares => "its shares of books, which come from their banks or by a repair",
         Missing::StockShares => {
             "its shares of the stock, which come from their dealers or else with new stock"

@@ -92,6 +92,7 @@ impl Request {
         matches!(self, Self::In(_, Topic::Avss(topic)) if topic.slot().is_some())
             || matches!(self, Self::In(_, Topic::Preprocessing(preprocessing::Topic::Draft(_))))
             || matches!(self, Self::Records(_) | Self::Series(_))
+            || matches!(self, Self::Session(request) if request.is_ahead())
     }
 
     /// How often the wait before a repeat may double. Bulk answers may have to be dealt again, which

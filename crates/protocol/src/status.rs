@@ -210,7 +210,7 @@ pub enum Missing {
     State,
     /// Results that a quorum has delivered.
     Results,
-    /// An outcome that it may have reported or signed before it started.
+    /// An outcome that it may have reported or signed before it started, or the end of its poll for one.
     Verdict,
     /// Its shares of inputs.
     InputShares,

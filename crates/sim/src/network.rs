@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::Rng;
 use std::time::Duration;
 use tidewater_base::{Party, PartySet};
-use tidewater_protocol::{Batch, Request, Topic, avss, dispersal, preprocessing};
+use tidewater_protocol::{Batch, Request, Topic, avss, dispersal, preprocessing, session};
 use tidewater_sharing::opening::Hop;
 
 /// How the network and the hosts behave when no plot interferes.
@@ -88,8 +88,10 @@ pub enum Traffic {
     SecondHops,
     /// The openings of annexes.
     Annexes,
-    /// Signatures, outcomes, certificates and proposals.
+    /// Testimonies, warrants, signatures, outcomes, certificates and proposals.
     Documents,
+    /// The answers to the poll that follows a start.
+    Polls,
 }
 
 impl Traffic {
@@ -109,7 +111,11 @@ impl Traffic {
     }
 
     fn answering(request: &Request) -> Self {
-        let Request::In(_, topic) = request else { return Self::Documents };
+        let topic = match request {
+            Request::In(_, topic) => topic,
+            Request::Session(session::Request::Poll(_)) => return Self::Polls,
+            _ => return Self::Documents,
+        };
         match topic {
             Topic::Avss(
                 avss::Topic::Evidence(_)

@@ -62,6 +62,8 @@ pub(crate) struct Process {
     /// When each machine takes its next turn.
     pub due: [Option<Duration>; 2],
     pub own_votes: OwnVotes,
+    /// The engine's votes that a test keeps from the log for now.
+    pub late_votes: Vec<tidewater_protocol::Vote>,
 }
 
 pub(crate) struct Node {
@@ -179,6 +181,7 @@ impl Node {
             commands: Vec::new(),
             due: [None; 2],
             own_votes: OwnVotes::default(),
+            late_votes: Vec::new(),
         });
     }
 

@@ -4,7 +4,7 @@ use crate::scene::{Lie, Scene};
 use bytes::Bytes;
 use std::collections::{BTreeMap, btree_map::Entry};
 use tidewater_base::{Digest, Party, codec};
-use tidewater_protocol::{Certificate, Request, Statement, Verdict, session};
+use tidewater_protocol::{Certificate, Request, Statement, Testimony, Verdict, Warrant, session};
 
 /// What every such liar signs, so that a coalition's signatures add up.
 const OUTCOME: Digest = Digest([0xBA; 32]);
@@ -15,15 +15,33 @@ pub(super) struct WrongOutput {
     signed: BTreeMap<u64, Bytes>,
 }
 
-impl Lie for WrongOutput {
-    /// It signs as soon as the session is sealed, so its signature is the first to arrive.
-    fn serve(&mut self, scene: &mut Scene, _: Party, request: &Request) -> Option<Bytes> {
-        let Request::Session(session::Request::Signature(sequence)) = *request else { return None };
+impl WrongOutput {
+    fn signature(&mut self, scene: &mut Scene, sequence: u64) -> Option<Bytes> {
         if let Entry::Vacant(entry) = self.signed.entry(sequence) {
             let signature = scene.identity.sign(false_verdict(scene, sequence)?.digest());
             entry.insert(codec::encode(&(OUTCOME, signature, Some(signature))).into());
         }
-        scene.lie(self.signed.get(&sequence).cloned())
+        self.signed.get(&sequence).cloned()
+    }
+}
+
+impl Lie for WrongOutput {
+    /// It testifies and signs as soon as the session is sealed, so its words are the first to arrive.
+    fn serve(&mut self, scene: &mut Scene, _: Party, request: &Request) -> Option<Bytes> {
+        use session::Request::{Poll, Signature, SignatureAhead, Testimony, Warrant};
+        let Request::Session(request) = request else { return None };
+        let answer = match *request {
+            Signature(sequence) | SignatureAhead(sequence) => self.signature(scene, sequence)?,
+            Testimony(sequence) => {
+                let (_, signature) = false_warrant(scene, sequence)?.signatures[0];
+                codec::encode(&(OUTCOME, signature)).into()
+            }
+            Warrant(sequence) => codec::encode(&false_warrant(scene, sequence)?).into(),
+            // It has signed, and says that it never will.
+            Poll(_) => Bytes::new(),
+            _ => return None,
+        };
+        scene.lie(Some(answer))
     }
 
     fn answer(
@@ -34,7 +52,12 @@ impl Lie for WrongOutput {
         truth: Bytes,
     ) -> Option<Bytes> {
         match of {
-            Request::Session(session::Request::Signature(_)) => self.serve(scene, to, of),
+            Request::Session(
+                session::Request::Signature(_)
+                | session::Request::SignatureAhead(_)
+                | session::Request::Testimony(_)
+                | session::Request::Warrant(_),
+            ) => self.serve(scene, to, of),
             Request::Session(
                 session::Request::Outcome(_)
                 | session::Request::Results(_)
@@ -49,6 +72,17 @@ impl Lie for WrongOutput {
             _ => Some(truth),
         }
     }
+}
+
+/// A warrant for that outcome, which has the liar's own testimony t+1 times.
+fn false_warrant(scene: &Scene, sequence: u64) -> Option<Warrant> {
+    let (mut sessions, identity) = (scene.engine.ledger().sessions.values(), &scene.identity);
+    let session = sessions.find(|session| session.sequence() == Some(sequence))?.context;
+    let testimony = Testimony { session, outcome: OUTCOME };
+    let own = (identity.me, identity.sign(testimony.digest()));
+    let mut warrant = Warrant::new(&identity.roster, testimony, BTreeMap::new());
+    warrant.signatures = vec![own; identity.committee().t() + 1];
+    Some(warrant)
 }
 
 /// The verdict at this place in the delivery order, true in all but its outcome.

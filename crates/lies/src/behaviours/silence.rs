@@ -43,7 +43,9 @@ impl Lie for LateSilence {
                 steps(scene, session).is_some_and(|steps| 100 * (step + 1) >= 99 * steps)
             }
             // The estimate was too high.
-            Request::Session(session::Request::Signature(_)) => true,
+            Request::Session(session::Request::Signature(_) | session::Request::Testimony(_)) => {
+                true
+            }
             _ => false,
         };
         if late { scene.lie(None) } else { Some(truth) }

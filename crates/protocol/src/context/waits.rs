@@ -153,8 +153,11 @@ waits! {
     /// For a sealed session to end without a member that has no disk for it, before later sessions
     /// give their stock up. That stock must then be made again.
     MakeWay = 20.0;
+    /// For a sealed session to be decided, before a party asks for its peers' warrants, or polls after
+    /// a start. Most nights have ended by then, and a poll stops the peers from signing ahead.
+    Undecided = 3.0;
     /// For this party's own evaluation, which is usually about to finish, before it fetches an outcome
-    /// that the ledger has fixed. A certified one it fetches at once.
+    /// that is fixed or has a warrant. A certified one it fetches at once.
     OwnOutcome = 0.5;
     /// With no more of a result from the members that may have it, before turning to the next one.
     /// Also between two searches for the results that were passed over like that.

@@ -16,6 +16,16 @@ pub enum Vote {
     FirstToken(Option<Digest>),
 }
 
+impl Vote {
+    /// The session that it is a vote to abandon, if it is one.
+    pub(crate) fn abandons(&self) -> Option<&str> {
+        match self {
+            Self::Decide(Subject::Abandonment(name), decision) if !decision.ended => Some(name),
+            _ => None,
+        }
+    }
+}
+
 impl Subject {
     /// How many of its kind a bank may have in force, if they stay for as long as that.
     pub(super) fn cap(&self) -> Option<usize> {

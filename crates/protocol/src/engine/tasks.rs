@@ -79,7 +79,7 @@ impl Tasks {
         self.records.fetch(cx);
         self.keeping.advance(cx, &self.desk, &self.proposals, &self.results);
         self.desk.room.left_out = self.keeping.charge_left_out(cx.ledger);
-        self.desk.advance(cx, &mut self.proposals, &self.results);
+        self.desk.advance(cx, &mut self.proposals, &mut self.results);
         for session in cx.awake() {
             if self.may_work_on(session) {
                 self.weigh(cx, session);

@@ -1,12 +1,13 @@
 //! Certification and delivery: results are signed, certified and delivered in session order.
 //!
-//! A party signs the verdict on an outcome that the ledger has fixed, and a quorum of signatures is
-//! the certificate. A party that was away fetches certified results, of this roster and of earlier ones.
+//! A party signs the verdict on an outcome that the ledger has fixed, or [ahead] of that on one that
+//! has a warrant. A quorum of signatures is the certificate. A party that was away fetches certified results, of this roster and of earlier ones.
 //!
 //! A party that lacks an outcome asks one holder for the whole. If it is large, it also asks up to
 //! 16 for a stripe each, since one link may be slow. A party that was away fetches 32 results
 //! at a time among 100 members, and more among fewer. A certificate verifies without the log, so it begins before it has caught up.
 
+mod ahead;
 pub mod archive;
 mod bygone;
 mod certify;
@@ -20,14 +21,17 @@ mod parts;
 mod past;
 mod serve;
 mod signatures;
+mod signing;
 mod stripes;
 #[cfg(test)]
 mod tests;
+mod warrant;
 
 pub(crate) use bygone::Bygone;
 pub(crate) use chain::are_covered;
 pub use pads::pad_seed;
 pub(crate) use signatures::Signatures;
+pub use warrant::{Testimony, Warrant};
 
 use crate::{
     Delivery, Ledger, PastEpoch, SessionId, Verdict,
@@ -37,11 +41,12 @@ use crate::{
     member::proposals::Proposals,
     results::archive::{CERTIFICATES, Listed, Place},
 };
+use ahead::Ahead;
 use bytes::Bytes;
 use chain::Chain;
 use listing::Listing;
 use parts::Parts;
-use signatures::Signing;
+use signing::Signing;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -53,6 +58,7 @@ pub(crate) struct Results {
     epoch: PastEpoch,
     chain: Chain,
     signing: Signing,
+    ahead: Ahead,
     /// The signed roots of the filers' seats, of every roster.
     pub roots: Roots,
     /// The readers' parts that it lacks, likewise.
@@ -82,6 +88,7 @@ impl Results {
             roots: Roots::load(disk, &roster),
             epoch: PastEpoch { roster, me, secrets: Some(secrets), last: None, unpad: None },
             signing: Signing::default(),
+            ahead: Ahead::load(disk),
             parts: Parts::default(),
             past: Vec::new(),
             earlier,
@@ -277,6 +284,7 @@ impl Results {
 
     pub fn advance(&mut self, cx: &mut Cx, proposals: &mut Proposals) {
         self.roots.advance(cx, proposals);
+        self.ahead.advance(cx);
         let sealed = cx.ledger.record.sealed;
         match self.next_session(cx.ledger) {
             Some(session) => {
@@ -287,6 +295,7 @@ impl Results {
             }
             None => {}
         }
+        self.report_outcomes(cx);
         self.chain.mend(cx, &self.epoch, proposals);
         self.follow_past(cx, proposals);
         let mut parts = std::mem::take(&mut self.parts);
@@ -308,6 +317,11 @@ impl Results {
     fn saved_outcome(&self, sequence: u64) -> Option<Digest> {
         let delivered = self.delivered().get(usize::try_from(sequence).ok()?);
         delivered.map(|verdict| verdict.outcome).or(self.chain.outcomes.get(&sequence).copied())
+    }
+
+    /// The same, unless that is the empty outcome of an abandonment.
+    fn true_outcome(&self, sequence: u64) -> Option<Digest> {
+        self.saved_outcome(sequence).filter(|outcome| *outcome != Verdict::abandoned())
     }
 
     /// The digest of the last verdict delivered under this roster, or else its fingerprint.

@@ -262,8 +262,8 @@ impl Clerk {
     }
 
     /// Whether it gives a peer its signature on a result in the first place.
-    pub fn signs(&self, bench: &Bench, station: &mut Station) -> bool {
-        let serve = |cx: &mut Cx| self.1.serve(&mut cx.view(), &Request::Signature(0), 1);
+    pub fn signs(&mut self, bench: &Bench, station: &mut Station) -> bool {
+        let mut serve = |cx: &mut Cx| self.1.serve(&mut cx.view(), &Request::Signature(0), 1);
         let Serve::Now(signed) = station.turn(bench, |cx, _| serve(cx)) else { return false };
         tidewater_base::codec::decode_prefix::<Digest>(&signed).unwrap().0 != Verdict::abandoned()
     }
@@ -309,7 +309,7 @@ fn a_member_with_the_outcome_may_abandon_until_that_is_fixed_and_then_never_sign
     bench.cast(0..2, computed());
     clerk.abandon(&bench, station, false).unwrap();
     clerk = Clerk::start(&bench, station);
-    station.turn(&bench, |cx, _| clerk.0.advance(cx, &mut clerk.2, &clerk.1));
+    station.turn(&bench, |cx, _| clerk.0.advance(cx, &mut clerk.2, &mut clerk.1));
     station.order(&mut bench);
     bench.abandon(1..5, "night", 1);
     assert_eq!(bench.cast(5..7, computed()), Some(Rejected::WrongPhase));

@@ -252,7 +252,7 @@ impl Checkers {
         {
             let ledger = &self.agreement.ledger;
             self.readers.answered(ledger, from, request, answer);
-            self.verdicts.answered(ledger, (from, request, answer))?;
+            self.verdicts.answered(ledger, (from, request, answer), &mut self.tally)?;
         }
         Ok(request)
     }

@@ -1,20 +1,27 @@
 //! No place could get two verdicts, even if the liars signed both and kept every signature that was sent.
+//!
+//! A party signs only what the ledger has chosen, what a quorum has signed, or what t+1 have testified to.
 
-use super::{Breach, Promise};
+use super::{Breach, Promise, Tally};
 use std::collections::BTreeMap;
 use tidewater_base::{Committee, Digest, Party, PartySet, codec};
-use tidewater_protocol::{Ledger, Request, Verdict, session::Request::Signature};
+use tidewater_protocol::{
+    Ledger, Request, Verdict,
+    session::Request::{Poll, Signature, SignatureAhead, Testimony},
+};
 
 pub(super) struct Verdicts {
-    quorum: usize,
+    committee: Committee,
     corrupt: PartySet,
+    /// The one outcome that honest parties have testified to at each place, and who has.
+    witnesses: BTreeMap<u64, (Digest, PartySet)>,
     /// The honest parties that have signed each outcome at each place.
     signers: BTreeMap<u64, BTreeMap<Digest, PartySet>>,
 }
 
 impl Verdicts {
     pub fn new(committee: Committee, corrupt: PartySet) -> Self {
-        Self { quorum: committee.quorum(), corrupt, signers: BTreeMap::new() }
+        Self { committee, corrupt, witnesses: BTreeMap::new(), signers: BTreeMap::new() }
     }
 
     /// Takes an honest party's answer.
@@ -22,15 +29,47 @@ impl Verdicts {
         &mut self,
         ledger: &Ledger,
         (party, request, answer): (Party, &Request, &[u8]),
+        tally: &mut Tally,
     ) -> Result<(), Breach> {
-        let Request::Session(Signature(place)) = *request else { return Ok(()) };
-        let (outcome, _) = codec::decode_prefix(answer).expect("it is honest");
-        let session = ledger.sessions.values().find(|it| it.sequence() == Some(place));
-        let is_chosen = session.is_none_or(|it| it.outcome.is_some() || it.is_abandoned());
-        let why = || format!("party {party} signs result {place} before the ledger has chosen");
-        Promise::Agreement.require(is_chosen, why)?;
-        self.signers.entry(place).or_default().entry(outcome).or_default().insert(party);
+        let Request::Session(request) = request else { return Ok(()) };
+        let named = || codec::decode_prefix::<Digest>(answer).expect("it is honest").0;
+        let (place, may_sign) = match *request {
+            Poll(_) => {
+                tally.count("polls answered");
+                return Ok(());
+            }
+            Testimony(place) => {
+                let (outcome, by) =
+                    self.witnesses.entry(place).or_insert((named(), PartySet::default()));
+                by.insert(party);
+                let why = || format!("party {party} has an outcome of its own for result {place}");
+                return Promise::Agreement.require(*outcome == named(), why);
+            }
+            SignatureAhead(place) => {
+                tally.count("signatures ahead");
+                (place, self.has_warrant(place, named()))
+            }
+            Signature(place) => {
+                let session = ledger.sessions.values().find(|it| it.sequence() == Some(place));
+                let is_chosen = session.is_none_or(|it| it.outcome.is_some() || it.is_abandoned());
+                (place, is_chosen || self.has_certificate(place, named()))
+            }
+            _ => return Ok(()),
+        };
+        let why = || format!("party {party} answers {request:?} before it may");
+        Promise::Agreement.require(may_sign, why)?;
+        self.signers.entry(place).or_default().entry(named()).or_default().insert(party);
         self.follow(ledger)
+    }
+
+    fn has_warrant(&self, place: u64, outcome: Digest) -> bool {
+        let witnesses = self.witnesses.get(&place).filter(|(named, _)| *named == outcome);
+        witnesses.is_some_and(|(_, by)| (*by | self.corrupt).len() > self.committee.t())
+    }
+
+    fn has_certificate(&self, place: u64, outcome: Digest) -> bool {
+        let signers = self.signers.get(&place).and_then(|outcomes| outcomes.get(&outcome));
+        signers.is_some_and(|by| (*by | self.corrupt).len() >= self.committee.quorum())
     }
 
     pub fn follow(&mut self, ledger: &Ledger) -> Result<(), Breach> {
@@ -40,7 +79,7 @@ impl Verdicts {
             signers.insert(Verdict::abandoned(), session.abandons);
         }
         self.signers.iter().try_for_each(|(place, outcomes)| {
-            let whole = outcomes.values().filter(|by| (**by | self.corrupt).len() >= self.quorum);
+            let whole = outcomes.keys().filter(|outcome| self.has_certificate(*place, **outcome));
             Promise::Agreement
                 .require(whole.count() < 2, || format!("place {place} has two verdicts"))
         })

@@ -6,7 +6,7 @@ use rand::Rng;
 use std::time::Duration;
 use tidewater_base::Party;
 use tidewater_lies::How;
-use tidewater_protocol::{AttemptId, Input, Ledger, Message, Resources, kept::KeptTerms};
+use tidewater_protocol::{AttemptId, Input, Ledger, Message, Resources, Vote, kept::KeptTerms};
 
 /// The least time from a reason for a turn to the turn, so that time always advances.
 const LEAST_TURN: Duration = ms(1);
@@ -37,6 +37,14 @@ impl World {
         process.own_votes.note(&input);
         process.log_inbox.push(input);
         self.rouse(party, Machine::Log, self.now);
+    }
+
+    /// Gives an engine's vote to its log, unless it is to be late.
+    pub(super) fn offer_vote(&mut self, party: Party, vote: Vote) {
+        match &mut self.nodes[party].process {
+            Some(process) if (self.is_vote_late)(&vote) => process.late_votes.push(vote),
+            _ => self.cast(party, &vote),
+        }
     }
 
     pub(super) fn tell_engine(&mut self, party: Party, input: Input) {
@@ -179,7 +187,7 @@ impl World {
                 crate::check::seals::voted(party, self.nodes[party].clock(self.now), &vote)?;
             }
             self.checkers.voted_with(&self.scenario, &self.nodes, party, &vote)?;
-            self.tell_log(party, tidewater_log::Input::Vote(vote.encode()));
+            self.offer_vote(party, vote);
         }
         for receipt in effects.receipts.iter().filter(|_| is_honest) {
             self.deliver_receipt(party, receipt)?;

@@ -31,7 +31,7 @@ use crate::{
 use rand::SeedableRng;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tidewater_base::{Digest, Party, PartySet};
-use tidewater_protocol::{Ledger, Missing, Status};
+use tidewater_protocol::{Ledger, Missing, Status, Vote};
 
 /// How often clients look at their nodes.
 const POLL: Duration = ms(250);
@@ -82,6 +82,8 @@ pub struct World {
     scheduled: u64,
     held: Vec<Packet>,
     snare: Option<Snare>,
+    /// Which of the engines' votes the logs do not get for now.
+    is_vote_late: fn(&Vote) -> bool,
     /// The parties whose engines are ignored, so that a test can speak for them.
     puppets: PartySet,
     /// The write at which a party crashes, and whether all the others do too.
@@ -141,6 +143,7 @@ impl World {
             scheduled: 0,
             held: Vec::new(),
             snare: None,
+            is_vote_late: |_| false,
             puppets: PartySet::default(),
             tripwire: None,
             last_fault: Duration::ZERO,

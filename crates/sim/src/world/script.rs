@@ -30,6 +30,17 @@ impl World {
         self.release();
     }
 
+    /// Has all other votes overtake those for which `is_late` says so, as the log allows. They end with
+    /// their process. Votes that were late before are cast.
+    pub fn delay_votes(&mut self, is_late: fn(&Vote) -> bool) {
+        self.is_vote_late = is_late;
+        for party in 0..self.nodes.len() {
+            let process = self.nodes[party].process.as_mut();
+            let late = process.map(|process| std::mem::take(&mut process.late_votes));
+            late.into_iter().flatten().for_each(|vote| self.offer_vote(party, vote));
+        }
+    }
+
     /// Crashes the party that makes the run's `write`th write, or `everyone`. They soon restart.
     pub fn set_tripwire(&mut self, write: u64, moment: Moment, everyone: bool) {
         self.tripwire = Some((write, moment, everyone));

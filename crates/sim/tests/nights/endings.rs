@@ -1,5 +1,7 @@
 //! Cancellations and abandonments that meet a change of mind, or a restored disk.
 
+mod ahead;
+
 use crate::*;
 use tidewater_protocol::{
     Command, Refusal, Vote,

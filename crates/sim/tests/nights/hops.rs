@@ -85,12 +85,24 @@ fn a_slow_book_whose_bank_is_in_reach_counts_if_it_arrives_by_the_cut_off() -> O
     Ok(())
 }
 
+/// Two signers are too few, and the other two hear no testimony but their own.
 #[test]
-fn nobody_certifies_while_the_log_stands_still() -> Outcome {
+fn nobody_certifies_while_the_log_stands_still_until_a_quorum_has_warrants() -> Outcome {
+    use tidewater_protocol::{
+        Request::Session,
+        session::Request::{Testimony, Warrant},
+    };
     let mut world = in_the_last_hops()?;
-    world.set_snare(|packet| packet.machine == Machine::Log);
+    world.set_snare(|packet| {
+        let is_evidence = matches!(packet.answers, Some(Session(Testimony(_) | Warrant(_))));
+        packet.machine == Machine::Log || is_evidence && packet.to >= 2
+    });
     world.run_for(seconds(60))?;
     assert!((0..4).all(|party| world.delivery(party, 1).is_none()));
+    world.set_snare(|packet| packet.machine == Machine::Log);
+    world.run_for(seconds(2))?;
+    assert!((0..4).all(|party| world.delivery(party, 1).is_some()));
+    assert!(world.session(1).unwrap().computed.is_empty());
     world.set_snare(|_| false);
     world.finish().map(drop)
 }
@@ -182,7 +194,10 @@ fn a_lone_outcome_takes_no_quorums_power_to_abandon_a_job_that_has_run_before() 
 
 #[test]
 fn a_party_that_is_catching_up_signs_nothing() -> Outcome {
-    use tidewater_protocol::{Request::Session, session::Request::Signature};
+    use tidewater_protocol::{
+        Request::Session,
+        session::Request::{Poll, Signature, SignatureAhead},
+    };
     let mut world = World::new(long_night(4, SUMS, 30));
     await_receipts(&mut world, everyone(4))?;
     hold(&mut world, 3, true);
@@ -191,7 +206,9 @@ fn a_party_that_is_catching_up_signs_nothing() -> Outcome {
     world.play([Step::Wait(seconds(10)), Step::Crash(set([3])), Step::Restart(set([3]))])?;
     // Party 0 has the certificate, and the others go on asking for signatures.
     world.set_snare(|packet| {
-        assert!(packet.from != 3 || !matches!(packet.answers, Some(Session(Signature(_)))));
+        let binds =
+            matches!(packet.answers, Some(Session(Signature(_) | SignatureAhead(_) | Poll(_))));
+        assert!(packet.from != 3 || !binds);
         match packet.to {
             0 => false,
             3 => packet.machine == Machine::Log,

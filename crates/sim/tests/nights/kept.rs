@@ -6,7 +6,6 @@ use tidewater_protocol::{
     Batch, Command, Missing, Refusal, Request, Topic, Vote,
     kept::{BaseId, store},
     online::Motion::DiskLoss,
-    session,
 };
 use tidewater_sharing::opening::Hop;
 use tidewater_sim::{Machine, Milestone, Packet, Promise, Traffic, epochs};
@@ -105,9 +104,7 @@ fn attempts_that_are_replaced_around_the_certificate_give_the_last_ones_base() -
     world.set_snare(|packet| Traffic::Steps.includes(packet) && packet.to >= 1);
     world.reach(0, Milestone::Sealed)?;
     replace_attempt(&mut world)?;
-    world.set_snare(|packet| {
-        matches!(packet.answers, Some(Request::Session(session::Request::Signature(_))))
-    });
+    world.set_snare(is_signature);
     world.reach(0, Milestone::Computed)?;
     replace_attempt(&mut world)?;
     assert!(world.delivery(0, 0).is_none());

@@ -104,6 +104,15 @@ fn replace(party: Party, loss: Loss) -> [Step; 3] {
     [Step::Crash(set([party])), Step::Lose(party, loss), Step::Restart(set([party]))]
 }
 
+/// Whether a packet has a signature on a verdict, ahead of the log or not.
+fn is_signature(packet: &tidewater_sim::Packet) -> bool {
+    use tidewater_protocol::{
+        Request::Session,
+        session::Request::{Signature, SignatureAhead},
+    };
+    matches!(packet.answers, Some(Session(Signature(_) | SignatureAhead(_))))
+}
+
 /// Sets a party to do no work for the first night, or to work for it again.
 fn hold(world: &mut World, party: Party, is_held: bool) {
     let held = is_held.then(|| Scenario::name(0)).into_iter().collect();

@@ -159,9 +159,7 @@ fn attempts_that_are_replaced_around_the_certificate_give_one_verdict_and_the_la
 {
     let scenario = read_by(2, long_night(4, Program { lanes: 3, ..PRODUCTS }, 20));
     let mut world = World::new(scenario);
-    world.set_snare(|packet| {
-        matches!(packet.answers, Some(Request::Session(session::Request::Signature(_))))
-    });
+    world.set_snare(is_signature);
     world.reach(0, Milestone::Computed)?;
     let attempt = |world: &World| world.session(0).unwrap().online.attempt.number;
     taint(&mut world, 3);

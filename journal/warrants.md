@@ -1,0 +1,61 @@
+# Signing ahead, with a warrant
+
+## The problem
+
+Since [acting-ahead](acting-ahead.md), every night waited a trip through the log between its outcome and its signatures. Among 100 it took 3.4 to 4.0 s after the cut-off, where 0.4.0 had taken 2.3.
+
+Signing without the ledger had failed twice. [Restored signers forgot their signatures](bugs/record-2-result-and-abandonment.md), and voted to abandon. And [a lone signer](bugs/verdicts-signed-night-could-not-be-abandoned.md) could neither vote
+to abandon nor show anybody that its outcome was true, so neither verdict had a quorum.
+
+## The design
+
+A member signs only with evidence that lets all others finish: t+1 testimonies, which come from the nearest third. That cures the second bug. The first needs a poll after every start, by which a restored member either gets
+that evidence back, or makes sure that no certificate can come about. [The protocol](../docs/internals/protocol.md#signing-ahead) has the rules, and [the security model](../docs/internals/security.md#one-verdict-for-each-place) the argument.
+The ledger's rules, its votes and the certificate are unchanged.
+
+Three things differ from the first draft.
+
+| The draft | Now | Why |
+| --- | --- | --- |
+| A poll's answer carries the peer's warrant, and counts once the poller has the outcome too | A peer with a warrant does not answer. The poller gets that as anybody does, and its poll then ends | A peer answers a request once. If it sent a warrant and then lost its disk, its answer would never count, and beside silent liars the poll would never end. An unanswered request is asked again after a restart. The answer is also empty now, so there is nothing to check |
+| Early signatures answer the old request, and the abandonment gets a new one | Early signatures get the new request, and have no root of the filers' seats | The old path stays as it was, so an overruled signer needs no code. The root follows one hop after the delivery |
+| All ask for warrants from the seal on | They ask after three seconds | In a healthy night each of 100 members would send 99 warrants of 2.3 kB, ahead of its signatures |
+
+At first a member said that it was done only once the ledger had chosen. Nothing needs that, and it kept a delivered night in the ledger for one more trip. So a session may now leave the ledger undecided, once a quorum has its certificate.
+
+The rules rest on there being one true outcome. We read what an attempt can change after the seal: the stock, the filers' base and the bases of kept nights. All share the same values, and the seal fixes which nights are there.
+The simulator now fails a run in which two honest members testify to different outcomes. A testimony names the session's context and not its place, since keys outlast a roster and places start again.
+
+## Each rule, left out
+
+`tests/models/verdicts.py` finds two verdicts without any one of ten rules, and none with all, in up to 147,170 states. We then took each out of the code, and ran `crates/sim/tests/nights/endings/ahead.rs`.
+The simulator can now have one kind of vote overtaken for as long as a test likes, since otherwise the ledger fixes the outcome before anything can go wrong. Each of these tests failed with "place 0 has two verdicts".
+
+| Left out | The test |
+| --- | --- |
+| The poll; its quorum, by one answer; the silence of a peer with a warrant | `signers_that_are_restored_in_turn_each_regain_a_warrant` |
+| An answer stops signing | `a_party_that_has_answered_a_poll_does_not_sign_ahead` |
+| A vote to abandon stops signing | `a_party_that_has_voted_to_abandon_does_not_sign_ahead` |
+| A start stops signing | `nor_does_it_after_a_start` |
+| A warrant stops votes to abandon | `a_party_with_a_warrant_casts_no_vote_to_abandon` |
+| The warrant is saved | `a_warrant_outlasts_a_restart` |
+| The poller keeps the warrant that ends its poll | `a_warrant_ends_a_poll_only_once_it_is_kept_with_its_outcome` |
+| A poll holds back a vote to abandon | `a_decision_to_abandon_in_a_restored_outbox_waits_for_the_poll` |
+
+**Our wrong guess** was that moves drawn at random would find these too. Twelve seeds found none of them: the first poll has nearly everybody stand down, and nothing can happen after that. Most warrants are now drawn before it, and sixty seeds find five of the ten.
+
+## The price
+
+- One verdict again depends on the count of faults. A restored member is one until it says that it has caught up, which the log and the shares needed already. Before, any number of lost engines' disks were harmless to the verdict, as long as the log held.
+- A member that starts while a sealed session is undecided has not caught up for three seconds and a round trip, unless the ledger chooses first. Its poll has the others stand down, so that night takes the trip. A liar can do that every night.
+- Each member sends two more short messages to each other, checks t+1 more signatures, and saves the warrant before it signs.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Let a result and an abandonment both stand | Two banks could act on different verdicts |
+| Sign with the last opening, or at once | One honest signer looks like a liar, so this needs all n signatures, and a restore still breaks it |
+| Poll before a vote to abandon, and not after each start | Signers that are restored in turn would each answer that they have no warrant |
+| Sign in the log's blocks | It saves less, and certificates would have to name a round |
+| Evaluate before the seal | It doubles the stock, and one late correction burns it |
