@@ -16,6 +16,7 @@ pub(crate) fn fitting(
     allowance: Allowance,
     compile: impl Fn(Allowance) -> Result<Plan, Error>,
 ) -> Result<Plan, Error> {
+    let compile = |allowance| no_deeper_than_needed(allowance, &compile);
     let plan = compile(allowance)?;
     // Nobody chose the clearing job's cost. The author of any other program knows the members' disks.
     let is_ours = || ClearingText::of_source(&plan.job().source).is_some();
@@ -28,6 +29,26 @@ pub(crate) fn fitting(
         return Ok(plan);
     }
     Ok(with_widest_window(plan, allowance.usual_disk))
+}
+
+/// A cold plan with no screens, whose window holds all its stock, waits for no lot after the cut-off. Users
+/// would then feel only its layers, so it is not thrifty.
+fn no_deeper_than_needed(
+    allowance: Allowance,
+    compile: impl Fn(Allowance) -> Result<Plan, Error>,
+) -> Result<Plan, Error> {
+    let is_all_ahead = |plan: &Plan| {
+        let window = u64::from(plan.window_mib()) << 20;
+        plan.is_cold() && !plan.has_screens() && plan.cost().demand.bytes() <= window
+    };
+    let plan = compile(allowance)?;
+    if !allowance.is_thrifty || !is_all_ahead(&plan) {
+        return Ok(plan);
+    }
+    Ok(compile(Allowance { is_thrifty: false, ..allowance })
+        .ok()
+        .filter(is_all_ahead)
+        .unwrap_or(plan))
 }
 
 /// The plan with the least window that holds all its stock ahead, or else with the widest that `disk` bytes

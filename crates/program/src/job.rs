@@ -54,7 +54,7 @@ fn kind(item: Item) -> &'static str {
         Item::Matrices { .. } => "matrix_entries",
         Item::Random(_) => "masks",
         Item::Powers { .. } | Item::Multiples { .. } | Item::Blinded { .. } => "powers",
-        Item::Digit(_) | Item::Bare(_) | Item::Decimal(_) => "digits",
+        Item::Digit(_) | Item::NarrowDigit(_) | Item::Bare(_) | Item::Decimal(_) => "digits",
     }
 }
 
@@ -65,7 +65,7 @@ fn multiplications(item: Item, count: u64) -> u64 {
         Item::Matrices { shape, .. } => (shape.lens()[2] * shape.inner) as u64,
         Item::Products { pattern, .. } => pattern.products() as u64,
         Item::Random(_) => 0,
-        Item::Digit(_) | Item::Powers { .. } => tabled,
+        Item::Digit(_) | Item::NarrowDigit(_) | Item::Powers { .. } => tabled,
         // Two of its columns are plainly random.
         Item::Multiples { .. } => tabled - 1,
         Item::Blinded { degree, paired, .. } => blinded_products(degree, paired),

@@ -80,14 +80,16 @@ impl ColumnViewMut<'_> {
 }
 
 impl ColumnView<'_> {
-    /// Bits 4·`nibble` to 4·`nibble` + 3 of one digit of each element. Of shares, they are no shares.
-    pub fn nibbles(self, digit: usize, nibble: usize) -> Vec<u8> {
-        let plane = self.plane(digit);
-        // A word has four nibbles, and a wide digit has several words.
-        let bits = |word: u16| (word >> (nibble % 4 * 4)) as u8 & 15;
+    /// These bits of one digit of each element. They must lie in one word of 16, and fit a byte. Of shares,
+    /// they are no shares.
+    pub fn bits(self, digit: usize, bits: std::ops::Range<u32>) -> Vec<u8> {
+        let (at, shift) = (bits.start as usize / 16, bits.start % 16);
+        assert!(bits.len() <= 8 && shift as usize + bits.len() <= 16, "no bits of one word");
+        let (plane, all) = (self.plane(digit), (1 << bits.len()) - 1);
+        let pick = |word: u16| (word >> shift & all) as u8;
         match self.modulus().width() {
-            1 => plane.iter().map(|&word| bits(word)).collect(),
-            width => plane.chunks(width).map(|words| bits(words[nibble / 4])).collect(),
+            1 => plane.iter().map(|&word| pick(word)).collect(),
+            width => plane.chunks(width).map(|words| pick(words[at])).collect(),
         }
     }
 

@@ -3,10 +3,40 @@
 use super::{Blind, Column, Modulus, Shape};
 use crate::Pattern;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
-/// The bits in a leaf of a digit. The highest leaf may have fewer.
-const LEAF_BITS: u32 = 4;
+/// The bits in a digit's lowest leaf. The test that a digit is below the prime reads its table.
+const LOWEST_LEAF_BITS: u32 = 4;
+
+/// How a digit's bits are cut into *leaves*, each of which comes with a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Leaves {
+    /// Four bits each.
+    Wide,
+    /// Three bits each, above the lowest. A comparison has more leaves to join, but the table of three
+    /// bits takes 4 products, and that of four takes 11.
+    Narrow,
+}
+
+impl Leaves {
+    /// The bits of each leaf in a digit of this prime, from the lowest. The highest may have fewer.
+    pub fn bits(self, modulus: Modulus) -> impl Iterator<Item = Range<u32>> {
+        let (all, each) = (modulus.digit_bits(), if self == Self::Wide { 4 } else { 3 });
+        let higher = (LOWEST_LEAF_BITS..all).step_by(each as usize);
+        let higher = higher.map(move |first| first..all.min(first + each));
+        std::iter::once(0..all.min(LOWEST_LEAF_BITS)).chain(higher)
+    }
+
+    /// How many shares each of their tables has.
+    pub fn tables(self, modulus: Modulus) -> impl Iterator<Item = usize> {
+        self.bits(modulus).map(|bits| (1 << bits.len()) - 1)
+    }
+
+    /// The digit that has them.
+    pub fn digit(self, modulus: Modulus) -> Item {
+        if self == Self::Wide { Item::Digit(modulus) } else { Item::NarrowDigit(modulus) }
+    }
+}
 
 /// A kind of preprocessed item.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,8 +50,8 @@ pub enum Item {
     },
     /// A random element.
     Random(Modulus),
-    /// A random number below the prime. Then, with one digit each, whether each of its leaves is
-    /// above v, from the lowest leaf and for each v below that leaf's greatest value.
+    /// A random number below the prime. Then, with one digit each, whether each of its
+    /// [wide leaves](Leaves::Wide) is above v, from the lowest leaf and for each v below that leaf's greatest value.
     Digit(Modulus),
     /// A random number below the prime, and then its highest bit.
     Bare(Modulus),
@@ -53,20 +83,16 @@ pub enum Item {
     Blinded {
         /// The prime that they lie in.
         modulus: Modulus,
-        /// The highest power, from 2.
+        /// The highest power in the blinds after the second. With 1 there are none.
         degree: u8,
         /// Whether the second blind is a pair.
         paired: bool,
     },
+    /// A [digit](Item::Digit) with [narrow leaves](Leaves::Narrow).
+    NarrowDigit(Modulus),
 }
 
 impl Item {
-    /// The bits in each leaf of a digit of this prime, from the lowest.
-    pub fn leaves(modulus: Modulus) -> impl ExactSizeIterator<Item = u32> {
-        let bits = modulus.digit_bits();
-        (0..bits.div_ceil(LEAF_BITS)).map(move |leaf| LEAF_BITS.min(bits - leaf * LEAF_BITS))
-    }
-
     /// The parts of an [`Item::Blinded`]: one of degree 1, a pair or else one of degree 2, and then two
     /// of each degree from 2 to `degree`.
     pub fn blinds(degree: u8, paired: bool) -> impl Iterator<Item = Blind> {
@@ -81,9 +107,8 @@ impl Item {
         match self {
             Self::Products { modulus, pattern } => vec![modulus; pattern.columns()],
             Self::Random(modulus) | Self::Matrices { modulus, .. } => vec![modulus],
-            Self::Digit(modulus) => {
-                tabled(modulus, Self::leaves(modulus).map(|bits| (1 << bits) - 1).sum())
-            }
+            Self::Digit(modulus) => tabled(modulus, Leaves::Wide.tables(modulus).sum()),
+            Self::NarrowDigit(modulus) => tabled(modulus, Leaves::Narrow.tables(modulus).sum()),
             Self::Bare(modulus) => vec![modulus; 2],
             Self::Decimal(modulus) => tabled(modulus, 9),
             Self::Powers { modulus, degree } => vec![modulus; degree.into()],
@@ -102,6 +127,7 @@ impl Item {
             Self::Products { .. }
             | Self::Random(_)
             | Self::Digit(_)
+            | Self::NarrowDigit(_)
             | Self::Bare(_)
             | Self::Decimal(_)
             | Self::Powers { .. }

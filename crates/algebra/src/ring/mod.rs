@@ -44,7 +44,7 @@ pub use encoding::{Extent, Held, borrow, bytes, decode, encode, extents, views, 
 pub use ext_column::ExtColumn;
 pub use extension::Ext;
 pub use forms::Forms;
-pub use items::{Demand, Item, Stock};
+pub use items::{Demand, Item, Leaves, Stock};
 pub use joined::Joined;
 pub use kernel::Kernels;
 pub use lazy::Lazy;

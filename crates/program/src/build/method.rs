@@ -9,7 +9,7 @@ use crate::Error;
 use crate::circuit::{Class, Op};
 use crate::gates::compare;
 use std::ops::RangeInclusive;
-use tidewater_algebra::ring::Item;
+use tidewater_algebra::ring::Leaves;
 
 /// The elements sent for each leaf of a comparison, and for a product of flags.
 const LEAF: u128 = 80;
@@ -41,7 +41,7 @@ impl Builder {
         let layer = self.allowance.layer_bytes as u128 / if is_shared { 1 } else { 8 };
         let price =
             |each_line, layers| each_line * lines * self.base.bytes() as u128 + layers * layer;
-        let of_digit = LEAF * Item::leaves(self.base).len() as u128;
+        let of_digit = LEAF * Leaves::Wide.bits(self.base).count() as u128;
         let gaps = range.minus(range).unwrap_or(Interval { low: 0, high: 1 << 126 });
         let comparison = of_digit * compare::digits(self.base, Some(gaps)) as u128;
         // Each entry's count of smaller ones is tested too.

@@ -33,10 +33,12 @@ impl Builder {
         self.exert(len)?;
         let mut rest: Vec<u32> = (0..len as u32).collect();
         let mut classes = Vec::new();
-        for size in WindowSize::choices(self.base, compare::digits(self.base, Some(range))) {
+        let digits = compare::digits(self.base, Some(range));
+        for size in WindowSize::choices(self.base, digits, self.is_thrifty()) {
             self.exert(rest.len())?;
             // The limit is one less than the threshold.
-            let most = size.most_limit(self.base, range.magnitude().unsigned_abs());
+            let most =
+                size.most_limit(self.base, range.magnitude().unsigned_abs(), self.is_thrifty());
             let fits = |at: &u32| (1..=most + 1).contains(&threshold(at));
             // Each kind of item costs every king a part of its slice, so a few entries join the next class.
             if rest.iter().copied().filter(fits).count() >= self.allowance.least_window.max(1) {

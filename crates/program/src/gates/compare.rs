@@ -21,12 +21,17 @@ use super::{GateTurn, Price, Rounds};
 use crate::build::Interval;
 use crate::circuit::{Node, NodeId, Op};
 use crate::precision::digits_under_top;
-use tidewater_algebra::ring::{Column, ColumnView, Modulus};
+use tidewater_algebra::ring::{Column, ColumnView, Leaves, Modulus};
 
 /// The digits of a mask for this range. They leave room for one step of the top leaf. A value that wraps has one
 /// digit, and needs no such room, since it is only tested for equality.
 pub(crate) fn digits(base: Modulus, range: Option<Interval>) -> usize {
-    range.map_or(1, |range| digits_under_top(base, range, base.prime() - top_leaf_step(base)))
+    digits_with(base, range, Leaves::Wide)
+}
+
+/// The same if the top digit has these leaves.
+fn digits_with(base: Modulus, range: Option<Interval>, top: Leaves) -> usize {
+    range.map_or(1, |range| digits_under_top(base, range, base.prime() - top_leaf_step(base, top)))
 }
 
 pub(super) struct Compare {
@@ -43,10 +48,13 @@ impl Compare {
     pub fn new(nodes: &[Node], source: NodeId, tests: &[NodeId], all: usize) -> Self {
         let base = nodes[source].modulus.base();
         let digits = digits(base, nodes[source].range);
+        // A narrow top leaf takes a longer step, for which the range may leave no room.
+        let lacks_room = digits_with(base, nodes[source].range, Leaves::Narrow) > digits;
+        let narrow = if nodes[source].is_thrifty { digits - usize::from(lacks_room) } else { 0 };
         // One that wraps may have any residue.
         let range =
             nodes[source].range.unwrap_or(Interval { low: 0, high: base.prime() as i128 - 1 });
-        let mask = Mask { modulus: base.with_digits(digits), digits };
+        let mask = Mask { modulus: base.with_digits(digits), digits, narrow };
         let test = |&id: &NodeId| {
             let (Op::Reaches(_, public)
             | Op::Equals(_, public)

@@ -1,25 +1,17 @@
 //! A uniform mask whose digits can be compared with public ones by looking them up.
 //!
-//! A digit's 16 bits are in four *leaves* of four bits. Each leaf comes with a *table*: for each v
-//! from 0 to 14, a shared flag that says whether the leaf is above v. The leaf equals v if it is
-//! above v − 1 and not above v.
+//! A digit's 16 bits are in four or five [leaves](Leaves). Each leaf comes with a *table*: for each v
+//! below its greatest value, a shared flag that says whether the leaf is above v. The leaf equals v if
+//! it is above v − 1 and not above v.
 
 use super::forest::{Fact, Run, not};
 use super::{GateTurn, Price};
-use tidewater_algebra::ring::{Column, ColumnView, Item, Modulus};
-
-/// The bits of a leaf.
-const LEAF_BITS: usize = 4;
-/// The shares in a whole leaf's table.
-const TABLE: usize = (1 << LEAF_BITS) - 1;
-
-pub(super) fn leaves_in_digit(modulus: Modulus) -> usize {
-    Item::leaves(modulus).len()
-}
+use std::ops::Range;
+use tidewater_algebra::ring::{Column, ColumnView, Item, Leaves, Modulus};
 
 /// How much a digit grows when its top leaf does by one.
-pub(super) fn top_leaf_step(modulus: Modulus) -> u128 {
-    1 << (LEAF_BITS * (leaves_in_digit(modulus) - 1))
+pub(super) fn top_leaf_step(modulus: Modulus, leaves: Leaves) -> u128 {
+    1 << leaves.bits(modulus).last().expect("a digit has bits").start
 }
 
 /// The number r = Σ p^i·D_i. As digit i is multiplied by p^i, it needs i digits less precision.
@@ -28,19 +20,46 @@ pub(super) struct Mask {
     /// The precision of r's shares.
     pub modulus: Modulus,
     pub digits: usize,
+    /// How many of its digits, from the lowest, have narrow leaves.
+    pub narrow: usize,
 }
 
 /// The shares of a mask for each entry.
 pub(super) struct Masks<'a> {
     /// Each digit's value, and then its leaves' tables.
     digits: Vec<Vec<ColumnView<'a>>>,
+    /// From the lowest.
+    leaves: Vec<Leaf>,
     base: Modulus,
 }
 
+struct Leaf {
+    digit: usize,
+    bits: Range<u32>,
+    /// Its table's places among that digit's columns.
+    table: Range<usize>,
+}
+
 impl Mask {
+    fn leaves_of(self, digit: usize) -> Leaves {
+        if digit < self.narrow { Leaves::Narrow } else { Leaves::Wide }
+    }
+
     fn items(self) -> impl Iterator<Item = Item> {
-        (0..self.digits)
-            .map(move |at| Item::Digit(self.modulus.with_digits(self.modulus.digits() - at)))
+        (0..self.digits).map(move |at| {
+            self.leaves_of(at).digit(self.modulus.with_digits(self.modulus.digits() - at))
+        })
+    }
+
+    fn leaves(self) -> impl Iterator<Item = Leaf> {
+        (0..self.digits).flat_map(move |digit| {
+            let leaves = self.leaves_of(digit);
+            let each = leaves.bits(self.modulus).zip(leaves.tables(self.modulus));
+            each.scan(1, move |next, (bits, len)| {
+                *next += len;
+                Some(Leaf { digit, bits, table: *next - len..*next })
+            })
+        })
     }
 
     pub fn price(self) -> Price {
@@ -48,12 +67,13 @@ impl Mask {
     }
 
     pub fn last_leaf(self) -> usize {
-        self.digits * leaves_in_digit(self.modulus) - 1
+        self.leaves().count() - 1
     }
 
     pub fn draw<'a>(self, turn: &mut GateTurn<'a>) -> Masks<'a> {
         Masks {
             digits: self.items().map(|item| turn.take(item)).collect(),
+            leaves: self.leaves().collect(),
             base: self.modulus.base(),
         }
     }
@@ -67,14 +87,14 @@ impl Masks<'_> {
 
     /// The values of one leaf of some public numbers.
     pub fn leaf_of(&self, numbers: ColumnView, leaf: usize) -> Vec<u8> {
-        let each = leaves_in_digit(self.base);
-        numbers.nibbles(leaf / each, leaf % each)
+        let Leaf { digit, bits, .. } = &self.leaves[leaf];
+        numbers.bits(*digit, bits.clone())
     }
 
     /// The shares of "this leaf of r is above v", for every v.
     pub fn table(&self, leaf: usize) -> &[ColumnView<'_>] {
-        let each = leaves_in_digit(self.base);
-        self.digits[leaf / each][1..].chunks(TABLE).nth(leaf % each).expect("it has the leaf")
+        let Leaf { digit, table, .. } = &self.leaves[leaf];
+        &self.digits[*digit][table.clone()]
     }
 
     /// These facts about single leaves. Each tree compares r with its own public numbers.

@@ -1,7 +1,7 @@
 //! Each gate on every value and mask with a tiny prime, and at the ends of the real one's ranges.
 
 use crate::harness::{
-    Run, Setup, both_ways, job, plan, plan_over, run, shown, significant, values,
+    Run, Setup, both_ways, job, plan, plan_over, run, shown, significant, thrifty, values,
 };
 use crate::privacy::is_even;
 use crate::stock::Masks;
@@ -60,6 +60,29 @@ fn every_value_meets_every_threshold_under_every_mask() {
     }
 }
 
+/// Modulo 113 a narrow top leaf takes steps of 16, as a wide one does. Modulo 241 it takes steps of 128, so a
+/// range of over 113 values keeps the wide leaves in its top digit.
+#[test]
+fn narrow_leaves_compare_every_value_under_every_mask() {
+    let tests = "axis b = 9  let limit = 20 * index(b) - 73
+                 output reaches[a, b]: integer = x >= limit  output equals[a, b]: integer = x == limit";
+    for (prime, low, high, narrow, wide) in
+        [(113, -40, 56, 1, 0), (241, -56, 56, 1, 0), (241, -56, 57, 0, 1), (1009, -80, 90, 1, 0)]
+    {
+        let plan = thrifty(&plan_over(prime, job(&every_value(low, high, tests)), 1));
+        let (demand, len) = (plan.cost().demand, 9 * (high - low + 1) as u64);
+        let digits = [Item::NarrowDigit, Item::Digit].map(|item| demand.get(item(plan.base())));
+        assert_eq!(digits, [narrow * len, wide * len], "modulo {prime}");
+        let pairs = || (low..=high).flat_map(|x| (0..9).map(move |at| (x, 20 * at - 73)));
+        let expected =
+            [i128::ge, i128::eq].map(|test| shown(pairs().map(|(x, limit)| test(&x, &limit))));
+        for mask in 0..prime.into() {
+            let outputs = run_under(&plan, Masks::Fixed(mask)).outcome.outputs;
+            assert!(outputs.iter().map(|output| &output.values).eq(&expected), "under {mask}");
+        }
+    }
+}
+
 #[test]
 fn every_flag_is_lifted_under_every_digit() {
     let source = every_value(-3, 3, "output o[a]: integer = select(x > 0, 1000, x - 70)");
@@ -100,7 +123,9 @@ fn a_long_chain_of_divisions_stays_narrow() {
 #[test]
 fn comparisons_are_exact_at_the_ends_of_each_precision() {
     let most = |digits: u32| 65521i128.pow(digits - 1) * (65521 - 4096) / 2 - 1;
-    let ring = [1, 2, 4, 7].map(|digits| (most(digits), "")).into_iter();
+    let most_if_narrow = |digits: u32| 65521i128.pow(digits - 1) * (65521 - 8192) / 2 - 1;
+    let ends = |digits| [most(digits), most_if_narrow(digits), most_if_narrow(digits) + 2];
+    let ring = [1, 2, 4, 7].into_iter().flat_map(ends).map(|bound| (bound, ""));
     for (bound, field) in ring.chain([((1 << 125) - 1, ""), ((1 << 59) - 1, "input f: field")]) {
         let source = format!(
             "axis k = 5  input x[k]: integer in -{bound} .. {bound}  {field}  let v = sum(x, bank)
@@ -110,9 +135,11 @@ fn comparisons_are_exact_at_the_ends_of_each_precision() {
         let plan = plan(job(&source), 1);
         let mut book = vec![-bound, -1, 0, 1, bound];
         book.resize(plan.input_len(), 0);
-        for masks in [Masks::Random, Masks::Highest, Masks::Fixed(0)] {
+        let plans = [thrifty(&plan), plan];
+        let masks = [Masks::Random, Masks::Highest, Masks::Fixed(0)];
+        for (plan, masks) in plans.iter().flat_map(|plan| masks.map(|masks| (plan, masks))) {
             let outcome =
-                run(&plan, &vec![Some(book.clone())], &Setup { masks, ..Setup::default() }).outcome;
+                run(plan, &vec![Some(book.clone())], &Setup { masks, ..Setup::default() }).outcome;
             assert_eq!(values(&outcome, "sign"), shown([0, 0, 1, 1, 1]));
             assert_eq!(values(&outcome, "top"), shown([0, 0, 0, 0, 1]));
             assert_eq!(values(&outcome, "ends"), shown([1, 0, 0, 0, 1]));

@@ -2,7 +2,7 @@
 //!
 //! The prime is tiny, so that a bias of one part in p shows. Pairs show a mask that serves twice.
 
-use crate::harness::{Setup, job, plan_over, run};
+use crate::harness::{Setup, job, plan_over, run, thrifty};
 use crate::stock::Masks;
 use std::collections::BTreeSet;
 use tidewater_algebra::ring::{Column, ColumnView};
@@ -102,6 +102,17 @@ fn no_gate_shows_anything_of_its_operands() {
         kinds.extend(plan.cost().demand.iter().filter_map(kind));
     }
     assert_eq!(Vec::from_iter(kinds), ["Bare", "Digit", "Powers", "Products", "Random"]);
+}
+
+#[test]
+fn a_comparison_with_narrow_leaves_shows_nothing_of_its_operands() {
+    for value in ["(x >= 7) * 1_000_000 + x", "(y > 1 and x * x < 50) * 1_000_000"] {
+        let plan = thrifty(&gate(13, value));
+        assert!(plan.cost().demand.iter().any(|(item, _)| matches!(item, Item::NarrowDigit(_))));
+        for book in [[0, 1], [-90, 3]] {
+            assert!(is_hidden(&plan, &book, Masks::Random), "{value} of {book:?}");
+        }
+    }
 }
 
 #[test]

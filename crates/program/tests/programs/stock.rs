@@ -1,6 +1,7 @@
 //! Items of stock in the clear, for tests to share out.
 
-use tidewater_algebra::ring::{Column, Draws, Item, Modulus};
+use std::ops::Range;
+use tidewater_algebra::ring::{Column, Draws, Item, Leaves, Modulus};
 
 /// What the digits of masks are.
 #[derive(Clone, Copy)]
@@ -71,9 +72,10 @@ pub fn items(item: Item, count: usize, masks: Masks, draws: &mut Draws) -> Vec<C
             }
             columns
         }
-        Item::Digit(modulus) => {
+        Item::Digit(modulus) | Item::NarrowDigit(modulus) => {
             let digits = digits(modulus, modulus.prime(), count, masks, draws);
-            tabled(modulus, &digits, Item::leaves(modulus).map(|bits| (1 << bits) - 1))
+            let leaves = if let Item::Digit(_) = item { Leaves::Wide } else { Leaves::Narrow };
+            tabled(modulus, &digits, leaves.bits(modulus).zip(leaves.tables(modulus)))
         }
         Item::Bare(modulus) => {
             let digits = digits(modulus, modulus.prime(), count, masks, draws);
@@ -81,7 +83,9 @@ pub fn items(item: Item, count: usize, masks: Masks, draws: &mut Draws) -> Vec<C
                 digits.iter().map(|digit| digit >> (modulus.digit_bits() - 1)).collect();
             [digits, tops].map(|values| Column::from_i128s(modulus, &values)).into()
         }
-        Item::Decimal(modulus) => tabled(modulus, &digits(modulus, 10, count, masks, draws), [9]),
+        Item::Decimal(modulus) => {
+            tabled(modulus, &digits(modulus, 10, count, masks, draws), [(0..4, 9)])
+        }
     }
 }
 
@@ -101,12 +105,17 @@ fn digits(
     (0..count).map(|at| digit(at) as i128).collect()
 }
 
-/// The digits, and then a table of each of these sizes for their leaves.
-fn tabled(modulus: Modulus, digits: &[i128], tables: impl IntoIterator<Item = u8>) -> Vec<Column> {
+/// The digits, and then a table for each leaf, by its bits and its size.
+fn tabled(
+    modulus: Modulus,
+    digits: &[i128],
+    tables: impl IntoIterator<Item = (Range<u32>, usize)>,
+) -> Vec<Column> {
     let mut columns = vec![Column::from_i128s(modulus, digits)];
-    for (leaf, size) in tables.into_iter().enumerate() {
-        let leaves: Vec<u8> = digits.iter().map(|digit| (digit >> (4 * leaf)) as u8 & 15).collect();
-        for value in 0..size {
+    for (bits, size) in tables {
+        let leaf = |digit: &i128| (digit >> bits.start) as u8 % (1 << bits.len());
+        let leaves: Vec<u8> = digits.iter().map(leaf).collect();
+        for value in 0..size as u8 {
             let above: Vec<u8> = leaves.iter().map(|&leaf| (leaf > value).into()).collect();
             columns.push(Column::from_small(modulus.base(), &above));
         }

@@ -176,12 +176,13 @@ fn a_night_that_would_not_fit_the_usual_disk_is_cold_with_the_widest_window_that
     assert!(!within(&Job { source: format!("# Ours.\n{}", job.source), ..job }, 0).is_cold());
 }
 
-/// The conditions of 2,000 groups are too short for screens, also where they are repeated for each digit.
+/// The conditions of 2,000 groups are too short for screens, also where they are repeated for each digit. And
+/// its window holds all its stock, so it keeps the gates with the fewest layers.
 #[test]
 fn the_usual_night_has_the_same_plan_with_screens_allowed() {
     let job = std::sync::Arc::new(catalogue(Disclosure::Groups, 2000, vec![1_000_000; 200_000]));
     let cold = Allowance::default().when_cold();
-    let [with, without] = [cold, Allowance { has_screens: false, ..cold }]
+    let [with, without] = [cold, Allowance { has_screens: false, is_thrifty: false, ..cold }]
         .map(|allowance| compile_within(job.clone(), 100, allowance).unwrap().fingerprint());
     assert_eq!(with, without);
 }

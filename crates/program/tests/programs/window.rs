@@ -5,11 +5,11 @@ use crate::harness::{Books, Run, Setup, job, rng, run, shown, values};
 use crate::privacy::{Digits, is_even};
 use crate::stock::Masks;
 use rand::Rng;
-use tidewater_algebra::ring::{Column, Modulus};
+use tidewater_algebra::ring::{Column, Leaves, Modulus};
 use tidewater_program::library::{Disclosure, clearing};
 use tidewater_program::{Allowance, Item, Job, Plan, compile_over};
 
-const ALERT: &str = "output o[k]: integer = abs(x) > limit";
+pub const ALERT: &str = "output o[k]: integer = abs(x) > limit";
 
 fn compile(job: Job, banks: usize, prime: u16, least_window: usize) -> Plan {
     let allowance = Allowance { least_window, ..Allowance::default() };
@@ -17,7 +17,7 @@ fn compile(job: Job, banks: usize, prime: u16, least_window: usize) -> Plan {
 }
 
 /// A bound on x at which its mask has so many digits. It leaves room for the longest window.
-fn bound(prime: u16, digits: u32) -> i128 {
+pub fn bound(prime: u16, digits: u32) -> i128 {
     i128::from(prime).pow(digits) / 5
 }
 
@@ -28,7 +28,7 @@ fn widest(prime: u16, low: u32) -> i128 {
 }
 
 /// A program of one bank's figures `x`, each with its limit.
-fn plan(prime: u16, digits: u32, limits: Vec<i128>, outputs: &str) -> Plan {
+pub fn plan(prime: u16, digits: u32, limits: Vec<i128>, outputs: &str) -> Plan {
     let len = limits.len();
     let most = bound(prime, digits);
     let source = format!(
@@ -42,7 +42,7 @@ fn plan(prime: u16, digits: u32, limits: Vec<i128>, outputs: &str) -> Plan {
 fn windows(plan: &Plan) -> [u64; 3] {
     let modulus = plan.base();
     [2, 3, 4].map(|low| {
-        let degree = low * Item::leaves(modulus).len() as u8;
+        let degree = low * Leaves::Wide.bits(modulus).count() as u8;
         let items = [false, true].map(|paired| Item::Blinded { modulus, degree, paired });
         items.map(|item| plan.cost().demand.get(item)).iter().sum()
     })
@@ -50,24 +50,29 @@ fn windows(plan: &Plan) -> [u64; 3] {
 
 /// Runs `ALERT` on figures and their limits, and requires the plain answers.
 fn checked(prime: u16, digits: u32, cases: &[(i128, i128)], setup: &Setup) -> (Plan, Run) {
-    let (figures, limits): (Vec<_>, Vec<_>) = cases.iter().copied().unzip();
-    let plan = plan(prime, digits, limits, ALERT);
-    let books: Books = vec![Some(figures)];
-    let run = run(&plan, &books, setup);
+    let plan = plan(prime, digits, cases.iter().map(|case| case.1).collect(), ALERT);
+    let run = run_exactly(&plan, cases, setup);
+    (plan, run)
+}
+
+/// The same, with a plan for those limits.
+pub fn run_exactly(plan: &Plan, cases: &[(i128, i128)], setup: &Setup) -> Run {
+    let books: Books = vec![Some(cases.iter().map(|case| case.0).collect())];
+    let (run, prime) = (run(plan, &books, setup), plan.base().prime());
     for (&(x, limit), alert) in cases.iter().zip(values(&run.outcome, "o")) {
         assert_eq!(*alert, Some((x.abs() > limit).into()), "{x} against {limit}, modulo {prime}");
     }
     assert_eq!(run.outcome, plan.evaluate(&books));
-    (plan, run)
+    run
 }
 
 /// What the last step opened, where all entries take one window.
-fn blinded(run: &Run) -> Vec<usize> {
+pub fn blinded(run: &Run) -> Vec<usize> {
     run.steps.last().unwrap()[0].plane(0).iter().map(|&value| value.into()).collect()
 }
 
 /// Ties and near ties, also with another high digit, which only the test of those digits tells apart.
-fn edges(prime: u16, digits: u32, limit: i128) -> impl Iterator<Item = (i128, i128)> {
+pub fn edges(prime: u16, digits: u32, limit: i128) -> impl Iterator<Item = (i128, i128)> {
     let power = move |at| i128::from(prime).pow(at);
     let shifts = (1..digits).flat_map(move |at| [power(at), -power(at), power(at) + power(at - 1)]);
     let near =
@@ -80,7 +85,7 @@ fn edges(prime: u16, digits: u32, limit: i128) -> impl Iterator<Item = (i128, i1
 fn alerts_are_exact_at_every_edge_of_every_class() {
     for (prime, digits) in [(29, 3), (29, 4), (29, 6), (241, 4), (65521, 3), (65521, 4), (65521, 5)]
     {
-        let most_low = 12 / Item::leaves(Modulus::power(prime, 1)).len() as u32;
+        let most_low = 12 / Leaves::Wide.bits(Modulus::power(prime, 1)).count() as u32;
         let lows = (digits - 2).max(2)..digits.min(most_low + 1);
         let ends = lows.flat_map(|low| [-1, 0, 1].map(|past| widest(prime, low) + past));
         let limits = ends.chain([-3, -1, 0, 1, prime.into()]);

@@ -137,7 +137,14 @@ impl<'a> Inputs<'a> {
             (Item::Multiples { degree, .. }, _) => plain(self.multiples(degree.into())),
             (Item::Blinded { degree, paired, .. }, _) => self.blinded(Item::blinds(degree, paired)),
             (Item::Random(_), _) => plain(vec![random(0)]),
-            (Item::Digit(_) | Item::Bare(_) | Item::Decimal(_) | Item::Matrices { .. }, None) => {
+            (
+                Item::Digit(_)
+                | Item::NarrowDigit(_)
+                | Item::Bare(_)
+                | Item::Decimal(_)
+                | Item::Matrices { .. },
+                None,
+            ) => {
                 unreachable!("the layout gives these a number or matrices")
             }
         }

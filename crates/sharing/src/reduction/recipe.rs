@@ -9,13 +9,13 @@
 //!   before. If they are to have one more random factor, the chain starts with that.
 //! - If that factor μ must not be zero, μ·ν is also reduced with no r, for a ν that has no other
 //!   use.
-//! - A digit below 65521 takes 16 random bits and four tables. One below 10 takes 4 bits and one
+//! - A digit below 65521 takes 16 random bits and four or five tables. One below 10 takes 4 bits and one
 //!   table.
 //! - Any function of four signs is linear in the products of their 16 subsets. Five of those are at
-//!   hand, so a table takes 11 products.
+//!   hand, so a table takes 11 products. One of three signs takes 4.
 
-use std::collections::BTreeMap;
-use tidewater_algebra::ring::{Blind, Item, Modulus, Monomial};
+use std::{collections::BTreeMap, iter, ops::Range};
+use tidewater_algebra::ring::{Blind, Item, Leaves, Modulus, Monomial};
 
 /// The bits of a decimal digit.
 const DECIMAL_BITS: u32 = 4;
@@ -101,11 +101,16 @@ impl Recipe {
             Item::Blinded { modulus, degree, paired } => {
                 recipe.blinded(modulus, Item::blinds(degree, paired))
             }
-            Item::Digit(modulus) => recipe.number(modulus, modulus.prime(), Item::leaves(modulus)),
-            Item::Bare(modulus) => {
-                recipe.number(modulus, modulus.prime(), Item::leaves(modulus).take(1))
+            Item::Digit(modulus) => {
+                recipe.number(modulus, modulus.prime(), Leaves::Wide.bits(modulus))
             }
-            Item::Decimal(modulus) => recipe.number(modulus, 10, [DECIMAL_BITS].into_iter()),
+            Item::NarrowDigit(modulus) => {
+                recipe.number(modulus, modulus.prime(), Leaves::Narrow.bits(modulus))
+            }
+            Item::Bare(modulus) => {
+                recipe.number(modulus, modulus.prime(), Leaves::Wide.bits(modulus).take(1))
+            }
+            Item::Decimal(modulus) => recipe.number(modulus, 10, iter::once(0..DECIMAL_BITS)),
         }
         recipe
     }
@@ -168,14 +173,11 @@ impl Recipe {
         self.claims.len() - 1
     }
 
-    fn number(&mut self, modulus: Modulus, bound: u128, widths: impl Iterator<Item = u32>) {
+    fn number(&mut self, modulus: Modulus, bound: u128, bits: impl Iterator<Item = Range<u32>>) {
         let base = modulus.base();
         let squares: Vec<_> = (0..=bound.ilog2()).map(|_| self.square(modulus)).collect();
-        let mut leaves: Vec<Leaf> = Vec::new();
-        for width in widths {
-            let first = leaves.last().map_or(0, |leaf| leaf.first + leaf.width);
-            leaves.push(self.leaf(base, &squares, first, width as usize));
-        }
+        let leaves: Vec<_> =
+            bits.map(|bits| self.leaf(base, &squares, bits.start as usize, bits.len())).collect();
         // The test of the bound relies on every bit above the lowest leaf being set in it.
         let upper = bound >> leaves[0].width;
         assert!((upper + 1).is_power_of_two(), "{bound} is too far below a power of two");
@@ -229,7 +231,9 @@ impl Odds {
     /// test's factor. One with a unit is dropped if p divides that or its cover.
     pub fn of(item: Item) -> Self {
         let (modulus, bound) = match item {
-            Item::Digit(modulus) | Item::Bare(modulus) => (modulus, modulus.prime()),
+            Item::Digit(modulus) | Item::NarrowDigit(modulus) | Item::Bare(modulus) => {
+                (modulus, modulus.prime())
+            }
             Item::Decimal(modulus) => (modulus, 10),
             Item::Blinded { modulus, .. } => return Self(Self::CERTAIN).with_units(2, modulus),
             Item::Products { .. }

@@ -8,7 +8,7 @@ use crate::{
     filers::{await_filers, night, wipe},
     *,
 };
-use tidewater_algebra::ring::{Column, Modulus};
+use tidewater_algebra::ring::{Column, Item, Modulus};
 use tidewater_sim::Milestone;
 
 const RUNS: usize = 7;
@@ -56,8 +56,26 @@ fn twins(all: &[Moves]) -> Option<(usize, usize)> {
 fn no_digit_of_any_mask_serves_twice_in_an_evaluation() -> Outcome {
     // With fewer lanes, no lot's narrow items of one kind would serve two steps.
     let program = Program { lanes: 160, squares: true, comparison: true, alerts: true, ..PRODUCTS };
+    assert_fresh_masks(long_night(4, program, 5), |item| matches!(item, Item::Digit(_)))
+}
+
+#[test]
+fn no_digit_of_any_mask_serves_twice_in_the_thrifty_gates() -> Outcome {
+    let mut scenario =
+        long_night(4, Program { lanes: 160, alerts: true, screens: true, ..SUMS }, 5);
+    scenario.nights[0].cold = true;
+    // No lane passes a screen, since a rounded value's mask is not uniform in each digit.
+    let books = scenario.nights[0].banks.iter_mut().flat_map(|bank| &mut bank.books);
+    books.for_each(|(_, book)| book[1..].iter_mut().for_each(|figure| *figure = -figure.abs()));
+    assert_fresh_masks(scenario, |item| matches!(item, Item::Blinded { degree: 1, .. }))
+}
+
+/// The night must take some stock that `is_tested`.
+fn assert_fresh_masks(scenario: Scenario, is_tested: fn(Item) -> bool) -> Outcome {
     let mut all = moves(|seed| {
-        let mut world = World::new(Scenario { seed, ..long_night(4, program, 5) });
+        let mut world = World::new(Scenario { seed, ..scenario.clone() });
+        world.reach(0, Milestone::Sealed)?;
+        assert!(world.session(0).unwrap().wanted().iter().any(|(item, _)| is_tested(item)));
         world.finish()?;
         Ok(world.opened())
     })?;

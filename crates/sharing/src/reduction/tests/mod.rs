@@ -37,11 +37,13 @@ fn every_kind(modulus: Modulus, count: u64) -> Demand {
         Item::Random(modulus),
         Item::Digit(modulus),
         Item::Digit(base),
+        Item::NarrowDigit(modulus),
         Item::Bare(modulus),
         Item::Decimal(modulus),
         Item::Matrices { modulus, shape: Shape { rows: 2, inner: 3, columns: 2 } },
         Item::Multiples { modulus: base, degree: 1 },
         Item::Multiples { modulus: base, degree: 5 },
+        Item::Blinded { modulus: base, degree: 1, paired: false },
         Item::Blinded { modulus: base, degree: 2, paired: false },
         Item::Blinded { modulus: base, degree: 5, paired: true },
     ];
@@ -219,9 +221,13 @@ fn assert_right(item: Item, columns: &[Column]) {
         Item::Powers { degree, .. } => {
             (1..degree.into()).for_each(|at| assert_product(0, at - 1, at))
         }
-        Item::Digit(modulus) => {
-            let leaves = Item::leaves(modulus).zip((0..).step_by(4));
-            let entries = leaves
+        Item::Digit(modulus) | Item::NarrowDigit(modulus) => {
+            let higher = if let Item::Digit(_) = item { 4 } else { 3 };
+            let firsts = (4..modulus.digit_bits()).step_by(higher as usize);
+            let leaves = firsts.map(|first| (higher.min(modulus.digit_bits() - first), first));
+            let entries = [(4, 0)]
+                .into_iter()
+                .chain(leaves)
                 .flat_map(|(width, first)| (0..(1 << width) - 1).map(move |v| (first, width, v)));
             assert_table(modulus.prime(), entries.collect());
         }

@@ -91,11 +91,25 @@ fn is_free(
 fn a_lot_shows_nothing_of_any_kind_of_item_in_any_digit() {
     for modulus in [Modulus::power(13, 2), Modulus::F61] {
         // A digit of the field has 61 bits, whose view is slow to rank.
-        let is_small = |item| !matches!(item, Item::Digit(Modulus::F61) | Item::Bare(Modulus::F61));
+        let is_small = |item| {
+            !matches!(
+                item,
+                Item::Digit(Modulus::F61)
+                    | Item::NarrowDigit(Modulus::F61)
+                    | Item::Bare(Modulus::F61)
+            )
+        };
         assert!(is_free(modulus, is_small, |_| 0..0), "{modulus}");
     }
     let is_plain = |item| {
-        !matches!(item, Item::Digit(_) | Item::Bare(_) | Item::Decimal(_) | Item::Blinded { .. })
+        !matches!(
+            item,
+            Item::Digit(_)
+                | Item::NarrowDigit(_)
+                | Item::Bare(_)
+                | Item::Decimal(_)
+                | Item::Blinded { .. }
+        )
     };
     assert!(is_free(Modulus::ring(2), is_plain, |_| 0..0));
 }
@@ -109,7 +123,9 @@ fn a_lot_shows_nothing_of_the_blinds_masks() {
 /// large, chance makes no two values equal or opposite.
 #[test]
 fn no_two_items_of_a_lot_share_a_secret() {
-    let is_bitless = |item| !matches!(item, Item::Digit(_) | Item::Bare(_) | Item::Decimal(_));
+    let is_bitless = |item| {
+        !matches!(item, Item::Digit(_) | Item::NarrowDigit(_) | Item::Bare(_) | Item::Decimal(_))
+    };
     let kinds = every_kind(Modulus::F61, 5);
     let candidates: Demand = kinds.iter().filter(|(item, _)| is_bitless(*item)).collect();
     let layout = Layout::new(&candidates);
