@@ -30,7 +30,7 @@ pub(crate) fn join_flags(circuit: &mut Circuit) {
 }
 
 /// For each node over all banks, how many outputs and nodes in use read it.
-fn readers(circuit: &Circuit) -> Vec<u32> {
+pub(crate) fn readers(circuit: &Circuit) -> Vec<u32> {
     let mut readers = vec![0; circuit.nodes.len()];
     circuit.revealed().for_each(|id| readers[id] += 1);
     for (id, node) in circuit.nodes.iter().enumerate().rev() {
