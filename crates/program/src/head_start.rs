@@ -33,7 +33,7 @@ impl Plan {
     }
 
     /// For each screen, the flags that its head start has the stock for.
-    fn head_starts(&self) -> BTreeMap<NodeId, usize> {
+    pub(crate) fn head_starts(&self) -> BTreeMap<NodeId, usize> {
         let mut for_each_flag = BTreeMap::<NodeId, usize>::new();
         for gate in self.gates() {
             let Some(screen) = gate.screen else { continue };

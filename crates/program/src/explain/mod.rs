@@ -70,7 +70,7 @@ impl Plan {
             }
             _ => String::new(),
         };
-        let screens = self.describe_screens(sent);
+        let screens = self.describe_screens();
         let dealt = self.part_bytes() as u64;
         let [dealt, memory, disk, sent, result] = [dealt, memory, disk, sent, result].map(size);
         let mut lines = vec![
@@ -87,23 +87,25 @@ impl Plan {
         lines
     }
 
-    /// Says how much of the `most` that a node sends depends on opened flags.
-    fn describe_screens(&self, most: u64) -> Vec<String> {
-        let screens = self.sent_behind_screens();
+    /// Says how much of the most that a node sends depends on opened flags.
+    fn describe_screens(&self) -> Vec<String> {
+        let screens = self.sent_for_each_flag();
         if screens.is_empty() {
             return Vec::new();
         }
-        let sure = size(most.saturating_sub(screens.values().sum()));
+        let sure = size(self.sent_with_flags(&vec![0; screens.len()]));
         let heading = format!(
             "  that is the most, as some work runs only where flags are 1; it sends {sure}, and"
         );
-        let each = screens.iter().map(|(&screen, sent)| {
-            let flags = &self.nodes()[screen];
-            let sent = size(sent / flags.len as u64);
-            format!(
-                "    {sent} more for each 1 among the {} flags of line {}",
-                flags.len, flags.line
-            )
+        let head_starts = self.head_starts();
+        let each = screens.iter().map(|(screen, &sent)| {
+            let flags = &self.nodes()[*screen];
+            let beyond = match head_starts[screen] {
+                0 => String::new(),
+                first => format!(", after the first {first}"),
+            };
+            let (sent, len, line) = (size(sent), flags.len, flags.line);
+            format!("    {sent} more for each 1 among the {len} flags of line {line}{beyond}")
         });
         [heading].into_iter().chain(each).collect()
     }

@@ -1,7 +1,7 @@
 //! The window gate of a thrifty plan. Small primes make carries, ties and chance zeros common.
 
 use crate::clearing::Night;
-use crate::harness::{Setup, rng, run, thrifty};
+use crate::harness::{Setup, job, plan_over, rng, run, thrifty};
 use crate::privacy::{Digits, is_even};
 use crate::stock::Masks;
 use crate::window::{ALERT, blinded, bound, edges, plan, run_exactly};
@@ -144,7 +144,16 @@ fn the_clearing_job_is_exact_in_small_steps_and_across_restarts() {
 
 #[test]
 fn it_sends_under_three_quarters_of_the_other_windows_bytes() {
-    let other = plan(65521, 4, vec![1 << 28; 100_000], ALERT);
-    let [deep, other] = [thrifty(&other), other].map(|plan| plan.footprint().sent);
+    let source =
+        "axis k = 100_000  input v[k]: integer in -9_000_000_000_000_000 .. 9_000_000_000_000_000
+                  output o[k]: integer = abs(sum(v, bank)) > 1_000_000";
+    let books_alone = plan_over(
+        65521,
+        job(&source.replace("abs(sum(v, bank)) > 1_000_000", "sum(v, bank)")),
+        100,
+    );
+    let other = plan_over(65521, job(source), 100);
+    let [deep, other] =
+        [thrifty(&other), other].map(|plan| plan.footprint().sent - books_alone.footprint().sent);
     assert!(4 * deep < 3 * other, "{deep} and {other}");
 }

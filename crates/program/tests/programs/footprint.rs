@@ -6,8 +6,12 @@ use crate::harness::{Books, Setup, job, plan, run};
 use tidewater_algebra::{ring, statement::Statement};
 use tidewater_base::{Digest, codec};
 use tidewater_evidence::Seat;
-use tidewater_program::library::{Disclosure, clearing, with_filers, yardstick};
-use tidewater_program::{Footprint, Plan, Status, compile_partly_proven};
+use tidewater_program::library::{
+    ClearingText, Disclosure, Floor, clearing, with_filers, yardstick,
+};
+use tidewater_program::{
+    Allowance, Footprint, Job, Plan, Status, compile_partly_proven, compile_within,
+};
 
 #[test]
 fn arrays_that_are_held_together_count_together_although_nothing_is_opened() {
@@ -191,6 +195,45 @@ fn the_bytes_sent_are_within_a_quarter_of_those_measured() {
     ]
     .map(|(plan, measured)| plan.footprint().sent / 10_000 / measured);
     assert!(percents.iter().all(|percent| (75..=125).contains(percent)), "{percents:?}");
+}
+
+/// The clearing job of a credit register, cold, with the gates of a thrifty plan or with those before them.
+fn register_night(banks: usize, groups: usize, floor: Floor, is_thrifty: bool) -> Plan {
+    let labels = |count: usize| (0..count).map(|label| label.to_string()).collect();
+    let (level, cells) = (Disclosure::Groups, 4 * groups);
+    let group_of = (0..cells).map(|cell| (cell / 4) as u32).collect();
+    let job = clearing(level, labels(cells), labels(groups), group_of, vec![1 << 28; cells]);
+    let source = ClearingText { floor, ..ClearingText::fitting(level, &job) }.source_for(&job);
+    let allowance = Allowance { is_thrifty, ..Allowance::default().when_cold() };
+    compile_within(Job { source, ..job }.into(), banks, allowance).unwrap()
+}
+
+/// These are the mean node's megabytes, and the flags that were 1, from `journal/bytes-of-the-register.md`.
+#[test]
+fn the_bytes_of_a_cold_night_are_within_an_eighth_of_those_measured() {
+    let floor = Floor::Above(100_000_000);
+    let percents = [
+        (register_night(100, 1_000_000, floor, false), &[14_000, 92_000, 4800, 4800][..], 21_300),
+        (register_night(7, 40_000, Floor::None, true), &[2400, 2400], 1000),
+    ]
+    .map(|(plan, ones, measured)| plan.sent_with_flags(ones) / 10_000 / measured);
+    assert!(percents.iter().all(|percent| (88..=112).contains(percent)), "{percents:?}");
+}
+
+#[test]
+fn the_summary_of_a_cold_night_adds_up_to_its_estimate() {
+    let plan = register_night(100, 40_000, Floor::Above(100_000_000), true);
+    let summary = plan.explain();
+    let number = |text: &str| text.split([' ', ',']).next().unwrap().parse::<f64>().unwrap();
+    let after =
+        |line: &str, words: &str| line.split_once(words).map_or(0.0, |(_, rest)| number(rest));
+    let sure = summary.lines().find(|line| line.contains("that is the most")).unwrap();
+    assert!(sure.ends_with(" MB, and"), "{sure}");
+    let each = summary.lines().filter(|line| line.contains(" kB more for each 1 "));
+    let further = each.map(|line| 1e3 * number(line.trim()) * (4000.0 - after(line, "the first ")));
+    let sum = 1e6 * after(sure, "it sends ") + further.sum::<f64>();
+    let estimate = plan.sent_with_flags(&[4000; 3]) as f64;
+    assert!((sum / estimate - 1.0).abs() < 0.03, "{sum} and {estimate}: {summary}");
 }
 
 /// This peak is from an overloaded machine, where the books and the lots were held together.

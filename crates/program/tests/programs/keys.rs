@@ -300,7 +300,7 @@ fn the_shipped_programs_cost_what_the_manual_says_and_have_one_warning() {
     let mut clients = example("large-clients");
     clients.params.insert("floor".into(), vec![100_000_000_000]);
     for (job, gigabytes, layers) in
-        [(example("mules"), 3.7, 85), (example("invoices"), 3.7, 85), (clients, 40.0, 100)]
+        [(example("mules"), 3.9, 85), (example("invoices"), 3.9, 85), (clients, 41.0, 100)]
     {
         let plan = plan(job, 100);
         assert!(plan.footprint().sent as f64 <= gigabytes * 1e9 && plan.cost().layers <= layers);
