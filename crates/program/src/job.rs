@@ -54,7 +54,11 @@ fn kind(item: Item) -> &'static str {
         Item::Matrices { .. } => "matrix_entries",
         Item::Random(_) => "masks",
         Item::Powers { .. } | Item::Multiples { .. } | Item::Blinded { .. } => "powers",
-        Item::Digit(_) | Item::NarrowDigit(_) | Item::Bare(_) | Item::Decimal(_) => "digits",
+        Item::Digit(_)
+        | Item::NarrowDigit(_)
+        | Item::Bare(_)
+        | Item::Parity(_)
+        | Item::Decimal(_) => "digits",
     }
 }
 
@@ -71,7 +75,7 @@ fn multiplications(item: Item, count: u64) -> u64 {
         Item::Blinded { degree, paired, .. } => blinded_products(degree, paired),
         // It is made as a leaf of four bits, though it keeps only a part of that table.
         Item::Decimal(_) => 15,
-        Item::Bare(modulus) => modulus.digit_bits().into(),
+        Item::Bare(modulus) | Item::Parity(modulus) => modulus.digit_bits().into(),
     };
     each * (count / item.unit() as u64)
 }

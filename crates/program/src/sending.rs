@@ -27,7 +27,7 @@ const SPARE_ITEMS: f64 = 1.0 / 32.0;
 const SPARE_DEALER_ONE_IN: usize = 24;
 /// A task asks one more peer than it needs for each so many of t.
 const SPARE_PEER_ONE_IN: usize = 11;
-/// A cold session whose lots have at most so many bytes of random sharings makes them in one round, which is
+/// A cold session with no screens whose lots have at most so many bytes of random sharings makes them in one round, which is
 /// planned for only a quorum of dealers.
 const ONE_ROUND: u64 = 384 << 20;
 /// What slow members add to books and lots: their shares are dispersed, and their dealings and slices come too
@@ -77,6 +77,11 @@ impl Ingredients {
             Item::Digit(_) => number(modulus.digit_bits(), Leaves::Wide, usize::MAX),
             Item::NarrowDigit(_) => number(modulus.digit_bits(), Leaves::Narrow, usize::MAX),
             Item::Bare(_) => number(modulus.digit_bits(), Leaves::Wide, 1),
+            Item::Parity(_) => {
+                let wider = bytes(modulus, 2) - bytes(modulus.base(), 2);
+                Self::of(Item::Bare(modulus.base()))
+                    .plus(Self { randoms: wider, products: wider, tests: 0.0 }, 1.0)
+            }
             // Six candidates in sixteen are dropped.
             Item::Decimal(_) => Self::default().plus(number(4, Leaves::Wide, 1), 1.6),
         }
@@ -98,7 +103,7 @@ impl Ingredients {
 
     /// What a node sends to make them, in lots that are planned for so many dealers.
     fn sent(self, committee: Committee, dealers: usize) -> f64 {
-        let spares = committee.t().div_ceil(SPARE_PEER_ONE_IN);
+        let spares = spare_peers(committee);
         let half_way = dealers.midpoint(committee.quorum());
         let [n, t, dealers, spares, half_way] =
             [committee.n, committee.t(), dealers, spares, half_way].map(|count| count as f64);
@@ -110,14 +115,14 @@ impl Ingredients {
         let zeros = self.products * t / half_way * (n - 2.0 * t - 1.0) / (dealers - t);
         let answers = self.products * (2.0 * t + spares) / n;
         let published = self.products * (n - 1.0) / n;
-        let opened = (checked + self.tests) * 2.0 * (t + spares) / (t + 1.0);
+        let opened = (checked + self.tests) * relayed(committee);
         (randoms + zeros + answers + published + opened) * (1.0 + SPARE_ITEMS)
     }
 }
 
 impl Plan {
     /// What a node sends if so many flags are 1 in each screen, in the order in which [`Plan::explain`] lists
-    /// them. With none left, that is all of a screen's flags.
+    /// them. A screen that has no count here has all its flags 1.
     pub fn sent_with_flags(&self, ones: &[usize]) -> u64 {
         let mut counts = BTreeMap::from_iter(self.screens().map(|id| (id, self.nodes()[id].len)));
         counts.values_mut().zip(ones).for_each(|(count, &ones)| *count = ones.min(*count));
@@ -139,26 +144,29 @@ impl Plan {
 
     fn sent_for_stock(&self, stock: &Demand) -> f64 {
         let committee = self.committee();
-        let usual = committee.n - committee.n / SPARE_DEALER_ONE_IN;
-        let ahead = Ingredients::of_all(&self.stock_ahead());
-        let is_one_round = self.is_cold() && ahead.randoms <= ONE_ROUND as f64;
-        let first = if is_one_round { committee.quorum() } else { usual };
-        let later = Ingredients::of_all(stock).plus(ahead, -1.0);
-        ahead.sent(committee, first) + later.sent(committee, usual)
+        let all = Ingredients::of_all(stock);
+        let is_one_round = self.is_cold() && !self.has_screens() && all.randoms <= ONE_ROUND as f64;
+        all.sent(
+            committee,
+            if is_one_round { committee.quorum() } else { usual_dealers(committee) },
+        )
     }
 
     /// For each screen, what each flag that is 1 adds beyond the screen's head start.
     pub(crate) fn sent_for_each_flag(&self) -> BTreeMap<NodeId, u64> {
-        let all = |screen: NodeId| self.nodes()[screen].len;
-        let head_starts = self.head_starts();
-        let for_each = |(&screen, &free): (&NodeId, &usize)| {
-            let with =
-                |ones| self.sent_under(|other| if other == screen { ones } else { all(other) });
-            // With all other flags 1, no kind has spare items from another's head start.
-            let (from, to) = (free.min(all(screen) - 1), all(screen));
-            (screen, with(to).saturating_sub(with(from)) / (to - from) as u64)
-        };
-        head_starts.iter().map(for_each).collect()
+        let committee = self.committee();
+        let mut sent = BTreeMap::new();
+        for gate in self.gates() {
+            let Some(screen) = gate.screen else { continue };
+            let items = gate.prices.iter().flat_map(|price| &price.items);
+            let items = items.map(|(&item, &count)| (item, count as u64)).collect();
+            let stock = Ingredients::of_all(&items).sent(committee, usual_dealers(committee));
+            let opened: usize = gate.prices.iter().map(|price| price.opened_bytes).sum();
+            let each = (stock * FOR_STRAGGLERS + opened as f64 * relayed(committee)) * ON_THE_WIRE;
+            *sent.entry(screen).or_default() +=
+                each as u64 * gate.len_under(self.nodes(), |_| 1) as u64;
+        }
+        sent
     }
 
     /// What a node sends in the evaluation, but for whole steps.
@@ -201,6 +209,20 @@ impl Plan {
         }
         opened.into_values()
     }
+}
+
+/// The dealers that a lot is planned for, if none has been missing.
+fn usual_dealers(committee: Committee) -> usize {
+    committee.n - committee.n / SPARE_DEALER_ONE_IN
+}
+
+fn spare_peers(committee: Committee) -> usize {
+    committee.t().div_ceil(SPARE_PEER_ONE_IN)
+}
+
+/// What a node sends for each byte of a long opening. It takes two hops, in rows of one part in t+1.
+fn relayed(committee: Committee) -> f64 {
+    2.0 * (committee.t() + spare_peers(committee)) as f64 / (committee.t() + 1) as f64
 }
 
 /// So many bytes, from each of t senders and their spares.

@@ -90,6 +90,8 @@ pub enum Item {
     },
     /// A [digit](Item::Digit) with [narrow leaves](Leaves::Narrow).
     NarrowDigit(Modulus),
+    /// The lowest and the highest bit of a random number below the prime. Then, with one digit, that number.
+    Parity(Modulus),
 }
 
 impl Item {
@@ -110,6 +112,7 @@ impl Item {
             Self::Digit(modulus) => tabled(modulus, Leaves::Wide.tables(modulus).sum()),
             Self::NarrowDigit(modulus) => tabled(modulus, Leaves::Narrow.tables(modulus).sum()),
             Self::Bare(modulus) => vec![modulus; 2],
+            Self::Parity(modulus) => vec![modulus, modulus, modulus.base()],
             Self::Decimal(modulus) => tabled(modulus, 9),
             Self::Powers { modulus, degree } => vec![modulus; degree.into()],
             Self::Multiples { modulus, degree } => vec![modulus; 2 * usize::from(degree) + 1],
@@ -129,6 +132,7 @@ impl Item {
             | Self::Digit(_)
             | Self::NarrowDigit(_)
             | Self::Bare(_)
+            | Self::Parity(_)
             | Self::Decimal(_)
             | Self::Powers { .. }
             | Self::Multiples { .. }

@@ -87,8 +87,10 @@ fn narrow_leaves_compare_every_value_under_every_mask() {
 fn every_flag_is_lifted_under_every_digit() {
     let source = every_value(-3, 3, "output o[a]: integer = select(x > 0, 1000, x - 70)");
     let plan = plan_over(13, job(&source), 1);
-    for digit in 0..13 {
-        let outcome = run_under(&plan, Masks::Fixed(digit * (1 + 13 + 169))).outcome;
+    let plans = [thrifty(&plan), plan];
+    assert!(plans[0].cost().demand.iter().any(|(item, _)| matches!(item, Item::Parity(_))));
+    for (plan, digit) in plans.iter().flat_map(|plan| (0..13).map(move |digit| (plan, digit))) {
+        let outcome = run_under(plan, Masks::Fixed(digit * (1 + 13 + 169))).outcome;
         assert_eq!(values(&outcome, "o"), shown([-73, -72, -71, -70, 1000, 1000, 1000]));
     }
 }

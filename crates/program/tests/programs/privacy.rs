@@ -105,10 +105,12 @@ fn no_gate_shows_anything_of_its_operands() {
 }
 
 #[test]
-fn a_comparison_with_narrow_leaves_shows_nothing_of_its_operands() {
+fn a_thrifty_comparison_and_its_lift_show_nothing_of_their_operands() {
     for value in ["(x >= 7) * 1_000_000 + x", "(y > 1 and x * x < 50) * 1_000_000"] {
         let plan = thrifty(&gate(13, value));
-        assert!(plan.cost().demand.iter().any(|(item, _)| matches!(item, Item::NarrowDigit(_))));
+        let takes = |kind: fn(Item) -> bool| plan.cost().demand.iter().any(|(item, _)| kind(item));
+        assert!(takes(|item| matches!(item, Item::NarrowDigit(_))));
+        assert!(takes(|item| matches!(item, Item::Parity(_))));
         for book in [[0, 1], [-90, 3]] {
             assert!(is_hidden(&plan, &book, Masks::Random), "{value} of {book:?}");
         }

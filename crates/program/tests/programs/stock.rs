@@ -83,6 +83,13 @@ pub fn items(item: Item, count: usize, masks: Masks, draws: &mut Draws) -> Vec<C
                 digits.iter().map(|digit| digit >> (modulus.digit_bits() - 1)).collect();
             [digits, tops].map(|values| Column::from_i128s(modulus, &values)).into()
         }
+        Item::Parity(modulus) => {
+            let digits = digits(modulus, modulus.prime(), count, masks, draws);
+            let bit = |at| Vec::from_iter(digits.iter().map(|digit| digit >> at & 1));
+            let bits =
+                [0, modulus.digit_bits() - 1].map(|at| Column::from_i128s(modulus, &bit(at)));
+            bits.into_iter().chain([Column::from_i128s(modulus.base(), &digits)]).collect()
+        }
         Item::Decimal(modulus) => {
             tabled(modulus, &digits(modulus, 10, count, masks, draws), [(0..4, 9)])
         }

@@ -141,6 +141,7 @@ impl<'a> Inputs<'a> {
                 Item::Digit(_)
                 | Item::NarrowDigit(_)
                 | Item::Bare(_)
+                | Item::Parity(_)
                 | Item::Decimal(_)
                 | Item::Matrices { .. },
                 None,
@@ -221,7 +222,7 @@ impl<'a> Inputs<'a> {
     fn number(&self, number: &Number) -> Finished {
         let (roots, mut bits): (Vec<_>, Vec<_>) =
             number.squares.iter().map(|claim| self.bit(*claim)).unzip();
-        let modulus = bits[0].modulus();
+        let modulus = bits.iter().map(Column::modulus).min().expect("a number has bits");
         let len = bits[0].len();
         let lowest = number.leaves[0].width;
         let mut value = Column::zeros(modulus, len);
@@ -246,6 +247,9 @@ impl<'a> Inputs<'a> {
         // A bare digit has its top bit in place of the tables, which only its test needed.
         if matches!(self.part.item, Item::Bare(_)) {
             columns.splice(1.., bits.pop());
+        } else if matches!(self.part.item, Item::Parity(_)) {
+            let top = bits.pop();
+            columns.splice(..0, bits.into_iter().take(1).chain(top));
         }
         columns.truncate(self.part.item.columns().len());
         Finished { columns, conditions: Conditions { unit: Some(all_roots), test: Some(test) } }

@@ -102,15 +102,20 @@ impl Recipe {
                 recipe.blinded(modulus, Item::blinds(degree, paired))
             }
             Item::Digit(modulus) => {
-                recipe.number(modulus, modulus.prime(), Leaves::Wide.bits(modulus))
+                recipe.number(modulus.prime(), |_| modulus, Leaves::Wide.bits(modulus))
             }
             Item::NarrowDigit(modulus) => {
-                recipe.number(modulus, modulus.prime(), Leaves::Narrow.bits(modulus))
+                recipe.number(modulus.prime(), |_| modulus, Leaves::Narrow.bits(modulus))
             }
             Item::Bare(modulus) => {
-                recipe.number(modulus, modulus.prime(), Leaves::Wide.bits(modulus).take(1))
+                recipe.number(modulus.prime(), |_| modulus, Leaves::Wide.bits(modulus).take(1))
             }
-            Item::Decimal(modulus) => recipe.number(modulus, 10, iter::once(0..DECIMAL_BITS)),
+            Item::Parity(modulus) => {
+                let kept = [0, modulus.digit_bits() - 1];
+                let precision = |bit| if kept.contains(&bit) { modulus } else { modulus.base() };
+                recipe.number(modulus.prime(), precision, Leaves::Wide.bits(modulus).take(1))
+            }
+            Item::Decimal(modulus) => recipe.number(10, |_| modulus, iter::once(0..DECIMAL_BITS)),
         }
         recipe
     }
@@ -173,9 +178,15 @@ impl Recipe {
         self.claims.len() - 1
     }
 
-    fn number(&mut self, modulus: Modulus, bound: u128, bits: impl Iterator<Item = Range<u32>>) {
-        let base = modulus.base();
-        let squares: Vec<_> = (0..=bound.ilog2()).map(|_| self.square(modulus)).collect();
+    /// Each bit has its own `precision`, and `bits` are those of the leaves that have tables.
+    fn number(
+        &mut self,
+        bound: u128,
+        precision: impl Fn(u32) -> Modulus,
+        bits: impl Iterator<Item = Range<u32>>,
+    ) {
+        let base = precision(0).base();
+        let squares: Vec<_> = (0..=bound.ilog2()).map(|bit| self.square(precision(bit))).collect();
         let leaves: Vec<_> =
             bits.map(|bits| self.leaf(base, &squares, bits.start as usize, bits.len())).collect();
         // The test of the bound relies on every bit above the lowest leaf being set in it.
@@ -231,9 +242,10 @@ impl Odds {
     /// test's factor. One with a unit is dropped if p divides that or its cover.
     pub fn of(item: Item) -> Self {
         let (modulus, bound) = match item {
-            Item::Digit(modulus) | Item::NarrowDigit(modulus) | Item::Bare(modulus) => {
-                (modulus, modulus.prime())
-            }
+            Item::Digit(modulus)
+            | Item::NarrowDigit(modulus)
+            | Item::Bare(modulus)
+            | Item::Parity(modulus) => (modulus, modulus.prime()),
             Item::Decimal(modulus) => (modulus, 10),
             Item::Blinded { modulus, .. } => return Self(Self::CERTAIN).with_units(2, modulus),
             Item::Products { .. }

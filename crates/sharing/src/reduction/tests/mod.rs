@@ -39,6 +39,7 @@ fn every_kind(modulus: Modulus, count: u64) -> Demand {
         Item::Digit(base),
         Item::NarrowDigit(modulus),
         Item::Bare(modulus),
+        Item::Parity(modulus),
         Item::Decimal(modulus),
         Item::Matrices { modulus, shape: Shape { rows: 2, inner: 3, columns: 2 } },
         Item::Multiples { modulus: base, degree: 1 },
@@ -233,6 +234,13 @@ fn assert_right(item: Item, columns: &[Column]) {
         }
         Item::Bare(modulus) => {
             assert_table(modulus.prime(), vec![(modulus.digit_bits() - 1, 1, 0)])
+        }
+        Item::Parity(modulus) => {
+            for at in 0..columns[0].len() {
+                let [low, top, number] = [0, 1, 2].map(|column| columns[column].get(at).to_u128());
+                assert_eq!(low, number.map(|number| number & 1));
+                assert_eq!(top, number.map(|number| number >> (modulus.digit_bits() - 1)));
+            }
         }
         Item::Matrices { shape, .. } => {
             for all in columns[0].view().chunks(item.unit()) {

@@ -97,6 +97,7 @@ fn a_lot_shows_nothing_of_any_kind_of_item_in_any_digit() {
                 Item::Digit(Modulus::F61)
                     | Item::NarrowDigit(Modulus::F61)
                     | Item::Bare(Modulus::F61)
+                    | Item::Parity(Modulus::F61)
             )
         };
         assert!(is_free(modulus, is_small, |_| 0..0), "{modulus}");
@@ -107,6 +108,7 @@ fn a_lot_shows_nothing_of_any_kind_of_item_in_any_digit() {
             Item::Digit(_)
                 | Item::NarrowDigit(_)
                 | Item::Bare(_)
+                | Item::Parity(_)
                 | Item::Decimal(_)
                 | Item::Blinded { .. }
         )
@@ -124,7 +126,14 @@ fn a_lot_shows_nothing_of_the_blinds_masks() {
 #[test]
 fn no_two_items_of_a_lot_share_a_secret() {
     let is_bitless = |item| {
-        !matches!(item, Item::Digit(_) | Item::NarrowDigit(_) | Item::Bare(_) | Item::Decimal(_))
+        !matches!(
+            item,
+            Item::Digit(_)
+                | Item::NarrowDigit(_)
+                | Item::Bare(_)
+                | Item::Parity(_)
+                | Item::Decimal(_)
+        )
     };
     let kinds = every_kind(Modulus::F61, 5);
     let candidates: Demand = kinds.iter().filter(|(item, _)| is_bitless(*item)).collect();
