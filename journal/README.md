@@ -88,6 +88,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [cold-dealers](cold-dealers.md) | A cold dealer at its cap on memory drops the shares that it has sent. | A slow simulated night misses its limit in one run of eight, where it missed it in six. | Holds |
 | [cold-windows](cold-windows.md) | A job can name its window, and the first is planned for a quorum of dealers. | Twice the window saved an eighth, in one pair of runs. | Holds |
 | [screens](screens.md) | In a cold session a gate runs only where opened flags call for it. `concentrated` can have a floor. | Seven banks send half as much for a register of 40,000 groups, and a quarter with a floor. | Holds. A night too large to be warm is cold by itself |
+| [bytes-of-the-register](bytes-of-the-register.md) | A cold plan spends layers to save bytes: a deep window, narrow leaves, and the groups' nets from the cells'. | The register's night sends a quarter less, by an estimate that now counts every kind of message. | Holds |
 | [annex](annex.md) | A reader's outputs are opened after the result, under streams that it can check and replace by itself. | An offline reader bears t false dealers, with a part of 3.4 MB in place of 108. | Holds |
 | [kept-bases](kept-bases.md) | A kept array is a base that the annex opens, and an empty fold takes it to the next epoch. | A second question needs no new books. | In part |
 | [former-bases](former-bases.md) | A kept night's base is carried across a switch until it has crossed. | A slow member costs no kept night, and delays no switch. | Holds |

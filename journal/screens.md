@@ -1,5 +1,7 @@
 # Screens: work only where opened flags call for it
 
+> **Since then.** Cold plans take [cheaper gates](bytes-of-the-register.md), and that entry accounts for the bytes.
+
 Marks: **(m)** is measured, **(e)** is the estimate of `explain`, and **(c)** is calculated.
 
 ## The problem

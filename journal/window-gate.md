@@ -1,6 +1,6 @@
 # The window gate
 
-> **Since then.** The leaves are [joined in one round](five-hops.md), for more stock.
+> **Since then.** The leaves are [joined in one round](five-hops.md), for more stock. Cold plans take [a deeper window](bytes-of-the-register.md).
 
 ## The problem
 

@@ -153,7 +153,7 @@ fn it_sends_under_three_quarters_of_the_other_windows_bytes() {
         100,
     );
     let other = plan_over(65521, job(source), 100);
-    let [deep, other] =
-        [thrifty(&other), other].map(|plan| plan.footprint().sent - books_alone.footprint().sent);
+    let relayed = |plan: &Plan| plan.footprint().sent - plan.sent_whole();
+    let [deep, other] = [thrifty(&other), other].map(|plan| relayed(&plan) - relayed(&books_alone));
     assert!(4 * deep < 3 * other, "{deep} and {other}");
 }

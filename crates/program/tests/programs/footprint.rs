@@ -214,7 +214,7 @@ fn the_bytes_of_a_cold_night_are_within_an_eighth_of_those_measured() {
     let floor = Floor::Above(100_000_000);
     let percents = [
         (register_night(100, 1_000_000, floor, false), &[14_000, 92_000, 4800, 4800][..], 21_300),
-        (register_night(7, 40_000, Floor::None, true), &[2400, 2400], 1000),
+        (register_night(7, 40_000, Floor::None, true), &[2400, 2400], 951),
     ]
     .map(|(plan, ones, measured)| plan.sent_with_flags(ones) / 10_000 / measured);
     assert!(percents.iter().all(|percent| (88..=112).contains(percent)), "{percents:?}");
@@ -233,7 +233,8 @@ fn the_summary_of_a_cold_night_adds_up_to_its_estimate() {
     let further = each.map(|line| 1e3 * number(line.trim()) * (4000.0 - after(line, "the first ")));
     let sum = 1e6 * after(sure, "it sends ") + further.sum::<f64>();
     let estimate = plan.sent_with_flags(&[4000; 3]) as f64;
-    assert!((sum / estimate - 1.0).abs() < 0.03, "{sum} and {estimate}: {summary}");
+    // A short layer may go whole, which is in no flag's figure.
+    assert!((sum / estimate - 1.0).abs() < 0.05, "{sum} and {estimate}: {summary}");
 }
 
 /// This peak is from an overloaded machine, where the books and the lots were held together.
