@@ -89,6 +89,8 @@ pub(crate) struct Node {
     pub faulty: bool,
     /// Its uplink, if that is thin.
     pub uplink: Option<Uplink>,
+    /// The least time from a reason for a turn of its engine to that turn, if its machine is overloaded.
+    pub drag: Duration,
     pub switch: Switch,
     pub limits: Limits,
     /// What it can spare, if that is little.
@@ -119,6 +121,7 @@ impl Node {
             recovering: false,
             has_lost_disk: false,
             uplink: None,
+            drag: Duration::ZERO,
             halted: None,
             faulty: false,
             switch: Switch::default(),

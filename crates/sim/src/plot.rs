@@ -120,6 +120,8 @@ pub enum Step {
     Silence(PartySet),
     /// These parties' engines send at most this many bytes a second from now on.
     Throttle(PartySet, u64),
+    /// Each turn of this party's engine takes this much longer from now on. Its log and its chores do not.
+    Drag(Party, Duration),
     /// Every link of these parties breaks, and is made anew.
     Reset(PartySet),
     /// These parties have the disk for just one run of the first night, also after restarts.
@@ -252,6 +254,7 @@ impl Step {
                 world.release();
             }
             Self::Silence(parties) => world.silent = world.silent | parties,
+            Self::Drag(party, time) => world.nodes[party].drag = time,
             Self::Throttle(parties, bytes_per_s) => parties.iter().for_each(|party| {
                 world.nodes[party].uplink.get_or_insert_with(|| Uplink::new(bytes_per_s));
             }),

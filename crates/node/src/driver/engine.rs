@@ -1,12 +1,12 @@
 //! The engine's thread.
 
 use super::{
+    chores::ChoreThreads,
     disk::EngineDisk,
     gauge::LinkReadings,
     memory::Thrift,
     outbox::TurnOutbox,
     pace::{Spacing, batch},
-    thread::spawn,
     throttle::MessageThrottle,
 };
 use crate::{
@@ -24,7 +24,7 @@ use std::{
 use tidewater_base::{Disk, DiskError, Identity, fresh_entropy};
 use tidewater_net::Permit;
 use tidewater_protocol::{
-    Chore, Clock, Command, Conduct, Effects, Engine, Input, Message, Refusal, Reply, SessionStatus,
+    Clock, Command, Conduct, Effects, Engine, Input, Message, Refusal, Reply, SessionStatus,
 };
 use tidewater_store::{Durable, WriteBehind};
 
@@ -201,31 +201,6 @@ impl EngineSeat {
     }
 }
 
-/// The pool that all chores share. In the engine's, a turn would wait behind their tasks.
-fn chore_pool() -> Result<Arc<rayon::ThreadPool>, Error> {
-    // Each thread has a stack and a heap of its own, which count towards a cap on memory.
-    const MOST_THREADS: usize = 8;
-    let threads = rayon::current_num_threads().min(MOST_THREADS);
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
-    pool.thread_name(|index| format!("chore-{index}")).build().map(Arc::new).map_err(Error::start)
-}
-
-fn begin(
-    hub: &Arc<Hub>,
-    service: &Arc<Service>,
-    pool: Arc<rayon::ThreadPool>,
-    chore: Chore,
-) -> Result<(), Error> {
-    // A node that stops does not wait for it.
-    let service = Arc::downgrade(service);
-    let body = move || {
-        pool.install(|| chore.run());
-        service.upgrade().inspect(|service| service.tell(Input::ChoreDone));
-        Ok::<_, Error>(())
-    };
-    spawn("chore", hub, body).map(drop)
-}
-
 /// Runs the engine until it is stopped, it halts, or its disk fails.
 ///
 /// All that a batch produces goes to the disk's thread with its commit, so the next batch is
@@ -236,7 +211,7 @@ pub(super) fn drive(
     mut seat: EngineSeat,
     inbox: &Receiver<Work>,
 ) -> Result<EngineSeat, Error> {
-    let pool = chore_pool()?;
+    let mut chores = ChoreThreads::default();
     let mut due = Duration::ZERO;
     let mut published = None;
     let mut thrift = Thrift::new();
@@ -285,10 +260,7 @@ pub(super) fn drive(
                 return Err(seat.disk.failure().map_or(halt.into(), Error::from));
             }
             spacing.note(fed.elapsed());
-            effects
-                .chores
-                .drain(..)
-                .try_for_each(|chore| begin(hub, service, pool.clone(), chore))?;
+            effects.chores.drain(..).try_for_each(|chore| chores.begin(hub, service, chore))?;
             for approval in effects.ordered.drain(..) {
                 service.network.expect_transfers();
                 let hub = hub.clone();

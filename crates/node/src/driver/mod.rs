@@ -9,6 +9,7 @@
 //! are not yet synced. After a failed commit no later turn is released.
 
 mod candidate;
+mod chores;
 mod disk;
 mod engine;
 mod gauge;

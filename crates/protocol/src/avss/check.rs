@@ -6,10 +6,43 @@ use crate::{
     ledger::{Dealing, Session},
 };
 use bytes::Bytes;
+use std::sync::Arc;
 use tidewater_algebra::ring::Kernels;
-use tidewater_base::{Committee, Party};
+use tidewater_base::{Committee, Identity, Party};
 use tidewater_program::Plan;
 use tidewater_sharing::dealing::{Header, Key, Shape};
+
+/// Where a Δ or a slip came from.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Origin {
+    Slot,
+    Dealer,
+    Dispersal,
+    /// It is empty for a seeded party, or the saved evidence of an earlier check.
+    Own,
+    /// It is joined from saved pieces.
+    Pile,
+}
+
+/// A Δ or a slip of this party's that is ready for its check.
+pub(super) struct Sample {
+    pub header: Arc<Header>,
+    /// What a slip is checked against. A Δ has none.
+    pub plan: Option<Plan>,
+    pub bytes: Bytes,
+    pub origin: Origin,
+}
+
+impl Sample {
+    pub fn check(&self, identity: &Identity, shape: &Shape) -> Finding {
+        let Self { header, plan, bytes, .. } = self;
+        let (committee, key) = (identity.committee(), Key::own(identity, shape, header));
+        match plan {
+            Some(plan) => check_slip(committee, (shape, plan), header, identity.me, &key, bytes),
+            None => check(committee, shape, header, identity.me, &key, bytes),
+        }
+    }
+}
 
 /// What the check of a Δ or a slip found.
 #[derive(Clone, Copy, PartialEq)]

@@ -4,15 +4,15 @@
 //! the pieces in memory do not grow with the Δ, and a peer that stalls holds up only its own.
 
 use super::{Topic, Whole, piles::Pile};
-use crate::{context::cx::Cx, ledger::Session};
+use crate::{Limits, context::cx::Cx, ledger::Session};
 use bytes::Bytes;
-use tidewater_base::Party;
+use tidewater_base::{Committee, Party};
 use tidewater_program::LongBooks;
 use tidewater_sharing::dealing::{Header, Piece, Shape, is_listed};
 
 /// How many pieces are asked of one peer at once.
-pub(super) fn window(cx: &Cx) -> usize {
-    (cx.limits.tuning.pieces_in_flight / cx.committee.n).max(LongBooks::LEAST_WINDOW)
+pub(super) fn window(limits: &Limits, committee: Committee) -> usize {
+    (limits.tuning.pieces_in_flight / committee.n).max(LongBooks::LEAST_WINDOW)
 }
 
 pub(super) struct Download {
@@ -81,7 +81,7 @@ impl Download {
                     return if bytes.is_empty() { Progress::Lacking } else { Progress::Unlisted };
                 }
             }
-            if awaited == window(cx) {
+            if awaited == window(cx.limits, cx.committee) {
                 break;
             }
         }

@@ -24,7 +24,7 @@
 //! | `state`, `rules`, `repair` | The ledger's part |
 //! | `dealer`, `pacing`, `seeding`, `chase` | Makes and serves a dealing, and disperses what is not acked |
 //! | `receiver`, `headers`, `check`, `holdings`, `acks` | Fetches, checks, saves and acks it |
-//! | `download`, `piles` | Fetches and saves a long Δ in pieces |
+//! | `download`, `piles`, `checking` | Fetches and saves a long Δ in pieces, and checks it beside the turns |
 //! | `rota` | Orders filers' books for a member that is behind with their checks |
 //! | `strips` | Gets this party's strip of an encrypted book |
 //! | `holder` | Keeps fragments of what is dispersed |
@@ -34,6 +34,7 @@
 mod acks;
 pub(crate) mod chase;
 mod check;
+mod checking;
 pub(crate) mod complaints;
 pub(crate) mod dealer;
 mod download;

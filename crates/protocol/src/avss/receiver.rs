@@ -5,12 +5,13 @@
 //! digest is ordered. A turn looks only at the dealings for which something has come.
 //!
 //! In place of a long Δ comes its list. Once the slip has passed, its pieces are [downloaded](super::download)
-//! to the disk. They are then joined, and checked as a short Δ is.
+//! to the disk. They are then joined, and [checked](super::checking) beside the turns, as that slip was.
 
 use super::{
     Slot, Topic, Whole,
     acks::Acks,
-    check::{Finding, check, check_slip},
+    check::{Finding, Origin, Sample},
+    checking::{LongCheck, Places},
     complaints::Complaints,
     download::{Download, Progress},
     headers,
@@ -37,7 +38,7 @@ use std::{
 };
 use tidewater_base::{Party, PartySet};
 use tidewater_program::Plan;
-use tidewater_sharing::dealing::{Header, Key};
+use tidewater_sharing::dealing::Header;
 
 #[derive(Default)]
 pub(crate) struct Receiver {
@@ -47,6 +48,7 @@ pub(crate) struct Receiver {
     mishaps: Mishaps,
     acks: Acks,
     strips: Strips,
+    places: Places,
     /// The dealers whose books it does not take, as its disk is below the budget and full.
     pub unwanted: PartySet,
     /// The banks' side of the plan. Their slips wait for it.
@@ -98,6 +100,8 @@ struct Reception {
     phase: ReceptionPhase,
     /// The fetching of a long Δ, once its list has come. There is one only while it awaits that Δ.
     download: Option<Download>,
+    /// The check that a long book's phase waits for. Nothing else is sought for it meanwhile.
+    check: Option<LongCheck>,
 }
 
 enum ReceptionPhase {
@@ -110,27 +114,8 @@ enum ReceptionPhase {
     Failed,
 }
 
-/// Where a Δ or a slip came from.
-#[derive(Clone, Copy, PartialEq)]
-enum Origin {
-    Slot,
-    Dealer,
-    Dispersal,
-    /// It is empty for a seeded party, or the saved evidence of an earlier check.
-    Own,
-    /// It is joined from saved pieces.
-    Pile,
-}
-
-/// A Δ or a slip that is ready for its check.
-struct Arrival<'a> {
-    dealing: &'a Dealing,
-    header: Arc<Header>,
-    /// What a slip is checked against. A Δ has none.
-    plan: Option<Plan>,
-    bytes: Bytes,
-    origin: Origin,
-}
+/// A Δ or a slip that is ready for its check, with its dealing.
+type Arrival<'a> = (&'a Dealing, Sample);
 
 /// What an inflow works on.
 struct Stores<'a> {
@@ -138,6 +123,7 @@ struct Stores<'a> {
     blobs: &'a mut Blobs,
     mishaps: &'a mut Mishaps,
     acks: &'a mut Acks,
+    places: &'a Places,
     /// Of their books it seeks only what takes no disk, or has been acked.
     unwanted: PartySet,
     plan: Option<&'a Plan>,
@@ -222,10 +208,18 @@ impl Receiver {
         holdings: &'a mut Holdings,
         blobs: &'a mut Blobs,
     ) -> (&'a mut BTreeMap<Slot, Inflow>, Stores<'a>) {
-        let Self { inflows, mishaps, acks, unwanted, plan, .. } = self;
+        let Self { inflows, mishaps, acks, places, unwanted, plan, .. } = self;
         (
             inflows,
-            Stores { holdings, blobs, mishaps, acks, unwanted: *unwanted, plan: plan.as_ref() },
+            Stores {
+                holdings,
+                blobs,
+                mishaps,
+                acks,
+                places,
+                unwanted: *unwanted,
+                plan: plan.as_ref(),
+            },
         )
     }
 
@@ -245,6 +239,13 @@ impl Receiver {
     pub fn missing_inputs(&self) -> impl Iterator<Item = DealingId> {
         let inflows = self.inflows.range(..=Slot::Input(u32::MAX));
         inflows.flat_map(|(_, inflow)| inflow.receptions.values().map(|r| r.dealing))
+    }
+
+    /// Whether all that this party needs of a long book is here, and awaits its check.
+    pub fn is_checking(&self, input: &Dealing) -> bool {
+        let inflow = self.inflows.get(&input.slot());
+        let reception = inflow.and_then(|inflow| inflow.receptions.get(&input.dealer));
+        reception.is_some_and(|reception| reception.check.is_some())
     }
 
     /// Whether a dealer has shown that it cannot or will not serve this party's Δ.
@@ -288,27 +289,18 @@ fn receive(
     let mut arrivals = Vec::new();
     for (nth, (slot, inflow)) in inflows.iter_mut().enumerate() {
         let ready = inflow.take_in(cx, session, *slot, &mut room, to);
-        arrivals.extend(ready.into_iter().map(|arrival| (nth, arrival)));
+        if session.is_long(*slot) {
+            inflow.check_beside(cx, session, ready, to);
+        } else {
+            arrivals.extend(ready.into_iter().map(|arrival| (nth, arrival)));
+        }
     }
     let identity = cx.identity;
-    let committee = cx.committee;
     let findings: Vec<_> = (arrivals.par_iter())
-        .map(|(_, Arrival { dealing, header, plan, bytes, .. })| {
-            let shape = session.shape_of(dealing);
-            let key = Key::own(identity, &shape, header);
-            match plan {
-                Some(plan) => {
-                    check_slip(committee, (&shape, plan), header, identity.me, &key, bytes)
-                }
-                None => check(committee, &shape, header, identity.me, &key, bytes),
-            }
-        })
+        .map(|(_, (dealing, sample))| sample.check(identity, &session.shape_of(dealing)))
         .collect();
     for ((nth, arrival), finding) in arrivals.into_iter().zip(findings) {
-        match arrival.plan {
-            Some(_) => inflows[nth].1.conclude_slip(cx, arrival, finding, to),
-            None => inflows[nth].1.conclude(cx, session, arrival, finding, to),
-        }
+        inflows[nth].1.conclude(cx, session, arrival, finding, to);
     }
     for (slot, inflow) in inflows {
         let [headers, slips, deltas] = requests(session, *slot);
@@ -353,11 +345,49 @@ impl Inflow {
                 self.restless.insert(dealer);
                 cx.again();
             } else if let Some(arrival) = self.look(cx, session, dealer, to) {
-                *room = room.saturating_sub(self.delta_len.max(arrival.bytes.len()));
+                if !session.is_long(slot) {
+                    *room = room.saturating_sub(self.delta_len.max(arrival.1.bytes.len()));
+                }
                 arrivals.push(arrival);
             }
         }
         arrivals
+    }
+
+    /// Concludes the checks of long books that have ended, and starts the next. The books that still wait for
+    /// acks go first, and among those the oldest.
+    fn check_beside(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        arrivals: Vec<Arrival>,
+        to: &mut Stores,
+    ) {
+        for (dealing, sample) in arrivals {
+            let reception = self.receptions.get_mut(&dealing.dealer);
+            reception.expect("it has just arrived").check = Some(LongCheck::Due(sample));
+        }
+        let checked = self.receptions.values().filter(|reception| reception.check.is_some());
+        let mut dealings =
+            Vec::from_iter(checked.map(|reception| &session.avss.dealings[&reception.dealing]));
+        dealings.sort_by_key(|dealing| (dealing.complete, dealing.id));
+        for &dealing in &dealings {
+            let Some(reception) = self.receptions.get_mut(&dealing.dealer) else { continue };
+            if to.holdings.holds(dealing.id) {
+                // Its shares were restored meanwhile, and no finding may touch them.
+                self.finish(dealing.dealer);
+            } else if let Some((sample, finding)) =
+                reception.check.as_ref().and_then(LongCheck::result)
+            {
+                reception.check = None;
+                self.conclude(cx, session, (dealing, sample), finding, to);
+            }
+        }
+        for dealing in dealings {
+            let Some(reception) = self.receptions.get_mut(&dealing.dealer) else { continue };
+            let start = |due: LongCheck| due.start(cx, (session, dealing), to.holdings, to.places);
+            reception.check = reception.check.take().and_then(start);
+        }
     }
 
     /// Takes every download on, and returns the dealers whose Δ is whole.
@@ -438,6 +468,7 @@ impl Inflow {
                 by_id: false,
                 phase: ReceptionPhase::AwaitsHeader,
                 download: None,
+                check: None,
             };
             let needs_slip = self.needs_slip(cx.me, dealing);
             let known = before.remove(&dealer).filter(|known| known.dealing == dealing.id);
@@ -449,11 +480,12 @@ impl Inflow {
                 reception.phase,
                 ReceptionPhase::AwaitsHeader | ReceptionPhase::AwaitsSlip(_)
             );
-            if !reception.by_id && needs_slip && lacks_slip {
+            if !reception.by_id && needs_slip && lacks_slip && reception.check.is_none() {
                 slips.insert(dealer);
             }
             let is_failed = matches!(reception.phase, ReceptionPhase::Failed);
-            let is_answered = is_failed || reception.download.is_some();
+            let is_here = reception.check.as_ref().is_some_and(|check| !check.is_of_slip());
+            let is_answered = is_failed || is_here || reception.download.is_some();
             if !reception.by_id && !is_answered && !dealing.seeded.contains(cx.me) {
                 deltas.insert(dealer);
             }
@@ -508,8 +540,10 @@ impl Inflow {
             && !needs_slip
         {
             reception.phase = ReceptionPhase::AwaitsDelta(header.clone());
+            reception.check = None;
             to.mishaps.complaints.forget_slip(dealing.id);
         }
+        crate::require(reception.check.is_none())?;
         let is_failed = matches!(reception.phase, ReceptionPhase::Failed);
         if reception.by_id || is_failed {
             self.slips.close(dealer);
@@ -529,21 +563,16 @@ impl Inflow {
             } else {
                 (self.slips.parked.remove(&dealer)?, Origin::Slot)
             };
-            return Some(Arrival {
-                dealing,
-                header: header.clone(),
-                plan: plan.cloned(),
-                bytes,
-                origin,
-            });
+            let (header, plan) = (header.clone(), plan.cloned());
+            return Some((dealing, Sample { header, plan, bytes, origin }));
         }
         let ReceptionPhase::AwaitsDelta(header) = &reception.phase else { return None };
         let header = header.clone();
         let (bytes, origin) = self.find_delta(cx, (session, dealing), &header, to)?;
-        Some(Arrival { dealing, header, plan: None, bytes, origin })
+        Some((dealing, Sample { header, plan: None, bytes, origin }))
     }
 
-    /// This party's whole Δ of a dealing, from wherever it first comes.
+    /// This party's whole Δ of a dealing, from wherever it first comes. A pile is left on the disk.
     fn find_delta(
         &mut self,
         cx: &mut Cx,
@@ -560,10 +589,9 @@ impl Inflow {
         }
         let long = session.is_long(dealing.slot()).then(|| session.shape_of(dealing));
         if let Some(shape) = &long
-            && let Some(delta) =
-                to.holdings.piles.join(cx.disk, (id, Use::Own), &shape.pieces(cx.committee))
+            && to.holdings.piles.count((id, Use::Own)) == shape.pieces(cx.committee).len()
         {
-            return Some((delta, Origin::Pile));
+            return Some((Bytes::new(), Origin::Pile));
         }
         let reception = self.receptions.get_mut(&dealer)?;
         let answer = match self.deltas.parked.remove(&dealer) {
@@ -594,7 +622,7 @@ impl Inflow {
     }
 
     fn conclude_slip(&mut self, cx: &mut Cx, arrival: Arrival, finding: Finding, to: &mut Stores) {
-        let Arrival { dealing, header, origin, .. } = arrival;
+        let (dealing, Sample { header, origin, .. }) = arrival;
         let Some(reception) = self.receptions.get_mut(&dealing.dealer) else { return };
         let digest = dealing.digest;
         match finding {
@@ -629,7 +657,10 @@ impl Inflow {
         finding: Finding,
         to: &mut Stores,
     ) {
-        let Arrival { dealing, bytes: delta, origin, .. } = arrival;
+        if arrival.1.plan.is_some() {
+            return self.conclude_slip(cx, arrival, finding, to);
+        }
+        let (dealing, Sample { bytes: delta, origin, .. }) = arrival;
         let Some(reception) = self.receptions.get_mut(&dealing.dealer) else { return };
         match (finding, origin) {
             (Finding::Good, _) => {

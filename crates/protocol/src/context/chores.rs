@@ -3,19 +3,33 @@
 use std::sync::mpsc;
 
 /// A long computation. It reads and writes nothing but what it holds.
-pub struct Chore(Box<dyn FnOnce() + Send>);
+pub struct Chore {
+    /// Which threads it is for.
+    pub kind: ChoreKind,
+    work: Box<dyn FnOnce() + Send>,
+}
+
+/// The chores of one kind share their threads, and never wait for those of another.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ChoreKind {
+    /// This bank's book, or another piece of its own work.
+    Own,
+    /// The check of a bank's long book. A hundred may be due at once.
+    Check,
+}
 
 impl Chore {
     pub(super) fn new<T: Send + 'static>(
+        kind: ChoreKind,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> (Self, Awaited<T>) {
         let (done, awaited) = mpsc::channel();
-        (Self(Box::new(move || drop(done.send(work())))), Awaited(awaited))
+        (Self { kind, work: Box::new(move || drop(done.send(work()))) }, Awaited(awaited))
     }
 
     /// Does it, on any thread. The engine finds the result in its next turn.
     pub fn run(self) {
-        self.0()
+        (self.work)()
     }
 }
 

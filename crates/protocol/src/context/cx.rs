@@ -2,8 +2,8 @@
 
 use super::{asking::Asking, chores::Awaited, reputation::Reputation, view::View, waits::Wait};
 use crate::{
-    Chore, Clock, Halt, Ledger, Limits, Links, Motion, Offence, Receipt, Refusal, Reply, Request,
-    Topic, Vote,
+    Chore, ChoreKind, Clock, Halt, Ledger, Limits, Links, Motion, Offence, Receipt, Refusal, Reply,
+    Request, Topic, Vote,
     decisions::{self, Outbox, OwnDecisions},
     ledger::{Dealing, Session},
 };
@@ -60,6 +60,7 @@ pub(crate) struct Io {
     pub may_deal_book: Box<dyn Fn(&tidewater_program::Job) -> bool + Send + Sync>,
     pub votes: Vec<Vote>,
     pub chores: Vec<Chore>,
+    pub effort: super::effort::Effort,
     pub wake: Option<Duration>,
     /// Once set, nothing more leaves this party.
     pub halt: Option<Halt>,
@@ -136,6 +137,7 @@ impl Io {
             may_deal_book: Box::new(|_| true),
             votes: Vec::new(),
             chores: Vec::new(),
+            effort: Default::default(),
             wake: None,
             halt: None,
         }
@@ -195,7 +197,16 @@ impl<'a> Cx<'a> {
         &mut self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Awaited<T> {
-        let (chore, awaited) = Chore::new(work);
+        self.chore_of(ChoreKind::Own, work)
+    }
+
+    /// [`Cx::chore`] for any kind.
+    pub fn chore_of<T: Send + 'static>(
+        &mut self,
+        kind: ChoreKind,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Awaited<T> {
+        let (chore, awaited) = Chore::new(kind, work);
         self.io.chores.push(chore);
         awaited
     }

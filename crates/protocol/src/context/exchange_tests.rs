@@ -217,27 +217,6 @@ fn dear_answers_go_to_whoever_has_had_the_least() {
     assert_eq!(served, [0, 8, 0, 8]);
 }
 
-#[test]
-fn a_turn_computes_only_so_many_heavy_answers_and_the_next_goes_on_at_once() {
-    let (mut serving, limits) = (Serving::new(4), Limits::default());
-    let piece = |index| avss::Topic::Piece(avss::Whole::Delta(DealingId(1)), index as u32);
-    for asker in 1..4 {
-        let asks = (0..4).map(|index| (index, Request::In(SessionId(0), piece(index).into())));
-        serving.receive(&limits, asker, asks.collect(), Vec::new());
-    }
-    let work = limits.tuning.worked_bytes.div_ceil(5);
-    let computed = [(); 4].map(|()| {
-        let mut count = 0;
-        let serve = |_: &Request, _, paid| {
-            count += usize::from(paid);
-            if paid { Serve::Now(Bytes::new()) } else { Serve::Heavy(work) }
-        };
-        serving.answer(Duration::ZERO, &limits, &Links::default(), &mut Effects::default(), serve);
-        count
-    });
-    assert_eq!(computed, [5, 5, 2, 0]);
-}
-
 /// Every answer is remembered for minutes, so none may be had under ever new names.
 #[test]
 fn requests_for_one_horizon_are_repeats_whatever_place_they_name() {

@@ -5,6 +5,7 @@ pub(crate) mod asking;
 pub(crate) mod canvass;
 pub(crate) mod chores;
 pub(crate) mod cx;
+pub(crate) mod effort;
 pub(crate) mod lull;
 pub(crate) mod pleas;
 pub(crate) mod pursuit;

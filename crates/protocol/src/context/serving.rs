@@ -8,8 +8,6 @@
 //! - If it repeats a request, it waits longer each time.
 //! - Repeats and answers that must be computed afresh share one budget, which goes to whoever has
 //!   had the least of it.
-//!
-//! The pieces of a long book are computed when they are asked for, so a turn does only so many.
 
 use super::waits::Wait;
 use crate::{
@@ -43,9 +41,6 @@ pub(crate) enum Serve {
     Now(Bytes),
     /// The answer takes about as much work as reading this many bytes, and is not paid for yet.
     Dear(usize),
-    /// The same for an answer that each asker needs once. So only repeats draw on the budget, and the
-    /// first waits only for a turn that has room for it.
-    Heavy(usize),
     /// Not yet. This must not depend on who asks, as it holds for everyone who asked the same.
     Later,
     /// The same, but the task must see each asker once.
@@ -105,8 +100,6 @@ struct Answering<'a, S> {
     is_filing: bool,
     /// The bytes queued for each peer, by urgency.
     queued: Vec<[usize; Urgency::ALL.len()]>,
-    /// The work that [heavy](Serve::Heavy) answers have taken, in bytes.
-    worked: usize,
     /// For each peer, the tickets that need the budget.
     dear: BTreeMap<Party, Vec<u64>>,
     effects: &'a mut Effects,
@@ -208,7 +201,7 @@ impl Serving {
     }
 
     /// Answers what `serve` can, and sets a wake for what was held back. The last argument of
-    /// `serve` says whether a [`Serve::Dear`] or [`Serve::Heavy`] answer may be computed.
+    /// `serve` says whether a [`Serve::Dear`] answer may be computed.
     pub fn answer(
         &mut self,
         now: Duration,
@@ -231,7 +224,6 @@ impl Serving {
             limits,
             is_filing,
             queued,
-            worked: 0,
             dear: BTreeMap::new(),
             effects,
             serve,
@@ -364,15 +356,8 @@ impl Serving {
         }
         let mut answer = (turn.serve)(request, asker, false);
         let mut price = 0;
-        if paid && let Serve::Dear(quoted) | Serve::Heavy(quoted) = answer {
+        if paid && let Serve::Dear(quoted) = answer {
             price = quoted;
-            answer = (turn.serve)(request, asker, true);
-        } else if let Serve::Heavy(work) = answer {
-            if turn.worked >= turn.limits.tuning.worked_bytes {
-                turn.effects.wake_at(now);
-                return Look::Waits;
-            }
-            turn.worked += work;
             answer = (turn.serve)(request, asker, true);
         }
         let bytes = match answer {
@@ -381,7 +366,6 @@ impl Serving {
             Serve::NotYou => return Look::Waits,
             Serve::Never => return Look::Done(0),
             Serve::Dear(_) if paid => return Look::Done(0),
-            Serve::Heavy(_) => return Look::Done(0),
             Serve::Dear(_) => {
                 turn.dear.entry(asker).or_default().push(ticket);
                 return Look::Waits;

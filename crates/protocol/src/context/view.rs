@@ -14,8 +14,7 @@ pub(crate) struct View<'a> {
     pub limits: &'a Limits,
     pub ledger: &'a Ledger,
     pub disk: &'a mut dyn Disk,
-    /// Whether the asker has been charged for an answer that is [`Serve::Dear`], or the turn has room for one
-    /// that is [`Serve::Heavy`].
+    /// Whether the asker has been charged for an answer that is [`Serve::Dear`].
     pub paid: bool,
 }
 

@@ -44,6 +44,9 @@ waits! {
     /// No lot is dealt while the uplink needs longer than this for what is queued. It would be
     /// sealed without that dealing. A bank whose own book needs this long also helps with no check.
     Backlog = 3.0;
+    /// No step of a lot is taken while pieces of the bank's own book have been in the making for this long.
+    /// A machine that keeps up needs under half of it.
+    OwnPieces = 2.0;
     /// Between two looks at a full uplink, which gives no sign when it has drained.
     BacklogPoll = 0.25;
     /// A peer that has sent no packet for this much longer than a quorum is taken for dead. Its
@@ -77,7 +80,7 @@ waits! {
     // Fetching.
     /// With no answer from the peers that were asked for a header or fragments, before asking more.
     Canvass = 2.0;
-    /// Between two looks for room to rebuild a blob in.
+    /// Between two looks for room to rebuild a blob in, or to check a long book.
     Room = 0.25;
     /// For a proposal or a result from one peer, before asking another as well.
     Source = 3.0;

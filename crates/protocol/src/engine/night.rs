@@ -179,6 +179,7 @@ impl NightWork {
         self.advance_lots(cx, session, plan.zip(filings));
         let Self { receiver, holdings, blobs, tape, .. } = self;
         let from = &mut Ingredients { receiver, holdings, blobs };
+        cx.allow_steps(session);
         if has_room {
             tape.stock_up(cx, from, session, self.evaluation.spent(), self.evaluation.used());
         }
@@ -237,6 +238,7 @@ impl NightWork {
         self.judge.advance(cx, session, &mut self.holdings.headers, &mut self.blobs);
         let Self { receiver, holdings, blobs, tape, .. } = self;
         let from = &mut Ingredients { receiver, holdings, blobs };
+        cx.allow_steps(session);
         self.lots.advance(cx, session, &mut tape.stock, from);
         self.recovery.advance(cx, session, from.receiver, from.holdings, &tape.stock);
     }

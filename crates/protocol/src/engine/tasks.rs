@@ -3,7 +3,7 @@
 use super::{keeping::Keeping, night::NightWork};
 use crate::{
     Command, Ledger, Refusal, Reply, Request, Resources, SessionId, Statement, Topic,
-    avss::holdings::Holdings,
+    avss::{self, holdings::Holdings},
     context::{
         cx::{Cx, Io},
         serving::Serve,
@@ -36,6 +36,8 @@ pub(crate) struct Tasks {
     pub carriers: BTreeMap<SessionId, Carrier>,
     pub receipts: Receipts,
     pub proposals: Proposals,
+    /// The sessions in which a piece of this bank's book has been asked for in this turn.
+    pub(super) pulled: BTreeSet<SessionId>,
     /// What the last turn had, in brief, so that resting sessions need no walk.
     pub(super) outline: ([usize; 4], Option<SessionId>),
     /// The live sessions and proposals at the last sweep of the disk.
@@ -284,7 +286,19 @@ impl Tasks {
         {
             return answer;
         }
+        if let Topic::Avss(avss::Topic::Piece(avss::Whole::Delta(_), _)) = topic {
+            self.pulled.insert(id);
+        }
         let plan = self.proposals.agreed_plan(view.limits, &session.terms);
         work.serve(view, session, plan, self.desk.filings(session), topic, asker)
+    }
+
+    /// Has the pieces computed that this turn's requests have ordered, also in sessions that rest.
+    pub(super) fn make_pieces(&mut self, cx: &mut Cx) {
+        let making = std::mem::take(&mut self.pulled).into_iter().filter_map(|id| {
+            let session = cx.ledger.sessions.get(&id)?;
+            self.works.get_mut(&id)?.dealer.make_pieces(cx, session)
+        });
+        cx.io.effort.pieces_since = making.min();
     }
 }

@@ -36,7 +36,8 @@ pub(super) struct Products {
 impl Products {
     /// Whether this party has the products of every live king. Those that it lacks are sought.
     pub fn obtain(&mut self, cx: &mut Cx, session: &Session, lot: &Lot, blobs: &mut Blobs) -> bool {
-        let Some(length) = lot.cut().map(|cut| cut.length(Stage::Product)) else { return false };
+        let Some(cut) = lot.cut() else { return false };
+        let length = cut.length(Stage::Product);
         let lacking = lot.live_kings() - self.here;
         if lacking.is_empty() || length == 0 {
             return true;
@@ -50,12 +51,17 @@ impl Products {
         let due = lacking - self.just_named(cx, lot);
         let named: Vec<_> =
             due.iter().filter_map(|king| Some((king, lot.product(king)?))).collect();
-        self.adopt(cx, session, &named, blobs);
+        let arrived = named.iter().filter(|(king, _)| self.parked.contains_key(king));
+        if cx.takes_step(cut.bytes_in(arrived.count())) {
+            self.adopt(cx, session, &named, blobs);
+        }
 
         let committee = cx.committee;
         let askable = (cx.others() & cx.io.reachable) - self.refused;
-        let overdue = named.iter().filter(|(_, blob)| {
-            !blobs.wholes.has(*blob) && session.blobs[blob].is_available(committee)
+        let overdue = named.iter().filter(|(king, blob)| {
+            !blobs.wholes.has(*blob)
+                && !self.parked.contains_key(king)
+                && session.blobs[blob].is_available(committee)
         });
         // A product is small, so its rebuilding is not worth a longer wait for the last t.
         let wait = cx.wait(Wait::Product);

@@ -191,6 +191,11 @@ impl Cut {
         self.kings.iter().take_while(|other| *other < king).count()
     }
 
+    /// The bytes of the candidates in so many slices, which measure the work on them.
+    pub(super) fn bytes_in(&self, slices: usize) -> usize {
+        self.candidates.bytes() as usize * slices
+    }
+
     /// The length of an answer in this stage, and of what the king publishes.
     pub fn length(&self, stage: Stage) -> usize {
         self.lengths[stage as usize]

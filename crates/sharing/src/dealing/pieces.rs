@@ -186,8 +186,15 @@ impl PieceMaker {
     /// It **must** pass [`is_listed`] before it leaves. A miscomputed piece would show the party a
     /// difference under the pad of the true one.
     pub fn piece(&self, party: Party, index: usize) -> Option<Bytes> {
-        let piece = self.pieces.get(index).filter(|_| self.has_delta(party))?;
-        self.compute(&[party], piece).pop().map(Column::into_bytes)
+        self.piece_of_each(&[party], index)?.pop()
+    }
+
+    /// The same piece of several parties' deltas, if all have it. Most of the work is the same for all of
+    /// them, and is done once. Each **must** pass [`is_listed`] too.
+    pub fn piece_of_each(&self, parties: &[Party], index: usize) -> Option<Vec<Bytes>> {
+        let have_deltas = parties.iter().all(|party| self.has_delta(*party));
+        let piece = self.pieces.get(index).filter(|_| have_deltas)?;
+        Some(self.compute(parties, piece).into_iter().map(Column::into_bytes).collect())
     }
 
     /// A party's whole delta. It is empty for a seeded party or a stranger.

@@ -55,10 +55,11 @@ impl World {
 
     /// Has a machine take a turn soon after `when`, unless it is to take one by then anyway.
     pub(super) fn rouse(&mut self, party: Party, machine: Machine, when: Duration) {
+        let drag = if machine == Machine::Engine { self.nodes[party].drag } else { Duration::ZERO };
         let Some(process) = &mut self.nodes[party].process else { return };
         let lag = self.network.weather.turn / if machine == Machine::Log { 4 } else { 1 };
         let due = &mut process.due[machine as usize];
-        let when = when.max(self.now) + LEAST_TURN;
+        let when = when.max(self.now + drag) + LEAST_TURN;
         if due.is_none_or(|due| due > when + lag) {
             let at = *due.insert(when + up_to(&mut self.dice, lag));
             self.schedule(at - self.now, Event::Turn(party, machine));

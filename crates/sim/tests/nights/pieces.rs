@@ -24,6 +24,22 @@ fn a_healthy_night_disperses_and_repairs_nothing_and_sends_each_piece_once() -> 
     Ok(())
 }
 
+/// When a bank has its receipt, if each turn of its engine takes five seconds.
+fn receipt_of_a_slow_bank(lanes: usize) -> Outcome<Duration> {
+    let mut world = World::new(long_night(16, Program { lanes, ..LONG }, 600));
+    world.play([Step::Drag(VICTIM, seconds(5))])?;
+    await_receipts(&mut world, set([VICTIM]))?;
+    Ok(world.now())
+}
+
+/// Its peers ask for all pieces of either book at once.
+#[test]
+fn a_slow_bank_needs_no_more_turns_for_a_longer_book() -> Outcome {
+    let (short, long) = (receipt_of_a_slow_bank(40)?, receipt_of_a_slow_bank(200)?);
+    assert!(long < short + seconds(15), "{short:?} and {long:?}");
+    Ok(())
+}
+
 #[test]
 fn a_party_that_gets_no_last_piece_rebuilds_its_shares_from_fragments() -> Outcome {
     let mut world = World::new(long_night(7, LONG, 60));

@@ -6,18 +6,18 @@
 use super::{
     Dealer, LongBook,
     input::Input,
+    pieces::{Delivery, compute},
     serve::{Own, dear},
 };
 use crate::{
-    DealingId,
-    avss::headers::Headers,
-    context::{serving::Serve, view::View},
+    DealingId, Halt,
+    avss::{download::window, headers::Headers},
+    context::{cx::Cx, serving::Serve, view::View},
     ledger::{Dealing, Session},
 };
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 use tidewater_base::Party;
-use tidewater_sharing::dealing::is_listed;
 
 impl Dealer {
     /// The list of the asker's Δ of a long book of this party's. It is empty if the figures are lost.
@@ -72,30 +72,40 @@ impl Dealer {
         let pieces = session.shape_of(dealing).pieces(view.committee);
         let is_served = dealing.dealer == view.me && !dealing.seeded.contains(asker);
         let Some(piece) = pieces.get(index).filter(|_| is_served) else { return Serve::Never };
-        let list = match self.serve_list(view, (session, dealing), sources, asker) {
-            Serve::Now(list) if !list.is_empty() => list,
+        match self.serve_list(view, (session, dealing), sources, asker) {
+            Serve::Now(list) if !list.is_empty() => {}
             other => return other,
-        };
-        if !view.paid {
-            let work = piece.bytes().len() * (view.committee.t() + 1);
-            // A party that has acked has had every piece.
-            return if dealing.acks.contains(asker) {
-                Serve::Dear(work)
-            } else {
-                Serve::Heavy(work)
-            };
         }
         let Some(book) = &mut self.long else { return Serve::Never };
-        match book.maker.piece(asker, index).filter(|piece| is_listed(&list, index, piece)) {
-            Some(piece) => {
-                book.pulling.insert(asker);
-                Serve::Now(piece)
+        // A party that has acked has had every piece.
+        let has_acked = dealing.acks.contains(asker);
+        let window = if has_acked { 0 } else { window(view.limits, view.committee) };
+        let bytes = match book.orders.ask((index, asker), window) {
+            Delivery::Ready(bytes) => bytes,
+            Delivery::Ordered => return Serve::NotYou,
+            Delivery::Refused if !view.paid => return dear(view, piece.bytes().len()),
+            Delivery::Refused => {
+                let made = compute(&book.maker, &book.lists, vec![(index, vec![asker])]);
+                let Some((_, bytes)) = made.into_iter().flatten().next() else {
+                    book.orders.is_unsound = true;
+                    return Serve::NotYou;
+                };
+                bytes
             }
-            None => {
-                book.is_unsound = true;
-                Serve::NotYou
-            }
+        };
+        book.pulling.insert(asker);
+        Serve::Now(bytes)
+    }
+
+    /// Has the pieces computed that were ordered. Call it after a turn in which any was asked for. While the
+    /// book is not complete, it returns since when the oldest have been in the making.
+    pub fn make_pieces(&mut self, cx: &mut Cx, session: &Session) -> Option<Duration> {
+        let book = self.long.as_mut()?;
+        let since = book.orders.advance(cx, &book.maker, &book.lists);
+        if book.orders.is_unsound {
+            cx.halt(Halt::UnsoundDealing);
         }
+        since.filter(|_| session.pending_of(cx.me).is_some_and(|own| own.header == book.header))
     }
 }
 
@@ -168,7 +178,9 @@ mod tests {
             self.station.turn(&self.bench, |cx, session| {
                 let sources = (Some((&self.plan, &self.filings)), &self.headers);
                 let view = &mut View { paid, ..cx.view() };
-                self.dealer.serve_piece(view, session, sources, (id, index), asker)
+                let answer = self.dealer.serve_piece(view, session, sources, (id, index), asker);
+                cx.io.effort.pieces_since = self.dealer.make_pieces(cx, session);
+                answer
             })
         }
 
@@ -180,7 +192,7 @@ mod tests {
             figures.values[0] ^= 1;
             let input =
                 Input::new(&self.bench.members[0], session, &self.plan, dealing.purpose, figures);
-            self.dealer.long.as_mut().unwrap().maker = input.maker(&header);
+            self.dealer.long.as_mut().unwrap().maker = input.maker(&header).into();
         }
     }
 
@@ -188,30 +200,68 @@ mod tests {
     fn a_piece_is_free_until_its_party_has_acked_and_nobody_gets_one_that_is_not_its_own() {
         let mut rig = Rig::new();
         let (asker, seeded) = (rig.asker(), rig.dealing().seeded.iter().next().unwrap());
-        assert!(matches!(rig.serve(asker, 0, false), Serve::Heavy(_)));
+        assert!(matches!(rig.serve(asker, 0, false), Serve::NotYou));
+        assert!(matches!(rig.serve(asker, 0, false), Serve::Now(_)));
+        assert!(matches!(rig.serve(asker, 0, false), Serve::Dear(_)));
         assert!(matches!(rig.serve(seeded, 0, true), Serve::Never));
         assert!(matches!(rig.serve(asker, 1000, true), Serve::Never));
         let id = rig.dealing().id;
         rig.bench.cast([asker], Motion::Ack(id));
-        assert!(matches!(rig.serve(asker, 0, false), Serve::Dear(_)));
+        assert!(matches!(rig.serve(asker, 1, false), Serve::Dear(_)));
+    }
+
+    #[test]
+    fn stock_waits_while_pieces_are_late_but_not_for_those_of_a_complete_book() {
+        for is_complete in [false, true] {
+            let mut rig = Rig::new();
+            let (id, asker) = (rig.dealing().id, rig.asker());
+            let mut kept = Vec::new();
+            rig.station.turn(&rig.bench, |cx, session| {
+                let sources = (Some((&rig.plan, &rig.filings)), &rig.headers);
+                rig.dealer.serve_piece(&mut cx.view(), session, sources, (id, 0), asker);
+                rig.dealer.make_pieces(cx, session);
+                kept.append(&mut cx.io.chores);
+            });
+            if is_complete {
+                rig.bench.cast(0..7, Motion::Ack(id));
+            }
+            let mut takes_step_at = |seconds| {
+                rig.station.now = Duration::from_secs(seconds);
+                rig.station.turn(&rig.bench, |cx, session| {
+                    cx.io.effort.pieces_since = rig.dealer.make_pieces(cx, session);
+                    cx.takes_step(1)
+                })
+            };
+            assert_eq!([1, 2, 60].map(&mut takes_step_at), [true, is_complete, is_complete]);
+            kept.into_iter().for_each(crate::Chore::run);
+            assert!(takes_step_at(60));
+        }
     }
 
     #[test]
     fn a_miscomputed_piece_never_leaves_and_halts_the_node() {
-        let mut rig = Rig::new();
-        rig.flip_a_bit();
-        assert!(matches!(rig.serve(rig.asker(), 0, true), Serve::NotYou));
-        rig.turn();
-        assert_eq!(rig.station.io.halt, Some(Halt::UnsoundDealing));
+        // Once its party has acked, a piece is computed within the turn.
+        for has_acked in [false, true] {
+            let mut rig = Rig::new();
+            let (id, asker) = (rig.dealing().id, rig.asker());
+            rig.bench.cast(has_acked.then_some(asker), Motion::Ack(id));
+            rig.flip_a_bit();
+            for _ in 0..2 {
+                assert!(matches!(rig.serve(asker, 0, true), Serve::NotYou));
+            }
+            assert_eq!(rig.station.io.halt, Some(Halt::UnsoundDealing));
+        }
     }
 
     #[test]
     fn after_a_restart_no_piece_leaves_before_the_header_has_named_its_list() {
         let mut rig = Rig::new();
         let asker = rig.asker();
+        rig.serve(asker, 0, true);
         let Serve::Now(before) = rig.serve(asker, 0, true) else { panic!("it has the book") };
         rig.dealer = Dealer::default();
         assert!(matches!(rig.serve(asker, 0, false), Serve::Dear(_)));
+        assert!(matches!(rig.serve(asker, 0, true), Serve::NotYou));
         assert!(
             matches!(rig.serve(asker, 0, true), Serve::Now(after) if after == before && !after.is_empty())
         );

@@ -2,6 +2,7 @@
 
 mod input;
 mod long;
+mod pieces;
 mod serve;
 
 use super::{
@@ -22,6 +23,7 @@ use bytes::Bytes;
 use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
 use tidewater_algebra::ring::Column;
 use tidewater_base::{Digest, Identity, Party, PartySet, Revision, codec};
@@ -77,18 +79,18 @@ struct Dealt {
 struct LongBook {
     /// The digest of its header.
     header: Digest,
-    maker: PieceMaker,
+    maker: Arc<PieceMaker>,
     /// The lists that the header names. After a restart each is computed when its party first asks.
     lists: BTreeMap<Party, Bytes>,
     /// The parties that have been sent a piece since the last turn.
     pulling: PartySet,
-    /// Whether a piece has come out otherwise than it is listed.
-    is_unsound: bool,
+    orders: pieces::Orders,
 }
 
 impl LongBook {
     fn new(header: Digest, maker: PieceMaker, lists: BTreeMap<Party, Bytes>) -> Self {
-        Self { header, maker, lists, pulling: PartySet::default(), is_unsound: false }
+        let (pulling, orders) = Default::default();
+        Self { header, maker: Arc::new(maker), lists, pulling, orders }
     }
 }
 
@@ -122,9 +124,6 @@ impl Dealer {
     ) {
         if cx.ledger.record.convicts.contains_key(&cx.me) {
             return self.drafts.clear();
-        }
-        if self.long.as_ref().is_some_and(|book| book.is_unsound) {
-            return cx.halt(Halt::UnsoundDealing);
         }
         if cx.changed {
             self.drafts.retain(|_, draft| draft.follow_ledger(cx, session));
@@ -173,8 +172,9 @@ impl Dealer {
                     if let Some(book) = &mut long {
                         chase.note_pulls(cx.now(), std::mem::take(&mut book.pulling));
                     }
-                    let delta_of = |party| match (&long, draft.deltas.get(&party)) {
-                        (Some(book), _) => Some(book.maker.delta(party)),
+                    let maker = long.map(|book| &*book.maker);
+                    let delta_of = |party| match (maker, draft.deltas.get(&party)) {
+                        (Some(maker), _) => Some(maker.delta(party)),
                         (None, Some(delta)) => Some(delta.clone()),
                         (None, None) => (is_lot && served.contains(party)).then(|| redeal(party)),
                     };
@@ -244,7 +244,7 @@ impl Dealer {
         if session.terms.cold && self.unacked_bytes() >= most {
             self.drafts.values_mut().for_each(Draft::drop_served);
         }
-        self.unacked_bytes() < most && self.pacing.has_room(cx)
+        self.unacked_bytes() < most && self.pacing.has_room(cx) && !cx.yields_to_book()
     }
 
     /// What it holds of its dealings of lots.

@@ -109,7 +109,10 @@ impl Recovery {
             let hopeless = useless
                 && input.acks.contains(cx.me)
                 && cx.after(&mut lack.hopeless, cx.wait(Wait::Hopeless));
-            if hopeless || lack.is_overdue(cx, holdings, input, each) {
+            // Shares that only await this party's own check are not missing.
+            if (hopeless || lack.is_overdue(cx, holdings, input, each))
+                && !receiver.is_checking(input)
+            {
                 needy.push(input.id);
             }
         }
@@ -184,7 +187,7 @@ impl Mending {
     /// Decodes what has come, and asks for more. It returns something once all shares are decoded.
     fn advance(&mut self, cx: &mut Cx, session: &Session, pieces: &[(usize, Piece)]) -> Option<()> {
         let count = pieces.len().max(1);
-        while self.asked < count && self.decoders.len() < window(cx) {
+        while self.asked < count && self.decoders.len() < window(cx.limits, cx.committee) {
             let extents = match pieces.get(self.asked) {
                 Some((_, piece)) => vec![piece.extent()],
                 None => ring::extents(&self.shares),

@@ -175,6 +175,42 @@ fn a_repair_waits_while_pieces_come_but_not_for_a_trickle() {
 }
 
 #[test]
+fn no_repair_is_asked_for_shares_that_only_await_their_check() {
+    let mut rig = Rig::long();
+    rig.bench.limits.tuning.checked_bytes = 1;
+    let inputs = [2, 3].map(|dealer| Input::honest(&rig.bench, dealer));
+    let ids = inputs.each_ref().map(|input| rig.begin(input));
+    let set_complete = |rig: &mut Rig, is_complete| {
+        let session = rig.bench.ledger.sessions.values_mut().next().unwrap();
+        session.avss.dealings.values_mut().for_each(|book| book.complete = is_complete);
+    };
+    set_complete(&mut rig, true);
+    let stock = Stockroom::open(&mut rig.station.disk, rig.bench.session().id);
+    let (mut recovery, mut chores) = (Recovery::default(), Vec::new());
+    // A second passes with each round of pieces, and no check ends.
+    for _ in 0..100 {
+        for (input, id) in inputs.iter().zip(ids) {
+            for index in rig.awaited(Whole::Delta(id)) {
+                let piece = rig.pieces(input, ME).remove(index as usize);
+                rig.station.hear(input.dealer, Topic::Piece(Whole::Delta(id), index), piece);
+            }
+        }
+        rig.station.now += Duration::from_secs(1);
+        rig.station.turn(&rig.bench, |cx, session| {
+            rig.receiver.advance(cx, session, &mut rig.holdings, &mut rig.blobs);
+            recovery.advance(cx, session, &rig.receiver, &mut rig.holdings, &stock);
+            chores.append(&mut cx.io.chores);
+        });
+    }
+    assert!(rig.station.io.votes.is_empty() && chores.len() == 1);
+    chores.into_iter().for_each(crate::Chore::run);
+    set_complete(&mut rig, false);
+    assert!(
+        matches!(rig.run(0)[..], [Motion::Ack(first), Motion::Ack(second)] if [first, second] == ids)
+    );
+}
+
+#[test]
 fn a_complainers_long_deltas_are_heard_one_at_a_time_and_then_erased() {
     let mut rig = Rig::long();
     rig.bench.limits.tuning.hearings_at_once = 8;

@@ -1,0 +1,137 @@
+//! The pieces of this bank's long book that parties have asked for, until they leave.
+//!
+//! They are computed as [chores](crate::Chore), so the book's pace does not hang on the length of a turn.
+//! The lowest numbers go first. On a machine that cannot keep up, that brings the askers abreast, and one
+//! piece for many parties costs far less than each alone.
+//!
+//! A party may have only a window of pieces on order, and may order each only once. So it can take neither
+//! the dealer's memory nor its time.
+
+use crate::context::{chores::Awaited, cx::Cx};
+use bytes::Bytes;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+use tidewater_base::Party;
+use tidewater_sharing::dealing::{PieceMaker, is_listed};
+
+/// One chore takes no further number once it has this many pieces, so that the first leave early.
+const PIECES_IN_A_CHORE: usize = 16;
+
+/// A piece's number, and the party whose Δ it is of.
+type Order = (usize, Party);
+
+#[derive(Default)]
+pub(super) struct Orders {
+    /// Every order that was ever taken.
+    taken: BTreeSet<Order>,
+    /// The numbers of each party's pieces that have not left.
+    open: BTreeMap<Party, BTreeSet<usize>>,
+    /// The orders that no chore has yet, by number.
+    waiting: BTreeMap<usize, Vec<Party>>,
+    /// The chores that are under way, oldest first.
+    making: Vec<Making>,
+    ready: BTreeMap<Order, Bytes>,
+    /// Whether a piece has come out otherwise than it is listed.
+    pub is_unsound: bool,
+}
+
+struct Making {
+    since: Duration,
+    count: usize,
+    /// It has nothing if a piece is not in its list.
+    pieces: Awaited<Option<Vec<(Order, Bytes)>>>,
+}
+
+/// What an asker gets.
+pub(super) enum Delivery {
+    Ready(Bytes),
+    Ordered,
+    /// It has had that piece, or has too many on order.
+    Refused,
+}
+
+impl Orders {
+    /// Hands a piece over if it is ready, and otherwise orders it if the asker has under `window` on order.
+    pub fn ask(&mut self, (index, asker): Order, window: usize) -> Delivery {
+        self.collect();
+        let open = self.open.entry(asker).or_default();
+        if let Some(piece) = self.ready.remove(&(index, asker)) {
+            open.remove(&index);
+            return Delivery::Ready(piece);
+        }
+        if open.len() < window && self.taken.insert((index, asker)) {
+            open.insert(index);
+            self.waiting.entry(index).or_default().push(asker);
+        }
+        if open.contains(&index) { Delivery::Ordered } else { Delivery::Refused }
+    }
+
+    fn collect(&mut self) {
+        self.making.retain(|making| {
+            let Some(pieces) = making.pieces.take() else { return true };
+            self.is_unsound |= pieces.is_none();
+            self.ready.extend(pieces.into_iter().flatten());
+            false
+        });
+    }
+
+    /// Starts chores for what waits, and returns when the oldest that is under way began.
+    pub fn advance(
+        &mut self,
+        cx: &mut Cx,
+        maker: &Arc<PieceMaker>,
+        lists: &BTreeMap<Party, Bytes>,
+    ) -> Option<Duration> {
+        self.collect();
+        // The other half of what is asked for at once is then on the links.
+        let most = (cx.limits.tuning.pieces_in_flight / 2).max(1);
+        while !self.waiting.is_empty()
+            && self.making.iter().map(|making| making.count).sum::<usize>() < most
+        {
+            let (mut numbers, mut count) = (Vec::new(), 0);
+            while count < PIECES_IN_A_CHORE
+                && let Some((index, parties)) = self.waiting.pop_first()
+            {
+                count += parties.len();
+                numbers.push((index, parties));
+            }
+            let (maker, lists) = (maker.clone(), lists.clone());
+            let pieces = cx.chore(move || compute(&maker, &lists, numbers));
+            self.making.push(Making { since: cx.now(), count, pieces });
+        }
+        self.making.first().map(|making| making.since)
+    }
+}
+
+/// The pieces of these numbers for these parties, if each is in its party's list.
+pub(super) fn compute(
+    maker: &PieceMaker,
+    lists: &BTreeMap<Party, Bytes>,
+    numbers: Vec<(usize, Vec<Party>)>,
+) -> Option<Vec<(Order, Bytes)>> {
+    let mut pieces = Vec::new();
+    for (index, parties) in numbers {
+        for (party, piece) in parties.iter().zip(maker.piece_of_each(&parties, index)?) {
+            crate::require(is_listed(lists.get(party)?, index, &piece))?;
+            pieces.push(((index, *party), piece));
+        }
+    }
+    Some(pieces)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_party_that_takes_no_piece_can_order_only_a_window_of_them() {
+        let mut orders = Orders::default();
+        let asks = [(0, 1), (5, 1), (0, 1), (6, 1), (6, 2)];
+        let are_ordered = asks.map(|order| matches!(orders.ask(order, 2), Delivery::Ordered));
+        assert_eq!(are_ordered, [true, true, true, false, true]);
+        assert_eq!(orders.waiting, [(0, vec![1]), (5, vec![1]), (6, vec![2])].into());
+    }
+}
