@@ -172,3 +172,6 @@ The short night ran between those runs, with the same slow machines. That may be
 | **The cells after the cut-off** take about 18 s, one step at a time, and every step saves all wires | Saving is 30% of the engine's samples then, and the wait for the disk is 13% of the evaluation | Eight steps in flight and fewer checkpoints took them from 15 to 10 s in the trial. We did not ship that, as the window's rules have run with one step only |
 | **The chain of screens** takes 11 s for 18 steps | Each is a hop or two | A shallower text |
 | **Head starts are guesses.** A register with other proportions waits 10 s or more for each screen that passes more | The first run's four waits | Start from the last night's counts, which would also waste no bytes |
+
+The next questions needed machines that nothing else loads, and seven were enough. How long are the turns of a node that has one core of its four? What does the engine's thread still do, once long books are computed and checked beside it?
+[Books before stock](books-before-stock.md) has the answers.

@@ -5,7 +5,7 @@
 
 use super::Motion;
 use crate::{
-    BlobId, Checkpoint,
+    BlobId, Checkpoint, Limits,
     context::{
         cx::Cx,
         storage::{SECRET, Shelf},
@@ -33,15 +33,14 @@ pub(crate) struct Position {
 pub(crate) struct Checkpoints {
     /// The live wires from the resume point on, each under the id of its checkpoint's blob.
     wires: Shelf<BlobId>,
-    /// Saving the wires holds the evaluation up, and only shortens the replay after a restart. But
-    /// a cold session must free its disk at every checkpoint.
-    wires_every: usize,
+    /// Where it last saved them, or else the resume point.
+    saved: Position,
     /// The newest saved wires that a quorum has passed too. A restart resumes here.
     pub resume: Position,
     /// Checkpoints with their opened values and wires, to be saved while the network is busy.
     unsaved: Vec<Unsaved>,
-    /// The checkpoints that this party has saved and a quorum has not, by index.
-    reached: BTreeMap<usize, Checkpoint>,
+    /// The checkpoints that this party has saved and a quorum has not, by index, and whether with wires.
+    reached: BTreeMap<usize, (Checkpoint, bool)>,
 }
 
 struct Unsaved {
@@ -64,13 +63,8 @@ impl Checkpoints {
         let mut wires = Shelf::open(cx.disk, SECRET, session.id, "wires");
         wires.retain(cx.disk, |id| id >= next_id || ids.contains(&id));
         let resume = wires.read(cx.disk, resume_id(session), |bytes| codec::decode(&bytes));
-        Self {
-            wires,
-            wires_every: if session.terms.cold { 1 } else { cx.limits.replayed_checkpoints },
-            resume: resume.unwrap_or_default(),
-            unsaved: Vec::new(),
-            reached: BTreeMap::new(),
-        }
+        let resume: Position = resume.unwrap_or_default();
+        Self { wires, saved: resume.clone(), resume, unsaved: Vec::new(), reached: BTreeMap::new() }
     }
 
     /// The machine at the resume point, unless that is the start.
@@ -79,8 +73,29 @@ impl Checkpoints {
         self.wires.read(cx.disk, id, |wires| Machine::restore(plan, &wires))
     }
 
-    pub fn pass(&mut self, position: Position, opened: Vec<u8>, wires: impl FnOnce() -> Vec<u8>) {
-        let wires = position.passed.is_multiple_of(self.wires_every).then(wires);
+    /// Notes a checkpoint, with the wires if those are due.
+    ///
+    /// Saving them holds the evaluation up, and in a warm session only shortens the replay after a restart. A
+    /// cold one can erase no stock without them. It must also be able to replay from them, which the ledger allows
+    /// only for so long.
+    pub fn pass(
+        &mut self,
+        (session, limits): (&Session, &Limits),
+        position: Position,
+        opened: Vec<u8>,
+        wires: impl FnOnce() -> Vec<u8>,
+    ) {
+        let passed = position.passed - self.saved.passed;
+        let is_due = if session.terms.cold {
+            position.used.bytes() - self.saved.used.bytes() >= session.unerased_bytes(limits)
+                || 2 * passed >= limits.replayed_checkpoints
+        } else {
+            passed >= limits.replayed_checkpoints
+        };
+        if is_due {
+            self.saved = position.clone();
+        }
+        let wires = is_due.then(wires);
         self.unsaved.push(Unsaved { position, opened, wires });
     }
 
@@ -90,10 +105,11 @@ impl Checkpoints {
             let id = session.online.attempt.checkpoint_blob(passed - 1);
             let (root, fragment) = blob::encode_for(cx.committee, &opened, cx.me);
             blobs.fragments.put(cx.disk, id, fragment);
+            self.reached
+                .insert(passed - 1, (Checkpoint { step, used, opened: root }, wires.is_some()));
             if let Some(wires) = wires {
                 self.wires.put(cx.disk, id, wires.into());
             }
-            self.reached.insert(passed - 1, Checkpoint { step, used, opened: root });
         }
     }
 
@@ -101,15 +117,14 @@ impl Checkpoints {
     pub fn advance(&mut self, cx: &mut Cx, session: &Session) {
         let stable =
             self.reached.extract_if(..session.online.attempt.checkpoints.len(), |_, _| true);
-        let newest_with_wires =
-            stable.filter(|(index, _)| (index + 1).is_multiple_of(self.wires_every)).last();
-        if let Some((index, Checkpoint { step, used, .. })) = newest_with_wires {
+        let newest_with_wires = stable.filter(|(_, (_, has_wires))| *has_wires).last();
+        if let Some((index, (Checkpoint { step, used, .. }, _))) = newest_with_wires {
             self.resume = Position { step, used, passed: index + 1 };
             self.wires.put(cx.disk, resume_id(session), codec::encode(&self.resume).into());
             self.wires.retain(cx.disk, |id| id >= session.online.attempt.checkpoint_blob(index));
             cx.again();
         }
-        for (index, checkpoint) in &self.reached {
+        for (index, (checkpoint, _)) in &self.reached {
             if session.online.attempt.takes_checkpoint(cx.limits, cx.me, *index) {
                 cx.motion(
                     session,
