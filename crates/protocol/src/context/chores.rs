@@ -1,6 +1,6 @@
 //! Computations that would hold a turn up for seconds, and that the driver does beside the engine.
 
-use std::sync::mpsc;
+use std::sync::{Arc, Weak, mpsc};
 
 /// A long computation. It reads and writes nothing but what it holds.
 pub struct Chore {
@@ -23,8 +23,9 @@ impl Chore {
         kind: ChoreKind,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> (Self, Awaited<T>) {
-        let (done, awaited) = mpsc::channel();
-        (Self { kind, work: Box::new(move || drop(done.send(work()))) }, Awaited(awaited))
+        let ((done, result), running) = (mpsc::channel(), Arc::new(()));
+        let awaited = Awaited { result, running: Arc::downgrade(&running) };
+        (Self { kind, work: Box::new(move || drop((done.send(work()), running))) }, awaited)
     }
 
     /// Does it, on any thread. The engine finds the result in its next turn.
@@ -34,10 +35,17 @@ impl Chore {
 }
 
 /// The result of a chore, once that is done.
-pub(crate) struct Awaited<T>(mpsc::Receiver<T>);
+pub(crate) struct Awaited<T> {
+    result: mpsc::Receiver<T>,
+    running: Weak<()>,
+}
 
 impl<T> Awaited<T> {
     pub fn take(&self) -> Option<T> {
-        self.0.try_recv().ok()
+        self.result.try_recv().ok()
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.strong_count() > 0
     }
 }

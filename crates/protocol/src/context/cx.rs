@@ -60,10 +60,21 @@ pub(crate) struct Io {
     pub may_deal_book: Box<dyn Fn(&tidewater_program::Job) -> bool + Send + Sync>,
     pub votes: Vec<Vote>,
     pub chores: Vec<Chore>,
-    pub effort: super::effort::Effort,
+    pub effort: Effort,
     pub wake: Option<Duration>,
     /// Once set, nothing more leaves this party.
     pub halt: Option<Halt>,
+}
+
+/// What a turn may still [spend on stock](super::effort).
+#[derive(Default)]
+pub(crate) struct Effort {
+    /// The bytes of candidates that further steps may work on, if those are bounded.
+    pub(super) left: Option<usize>,
+    /// Whether a step has been put off since those were allowed.
+    pub has_put_off: bool,
+    /// When the chores that are under way for this bank's long book are late.
+    pub book_due: Option<Duration>,
 }
 
 pub(crate) struct Cx<'a> {

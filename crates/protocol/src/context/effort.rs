@@ -6,51 +6,43 @@
 //! rebuild what is already on its way.
 //!
 //! So a turn takes only a few *steps* of lots: an extraction, the saving of products, or the making of
-//! candidates. It takes none while the machine is late with the pieces of its own book. A step that is put
-//! off keeps its requests standing. Each piece is computed ahead of the stock only once, so no liar can make
-//! that last.
+//! candidates. It takes none, and deals no lot, while the machine is late with the proof or the pieces of
+//! its own book. Each of those is computed ahead of the stock only once, so no liar can make that last. A
+//! step that is put off keeps its requests standing.
+//!
+//! Decided lots go before those in flight. A member that cannot keep up with both would otherwise hold ever
+//! more half-finished lots in memory, and be too late for the new ones all the same.
 
 use super::{cx::Cx, waits::Wait};
 use crate::ledger::Session;
-use std::time::Duration;
-
-#[derive(Default)]
-pub(crate) struct Effort {
-    /// The bytes of candidates that further steps may work on, if those are bounded.
-    left: Option<usize>,
-    /// Since when the oldest pieces have been in the making, of a book of this bank's that is not complete.
-    pub pieces_since: Option<Duration>,
-}
 
 impl Cx<'_> {
-    /// Gives the next task a turn's worth of steps in this session.
-    pub fn allow_steps(&mut self, session: &Session) {
-        self.io.effort.left = session.piece_bytes.map(|_| self.limits.tuning.worked_bytes);
+    /// Gives the next tasks a turn's worth of steps in this session, or none if `others_go_first`.
+    pub fn allow_steps(&mut self, session: &Session, others_go_first: bool) {
+        let bytes = if others_go_first { 0 } else { self.limits.tuning.worked_bytes };
+        self.io.effort.left = session.piece_bytes.map(|_| bytes);
+        self.io.effort.has_put_off = false;
     }
 
-    /// Whether the stock must wait for this bank's book. If so, there will be another turn.
-    pub fn yields_to_book(&mut self) -> bool {
-        let late = self.io.effort.pieces_since.map(|since| since + self.wait(Wait::OwnPieces));
-        let is_late = late.is_some_and(|late| late <= self.now());
-        if is_late {
+    /// Whether there is room for another step in this turn. If not, there will be another turn.
+    pub fn may_step(&mut self) -> bool {
+        if self.io.effort.book_due.is_some_and(|due| due <= self.now()) {
             self.wake_at(self.now() + self.wait(Wait::BacklogPoll));
+        } else if self.io.effort.left == Some(0) {
+            self.again();
+        } else {
+            return true;
         }
-        is_late
+        self.io.effort.has_put_off = true;
+        false
     }
 
     /// Whether a step on so many bytes of candidates is for this turn. If not, there will be another.
     pub fn takes_step(&mut self, bytes: usize) -> bool {
-        if bytes == 0 {
-            return true;
+        let is_taken = bytes == 0 || self.may_step();
+        if let Some(left) = self.io.effort.left.as_mut().filter(|_| is_taken) {
+            *left = left.saturating_sub(bytes);
         }
-        if self.yields_to_book() {
-            return false;
-        }
-        if self.io.effort.left == Some(0) {
-            self.again();
-            return false;
-        }
-        self.io.effort.left = self.io.effort.left.map(|left| left.saturating_sub(bytes));
-        true
+        is_taken
     }
 }

@@ -44,7 +44,10 @@ waits! {
     /// No lot is dealt while the uplink needs longer than this for what is queued. It would be
     /// sealed without that dealing. A bank whose own book needs this long also helps with no check.
     Backlog = 3.0;
-    /// No step of a lot is taken while pieces of the bank's own book have been in the making for this long.
+    /// No step of a lot is taken while the bank's long book is still being proven this long after t+1
+    /// others have been. Until then the stock keeps the links busy.
+    OwnProof = 2.0 + elapsed * 0.5;
+    /// Nor while pieces of that book have been in the making for this long.
     /// A machine that keeps up needs under half of it.
     OwnPieces = 2.0;
     /// Between two looks at a full uplink, which gives no sign when it has drained.

@@ -721,7 +721,7 @@ impl Conduct for Engine {
             self.tasks.serve(&mut View { paid, ..cx.view() }, request, asker)
         };
         self.serving.answer(clock.now, limits, links, &mut effects, serve);
-        self.tasks.make_pieces(&mut cx);
+        self.tasks.end_turn(&mut cx);
         let has_answered_itself = self.loop_back(clock, &mut effects.sends);
         let at_once = has_answered_itself.then_some(clock.now);
         let wakes = [at_once, effects.wake, self.shared.io.wake.take(), self.review.wake()];

@@ -61,6 +61,8 @@ pub(crate) struct NightWork {
     judge: Judge,
     recovery: Recovery,
     lots: Lots,
+    /// Whether the last turn put off a step of a decided lot.
+    is_behind: bool,
     pub(super) folder: Folder,
     debts: Debts,
 
@@ -88,6 +90,7 @@ impl NightWork {
             judge: Judge::default(),
             recovery: Recovery::default(),
             lots: Lots::open(cx.disk, shelves),
+            is_behind: false,
             folder: Folder::default(),
             debts: Debts::default(),
 
@@ -179,13 +182,14 @@ impl NightWork {
         self.advance_lots(cx, session, plan.zip(filings));
         let Self { receiver, holdings, blobs, tape, .. } = self;
         let from = &mut Ingredients { receiver, holdings, blobs };
-        cx.allow_steps(session);
+        cx.allow_steps(session, false);
         if has_room {
             tape.stock_up(cx, from, session, self.evaluation.spent(), self.evaluation.used());
         }
         if room == LotRoom::All {
             tape.refill(cx, from, session);
         }
+        self.is_behind = cx.io.effort.has_put_off;
         if session.terms.filers.is_some() {
             self.advance_filers(cx, session, for_filers.as_ref(), carrier);
         }
@@ -231,6 +235,7 @@ impl NightWork {
             }
         }
         self.blobs.advance(cx, session);
+        cx.allow_steps(session, self.is_behind);
         self.dealer.advance(cx, session, own, self.holdouts);
         self.dealer.keep_headers(cx, session, &mut self.holdings.headers);
         self.receiver.advance(cx, session, &mut self.holdings, &mut self.blobs);
@@ -238,7 +243,6 @@ impl NightWork {
         self.judge.advance(cx, session, &mut self.holdings.headers, &mut self.blobs);
         let Self { receiver, holdings, blobs, tape, .. } = self;
         let from = &mut Ingredients { receiver, holdings, blobs };
-        cx.allow_steps(session);
         self.lots.advance(cx, session, &mut tape.stock, from);
         self.recovery.advance(cx, session, from.receiver, from.holdings, &tape.stock);
     }

@@ -293,12 +293,14 @@ impl Tasks {
         work.serve(view, session, plan, self.desk.filings(session), topic, asker)
     }
 
-    /// Has the pieces computed that this turn's requests have ordered, also in sessions that rest.
-    pub(super) fn make_pieces(&mut self, cx: &mut Cx) {
-        let making = std::mem::take(&mut self.pulled).into_iter().filter_map(|id| {
+    /// Lets the dealers follow up this turn's requests, also in sessions that rest.
+    pub(super) fn end_turn(&mut self, cx: &mut Cx) {
+        let mut sessions = std::mem::take(&mut self.pulled);
+        sessions.extend(cx.awake().map(|session| session.id));
+        let dues = sessions.into_iter().filter_map(|id| {
             let session = cx.ledger.sessions.get(&id)?;
-            self.works.get_mut(&id)?.dealer.make_pieces(cx, session)
+            self.works.get_mut(&id)?.dealer.end_turn(cx, session)
         });
-        cx.io.effort.pieces_since = making.min();
+        cx.io.effort.book_due = dues.min();
     }
 }

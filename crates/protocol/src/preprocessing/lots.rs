@@ -64,6 +64,7 @@ impl Lots {
         stock: &mut Stockroom,
         from: &mut Ingredients,
     ) {
+        stock.drop_unsought();
         let undecided = |id: &LotId| {
             session.preprocessing.lots.get(id).is_some_and(|lot| lot.phase() != LotPhase::Decided)
         };

@@ -119,7 +119,7 @@ impl Dealer {
             self.pacing.note(cx, unseeded * input.shape.delta_len(cx.committee));
             let unchecked = cx.io.deals_unchecked;
             let dealt = cx.chore(move || input.deal(seeded, unchecked));
-            self.unfinished = Some(Unfinished { purpose, book, dealt });
+            self.unfinished = Some(Unfinished { purpose, book, dealt, since: cx.now(), due: None });
             return None;
         };
         // Two dealings from one seed share their pads, and so show how they differ.

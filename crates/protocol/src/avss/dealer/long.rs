@@ -12,8 +12,9 @@ use super::{
 use crate::{
     DealingId, Halt,
     avss::{download::window, headers::Headers},
-    context::{cx::Cx, serving::Serve, view::View},
+    context::{cx::Cx, serving::Serve, view::View, waits::Wait},
     ledger::{Dealing, Session},
+    require,
 };
 use bytes::Bytes;
 use std::{collections::BTreeMap, time::Duration};
@@ -97,15 +98,30 @@ impl Dealer {
         Serve::Now(bytes)
     }
 
-    /// Has the pieces computed that were ordered. Call it after a turn in which any was asked for. While the
-    /// book is not complete, it returns since when the oldest have been in the making.
-    pub fn make_pieces(&mut self, cx: &mut Cx, session: &Session) -> Option<Duration> {
+    /// Has the pieces computed that this turn's requests have ordered. Until its long book is complete, it
+    /// returns when the chores that are under way for that are late.
+    pub fn end_turn(&mut self, cx: &mut Cx, session: &Session) -> Option<Duration> {
+        [self.proof_due(cx, session), self.make_pieces(cx, session)].into_iter().flatten().min()
+    }
+
+    fn proof_due(&mut self, cx: &Cx, session: &Session) -> Option<Duration> {
+        let own = self.unfinished.as_mut().filter(|own| own.dealt.is_running())?;
+        require(session.is_long(own.purpose.slot()) && session.takes_books())?;
+        let has_book = |bank: &Party| session.inputs_of(*bank).iter().any(Option::is_some);
+        if own.due.is_none() && cx.others().iter().filter(has_book).count() > cx.committee.t() {
+            own.due = Some(cx.now() + Wait::OwnProof.after(cx, cx.now() - own.since));
+        }
+        own.due
+    }
+
+    fn make_pieces(&mut self, cx: &mut Cx, session: &Session) -> Option<Duration> {
         let book = self.long.as_mut()?;
         let since = book.orders.advance(cx, &book.maker, &book.lists);
         if book.orders.is_unsound {
             cx.halt(Halt::UnsoundDealing);
         }
-        since.filter(|_| session.pending_of(cx.me).is_some_and(|own| own.header == book.header))
+        require(session.pending_of(cx.me)?.header == book.header)?;
+        Some(since? + cx.wait(Wait::OwnPieces))
     }
 }
 
@@ -179,7 +195,7 @@ mod tests {
                 let sources = (Some((&self.plan, &self.filings)), &self.headers);
                 let view = &mut View { paid, ..cx.view() };
                 let answer = self.dealer.serve_piece(view, session, sources, (id, index), asker);
-                cx.io.effort.pieces_since = self.dealer.make_pieces(cx, session);
+                cx.io.effort.book_due = self.dealer.end_turn(cx, session);
                 answer
             })
         }
@@ -211,6 +227,34 @@ mod tests {
     }
 
     #[test]
+    fn stock_waits_for_a_proof_that_takes_far_longer_than_those_of_others_and_no_longer() {
+        let mut rig = Rig::new();
+        let mut kept = Vec::new();
+        // After a restart it deals its book again.
+        rig.dealer = Dealer::default();
+        let mut takes_step_at = |rig: &mut Rig, seconds| {
+            rig.station.now = Duration::from_secs(seconds);
+            rig.station.turn(&rig.bench, |cx, session| {
+                let own = Some((&rig.plan, &mut rig.filings)).filter(|_| seconds == 0);
+                rig.dealer.advance(cx, session, own, Holdouts::default());
+                cx.io.effort.book_due = rig.dealer.end_turn(cx, session);
+                kept.append(&mut cx.io.chores);
+                cx.takes_step(1)
+            })
+        };
+        assert_eq!([0, 0, 19].map(|seconds| takes_step_at(&mut rig, seconds)), [true; 3]);
+        let own = rig.dealing().clone();
+        let (revision, label) = own.book.unwrap();
+        let Dealing { purpose, seeded, header, .. } = own;
+        let deal = Motion::Deal { purpose, seeded, header, label, revision };
+        assert_eq!(rig.bench.cast(1..4, deal), None);
+        assert_eq!([20, 31, 32].map(|at| takes_step_at(&mut rig, at)), [true, true, false]);
+        // Nothing takes the result, as when the bank has withdrawn its approval.
+        kept.drain(..).for_each(crate::Chore::run);
+        assert_eq!(rig.station.turn(&rig.bench, |cx, night| rig.dealer.end_turn(cx, night)), None);
+    }
+
+    #[test]
     fn stock_waits_while_pieces_are_late_but_not_for_those_of_a_complete_book() {
         for is_complete in [false, true] {
             let mut rig = Rig::new();
@@ -219,7 +263,7 @@ mod tests {
             rig.station.turn(&rig.bench, |cx, session| {
                 let sources = (Some((&rig.plan, &rig.filings)), &rig.headers);
                 rig.dealer.serve_piece(&mut cx.view(), session, sources, (id, 0), asker);
-                rig.dealer.make_pieces(cx, session);
+                rig.dealer.end_turn(cx, session);
                 kept.append(&mut cx.io.chores);
             });
             if is_complete {
@@ -228,7 +272,7 @@ mod tests {
             let mut takes_step_at = |seconds| {
                 rig.station.now = Duration::from_secs(seconds);
                 rig.station.turn(&rig.bench, |cx, session| {
-                    cx.io.effort.pieces_since = rig.dealer.make_pieces(cx, session);
+                    cx.io.effort.book_due = rig.dealer.end_turn(cx, session);
                     cx.takes_step(1)
                 })
             };

@@ -24,6 +24,7 @@ use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 use tidewater_algebra::ring::Column;
 use tidewater_base::{Digest, Identity, Party, PartySet, Revision, codec};
@@ -64,6 +65,9 @@ struct Unfinished {
     purpose: Purpose,
     book: (Revision, Digest),
     dealt: Awaited<Option<Dealt>>,
+    since: Duration,
+    /// When it is late, once enough other banks have shown how long a book takes.
+    due: Option<Duration>,
 }
 
 /// An input that is dealt.
@@ -244,7 +248,7 @@ impl Dealer {
         if session.terms.cold && self.unacked_bytes() >= most {
             self.drafts.values_mut().for_each(Draft::drop_served);
         }
-        self.unacked_bytes() < most && self.pacing.has_room(cx) && !cx.yields_to_book()
+        self.unacked_bytes() < most && self.pacing.has_room(cx) && cx.may_step()
     }
 
     /// What it holds of its dealings of lots.
