@@ -58,3 +58,37 @@ The 81 are five for each bank, two for each filer, one roster, one joining of th
 | A node that starts with a fingerprint and one peer's address fetches the roster, and so needs no `join` | 7 | 6 |
 
 That would leave 46 commands, and the six cards. A bank that publishes also lacks `publisher status --missing`, so it cannot chase filers as an outside publisher can.
+
+## A test by a model that knew only the manual
+
+A model that had seen no code, test or journal followed the manual on real nodes. It did the tutorial, and the first task of an operator, an analyst, a filer, a supervisor, an auditor and the secretariat. It only read the contributor's page, and ran no step that needs root or systemd.
+It took seven banks and twenty filers to a first night, replaced a bank, and ran three more nights with an outside publisher, a minute apart. Every book that was submitted counted.
+
+The set-up took the 81 commands and 32 files that are counted above. The banks also edited three `node.toml` files for listeners, and the night itself took 27 daily jobs. The 32 leave out the client package and the catalogue, which each filer needs too.
+
+| What it found, all now changed | README, start, concepts and guides | Reference |
+| --- | --- | --- |
+| Passages that it could not follow at one reading | 67 | 23 |
+| Terms that were not explained | 12 | 3 |
+| Steps that were missing or wrong | 13 | |
+| Statements that the code showed to be incomplete or wrong | | 11 |
+
+These counts are one model's judgement. It made no second trial with the new text. The worst cases were these.
+
+- **The analyst's layout refused real books.** The sample had only a short row, so the first long row was refused. The layout also demanded the night's date, which the guide's night `monday` does not have. The guide's test made the layout and never used it.
+- **The secretariat's revision was the date.** A second publication on one day needs a longer number, and tomorrow's date is then too low.
+- **`roster approve` without a file asks a question,** and with a file it does not ask a script. The guide said neither, so five approvals failed and `roster wait` waited in silence.
+- **A removed filer can still submit until the next review.** The guide did not say so, and the reference said only that it "keeps its place".
+- **Some short sentences had lost a step of their reasoning,** such as "Large false positions make a dominated group look evenly held". The Herfindahl index and *holder* were never explained.
+
+Start, concepts and guides grew from 10,400 words to 11,800. The test also met these messages and habits of the product, which are unchanged.
+
+| Where | What misled |
+| --- | --- |
+| The first `publish` | It prints `error:` for the expected outcome, and asks for reviews "at more banks than can be faulty" without the number |
+| `layout new` | It replaces an existing layout without a word |
+| `check`, for a column of dates without a role | It suggests four options, and not `--date` |
+| `status`, while a roster lacks approvals | It says `Handover  founding to …` |
+| A newcomer's `schedule set`, before the switch | It says that the node is "still catching up" and to try again shortly, although it waits for other banks' approvals |
+| `publisher status`, after a change of publisher | It calls the tables in force `revision 0` |
+| `publisher status`, at a bank that publishes | It advises `publisher init`, which would make another publisher |
