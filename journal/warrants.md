@@ -59,3 +59,17 @@ The simulator can now have one kind of vote overtaken for as long as a test like
 | Poll before a vote to abandon, and not after each start | Signers that are restored in turn would each answer that they have no warrant |
 | Sign in the log's blocks | It saves less, and certificates would have to name a round |
 | Evaluate before the seal | It doubles the stock, and one late correction burns it |
+
+## A second reading
+
+A model that wrote none of this read the rules, the code and the changed tests against the design's traps. It found no way to two verdicts, and no weaker test. It ran nothing.
+
+| Question | Answer |
+| --- | --- |
+| Can a restarted member sign from its saved warrant before it has stood down again? | No. It serves nothing until it has caught up with the log, and it stands down in that same step |
+| Can a vote to abandon get past the gate? | No. The outbox is the only source of such votes. The ledger refuses one unless the session is sealed and undecided, and none outlasts an epoch |
+| Does a held vote wait for ever? | No. The outbox drops it once the ledger would refuse it |
+| A restored signer gets the certificate, and so never keeps a warrant again | It goes on polling, and so stays a fault, until its vote and the others' fix the outcome |
+| Can the outcome or the verdict change between the seal and the ledger's choice? | No. The language has no randomness, and the verdict names only the terms, the place and the sealed inputs |
+| The checker of verdicts, and `nobody_certifies_while_the_log_stands_still_…` | They demand a warrant in place of the ledger's choice, as the design asks. The check for two verdicts is unchanged, and the check that honest testimonies agree is new |
+| The two tests of replaced attempts, and the two old bugs' tests | The former hold back both kinds of signature, so they are as strict. The latter are unchanged |
