@@ -104,3 +104,9 @@ None of these was built.
 | Twice as many rows in a lot's check | 3% of the stock's bytes, for twice the check's arithmetic. The processors are as tight as the link |
 | Spread the checks' openings evenly, to spare the nearest nodes | Each of four hops in a lot would wait for the farthest peer |
 | Smaller head starts with no floor, where 1.1 GB go unused (e) | A register that shows more than the lab's would wait 10 s for a lot. The last night's counts are the right guess |
+
+## A second reading
+
+A model that wrote none of this read the deep window, the narrow leaves, the lift and the nets from the cells, with their tests and the argument in the security model. It ran nothing, and found no fault.
+Every value that the window opens before the last has a fresh mask of its own, and the last is zero or a uniform unit. The lift's two cases are exact for D = 0 and D = p − 1. Whether a plan is thrifty follows from its job and the number of banks, so all members agree on it.
+It did not check the recipe of the lift's item, or the estimate of bytes.
