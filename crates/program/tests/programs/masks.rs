@@ -6,7 +6,7 @@
 
 use crate::encrypted;
 use crate::filers::with_seats;
-use crate::harness::{Books, Run, Setup, job, plan, run};
+use crate::harness::{Books, Run, Setup, job, plan, run, thrifty};
 use crate::screens::screened;
 use crate::stock::{Masks, items};
 use tidewater_algebra::ring::{Column, Draws};
@@ -162,6 +162,34 @@ fn each_entry_behind_a_screen_has_masks_of_its_own() {
 fn each_digit_that_a_screened_rounding_drops_has_a_mask_of_its_own() {
     let secrets = [[1001, 32, 7, -2999], [-1413, -44, 3999, 2829]];
     assert_hidden_behind_a_screen("significant(b * b, 1) when up", secrets);
+}
+
+/// The limits take both classes of window. Each figure is over its limit by another digit than its twin is.
+#[test]
+fn each_round_of_a_deep_window_has_masks_of_its_own() {
+    let source = "axis i = 6  input x[i]: integer in -100_000_000_000_000_000 .. 100_000_000_000_000_000
+                  output out[i]: integer = abs(sum(x, bank)) > select(index(i) < 3, 1000, 10_000_000_000)";
+    let plan = thrifty(&plan(job(source), 1));
+    assert_eq!(
+        plan.cost().demand.get(Item::Blinded { modulus: plan.base(), degree: 1, paired: false }),
+        6
+    );
+    let [square, cube] = [2, 3].map(|power| 65521i128.pow(power));
+    let secrets = [
+        [1001, cube, 0, cube, -10_000_000_001, 7],
+        [square, -5000, -1000, 1 << 40, -cube, 1 << 33],
+    ];
+    Case(plan).assert_alike(secrets.map(|book| (vec![Some(book.into())], Vec::new(), 0)));
+}
+
+#[test]
+fn each_lifted_flag_has_a_mask_of_its_own() {
+    let source = "axis i = 3  input x[i]: integer in -9 .. 9
+                  output out: integer = sum(select(sum(x, bank) > 0, 1_000_000_000, 0))";
+    let plan = thrifty(&plan(job(source), 1));
+    assert!(plan.cost().demand.iter().any(|(item, _)| matches!(item, Item::Parity(_))));
+    let secrets = [[1, -2, 0], [0, -9, 9]];
+    Case(plan).assert_alike(secrets.map(|book| (vec![Some(book.into())], Vec::new(), 0)));
 }
 
 #[test]
