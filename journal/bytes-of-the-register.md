@@ -62,7 +62,8 @@ The third row is what the others leave of the last. The estimates before the cha
 
 **The deep window.** We had meant to bring back the window of three rounds, which would have saved 2.2 GB. But the result is opened, so nothing inside the gate needs to be a flag: it is enough that a product is zero.
 Flags cost about 12 elements for each leaf and end. A factor for three leaves costs 21. And a look-up tells which end the mask must be compared with, so three products spare the other end's tree.
-An alert takes 234 products, counted by their digits, where it took 356. Of those, 144 are the mask's random bits. It takes six rounds in place of two, but its steps are lighter, as a step is bounded by its stock too.
+An alert takes 234 products, counted by their digits, where it took 356. Of those, 144 are the mask's random bits. It takes six rounds in place of two, and opens 25 digits in place of 22.
+A step is bounded by its stock too, so two million alerts take 11 steps in place of 9. One thread evaluates them in 0.82 and 0.84 s, where it took 1.0 and 0.91 (m).
 
 **Narrow leaves.** Once a leaf is that cheap to join, its table is the larger cost. Four bits take 11 products, and three take 4. So a digit has five leaves and 27 products, in place of four and 44.
 The lowest leaf keeps four bits, which the test of the digit's bound reads. A narrower top leaf takes longer steps, so a window's limit falls from 2.01 to 1.88 billion cents. A comparison keeps a wide top digit where its range has no room.
@@ -87,7 +88,22 @@ The machine's 32 cores had a load of 130 to 340 from other work, so the elapsed 
 | And the first lots planned for all dealers | 951 | 1,124 | 14.6 | 954; 745 | 16.8 |
 
 The target is 1,350 MB for each, and the goal 1,200. By kind, the gates took 215 MB off the lots and added 12 to the evaluation's openings. The nets took 1.2 MB off the books, and the lots' plan 167 off their shares.
-The lift does nothing here, as the short text widens no flag.
+The lift does nothing here, as the short text widens no flag. That register shows 2,387 nets and 1,530 sums of squares.
+
+A night of that size in which every cell is in breach and every group is shown was exact too, with `--lean`. The mean node sent 2,158 MB and the busiest 2,375, where `explain` gives 2.4 GB. It took 35 s of CPU, and 113 s after the cut-off (m).
+
+## Planted faults
+
+Each was compiled in, and switched on by itself.
+
+| Fault | Caught by |
+| --- | --- |
+| A round's products share one triple. Its factors share one mask. So do the two high digits | `what_is_opened_is_uniform_…` and `each_round_of_a_deep_window_…`, all three |
+| The norm has a square in place of g | `no_alert_is_missed_…` |
+| A tie in the lowest leaf does not decide. A leaf counts as inside before the ends have parted. An interval that wraps takes the wrong end | `every_leaf_decides_some_alerts`, all three |
+| A lift ignores the mask's highest bit | `every_flag_is_lifted_under_every_digit` |
+
+The tests in `masks.rs` also plant a known and a reused entry in each kind of item, on every run. The simulator's reruns cover a cold night with the deep window.
 
 ## What lost
 
@@ -103,6 +119,7 @@ None of these was built.
 | One mask for the three products that pick an end | 0.7% of an alert, for one more kind of item |
 | Twice as many rows in a lot's check | 3% of the stock's bytes, for twice the check's arithmetic. The processors are as tight as the link |
 | Spread the checks' openings evenly, to spare the nearest nodes | Each of four hops in a lot would wait for the farthest peer |
+| Limits for 16 million cells | A request's body, a file, a proposal and a publication are each bounded at 256 MiB, and those bounds also limit what a stranger or a liar can make a node hold |
 | Smaller head starts with no floor, where 1.1 GB go unused (e) | A register that shows more than the lab's would wait 10 s for a lot. The last night's counts are the right guess |
 
 ## A second reading

@@ -214,7 +214,7 @@ fn the_bytes_of_a_cold_night_are_within_an_eighth_of_those_measured() {
     let floor = Floor::Above(100_000_000);
     let percents = [
         (register_night(100, 1_000_000, floor, false), &[14_000, 92_000, 4800, 4800][..], 21_300),
-        (register_night(7, 40_000, Floor::None, true), &[2400, 2400], 951),
+        (register_night(7, 40_000, Floor::None, true), &[2387, 1530], 951),
     ]
     .map(|(plan, ones, measured)| plan.sent_with_flags(ones) / 10_000 / measured);
     assert!(percents.iter().all(|percent| (88..=112).contains(percent)), "{percents:?}");
