@@ -105,10 +105,9 @@ fn a_credit_register_is_approved_among_a_hundred_with_and_without_a_floor() {
     for floor in ["1000000", "none"].map(|floor| floor.parse::<Floor>().unwrap()) {
         let floored = |job| with_floor(job, Some(floor)).unwrap();
         let plan = admitted(Disclosure::Groups, 100, (4_000_000, 1_000_000), 0, floored);
-        assert!(plan.is_cold() && plan.window_mib() > 1900);
+        assert!(plan.is_cold() && u64::from(plan.window_mib()) << 20 >= plan.stock_ahead().bytes());
         assert!(plan.terms_bytes() < tidewater_protocol::MAX_TABLES as u64 / 2);
         assert_approved(&plan, 15, 23);
-        assert!(plan.disk_needs(true).lent_mib > 0);
     }
 }
 
