@@ -44,6 +44,27 @@ fn the_fragments_on_disk_do_not_grow_with_the_program() -> Outcome {
     world.finish().map(drop)
 }
 
+/// The least window calls for the wires at every checkpoint.
+#[test]
+fn with_a_wide_window_few_wires_are_saved_and_all_can_restart_from_them() -> Outcome {
+    let mut scenario = Scenario { borrowed_mib: 16 * 352, ..Scenario::calm(4, 1, &[LONG]) };
+    scenario.nights[0].cold = true;
+    let mut world = World::new(scenario);
+    world.reach(0, Milestone::Sealed)?;
+    let wires = (world.session(0).unwrap().id.0, "wires".to_owned());
+    let mut saved = std::collections::BTreeSet::new();
+    for checkpoints in [11, 20, 29] {
+        world.run_until(|world| {
+            saved.extend(tidewater_protocol::SHARES.keys_under(world.disk(0), &wires));
+            world.session(0).unwrap().online.attempt.checkpoints.len() >= checkpoints
+        })?;
+        world.play([Step::Crash(everyone(4)), Step::Restart(everyone(4))])?;
+    }
+    assert!((3..15).contains(&saved.len()), "{} times", saved.len());
+    assert_eq!(world.finish()?.tally.of("new attempts"), 0);
+    Ok(())
+}
+
 #[test]
 fn a_party_left_behind_takes_the_result_from_its_peers() -> Outcome {
     let mut world = with_a_party_left_behind()?;
