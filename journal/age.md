@@ -72,7 +72,7 @@ before the stock is sure to be made.
 | Is killed every 8 s | 6.5 | 3.9 |
 | Is killed every 3.5 s | 10.5 | 7.6, and 11.2 at worst |
 
-So a member that is killed every few seconds, or has a very thin link, still costs more than a dead one. That is not mended, and its cause is not traced.
+So a member that is killed every few seconds, or has a very thin link, still costs more than a dead one. That is not mended. [A later entry](slow-members.md) has the causes.
 
 ## What still grows
 

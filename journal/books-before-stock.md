@@ -26,7 +26,7 @@ On a machine with one core of four, turns took up to 4.4 s (m, among seven). At 
 | Long books' slips and Δ are checked as chores, two at a time for the register | A slip took 0.63 s of the engine's thread (m), which is 63 s among 100 (c) |
 | Those checks have a pool of threads of their own | A thread that waits takes up any task of its pool, so a proof would wait behind a hundred slips |
 | A turn takes 32 MiB of steps of lots in flight, and as much of decided ones | Turns stay short however far behind a member is |
-| No step is taken while the bank's pieces have been in the making for 2 s, or its proof takes half as long again as those of t+1 others | A healthy machine meets neither, and goes on with the stock while it proves |
+| No step is taken while the bank's pieces have been in the making for 3 s, or its proof takes half as long again as those of t+1 others | A healthy machine meets neither, and goes on with the stock while it proves |
 | Decided lots go before those in flight | See the wrong guess below |
 | No repair is asked for shares that only await their check | A repair costs every member a lot as long as a book |
 
@@ -38,6 +38,38 @@ Nights with short books take their turns as before.
 | More pieces in a turn | The last change did that, from 7 to 30. It lengthens every turn, and any number is too small for some machine |
 | Leave lots alone during the whole proof | The links would idle for a sixth of the night. Not built |
 | Lower the priority of the stock's threads | The engine's thread is one of them, and it also sends the pieces |
+
+## Measured
+
+Seven machines of four cores ran the register's night with a floor, on the standard WAN, before cold plans had [cheaper gates](bytes-of-the-register.md). Each column is one run, and all were exact.
+The runs were on two sets of machines, A and B. The wait for pieces was then 2 s.
+
+| One bank has one core | Before (A) | The first build (A) | Now (B) |
+| --- | --- | --- | --- |
+| Its receipt, s | 111 | 125 | 86 |
+| Its longest turn after the approval, s | 4.4 | 5.5 | 3.1 |
+| Its memory, GB | 5.6 | 6.7 | 5.2 |
+| The night in all; after the cut-off, s | 226; 54 | 221; 58 | 215; 54 |
+| The mean node sent, GB | 14.8 | 14.2 | 14.0 |
+
+| No bank is slow | Before (B) | Now (B) |
+| --- | --- | --- |
+| The slowest receipt, s | 48 | 39 |
+| The night in all; after the cut-off, s | 194; 56 | 187; 55 |
+| The mean node sent, GB | 13.1 | 12.7 |
+
+Seven members cannot show the nine minutes, as the work on pieces grows with the square of their number. Among seven it was 0.3 s of the engine's thread (m), and among 100 it is about 50 s (c).
+With the slips, that moves about 110 s off a thread that was busy for 140 s of the books' phase (c). Reading a book's shares into the totals stays there, and took only 0.03 s a book.
+
+## Fewer saved wires
+
+A cold session saved its wires at every checkpoint, since only then can it erase stock. Now a window that is wider than the least leaves an eighth of its further room to used stock, and the wires are saved when that is full.
+The ledger makes that much less ahead once the first checkpoint has passed, so the disk holds no more than before.
+
+Among seven, encoding the wires fell from 2.4 to 1.1 s of the engine's thread, and the wait for the disk from 4 to 2% of the evaluation (m). The time after the cut-off did not change, as that night waits for the screens' stock for over a third of it.
+
+We did not ship several steps in flight. Eight full ones hold up to 1 GiB of stock, which a window that has [given its disk back](../docs/internals/protocol-evaluation.md#a-borrowed-window) has no room for, and the pace cannot change within a session.
+Each layer of the light gates would also wait behind eight steps in place of one. So the screen that needs the most stock would be counted later, and its lots are what the cells now hide. That is reasoning, and not a measurement.
 
 ## A wrong guess
 

@@ -1,8 +1,7 @@
 # Where the time goes
 
 > **Since then.** Cold plans take [cheaper gates](bytes-of-the-register.md), and that entry accounts for the bytes.
->
-> **Since then.** [Books go before stock](books-before-stock.md), and long ones are computed and checked beside the turns.
+> [Books go before stock](books-before-stock.md), and long ones are computed and checked beside the turns.
 
 Marks: **(m)** is measured, and **(c)** is calculated. Every run that finished was exact against plain integers, and each figure is of one run. [Three did not finish](#with-the-cap).
 

@@ -48,8 +48,8 @@ waits! {
     /// others have been. Until then the stock keeps the links busy.
     OwnProof = 2.0 + elapsed * 0.5;
     /// Nor while pieces of that book have been in the making for this long.
-    /// A machine that keeps up needs under half of it.
-    OwnPieces = 2.0;
+    /// Among 100 members, those in the making take about two seconds of one core.
+    OwnPieces = 3.0;
     /// Between two looks at a full uplink, which gives no sign when it has drained.
     BacklogPoll = 0.25;
     /// A peer that has sent no packet for this much longer than a quorum is taken for dead. Its

@@ -1,4 +1,4 @@
-//! Serving this bank's long book. The dealer keeps no Δ, and computes each piece when it is asked for.
+//! Serving this bank's long book. The dealer keeps no Δ, and computes each [piece](super::pieces) when it is asked for.
 //!
 //! A piece leaves only if it is in its asker's list, and a list is used only if the header names it. A
 //! miscomputed piece would show its asker a difference under the pad of the true one.
@@ -276,7 +276,7 @@ mod tests {
                     cx.takes_step(1)
                 })
             };
-            assert_eq!([1, 2, 60].map(&mut takes_step_at), [true, is_complete, is_complete]);
+            assert_eq!([2, 3, 60].map(&mut takes_step_at), [true, is_complete, is_complete]);
             kept.into_iter().for_each(crate::Chore::run);
             assert!(takes_step_at(60));
         }
