@@ -20,6 +20,9 @@ pub struct Gateway {
     /// The TCP socket that this bank's node dials
     #[arg(long, value_name = "IP:PORT")]
     inside: SocketAddr,
+    /// A TCP socket for filers, readers and publishers, if `[filers]` in the node's settings has no `listen`
+    #[arg(long, value_name = "IP:PORT")]
+    filers: Option<SocketAddr>,
 }
 
 impl Gateway {
@@ -35,13 +38,14 @@ impl Gateway {
             return Err(Kind::Invalid.because(cause));
         }
         serve::become_a_service(context);
-        let Self { listen, inside, .. } = self;
+        let Self { listen, inside, filers, .. } = self;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
         let [mut terminated, mut interrupted] = {
             let _context = runtime.enter();
             [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]
         };
-        let gateway = tidewater_net::Gateway::start(GatewayConfig { cards, listen, inside })?;
+        let gateway =
+            tidewater_net::Gateway::start(GatewayConfig { cards, listen, inside, filers })?;
         tracing::info!(bank, %listen, %inside, "the gateway waits for its node");
         runtime.block_on(async {
             tokio::select! {

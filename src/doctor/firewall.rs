@@ -102,11 +102,15 @@ fn flows(config: &Config, own: &Card, others: &[&Card]) -> Vec<Flow> {
         );
     }
     if let Some(filers) = &config.filers {
-        let address = filers.address.clone().unwrap_or(filers.listen.to_string());
-        add("filers", &address, "tcp", true, "the listener for filers, readers and publishers");
+        let address = filers.public_address().unwrap_or_default();
+        let (socket, purpose) = match filers.listen {
+            Some(listen) => (listen.to_string(), "the listener for filers, readers and publishers"),
+            None => ("gateway".into(), "filers, readers and publishers, at the gateway's --filers"),
+        };
+        add("filers", &address, "tcp", true, purpose);
         for balancer in &filers.balancers {
             let purpose = "a load balancer's connections to the listener";
-            add(&balancer.to_string(), &filers.listen.to_string(), "tcp", true, purpose);
+            add(&balancer.to_string(), &socket, "tcp", true, purpose);
         }
     }
     if let Some(api) = config.api.filter(|api| !api.ip().is_loopback()) {

@@ -15,7 +15,7 @@ from typing import Any
 
 from consortium import PATIENCE, Consortium, Node, soon
 
-PORT, INSIDE, PROXY = 443, 8443, 3128
+PORT, INSIDE, PROXY, FILERS = 443, 8443, 3128, 7402
 NODE, DMZ = 1, 2
 RULES = {"udp": 0, "direct": 1, "proxy": 1, "gateway": 2}
 """The firewall of a node's host on each way, as `wan.c` numbers them."""
@@ -192,6 +192,7 @@ class Sites(Consortium):
             assert earlier.wait() == 0
         ports = ["--listen", f"0.0.0.0:{PORT}", "--inside", f"10.0.{site}.{DMZ}:{INSIDE}"]
         command = [*self.enter(site, DMZ), self.binary, "gateway", *ports]
+        command += ["--filers", f"0.0.0.0:{FILERS}"]
         command += [f"--card={card}" for card in cards]
         with (self.root / f"gateway-{site}.log").open("a") as log:
             self.gateways[site] = self.spawn(*command, stdout=log, stderr=log, cwd="/")

@@ -13,7 +13,7 @@ import pytest
 from consortium import BANKS, LAYOUT, PATIENCE, Consortium, each, named, soon, start, switch
 from night import found, night, spread
 from releases import NEXT, SEVEN, Package, approve, release_of, stage, wait
-from sites import DMZ, LOGIN, PORT, PROXY, Conditions, Sites
+from sites import DMZ, FILERS, LOGIN, PORT, PROXY, Conditions, Sites
 
 NEAR = Conditions(least_ms=10, most_ms=40)
 
@@ -135,17 +135,16 @@ def test_banks_rotate_their_keys_behind_a_gateway_and_a_proxy(root: Path) -> Non
 
 
 def night_with_a_filer(sites: Sites) -> None:
-    """The first bank's listener is open only to its DMZ, where a filer reaches it through squid."""
-    carrier, listener = sites.banks[0], "10.0.0.1:7402"
+    """A filer at another site comes through squid and the first bank's gateway."""
+    carrier, listener = sites.banks[0], f"10.0.0.{DMZ}:{FILERS}"
     key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-keyout", "f.key"]
-    name = ["-subj", "/CN=listener", "-addext", "subjectAltName=IP:10.0.0.1"]
+    name = ["-subj", "/CN=listener", "-addext", "subjectAltName=IP:10.0.0.2"]
     command = ["openssl", "req", "-x509", *key, *name, "-out", "f.crt"]
     subprocess.run(command, cwd=carrier.folder, check=True)
     tls = '{certificate = "f.crt", key = "f.key"}'
     carrier.kill()
-    carrier.configure(filers=f'{{listen = "{listener}", address = "{listener}", tls = {tls}}}')
+    carrier.configure(filers=f'{{address = "{listener}", tls = {tls}}}')
     start([carrier])
-    sites.start_squid(0, DMZ)
     fund, pins = sites.adopt("fund"), ["--roster", carrier.json("status")["roster"]]
     register = fund.ok("filer", "init", "fund", *pins, "--prefix", "night-", "--layout", LAYOUT)
     job = [*sites.clearing, "--register", sites.write("register.csv", register)]
@@ -153,7 +152,7 @@ def night_with_a_filer(sites: Sites) -> None:
     file = ["filer", "submit", sites.book("111.00"), "--session", "night-1"]
     file += ["--via", f"https://{listener}", "--ca", carrier.folder / "f.crt"]
     file += ["--proxy", f"http://{LOGIN}@127.0.0.1:{PROXY}"]
-    subprocess.run([*sites.enter(0, DMZ), *fund.command(*file)], check=True, timeout=PATIENCE)
+    subprocess.run([*sites.banks[1].enter, *fund.command(*file)], check=True, timeout=PATIENCE)
     sites.file("night-1", sites.banks)
     sites.finish("night-1", sites.banks)
     carrier.ok("result", "night-1", "--out", sites.root / "night-1")
@@ -168,6 +167,7 @@ def test_seven_banks_with_no_udp_and_no_open_port_do_all_that_a_consortium_does(
     ways = ["gateway", "proxy", "gateway", "proxy", "gateway", "gateway", "proxy", "proxy"]
     with Sites(root, ways, NEAR) as sites:
         alder, birch, cedar, *_ = nodes = sites.found(SEVEN)
+        night_with_a_filer(sites)
         for bank in sites.banks:
             listening = sites.spawn(
                 *bank.enter, "ss", "-Hltn", stdout=subprocess.PIPE
@@ -175,8 +175,6 @@ def test_seven_banks_with_no_udp_and_no_open_port_do_all_that_a_consortium_does(
             assert [line.split()[3] for line in listening.decode().splitlines()] == [
                 f"127.0.0.1:{PROXY}"
             ]
-
-        night_with_a_filer(sites)
 
         for bank in birch, cedar:
             bank.lose_disk()

@@ -98,8 +98,8 @@ pub struct Tls {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FilersConfig {
-    /// The listener's TCP socket.
-    pub listen: SocketAddr,
+    /// The listener's TCP socket. Without it, filers come through the bank's gateway, which needs `--filers`.
+    pub listen: Option<SocketAddr>,
     /// The `host:port` in the address that filers are given, if that is not `listen`.
     pub address: Option<String>,
     /// The listener's `certificate` and `key`, as under `[tls]`. Only a listener on loopback can do without.
@@ -114,10 +114,15 @@ pub struct FilersConfig {
 }
 
 impl FilersConfig {
+    /// The `host:port` that filers call, if the settings give one.
+    pub fn public_address(&self) -> Option<String> {
+        self.address.clone().or(self.listen.map(|listen| listen.to_string()))
+    }
+
     /// A listener that has only its socket set.
     pub fn at(listen: SocketAddr) -> Self {
         let spool_mib = Self::default_spool_mib();
-        Self { listen, address: None, tls: None, spool_mib, balancers: Vec::new() }
+        Self { listen: Some(listen), address: None, tls: None, spool_mib, balancers: Vec::new() }
     }
 
     fn default_spool_mib() -> u64 {
@@ -192,9 +197,12 @@ impl Config {
         if self.plain && self.tls.is_some() {
             return Err("the port speaks either plain HTTP or TLS; remove `plain` or [tls]");
         }
-        if let Some(filers) = self.filers.as_ref().filter(|own| !own.listen.ip().is_loopback())
-            && (filers.tls.is_none() || filers.address.is_none())
-        {
+        let Some(filers) = &self.filers else { return Ok(()) };
+        if filers.listen.is_none() && self.gateways.is_empty() {
+            return Err("[filers] needs `listen`, unless the bank has a gateway");
+        }
+        let is_local = filers.listen.is_some_and(|listen| listen.ip().is_loopback());
+        if !is_local && (filers.tls.is_none() || filers.address.is_none()) {
             return Err("[filers] needs `tls` and `address`, unless it listens on loopback");
         }
         Ok(())

@@ -51,7 +51,12 @@ impl Frontage {
         let patience = self.gateway.take().map_or(Duration::ZERO, |_| RELEASE_OF_PORTS);
         let stopped = Instant::now();
         loop {
-            match Gateway::start(GatewayConfig { cards: cards.clone(), listen, inside }) {
+            match Gateway::start(GatewayConfig {
+                cards: cards.clone(),
+                listen,
+                inside,
+                filers: None,
+            }) {
                 Err(_) if stopped.elapsed() < patience => thread::sleep(Duration::from_millis(20)),
                 started => {
                     self.gateway = Some(started?);

@@ -65,7 +65,14 @@ pub struct Access {
     pub proxy: Option<Proxy>,
     /// The inside `host:port` of the bank's gateway, and of any spares. With one, the node opens no UDP port.
     pub gateways: Vec<String>,
+    /// What takes the outsiders' connections that come through those.
+    pub visitors: Option<Visitors>,
 }
+
+/// An outsider's connection, and the address that a gateway says that it came from.
+pub type Visit = (tokio::io::DuplexStream, SocketAddr);
+/// Takes each [`Visit`].
+pub type Visitors = tokio::sync::mpsc::Sender<Visit>;
 
 impl Access {
     /// Whether links can use UDP, be it the gateway's.

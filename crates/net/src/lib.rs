@@ -80,7 +80,7 @@ mod udp;
 pub use api::{
     Access, AccessStatus, Config, Event, Lane, LinkError, MAX_MESSAGE, Member, Membership,
     NO_ADDRESS, NoticeBoard, Path, PeerStatus, Proxy, ProxyCredentials, SocketBuffers, StandIn,
-    StartError,
+    StartError, Visit, Visitors,
 };
 pub use ed25519_dalek::SigningKey;
 #[cfg(feature = "impairment")]

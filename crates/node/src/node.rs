@@ -145,7 +145,7 @@ impl Node {
         let listeners = runtime.block_on(server::Listeners::open(folder, &hub.config))?;
         let api_address = listeners.address();
         let filers = config.filers.as_ref().map(|own| Listener::start(&hub, own)).transpose()?;
-        let filers_address = filers.as_ref().map(|listener| listener.address);
+        let filers_address = filers.as_ref().and_then(|listener| listener.address);
         let rosters = Supervisor::start(&hub, config, hooks, release, runtime.handle())?;
         tracing::info!(api = api_address.map(tracing::field::display), "listening");
         runtime.spawn(server::serve(listeners, hub.clone()));

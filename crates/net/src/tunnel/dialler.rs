@@ -54,6 +54,9 @@ impl Dialler {
             let reply = greet(&mut tunnel, door, secret, request, offer).await;
             match reply.ok_or_else(|| format!("{address} closed the tunnel without an answer"))? {
                 Reply::Admitted => Ok(tunnel),
+                Reply::Forbidden if request == Request::Visits => {
+                    Err(format!("the gateway at {address} was started without --filers"))
+                }
                 refusal => Err(describe(refusal, door)),
             }
         };

@@ -29,20 +29,20 @@ use tokio_rustls::TlsAcceptor;
 use tokio_tungstenite::tungstenite::{self, Message};
 
 /// The connections at once, on each port, that have yet to prove a key.
-const MAX_STRANGERS: usize = 512;
+pub(super) const MAX_STRANGERS: usize = 512;
 /// The tunnels that one key may have parked, or have to the owner. A restarted node's old ones may linger.
 const PER_KEY: usize = 8;
 /// The joined tunnels from one member to another.
 const PER_PAIR: usize = 2;
 /// How long a call waits for its callee to park a tunnel.
-const AWAITING_PARKED: Duration = Duration::from_secs(5);
+pub(super) const AWAITING_PARKED: Duration = Duration::from_secs(5);
 /// A caller lets a parked tunnel wait this long for others, for each that it has lately had of that callee.
 /// Otherwise a liar that calls without end would get nearly all of them.
 const COURTESY: Duration = Duration::from_millis(50);
 const MAX_COURTESIES: u32 = 10;
 const LATELY: Duration = Duration::from_secs(120);
 /// A parked tunnel is pinged this often, which keeps proxies from ending it.
-const PING: Duration = Duration::from_secs(20);
+pub(super) const PING: Duration = Duration::from_secs(20);
 /// A tunnel that has been silent for this long is dead.
 pub(super) const SILENCE: Duration = Duration::from_secs(50);
 
@@ -54,7 +54,7 @@ pub(super) enum Owner {
     /// A node in this process, which takes its calls itself.
     Node(Taker),
     /// A node that has one of these keys, and dials the inside port. The gateway takes its legs.
-    BehindGateway(BTreeSet<Key>, Taker),
+    BehindGateway { keys: BTreeSet<Key>, take: Taker, has_visits: bool },
 }
 
 /// Which of a gateway's ports a caller came to. A node's door is outside.
@@ -66,8 +66,23 @@ pub(super) enum Side {
 
 /// Asks the task that holds a parked tunnel to hand it over.
 type Claim = oneshot::Sender<oneshot::Sender<Tunnel>>;
-/// A member, or else the owner.
-type Callee = Option<Key>;
+
+/// Who answers in a parked tunnel.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Callee {
+    Member(Key),
+    Owner,
+    /// The owner's listener for filers.
+    Listener,
+}
+
+impl Callee {
+    /// Its key, unless it is the door's owner.
+    fn member(self) -> Option<Key> {
+        let Self::Member(key) = self else { return None };
+        Some(key)
+    }
+}
 
 pub(super) struct Door {
     owner: Owner,
@@ -99,9 +114,9 @@ impl Door {
     /// Admits these guests from now on, and ends what others have under way.
     pub fn admit(&self, names: BTreeSet<String>, guests: Guests) {
         let is_member = |key: &Key| guests.members.contains(key);
-        self.parked.lock().retain(|callee, _| callee.as_ref().is_none_or(is_member));
-        self.joined.retain(|(caller, callee)| match callee {
-            Some(callee) => is_member(caller) && is_member(callee),
+        self.parked.lock().retain(|callee, _| callee.member().as_ref().is_none_or(is_member));
+        self.joined.retain(|(caller, callee)| match callee.member() {
+            Some(callee) => is_member(caller) && is_member(&callee),
             None => guests.has(caller),
         });
         self.relaying.retain(is_member);
@@ -112,11 +127,7 @@ impl Door {
     pub async fn serve(self: Arc<Self>, listener: TcpListener, side: Side) {
         let strangers = Slots::<IpAddr>::default();
         loop {
-            let Ok((tcp, from)) = listener.accept().await else {
-                // The process has no file descriptor to spare.
-                sleep(Duration::from_millis(100)).await;
-                continue;
-            };
+            let (tcp, from) = stream::next_caller(&listener).await;
             let greeting = timeout(OPENING, self.clone().greet(tcp, side));
             strangers.spawn(holder(from.ip()), MAX_STRANGERS, greeting);
             strangers.trim(MAX_STRANGERS);
@@ -134,23 +145,30 @@ impl Door {
             return refuse(tunnel, reply).await;
         }
         match (hello.request, &self.owner) {
-            (Request::Call, Owner::Node(take)) | (Request::Udp, Owner::BehindGateway(_, take)) => {
+            (Request::Call, Owner::Node(take))
+            | (Request::Udp, Owner::BehindGateway { take, .. }) => {
                 stream::say(&mut tunnel, &reply).await?;
                 take(hello.key, tunnel);
             }
-            (Request::Park, _) => {
+            (Request::Park | Request::Visits, _) => {
                 stream::say(&mut tunnel, &reply).await?;
-                self.park((side == Side::Outside).then_some(hello.key), tunnel);
+                let callee = match (side, hello.request) {
+                    (Side::Outside, _) => Callee::Member(hello.key),
+                    (Side::Inside, Request::Visits) => Callee::Listener,
+                    (Side::Inside, _) => Callee::Owner,
+                };
+                self.park(callee, tunnel);
             }
             (Request::Relay(callee), _) => {
-                let joining = self.clone().join(tunnel, hello.key, Some(callee));
-                self.joined.spawn((hello.key, Some(callee)), PER_PAIR, joining);
+                let callee = Callee::Member(callee);
+                let joining = self.clone().join(tunnel, hello.key, callee);
+                self.joined.spawn((hello.key, callee), PER_PAIR, joining);
             }
             (Request::Call, _) => {
                 self.joined.spawn(
-                    (hello.key, None),
+                    (hello.key, Callee::Owner),
                     PER_KEY,
-                    self.clone().join(tunnel, hello.key, None),
+                    self.clone().join(tunnel, hello.key, Callee::Owner),
                 );
             }
             (Request::Udp, Owner::Node(_)) => {}
@@ -162,19 +180,22 @@ impl Door {
         let (names, guests) = &*self.rules.lock();
         let is_member = |key| guests.members.contains(key);
         let (is_known, is_for_us, is_allowed) = match (side, &self.owner) {
-            (Side::Inside, Owner::BehindGateway(keys, _)) => (
+            (Side::Inside, Owner::BehindGateway { keys, has_visits, .. }) => (
                 keys.contains(&hello.key),
                 hello.is_for(None, challenge),
-                matches!(hello.request, Request::Park | Request::Udp),
+                matches!(hello.request, Request::Park | Request::Udp)
+                    || hello.request == Request::Visits && *has_visits,
             ),
-            _ if hello.request == Request::Udp => return Reply::Forbidden,
+            _ if matches!(hello.request, Request::Udp | Request::Visits) => {
+                return Reply::Forbidden;
+            }
             _ => (
                 guests.has(&hello.key),
                 names.iter().any(|name| hello.is_for(Some(name), challenge)),
                 match &hello.request {
                     Request::Relay(callee) => is_member(&hello.key) && is_member(callee),
                     Request::Park => is_member(&hello.key),
-                    Request::Call | Request::Udp => true,
+                    Request::Call | Request::Udp | Request::Visits => true,
                 },
             ),
         };
@@ -208,21 +229,26 @@ impl Door {
             if had > 0 {
                 sleep(COURTESY * had).await;
             }
-            let newly_parked = self.newly_parked.notified();
-            let claim = self.parked.lock().get_mut(&callee).and_then(VecDeque::pop_front);
-            let Some(claim) = claim else {
-                newly_parked.await;
-                continue;
-            };
-            let (taker, taken) = oneshot::channel();
-            drop(claim.send(taker));
-            if let Ok(tunnel) = taken.await {
+            if let Some(tunnel) = self.try_unpark(callee).await {
                 self.served
                     .lock()
                     .insert((caller, callee), (MAX_COURTESIES.min(had + 1), Instant::now()));
                 return tunnel;
             }
         }
+    }
+
+    /// The callee's newest parked tunnel. If it has none, this returns once it may have.
+    pub async fn try_unpark(&self, callee: Callee) -> Option<Tunnel> {
+        let newly_parked = self.newly_parked.notified();
+        let claim = self.parked.lock().get_mut(&callee).and_then(VecDeque::pop_front);
+        let Some(claim) = claim else {
+            newly_parked.await;
+            return None;
+        };
+        let (taker, taken) = oneshot::channel();
+        drop(claim.send(taker));
+        taken.await.ok()
     }
 
     async fn join(self: Arc<Self>, mut caller: Tunnel, key: Key, callee: Callee) -> Option<()> {
@@ -232,8 +258,8 @@ impl Door {
         stream::say(&mut caller, &Reply::Admitted).await?;
         let ((to_caller, from_caller), (to_callee, from_callee)) = (caller.split(), parked.split());
         tokio::select! {
-            ended = self.copy(from_caller, to_callee, callee.and(Some(key))) => ended,
-            ended = self.copy(from_callee, to_caller, callee) => ended,
+            ended = self.copy(from_caller, to_callee, callee.member().and(Some(key))) => ended,
+            ended = self.copy(from_callee, to_caller, callee.member()) => ended,
         }
     }
 

@@ -14,6 +14,7 @@ use super::{
     slots::Slots,
     stream::{self, Tunnel},
     tagging::Tags,
+    visits,
     wire::{self, Addressee, Key, Record, Run},
 };
 use crate::{
@@ -35,7 +36,6 @@ use std::{
 };
 use tidewater_base::{Card, MAX_PARTIES};
 use tokio::{
-    net::TcpListener,
     runtime::Runtime,
     time::{sleep, timeout},
 };
@@ -60,6 +60,8 @@ pub struct GatewayConfig {
     pub listen: SocketAddr,
     /// The TCP port for the bank's own node.
     pub inside: SocketAddr,
+    /// A TCP port for filers, whose connections it brings to the node's listener.
+    pub filers: Option<SocketAddr>,
 }
 
 /// A running gateway. It stops when it is dropped.
@@ -158,7 +160,7 @@ impl Drop for OpenLeg {
 impl Gateway {
     /// Opens the ports, and serves them on threads of its own.
     pub fn start(
-        GatewayConfig { cards, listen, inside }: GatewayConfig,
+        GatewayConfig { cards, listen, inside, filers }: GatewayConfig,
     ) -> Result<Self, StartError> {
         let poll = Poll::new()?;
         let udp = Udp::bind(listen, MAX_PARTIES, poll.registry())
@@ -186,7 +188,8 @@ impl Gateway {
             taker.legs.spawn((), 2 * MAX_LEGS, taker.clone().serve(node, tunnel))
         };
         let keys = cards.iter().map(|card| card.link_key.0).collect();
-        let door = Door::new(Owner::BehindGateway(keys, Box::new(take)))?;
+        let (take, has_visits) = (Box::new(take), filers.is_some());
+        let door = Door::new(Owner::BehindGateway { keys, take, has_visits })?;
         forwarder.door.get_or_init(|| Arc::downgrade(&door));
 
         let stop = Waker::new(poll.registry(), STOP)?;
@@ -194,10 +197,10 @@ impl Gateway {
         let mut gateway = Self { runtime: None, stop, receiver: None };
         let runtime = gateway.runtime.insert(stream::runtime(threads)?);
         for (address, side) in [(listen, Side::Outside), (inside, Side::Inside)] {
-            let listener =
-                stream::listen(address).map_err(|error| StartError::Door(address, error))?;
-            let _context = runtime.enter();
-            runtime.spawn(door.clone().serve(TcpListener::from_std(listener)?, side));
+            runtime.spawn(door.clone().serve(stream::listen(runtime.handle(), address)?, side));
+        }
+        if let Some(address) = filers {
+            runtime.spawn(visits::forward(door, stream::listen(runtime.handle(), address)?));
         }
         let receive = move || forwarder.receive(udp, poll);
         gateway.receiver = Some(thread::Builder::new().name("gateway".into()).spawn(receive)?);

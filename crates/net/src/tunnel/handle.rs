@@ -11,7 +11,7 @@ use super::{
     outlet::Wake,
     parking,
     pipe::{Pipe, Pipes},
-    stream,
+    stream, visits,
 };
 use crate::api::{AccessStatus, Config, Member, StartError};
 use parking_lot::Mutex;
@@ -25,7 +25,6 @@ use std::{
 };
 use tidewater_base::PublicKey;
 use tokio::{
-    net::TcpListener,
     runtime::{Handle, Runtime},
     sync::watch,
 };
@@ -71,11 +70,8 @@ impl Tunnels {
         let calls = Arc::new(Calls::new(station.clone()));
         let tunnels = Self { station, calls, door, legs, relay_rate, runtime: Mutex::default() };
         if let Some((address, door)) = access.door.zip(tunnels.door.clone()) {
-            let listener =
-                stream::listen(address).map_err(|error| StartError::Door(address, error))?;
             let runtime = tunnels.runtime()?;
-            let _context = runtime.enter();
-            runtime.spawn(door.serve(TcpListener::from_std(listener)?, Side::Outside));
+            runtime.spawn(door.serve(stream::listen(&runtime, address)?, Side::Outside));
         }
         if let Some(legs) = &tunnels.legs {
             let (runtime, station) = (tunnels.runtime()?, &tunnels.station);
@@ -84,6 +80,11 @@ impl Tunnels {
             }
             for address in access.gateways.iter().flat_map(|address| [address; PARKED_AT_GATEWAY]) {
                 runtime.spawn(parking::at_gateway(station.clone(), address.clone()));
+            }
+            if let Some(visitors) = &access.visitors {
+                for address in access.gateways.iter().cloned() {
+                    runtime.spawn(visits::receive(station.clone(), address, visitors.clone()));
+                }
             }
         }
         Ok(tunnels)

@@ -49,7 +49,7 @@ async fn serve(listener: TcpListener, lie: Lie, lies: Arc<AtomicUsize>) {
             let mut callee = match hello.request {
                 Request::Park => return parked.lock().insert(hello.key, tunnel).map(drop),
                 Request::Relay(key) => parked.lock().remove(&key)?,
-                Request::Call | Request::Udp => return None,
+                Request::Call | Request::Udp | Request::Visits => return None,
             };
             loop {
                 let (message, to) = tokio::select! {

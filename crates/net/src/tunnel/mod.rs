@@ -15,6 +15,8 @@
 //! the peer by the made-up address of a [`pipe`], which outlives its tunnels. Such a link leaves its
 //! rate and its losses to TCP.
 //!
+//! A gateway can also bring filers' connections to its node, as [`visits`].
+//!
 //! Tunnels run on a thread of their own, which starts when the first is needed. They meet the network's
 //! thread in an [`outlet`] each, and in one [`inbox`].
 
@@ -39,6 +41,7 @@ mod stream;
 mod tagging;
 #[cfg(test)]
 mod tests;
+mod visits;
 mod wire;
 
 pub(crate) use directory::Directory;

@@ -11,6 +11,7 @@ use super::{
     wire::{self, Key, Request},
 };
 use crate::api::{Member, NO_ADDRESS};
+use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use futures_util::StreamExt;
 use std::{
@@ -25,10 +26,10 @@ use tokio::{
 use tokio_tungstenite::tungstenite::Message;
 
 /// The pause after a failure. It doubles each time, up to the longest. Most members may have no door at all.
-const PAUSE: Duration = Duration::from_secs(1);
+pub(super) const PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// A door can make a node park no more often than this.
-const SPACING: Duration = Duration::from_millis(20);
+pub(super) const SPACING: Duration = Duration::from_millis(20);
 /// The meetings at once that calls through a member's door may begin.
 const MEETINGS: usize = 32;
 /// The same through the bank's own gateway. That bounds each caller's, so this is more than liars can fill.
@@ -120,14 +121,18 @@ pub(super) async fn open_at_gateway(
 
 /// Returns once the tunnel has been called or has died.
 async fn await_call(station: &Arc<Station>, door: Option<Key>, mut tunnel: Tunnel) {
-    while let Ok(Some(Ok(message))) = timeout(SILENCE, tunnel.next()).await {
-        if let Message::Binary(bytes) = message {
-            if let Some(offer) = wire::decode(&bytes) {
-                let limit = if door.is_some() { MEETINGS } else { MEETINGS_AT_GATEWAY };
-                station.answer(door, limit, tunnel, Some(offer));
-            }
-            break;
-        }
+    if let Some(offer) = first_words(&mut tunnel).await.and_then(|words| wire::decode(&words)) {
+        let limit = if door.is_some() { MEETINGS } else { MEETINGS_AT_GATEWAY };
+        station.answer(door, limit, tunnel, Some(offer));
     }
     sleep(SPACING).await;
+}
+
+/// What is first said in a parked tunnel, unless it dies.
+pub(super) async fn first_words(tunnel: &mut Tunnel) -> Option<Bytes> {
+    loop {
+        if let Message::Binary(bytes) = timeout(SILENCE, tunnel.next()).await.ok()??.ok()? {
+            return Some(bytes);
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! One tunnel's TCP connection, with TLS and a WebSocket on it.
 
 use super::wire::{self, MAX_MESSAGE, PATH};
+use crate::api::StartError;
 use bytes::Bytes;
 use futures_util::{SinkExt, Stream, StreamExt};
 use rustls::{
@@ -17,7 +18,10 @@ use std::{
     sync::{Arc, LazyLock},
     time::Duration,
 };
-use tokio::{net::TcpStream, runtime::Runtime};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    runtime::{Handle, Runtime},
+};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_tungstenite::{
     WebSocketStream,
@@ -47,7 +51,7 @@ pub(super) fn runtime(threads: usize) -> io::Result<Runtime> {
 
 /// Ends those threads, and with them every tunnel and listener. A lookup that hangs is left behind.
 pub(super) fn stop(runtime: Runtime) {
-    match tokio::runtime::Handle::try_current() {
+    match Handle::try_current() {
         // Another runtime's thread must not block.
         Ok(_) => runtime.shutdown_background(),
         Err(_) => runtime.shutdown_timeout(Duration::from_millis(500)),
@@ -77,13 +81,29 @@ pub(super) fn congestion_control(tcp: &TcpStream) -> Option<String> {
     None
 }
 
-pub(super) fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
-    let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-    socket.set_reuse_address(true)?;
-    socket.set_nonblocking(true)?;
-    socket.bind(&address.into())?;
-    socket.listen(1024)?;
-    Ok(socket.into())
+/// Opens a TCP port, for tasks of this runtime.
+pub(super) fn listen(runtime: &Handle, address: SocketAddr) -> Result<TcpListener, StartError> {
+    let open = || {
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(1024)?;
+        let _context = runtime.enter();
+        TcpListener::from_std(socket.into())
+    };
+    open().map_err(|error| StartError::Door(address, error))
+}
+
+/// The next connection at a port.
+pub(super) async fn next_caller(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(caller) => return caller,
+            // The process has no file descriptor to spare.
+            Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+        }
+    }
 }
 
 fn limits() -> Option<WebSocketConfig> {

@@ -3,7 +3,7 @@
 use super::{
     dialler::{Destination, Dialler},
     directory::Directory,
-    door::{Door, Owner, Side},
+    door::{Callee, Door, Owner, Side},
     gateway::{Gateway, GatewayConfig},
     inbox::Inbox,
     meeting::Station,
@@ -122,6 +122,8 @@ fn the_golden_greeting_holds() {
         ("relay", hello(Some("alder"), Request::Relay(key(2)))),
         ("park", hello(Some("alder"), Request::Park)),
         ("udp", hello(None, Request::Udp)),
+        ("visits", hello(None, Request::Visits)),
+        ("visitor", hex(encode(&Visitor("192.0.2.1:443".parse().unwrap())))),
         ("replies", hex(encode(&replies))),
         ("offer", hex(encode(&offer))),
         ("answer", hex(encode(&answer))),
@@ -159,6 +161,7 @@ async fn a_door_serves_members_and_lets_a_former_one_only_call_its_owner() {
         (1, Request::Call, Reply::Admitted),
         (1, Request::Park, Reply::Admitted),
         (1, Request::Udp, Reply::Forbidden),
+        (1, Request::Visits, Reply::Forbidden),
         (1, Request::Relay(key(FORMER)), Reply::Forbidden),
         (FORMER, Request::Call, Reply::Admitted),
         (FORMER, Request::Park, Reply::Forbidden),
@@ -203,7 +206,7 @@ async fn a_member_that_keeps_calling_does_not_get_every_parked_tunnel() {
     let (door, address) = door().await;
     let own = secret(2);
     let park = || request(&address, Some("alder"), &own, Request::Park);
-    let (greedy, modest, callee) = (key(1), key(5), Some(key(2)));
+    let (greedy, modest, callee) = (key(1), key(5), Callee::Member(key(2)));
     for _ in 0..5 {
         let _parked = park().await;
         door.unpark(greedy, callee).await;
@@ -325,7 +328,8 @@ fn gateway() -> (Gateway, String, [SocketAddr; 2], SigningKey) {
     let first = tidewater_ports::free_ports(2);
     let [listen, inside] = [first, first + 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
     let name = card.name.clone();
-    let gateway = Gateway::start(GatewayConfig { cards: vec![card], listen, inside }).unwrap();
+    let gateway =
+        Gateway::start(GatewayConfig { cards: vec![card], listen, inside, filers: None }).unwrap();
     (gateway, name, [listen, inside], owner.secrets.link_key())
 }
 
@@ -356,6 +360,9 @@ async fn a_gateway_sends_only_for_its_owner_and_only_to_members_or_in_answer() {
     assert_eq!(request(&outside, Some(&name), &secret(1), Request::Udp).await.1, Reply::Forbidden);
     assert_eq!(request(&outside, None, &own, Request::Udp).await.1, Reply::Forbidden);
     assert_eq!(request(&inside, None, &secret(1), Request::Udp).await.1, Reply::Stranger);
+    assert_eq!(request(&inside, None, &secret(1), Request::Visits).await.1, Reply::Stranger);
+    // It was given no port for filers.
+    assert_eq!(request(&inside, None, &own, Request::Visits).await.1, Reply::Forbidden);
 
     let (member, unlisted) = (
         UdpSocket::bind("127.0.0.1:0").await.unwrap(),

@@ -63,7 +63,13 @@ pub(super) enum Request {
     Park,
     /// The gateway sends a [`Share`], and its owner a [`SignedShare`]. They then exchange [`Record`]s.
     Udp,
+    /// The gateway is to hold its owner's tunnel for an outsider. It then names a [`Visitor`], whose bytes follow.
+    Visits,
 }
+
+/// The address from which an outsider has called a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Visitor(pub SocketAddr);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Hello {

@@ -5,7 +5,8 @@ use crate::{
     mocks::{Habits, Middlebox, Rule, udp_firewall},
 };
 use std::{
-    net::SocketAddr,
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
     sync::{Arc, Mutex, mpsc},
     thread,
     time::{Duration, Instant},
@@ -15,6 +16,8 @@ use tidewater_net::{
     Access, Conditions, Config, Event, Gateway, GatewayConfig, Lane, Membership, NO_ADDRESS,
     NoticeBoard, Path, Port, Proxy,
 };
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const LOGIN: &str = "Basic YW5uYTpodXNo";
 
@@ -44,7 +47,7 @@ impl Cluster {
     fn gateway(&self, party: Party, card_of: Party, inside: u16) -> Gateway {
         let cards = vec![self.identities[0].roster.cards()[card_of].clone()];
         let (listen, inside) = (self.socket(party), self.spare(inside));
-        Gateway::start(GatewayConfig { cards, listen, inside }).unwrap()
+        Gateway::start(GatewayConfig { cards, listen, inside, filers: None }).unwrap()
     }
 }
 
@@ -424,4 +427,40 @@ fn a_node_that_serves_no_roster_gets_a_notice_at_a_door_and_through_gateways() {
         };
         assert!(notice == pattern(900_000));
     }
+}
+
+#[test]
+fn a_gateway_brings_filers_to_a_node_with_no_port_and_loses_none_of_its_last_words() {
+    const LEN: usize = 3_000_000;
+    let cluster = Cluster::new();
+    let (inside, filers) = (cluster.spare(0), cluster.spare(1));
+    let cards = vec![cluster.identities[0].roster.cards()[0].clone()];
+    let config = GatewayConfig { cards, listen: cluster.socket(0), inside, filers: Some(filers) };
+    let _gateway = Gateway::start(config).unwrap();
+    let (visitors, mut visits) = tokio::sync::mpsc::channel(1);
+    let _node = cluster.with(0, Access { visitors: Some(visitors), ..behind(&[inside]) });
+
+    // A listener that echoes a request after its caller's address, and closes at once.
+    let listener = tokio::runtime::Builder::new_multi_thread().worker_threads(1).build().unwrap();
+    listener.spawn(async move {
+        while let Some((mut connection, from)) = visits.recv().await {
+            tokio::spawn(async move {
+                let mut request = vec![0; LEN];
+                connection.read_exact(&mut request).await?;
+                connection.write_all(&[from.to_string().into_bytes(), request].concat()).await
+            });
+        }
+    });
+    // More at once than the node has parked.
+    thread::scope(|scope| {
+        for _ in 0..20 {
+            scope.spawn(|| {
+                let (mut filer, mut answer) = (TcpStream::connect(filers).unwrap(), Vec::new());
+                filer.write_all(&pattern(LEN)).unwrap();
+                filer.read_to_end(&mut answer).unwrap();
+                let own = filer.local_addr().unwrap().to_string();
+                assert!(answer == [own.as_bytes(), &pattern(LEN)].concat());
+            });
+        }
+    });
 }

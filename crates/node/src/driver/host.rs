@@ -4,7 +4,7 @@ use crate::{Config, Error, Folder, hooks::Hooks};
 use std::{sync::Arc, thread, time::Duration};
 use tidewater_base::{Card, Digest, Identity, Party, Release, Roster};
 use tidewater_net::{
-    Access, Event, Member, Membership, Network, Port, Proxy, ProxyCredentials, SigningKey,
+    Access, Event, Member, Membership, Network, Port, Proxy, ProxyCredentials, SigningKey, Visitors,
 };
 use tidewater_store::{Owner, Store};
 
@@ -13,6 +13,7 @@ pub(crate) struct Host {
     pub hooks: Hooks,
     pub port: Port,
     pub release: Release,
+    visitors: Option<Visitors>,
 }
 
 impl Host {
@@ -21,14 +22,16 @@ impl Host {
         hooks: Hooks,
         release: Release,
         members: usize,
+        visitors: Option<Visitors>,
     ) -> Result<Self, Error> {
-        let port = hooks.open_port(port_settings(&config, members)).map_err(Error::start)?;
-        Ok(Self { port, config, hooks, release })
+        let port = hooks.open_port(port_settings(&config, members, visitors.clone()));
+        Ok(Self { port: port.map_err(Error::start)?, config, hooks, release, visitors })
     }
 
     /// Opens the port again after a test run, whose last process may take a moment to die.
     pub fn reopen(&mut self, members: usize) -> Result<(), Error> {
-        let open = || self.hooks.open_port(port_settings(&self.config, members));
+        let open =
+            || self.hooks.open_port(port_settings(&self.config, members, self.visitors.clone()));
         let later = |_| {
             thread::sleep(Duration::from_millis(100));
             open()
@@ -68,7 +71,11 @@ impl Host {
 }
 
 /// The settings of a node's port, among this many members.
-pub(crate) fn port_settings(config: &Config, members: usize) -> tidewater_net::Config {
+pub(crate) fn port_settings(
+    config: &Config,
+    members: usize,
+    visitors: Option<Visitors>,
+) -> tidewater_net::Config {
     let network = &config.network;
     let credentials = network.proxy_credentials_command.is_some().then(|| {
         let network = network.clone();
@@ -79,6 +86,7 @@ pub(crate) fn port_settings(config: &Config, members: usize) -> tidewater_net::C
         door: network.door(),
         proxy: network.proxy().map(|address| Proxy { address: address.into(), credentials }),
         gateways: config.gateways.clone(),
+        visitors,
     };
     let Config { listen, mbit_s, mtu, .. } = *config;
     tidewater_net::Config { listen, members, mbit_s, mtu, access }

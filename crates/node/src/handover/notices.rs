@@ -92,7 +92,7 @@ pub(crate) fn ask_around(folder: &Folder, roster: &Roster) -> Option<Epoch> {
 /// The same with this key.
 pub(super) fn ask_as(own: &Identity, config: &Config, roster: &Roster) -> Option<Epoch> {
     let runtime = tokio::runtime::Builder::new_current_thread().build().ok()?;
-    let port = Port::open(port_settings(config, 1)).ok()?;
+    let port = Port::open(port_settings(config, 1, None)).ok()?;
     port.post(board_of(own, Arc::default(), None, |_| Vec::new()));
     let next = ask_on(&port, config, roster);
     runtime.block_on(port.close());

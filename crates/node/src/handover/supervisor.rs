@@ -61,7 +61,8 @@ impl Supervisor {
         };
         hub.audit.sign_with(&identity.secrets);
         runtime.block_on(hub.changes.audit_unfinished(&hub.audit))?;
-        let host = Host::open(config, hooks, own, identity.committee().n)?;
+        let visitors = hub.visitors.get().cloned();
+        let host = Host::open(config, hooks, own, identity.committee().n, visitors)?;
         let (ears, news) = mpsc::unbounded_channel();
         let hub = hub.clone();
         let runtime = runtime.clone();

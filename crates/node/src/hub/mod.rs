@@ -44,6 +44,8 @@ pub(crate) struct Hub {
     pub staging: tokio::sync::Mutex<()>,
     /// Set in a test run, whose jobs are terms in force although its own ledger is new.
     pub is_test_run: OnceLock<()>,
+    /// Set if the filers' listener takes its connections from the bank's gateways.
+    pub visitors: OnceLock<tidewater_net::Visitors>,
     sealer: Mutex<Arc<AgeSealer>>,
     writing: Mutex<()>,
     view: watch::Sender<NodeView>,
@@ -95,6 +97,7 @@ impl Hub {
             archive,
             ordering: Default::default(),
             is_test_run: OnceLock::new(),
+            visitors: OnceLock::new(),
             staging: Default::default(),
             writing: Mutex::default(),
             view,

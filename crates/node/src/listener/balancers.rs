@@ -4,6 +4,7 @@
 //! balancer must start each connection with a PROXY protocol header, which names the true caller. Nobody
 //! else's header is believed.
 
+use super::entrance::{Connection, Entrance};
 use axum::serve::Listener;
 use ipnet::IpNet;
 use ppp::{HeaderResult, PartialResult, v1, v2};
@@ -14,7 +15,6 @@ use std::{
 };
 use tokio::{
     io::{AsyncRead, AsyncReadExt, BufReader},
-    net::{TcpListener, TcpStream},
     task::JoinSet,
     time::timeout,
 };
@@ -28,11 +28,11 @@ const MAX_HEADER_BYTES: usize = 2 << 10;
 /// The least time between two warnings of a missing header.
 const WARNING_GAP: Duration = Duration::from_secs(60);
 
-type Stream = BufReader<TcpStream>;
+type Stream = BufReader<Box<dyn Connection>>;
 
-/// A TCP port that gives each connection with its true caller's address.
+/// An entrance that gives each connection with its true caller's address.
 pub(super) struct Port {
-    socket: TcpListener,
+    entrance: Entrance,
     balancers: Vec<IpNet>,
     /// Balancers' connections whose header is being read, each with the balancer's address.
     awaited: JoinSet<(Stream, SocketAddr, Header)>,
@@ -53,8 +53,8 @@ enum Header {
 }
 
 impl Port {
-    pub fn new(socket: TcpListener, balancers: Vec<IpNet>) -> Self {
-        Self { socket, balancers, awaited: JoinSet::new(), warned_at: None }
+    pub fn new(entrance: Entrance, balancers: Vec<IpNet>) -> Self {
+        Self { entrance, balancers, awaited: JoinSet::new(), warned_at: None }
     }
 
     fn is_balancer(&self, address: SocketAddr) -> bool {
@@ -80,8 +80,7 @@ impl Listener for Port {
     async fn accept(&mut self) -> (Stream, SocketAddr) {
         loop {
             tokio::select! {
-                (stream, address) = Listener::accept(&mut self.socket), if self.awaited.len() < MAX_AWAITED => {
-                    drop(stream.set_nodelay(true));
+                (stream, address) = self.entrance.next(), if self.awaited.len() < MAX_AWAITED => {
                     let mut stream = BufReader::with_capacity(MAX_HEADER_BYTES, stream);
                     if !self.is_balancer(address) {
                         return (stream, address);
@@ -103,7 +102,10 @@ impl Listener for Port {
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.socket.local_addr()
+        match &self.entrance {
+            Entrance::Socket(socket) => socket.local_addr(),
+            Entrance::Gateways(_) => Err(io::ErrorKind::AddrNotAvailable.into()),
+        }
     }
 }
 
@@ -149,6 +151,7 @@ mod tests {
     use super::*;
     use rand::{Rng, SeedableRng, rngs::StdRng};
     use tokio::io::AsyncWriteExt;
+    use tokio::net::{TcpListener, TcpStream};
 
     const TEXT: &[u8] = b"PROXY TCP4 192.0.2.7 192.0.2.1 4711 443\r\n";
 
@@ -203,7 +206,7 @@ mod tests {
     async fn only_a_balancer_is_believed_and_a_silent_connection_holds_up_no_other() {
         for (range, is_believed) in [("127.0.0.0/8", true), ("192.0.2.0/24", false)] {
             let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let mut port = Port::new(socket, vec![range.parse().unwrap()]);
+            let mut port = Port::new(Entrance::Socket(socket), vec![range.parse().unwrap()]);
             let address = port.local_addr().unwrap();
             let mut others = Vec::new();
             for start in [&b""[..], b"\x16"].into_iter().filter(|_| is_believed) {

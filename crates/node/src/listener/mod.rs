@@ -25,6 +25,7 @@ mod balancers;
 mod copies;
 mod download;
 mod ended;
+mod entrance;
 mod nights;
 mod places;
 mod rations;
@@ -45,15 +46,13 @@ use crate::{
     hub::Hub,
     tls::{Certified, watch_certificate},
 };
+use entrance::Entrance;
 use std::{
     net::SocketAddr,
     sync::{Arc, Mutex},
     time::Duration,
 };
-use tokio::{
-    net::TcpListener,
-    runtime::{self, Runtime},
-};
+use tokio::runtime::{self, Runtime};
 
 const BOUNDS: Bounds = Bounds {
     connections: 512,
@@ -70,7 +69,8 @@ const WORKERS: usize = 4;
 
 /// A running listener. Dropping it stops it.
 pub(crate) struct Listener {
-    pub address: SocketAddr,
+    /// Its socket, unless filers come through a gateway.
+    pub address: Option<SocketAddr>,
     runtime: Option<Runtime>,
 }
 
@@ -84,15 +84,9 @@ impl Listener {
             .enable_all()
             .build()
             .map_err(Error::start)?;
-        let refuse = |cause| {
-            let listen = config.listen;
-            Error::Start(format!(
-                "cannot listen on TCP {listen}: {cause}; see [filers] in node.toml"
-            ))
-        };
-        let port = runtime.block_on(TcpListener::bind(config.listen)).map_err(refuse)?;
-        let address = port.local_addr().map_err(refuse)?;
-        let named = config.address.clone().unwrap_or_else(|| address.to_string());
+        let (entrance, address) = runtime.block_on(Entrance::open(hub, config.listen))?;
+        let named = FilersConfig { listen: address, ..config.clone() }.public_address();
+        let named = named.expect("the settings have been checked");
         let scheme = if tls.is_some() { "https" } else { "http" };
         hub.update(|view| view.listener_url = Some(format!("{scheme}://{named}")));
         let desk = Arc::new(reception::Reception {
@@ -112,7 +106,7 @@ impl Listener {
         });
         runtime.spawn(reception::keep(desk.clone()));
         runtime.spawn(results::learn_readers(hub.clone(), desk.readers.clone()));
-        let port = balancers::Port::new(port, config.balancers.clone());
+        let port = balancers::Port::new(entrance, config.balancers.clone());
         let app = routes::router(desk);
         let (hub, tls) = (hub.clone(), tls.map(Mutex::new));
         runtime.spawn(async move {
@@ -121,7 +115,7 @@ impl Listener {
                 accept(port, tls.as_ref(), crate::accept::by_address, &app, BOUNDS)
             );
         });
-        tracing::info!(%address, "listening for filers");
+        tracing::info!(address = address.map(tracing::field::display), "listening for filers");
         Ok(Self { address, runtime: Some(runtime) })
     }
 }

@@ -1,0 +1,136 @@
+//! Brings outsiders' TCP connections from a gateway to the listener of a node that has no open port.
+//!
+//! The node keeps a few tunnels parked at its gateway. The gateway gives one to each caller, names the caller's
+//! address in it, and copies bytes unread. The caller's TLS ends at the node, so the gateway needs no key.
+//!
+//! The listener's own bounds decide how long a *visit* lasts. The gateway holds no more of them than its node parks
+//! tunnels, and serves waiting callers by turns, one for each address.
+
+use super::{
+    door::{AWAITING_PARKED, Callee, Door, MAX_STRANGERS, PING, SILENCE},
+    meeting::Station,
+    parking::{self, PAUSE, SPACING},
+    slots::Slots,
+    stream::{self, Tunnel},
+    wire::{self, Request, Visitor},
+};
+use crate::{api::Visitors, callers::holder};
+use futures_util::{SinkExt, StreamExt};
+use std::{
+    collections::HashMap,
+    net::IpAddr,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::TcpListener,
+    sync::{Mutex, Semaphore},
+    time::{sleep, timeout},
+};
+use tokio_tungstenite::tungstenite::Message;
+
+/// The tunnels that a node keeps parked at each gateway.
+const PARKED: usize = 8;
+/// The most visits at a node through each gateway. Its listener keeps half as many, so this bounds only those that are
+/// ending.
+const MAX_VISITS: usize = 1024;
+/// The most bytes that are copied at once.
+const CHUNK: usize = 32 << 10;
+/// How long an end that has said all waits for the other to close. Closing with bytes unread resets the connection,
+/// which could lose a refusal.
+const LINGER: Duration = Duration::from_secs(5);
+
+/// Hands each caller at a gateway's port to the node, for as long as it is polled.
+pub(super) async fn forward(door: Arc<Door>, listener: TcpListener) {
+    let waiting = Slots::<IpAddr>::default();
+    // These locks are fair. A caller first passes its address's, so a flood has one place in the common queue.
+    let queue = Arc::new(Mutex::new(()));
+    let mut by_address = HashMap::<IpAddr, Weak<Mutex<()>>>::new();
+    loop {
+        let (tcp, from) = stream::next_caller(&listener).await;
+        let address = holder(from.ip());
+        by_address.retain(|_, line| line.strong_count() > 0);
+        let line = by_address.get(&address).and_then(Weak::upgrade).unwrap_or_default();
+        by_address.insert(address, Arc::downgrade(&line));
+        let (door, queue) = (door.clone(), queue.clone());
+        let handing = async move {
+            let mut tunnel = {
+                let _turns = (line.lock().await, queue.lock().await);
+                loop {
+                    if let Some(tunnel) = door.try_unpark(Callee::Listener).await {
+                        break tunnel;
+                    }
+                }
+            };
+            drop(tcp.set_nodelay(true));
+            stream::say(&mut tunnel, &Visitor(from)).await?;
+            Some(tokio::spawn(splice(tunnel, tcp)))
+        };
+        waiting.spawn(address, MAX_STRANGERS, timeout(AWAITING_PARKED, handing));
+        waiting.trim(MAX_STRANGERS);
+    }
+}
+
+/// Gives `visitors` the connections that come through one of the node's gateways.
+pub(super) async fn receive(station: Arc<Station>, gateway: String, visitors: Visitors) {
+    let places = Arc::new(Semaphore::new(MAX_VISITS));
+    let last_error = parking_lot::Mutex::new(None);
+    let park = async || {
+        while let Ok(place) = places.clone().acquire_owned().await {
+            let opened = parking::open_at_gateway(&station, &gateway, Request::Visits).await;
+            let error = opened.as_ref().err().cloned();
+            if std::mem::replace(&mut *last_error.lock(), error.clone()) != error {
+                error.inspect(|cause| tracing::warn!(cause, "no filer can come through a gateway"));
+            }
+            let Ok((mut tunnel, _)) = opened else {
+                sleep(PAUSE).await;
+                continue;
+            };
+            let called = parking::first_words(&mut tunnel).await;
+            if let Some(Visitor(from)) = called.and_then(|words| wire::decode(&words)) {
+                let (own, listeners) = tokio::io::duplex(CHUNK);
+                drop(visitors.send((listeners, from)).await);
+                tokio::spawn(async move { (splice(tunnel, own).await, place) });
+            }
+            sleep(SPACING).await;
+        }
+    };
+    futures_util::future::join_all((0..PARKED).map(|_| park())).await;
+}
+
+/// Copies bytes both ways between a tunnel and a connection, until either ends.
+async fn splice(tunnel: Tunnel, connection: impl AsyncRead + AsyncWrite) -> Option<()> {
+    let (mut to_tunnel, mut from_tunnel) = tunnel.split();
+    let (mut reader, mut writer) = tokio::io::split(connection);
+    let sending = async {
+        let mut chunk = vec![0; CHUNK];
+        loop {
+            let message = match timeout(PING, reader.read(&mut chunk)).await {
+                Ok(Ok(len @ 1..)) => Message::binary(chunk[..len].to_vec()),
+                Ok(_) => break,
+                Err(_) => Message::Ping(Default::default()),
+            };
+            timeout(SILENCE, to_tunnel.send(message)).await.ok()?.ok()?;
+        }
+        timeout(SILENCE, to_tunnel.send(Message::Close(None))).await.ok()?.ok()?;
+        sleep(LINGER).await;
+        Some(())
+    };
+    let receiving = async {
+        loop {
+            match timeout(SILENCE, from_tunnel.next()).await.ok()??.ok()? {
+                // A connection that takes no more may still have its last words to give.
+                Message::Binary(bytes) => {
+                    drop(timeout(SILENCE, writer.write_all(&bytes)).await.ok()?)
+                }
+                Message::Ping(_) | Message::Pong(_) => {}
+                _ => return Some(()),
+            }
+        }
+    };
+    tokio::select! {
+        ended = sending => ended,
+        ended = receiving => ended,
+    }
+}
