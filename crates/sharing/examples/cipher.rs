@@ -2,8 +2,8 @@
 
 mod timing;
 
-use tidewater_algebra::cipher::{Cipher, DEGREE, ENTRY, Factor, MODULUS, Randomness};
-use tidewater_algebra::ring::{Draws, Extent, Matrix};
+use tidewater_algebra::cipher::{Cipher, DEGREE, ENTRY, MODULUS, Randomness, product};
+use tidewater_algebra::ring::{Draws, Extent};
 
 fn time<T>(label: &str, work: impl FnMut() -> T) -> T {
     let (result, ms) = timing::best_of(20, work);
@@ -16,12 +16,7 @@ fn main() {
     let len = std::env::args().nth(1).map_or(200_000, |cells| cells.parse().unwrap());
     let mut draws = Draws::new([1; 32]);
     let [left, right] = [(); 2].map(|()| draws.column(MODULUS, DEGREE));
-    let factor = time("prepare a factor", || Factor::new(left.view()));
-    time("one product", || factor.times(right.view()));
-    // Eight residues of 512 coefficients take 2^21 products of entries.
-    let matrix = Matrix::new(32, 64, draws.column(MODULUS, 32 * 64));
-    let inputs = draws.column(MODULUS, 64 * 1024);
-    time("its floor: as many products of entries, on long rows", || matrix.times(inputs.view()));
+    time("one product", || product(left.view(), right.view()));
 
     let cipher = Cipher::new([2; 32], &[Extent { modulus: ENTRY, len }]);
     let rows = [draws.column(ENTRY, len)];

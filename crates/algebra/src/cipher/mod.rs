@@ -24,7 +24,7 @@ mod statement;
 mod strips;
 
 pub use noise::Randomness;
-pub use product::Factor;
+pub use product::product;
 pub use statement::{Challenge, Encrypted, NOISE_BOUND};
 pub use strips::{Strips, Summary};
 
@@ -33,7 +33,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 /// The entries of a block, which is the degree of the ring.
-pub const DEGREE: usize = 4096;
+pub const DEGREE: usize = crate::ring::DEGREE;
 /// The modulus of keys and ciphertexts. A seventh digit would leave the standard's table of safe
 /// parameters for this degree.
 pub const MODULUS: Modulus = Modulus::ring(6);
@@ -91,13 +91,12 @@ impl Cipher {
 
     /// Each block's multiplier times the key.
     fn pads(&self, key: ColumnView) -> Column {
-        let key = Factor::new(key);
         let multipliers = self.multipliers();
         let mut pads = self.text().zeros();
         let blocks = pads.view_mut().chunks_mut(DEGREE).into_par_iter();
         blocks
             .zip(multipliers.chunks(DEGREE))
-            .for_each(|(mut pad, multiplier)| pad.copy_from(&key.times(multiplier)));
+            .for_each(|(mut pad, multiplier)| pad.copy_from(&product(key, multiplier)));
         pads
     }
 }

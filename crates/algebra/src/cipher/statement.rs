@@ -8,7 +8,6 @@
 //! by their bits to lie within a window. Two subsets that differ only in a coefficient of more than
 //! twice the window cannot both do so.
 
-use super::product::scaled;
 use super::{Cipher, ENTRY, KEY, MODULUS, Strips, Summary};
 use crate::ring::combinations::{self, COMBINATIONS};
 use crate::ring::{Column, ColumnView, Draws, Extent, Lazy, Stream, Subsets};
@@ -152,7 +151,11 @@ impl Statement for Encrypted<'_> {
             self.of_rows.weigh(challenge, of_others, rows.collect());
 
         // Each subset's sum, plus the window, less its bits, is zero.
-        let of_bit = |weight| scaled(of_sums.view(), -MODULUS.unsigned(weight));
+        let of_bit = |weight| {
+            let mut weights = of_sums.clone();
+            weights.scale(-MODULUS.unsigned(weight));
+            weights
+        };
         let of_bits = Vec::from_iter(combinations::weights(2 * WINDOW).into_iter().map(of_bit));
         let own_constant = of_sums.sum() * MODULUS.unsigned(WINDOW) - self.checks.dot(&of_checks);
         let own = [

@@ -14,9 +14,11 @@
 //! So the weights cancel an error with a chance of at most p^-w, which is below 2^-101 for all 2^n sets
 //! of parties together.
 
-use super::product::FACTOR_DEGREE;
-use super::{Cipher, DEGREE, Factor, KEY, MODULUS};
+use super::{Cipher, DEGREE, KEY, MODULUS, product};
 use crate::ring::{self, Column, ColumnView, Draws, Extent, Forms, Matrix, point};
+
+/// The prime has 16th roots of unity and no 32nd, so X^4096 + 1 has just eight factors, of this degree.
+const FACTOR_DEGREE: usize = DEGREE / 8;
 
 /// The code of one cipher's texts among some parties.
 #[derive(Clone, Copy)]
@@ -137,7 +139,7 @@ impl Summary {
             .apply_into(&Vec::from_iter(shifted), &mut of_blocks.view_mut().chunks_mut(DEGREE));
 
         let multiplier = conjugate(self.sum(cipher.multipliers().view(), slots).view());
-        (Factor::new(of_summary.view()).times(multiplier.view()), of_blocks)
+        (product(of_summary.view(), multiplier.view()), of_blocks)
     }
 }
 

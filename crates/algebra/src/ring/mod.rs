@@ -47,6 +47,7 @@ pub use forms::Forms;
 pub use items::{Demand, Item, Leaves, Stock};
 pub use joined::Joined;
 pub use kernel::Kernels;
+pub(crate) use kernel::{DEGREE, negacyclic};
 pub use lazy::Lazy;
 pub use matrix::Matrix;
 pub use modulus::{MAX_DIGITS, Modulus};

@@ -1,7 +1,7 @@
 //! The ring's product against that of big integers. A prover and a checker would agree on a wrong one.
 
 use num_bigint::BigUint;
-use tidewater_algebra::cipher::{DEGREE, Factor, KEY, MODULUS};
+use tidewater_algebra::cipher::{DEGREE, KEY, MODULUS, product};
 use tidewater_algebra::ring::{Column, ColumnView, Draws, Kernels};
 
 /// The bytes that hold a coefficient of the product over the integers, which is below 2^204.
@@ -44,7 +44,7 @@ fn every_kernel_gives_the_librarys_product_at_every_coefficient() {
         let expected = by_library(left.view(), right.view());
         let all = [Kernels::Portable, Kernels::Avx2, Kernels::Avx512];
         for kernels in all.into_iter().filter(|kernels| *kernels <= Kernels::best()) {
-            let found = kernels.run(|| Factor::new(left.view()).times(right.view()));
+            let found = kernels.run(|| product(left.view(), right.view()));
             assert!(found == expected, "{kernels:?}");
         }
     }

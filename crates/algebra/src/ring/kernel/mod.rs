@@ -3,6 +3,7 @@
 
 mod lanes;
 mod matrix;
+mod negacyclic;
 mod subsets;
 mod vector;
 #[cfg(target_arch = "x86_64")]
@@ -12,6 +13,7 @@ use super::{ColumnView, ColumnViewMut, MAX_DIGITS, Scalar};
 use std::cell::Cell;
 
 pub use matrix::Packed;
+pub use negacyclic::DEGREE;
 pub use subsets::{CHOICES, Tables};
 pub use vector::Factor;
 
@@ -83,6 +85,7 @@ macro_rules! dispatch {
 
 dispatch! {
     subsets::spread(target: &mut ColumnViewMut, tables: &[Tables], choices: [&[u8]; CHOICES], signs: &[u8], offset: &Scalar);
+    negacyclic::negacyclic(target: &mut ColumnViewMut, left: ColumnView, right: ColumnView);
     vector::add(target: &mut ColumnViewMut, other: ColumnView);
     vector::sub(target: &mut ColumnViewMut, other: ColumnView);
     vector::negate(target: &mut ColumnViewMut);
