@@ -23,7 +23,8 @@ pub enum Lane {
     Bulk,
     /// Large transfers that start new work, and so yield even to those that finish older work.
     Spare,
-    /// Large transfers on behalf of outsiders, which take only what the members' own work leaves.
+    /// Large transfers on behalf of outsiders, which take a fifth of the last three lanes' bytes and what the
+    /// members' own work leaves.
     Carried,
 }
 

@@ -21,6 +21,9 @@
 //! first. The other links take turns to send whole messages, 256 KiB or more in a turn. Idle and
 //! dead peers take no share. A message that has not begun to leave can be withdrawn.
 //!
+//! The one exception is that `Carried` gets a fifth of what the last three lanes send. A long stock keeps a link
+//! full for minutes, and no filer would get its receipt meanwhile.
+//!
 //! A round of a protocol needs only the nearest n−t parties, by round trip. So the node serves
 //! those first, and the other t last. In `Log` and `Prompt` it begins with the farthest of those
 //! n−t, since that message travels longest. A caller should therefore queue a whole round at once.
@@ -62,6 +65,11 @@ const CLASSES: [(Turn, Duration); 8] = [
 
 /// The lanes send this much at most before the driver reads the socket again, and so do the chores.
 const MAX_RUN: usize = 512 << 10;
+
+/// `Bulk` and `Spare` send so many bytes for each that `Carried` may send ahead of them.
+const OWN_PER_CARRIED: usize = 4;
+/// `Carried` saves up this many before it goes ahead, so that it cuts few blocks of parity short. It saves no more.
+const CARRIED_STINT: usize = 256 << 10;
 
 /// Round trips are compared in steps of this many milliseconds.
 const RTT_STEP: u128 = 10;
@@ -138,7 +146,40 @@ enum QueuePlace {
     Quiet(Instant),
 }
 
+/// What the members' own transfers owe to `Carried`.
+#[derive(Default)]
+struct CarriedShare {
+    owed: usize,
+    /// Whether it goes ahead of them, which it does until it has had all that.
+    is_ahead: bool,
+}
+
+impl CarriedShare {
+    /// The kinds of turn in their present order.
+    fn classes(&self) -> [(Turn, Duration); CLASSES.len()] {
+        let mut classes = CLASSES;
+        if self.is_ahead {
+            classes[Lane::Bulk as usize..=Lane::Carried as usize].rotate_right(1);
+        }
+        classes
+    }
+
+    /// Notes a burst, and says whether that changes the order.
+    fn note(&mut self, turn: Turn, bytes: usize) -> bool {
+        self.owed = match turn {
+            Turn::Lane(Lane::Bulk | Lane::Spare) => {
+                CARRIED_STINT.min(self.owed + bytes / OWN_PER_CARRIED)
+            }
+            Turn::Lane(Lane::Carried) => self.owed.saturating_sub(bytes),
+            _ => self.owed,
+        };
+        let is_ahead = if self.is_ahead { self.owed > 0 } else { self.owed == CARRIED_STINT };
+        std::mem::replace(&mut self.is_ahead, is_ahead) != is_ahead
+    }
+}
+
 pub(crate) struct Scheduler {
+    carried: CarriedShare,
     uplink: Uplink,
     sounding: Sounding,
     /// For each lane, the round before the latest one served. No link may lag further, or it could
@@ -149,6 +190,7 @@ pub(crate) struct Scheduler {
 impl Scheduler {
     pub fn new(budget: f64, now: Instant) -> Self {
         Self {
+            carried: CarriedShare::default(),
             uplink: Uplink::new(now, budget),
             sounding: Sounding::default(),
             minimums: Default::default(),
@@ -230,7 +272,7 @@ impl Scheduler {
         let mut wake = None;
         let mut sent = 0;
         let mut backlog = false;
-        for (turn, lead) in CLASSES {
+        for (turn, lead) in self.carried.classes() {
             let mut sent_in_class = 0;
             if turn == Turn::Chores {
                 sent = 0;
@@ -247,6 +289,10 @@ impl Scheduler {
                         self.sounding.transferred(bytes);
                     }
                     self.note_served(turn, place);
+                    if self.carried.note(turn, bytes) {
+                        // The next run begins at once, in the new order.
+                        sent = MAX_RUN;
+                    }
                     if link.wants(turn) && link.has_room(turn) {
                         turns.push(Reverse((self.place(now, turn, link), id)));
                     }

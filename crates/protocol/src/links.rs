@@ -18,7 +18,7 @@ pub enum Urgency {
     Bulk,
     /// It is part of a lot's dealing. That starts new work, so it yields to what ends older lots.
     Dealing,
-    /// It is part of a filer's book. However many there are, they must not hold up the stock or the seal.
+    /// It is part of a filer's book. However many there are, they take at most a fifth of the link from the stock.
     Carried,
 }
 

@@ -15,13 +15,21 @@ pub(crate) struct Uplink {
     lanes: [VecDeque<(Packet, Option<u64>)>; Urgency::ALL.len()],
     /// How much of the first packet in each lane has left.
     sent: [usize; Urgency::ALL.len()],
+    /// The bytes that filers' books may send ahead of the stock. As on a real link, they get a fifth.
+    owed: usize,
     /// A burst is leaving.
     pub is_busy: bool,
 }
 
 impl Uplink {
     pub fn new(bytes_per_s: u64) -> Self {
-        Self { bytes_per_s, lanes: Default::default(), sent: Default::default(), is_busy: false }
+        Self {
+            bytes_per_s,
+            lanes: Default::default(),
+            sent: Default::default(),
+            owed: 0,
+            is_busy: false,
+        }
     }
 
     pub fn push(&mut self, packet: Packet) {
@@ -34,8 +42,19 @@ impl Uplink {
 
     /// The packet that the next burst ends, if any, and how long that burst takes.
     pub fn pop(&mut self) -> Option<(Option<Packet>, Duration)> {
-        let (lane, sent) = self.lanes.iter_mut().zip(&mut self.sent).find(|it| !it.0.is_empty())?;
+        let mut order = Urgency::ALL;
+        if self.owed >= BURST {
+            order[Urgency::Bulk as usize..].rotate_right(1);
+        }
+        let urgency =
+            order.into_iter().find(|urgency| !self.lanes[*urgency as usize].is_empty())?;
+        let (lane, sent) = (&mut self.lanes[urgency as usize], &mut self.sent[urgency as usize]);
         let left = lane[0].0.bytes.len() - *sent;
+        self.owed = match urgency {
+            Urgency::Prompt | Urgency::Filing => self.owed,
+            Urgency::Bulk | Urgency::Dealing => BURST.min(self.owed + left.min(BURST) / 4),
+            Urgency::Carried => self.owed.saturating_sub(left.min(BURST)),
+        };
         let time = Duration::from_micros(left.min(BURST) as u64 * 1_000_000 / self.bytes_per_s);
         *sent = if left > BURST { *sent + BURST } else { 0 };
         Some((lane.pop_front_if(|_| left <= BURST).map(|(packet, _)| packet), time))

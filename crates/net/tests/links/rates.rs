@@ -240,3 +240,24 @@ fn jitter_of_each_packet_is_not_taken_for_a_narrow_uplink() {
     println!("{mbit_s:.1} Mbit/s arrive, of a budget of {budget:.1}");
     assert!(mbit_s > 6.0, "{mbit_s} Mbit/s of {budget}");
 }
+
+#[test]
+fn filers_books_get_a_fifth_of_an_uplink_that_the_stock_would_fill() {
+    let nodes = consortium(Conditions { mbit_s: Some(50), ..wan(30, 1.0) });
+    saturate(&nodes, &Vec::from_iter((1..N).map(|to| (0, to))), 6);
+    let (start, message) = (now(), pattern(50_000));
+    let mut arrived = [0; Lane::ALL.len()];
+    while now() - start < Duration::from_secs(10) {
+        for (to, lane) in (1..N).flat_map(|to| [(to, Lane::Spare), (to, Lane::Carried)]) {
+            let queued = nodes[0].network.backlog_in(to, lane) / message.len();
+            (queued..20).for_each(|_| nodes[0].send(to, lane, message.clone()));
+        }
+        sleep(Duration::from_millis(20));
+        for event in nodes.iter().flat_map(|node| node.events.try_iter()) {
+            let Event::Message { lane, .. } = event else { panic!("{event:?}") };
+            arrived[lane as usize] += 1;
+        }
+    }
+    let percent = 100 * arrived[Lane::Carried as usize] / arrived.iter().sum::<usize>();
+    assert!((16..=23).contains(&percent), "{arrived:?}");
+}

@@ -95,9 +95,11 @@ impl<const PRIME: u32> Field<PRIME> {
         for blocks in (0..DEGREE.ilog2()).map(|stage| 1 << stage) {
             for (block, &twiddle) in points.chunks_mut(DEGREE / blocks).zip(&twiddles[blocks..]) {
                 let (lows, highs) = block.split_at_mut(block.len() / 2);
-                for (low, high) in lows.as_flattened_mut().iter_mut().zip(highs.as_flattened_mut()) {
+                for (low, high) in lows.as_flattened_mut().iter_mut().zip(highs.as_flattened_mut())
+                {
                     let turned = Self::times(*high, twiddle);
-                    (*low, *high) = (Self::reduced(*low + turned), Self::reduced(*low + PRIME - turned));
+                    (*low, *high) =
+                        (Self::reduced(*low + turned), Self::reduced(*low + PRIME - turned));
                 }
             }
         }
@@ -109,8 +111,10 @@ impl<const PRIME: u32> Field<PRIME> {
         for blocks in (0..DEGREE.ilog2()).rev().map(|stage| 1 << stage) {
             for (block, &twiddle) in points.chunks_mut(DEGREE / blocks).zip(&twiddles[blocks..]) {
                 let (lows, highs) = block.split_at_mut(block.len() / 2);
-                for (low, high) in lows.as_flattened_mut().iter_mut().zip(highs.as_flattened_mut()) {
-                    (*low, *high) = (Self::reduced(*low + *high), Self::times(*low + PRIME - *high, twiddle));
+                for (low, high) in lows.as_flattened_mut().iter_mut().zip(highs.as_flattened_mut())
+                {
+                    (*low, *high) =
+                        (Self::reduced(*low + *high), Self::times(*low + PRIME - *high, twiddle));
                 }
             }
         }
