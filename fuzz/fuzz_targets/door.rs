@@ -3,7 +3,9 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use wire::{Answer, Challenge, Hello, Offer, Record, Reply, Role, Share, Signature, SignedShare};
+use wire::{
+    Answer, Challenge, Hello, Offer, Record, Reply, Role, Share, Signature, SignedShare, Visitor,
+};
 
 // The module is private to its crate, and needs nothing else from it.
 #[path = "../../crates/net/src/tunnel/wire.rs"]
@@ -12,6 +14,7 @@ mod wire;
 
 fuzz_target!(|data: &[u8]| {
     let _ = (wire::decode::<Challenge>(data), wire::decode::<Reply>(data));
+    let _ = wire::decode::<Visitor>(data);
     if let Some(hello) = wire::decode::<Hello>(data) {
         assert!(!hello.is_for(Some("alder"), Challenge([1; 32])));
     }

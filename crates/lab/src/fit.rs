@@ -20,7 +20,7 @@ pub(crate) fn check(run: &Run, args: &RunArgs, site: &Site) -> Result<()> {
     }
     let nodes = site.places.len();
     let filers = filers::room(run);
-    let dealing = filers::cores(run) * plan.packet_bytes();
+    let dealing = filers::dealing_memory(run);
     let beside_nodes = if args.data.is_none() { filers } else { 0 };
     let free = rustix::fs::statvfs(&site.data).ok().map(|fs| fs.f_bavail * fs.f_frsize);
     for (what, each, of_filers, has) in [

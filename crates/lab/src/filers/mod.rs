@@ -15,7 +15,7 @@
 //! have no loss, slow start or limit on downloads.
 //!
 //! A filer's wait runs from its arrival to its first receipt, with the lab's own queues: a host's
-//! filers share its cores and 4 GiB for their packets, and 2,048 at most are under way.
+//! filers share its cores, 2 GiB to deal in and 4 GiB for their packets, and 2,048 at most are under way.
 //!
 //! A rush that would keep more than a core of each host busy is *dealt ahead*, once the banks have
 //! filed and the stock is full. As many of the last filers as fit into 3 GiB (`filers_dealt_ahead`)
@@ -53,7 +53,9 @@ use tidewater_program::Status;
 
 /// The memory, and likewise the disk, of one host's filers that are under way.
 const ROOM_BYTES: u64 = 4 << 30;
-/// The most of those. Most only wait for their receipts, each on a thread.
+/// The memory that they may take besides, while they deal.
+const DEALING_BYTES: u64 = 2 << 30;
+/// The most that are under way. Most only wait for their receipts, each on a thread.
 const AT_ONCE: u64 = 2048;
 /// The files and connections that one may have open, with some to spare.
 const HANDLES: u64 = 8;
@@ -95,9 +97,20 @@ pub(crate) fn room(run: &Run) -> u64 {
     ROOM_BYTES.min(seats(run).len() as u64 * (needs.packet + needs.rest))
 }
 
-/// How many of them may compute at once.
-pub(crate) fn cores(run: &Run) -> u64 {
-    seats(run).len().min(thread::available_parallelism().map_or(1, usize::from)) as u64
+/// The most memory that they take besides, while they deal.
+pub(crate) fn dealing_memory(run: &Run) -> u64 {
+    cores(run) * one_dealing(run)
+}
+
+/// How many of them may compute at once. A long book's dealing keeps all cores busy by itself.
+fn cores(run: &Run) -> u64 {
+    let cores = seats(run).len().min(thread::available_parallelism().map_or(1, usize::from));
+    (cores as u64).min((DEALING_BYTES / one_dealing(run).max(1)).max(1))
+}
+
+fn one_dealing(run: &Run) -> u64 {
+    let plan = run.workload.plan();
+    plan.for_filers().map_or(0, |theirs| theirs.proving_bytes()) + plan.packet_bytes()
 }
 
 fn seats(run: &Run) -> impl ExactSizeIterator<Item = usize> + use<> {
