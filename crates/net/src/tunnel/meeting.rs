@@ -14,7 +14,11 @@ use super::{
 use crate::api::Member;
 use ed25519_dalek::SigningKey;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::{sync::watch, time::timeout};
 
 /// What the tunnels of one port share.
@@ -42,6 +46,7 @@ impl Station {
         callee: &Member,
         relay: Option<&Member>,
     ) -> Result<(Arc<Pipe>, Key), String> {
+        let began = Instant::now();
         let offer = Offer {
             caller: self.introduce(secret),
             name: callee.name.clone(),
@@ -63,7 +68,9 @@ impl Station {
         let met = timeout(OPENING / 2, meeting).await.ok().flatten();
         let met = met.ok_or_else(|| format!("{} did not answer at {address}", callee.name))?;
         let doors = self.doors.lock().len();
-        Ok((self.pipes.attach(tunnel, offer.caller.key, &met, offer.relay, doors), met.key))
+        let pipe =
+            self.pipes.attach(tunnel, offer.caller.key, &met, offer.relay, doors, began.elapsed());
+        Ok((pipe, met.key))
     }
 
     /// Answers a call, whose offer may have been read already. `source` may have `limit` under way.
@@ -88,7 +95,7 @@ impl Station {
         stream::say(&mut tunnel, &Answer { callee: callee.clone(), signature }).await?;
         offer.is_signed(Role::Caller, &callee, &stream::hear(&mut tunnel).await?).then_some(())?;
         let doors = self.doors.lock().len();
-        self.pipes.attach(tunnel, callee.key, &offer.caller, offer.relay, doors);
+        self.pipes.attach(tunnel, callee.key, &offer.caller, offer.relay, doors, Duration::ZERO);
         Some(())
     }
 

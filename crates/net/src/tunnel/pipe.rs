@@ -35,16 +35,21 @@ const PER_KEY: usize = 4;
 const DIRECT_PATIENCE: Duration = Duration::from_secs(15);
 /// A relay gets this long to serve a link. That doubles each time that all doors have failed.
 pub(super) const RELAY_PATIENCE: Duration = Duration::from_secs(10);
+/// What a call through a relay takes beyond this comes off that time. A liar could otherwise use up the patience for a
+/// call, and then that for a link.
+const USUAL_CALL: Duration = Duration::from_secs(4);
 const MAX_DOUBLINGS: usize = 5;
 /// Relays' failures are forgotten this long after the last.
 const FAILURE_MEMORY: Duration = Duration::from_secs(900);
 
 /// One of a pipe's tunnels.
-struct Strand {
+pub(super) struct Strand {
     outlet: Outlet,
     /// The member whose door relays it.
     relay: Option<String>,
     began: Instant,
+    /// When its patience began to run.
+    on_trial: Instant,
     patience: Duration,
     heard: Mutex<Instant>,
     given_up: Notify,
@@ -59,7 +64,7 @@ pub(crate) struct Pipe {
     /// The one to send on comes last.
     strands: Mutex<Vec<Arc<Strand>>>,
     /// When a link last heard its peer through the pipe. A relay can feign any other sign of life.
-    vouched: Mutex<Instant>,
+    vouched: Mutex<Option<Instant>>,
 }
 
 impl Pipe {
@@ -103,16 +108,20 @@ impl Pipe {
 
     pub fn vouch(&self, heard: Instant) {
         let mut vouched = self.vouched.lock();
-        *vouched = heard.max(*vouched);
+        *vouched = Some(heard).max(*vouched);
     }
 
     /// Gives up on a relay, if it has had its time to serve a link that is starved since then.
     pub fn starved_since(&self, since: Instant, now: Instant) {
-        if let Some(strand) = self.current().filter(|strand| strand.relay.is_some())
-            && now - since.max(strand.began) > strand.patience
-        {
+        if let Some(strand) = self.spent_relay(since, now) {
             strand.given_up.notify_one();
         }
+    }
+
+    /// The present tunnel, if it is such a relay's.
+    pub(super) fn spent_relay(&self, since: Instant, now: Instant) -> Option<Arc<Strand>> {
+        let is_spent = |strand: &Arc<Strand>| now - since.max(strand.on_trial) > strand.patience;
+        self.current().filter(|strand| strand.relay.is_some()).filter(is_spent)
     }
 
     /// Returns once the tunnel has been of no use for too long, and says whether the pipe still sent on it.
@@ -120,7 +129,9 @@ impl Pipe {
         loop {
             let is_current = self.current().is_some_and(|current| Arc::ptr_eq(&current, strand));
             let heard = match is_current && strand.relay.is_some() {
-                true => strand.began.max(*self.vouched.lock()),
+                true => {
+                    self.vouched.lock().map_or(strand.on_trial, |heard| heard.max(strand.on_trial))
+                }
                 // Both ends may have called at once, and each then sends on another tunnel.
                 false if is_current => self.last_heard().unwrap_or(strand.began),
                 false => *strand.heard.lock(),
@@ -193,7 +204,8 @@ impl Pipes {
             .all(|strand| strand.outlet.queued() == 0)
     }
 
-    /// Puts a tunnel to this peer into service. `doors` is how many could relay it.
+    /// Puts a tunnel to this peer into service. `doors` is how many could relay it, and `call` how long this
+    /// node's call for it took.
     pub fn attach(
         self: &Arc<Self>,
         tunnel: Tunnel,
@@ -201,6 +213,7 @@ impl Pipes {
         peer: &Introduction,
         relay: Option<String>,
         doors: usize,
+        call: Duration,
     ) -> Arc<Pipe> {
         let (pipe, now) = (self.pipe(own, peer), Instant::now());
         let patience = match relay {
@@ -214,8 +227,16 @@ impl Pipes {
         };
         let outlet = Outlet::new(ENOUGH, self.inbox.wake.clone());
         let given_up = Notify::new();
-        let strand =
-            Arc::new(Strand { outlet, relay, began: now, patience, heard: now.into(), given_up });
+        let on_trial = now - call.min(patience).saturating_sub(USUAL_CALL);
+        let strand = Arc::new(Strand {
+            outlet,
+            relay,
+            began: now,
+            on_trial,
+            patience,
+            heard: now.into(),
+            given_up,
+        });
         let mut strands = pipe.strands.lock();
         strands.push(strand.clone());
         strands.sort_by_key(|strand| strand.relay.is_none());
@@ -238,7 +259,7 @@ impl Pipes {
         let mut pipes = self.by_address.lock();
         pipes.retain(|_, pipe| pipe.strong_count() > 0);
         pipes.get(&address).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (strands, vouched) = (Mutex::default(), Instant::now().into());
+            let (strands, vouched) = Default::default();
             let pipe =
                 Arc::new(Pipe { address, run: peer.run, own, peer: peer.key, strands, vouched });
             pipes.insert(address, Arc::downgrade(&pipe));

@@ -7,7 +7,7 @@ use super::{
     gateway::{Gateway, GatewayConfig},
     inbox::Inbox,
     meeting::Station,
-    pipe::Pipes,
+    pipe::{Pipes, RELAY_PATIENCE},
     stream::{self, Tunnel},
     tagging::Tags,
     wire::{self, *},
@@ -493,4 +493,18 @@ async fn a_proxy_cannot_aim_the_gateway() {
     for socket in [member, unlisted] {
         assert!(socket.into_std().unwrap().recv(&mut [0]).is_err(), "the gateway obeyed");
     }
+}
+
+#[tokio::test]
+async fn a_relay_that_has_stalled_the_call_gets_that_much_less_time_to_serve_the_link() {
+    let (_door, address) = door().await;
+    let pipes = Arc::new(Pipes::new(Inbox::new(Arc::new(|| {}))));
+    let [tunnel, _far_end] = joined(&address).await;
+    let peer = Introduction { key: key(2), run: [2; 8], nonce: [7; 32] };
+    let pipe = pipes.attach(tunnel, key(1), &peer, Some("alder".into()), 3, RELAY_PATIENCE);
+    let began = pipe.opened().unwrap();
+    let is_out_after = |seconds| {
+        pipe.spent_relay(began - RELAY_PATIENCE, began + Duration::from_secs(seconds)).is_some()
+    };
+    assert_eq!([3, 5].map(is_out_after), [false, true]);
 }
