@@ -158,6 +158,7 @@ fn the_service_runs_a_valid_command() {
         let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
         let line = line.replace("${LISTEN}", "0.0.0.0:443").replace("${INSIDE}", "10.1.0.5:8443");
         let line = line.replace("$NEXT_CARD", "--card next.json");
+        let line = line.replace("$FILERS", "--filers 0.0.0.0:7402");
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
         assert!(
             command.args(line.split(' ').skip(1)).arg("--help").output().unwrap().status.success()
