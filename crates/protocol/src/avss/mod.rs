@@ -25,7 +25,6 @@
 //! | `dealer`, `pacing`, `seeding`, `chase` | Makes and serves a dealing, and disperses what is not acked |
 //! | `receiver`, `headers`, `check`, `holdings`, `acks` | Fetches, checks, saves and acks it |
 //! | `download`, `piles`, `checking` | Fetches and saves a long Δ in pieces, and checks it beside the turns |
-//! | `rota` | Orders filers' books for a member that is behind with their checks |
 //! | `strips` | Gets this party's strip of an encrypted book |
 //! | `holder` | Keeps fragments of what is dispersed |
 //! | `complaints`, `judge` | Proves that a dealer cheated |
@@ -48,7 +47,6 @@ pub(crate) mod receiver;
 pub(crate) mod recovery;
 pub(crate) mod released;
 pub(crate) mod repair;
-mod rota;
 pub(crate) mod rules;
 pub(crate) mod seeding;
 pub(crate) mod state;

@@ -17,7 +17,6 @@ use super::{
     headers,
     holdings::Holdings,
     piles::Use,
-    rota,
     strips::Strips,
 };
 use crate::{
@@ -39,6 +38,9 @@ use std::{
 use tidewater_base::{Party, PartySet};
 use tidewater_program::Plan;
 use tidewater_sharing::dealing::Header;
+
+/// Filers' books get one part in this many of a turn's checks. A fold's every hop waits for a turn.
+const BOOKS_ONE_IN: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Receiver {
@@ -173,9 +175,7 @@ impl Receiver {
         }
         let books = inflows.range_mut(Slot::Book(DealingId(0))..);
         let mut books = Vec::from_iter(books.map(|(slot, inflow)| (*slot, inflow)));
-        let place = |slot| rota::place(cx.committee, cx.me, session, slot);
-        books.sort_by_cached_key(|(slot, _)| place(*slot));
-        receive(cx, session, &mut books, room / rota::TURNS, stores);
+        receive(cx, session, &mut books, room / BOOKS_ONE_IN, stores);
         for id in self.strips.advance(cx, session, holdings, self.unwanted.is_empty()) {
             if holdings.has_checked(id) {
                 self.acks.ack(cx, session, &session.avss.dealings[&id]);
