@@ -52,6 +52,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [filers-rate](filers-rate.md) | The next tranche is carried while one is folded, and a crowd's last books wait for nobody. | 1,000 filers at 16 members take about 10 s less. | Holds |
 | [packed-folds](packed-folds.md) | Filers' shares are packed, and a quorum lowers the packing when folds stall. | A packet of 19 MB in place of 126 (calculated). Among 16 members it measured 14.6 in place of 27.0. | Replaced by [encrypted-books](encrypted-books.md) |
 | [encrypted-books](encrypted-books.md) | A filer encrypts its book with Ring-LWE and shares only the key, so any quorum can fold. | A packet has 12 MB whichever members fail. When 33 of 100 die, the slowest 1% wait 30 s in place of 86. | Holds |
+| [rush-of-long-books](rush-of-long-books.md) | Filers' books get a fifth of a full uplink, the cipher's product uses transforms, and the rota of checks is deleted. | A check takes 7.9 ms in place of 8.9. The rota saved nothing. | Holds |
 | [filers-in-a-rush](filers-in-a-rush.md) | Spare transfers rest on a full link, connections last, and a filer keeps drafts in place of packets. | Spares cost a thin link a second a minute in a model, where they took a quarter of it. | Holds |
 | [cost-of-a-fold](cost-of-a-fold.md) | Folds keep their pace, and whole blocks' parity sums are freed. | Arithmetic is an eighth of a fold's cost. A night takes about 40 MiB less. | Holds |
 | [the-rush-at-scale](the-rush-at-scale.md) | A steep rush is dealt ahead. Filers and members ask ahead, and a stalled rung is left sooner. | 138 receipts a second on 100 machines. The slowest 1% wait 20 s in place of 23. | Holds |

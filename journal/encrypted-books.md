@@ -1,5 +1,7 @@
 # Encrypted books
 
+> **Since then.** [A later entry](rush-of-long-books.md) replaces the ring's product, deletes the reserves, and gives filers' books a part of the link beside the stock.
+
 ## The problem
 
 A filer's shares were packed, 17 entries to a polynomial among 100 members, so a fold needed 83 members and not a quorum of 67. When 33 members died at the peak of a rush on 100 machines, no filer finished for a

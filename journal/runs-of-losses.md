@@ -34,6 +34,8 @@ In virtual time, the slowest of six links with runs kept 280 to 810 Mbit/s after
 | 7 banks, 20,000 cells | 16.7 before; 17.3 and 18.0 now | Over 130, three times | 23.7, 24.1, 26.8, 28.1 |
 | Their MB sent | 70.0 before; 70.3 and 70.7 now | | 108 |
 
+Later, ten fresh nights of those seven banks ran with an optimised build, under a load of 200 to 330. They took 19.5 to 25.6 s, and 3.5 to 4.1 s after the cut-off. Four plain ones between them took 13.9 to 14.7 s. So the worst took 1.8 times a plain one, and all were exact.
+
 The imitation counts a run in packets, so copies that leave together outlast it. On a path whose bursts last a time, they would help less, and the excuses would be the main gain.
 
 ## After a bad spell

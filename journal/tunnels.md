@@ -89,4 +89,19 @@ The night of 50 s waited for one bank's receipt, which took 31 s. The node's thr
 - A caller accepts any key at a member's own door, since a member that was left behind does not know the new ones. At first sight that lets a liar forward a call meant for itself to a third member, and sit in a tunnel that both take for direct. So both ends sign the callee's name and the relay's.
 - The rate that a link tells its peer was first measured whenever data was overdue or lost. One loss on an idle tunnel then gave 8 kB/s for two minutes. It is now measured only while TCP holds data back, and the wider measure only judges relays.
 - A member that called without end could take nearly every tunnel that another parked. A door now serves first the caller that it has served least.
-- A liar can stall a call for 10 s, or starve the link for 10 s, or do nearly both. So t liars can cost up to 20t seconds, where 15t was asked.
+- A liar can stall a call for 10 s, or starve the link for 10 s, or do nearly both. So t liars could cost up to 20t seconds, where 15t was asked. What a call takes beyond 4 s now comes off the relay's 10, which makes 14t. One liar can add 10 s once, by bringing the link up late and then starving it (both calculated).
+  A fixed deadline of 15 s for each relay lost. A far pair's honest relay may still be gathering speed then, and the pair would go through every door before its patience doubled.
+
+## Filers through the gateway
+
+A member's listener was a port on its node's host. So a bank that opened none could carry no filer, and a consortium of such banks could have none.
+
+| Option | Verdict |
+| --- | --- |
+| The gateway dials the listener | It is still an inbound flow from the DMZ |
+| The listener runs in the gateway | The gateway would hold a key, the register and the packets |
+| Many callers in one tunnel | It needs flow control for each caller, or one slow filer stops the rest |
+| **The node parks tunnels, and the gateway copies each caller's bytes into one** | Chosen. Parking was there already, and the filer's TLS ends at the node |
+
+Each caller costs the node a new tunnel, so it takes at most 400 a second (calculated). The gateway serves waiting callers by turns, one for each address. Seven banks with no open port on their nodes' hosts then counted a filer that came through squid.
+No flood was tried, and no rush.
