@@ -8,7 +8,7 @@
 use super::{
     Accepted, Carrier, Evidence, Filer, FilingError, Night, Stage, Wishes,
     find::{unopened, unproven},
-    lookout::{Lookout, Watched},
+    lookout::{HandedOver, Lookout, Watched},
     packets::Packets,
     round::Round,
     setbacks::{Setbacks, not_yet},
@@ -36,10 +36,9 @@ const POLL: Duration = Duration::from_secs(1);
 const POLLS_IN_A_WAIT: u32 = 30;
 /// A carrier that has the packet gets this long to answer.
 const HEAD_START: Duration = Duration::from_secs(5);
-/// It gets this long at most, whatever a [`Lookout`] hears. The next is then sent the packet, unless the book is complete.
+/// It gets this long at most, whatever a [`Lookout`] hears. The next is then sent the packet, unless the book is complete
+/// or that one is as slow.
 const PATIENCE: Duration = Duration::from_secs(15);
-/// For this long no spare packet goes to a carrier with a queue. When all have one, it would only add to them.
-const PATIENCE_IN_A_CROWD: Duration = Duration::from_secs(90);
 /// How long a repeat waits for listeners that are busy. One may be about to prove a cancellation.
 const BUSY: Duration = Duration::from_secs(15);
 
@@ -60,8 +59,8 @@ struct Filing<'a> {
     holder: Option<(usize, Instant)>,
     /// What asks the others about that carrier's work.
     lookout: Option<Lookout>,
-    /// Which carrier last took which book, and when, unless it has gone down since.
-    handed_over: Option<(usize, Digest, Instant)>,
+    /// The last upload, unless its carrier has gone down since.
+    handed_over: Option<HandedOver>,
     /// Those that have had it in vain. A quick liar must not get it again before the others.
     spent: Vec<usize>,
     /// Since when some listener has borne out a receipt for a night from before roots.
@@ -201,7 +200,7 @@ impl Filing<'_> {
                 Visit::Setback(cause) => {
                     let is_down =
                         matches!(cause, FilingError::Carrier(ClientError::Unreachable { .. }));
-                    self.handed_over.take_if(|(carrier, ..)| is_down && *carrier == at);
+                    self.handed_over.take_if(|last| is_down && last.carrier == at);
                     self.setbacks.note(at, cause);
                 }
                 Visit::Holds(at) => {
@@ -303,11 +302,10 @@ impl Filing<'_> {
         }
         Ok(match state {
             State::Running { receipt, confirmation, barred, is_held, has_queue, wanted } => {
-                let is_queued = self.handed_over.is_some_and(|(carrier, book, since)| {
-                    has_queue
-                        && carrier != at
-                        && Some(book) == asked
-                        && since.elapsed() < PATIENCE_IN_A_CROWD
+                let is_queued = self.handed_over.is_some_and(|last| {
+                    last.carrier != at
+                        && Some(last.book) == asked
+                        && last.needs_no_spare(last.since.elapsed(), has_queue, &wanted)
                 });
                 return self.visit_running(
                     at,
@@ -406,7 +404,9 @@ impl Filing<'_> {
         let goes_on = |sent, len| wishes.goes_on(Stage::Sending { sent, len });
         Ok(match hand_over(via, at, filer.secrets(), night, &upload, &goes_on) {
             Ok(winner) => {
-                self.handed_over = Some((winner, upload.book.docket.digest(), Instant::now()));
+                let (book, spent) = (upload.book.docket.digest(), self.spent.len());
+                self.handed_over =
+                    Some(HandedOver { carrier: winner, book, since: Instant::now(), spent });
                 Visit::Holds(winner)
             }
             Err(cause) => Visit::Setback(cause.into()),
