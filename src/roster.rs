@@ -141,7 +141,9 @@ impl RosterCommand {
             Self::Approve { roster: path, fingerprint, force, forget_kept, yes, numbered } => {
                 let (roster, at_unix_s) = match &path {
                     Some(path) => (read_confirmed(path, &fingerprint)?, read_time(path)?),
-                    None => fetch_proposed(context, &fingerprint, &numbered.patience)?,
+                    None => fetch_proposed(&fingerprint, |id| {
+                        context.decide(&numbered.patience, |node| node.proposed_roster(id))
+                    })?,
                 };
                 // Whoever has made a script carry the file and its fingerprint has seen the change.
                 let is_script = path.is_some() && (context.json || !io::stdin().is_terminal());
@@ -153,7 +155,10 @@ impl RosterCommand {
                 let start = Instant::now();
                 let (roster, at_unix_s) = match &path {
                     Some(path) => (read_roster(path)?, read_time(path)?),
-                    None => fetch_proposed(context, &fingerprint.unwrap_or_default(), &patience)?,
+                    // The node may still be starting, as a newcomer's is.
+                    None => fetch_proposed(&fingerprint.unwrap_or_default(), |id| {
+                        context.insist(&patience, |node| node.proposed_roster(id))
+                    })?,
                 };
                 wait(context, &roster, at_unix_s, &patience.since(start))
             }
@@ -287,13 +292,12 @@ fn preview(context: &Context, next: &Roster, at_unix_s: Option<u64>) -> String {
 /// The roster with this fingerprint that other members approve, with the time that most of them name. A repeat
 /// finds the one that this bank has approved, also once it serves.
 fn fetch_proposed(
-    context: &Context,
     fingerprint: &str,
-    patience: &Patience,
+    fetch: impl FnOnce(Digest) -> Result<RosterFile>,
 ) -> Result<(Roster, Option<u64>)> {
     let given = String::from_iter(fingerprint.split_whitespace()).to_ascii_lowercase();
     let id = crate::terms::digest(&given).map_err(|cause| Kind::Invalid.because(cause))?;
-    let file = context.decide(patience, |node| node.proposed_roster(id))?;
+    let file = fetch(id)?;
     let roster = file.roster().ok().filter(|roster| roster.id() == id);
     let unsound = || Kind::Unsound.because("the node has given a roster with another fingerprint");
     Ok((roster.ok_or_else(unsound)?, file.at_unix_s))

@@ -41,7 +41,6 @@ at alder members_1
 approve_roster roster-2.json alder dogwood birch
 at elm members_4
 tidewater -C elm node 2> elm.log &
-tidewater -C elm status --wait
 banks="alder birch cedar elm"
 for bank in $banks; do at $bank members_5; done
 

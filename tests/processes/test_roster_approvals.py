@@ -1,8 +1,10 @@
 """What an approval of a roster says beyond its fingerprint."""
 
+import subprocess
 import time
 from pathlib import Path
 
+import pytest
 from consortium import PATIENCE, Consortium, Node, each, soon, start, switch, utc
 from steps import DAY, REFUSED, everyone, propose, restore, running
 from test_carried_nights import kept_night
@@ -80,3 +82,14 @@ def test_a_node_whose_key_file_has_gone_does_not_take_itself_for_removed(
     alder.start()
     alder.ok("roster", "wait", roster[0])
     consortium.night("monday", nodes)
+
+
+def test_the_wait_for_a_fingerprint_outlasts_the_nodes_start(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    fingerprint = alder.json("status")["roster"]
+    alder.kill()
+    with running(alder, "roster", "wait", "--fingerprint", fingerprint) as waiting:
+        with pytest.raises(subprocess.TimeoutExpired):
+            waiting.wait(2)
+        alder.start()
+        assert waiting.wait(PATIENCE) == 0
