@@ -175,3 +175,39 @@ A model that wrote none of them read each against its design's traps: the pass t
 | `a_cold_sessions_first_lots_…` | **Weaker on purpose.** A session of 20 lots no longer plans its first for a quorum, which the test now asserts. The simulator's test of the slow cold night that this once cured is unchanged |
 | `a_false_repair_gets_fresh_masks_…` | Stricter. It runs on short and on long books |
 | A new attempt's stock in `screens::` | It follows the change above |
+
+## Orders in the engine, one entry for each night, and books before stock
+
+A model that wrote none of these changes read them. It found no wrong answer, no loss, no leak, and nothing that makes two ledgers differ. It ran only the tests of its one fix, so every other verdict comes from reading.
+
+**One bug was mended.** `roster wait --fingerprint` ended at once if the node had not answered yet, where `roster wait FILE` waits. A newcomer that ran it right after starting its node could meet that. The test of the members' guide did, and had gained a `status --wait` that hid it. That line is gone, and `test_the_wait_for_a_fingerprint_outlasts_the_nodes_start` failed before the fix.
+
+| Change | Verdict |
+| --- | --- |
+| The standing order as a task of the engine | Sound. Each branch of the old loop has its counterpart. The policy and the earlier rosters' names are checked in the host's chore before every approval. The peers' clocks, published holidays, the scale of a publisher's tables and the order's being in force are checked as before. Nothing runs before the engine has caught up, or once a quorum has left the release |
+| Its chores | Sound. A step starts again after each chore, on that turn's status. Each answer has a key that names its inputs, the host's word holds for one try, and a new roster has a new engine. Documents are decoded only in chores. The stored order is unchanged |
+| One entry for each night | Sound. The lasting state keeps its format, and `Nights::after` cannot fail. It drops only the extension of a name that is used. Only a switch takes a name back from `Open`, and only an unsealed session's. An entry needs a quorum to begin. A liar can keep one alive for its extension, as before, and only with a row of its own |
+| Pieces as chores | Sound. Each piece is compared with its list inside the chore, and one mismatch withholds that chore's pieces and halts the node. A party orders each piece once and has only a window open, so liars can pin t windows of memory, and hold up the stock only while their own pieces are first computed |
+| Checks of long books as chores | Sound. A full pile only queues a check, and the ack follows its finding. A finding is dropped if the dealing was replaced or its shares were restored. A session that lacks a complete book does not rest |
+| Steps of lots | Sound. The first step of a turn is taken whatever its size, and no step was found that is charged on every turn without progress |
+| Fewer saved wires | Sound. Stock is erased only before the resume point, and a restart replays the same steps on the same inputs. At a prompt member that point is less than half of the replay's span behind |
+
+None of the following was reproduced, and each costs only time.
+
+- A member of a cold session with a wide window has up to half as much slack after a restart, before it is left behind.
+- A late proof or late pieces in one session put off the lots of every session at that member, also of a sealed one.
+- An order's chores share their threads with the bank's own proof. With one core, an approval waits for that proof, and pieces wait for a long catalogue to compile.
+- The order reads its tables from the disk within the turn, and the approval compiles there as it did before.
+
+| Changed test | Verdict |
+| --- | --- |
+| The simulator's series | Stricter. It runs the real order, and checks each approval's time and terms. Its wait for a liar's publication now leaves out liars that are down, silent or lie in other ways, which only the new runs under faults have |
+| The ledger's tests and invariants | As strict or stricter. One test now carries its night by real votes |
+| A dealer's pieces | Stricter. A miscomputed piece is tried both in a chore and in the turn |
+| `a_turn_computes_only_so_many_heavy_answers_…` | Gone with its mechanism. The window of orders has its own test |
+| `stock_waits_while_pieces_are_late_…` | As strict. It follows the wait from two seconds to three |
+| `test_a_breach_stays_unconfirmed_if_the_disk_is_lost_right_after_the_discard` | Weaker in one point, and rightly. `recover` may now name the discarded night and no other, as the limits say. The check of the breach is unchanged, and the test of a backup's night still demands success once the record is stored |
+| `tests/deployment.rs` and `tests/roster_guide.sh` | As strict, now that the wait is gone. No assertion changed |
+| `test_the_manuals_daily_job_runs` | As strict. Its amount follows the range in the guide's layout |
+
+It did not read the simulator's new tests of orders, the node's pages of status for orders, the frozen layout of release 6 itself, or the journal entries of these changes.
