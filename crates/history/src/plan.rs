@@ -83,7 +83,7 @@ pub(crate) struct Load {
     /// Number of cells in each night's catalogue
     #[arg(long, value_parser = within(1, 1_000_000))]
     pub cells: usize,
-    /// Number of groups in a register's catalogue. With fewer it has no screens, and from 66,000 on its books are long
+    /// Number of groups in a register's catalogue. With fewer it has no screens, and from 80,000 on its books are long
     #[arg(long, default_value_t = LEAST_GROUPS, value_parser = within(LEAST_GROUPS as u64, 1_000_000))]
     #[serde(default)]
     pub groups: usize,

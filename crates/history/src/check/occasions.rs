@@ -17,7 +17,7 @@ const ENCRYPTING: (usize, usize) = (16, 2000);
 /// A book travels in pieces if its shares take over 4 MiB. A summary counts its proof with them.
 const LONG_MB: f64 = 4.6;
 /// Those of a register with this many groups do.
-const LONG_GROUPS: usize = 66_000;
+const LONG_GROUPS: usize = 80_000;
 
 /// How often a kind of event was seen, and the fewest that pass.
 pub(super) struct Occasion {
