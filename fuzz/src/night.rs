@@ -20,14 +20,14 @@ use tidewater_protocol::{
 
 /// Bits and triples, a proof of range, a screen and a private output. Its books travel in pieces.
 const PROGRAM: &str = "axis lane = 8
-    input wide[lane]: integer gross 1_000_000_000_000_000
+    axis far = 48  input wide[far]: integer gross 1_000_000_000_000_000
     input x[lane]: integer gross 1000
     let a = sum(x, bank)
     output cubes[lane]: integer = a * (a + index(lane)) * (a + 1)
     output positive: integer = sum(a, lane) > 0
     let up = a > 9  output is_up[lane]: integer = up
     output rough[lane]: integer = significant(a * a, 1) when up
-    output total[lane]: integer = sum(wide * wide, bank)
+    output total[far]: integer = sum(wide * wide, bank)
     private output own[bank]: integer = sum(x, lane) * sum(a, lane)";
 const SESSION: &str = "night";
 const TICK: Duration = Duration::from_millis(500);
@@ -85,7 +85,7 @@ fn commands(engine: &Engine, tick: usize, bank: Party) -> Vec<Command> {
     match tick {
         0 => vec![Command::Approve(proposal, Default::default())],
         1 => {
-            let figures = vec![bank as i128 + 1; 16];
+            let figures = vec![bank as i128 + 1; 48 + 8];
             let offer = engine.offer(proposal.digest(), Default::default(), figures);
             vec![Command::Submit { session: SESSION.into(), offer }]
         }
