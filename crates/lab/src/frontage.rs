@@ -15,7 +15,7 @@ use tidewater_ports::Claim;
 
 /// The longest request that the proxy reads.
 const MAX_REQUEST: u64 = 4096;
-/// How long the ports of a stopped gateway may stay taken, by a child process that is just being started.
+/// How long a gateway's ports may stay taken. A child that is being started holds each socket that was open then.
 const RELEASE_OF_PORTS: Duration = Duration::from_secs(30);
 
 /// A bank's gateway or proxy, if it has one. Both run in this process, so no fault of the node's strikes them.
@@ -48,7 +48,7 @@ impl Frontage {
     /// Starts the gateway for the bank's cards, in place of any that runs.
     pub fn open(&mut self, listen: SocketAddr, cards: Vec<Card>) -> Result<()> {
         let Some(inside) = self.inside.as_ref().map(Claim::address) else { return Ok(()) };
-        let patience = self.gateway.take().map_or(Duration::ZERO, |_| RELEASE_OF_PORTS);
+        self.gateway = None;
         let stopped = Instant::now();
         loop {
             match Gateway::start(GatewayConfig {
@@ -57,7 +57,9 @@ impl Frontage {
                 inside,
                 filers: None,
             }) {
-                Err(_) if stopped.elapsed() < patience => thread::sleep(Duration::from_millis(20)),
+                Err(_) if stopped.elapsed() < RELEASE_OF_PORTS => {
+                    thread::sleep(Duration::from_millis(20))
+                }
                 started => {
                     self.gateway = Some(started?);
                     return Ok(());
