@@ -1,7 +1,7 @@
 //! What a party can say about itself. None of it is secret.
 
 use crate::{
-    Cutoff, Names, Rejected, Usage,
+    Cutoff, Nights, Rejected, Usage,
     decisions::{OwnDecisions, Subject},
     kept::KeptRoom,
     ledger::{Ended, Session},
@@ -54,8 +54,8 @@ pub struct Status {
     /// How the bank's standing orders are getting on.
     #[serde(skip)]
     pub orders: Arc<OrdersStatus>,
-    /// Every name that a session has used.
-    pub names: Names,
+    /// How far each night has come.
+    pub names: Nights,
     /// The last sessions to end before their seals under this roster, oldest first.
     pub last_ended: Vec<Ended>,
     /// The earlier rosters whose results this bank is still fetching.

@@ -100,7 +100,7 @@ impl Outbox {
         // Once a session has opened this is only a vote, and the bank keeps its terms and its book.
         if let Subject::Approval(name) = &subject
             && ledger.session_named(name).is_none()
-            && !ledger.carried.contains_key(name)
+            && !ledger.names.is_carried(name)
             && self.own(ledger).latest(&subject) != Some(ending)
         {
             ending.value = Value::Nothing;

@@ -266,6 +266,7 @@ fn a_cancel_during_a_switch_is_only_a_vote_on_a_night_that_had_opened() {
     let mut station = Station::new(&bench, 0);
     let night = Subject::Approval("carried".into());
     assert_eq!(cast(&mut bench, night.clone(), start(1, X)), None);
-    bench.ledger.carried.insert("carried".into(), Digest([1; 32]));
+    bench.decide(1..5, night.clone(), start(1, X));
+    bench.ledger.carry(bench.committee);
     assert_eq!(give(&bench, &mut station, Command::End(night)).unwrap().value, X);
 }

@@ -201,7 +201,7 @@ impl Keeping {
         let ledger = cx.ledger;
         let newest = ledger.kept.nights.iter().map(|night| (night.name.clone(), night.base));
         let in_use = ledger.bases_in_use().map(|(name, base)| (name.to_owned(), Some(base)));
-        let now = Some((ledger.names.opened().len(), newest.chain(in_use).collect()));
+        let now = Some((ledger.names.count_opened(), newest.chain(in_use).collect()));
         if self.swept != now {
             store::sweep(cx.disk, ledger, cx.me);
             self.swept = now;

@@ -16,7 +16,7 @@ pub(super) struct Census {
     /// How many sessions had ended unsealed when it began.
     endings: Option<usize>,
     /// The names among which those were last counted.
-    names: crate::Names,
+    names: crate::Nights,
     /// The digest of the keys that this member knew then. A peer with the same sends none.
     known: Digest,
     awaited: PartySet,

@@ -32,7 +32,8 @@ impl Ledger {
     /// Whether these terms count the reads of a night that a switch has dropped, and that is yet to be listed again.
     pub(crate) fn precedes_a_night(&self, committee: Committee, terms: &Terms) -> bool {
         terms.kept.reads.iter().filter(|read| read.earlier.is_some()).any(|read| {
-            let mut expected = self.decisions.expected(committee.t()).chain(self.carried.keys());
+            let carried = self.names.carried().map(|(name, _)| name);
+            let mut expected = self.decisions.expected(committee.t()).chain(carried);
             expected.any(|name| {
                 !self.names.contains(name) && self.kept.named(name).is_none() && read.names(name)
             })

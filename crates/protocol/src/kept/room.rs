@@ -60,7 +60,7 @@ impl Ledger {
         night.base.is_none()
             && match self.session_named(&night.name) {
                 Some(session) => self.is_deserted(committee, session),
-                None => !self.carried.contains_key(&night.name),
+                None => !self.names.is_carried(&night.name),
             }
     }
 

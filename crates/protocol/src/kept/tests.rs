@@ -102,11 +102,14 @@ impl Bench {
     /// Goes on to the next epoch, among the same members.
     fn switch(&mut self) {
         self.choose_successor();
-        let carried = self.ledger.carried.clone();
+        let carried = Vec::from_iter(
+            self.ledger.names.carried().map(|(name, proposal)| (name.clone(), proposal)),
+        );
         self.ledger =
             Ledger::starting_from(&self.members[0].roster, self.ledger.lasting().unwrap());
         self.commit([]);
-        assert_eq!(self.ledger.carried, carried, "orders would move in between");
+        let now = self.ledger.names.carried().map(|(name, proposal)| (name.clone(), proposal));
+        assert_eq!(Vec::from_iter(now), carried, "orders would move in between");
     }
 
     fn night(&self, name: &str) -> &KeptNight {
@@ -328,9 +331,8 @@ fn a_dropped_query_opens_again_on_its_own_read_and_a_lapsed_one_does_not() {
     bench.approve_terms(0..4, &first);
     bench.approve_terms(0..7, &second);
     bench.switch();
-    let is_carried = |bench: &Bench| {
-        ["evening", "first", "second"].map(|it| bench.ledger.carried.contains_key(it))
-    };
+    let is_carried =
+        |bench: &Bench| ["evening", "first", "second"].map(|it| bench.ledger.names.is_carried(it));
     assert_eq!(is_carried(&bench), [true, false, true]);
     [first, second, evening].iter().for_each(|terms| _ = bench.approve_terms(0..7, terms));
     assert!(bench.ledger.names.opened().eq(["evening", "second"]));

@@ -4,7 +4,7 @@
 //! dangled would stop them all, and again at each restart.
 
 use super::{BlobKind, Dealing, Ledger, Lot, LotPhase, LotState, Session};
-use crate::{Limits, Purpose};
+use crate::{Limits, Purpose, session::NightPhase};
 use std::collections::BTreeSet;
 use tidewater_base::Committee;
 use tidewater_program::Demand;
@@ -26,12 +26,15 @@ impl Ledger {
             self.sessions.values().filter_map(|session| session.sequence()).collect();
         ensure!(places.iter().all(|place| *place < self.record.sealed));
         ensure!(places.iter().collect::<BTreeSet<_>>().len() == places.len());
+        let open = self.names.phases().filter(|(_, phase)| matches!(phase, NightPhase::Open(_)));
+        ensure!(open.count() == self.sessions.len());
+        ensure!(self.names.opened().count() == self.names.count_opened());
         for (id, session) in &self.sessions {
-            ensure!(session.id == *id && self.names.has_opened(&session.terms.name));
+            ensure!(session.id == *id);
+            ensure!(self.names.phase(&session.terms.name) == Some(NightPhase::Open(*id)));
             ensure!(session.avss.dealings.keys().all(|id| *id < self.record.next_id));
             ensure!(session.blobs.keys().all(|id| *id < self.record.next_id));
             ensure!(session.preprocessing.lots.keys().all(|id| *id < self.record.next_id));
-            ensure!(self.names.ending(&session.terms.name).is_none());
             ensure!(!session.is_parked() || session.books() < committee.quorum());
             ensure!(session.is_sealed() || session.abandons.is_empty());
             ensure!(session.is_sealed() || session.computed.is_empty());

@@ -10,7 +10,7 @@ use crate::{
     decisions::Decisions,
     kept::Kept,
     series::state::Series,
-    session::{EarlierNames, Names},
+    session::{EarlierNames, Nights},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -132,14 +132,15 @@ impl Ledger {
     pub fn lasting_so_far(&self) -> Lasting {
         let mut decisions = self.decisions.clone();
         decisions.end_epoch();
+        let (names, extended) = self.names.lasting();
         Lasting {
-            names: self.names.all(),
+            names,
             decisions,
             seats_roots: self.seats_roots.clone(),
             annexes: self.annexes.clone(),
             kept: self.kept.clone(),
             series: self.series.clone(),
-            extended: self.extended.clone(),
+            extended,
             coin: self.successor.and_then(|it| self.next_coin.of(it)).cloned(),
         }
     }
@@ -150,13 +151,12 @@ impl Ledger {
             lasting;
         decisions.keep_members(roster);
         let mut ledger = Self {
-            names: Names::after(names),
+            names: Nights::after(names, extended),
             decisions,
             seats_roots,
             annexes,
             series,
             kept,
-            extended,
             ..Self::new(roster.committee())
         };
         ledger.carry(roster.committee());

@@ -49,13 +49,14 @@ fn series_tokens_and_kept_nights_are_in_the_first_ledger() {
 #[test]
 fn carried_nights_keep_their_proposals_their_tables_and_their_extensions() {
     let (old, first) = (Lasting::decode(SERIES).unwrap(), first_ledger(SERIES).unwrap());
-    assert_eq!(first.extended, old.extended);
-    assert_eq!(first.carried["extended"], first.extended["extended"].0);
-    let (night, proposal) =
-        first.carried.iter().find(|(name, _)| name.starts_with("nightly")).unwrap();
+    assert_eq!(first.lasting_so_far().extended, old.extended);
+    let carried =
+        |prefix| first.names.carried().find(|(name, _)| name.starts_with(prefix)).unwrap();
+    assert_eq!(carried("extended").1, old.extended["extended"].0);
+    let (night, proposal) = carried("nightly");
     let fixed = first.series["nightly"].night(night).unwrap();
     assert_eq!(Some(fixed), old.series["nightly"].night(night));
-    assert_eq!(fixed.proposal, Some(*proposal));
+    assert_eq!(fixed.proposal, Some(proposal));
 }
 
 #[test]

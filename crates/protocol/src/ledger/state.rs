@@ -2,13 +2,13 @@
 
 use super::{Counters, Session};
 use crate::{
-    Names, SessionId, Terms,
+    Nights, SessionId, Terms,
     archive::Place,
     decisions::Decisions,
     kept::{Keeper, Kept},
     membership,
     series::state::Series,
-    session::Budget,
+    session::{Budget, NightPhase},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -24,8 +24,8 @@ const FORMAT: u32 = 2;
 /// Everything that the parties agree on.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Ledger {
-    /// Every name that a session has used.
-    pub names: Names,
+    /// How far each night has come.
+    pub names: Nights,
     /// Each bank's last decision on each subject.
     pub decisions: Decisions,
     /// Every session that has or will have a signed root over its filers' seats, with the signers' roster.
@@ -36,14 +36,10 @@ pub struct Ledger {
     pub kept: Kept,
     /// The series, by their prefixes.
     pub series: BTreeMap<String, Arc<Series>>,
-    /// By name, the proposals whose cut-offs a quorum moved before a switch, with the new times.
-    pub extended: BTreeMap<String, (Digest, u64)>,
 
     // Those above are the lasting state. The rest ends with the epoch.
     /// Proposals that have not opened, oldest first, with their approvers.
     pub approvals: Vec<(Terms, PartySet)>,
-    /// By name, those that a quorum stands by across a switch, until they open.
-    pub carried: BTreeMap<String, Digest>,
     /// The sessions that a quorum has neither delivered nor cancelled.
     pub sessions: BTreeMap<SessionId, Session>,
     /// The bases of the kept nights, by name.
@@ -67,11 +63,9 @@ impl Ledger {
     pub fn new(committee: Committee) -> Self {
         Self {
             approvals: Vec::new(),
-            carried: BTreeMap::new(),
-            extended: BTreeMap::new(),
             decisions: Decisions::default(),
             series: BTreeMap::new(),
-            names: Names::default(),
+            names: Nights::default(),
             annexes: BTreeSet::new(),
             kept: Kept::default(),
             keepers: BTreeMap::new(),
@@ -99,8 +93,8 @@ impl Ledger {
 
     /// The open session of this name.
     pub fn session_named(&self, name: &str) -> Option<&Session> {
-        // Parked sessions are mostly older than those that run.
-        self.sessions.values().rev().find(|session| session.terms.name == name)
+        let NightPhase::Open(id) = self.names.phase(name)? else { return None };
+        self.sessions.get(&id)
     }
 
     /// The open session that has this place in the order of delivery.

@@ -1,7 +1,7 @@
 //! A copy of how sessions ended, for the day when the bank has left and its node has no ledger.
 
 use crate::{
-    Names, archive::ENDED, context::cx::Cx, ledger::Ended, name_digest, session::EarlierNames,
+    Nights, archive::ENDED, context::cx::Cx, ledger::Ended, name_digest, session::EarlierNames,
 };
 use tidewater_base::Disk;
 
@@ -25,10 +25,10 @@ impl Endings {
     }
 
     /// All that are on the disk.
-    pub fn load(disk: &mut dyn Disk) -> Names {
+    pub fn load(disk: &mut dyn Disk) -> Nights {
         let keys = ENDED.keys(disk);
         let ended = keys.iter().filter_map(|key| ENDED.salvage(disk, key));
         let plain = ended.map(|(name, ending)| (name, ending.into())).collect();
-        Names::after(EarlierNames { plain, ..EarlierNames::default() })
+        Nights::after(EarlierNames { plain, ..EarlierNames::default() }, [].into())
     }
 }

@@ -89,7 +89,7 @@ impl Patience {
     pub fn is_spent(&mut self, cx: &mut Cx) -> bool {
         let (ledger, committee, now) = (cx.ledger, cx.committee, cx.clock.unix.as_secs());
         let waiting = Vec::from_iter(ledger.later_sessions(committee).map(|terms| terms.cutoff));
-        let opened = ledger.names.opened().len();
+        let opened = ledger.names.count_opened();
         if self.opened != opened || waiting.is_empty() {
             *self = Self { opened, ..Self::default() };
         }

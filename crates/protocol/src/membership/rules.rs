@@ -188,9 +188,6 @@ impl Ledger {
             return;
         }
         self.successor = Some(chosen.successor);
-        for (_, session) in self.sessions.extract_if(.., |_, open| !open.is_sealed()) {
-            // It has promised nothing, and may open again under the successor.
-            self.names.release(&session.terms.name);
-        }
+        self.drop_unsealed();
     }
 }

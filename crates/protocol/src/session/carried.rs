@@ -7,6 +7,7 @@
 //! What the old quorum has settled is not counted again by the new one: it ends a session that it has cancelled, and
 //! leaves the cut-offs that it has moved in the lasting state.
 
+use super::nights::{CarriedNight, NightPhase};
 use crate::{
     Cutoff, Ending, Ledger, Terms,
     decisions::{Decisions, Subject},
@@ -47,6 +48,16 @@ impl Decisions {
         self.named_for(night).filter(|it| *it == proposal).count()
     }
 
+    /// The latest time to which a quorum asks to move the cut-off of this proposal.
+    fn extension(&self, committee: Committee, night: &str, proposal: Digest) -> Option<u64> {
+        let subject = Subject::Extension(night.into());
+        let asked = self.rows().filter_map(|(_, row)| row.get(&subject));
+        let asked = asked.filter(|decision| decision.in_force() == Some(proposal));
+        let mut times = Vec::from_iter(asked.map(|decision| decision.revision.get()));
+        times.sort_unstable();
+        times.into_iter().nth_back(committee.quorum() - 1)
+    }
+
     /// The proposal in each bank's approval, ended or not.
     fn named_for(&self, night: &str) -> impl Iterator<Item = Digest> {
         let subject = Subject::Approval(night.into());
@@ -55,42 +66,70 @@ impl Decisions {
 }
 
 impl Ledger {
-    /// Notes the proposals that a quorum stands by.
-    pub(crate) fn carry(&mut self, committee: Committee) {
-        let all = self.decisions.rows().flat_map(|(_, row)| row.iter());
-        let approved = all.filter_map(|(subject, it)| match subject {
-            Subject::Approval(name) => Some((name.clone(), it.value.digest()?)),
-            _ => None,
-        });
-        self.carry_of(committee, BTreeSet::from_iter(approved));
+    /// Takes the unsealed sessions back to their approval. They have promised nothing, and may open again under the successor.
+    pub(crate) fn drop_unsealed(&mut self) {
+        for (_, session) in self.sessions.extract_if(.., |_, session| !session.is_sealed()) {
+            let extended_to = match session.closing.cutoff {
+                Cutoff::At(time) if session.is_extended() => Some(time),
+                _ => None,
+            };
+            let Terms { name, proposal, .. } = session.terms;
+            let night = CarriedNight { proposal, has_quorum: true, extended_to };
+            self.names.enter(&name, Some(NightPhase::Approved(night)));
+        }
     }
 
-    /// Drops those that have opened, or have lost their quorum. The old epoch notes them too, from the choice that drops
+    /// Notes every unopened proposal that a quorum of this roster stands by. A night that waits for the switch has never
+    /// been open, and the next roster has another quorum.
+    pub(crate) fn carry(&mut self, committee: Committee) {
+        let all = self.decisions.rows().flat_map(|(_, row)| row.iter());
+        let approved = all.filter_map(|(subject, decision)| match subject {
+            Subject::Approval(name) => Some((name, decision.value.digest()?)),
+            _ => None,
+        });
+        for (name, proposal) in BTreeSet::from_iter(approved) {
+            if !self.names.contains(name)
+                && self.decisions.standing_by(name, proposal) >= committee.quorum()
+            {
+                let known = self.names.waiting_on(name, proposal);
+                let extended_to = known.and_then(|known| known.extended_to);
+                let night = CarriedNight { proposal, has_quorum: true, extended_to };
+                self.names.enter(name, Some(NightPhase::Approved(night)));
+            }
+        }
+    }
+
+    /// Counts the decisions on each night that waits to open. The old epoch does so too, from the choice that drops
     /// its sessions: what an order decides then is posted in the next.
     pub(crate) fn settle_carried(&mut self, committee: Committee) {
         if self.successor.is_some() {
             self.carry(committee);
-            self.note_extensions(committee);
-        } else {
-            let carried = std::mem::take(&mut self.carried);
-            self.carry_of(committee, carried);
         }
-        self.cancel_carried(committee);
-        self.extended
-            .retain(|name, (noted, _)| self.decisions.named_for(name).any(|named| named == *noted));
+        let waiting = self.names.waiting().map(|(name, night)| (name.clone(), night));
+        for (name, mut night) in Vec::from_iter(waiting) {
+            let standing = self.decisions.standing_by(&name, night.proposal);
+            night.has_quorum &= standing >= committee.quorum();
+            // A quorum cancels one without its opening again, which it may never do.
+            if night.has_quorum && self.decisions.refusers(&name) >= committee.quorum() {
+                self.end_night(name, night.proposal, Ending::Cancelled);
+                continue;
+            }
+            if night.has_quorum && self.successor.is_some() {
+                let asked = self.decisions.extension(committee, &name, night.proposal);
+                night.extended_to = night.extended_to.max(asked);
+            }
+            let stays = night.has_quorum || night.extended_to.is_some() && standing > 0;
+            self.names.enter(&name, stays.then_some(NightPhase::Approved(night)));
+        }
     }
 
-    /// A quorum cancels one without its opening again, which it may never do.
-    fn cancel_carried(&mut self, committee: Committee) {
-        let mut cancelled = self.carried.clone();
-        cancelled.retain(|name, _| self.decisions.refusers(name) >= committee.quorum());
-        for (name, proposal) in cancelled {
-            self.carried.remove(&name);
-            self.approvals.retain(|(terms, _)| terms.name != name);
-            self.drop_night(name.clone());
-            self.decisions.end_night(&name);
-            self.record.note_end(name.clone(), proposal);
-            self.names.end(name, Ending::Cancelled);
+    /// The cut-off with which a session opens.
+    pub(crate) fn first_cutoff(&self, terms: &Terms) -> Cutoff {
+        match (terms.cutoff, self.names.waiting_on(&terms.name, terms.proposal)) {
+            (Cutoff::At(own), Some(CarriedNight { extended_to: Some(time), .. })) => {
+                Cutoff::At(own.max(time))
+            }
+            (own, _) => own,
         }
     }
 
@@ -98,39 +137,5 @@ impl Ledger {
     /// night's last consent, but a query has none. So a bank that ends its approval is not listed, although it is carried.
     pub(crate) fn is_unopened_query(&self, terms: &Terms) -> bool {
         terms.kept.is_query && !self.has_counted(terms) && self.miscounted(terms).is_none()
-    }
-
-    /// Notes for each the latest time that a quorum has asked for.
-    fn note_extensions(&mut self, committee: Committee) {
-        for (name, proposal) in &self.carried {
-            let subject = Subject::Extension(name.clone());
-            let asked = self.decisions.rows().filter_map(|(_, row)| row.get(&subject));
-            let asked = asked.filter(|it| it.in_force() == Some(*proposal));
-            let mut times = Vec::from_iter(asked.map(|it| it.revision.get()));
-            times.sort_unstable();
-            if let Some(time) = times.into_iter().nth_back(committee.quorum() - 1) {
-                let known = self.extended.get(name).filter(|(noted, _)| noted == proposal);
-                let new = known.map_or((*proposal, time), |it| (it.0, it.1.max(time)));
-                self.extended.insert(name.clone(), new);
-            }
-        }
-    }
-
-    /// The cut-off with which a session opens.
-    pub(crate) fn first_cutoff(&self, terms: &Terms) -> Cutoff {
-        match (terms.cutoff, self.extended.get(&terms.name)) {
-            (Cutoff::At(own), Some((noted, time))) if *noted == terms.proposal => {
-                Cutoff::At(own.max(*time))
-            }
-            (own, _) => own,
-        }
-    }
-
-    fn carry_of(&mut self, committee: Committee, all: impl IntoIterator<Item = (String, Digest)>) {
-        let stands = |(name, proposal): &(String, Digest)| {
-            !self.names.contains(name)
-                && self.decisions.standing_by(name, *proposal) >= committee.quorum()
-        };
-        self.carried = all.into_iter().filter(stands).collect();
     }
 }

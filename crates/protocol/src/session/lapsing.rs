@@ -141,10 +141,7 @@ impl Ledger {
 
     fn lapse(&mut self, id: SessionId) {
         let session = self.sessions.remove(&id).expect("it is open");
-        self.drop_night(session.terms.name.clone());
-        self.decisions.end_night(&session.terms.name);
         self.record.end_for_filers(&session, End::Lapsed);
-        self.record.note_end(session.terms.name.clone(), session.terms.proposal);
-        self.names.end(session.terms.name, Ending::Lapsed);
+        self.end_night(session.terms.name, session.terms.proposal, Ending::Lapsed);
     }
 }

@@ -7,6 +7,7 @@
 //! So is any session from the first on whose run the [budget](super::budget) does not hold, and every
 //! session after a sealed one that has the *right of way*, which members with less than the budget ask for.
 
+use super::nights::NightPhase;
 use crate::{
     Cutoff, Limits, MAX_SESSIONS,
     ledger::{Env, Ledger, Session, SessionPhase},
@@ -82,7 +83,7 @@ impl Ledger {
             self.approvals.retain(|(terms, _)| terms.name != session.terms.name);
             session.reading = self.count_reads(&session.terms);
             self.list_night(roster, &session);
-            self.names.take(&session.terms.name);
+            self.names.enter(&session.terms.name, Some(NightPhase::Open(session.id)));
             let (name, proposal) = (session.terms.name.clone(), session.terms.proposal);
             let id = session.id;
             self.sessions.insert(id, session);

@@ -74,7 +74,7 @@ fn a_session_without_a_receipt_does_not_hold_a_handover_up_and_keeps_its_name_fr
     approve(&mut world, 0..3);
     world.run_for(seconds(10))?;
     assert!(matches!(stage(&world, 3), Some(HandoverPhase::Certified(_))));
-    assert!(world.ledger().sessions.is_empty() && world.ledger().names.opened().len() == 0);
+    assert!(world.ledger().sessions.is_empty() && world.ledger().names.count_opened() == 0);
     Ok(())
 }
 

@@ -171,6 +171,6 @@ fn garbage_is_refused_and_its_votes_are_rationed() -> Outcome {
     let ledger = world.ledger();
     assert!(names.len() > 2 * MAX_APPROVALS, "only {} approvals were tried", names.len());
     assert_eq!(most_approvals, MAX_APPROVALS);
-    assert!(ledger.names.opened().len() == 1 && ledger.successor.is_none());
+    assert!(ledger.names.count_opened() == 1 && ledger.successor.is_none());
     world.finish().map(drop)
 }

@@ -84,11 +84,10 @@ impl Desk {
         self.consent.approvals.get(&terms.name) == Some(terms)
     }
 
-    /// The [carried](Ledger::carried) proposals, but for those that this node cannot run under this roster.
+    /// The [carried](crate::Nights::carried) proposals, but for those that this node cannot run under this roster.
     pub fn carried(&self, ledger: &Ledger) -> BTreeMap<String, Digest> {
-        let mut carried = ledger.carried.clone();
-        carried.retain(|_, proposal| !self.unfit.contains(proposal));
-        carried
+        let fit = ledger.names.carried().filter(|(_, proposal)| !self.unfit.contains(proposal));
+        fit.map(|(name, proposal)| (name.clone(), proposal)).collect()
     }
 
     /// The names of the approvals that this node has yet to take up, as it lacks their terms.
