@@ -159,6 +159,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [series-rule](series-rule.md) | Tables carry their declarations, and reviews end with their terms. | No night runs on tables that were given for other terms. | Holds |
 | [records-floor](records-floor.md) | After a rotation a bank signs its records again, and raises a floor. | A retired key replaces no record. | Holds |
 | [orders-in-the-engine](orders-in-the-engine.md) | The standing order is a task of the engine, and the simulator runs it. | Its rules are searched under faults. It cost 960 lines. | Holds |
+| [one-entry-for-each-night](one-entry-for-each-night.md) | A night's name, its crossing of a switch and its extension are one entry with a phase. | Three collections cannot disagree. Six others stay apart. | Holds |
 | [carried-nights](carried-nights.md) | The ledger notes the nights that a switch drops. | They keep their terms, reads and room. | Holds |
 | [stuck-sessions](stuck-sessions.md) | A night without books is parked, and a quorum can abandon a sealed one. | Holidays block no later night. | In part |
 | [late-sessions](late-sessions.md) | A late session waits five minutes for the remaining books. A quorum can move a cut-off. | A feed that is late everywhere no longer shuts out t banks. | Holds |

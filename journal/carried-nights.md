@@ -1,5 +1,7 @@
 # Open nights across a switch
 
+> The note is now a phase of [the night's entry](one-entry-for-each-night.md).
+
 A switch drops open sessions, as their keys and stock belong to the old roster. All that said that one had been open went with it, so orders moved its approvals, and kept nights forgot its read.
 
 ## The choice
