@@ -49,5 +49,5 @@ None of these came up in any run.
 
 For a while the ledger ran the old rules beside the new, and compared the carried nights and their extensions after every commit, and the cut-off at every opening. They never differed.
 
-The simulator's campaigns hardly reach this code: 40 runs with three changes of roster each had a carried night after only two commits, counted at every party. `tidewater-sim orders all` had one after 893. So `session/carried_tests.rs` now plays 200 random histories
+The simulator's older campaigns do not reach this code: 70 runs of `seeds --handover`, with three changes of roster each, carried no night. Of 40 runs of `tidewater-sim orders all`, 32 did, with no extension. So `session/carried_tests.rs` now plays 200 random histories
 on the ledger alone, each through four switches among four to seven members. In the comparison it had carried nights after about 5,600 commits and extensions after 4,100, and about 80 extended nights opened.

@@ -3,7 +3,7 @@
 ## The problem
 
 The order was a loop in the node. It polled a copy of the engine's status, and sent commands as a client does. The simulator could not run it, and had an imitation of about 50 lines: it called a night due and approved it.
-That knew nothing of cut-offs, clocks, late joins, backups' orders or carried nights. So those rules were tested only on real processes and in real time, at 5 to 60 s a case, and 144 of 843 bugs were in series and orders.
+That knew nothing of cut-offs, clocks, late joins, backups' orders or carried nights. So those rules were tested only on real processes and in real time, and 144 of 843 bugs were in series and orders.
 
 ## The choice
 
@@ -31,16 +31,16 @@ That knew nothing of cut-offs, clocks, late joins, backups' orders or carried ni
 | The simulator's imitation | 50 fewer, and 350 more for the host, the faults and the checks of real orders |
 | | 2,100 more in `protocol` |
 
-**The move added 960 lines to the product.** The review had hoped for fewer. About 370 are the rounds and the chores, which `async` gave for nothing. The rest is the interface, public types that need their comments, and the node's short forms of the shared questions.
+**The move added 960 lines to the product.** The review had hoped for fewer. About 350 are the rounds and the chores, which `async` gave for nothing. The rest is the interface, public types that need their comments, and the node's short forms of the shared questions.
 
 ## What searches it
 
 `tidewater-sim orders MIX` takes the liars, the network and the faults that a seed draws for that mix. Half of its runs have a lying publisher. In three of four, a night is open while a member is replaced. Every honest bank must join every night, on one proposal, and none before it is due.
-`tidewater-sim series` now runs the real order too. `crates/sim/tests/nights/orders.rs` has the scripted stories, in which 20 days take a fraction of a second.
+`tidewater-sim series` now runs the real order too, and waits until every bank has joined. Three seeds take 23 s of CPU, and took 14. `crates/sim/tests/nights/orders.rs` has the scripted stories.
 
 Its nights have no books, since the checkers of results know only sessions that a scenario has numbered. So an order that reads kept nights is still tested only on real nodes.
 
-The campaigns found no fault in the rules. That was a wrong guess: we expected some.
+240 seeds found no fault in the rules. That was a wrong guess: we expected some.
 
 These tests of real nodes now repeat a simulated one in their rule. None has been removed, and each also checks a command's output.
 
