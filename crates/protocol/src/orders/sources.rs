@@ -2,7 +2,7 @@
 
 use super::{api::Setback, order::StandingOrder};
 use crate::series::{Document, Series, StandingTerms, Version, split};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 use tidewater_base::Digest;
 use tidewater_program::{Job, library::level};
 
@@ -26,9 +26,9 @@ impl Source {
     }
 
     /// The digests of the documents that it reads.
-    pub(super) fn documents(self) -> Vec<Digest> {
+    pub(super) fn documents(self) -> BTreeSet<Digest> {
         match self {
-            Self::Own | Self::LastNight => Vec::new(),
+            Self::Own | Self::LastNight => BTreeSet::new(),
             Self::Series(terms, tables) => tables.into_iter().flatten().chain([terms]).collect(),
         }
     }
