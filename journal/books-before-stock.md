@@ -59,7 +59,8 @@ The runs were on two sets of machines, A and B. The wait for pieces was then 2 s
 | The mean node sent, GB | 13.1 | 12.7 |
 
 Seven members cannot show the nine minutes, as the work on pieces grows with the square of their number. Among seven it was 0.3 s of the engine's thread (m), and among 100 it is about 50 s (c).
-With the slips, that moves about 110 s off a thread that was busy for 140 s of the books' phase (c). Reading a book's shares into the totals stays there, and took only 0.03 s a book.
+In the simulator, with 16 members and one whose turns take 5 s, a book five times as long put its receipt off from 56 to 206 s. Now it adds under 15 s, which a test requires.
+Pieces and slips together are about 110 s less on a thread that was busy for 140 s of the books' phase (c). Reading a book's shares into the totals stays there, and took only 0.03 s a book.
 
 ## Fewer saved wires
 

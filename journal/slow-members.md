@@ -16,7 +16,7 @@ The last three rows cheat: they know which member is faulty, and so show the mos
 | A dealer disperses as soon as a quorum has acked | | 9.7; 3.3 | 11.1; 7.9 | | 10.7; 4.9 | 11.1; 7.8 |
 | Every dealer seeds that member | | 6.8; 3.1 | 7.6; 7.3 | | 7.7; 3.0 | 7.8; 7.6 |
 | That member deals no lot, and so is no king | | 10.2; 3.1 | 12.0; 5.1 | | 12.5; 5.7 | 11.4; 5.6 |
-| Both | | 6.9; 3.1 | 7.7; 3.3 | | | |
+| Both | | 6.9; 3.1 | 7.7; 3.3 | | 7.6; 3.0 | 7.9; 3.3 |
 
 ## The causes
 
