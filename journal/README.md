@@ -154,7 +154,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [faulty-nights](faulty-nights.md) | The early seal passes a dead or lying bank's book, and steps take more spare senders after faults. | The seal of a night with such a book comes about a second sooner. | In part |
 | [signing-ahead](signing-ahead.md) | The log orders a member's right to sign while the last layers run. | 0.8 s less, from a job's second night on. | Replaced |
 | [acting-ahead](acting-ahead.md) | Members sign only what the ledger has chosen, and give no book up early. | Any quorum can reach a verdict. It costs 0.6 s among 16 banks. | In part |
-| [warrants](warrants.md) | A member signs ahead of the log only with t+1 testimonies that let all others finish, and polls after every start. | A trip through the log less after the cut-off, also in first nights. | Holds |
+| [warrants](warrants.md) | A member signs ahead of the log only with t+1 testimonies that let all others finish, and polls after every start. | 0.66 s less after the cut-off among 31 banks, and 1.1 s with faults. | Holds |
 | [named-endings](named-endings.md) | A cut-off or an ending names the revision that it means. | No rerun acts on a later decision. | Holds |
 | [series-rule](series-rule.md) | Tables carry their declarations, and reviews end with their terms. | No night runs on tables that were given for other terms. | Holds |
 | [records-floor](records-floor.md) | After a rotation a bank signs its records again, and raises a floor. | A retired key replaces no record. | Holds |

@@ -57,7 +57,10 @@ Four nodes on one overloaded machine, with their folders in memory, after 1,000 
 | CPU of a start after 3,750 nights, against after 250 | 2.9 against 0.4 s | 2.9 against 0.5 s |
 | The archive after all banks have discarded all nights | 98% | 24%, of 330 nights |
 
-The changes were measured only together. The goals were 15 s and 5 s after 1,000 nights, and both are missed.
+The changes were measured only together. The goals were 15 s and 5 s after 1,000 nights.
+
+Later, 4ce10f9b ran once on an idle machine of 32 cores, with an optimised build and all these changes. After 1,040 nights, at 400 ms, an empty disk had caught up in 17.2 s, which misses its goal, and `recover` took 2.9 s.
+A start took 1.9 s, and a newcomer 9.0 s from the first step of the change.
 
 ## Slow hosts
 

@@ -44,6 +44,22 @@ The simulator can now have one kind of vote overtaken for as long as a test like
 
 **Our wrong guess** was that moves drawn at random would find these too. Twelve seeds found none of them: the first poll has nearly everybody stand down, and nothing can happen after that. Most warrants are now drawn before it, and sixty seeds find five of the ten.
 
+## What it gains
+
+Seconds after the cut-off among 31 banks with 2,000 cells, on one machine of 32 cores that ran nothing else. The builds ran in turn, three times each: `lab night --generate 2000 --banks 31 --timed --scenario wan --nights 3`. Every result was exact.
+
+| | d8dd0844 | 4ce10f9b |
+| --- | --- | --- |
+| `wan`, the three nights of each run | 2.69, 2.69, 2.99; 2.68, 3.01, 2.98; 2.69, 2.72, 3.03 | 2.01, 1.99, 2.00; 2.02, 2.00, 2.00; 2.36, 2.03, 2.08 |
+| From the median node's outcome to its delivery, in the last of those | 1.11, 1.11, 1.15 | 0.45, 0.45, 0.50 |
+| `wan-faulty`, one night each, at the median node | 3.52, 3.53, 3.46 | 2.38, 2.71, 2.71 |
+| The same from its outcome to its delivery | 1.69, 1.69, 1.43 | 0.55, 0.56, 0.57 |
+
+So signing ahead gains 0.66 s by itself, and 1.1 s with faults. The later build has other changes too, but its evaluation took as long. The bytes sent are the same within 1%, and a node took 2.0 to 2.3 s of CPU in both. The third pair's host was short of processors.
+
+What is left of the 2.0 s is 0.08 s until the seal, 1.47 s of openings, and 0.45 s for the testimonies and the signatures. We found no further hop to remove.
+In the old build's three last nights the seal came after 0.4 s, probably by [a fourth hop](five-hops.md#every-hop). Nothing here changes the seal, so expect some nights of 2.3 s.
+
 ## The price
 
 - One verdict again depends on the count of faults. A restored member is one until it says that it has caught up, which the log and the shares needed already. Before, any number of lost engines' disks were harmless to the verdict, as long as the log held.
