@@ -1,7 +1,6 @@
 //! What the banks' books take of a node, whole or in pieces.
 //!
-//! A *Δ* is one member's shares of one book. The disk here is a bound, which holds whatever t members do,
-//! unless they leave repairs open. That is known issue 160.
+//! A *Δ* is one member's shares of one book. The disk here is a bound, which holds whatever t members do.
 
 use crate::{Footprint, Plan};
 use serde::Serialize;
@@ -10,8 +9,8 @@ use tidewater_base::Committee;
 
 /// What the store and a Δ's list add to each piece.
 const BYTES_FOR_EACH_PIECE: u64 = 64;
-/// The repairs whose lots are dealt at once.
-const REPAIRS: u64 = 2;
+/// The repairs that may be open at once, besides the t that faulty members can keep so.
+const SPARE_REPAIRS: usize = 2;
 /// The whole Δ that are in memory at once while books are dealt: the dealer's secrets, their sum over all
 /// members, and one that is joined and checked.
 const DELTAS_IN_FILING: u64 = 4;
@@ -27,11 +26,18 @@ pub struct LongBooks {
     pub piece_bytes: usize,
     /// The corrections that may be pending at once, besides the t that faulty banks can keep so.
     pub spare_corrections: usize,
+    /// The most bytes in the shares of the short books that one repair covers, unless one alone has more.
+    pub repaired_bytes: usize,
 }
 
 impl Default for LongBooks {
     fn default() -> Self {
-        Self { above_bytes: 4 << 20, piece_bytes: 1 << 20, spare_corrections: 4 }
+        Self {
+            above_bytes: 4 << 20,
+            piece_bytes: 1 << 20,
+            spare_corrections: 4,
+            repaired_bytes: 8 << 20,
+        }
     }
 }
 
@@ -45,6 +51,21 @@ impl LongBooks {
     /// The complainers whose long Δ a judge downloads at once. A complete book is judged without that.
     pub const HEARINGS: usize = 2;
 
+    /// The repair lots that a session has at once.
+    pub fn open_repairs(committee: Committee) -> usize {
+        committee.t() + SPARE_REPAIRS
+    }
+
+    /// How many of a long book's `pieces` one repair lot masks. So all open lots together mask about one book.
+    pub fn pieces_in_stage(committee: Committee, pieces: usize) -> usize {
+        pieces.div_ceil(Self::open_repairs(committee))
+    }
+
+    /// How many short books one repair may cover, if a member's shares of one take so many bytes.
+    pub fn repair_batch(&self, shared_bytes: usize) -> usize {
+        (self.repaired_bytes / shared_bytes.max(1)).max(1)
+    }
+
     /// The corrections that have room while a wide window has borrowed the rest of their disk.
     pub fn corrections_beside_stock(&self, committee: Committee) -> usize {
         self.corrections(committee) / 3
@@ -54,6 +75,12 @@ impl LongBooks {
     pub fn corrections(&self, committee: Committee) -> usize {
         committee.n.min(committee.t() + self.spare_corrections)
     }
+}
+
+/// So many bytes of a node's own shares, with a fragment of those of each of t parties. t+1 fragments make a whole.
+fn with_fragments(committee: Committee, bytes: u64) -> u64 {
+    let t = committee.t() as u64;
+    (bytes * (2 * t + 1)).div_ceil(t + 1)
 }
 
 impl Plan {
@@ -71,8 +98,28 @@ impl Plan {
         if !self.has_long_books() {
             return Footprint::stored(bytes);
         }
-        let pieces = bytes.div_ceil(self.long_books().piece_bytes as u64);
-        bytes + (pieces + self.shared().len() as u64) * BYTES_FOR_EACH_PIECE
+        bytes + self.most_pieces() as u64 * BYTES_FOR_EACH_PIECE
+    }
+
+    /// The most pieces in a long Δ. Each column's last may be short.
+    fn most_pieces(&self) -> usize {
+        self.shared_bytes().div_ceil(self.long_books().piece_bytes) + self.shared().len()
+    }
+
+    /// The disk for the lots of all repairs that can be open. Each has n dealings, which give masks of n-2t times their
+    /// length, and t parties may ack none of them.
+    fn repairs_disk(&self) -> u64 {
+        let (books, committee) = (self.long_books(), self.committee());
+        let open = LongBooks::open_repairs(committee);
+        let masked = if self.has_long_books() {
+            let stage = LongBooks::pieces_in_stage(committee, self.most_pieces());
+            (open * stage * books.piece_bytes) as u64
+        } else {
+            let batch = books.repair_batch(self.shared_bytes()).min(committee.n);
+            (open + batch - 1) as u64 * self.delta_disk()
+        };
+        let dealt = masked * committee.n as u64 / (committee.n - 2 * committee.t()) as u64;
+        with_fragments(committee, dealt)
     }
 
     /// The disk for a node's shares of every bank's book. No dealer need have seeded it.
@@ -80,11 +127,9 @@ impl Plan {
         self.banks() as u64 * self.delta_disk()
     }
 
-    /// The same for so many books, if t parties ack none of them. The node then also holds a fragment of the
-    /// shares of each of those, and t+1 fragments make a whole.
+    /// The same for so many books, if t parties ack none of them.
     pub(crate) fn dispersed_disk(&self, books: usize) -> u64 {
-        let t = self.committee().t() as u64;
-        (books as u64 * self.delta_disk() * (2 * t + 1)).div_ceil(t + 1)
+        with_fragments(self.committee(), books as u64 * self.delta_disk())
     }
 
     /// The part of the [passing disk](Self::passing_disk) that is free while few long books are being corrected,
@@ -113,12 +158,10 @@ impl Plan {
     pub(crate) fn passing_disk(&self, wires: u64) -> u64 {
         let committee = self.committee();
         if !self.has_long_books() {
-            return self.dispersed_disk(committee.n).max(2 * wires);
+            return self.dispersed_disk(committee.n).max(2 * wires) + self.repairs_disk();
         }
         let heard = LongBooks::HEARINGS as u64 * self.delta_disk();
-        // A repair's masks are as long as a Δ, and n dealings give n-2t times their length.
-        let repairs = REPAIRS * self.books_bytes() / (committee.n - 2 * committee.t()) as u64;
-        self.corrected_or_exposed(wires) + heard + repairs
+        self.corrected_or_exposed(wires) + heard + self.repairs_disk()
     }
 
     /// A bank sends shares to all but itself and the t that get a seed, and slips to those too. On average

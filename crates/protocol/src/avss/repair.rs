@@ -4,15 +4,21 @@
 //! inputs. So only a few are dealt at once, and the party that has had the fewest goes first. A
 //! party that has used up its ration for a bank's input needs t+1 parties' [leave](crate::context::pleas).
 //! So does one that has used up its ration over all sessions, until the seal: then the night may need it.
+//!
+//! Only its owner can say that a lot has served, so each liar can keep one on every disk. Lots are therefore small.
+//! A long input is repaired in *stages*, each with a lot for a few of its pieces. Of short inputs, all open
+//! lots together cover one batch, and one more input each.
 
 use super::state::Repairs;
 use crate::{
     DealingId, Limits, LotId, MAX_SESSIONS, RATION, Rejected,
     ledger::{Env, Lot, LotPhase, LotUse, Session},
 };
+use std::ops::Range;
 use tidewater_algebra::ring::{self, Extent};
 use tidewater_base::{Committee, Party, PartySet};
-use tidewater_sharing::reduction::Dealt;
+use tidewater_program::LongBooks;
+use tidewater_sharing::{dealing::Piece, reduction::Dealt};
 
 /// What each dealer deals, so that any quorum of them gives a mask for each of these entries.
 pub(crate) fn masks_for(committee: Committee, columns: impl Iterator<Item = Extent>) -> Dealt {
@@ -83,8 +89,20 @@ impl Session {
 
     /// How many inputs one repair may cover.
     pub fn repair_batch(&self, limits: &Limits) -> usize {
-        let input = ring::bytes(&self.dealt());
-        (limits.lot_bytes as usize / limits.repaired_one_in / input.max(1)).max(1)
+        let batch = limits.long_books.repair_batch(ring::bytes(&self.dealt()));
+        if self.piece_bytes.is_some() { 1 } else { batch }
+    }
+
+    /// The pieces of a long input's shares. A short input has none.
+    pub fn repaired_pieces(&self, committee: Committee) -> Vec<Piece> {
+        self.input_shape(0).pieces_of_secrets(committee)
+    }
+
+    /// The numbers of those that this party's repair covers in its present stage.
+    pub fn repair_stage(&self, committee: Committee, party: Party) -> Range<usize> {
+        let pieces = self.repaired_pieces(committee).len();
+        let start = self.avss.repairs.stages.get(&party).map_or(0, |piece| *piece as usize);
+        start..pieces.min(start + LongBooks::pieces_in_stage(committee, pieces))
     }
 
     pub(super) fn ask_repair(
@@ -104,12 +122,13 @@ impl Session {
                 .unless(self.accepted_of(bank).is_some_and(|input| input.id == *id))?;
         }
         self.avss.repairs.seconds.remove(&party);
+        self.avss.repairs.stages.remove(&party);
         self.avss.repairs.asked.insert(party, inputs);
         Ok(())
     }
 
     /// Opens lots for the repairs that wait. Honest parties alone take a lot past its dealing, so no
-    /// liar can keep a place. The ledger has so many `sessions` with books.
+    /// liar can keep a place among those that are dealt, and only t among the open. The ledger has so many `sessions` with books.
     pub(crate) fn open_repairs(&mut self, env: &mut Env, sessions: usize) {
         // One lost disk may need every input of every session repaired, as banks that lost theirs
         // before it have no figures left. This is a little over n for each session.
@@ -124,21 +143,55 @@ impl Session {
             session.repair_lots().filter(|lot| lot.phase() == LotPhase::Dealing).count()
         };
         while being_dealt(self) < env.limits.repairs_at_once
+            && self.repair_lots().count() < LongBooks::open_repairs(env.committee)
             && let Some(party) = self.next_to_repair(env, most)
         {
-            let inputs = self.avss.repairs.asked.remove(&party).expect("the next has asked");
-            if has_ration(env, party, inputs.len(), most) {
+            let mut inputs = self.avss.repairs.asked.remove(&party).expect("the next has asked");
+            inputs.truncate(self.room_for_repair(env.limits));
+            if !self.is_past_first_stage(party) && has_ration(env, party, inputs.len(), most) {
                 env.record.repairs.spend(party, env.record.sealed, inputs.len() as u64);
             }
-            let times = |Extent { modulus, len }| Extent { modulus, len: inputs.len() * len };
-            let dealt = masks_for(env.committee, self.dealt().into_iter().map(times));
+            let columns = self.repaired_columns(env.committee, party, inputs.len());
+            let dealt = masks_for(env.committee, columns.into_iter());
             self.avss.repairs.lots.insert(party, env.record.next_id.id());
             self.open_lot(env, LotUse::Repair(party, inputs), dealt);
         }
     }
 
+    /// The inputs that the next lot may cover: one, and what the open lots leave of a batch.
+    fn room_for_repair(&self, limits: &Limits) -> usize {
+        let beyond_one = |lot: &Lot| match &lot.usage {
+            LotUse::Repair(_, inputs) => inputs.len() - 1,
+            _ => 0,
+        };
+        self.repair_batch(limits).saturating_sub(self.repair_lots().map(beyond_one).sum()).max(1)
+    }
+
+    /// The columns that a party's lot masks: each piece of its stage, or each column of so many short inputs.
+    pub(super) fn repaired_columns(
+        &self,
+        committee: Committee,
+        party: Party,
+        inputs: usize,
+    ) -> Vec<Extent> {
+        if self.piece_bytes.is_some() {
+            let (pieces, stage) =
+                (self.repaired_pieces(committee), self.repair_stage(committee, party));
+            return pieces[stage].iter().map(Piece::extent).collect();
+        }
+        let times = |Extent { modulus, len }| Extent { modulus, len: inputs * len };
+        self.dealt().into_iter().map(times).collect()
+    }
+
+    /// Rations and leave are for a whole repair, so they concern only its first stage.
+    fn is_past_first_stage(&self, party: Party) -> bool {
+        self.avss.repairs.stages.contains_key(&party)
+    }
+
     fn needs_leave(&self, env: &Env, party: Party, inputs: usize, most: u64) -> bool {
-        self.repeats(party) >= RATION || !self.is_sealed() && !has_ration(env, party, inputs, most)
+        !self.is_past_first_stage(party)
+            && (self.repeats(party) >= RATION
+                || !self.is_sealed() && !has_ration(env, party, inputs, most))
     }
 
     fn next_to_repair(&self, env: &Env, most: u64) -> Option<Party> {
@@ -163,12 +216,35 @@ impl Session {
             .sum()
     }
 
-    /// Only a finished repair uses up the ration, so a cheating dealer cannot exhaust it.
-    pub(crate) fn close_repair(&mut self, party: Party, id: LotId) -> Result<(), Rejected> {
+    /// The inputs of a party's lot, if that has this id and is sealed.
+    fn masked_inputs(&self, party: Party, id: LotId) -> Result<Vec<DealingId>, Rejected> {
         let lot = self.repair_of(party).filter(|lot| lot.id == id).ok_or(Rejected::NoLot)?;
         Rejected::WrongPhase.unless(lot.phase() != LotPhase::Dealing)?;
         let LotUse::Repair(_, inputs) = lot.usage.clone() else { return Err(Rejected::NoLot) };
-        for input in inputs {
+        Ok(inputs)
+    }
+
+    /// Ends a stage's lot. The repair then waits for the next as a new one would.
+    pub(super) fn next_stage(
+        &mut self,
+        committee: Committee,
+        party: Party,
+        id: LotId,
+    ) -> Result<(), Rejected> {
+        let inputs = self.masked_inputs(party, id)?;
+        let next = self.repair_stage(committee, party).end;
+        Rejected::WrongPhase.unless(next < self.repaired_pieces(committee).len())?;
+        self.remove_lots(|lot| lot.id == id);
+        let Repairs { asked, seconds, stages, .. } = &mut self.avss.repairs;
+        seconds.remove(&party);
+        stages.insert(party, next as u32);
+        asked.insert(party, inputs);
+        Ok(())
+    }
+
+    /// Only a finished repair uses up the ration, so a cheating dealer cannot exhaust it.
+    pub(crate) fn close_repair(&mut self, party: Party, id: LotId) -> Result<(), Rejected> {
+        for input in self.masked_inputs(party, id)? {
             let bank = self.avss.dealings.get(&input).ok_or(Rejected::NoDealing)?.dealer;
             let filing = self.filings.get_mut(&bank).ok_or(Rejected::NoDealing)?;
             let count = filing.repairs.entry(party).or_default();

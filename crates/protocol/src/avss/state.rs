@@ -267,4 +267,6 @@ pub struct Repairs {
     pub(super) seconds: BTreeMap<Party, PartySet>,
     /// The lot of each party's latest repair, which may be gone.
     pub(super) lots: BTreeMap<Party, LotId>,
+    /// The first piece of the stage that each party's latest repair has come to, if that is past its first stage.
+    pub(super) stages: BTreeMap<Party, u32>,
 }

@@ -162,6 +162,9 @@ impl Session {
         }
         let dealt = self.repair_lots().filter(|lot| lot.phase() == LotPhase::Dealing);
         ensure!(dealt.count() <= limits.repairs_at_once);
+        ensure!(
+            self.repair_lots().count() <= tidewater_program::LongBooks::open_repairs(committee)
+        );
         Ok(())
     }
 }

@@ -216,7 +216,7 @@ impl Masks {
             let (dealt, pieces) = (&self.dealt[&at.0], &self.pieces[&at.0]);
             let values = |(index, sent): (&u32, &Sent)| {
                 if !pieces.is_empty() {
-                    return self.values(sent, &[pieces[*index as usize % pieces.len()]]);
+                    return self.values(sent, &[pieces[*index as usize]]);
                 }
                 let inputs = sent.whole.values().next()?.len() / ring::bytes(dealt);
                 self.values(sent, &dealt.repeat(inputs))

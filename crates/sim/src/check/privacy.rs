@@ -118,7 +118,10 @@ impl Privacy {
     fn learn_shapes(&mut self, session: &Session) {
         let earlier = self.masks.dealt.insert(session.id, session.dealt());
         if earlier.is_none() {
-            self.masks.pieces.insert(session.id, session.extents_of_pieces(self.masks.committee));
+            let pieces = session.repaired_pieces(self.masks.committee);
+            self.masks
+                .pieces
+                .insert(session.id, pieces.iter().map(|piece| piece.extent()).collect());
             let totals = session.terms.filers.as_ref().map(|terms| terms.totals.clone());
             let totals = totals
                 .or_else(|| Some(masks::by_precision(&session.terms.kept.keeps.as_ref()?.columns)));

@@ -91,7 +91,28 @@ fn a_lost_book_is_repaired_piece_by_piece_without_its_dealer() -> Outcome {
     world.run_for(seconds(120))?;
     assert!(world.status(VICTIM).unwrap().caught_up);
     let repaired = world.under_lots();
-    assert!(!repaired.is_empty() && repaired.iter().all(|pieces| pieces.len() >= 10));
+    let pieces = world.session(0).unwrap().repaired_pieces(world.identity(0).committee()).len();
+    assert!(pieces >= 10 && repaired.iter().all(|stage| stage.len() <= pieces.div_ceil(4)));
+    assert!(!repaired.is_empty() && repaired.iter().map(Vec::len).sum::<usize>() % pieces == 0);
+    world.finish().map(drop)
+}
+
+#[test]
+fn a_party_that_restarts_between_the_stages_of_a_repair_begins_it_again() -> Outcome {
+    let mut world = World::new(long_night(7, LONG, 400));
+    await_receipts(&mut world, everyone(7))?;
+    world.play([Step::Crash(set([CHEAT]))].into_iter().chain(replace(VICTIM, Loss::Empty)))?;
+    let committee = world.identity(0).committee();
+    let stage = |world: &World| world.session(0).unwrap().repair_stage(committee, VICTIM).start;
+    world.run_until(|world| stage(world) > 0)?;
+    world.play([Step::Crash(set([VICTIM])), Step::Restart(set([VICTIM]))])?;
+    world.run_until(|world| stage(world) == 0)?;
+    world.run_for(seconds(150))?;
+    assert!(world.status(VICTIM).unwrap().caught_up);
+    // The result now needs its shares.
+    world.play([Step::Crash(set([0]))])?;
+    world.reach(0, tidewater_sim::Milestone::Delivered)?;
+    world.play([Step::Restart(set([0, CHEAT]))])?;
     world.finish().map(drop)
 }
 

@@ -40,11 +40,11 @@ fn pry(
 
 /// A night with all its inputs and stock and a long wait to its cut-off, in which party 3 is corrupt.
 fn stocked() -> Result<World, Breach> {
-    stocked_with(false)
+    stocked_with(false, 300)
 }
 
-fn stocked_with(has_short_books: bool) -> Result<World, Breach> {
-    let night = long_night(4, PRODUCTS, 300);
+fn stocked_with(has_short_books: bool, cutoff_s: u64) -> Result<World, Breach> {
+    let night = long_night(4, PRODUCTS, cutoff_s);
     let mut world = World::new(Scenario { corrupt: set([3]), has_short_books, ..night });
     world.reach(0, Milestone::Filed(4))?;
     world.reach(0, Milestone::Lot(LotPhase::Decided))?;
@@ -90,12 +90,13 @@ fn a_false_repair_gets_fresh_masks_that_no_audit_reveals_and_is_rationed() -> Ou
 }
 
 fn ask_for_false_repairs(has_short_books: bool) -> Outcome {
-    let mut world = stocked_with(has_short_books)?;
-    let pieces = world.session(0).unwrap().extents_of_pieces(world.identity(0).committee());
+    let mut world = stocked_with(has_short_books, if has_short_books { 300 } else { 600 })?;
+    let committee = world.identity(0).committee();
+    let pieces = world.session(0).unwrap().repaired_pieces(committee);
     assert_eq!(pieces.is_empty(), has_short_books);
     let session = world.session(0).unwrap().id;
     let input = input_of(&world, 0);
-    let mut masked = Vec::new();
+    let (mut masked, mut values) = (Vec::new(), Vec::new());
     world.take_over(3);
     loop {
         world.cast(3, &Vote::In(session, Motion::Avss(avss::Motion::Repair(vec![input]))));
@@ -112,25 +113,31 @@ fn ask_for_false_repairs(has_short_books: bool) -> Outcome {
                 )),
             ),
         );
-        // A short book is served only whole, and a long one only in its pieces.
+        // A short book is served only whole, and a long one only in the pieces of the lot's stage.
+        let stage = world.session(0).unwrap().repair_stage(committee, 3);
         let whole = Topic::from(avss::Topic::Repair(lot));
         let piece = |index| Topic::from(avss::Topic::Piece(avss::Whole::Repair(lot), index));
-        let mut served: BTreeMap<_, _> =
-            (0..).zip(&pieces).map(|(index, extent)| (piece(index), vec![*extent])).collect();
+        let mut served: BTreeMap<_, _> = stage
+            .clone()
+            .map(|index| (piece(index as u32), vec![pieces[index].extent()]))
+            .collect();
         if has_short_books {
             served.insert(whole, world.session(0).unwrap().dealt());
         }
         let topics = (0..=pieces.len() as u32).map(piece).chain([whole, answer(lot)]);
         let answers = pry(&mut world, 3, &topics.collect::<Vec<_>>())?;
         assert_eq!(Vec::from_iter(answers.keys()), Vec::from_iter(served.keys()));
-        let mut values = Vec::new();
         for (topic, extents) in &served {
             let [a, b] = [0, 1].map(|from| ring::decode(extents, &answers[topic][&from]).unwrap());
             let both = a.iter().zip(&b);
             values.extend(both.map(|(a, b)| ring::reconstruct(&[0, 1], &[a.view(), b.view()])));
         }
-        masked.push(values);
-        world.cast(3, &Vote::In(session, Motion::Avss(avss::Motion::Repaired(lot))));
+        let mut end = avss::Motion::NextStage(lot);
+        if stage.end == pieces.len() {
+            masked.push(std::mem::take(&mut values));
+            end = avss::Motion::Repaired(lot);
+        }
+        world.cast(3, &Vote::In(session, Motion::Avss(end)));
         world.run_for(seconds(5))?;
     }
     assert_eq!(masked.len(), 4);

@@ -1,8 +1,8 @@
 //! Regaining shares of an accepted input without its dealer.
 //!
 //! [Exposure](exposure) serves a cheat's victim. *Repair* serves a party that lost its disk: the
-//! holders send their shares under fresh masks, of which it knows only its own share. Long inputs are
-//! asked for and decoded a few pieces at a time, and each entry has the mask that it would have whole.
+//! holders send their shares under fresh masks, of which it knows only its own share. A long input is
+//! asked for and decoded a few pieces at a time, in [stages](super::repair) that each have masks of their own.
 
 mod exposure;
 
@@ -25,10 +25,10 @@ use crate::{
     require,
 };
 use exposure::{Exposure, spoilt_masks};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 use tidewater_algebra::ring::{self, Column, Joined, point};
 use tidewater_base::{Committee, Party};
-use tidewater_sharing::{dealing::Piece, decode::Decoder};
+use tidewater_sharing::decode::Decoder;
 
 /// A party whose pieces keep coming gets this many times as long as its own link needs for all books.
 const SLOWEST_DOWNLOAD: usize = 4;
@@ -49,8 +49,10 @@ struct MissingShares {
 
 /// The repair that this party is decoding.
 struct Mending {
+    /// Its latest lot.
     lot: LotId,
-    /// Its masked shares: each column of each input in turn.
+    inputs: Vec<DealingId>,
+    /// Its shares: each column of each input in turn.
     shares: Vec<Column>,
     /// The answers that are awaited, by number. Short inputs all come in one, and long ones in a piece each.
     decoders: BTreeMap<usize, Decoder>,
@@ -109,8 +111,14 @@ impl Recovery {
             let hopeless = useless
                 && input.acks.contains(cx.me)
                 && cx.after(&mut lack.hopeless, cx.wait(Wait::Hopeless));
+            // A long Δ that is dispersed is sure to come, for a small part of a repair's cost. Only an ack frees its
+            // blob, whose place its dealer may need for a correction, and repaired shares are never acked.
+            let is_coming = session.piece_bytes.is_some()
+                && input.dispersed.contains_key(&cx.me)
+                && !input.upheld;
             // Shares that only await this party's own check are not missing.
-            if (hopeless || lack.is_overdue(cx, holdings, input, each))
+            if !is_coming
+                && (hopeless || lack.is_overdue(cx, holdings, input, each))
                 && !receiver.is_checking(input)
             {
                 needy.push(input.id);
@@ -145,18 +153,31 @@ impl Recovery {
             cx.motion(session, Motion::Repaired(lot.id));
             return None;
         }
-        let masks = masks(session, stock, lot.id, inputs.len())?;
+        let stage = session.repair_stage(cx.committee, cx.me);
+        let goes_on = |mending: &Mending| {
+            stage.start > 0 && mending.inputs == *inputs && mending.has_decoded(stage.start)
+        };
+        self.repair.take_if(|mending| mending.lot != lot.id && !goes_on(mending));
+        if self.repair.is_none() && stage.start > 0 {
+            // A restart has taken the earlier stages, so it ends this repair and asks for another.
+            cx.motion(session, Motion::Repaired(lot.id));
+            return None;
+        }
+        let masks = masks(cx.committee, session, stock, (lot.id, cx.me), inputs.len())?;
         require(inputs.iter().all(|id| holdings.headers.has(*id)))?;
-        self.repair.take_if(|mending| mending.lot != lot.id);
         let mending = self.repair.get_or_insert_with(|| {
-            let shares = masks.iter().map(|mask| mask.extent().zeros()).collect();
-            Mending { lot: lot.id, shares, decoders: BTreeMap::new(), asked: 0 }
+            let extents = session.dealt().repeat(inputs.len());
+            let (inputs, shares) =
+                (inputs.clone(), extents.iter().map(|extent| extent.zeros()).collect());
+            Mending { lot: lot.id, inputs, shares, decoders: BTreeMap::new(), asked: 0 }
         });
-        mending.advance(cx, session, &session.repaired_pieces(cx.committee, inputs.len()))?;
-        // The holders send shares of input plus mask. At this party's point that polynomial gives
-        // its own share plus its share of the mask, which it knows.
-        let mut shares = self.repair.take()?.shares;
-        shares.iter_mut().zip(masks).for_each(|(shares, masks)| shares.sub(masks));
+        mending.lot = lot.id;
+        mending.advance(cx, session, stage.clone(), &masks)?;
+        if stage.end < session.repaired_pieces(cx.committee).len() {
+            cx.motion(session, Motion::NextStage(lot.id));
+            return None;
+        }
+        let shares = self.repair.take()?.shares;
         for (id, own) in inputs.iter().zip(shares.chunks(shares.len() / inputs.len())) {
             holdings.restore(cx, session, &session.avss.dealings[id], &ring::views(own));
         }
@@ -184,22 +205,32 @@ impl MissingShares {
 }
 
 impl Mending {
-    /// Decodes what has come, and asks for more. It returns something once all shares are decoded.
-    fn advance(&mut self, cx: &mut Cx, session: &Session, pieces: &[(usize, Piece)]) -> Option<()> {
-        let count = pieces.len().max(1);
+    /// Whether it has decoded exactly so many answers, and awaits none.
+    fn has_decoded(&self, count: usize) -> bool {
+        self.asked == count && self.decoders.is_empty()
+    }
+
+    /// Decodes what has come, and asks for more. It returns something once all under these `masks` is decoded.
+    fn advance(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        stage: Range<usize>,
+        masks: &[ring::ColumnView],
+    ) -> Option<()> {
+        let (pieces, count) = (session.repaired_pieces(cx.committee), stage.end.max(1));
         while self.asked < count && self.decoders.len() < window(cx.limits, cx.committee) {
             let extents = match pieces.get(self.asked) {
-                Some((_, piece)) => vec![piece.extent()],
+                Some(piece) => vec![piece.extent()],
                 None => ring::extents(&self.shares),
             };
             let seed = cx.fresh("tidewater 1 repair decoding", &(self.lot, self.asked));
             self.decoders.insert(self.asked, Decoder::new(cx.committee, extents.into(), seed));
             self.asked += 1;
         }
-        let columns = session.terms.shared.len();
         self.decoders.retain(|&index, decoder| {
             let (topic, max_len) = match pieces.get(index) {
-                Some((_, piece)) => {
+                Some(piece) => {
                     (Topic::Piece(Whole::Repair(self.lot), index as u32), piece.bytes().len())
                 }
                 None => (Topic::Repair(self.lot), ring::bytes(&ring::extents(&self.shares))),
@@ -210,53 +241,43 @@ impl Mending {
             let Some(row) = decoder.decode(&[point(cx.me)]).and_then(|mut rows| rows.pop()) else {
                 return true;
             };
+            // The holders send shares of input plus mask. At this party's point that polynomial gives
+            // its own share plus its share of the mask, which it knows.
+            let mut own = row.to_columns();
+            let masks = &masks[index - stage.start..];
+            own.iter_mut().zip(masks).for_each(|(shares, masks)| shares.sub(*masks));
             match pieces.get(index) {
-                Some((input, piece)) => self.shares[input * columns + piece.column()]
-                    .part_mut(piece.entries.clone())
-                    .copy_from(row.views()[0]),
-                None => self.shares = row.to_columns(),
+                Some(piece) => {
+                    self.shares[piece.column()].part_mut(piece.entries.clone()).copy_from(&own[0])
+                }
+                None => self.shares = own,
             }
             cx.again();
             false
         });
-        require(self.asked == count && self.decoders.is_empty())
+        require(self.has_decoded(count))
     }
 }
 
-impl Session {
-    /// The pieces in which so many long inputs are repaired, each with the number of its input. Short inputs
-    /// have none.
-    fn repaired_pieces(&self, committee: Committee, inputs: usize) -> Vec<(usize, Piece)> {
-        let pieces = self.input_shape(0).pieces_of_secrets(committee);
-        (0..inputs)
-            .flat_map(|input| pieces.iter().map(move |piece| (input, piece.clone())))
-            .collect()
-    }
-
-    /// The entries in each piece of a long input's shares, for the simulator's check of masks.
-    #[cfg(feature = "hooks")]
-    pub fn extents_of_pieces(&self, committee: Committee) -> Vec<ring::Extent> {
-        self.repaired_pieces(committee, 1).iter().map(|(_, piece)| piece.extent()).collect()
-    }
-}
-
-/// This party's shares of a repair lot's masks: one for each column of each of `inputs` inputs.
+/// This party's shares of the masks in a party's repair lot: one for each piece of the stage, or for each column
+/// of each of so many short `inputs`.
 fn masks<'a>(
+    committee: Committee,
     session: &Session,
     stock: &'a Stockroom,
-    lot: LotId,
+    (lot, owner): (LotId, Party),
     inputs: usize,
 ) -> Option<Vec<ring::ColumnView<'a>>> {
     let mut rests = ring::views(stock.masks(lot)?);
-    let dealt = session.dealt();
+    let each = session.repaired_columns(committee, owner, 1);
     let mut next = || -> Vec<_> {
-        rests.iter_mut().zip(&dealt).map(|(rest, extent)| rest.split_off(extent.len)).collect()
+        rests.iter_mut().zip(&each).map(|(rest, extent)| rest.split_off(extent.len)).collect()
     };
     Some((0..inputs).flat_map(|_| next()).collect())
 }
 
-/// The ledger gives a repair lot's masks to one party, for one list of inputs, once. Long inputs are served only by
-/// the `index` of a piece, and short ones only whole.
+/// The ledger gives a repair lot's masks to one party, for one list of inputs, once. A long input is served only by
+/// the `index` of a piece in the lot's stage, and short ones only whole.
 pub(crate) fn serve_repair(
     view: &mut View,
     session: &Session,
@@ -270,21 +291,21 @@ pub(crate) fn serve_repair(
         LotUse::Repair(party, inputs) if *party == asker => inputs,
         _ => return Serve::Never,
     };
-    let pieces = session.repaired_pieces(view.committee, inputs.len());
-    if !index.map_or(pieces.is_empty(), |index| index < pieces.len()) {
+    let pieces = session.repaired_pieces(view.committee);
+    let stage = session.repair_stage(view.committee, asker);
+    if !index.map_or(pieces.is_empty(), |index| stage.contains(&index)) {
         return Serve::Never;
     }
     let mut masked = || {
         let ready =
             lot.phase() != LotPhase::Dealing && inputs.iter().all(|input| holdings.holds(*input));
-        let masks = ready.then(|| masks(session, stock, id, inputs.len()))??;
+        let masks =
+            ready.then(|| masks(view.committee, session, stock, (id, asker), inputs.len()))??;
         if let Some(index) = index {
-            let (input, piece) = &pieces[index];
-            let of_input = (index % (pieces.len() / inputs.len()), piece);
-            let dealing = &session.avss.dealings[&inputs[*input]];
-            let mut shares = holdings.shares_in(view, (session, dealing), of_input)?;
-            let mask = masks[input * session.terms.shared.len() + piece.column()];
-            shares.add(mask.part(piece.entries.clone()));
+            let dealing = &session.avss.dealings[&inputs[0]];
+            let mut shares =
+                holdings.shares_in(view, (session, dealing), (index, &pieces[index]))?;
+            shares.add(masks[index - stage.start]);
             return Some(shares.into_bytes());
         }
         let shares = inputs

@@ -2,9 +2,10 @@ use super::{Input, Motion};
 use crate::avss::Fault;
 use crate::{
     Rejected, Vote,
-    bench::{Bench, set},
-    ledger::LotPhase,
+    bench::{Bench, INPUT, set},
+    ledger::{LotPhase, LotUse},
 };
+use tidewater_algebra::ring::{self, Extent};
 use tidewater_base::{Committee, Digest, MAX_PARTIES};
 
 #[test]
@@ -90,31 +91,75 @@ fn deal_repair(bench: &mut Bench, owner: usize) -> crate::LotId {
     let lot = bench.session().repair_of(owner).expect("it is this party's turn").id;
     assert_eq!(bench.cast([owner], Motion::Repaired(lot)), Some(Rejected::WrongPhase));
     for dealer in 0..5 {
-        let mut motion = Input::honest(bench, dealer).motion();
-        let Motion::Deal { purpose, seeded, .. } = &mut motion else { unreachable!() };
-        *purpose = super::super::Slot::Lot(lot).purpose();
-        *seeded = set(0..3);
-        bench.cast([dealer], motion);
+        let (purpose, seeded) = (super::super::Slot::Lot(lot).purpose(), set(0..3));
+        let (header, label, revision) = Default::default();
+        bench.cast([dealer], Motion::Deal { purpose, seeded, header, label, revision });
         bench.cast(0..7, Motion::Ack(bench.session().preprocessing.lots[&lot].dealings[&dealer]));
     }
     lot
 }
 
-/// Known issue 160. Approval reserves the disk only for the repairs that are dealt at once.
-#[test]
-#[should_panic(expected = "more repairs are open than have room")]
-fn repairs_that_liars_leave_open_stay_within_the_reserved_disk() {
+/// The bytes that the dealings and fragments of all repair lots can take of one disk.
+fn disk_of_repairs(bench: &Bench) -> usize {
+    let Committee { n } = bench.committee;
+    let dealt = bench.session().repair_lots().map(|lot| n * ring::bytes(&lot.dealt.randoms));
+    2 * dealt.sum::<usize>()
+}
+
+/// Seven parties, whose inputs are so many bytes long.
+fn with_inputs_of(bytes: usize, piece_bytes: Option<usize>) -> (Bench, Vec<crate::DealingId>) {
     let mut bench = Bench::open(0);
-    bench.ledger.sessions.values_mut().next().unwrap().piece_bytes = Some(16);
-    let input = Input::honest(&bench, 2).post(&mut bench, 0..7);
-    for liar in [5, 6] {
-        bench.cast([liar], Motion::Repair(vec![input]));
-        if bench.session().repair_of(liar).is_some() {
-            deal_repair(&mut bench, liar);
+    let inputs = (0..7).map(|bank| Input::honest(&bench, bank).post(&mut bench, 0..7)).collect();
+    let session = bench.ledger.sessions.values_mut().next().unwrap();
+    session.terms.shared = vec![Extent { len: bytes / INPUT.modulus.bytes(), ..INPUT }];
+    session.piece_bytes = piece_bytes;
+    (bench, inputs)
+}
+
+/// Has each party in turn ask for this repair, and leave it open. Returns the inputs that each lot covers.
+fn leave_open(bench: &mut Bench, inputs: &[crate::DealingId]) -> Vec<usize> {
+    for party in 0..7 {
+        assert_eq!(bench.cast([party], Motion::Repair(inputs.into())), None);
+        if bench.session().repair_of(party).is_some() {
+            deal_repair(bench, party);
         }
     }
-    let open = bench.session().repair_lots().count();
-    assert!(open <= bench.limits.repairs_at_once, "more repairs are open than have room");
+    let lots = bench.session().repair_lots();
+    lots.map(|lot| if let LotUse::Repair(_, inputs) = &lot.usage { inputs.len() } else { 0 })
+        .collect()
+}
+
+/// One whole book's lot has seven dealings of a third of its length, and as much again in fragments.
+#[test]
+fn repairs_that_liars_leave_open_stay_within_the_reserved_disk() {
+    let (mut bench, inputs) = with_inputs_of(9600, Some(240));
+    assert_eq!(leave_open(&mut bench, &inputs[..1]), [1; 4]);
+    assert_eq!(disk_of_repairs(&bench), 2 * 7 * 9600 / 3);
+
+    let (mut bench, inputs) = with_inputs_of(480, None);
+    assert_eq!(bench.session().repair_batch(&bench.limits), 4);
+    assert_eq!(leave_open(&mut bench, &inputs[..3]), [3, 2, 1, 1]);
+}
+
+#[test]
+fn the_stages_of_a_long_repair_cover_each_piece_once_and_count_as_one_repair() {
+    let (mut bench, inputs) = with_inputs_of(2400, Some(240));
+    bench.cast([6], Motion::Repair(vec![inputs[2]]));
+    let mut stages = Vec::new();
+    let last = loop {
+        stages.push(bench.session().repair_stage(bench.committee, 6));
+        let lot = deal_repair(&mut bench, 6);
+        assert_eq!(bench.cast([5], Motion::NextStage(lot)), Some(Rejected::NoLot));
+        if bench.cast([6], Motion::NextStage(lot)).is_some() {
+            break lot;
+        }
+        assert_eq!(bench.cast([6], Motion::NextStage(lot)), Some(Rejected::NoLot));
+    };
+    assert_eq!(stages, [0..3, 3..6, 6..9, 9..10]);
+    assert_eq!(bench.cast([6], Motion::Repaired(last)), None);
+    assert_eq!(bench.session().filings[&2].repairs[&6], 1);
+    bench.cast([6], Motion::Repair(vec![inputs[2]]));
+    assert_eq!(bench.session().repair_stage(bench.committee, 6), 0..3);
 }
 
 #[test]
