@@ -66,11 +66,6 @@ impl LongBooks {
         (self.repaired_bytes / shared_bytes.max(1)).max(1)
     }
 
-    /// The corrections that have room while a wide window has borrowed the rest of their disk.
-    pub fn corrections_beside_stock(&self, committee: Committee) -> usize {
-        self.corrections(committee) / 3
-    }
-
     /// The corrections of long books that a session takes at once.
     pub fn corrections(&self, committee: Committee) -> usize {
         committee.n.min(committee.t() + self.spare_corrections)
@@ -132,36 +127,37 @@ impl Plan {
         with_fragments(self.committee(), books as u64 * self.delta_disk())
     }
 
-    /// The part of the [passing disk](Self::passing_disk) that is free while few long books are being corrected,
-    /// and none is exposed. The ledger drops any stock that lies there before that changes.
+    /// The disk for long books' corrections and fragments, but for what the wires take of it after the seal. Few
+    /// nights use much of it, so stock may lie there. The ledger drops that before the books need the room.
     pub(crate) fn disk_to_lend(&self) -> u64 {
         if !self.has_long_books() {
             return 0;
         }
-        let (books, committee, wires) = (self.long_books(), self.committee(), self.most_in_wires());
-        let few = self.dispersed_disk(books.corrections_beside_stock(committee));
-        self.corrected_or_exposed(wires) - few.max(2 * wires)
+        let of_fragments = self.dispersed_disk(self.banks()) - self.books_bytes();
+        of_fragments + self.corrections_disk().saturating_sub(2 * self.most_in_wires())
     }
 
-    /// The disk for long books' corrections, or else for the `wires` and an exposure.
-    fn corrected_or_exposed(&self, wires: u64) -> u64 {
-        let committee = self.committee();
-        let corrections = self.dispersed_disk(self.long_books().corrections(committee));
-        corrections.max(2 * wires + committee.quorum() as u64 * self.delta_disk())
+    /// How many fragments of long books that has room for, beside so many bytes of stock.
+    pub(crate) fn fragments_beside(&self, lent: u64) -> u32 {
+        let fragment = self.delta_disk().div_ceil(self.committee().t() as u64 + 1);
+        (self.disk_to_lend().saturating_sub(lent) / fragment.max(1)) as u32
+    }
+
+    /// The disk for the corrections of long books. Each has its fragments in the room for its draft's.
+    fn corrections_disk(&self) -> u64 {
+        self.long_books().corrections(self.committee()) as u64 * self.delta_disk()
     }
 
     /// The disk that is taken for a while, beside the accepted books.
     ///
     /// Before the seal, corrections lie beside their drafts, and one that broke off stays there. After it the
-    /// `wires` are there twice, and a cheat's long book may be exposed, which brings the Δ of all who have one.
-    /// Long Δ are heard and repaired on the disk at any time.
+    /// `wires` are there twice. Books are repaired at any time, and long ones are heard on the disk.
     pub(crate) fn passing_disk(&self, wires: u64) -> u64 {
-        let committee = self.committee();
-        if !self.has_long_books() {
-            return self.dispersed_disk(committee.n).max(2 * wires) + self.repairs_disk();
-        }
-        let heard = LongBooks::HEARINGS as u64 * self.delta_disk();
-        self.corrected_or_exposed(wires) + heard + self.repairs_disk()
+        let (corrections, heard) = match self.has_long_books() {
+            true => (self.corrections_disk(), LongBooks::HEARINGS as u64 * self.delta_disk()),
+            false => (self.dispersed_disk(self.banks()), 0),
+        };
+        corrections.max(2 * wires) + heard + self.repairs_disk()
     }
 
     /// A bank sends shares to all but itself and the t that get a seed, and slips to those too. On average

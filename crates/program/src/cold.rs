@@ -52,7 +52,8 @@ fn no_deeper_than_needed(
 }
 
 /// The plan with the least window that holds all its stock ahead, or else with the widest that `disk` bytes
-/// have room for. It borrows long books' spare room only for what it cannot reserve.
+/// have room for. It borrows long books' spare room only for what it cannot reserve, and leaves them a quarter
+/// of that, so that a few corrections or slow members cost no stock.
 fn with_widest_window(plan: Plan, disk: u64) -> Plan {
     let (least, most) = WINDOW_MIB.into_inner();
     let ahead = plan.stock_ahead().bytes().div_ceil(1 << 20);
@@ -60,6 +61,6 @@ fn with_widest_window(plan: Plan, disk: u64) -> Plan {
     let (room, each) =
         (disk.saturating_sub(plan.footprint().disk_to_approve()), plan.disk_for_further_mib());
     let reserved = further.min(room / each);
-    let lent = (further - reserved).min(plan.disk_to_lend() / each);
+    let lent = (further - reserved).min(plan.disk_to_lend() * 3 / 4 / each);
     plan.with_window(least + (reserved + lent) as u32, lent as u32)
 }

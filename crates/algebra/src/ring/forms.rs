@@ -82,6 +82,13 @@ impl Forms {
         })
     }
 
+    /// What the `values` from `start` on in the column of this number add to each form.
+    pub fn apply_to_part(&self, column: usize, start: usize, values: ColumnView) -> Column {
+        let mut total = Column::zeros(self.modulus, self.count);
+        total.add_raised(&self.columns[column].apply_to_part(self.count, start, values));
+        total
+    }
+
     /// The number of forms.
     pub fn count(&self) -> usize {
         self.count
@@ -125,6 +132,26 @@ impl Forms {
 }
 
 impl Weights {
+    fn apply_to_part(&self, count: usize, start: usize, values: ColumnView) -> Column {
+        let (modulus, end) = (self.extent.modulus, start + values.len());
+        assert!(values.modulus() == modulus && end <= self.extent.len, "no part of that column");
+        let places = self.places.chunks(self.places.len() / count).into_iter();
+        let Some(matrix) = &self.rows else {
+            return Column::from_scalars(
+                modulus,
+                places.map(|form| values.dot(form.part(start..end))),
+            );
+        };
+        // With zeros around it to whole stripes, the part is a column of its own under those stripes' places.
+        let size = matrix.cols() * WIDTH;
+        let stripes = start / size..end.div_ceil(size);
+        let places = places.map(|form| form.part(stripes.start * WIDTH..stripes.end * WIDTH));
+        let padded = Column::concat(modulus, [Column::zeros(modulus, start % size).view(), values]);
+        let places = Column::concat(modulus.base(), places);
+        let own = Self { extent: padded.extent(), rows: Some(matrix.clone()), places };
+        own.apply(count, |range, take| take(padded.part(range)))
+    }
+
     /// `show` passes these elements to its second argument.
     fn apply(
         &self,

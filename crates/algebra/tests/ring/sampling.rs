@@ -70,6 +70,15 @@ fn forms_are_linear_and_see_every_value() {
         sum.add(&forms.apply_to(|index, range, stripe| stripe.copy_from(b[index].part(range))));
         a.iter_mut().zip(&b).for_each(|(a, b)| a.add(b));
         assert_eq!(forms.apply(&views(&a)), sum);
+        for step in [100, 4096, 9000] {
+            let mut of_parts = Column::zeros(modulus, 8);
+            for (column, start) in (0..len).step_by(step).flat_map(|start| [(0, start), (1, start)])
+            {
+                let part = a[column].part(start..len.min(start + step));
+                of_parts.add(&forms.apply_to_part(column, start, part));
+            }
+            assert_eq!(of_parts, sum);
+        }
         assert_ne!(Forms::new([2; 32], 8, &shape).apply(&views(&a)), sum);
 
         // Each place must have weights of its own, or two errors could cancel: also an error in a

@@ -60,6 +60,16 @@ pub(crate) struct Chase {
     pulling: Timer,
 }
 
+/// What a dealer may disperse now.
+struct Room {
+    /// How many more blobs its memory takes.
+    blobs: usize,
+    /// How many more the ledger would name.
+    places: usize,
+    /// The parties whose blobs are available without it.
+    stored: PartySet,
+}
+
 /// The Δ of some parties, dispersed by one vote.
 struct Dispersal {
     blobs: BTreeMap<Party, Encoded>,
@@ -109,14 +119,15 @@ impl Chase {
         let cost = |parties: usize| cx.links.time_for(2 * parties * self.delta_len);
         let cost_of_one = cost(1);
         let cost_of_all = cost(unacked.len());
-        let (room, stored) = self.make_room(cx, session, dealing);
-        let undispersed = unacked - self.begun() - stored;
+        let room = self.make_room(cx, session, dealing);
+        let undispersed = unacked - self.begun() - room.stored;
         if !undispersed.is_empty() {
             let named: PartySet = dealing.dispersed.keys().copied().collect();
             let overdue = self.overdue(cx, session, dealing, holdouts, cost_of_all);
             let overdue = overdue - self.still_pulling(cx, dealing, cost_of_all) - named;
-            let due = (undispersed & named).iter().chain((undispersed & overdue).iter());
-            self.disperse(cx, session, dealing, header, delta_of, due.take(room).collect())?;
+            let new = (undispersed & overdue).iter().take(room.places);
+            let due = (undispersed & named).iter().chain(new).take(room.blobs);
+            self.disperse(cx, session, dealing, header, delta_of, due.collect())?;
         }
         for dispersal in &mut self.dispersals {
             dispersal.advance(cx, session, dealing, cost_of_one);
@@ -124,11 +135,10 @@ impl Chase {
         Ok(())
     }
 
-    /// Drops the blobs of a long book that nobody needs from its dealer any more. Returns how many more
-    /// it may encode, and the parties whose blobs are available without it.
-    fn make_room(&mut self, cx: &Cx, session: &Session, dealing: &Dealing) -> (usize, PartySet) {
+    /// Drops the blobs of a long book that nobody needs from its dealer any more.
+    fn make_room(&mut self, cx: &Cx, session: &Session, dealing: &Dealing) -> Room {
         if !session.is_long(dealing.slot()) {
-            return (usize::MAX, PartySet::default());
+            return Room { blobs: usize::MAX, places: usize::MAX, stored: PartySet::default() };
         }
         let blobs = dealing.dispersed.iter();
         let available = blobs.filter(|(_, blob)| session.blobs[blob].is_available(cx.committee));
@@ -138,7 +148,9 @@ impl Chase {
             !dispersal.blobs.is_empty()
         });
         let most = (cx.limits.tuning.dispersed_bytes / self.delta_len).max(1);
-        (most.saturating_sub(self.begun().len()), stored)
+        let placed = self.begun() | dealing.dispersed.keys().copied().collect();
+        let places = session.most_blobs(cx.committee, dealing).saturating_sub(placed.len());
+        Room { blobs: most.saturating_sub(self.begun().len()), places, stored }
     }
 
     /// The parties that have lately pulled a piece, and may soon ack. A liar that trickles is among them

@@ -29,7 +29,7 @@ pub(super) struct Download {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Progress {
     Waiting,
-    /// The pile has every piece.
+    /// Every piece has come.
     Whole,
     /// The peer has just said that it lacks a piece.
     Lacking,
@@ -58,33 +58,43 @@ impl Download {
     /// Saves the pieces that have come, and asks for the first that `pile` still lacks. Call it on every
     /// turn: a request that is dropped and made again counts as a repeat.
     pub fn advance(&mut self, cx: &mut Cx, session: &Session, pile: &mut Pile) -> Progress {
+        let lacking = (0..self.pieces.len()).filter(|index| !pile.has(*index as u64));
+        let (pieces, progress) = self.fetch(cx, session, lacking);
+        pieces.into_iter().for_each(|(index, bytes)| pile.put(cx.disk, index as u64, bytes));
+        progress
+    }
+
+    /// Returns those of the `lacking` pieces that have come, and asks for the first of the others.
+    pub fn fetch(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        lacking: impl Iterator<Item = usize>,
+    ) -> (Vec<(usize, Bytes)>, Progress) {
+        let (mut come, mut awaited) = (Vec::new(), 0);
         if self.is_refused {
-            return Progress::Waiting;
+            return (come, Progress::Waiting);
         }
-        let mut awaited = 0;
-        for (index, piece) in self.pieces.iter().enumerate() {
-            if pile.has(index as u64) {
-                continue;
-            }
-            let topic = Topic::Piece(self.whole, index as u32);
-            match cx.fetch(session, topic, self.peer, piece.bytes().len()) {
+        for index in lacking {
+            let (topic, len) =
+                (Topic::Piece(self.whole, index as u32), self.pieces[index].bytes().len());
+            match cx.fetch(session, topic, self.peer, len) {
                 None => awaited += 1,
                 // A cheat may list a piece of another length.
-                Some(bytes)
-                    if bytes.len() == piece.bytes().len()
-                        && is_listed(&self.list, index, &bytes) =>
-                {
-                    pile.put(cx.disk, index as u64, bytes)
+                Some(bytes) if bytes.len() == len && is_listed(&self.list, index, &bytes) => {
+                    come.push((index, bytes))
                 }
                 Some(bytes) => {
                     self.is_refused = true;
-                    return if bytes.is_empty() { Progress::Lacking } else { Progress::Unlisted };
+                    let refusal =
+                        if bytes.is_empty() { Progress::Lacking } else { Progress::Unlisted };
+                    return (come, refusal);
                 }
             }
             if awaited == window(cx.limits, cx.committee) {
                 break;
             }
         }
-        if awaited == 0 { Progress::Whole } else { Progress::Waiting }
+        (come, if awaited == 0 { Progress::Whole } else { Progress::Waiting })
     }
 }

@@ -227,8 +227,6 @@ impl Holdings {
             let saved = self.pile_up(cx, (session, dealing), Use::Own, delta);
             self.deltas.put(cx.disk, dealing.id, saved);
         }
-        self.piles
-            .retain(cx.disk, |id, usage| id != dealing.id || !matches!(usage, Use::Exposed(_)));
     }
 
     /// Saves a Δ that the header commits to, and that has failed its check.

@@ -21,8 +21,6 @@ pub(super) enum Use {
     Evidence,
     /// A complainer's, until its hearing ends.
     Heard(Party),
-    /// A holder's, until the exposure ends.
-    Exposed(Party),
 }
 
 impl Use {
@@ -34,7 +32,6 @@ impl Use {
             Self::Own => "own".to_owned(),
             Self::Evidence => "evidence".to_owned(),
             Self::Heard(party) => format!("heard-{party}"),
-            Self::Exposed(party) => format!("exposed-{party}"),
         };
         format!("{PILE}{name}-{}", dealing.0)
     }

@@ -75,10 +75,11 @@ fn trailing(session: &Session, committee: Committee) -> PartySet {
     last.iter().filter(|_| *next_posted > 0).map(|(_, _, party)| *party).collect()
 }
 
-/// Whom this party seeds in a dealing of its own.
-pub(super) fn choose(cx: &Cx, shape: &Shape, holdouts: Holdouts) -> PartySet {
-    let parties = ranked(cx, holdouts, Ties::Lottery(cx.lottery(&shape.context)));
-    parties.into_iter().take(shape.seeded_count(cx.committee)).collect()
+/// Whom this party seeds in a dealing of its own. The `first` come before all others.
+pub(super) fn choose(cx: &Cx, shape: &Shape, first: PartySet, holdouts: Holdouts) -> PartySet {
+    let mut parties = ranked(cx, holdouts, Ties::Lottery(cx.lottery(&shape.context)));
+    parties.retain(|party| !first.contains(*party));
+    first.iter().chain(parties).take(shape.seeded_count(cx.committee)).collect()
 }
 
 /// Whom filers had best seed. A book waits for every unseeded member's ack, so the far ones are seeded.

@@ -150,6 +150,10 @@ impl Session {
                 );
             }
         }
+        for correction in self.filings.keys().filter_map(|bank| self.pending_of(*bank)) {
+            let of_draft = self.dispersed_for_draft(correction.dealer, correction.slot());
+            ensure!(correction.dispersed.len() + of_draft.len() <= committee.t());
+        }
         for (party, id) in self.avss.complaints.keys() {
             ensure!(
                 self.avss.dealings.get(id).is_some_and(|d| !d.upheld && !d.acks.contains(*party))

@@ -1,6 +1,6 @@
 //! When a wide window gives its disk back.
 //!
-//! A member's disk has room for long books that are corrected or exposed, which few nights use. So a night
+//! A member's disk has room for the corrections and fragments of long books, of which few nights use much. So a night
 //! that is cold by itself may keep part of its stock there, and need not make that after the cut-off. Once the
 //! books may need the room, the stock is dropped, and the window stays without that part. This happens at most
 //! once in a session, and costs only time.
@@ -29,20 +29,26 @@ impl Session {
         }
     }
 
-    /// Whether more books are being corrected than have room beside the stock, or a cheat's may be exposed.
+    /// Whether the books have more corrections and fragments than have room beside the stock. No party saves
+    /// either before the ledger has named it.
     fn needs_room(&self, env: &Env) -> bool {
-        let corrects = |bank: &&usize| self.inputs_of(**bank).iter().all(Option::is_some);
-        let most = env.limits.long_books.corrections_beside_stock(env.committee);
-        self.filings.keys().filter(corrects).count() > most
-            || self.accepted().any(|book| book.upheld)
+        let of_bank = |bank: &usize| {
+            let inputs = self.inputs_of(*bank);
+            let is_corrected = inputs.iter().all(Option::is_some);
+            let blobs: usize = inputs.iter().flatten().map(|input| input.dispersed.len()).sum();
+            blobs + usize::from(is_corrected) * (env.committee.t() + 1)
+        };
+        self.filings.keys().map(of_bank).sum::<usize>()
+            > self.terms.disk.fragments_beside_lent as usize
     }
 }
 
 impl crate::Terms {
-    /// The same terms, with a window that borrows so many MiB more.
+    /// The same terms, with a window that borrows so many MiB more, and so leaves the books a quarter of their room.
     pub(crate) fn borrowing(mut self, mib: u32) -> Self {
         self.window_mib += mib;
         self.disk.lent_mib += mib;
+        self.disk.fragments_beside_lent /= if mib > 0 { 4 } else { 1 };
         self
     }
 }
@@ -50,17 +56,18 @@ impl crate::Terms {
 #[cfg(test)]
 mod tests {
     use crate::{
-        Cutoff, Purpose, avss,
+        Purpose, avss,
         bench::{Bench, set},
-        session::Motion,
     };
     use tidewater_base::{Digest, Party, Revision};
 
-    /// Seven banks have filed long books for a cold session, whose window is eight times the least.
+    /// Seven banks have filed long books for a cold session, whose window is eight times the least. It leaves
+    /// room for one correction and one fragment.
     fn wide(lent_mib: u32) -> Bench {
         let mut bench = Bench::cold(1 << 20);
         let session = bench.ledger.sessions.values_mut().next().unwrap();
         (session.terms.window_mib, session.terms.disk.lent_mib) = (8 * 352, lent_mib);
+        session.terms.disk.fragments_beside_lent = 4;
         session.piece_bytes = Some(16);
         // The lots that the ledger opens are never dealt here, so the tape is as if they had been.
         let (item, _) = session.terms.demand.iter().next().unwrap();
@@ -97,14 +104,14 @@ mod tests {
     }
 
     #[test]
-    fn it_goes_before_a_cheats_book_is_exposed() {
+    fn it_goes_as_soon_as_the_log_names_a_blob_that_has_no_room() {
         let mut bench = wide(7 * 352);
-        bench.cast(0..5, Motion::Seal(Cutoff::Manual));
-        assert_eq!(state(&bench), (8 * 352, true));
-        let session = bench.ledger.sessions.values_mut().next().unwrap();
-        let book = session.accepted().next().unwrap().id;
-        session.avss.dealings.get_mut(&book).unwrap().upheld = true;
-        bench.cast([5], Motion::Seal(Cutoff::Manual));
-        assert_eq!(state(&bench), (352, false));
+        begin_correction(&mut bench, 0);
+        let correction = bench.session().pending_of(0).unwrap().id;
+        for (party, after) in [(5, (8 * 352, true)), (6, (352, false))] {
+            let disperse = avss::Motion::Disperse(correction, vec![(party, Digest::default())]);
+            assert_eq!(bench.cast([0], disperse), None);
+            assert_eq!(state(&bench), after);
+        }
     }
 }

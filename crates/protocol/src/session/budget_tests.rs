@@ -21,6 +21,7 @@ const NEEDS: DiskNeeds = DiskNeeds {
     full: 200,
     run: 1000,
     lent_mib: 0,
+    fragments_beside_lent: 0,
 };
 
 fn offer(bench: &mut Bench, members: Range<Party>, bytes: u64) {

@@ -6,11 +6,11 @@
 //! the weights of the check are drawn.
 
 use super::shape::{Place, Shape};
-use super::{Dealing, Key, polynomials::Polynomials};
+use super::{Dealing, Header, Key, polynomials::Polynomials};
 use bytes::Bytes;
 use rayon::prelude::*;
 use std::{collections::BTreeMap, ops::Range};
-use tidewater_algebra::ring::{Column, ColumnView, Extent, Joined};
+use tidewater_algebra::ring::{Column, ColumnView, Extent, Forms, Joined, point};
 use tidewater_base::{Committee, Digest, Party, PartySet, Roster};
 
 const DIGEST_LEN: usize = size_of::<Digest>();
@@ -126,6 +126,44 @@ impl Key {
         }
         self.pad(&piece.place).add_to(piece.entries.start, &mut shares);
         shares
+    }
+}
+
+/// [`Key::verifies`] for deltas that pass by in pieces. The check is linear, so each piece adds its own term.
+pub struct PieceCheck {
+    committee: Committee,
+    shape: Shape,
+    header: Header,
+    forms: Forms,
+}
+
+impl PieceCheck {
+    /// That of a long dealing, if its header fits its shape.
+    pub fn new(committee: Committee, shape: Shape, header: Header) -> Option<Self> {
+        let span = shape.spans(committee).swap_remove(0);
+        let fits = shape.is_long() && header.fits(&shape, committee);
+        let forms = fits.then(|| header.check(&shape, 0, &span).forms)?;
+        Some(Self { committee, shape, header, forms })
+    }
+
+    /// The term of one piece of the delta of the party that has this key. The piece **must** have passed
+    /// [`is_listed`], in a list that the header names.
+    pub fn term(&self, key: &Key, piece: &Piece, bytes: &[u8]) -> Column {
+        let (shares, entries) = (key.shares_in(piece, bytes), piece.entries.clone());
+        if piece.column() < self.shape.columns.len() {
+            return self.forms.apply_to_part(piece.column(), entries.start, shares.view());
+        }
+        let mut blinding = piece.place.extent.zeros();
+        blinding.part_mut(entries).copy_from(&shares);
+        blinding
+    }
+
+    /// Whether that party's delta is good, if this is the sum of the terms of all its pieces, each once.
+    pub fn passes(&self, key: &Key, sum: &Column) -> bool {
+        let Self { committee, shape, header, .. } = self;
+        let span = shape.spans(*committee).swap_remove(0);
+        let weights = shape.weights(*committee, header.seeded, &span, &[point(key.party)]);
+        header.sections[0].checks_at(&span, weights.row(0)).as_ref() == Some(sum)
     }
 }
 
@@ -294,6 +332,22 @@ mod tests {
                 for piece in shape.pieces_of_secrets(committee) {
                     let found = key.shares_in(&piece, delta.get(piece.bytes()).unwrap_or_default());
                     assert_eq!(found.view(), shares[piece.column()].part(piece.entries));
+                }
+                let check =
+                    PieceCheck::new(committee, shape.clone(), whole.header.clone()).unwrap();
+                let passes = |delta: &[u8]| {
+                    let term = |piece: &Piece| {
+                        check.term(&key, piece, delta.get(piece.bytes()).unwrap_or_default())
+                    };
+                    let mut sum = term(&pieces[0]);
+                    pieces[1..].iter().for_each(|piece| sum.add(&term(piece)));
+                    check.passes(&key, &sum)
+                };
+                assert!(passes(&delta));
+                for piece in pieces.iter().filter(|_| member.me == 0).step_by(7) {
+                    let mut spoilt = delta.to_vec();
+                    spoilt[piece.bytes().start] ^= 1;
+                    assert!(!passes(&spoilt));
                 }
                 let again = key.delta_for(committee, &shape, &whole.header, &ring::views(&shares));
                 assert!(delta.is_empty() || again == delta);

@@ -82,6 +82,31 @@ fn a_dealer_that_restarts_in_mid_book_serves_the_rest_and_disperses_nothing() ->
     Ok(())
 }
 
+#[test]
+fn corrections_complete_beside_drafts_that_are_dispersed_for_liars() -> Outcome {
+    let mut scenario = long_night(7, LONG, 400);
+    for bank in &mut scenario.nights[0].banks {
+        bank.books.push((seconds(120), [&[2], &bank.books[0].1[1..]].concat()));
+    }
+    let mut world = World::new(with_liars(scenario, set([5, 6]), How::WithheldAcks));
+    await_receipts(&mut world, everyone(5))?;
+    let drafts = world.session(0).unwrap().accepted().filter(|draft| draft.dealer < 5);
+    let drafts = Vec::from_iter(drafts.map(|draft| (draft.dealer, draft.dispersed.clone())));
+    assert!(drafts.iter().any(|(_, blobs)| !blobs.is_empty()));
+    world.run_until(|world| {
+        assert!(world.now() < seconds(300), "a correction is stuck");
+        (0..5).all(|bank| world.receipted(bank, 0) == Some(2))
+    })?;
+    for (bank, blobs) in drafts {
+        let correction = world.session(0).unwrap().accepted_of(bank).unwrap();
+        assert!(
+            correction.version() == 2
+                && blobs.keys().all(|party| correction.seeded.contains(*party))
+        );
+    }
+    world.finish().map(drop)
+}
+
 /// `finish` compares the masks of all pieces with each other.
 #[test]
 fn a_lost_book_is_repaired_piece_by_piece_without_its_dealer() -> Outcome {

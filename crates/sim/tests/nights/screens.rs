@@ -182,6 +182,42 @@ fn a_borrowed_window_and_corrections_never_fill_the_disk_together() -> Outcome {
     Ok(())
 }
 
+/// The simulator's stock is small beside a real window, so approval's figure would hold all of it. The disks here have
+/// only what approval reserves for the books, and what the least window has been seen to take.
+#[test]
+fn a_window_narrows_in_time_on_the_least_disk_while_liars_ack_nothing_and_all_correct() -> Outcome {
+    let program = Program { lanes: 1200, wide: true, bulky: true, products: true, ..SUMS };
+    let night = |borrowed_mib| Scenario { borrowed_mib, ..cold(long_night(7, program, 300)) };
+    let mut bare = night(0);
+    bare.nights[0].banks.iter_mut().skip(1).for_each(|bank| bank.books[0].0 = seconds(200));
+    let (mut world, mut least_window) = (World::new(bare), 0);
+    while world.now() < seconds(150) {
+        world.run_for(ms(50))?;
+        least_window = least_window.max(world.disk(1).size() as u64);
+    }
+    assert!(!world.session(0).unwrap().online.attempt.tape.is_empty());
+
+    let mut scenario = with_liars(night(3 * 352), set([5, 6]), How::WithheldAcks);
+    for bank in &mut scenario.nights[0].banks {
+        bank.books[0].0 = seconds(60);
+        bank.books.push((seconds(150), [&[2], &bank.books[0].1[1..]].concat()));
+    }
+    let needs = scenario.limits().compile(&scenario.proposal(0), 7).unwrap().disk_needs(true);
+    let (mut world, mut peak, mut blobs) = (World::new(scenario), 0, 0);
+    world.reach(0, Milestone::Opened)?;
+    while world.now() < seconds(290) {
+        world.run_for(ms(50))?;
+        peak = (0..5).fold(peak, |peak, party| peak.max(world.disk(party).size() as u64));
+        blobs =
+            blobs.max(world.session(0).unwrap().accepted().map(|book| book.dispersed.len()).sum());
+    }
+    assert!(world.session(0).unwrap().preprocessing.is_narrowed && blobs > 0);
+    assert!(peak <= needs.full + least_window, "{peak} bytes, beside {least_window} and {needs:?}");
+    world.finish()?;
+    assert_eq!(tags(&mut world, 0)[..5], [2; 5]);
+    Ok(())
+}
+
 #[test]
 fn no_lie_spoils_a_screened_night() -> Outcome {
     for how in How::ALL.into_iter().filter(|how| how.needs_no_outsider()) {

@@ -112,8 +112,9 @@ impl Dealer {
         let Some((.., dealt)) = done.filter(|done| (done.0, done.1) == (purpose, book)) else {
             require((cx.io.may_deal_book)(plan.job()))?;
             let input = Input::new(cx.identity, session, plan, purpose, filings.figures(cx.disk)?);
-            let seeded = before
-                .map_or_else(|| seeding::choose(cx, &input.shape, holdouts), |(seeded, _)| seeded);
+            let first = session.dispersed_for_draft(cx.me, purpose.slot());
+            let choose = || seeding::choose(cx, &input.shape, first, holdouts);
+            let seeded = before.map_or_else(choose, |(seeded, _)| seeded);
             // It will leave ahead of the lots, so those dealt meanwhile would only wait in memory.
             let unseeded = cx.committee.n - seeded.len();
             self.pacing.note(cx, unseeded * input.shape.delta_len(cx.committee));

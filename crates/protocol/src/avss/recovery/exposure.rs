@@ -1,15 +1,11 @@
 //! Exposure, which gives a cheat's victim its shares. The holders reveal theirs, and only the cheat's own
 //! figures become known.
 //!
-//! The victim takes t+1 holders' shares, each checked against the header, and interpolates its own. It
-//! keeps long Δ on its disk meanwhile, and has one of them in memory at a time.
+//! The victim takes t+1 holders' shares, each checked against the header, and interpolates its own. Those of a
+//! [long](super::long_exposure) dealing come in pieces.
 
-use crate::avss::{
-    Slot, Topic, Whole,
-    download::{Download, Progress},
-    holdings::Holdings,
-    piles::Use,
-};
+use super::long_exposure::LongExposure;
+use crate::avss::{Slot, Topic, holdings::Holdings, piles::Use};
 use crate::{
     DealingId,
     context::{cx::Cx, serving::Serve, view::View},
@@ -22,7 +18,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use tidewater_algebra::ring::{Column, Joined, point};
 use tidewater_base::{Party, codec};
 use tidewater_sharing::{
-    dealing::{Header, Key, Reveal, Shape},
+    dealing::{Header, Key, Reveal},
     decode::interpolate,
 };
 
@@ -34,12 +30,7 @@ const REVEAL_BYTES: usize = 256;
 pub(super) struct Exposure {
     /// The checked shares of each holder of a short dealing.
     shares: BTreeMap<Party, Joined>,
-    /// The holders of a long one whose Δ is on its way.
-    downloads: BTreeMap<Party, (Key, Download)>,
-    /// Those whose Δ is saved, and has passed its check.
-    checked: BTreeMap<Party, Key>,
-    /// This party's shares of it, and how many of their pieces are interpolated.
-    own: Option<(Vec<Column>, usize)>,
+    long: Option<LongExposure>,
 }
 
 impl Exposure {
@@ -48,16 +39,18 @@ impl Exposure {
         &mut self,
         cx: &mut Cx,
         session: &Session,
-        holdings: &mut Holdings,
+        holdings: &Holdings,
         dealing: &Dealing,
     ) -> Option<Vec<Column>> {
         let (shape, committee) = (session.shape_of(dealing), cx.committee);
         if shape.is_long() {
-            if self.checked.len() <= committee.t() {
-                self.fetch_long(cx, (session, dealing), holdings, &shape);
+            if self.long.is_none() {
+                let header = holdings.headers.get(cx.disk, dealing.id)?;
+                self.long = LongExposure::new(committee, shape, header);
             }
-            require(self.checked.len() > committee.t())?;
-            return self.interpolate_piece(cx, holdings, dealing, &shape);
+            let shares = self.long.as_mut()?.advance(cx, session, holdings, dealing)?;
+            self.long = None;
+            return Some(shares);
         }
         for (holder, key, delta) in gather_exposed(cx, session, holdings, dealing) {
             self.shares.insert(holder, Joined::of(&key.shares(committee, &shape, &delta)));
@@ -65,76 +58,10 @@ impl Exposure {
         require(self.shares.len() > committee.t())?;
         Some(at_own_point(cx, &self.shares)?.to_columns())
     }
-
-    /// Fetches every holder's Δ, and checks at most one that is whole.
-    fn fetch_long(
-        &mut self,
-        cx: &mut Cx,
-        (session, dealing): (&Session, &Dealing),
-        holdings: &mut Holdings,
-        shape: &Shape,
-    ) -> Option<()> {
-        for (holder, key, list, header) in gather_keys(cx, session, holdings, dealing) {
-            let source = (Whole::Exposed(dealing.id), holder);
-            let download = Download::new(cx, (shape, &header), (holder, list), source);
-            if let Some(download) = download.filter(|_| !self.checked.contains_key(&holder)) {
-                self.downloads.entry(holder).or_insert((key, download));
-            }
-        }
-        let pile_of = |holder| (dealing.id, Use::Exposed(holder));
-        let mut whole = None;
-        for (&holder, (_, download)) in &mut self.downloads {
-            let pile = holdings.piles.pile(cx.disk, session.id, pile_of(holder));
-            if download.advance(cx, session, pile) == Progress::Whole {
-                whole.get_or_insert(holder);
-            }
-        }
-        let (holder, (key, download)) = self.downloads.remove_entry(&whole?)?;
-        cx.again();
-        let header = holdings.headers.get(cx.disk, dealing.id)?;
-        let delta = holdings.piles.join(cx.disk, pile_of(holder), download.pieces());
-        let delta = delta.unwrap_or_default();
-        if header.matches(shape, cx.committee, holder, &delta)
-            && key.verifies(cx.committee, shape, &header, &delta)
-        {
-            self.checked.insert(holder, key);
-        } else {
-            holdings.piles.erase(cx.disk, pile_of(holder));
-        }
-        Some(())
-    }
-
-    /// Interpolates one more piece of this party's shares, and returns them after the last.
-    fn interpolate_piece(
-        &mut self,
-        cx: &mut Cx,
-        holdings: &Holdings,
-        dealing: &Dealing,
-        shape: &Shape,
-    ) -> Option<Vec<Column>> {
-        let zeros = || (shape.columns.iter().map(|extent| extent.zeros()).collect(), 0);
-        let (shares, done) = self.own.get_or_insert_with(zeros);
-        let pieces = shape.pieces_of_secrets(cx.committee);
-        let Some(piece) = pieces.get(*done) else { return Some(self.own.take()?.0) };
-        let mut rows = BTreeMap::new();
-        for (&holder, key) in &self.checked {
-            let bytes = if dealing.seeded.contains(holder) {
-                Bytes::new()
-            } else {
-                holdings.piles.piece(cx.disk, (dealing.id, Use::Exposed(holder)), (*done, piece))?
-            };
-            rows.insert(holder, Joined::of([&key.shares_in(piece, &bytes)]));
-        }
-        let own = at_own_point(cx, &rows)?;
-        shares[piece.column()].part_mut(piece.entries.clone()).copy_from(own.views()[0]);
-        *done += 1;
-        cx.again();
-        None
-    }
 }
 
 /// This party's row, from the first t+1 holders'.
-fn at_own_point(cx: &Cx, rows: &BTreeMap<Party, Joined>) -> Option<Joined> {
+pub(super) fn at_own_point(cx: &Cx, rows: &BTreeMap<Party, Joined>) -> Option<Joined> {
     let basis = rows.iter().take(cx.committee.t() + 1);
     let (points, rows): (Vec<_>, Vec<_>) = basis.map(|(holder, row)| (point(*holder), row)).unzip();
     interpolate(&points, &rows, &[point(cx.me)]).pop()
@@ -142,7 +69,7 @@ fn at_own_point(cx: &Cx, rows: &BTreeMap<Party, Joined>) -> Option<Joined> {
 
 /// Keeps asking everyone to expose its shares of a dealing. For each holder whose answer has just come and
 /// proves its key, it returns that key, the Δ or list that came with it, and the dealing's header.
-fn gather_keys(
+pub(super) fn gather_keys(
     cx: &mut Cx,
     session: &Session,
     holdings: &Holdings,

@@ -5,6 +5,7 @@
 //! asked for and decoded a few pieces at a time, in [stages](super::repair) that each have masks of their own.
 
 mod exposure;
+mod long_exposure;
 
 pub(crate) use exposure::{gather_exposed, serve_exposed_piece, serve_exposure};
 
@@ -95,7 +96,7 @@ impl Recovery {
         let mut needy = Vec::new();
         // An exposure brings every party's shares, and t cheats' inputs may all need one.
         let each = cx.committee.n * ring::bytes(&session.dealt());
-        // The disk has room for one of a long book.
+        // The memory has room for the pieces of one long book.
         let room = if session.piece_bytes.is_some() { 0 } else { cx.limits.tuning.exposed_bytes };
         let mut places = (room / each.max(1)).max(1);
         for input in missing {

@@ -6,7 +6,7 @@ use crate::{
     ledger::{LotPhase, LotUse},
 };
 use tidewater_algebra::ring::{self, Extent};
-use tidewater_base::{Committee, Digest, MAX_PARTIES};
+use tidewater_base::{Committee, Digest, MAX_PARTIES, Revision};
 
 #[test]
 fn a_dealing_is_complete_once_each_unseeded_party_has_acked_or_has_an_available_blob() {
@@ -26,6 +26,37 @@ fn a_dealing_is_complete_once_each_unseeded_party_has_acked_or_has_an_available_
     bench.cast([6], Motion::Ack(id));
     assert_eq!(Vec::from_iter(bench.session().accepted_of(2).unwrap().dispersed.keys()), [&5]);
     assert_eq!(bench.session().blobs.len(), 1);
+}
+
+#[test]
+fn a_long_book_and_its_correction_have_t_blobs_together() {
+    let mut bench = Bench::open(0);
+    bench.ledger.sessions.values_mut().next().unwrap().piece_bytes = Some(16);
+    let input = Input::honest(&bench, 2);
+    let draft = input.post(&mut bench, 0..6);
+    input.disperse(&mut bench, draft, &[6]);
+    let blob = bench.session().avss.dealings[&draft].dispersed[&6];
+    bench.cast(0..5, Motion::Hold(draft, set([6]), blob));
+
+    let mut deal = input.motion();
+    let Motion::Deal { purpose, revision, .. } = &mut deal else { unreachable!() };
+    (*purpose, *revision) = (crate::Purpose::Input { version: 2 }, Revision::new(9).unwrap());
+    assert_eq!(bench.cast([2], deal), None);
+    let id = bench.session().pending_of(2).unwrap().id;
+    let is_stuck = |bench: &Bench| {
+        bench.session().is_stuck(bench.committee, &bench.session().avss.dealings[&id])
+    };
+    let disperse = |party| Motion::Disperse(id, vec![(party, Digest::default())]);
+    bench.cast(0..5, Motion::Ack(id));
+    assert!(!is_stuck(&bench));
+    assert_eq!(
+        [5, 6].map(|party| bench.cast([2], disperse(party))),
+        [None, Some(Rejected::Rationed)]
+    );
+    assert!(is_stuck(&bench), "it has not seeded party 6");
+    bench.cast([6], Motion::Ack(draft));
+    assert!(!is_stuck(&bench));
+    assert_eq!(bench.cast([2], disperse(6)), None);
 }
 
 #[test]

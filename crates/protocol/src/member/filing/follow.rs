@@ -116,7 +116,9 @@ impl Filings {
         if !session.takes_revision(cx.me, revision) {
             return Some(State::Replaced);
         }
-        if !is_pending && !session.takes_header(cx.me, draft.purpose()) {
+        if is_pending {
+            self.deal_again_if_stuck(cx, session, draft);
+        } else if !session.takes_header(cx.me, draft.purpose()) {
             // A lost disk has used its version. The dealing's randomness is new with the next.
             let Some(version) = session.next_version(cx.me) else {
                 return Some(State::Interrupted);
@@ -124,5 +126,67 @@ impl Filings {
             self.set_draft(cx.disk, Draft { version, dealt: None, ..draft });
         }
         None
+    }
+
+    /// Has a pending correction dealt anew if it lacks places for its blobs. It then seeds the right parties.
+    fn deal_again_if_stuck(&mut self, cx: &mut Cx, session: &Session, draft: Draft) {
+        if session.pending_of(cx.me).is_some_and(|own| session.is_stuck(cx.committee, own))
+            && let Some(version) = session.next_version(cx.me)
+        {
+            self.set_draft(cx.disk, Draft { version, dealt: None, ..draft });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Offer, Purpose,
+        avss::{Motion, Slot},
+        bench::{Bench, Station, set},
+    };
+    use tidewater_base::Revision;
+
+    /// Bank 0 posts an input that parties 0 to 4 ack, and disperses it for these.
+    fn post(
+        bench: &mut Bench,
+        version: u32,
+        revision: Revision,
+        parties: &[usize],
+    ) -> crate::DealingId {
+        let (purpose, seeded, header) = (Purpose::Input { version }, set(1..3), Digest::default());
+        assert_eq!(
+            bench.cast([0], Motion::Deal { purpose, seeded, header, label: header, revision }),
+            None
+        );
+        let id = bench.session().pending_of(0).unwrap().id;
+        bench.cast(0..5, Motion::Ack(id));
+        let roots = parties.iter().map(|party| (*party, header)).collect();
+        assert_eq!(bench.cast([0], Motion::Disperse(id, roots)), None);
+        id
+    }
+
+    #[test]
+    fn a_correction_that_has_not_seeded_its_drafts_holdouts_is_dealt_again() {
+        let (mut bench, _) = Bench::with_proofs();
+        bench.ledger.sessions.values_mut().next().unwrap().piece_bytes = Some(16);
+        let first = post(&mut bench, 1, Revision::FIRST, &[6]);
+        let blob = bench.session().avss.dealings[&first].dispersed[&6];
+        bench.cast(0..5, Motion::Hold(first, set([6]), blob));
+        bench.cast([5], Motion::Ack(first));
+
+        let mut station = Station::new(&bench, 0);
+        let mut filings = Filings::load(&mut station.disk, "night");
+        station.turn(&bench, |cx, session| {
+            let (roster, proposal) = (cx.identity.roster.id(), session.terms.proposal);
+            filings.file(cx, Offer::new(roster, proposal, Revision::SECOND, vec![1])).unwrap();
+            filings.record_dealing(cx, set(1..3), Digest::default());
+        });
+        post(&mut bench, 2, Revision::SECOND, &[5]);
+        let draft = filings.draft.unwrap();
+        station.turn(&bench, |cx, session| filings.deal_again_if_stuck(cx, session, draft));
+        assert!(matches!(filings.newest(), Some(Draft { version: 3, dealt: None, .. })));
+        assert_eq!(bench.session().dispersed_for_draft(0, Slot::Input(3)), set([6]));
     }
 }

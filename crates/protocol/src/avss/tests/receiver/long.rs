@@ -267,7 +267,8 @@ fn the_long_deltas_of_only_two_complainers_are_downloaded_at_once() {
 }
 
 #[test]
-fn an_exposure_passes_over_a_holder_whose_long_delta_is_bad_and_leaves_no_piles() {
+fn an_exposure_passes_over_a_holder_whose_long_delta_is_bad_and_one_that_stalls_and_saves_nothing()
+{
     let mut rig = Rig::long();
     // The cheat has given holder 3 bad shares, and this party none.
     let input = Input::draft(&rig.bench, 2, 1, Some(3));
@@ -286,8 +287,9 @@ fn an_exposure_passes_over_a_holder_whose_long_delta_is_bad_and_leaves_no_piles(
         })
     };
     turn(&mut rig);
-    // Holder 0 is seeded.
-    for holder in [0, 3, 4, 5] {
+    // Holder 0 is seeded. Holder 2 serves each piece only once, so it passes the check and then stalls.
+    let mut served = std::collections::BTreeSet::new();
+    for holder in [0, 3, 2, 4, 5] {
         assert!(!rig.holdings.holds(id));
         let reveal = Reveal::new(&rig.bench.members[holder], &rig.shape(&input), &input.header);
         let list = if holder == 0 { Bytes::new() } else { rig.list(&input, holder) };
@@ -297,16 +299,22 @@ fn an_exposure_passes_over_a_holder_whose_long_delta_is_bad_and_leaves_no_piles(
             [&codec::encode(&reveal), &list[..]].concat(),
         );
         turn(&mut rig);
-        while let Some(&index) = rig.awaited(Whole::Exposed(id)).first() {
-            let piece = rig.pieces(&input, holder).remove(index as usize);
-            rig.station.hear(holder, Topic::Piece(Whole::Exposed(id), index), piece);
+        for _ in 0..40 {
+            for index in rig.awaited(Whole::Exposed(id)) {
+                let topic = Topic::Piece(Whole::Exposed(id), index);
+                for asked in rig.station.awaits(topic).iter() {
+                    if served.insert((asked, index)) || asked != 2 {
+                        let piece = rig.pieces(&input, asked).remove(index as usize);
+                        rig.station.hear(asked, topic, piece);
+                    }
+                }
+            }
             turn(&mut rig);
+            assert!(rig.holdings.holds(id) || rig.saved_pieces("") == 0);
         }
-        (0..20).for_each(|_| turn(&mut rig));
     }
     let held = rig.station.turn(&rig.bench, |cx, session| {
         rig.holdings.held(&mut cx.view(), session, &session.avss.dealings[&id])
     });
     assert_eq!(held.unwrap().1, input.deltas[&ME]);
-    assert_eq!(rig.saved_pieces("exposed"), 0);
 }
