@@ -29,8 +29,8 @@ pub struct Chunked {
     lists: BTreeMap<String, Vec<Digest>>,
     /// How often those name each chunk.
     uses: BTreeMap<Digest, usize>,
-    /// The values that lack a chunk. Each counts as absent until it is replaced or the disk is opened again, by when
-    /// another value may have brought that chunk back.
+    /// The values that lack a chunk. Each counts as absent until it is replaced, or until the disk is opened again
+    /// after another value has brought that chunk back.
     broken: BTreeSet<String>,
 }
 
@@ -50,6 +50,13 @@ impl Chunked {
             chunked
                 .add(&key[LIST.len()..], list.as_chunks().0.iter().copied().map(Digest).collect());
         }
+        let is_missing = |digest: &&Digest| plain.len(&chunk_key(digest)).is_none();
+        let missing = BTreeSet::from_iter(chunked.uses.keys().filter(is_missing));
+        let broken = chunked
+            .lists
+            .iter()
+            .filter(|(_, list)| list.iter().any(|digest| missing.contains(digest)));
+        chunked.broken = broken.map(|(key, _)| key.clone()).collect();
         Ok(chunked)
     }
 

@@ -457,8 +457,14 @@ fn a_damaged_chunk_breaks_every_value_that_has_it_until_one_brings_it_back() {
     let mut disk = damaged(folder.path());
     assert!(disk.salvage("a").is_none() && disk.has_met_damage());
     assert_eq!(disk.keys(""), ["b"]);
+    disk.commit().unwrap();
+    drop(disk);
+    let mut disk = open(&folder).sharing_chunks();
+    assert!(disk.keys("").is_empty() && disk.get("a").is_none());
     disk.put("a", terms("a"));
     disk.commit().unwrap();
+    drop(disk);
+    let mut disk = open(&folder);
     assert!(["a", "b"].iter().all(|name| disk.get(name).unwrap() == terms(name)));
 
     // A new value does not rest on damage that nobody has met.
