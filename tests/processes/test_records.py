@@ -1,9 +1,11 @@
 """A bank's records after it has left, and when they are replaced."""
 
+import hashlib
 import shutil
+import time
 
 import pytest
-from consortium import PATIENCE, Consortium, soon
+from consortium import PATIENCE, Consortium, order, soon
 from steps import await_leaving, change, everyone, running, warnings
 from test_recovery import key_of, positions, recover, wipe
 from test_restores import public_of
@@ -131,3 +133,28 @@ def test_terms_that_wait_for_other_banks_come_back_and_then_go(consortium: Conso
     assert soon(lambda: alder.session("monday").get("approved"), PATIENCE)
     everyone(others, "approve", "monday", "--proposed-by", "alder", "--yes")
     assert soon(lambda: not has_record(), PATIENCE)
+
+
+@pytest.mark.parametrize("publisher", [[], ["--follow", "birch"]])
+def test_long_tables_are_stored_once_and_bring_a_lone_order_back(
+    consortium: Consortium, publisher: list[str]
+) -> None:
+    alder, birch, cedar, dogwood = consortium.found()
+    names = (hashlib.sha256(bytes(str(at), "ascii")).hexdigest() * 3 for at in range(40_000))
+    rows = "".join(f"{name},{name[:2]},1.00\n" for name in names)
+    catalogue = consortium.write("long.csv", "cell,group,limit\n" + rows)
+    job = ["--catalogue", catalogue, *consortium.currency, *consortium.no_floor, *publisher]
+    command = [*order("nightly", time.time() + 7200), *job]
+
+    alder.ok(*command)
+    before = alder.json("schedule", "show")["next"]["proposal"]
+    for node in [birch, cedar, dogwood, alder]:
+        wipe(node)
+        node.ok("status", "--wait")
+    alder.ok("recover", "--key", key_of(alder))
+    assert alder.json("schedule", "show")["next"]["proposal"] == before
+
+    for node in [birch, cedar]:
+        node.ok(*command)
+    packs = (dogwood.folder / "data" / "archive").rglob("*.pack")
+    assert sum(pack.stat().st_blocks for pack in packs) * 512 < 1.5 * len(rows)

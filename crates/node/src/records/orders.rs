@@ -1,7 +1,7 @@
 //! The records of the bank's standing orders.
 //!
 //! Each prefix has two. So a new order is on its way to peers before the ledger names it, while the one that
-//! stands keeps its own record until then.
+//! stands keeps its own record until then. Long tables are in no record, but in a deposit that all banks share.
 
 use crate::{
     api::{Code, Problem},
@@ -14,8 +14,9 @@ use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, codec};
 use tidewater_protocol::{
     Input, Refusal,
-    decisions::{Decision, Subject},
+    decisions::{Decision, Subject, Value},
     records::{Bucket, Content, Kind, Tagged},
+    series::{self, Document},
 };
 use tokio::time::{Instant, sleep};
 
@@ -28,6 +29,8 @@ fn record(prefix: &str, slot: usize, order: Digest) -> Tagged {
 
 /// Between two looks at what no change of the view announces.
 pub(super) const PAUSE: Duration = Duration::from_secs(5);
+/// How long a restore waits for an order's tables.
+const DEPOSIT_WAIT: Duration = Duration::from_secs(30);
 /// Between two looks at whether a quorum has stored a record.
 pub(super) const POLL: Duration = Duration::from_millis(20);
 
@@ -38,6 +41,28 @@ fn padded(order: &Standing) -> Vec<u8> {
     let layout = (encoded.len() - bare).next_multiple_of(LAYOUT_BYTES).max(LAYOUT_BYTES);
     encoded.resize(bare + layout, 0);
     encoded
+}
+
+/// What an order's record holds, with its length.
+fn content(order: &Standing) -> (Content, usize) {
+    let deposit = order.named.deposit().filter(|_| order.has_deposit);
+    let encoded = padded(&deposit.map_or_else(|| order.clone(), |_| order.bare()));
+    let len = encoded.len();
+    match deposit {
+        Some(digest) => (Content::BareOrder(digest, encoded.into()), len),
+        None => (Content::Order(encoded.into()), len),
+    }
+}
+
+/// Gives the engine an order's long tables, unless it has them.
+async fn deposit(service: &Service, order: &Arc<Standing>) -> Result<(), Problem> {
+    let Some(digest) = order.named.deposit().filter(|_| order.has_deposit) else { return Ok(()) };
+    if !service.query(move |_, disk| series::DOCUMENTS.contains(disk, &digest)).await? {
+        let order = order.clone();
+        let document = blocking(move || Ok(order.document_of_tables())).await?;
+        service.command(series::Command::Keep(document).into()).await?;
+    }
+    Ok(())
 }
 
 /// Which of a prefix's records holds this order.
@@ -65,6 +90,9 @@ async fn tend_prefix(view: &NodeView, prefix: &str) -> Result<(), Problem> {
         [view.engine.decisions.logged(&subject), view.engine.decisions.pending(&subject)];
     let (mut free, mut unkept) = (vec![0, 1], Vec::new());
     for order in decisions.into_iter().flatten().filter_map(Decision::in_force) {
+        if let Some(order) = view.orders.documents.get(&order) {
+            deposit(service, order).await?;
+        }
         match slot_of(service, prefix, order).await? {
             Some(slot) => {
                 free.retain(|it| *it != slot);
@@ -89,7 +117,7 @@ async fn seal(view: &NodeView, tagged @ (.., order): Tagged) -> Result<(), Probl
     if let Some(order) = view.orders.documents.get(&order).cloned()
         && service.query(move |engine, _| engine.records().is_due(tagged)).await?
     {
-        let content = blocking(move || Ok(Content::Order(padded(&order).into()))).await?;
+        let content = blocking(move || Ok(content(&order).0)).await?;
         service.tell(Input::Keep(tagged, Some(content.into())));
     }
     Ok(())
@@ -123,7 +151,7 @@ pub(crate) async fn admit_order(hub: &Hub, order: &Standing) -> Result<(), Probl
     let Some(service) = hub.view().service.clone() else { return Ok(()) };
     let order = order.clone();
     let records = [0, 1].map(|slot| record(&order.timetable.prefix, slot, order.digest));
-    let len = blocking(move || Ok(padded(&order).len())).await?;
+    let len = blocking(move || Ok(content(&order).1)).await?;
     let checked = service.query(move |engine, _| {
         let own = engine.records();
         own.check_key()?;
@@ -185,24 +213,65 @@ async fn is_secure(hub: &Hub, order: &Standing) -> Result<bool, Problem> {
         };
     };
     let tagged = record(prefix, slot, order.digest);
-    service.query(move |engine, _| engine.records().is_kept(tagged)).await
+    let deposit = order.named.deposit().filter(|_| order.has_deposit && !view.is_outdated(order));
+    let (prefix, quorum) = (prefix.clone(), service.identity.committee().quorum());
+    let is_kept = service.query(move |engine, _| {
+        let holders = |digest| engine.ledger().deposits.holders(&prefix, digest).len();
+        engine.records().is_kept(tagged) && deposit.is_none_or(|digest| holders(digest) >= quorum)
+    });
+    is_kept.await
 }
 
-/// Saves an order from a record, if it is the one that stands.
-pub(super) async fn restore(hub: &Arc<Hub>, encoded: bytes::Bytes) -> Result<(), Problem> {
+/// Saves an order from a record, if it is the one that stands. Its tables may be in a `deposit`.
+pub(super) async fn restore(
+    hub: &Arc<Hub>,
+    encoded: bytes::Bytes,
+    deposit: Option<Digest>,
+) -> Result<(), Problem> {
     let refusal = || Problem::invalid("the record holds no order that this release reads");
+    let ended = || Problem::new(Code::Closed, "that order no longer stands");
     let order = blocking(move || {
-        codec::decode_prefix(&encoded).map(|(it, _)| Standing::hashed(it)).ok_or_else(refusal)
+        codec::decode_prefix::<Standing>(&encoded).map(|(order, _)| order).ok_or_else(refusal)
     });
-    let order = order.await?;
+    let mut order = order.await?;
     let view = hub.view_when(PAUSE, |view| view.engine.active || view.has_left()).await;
+    if let Some(digest) = deposit {
+        let named = view.decision_on(&order.timetable.prefix).map(|decision| decision.value);
+        let is_named =
+            matches!(named, Some(Value::Order(named)) if named.deposit() == Some(digest));
+        if view.has_left() || view.engine.active && !is_named {
+            return Err(ended());
+        }
+        let document = await_deposit(hub, digest).await?;
+        order = blocking(move || order.with_deposit(&document).map_err(Problem::invalid)).await?;
+    }
+    let order = blocking(move || Ok(order.hashed())).await?;
     if view.has_left() || view.is_outdated(&order) {
-        return Err(Problem::new(Code::Closed, "that order no longer stands"));
+        return Err(ended());
     }
     let decided = view.decision_on(&order.timetable.prefix).map(|decision| decision.value);
     let order = blocking(move || Ok(order.vouched_by(decided))).await?;
     let _turn = hub.ordering.lock().await;
     schedule::save(hub, order.into()).await
+}
+
+/// The tables that a record names. A restored node fetches them as it catches up.
+async fn await_deposit(hub: &Arc<Hub>, digest: Digest) -> Result<Document, Problem> {
+    hub.view().service()?.command(series::Command::Seek(digest).into()).await?;
+    let start = Instant::now();
+    loop {
+        let own = hub.clone();
+        if let Some(document) =
+            blocking(move || own.transact(|disk| Document::load(disk, digest))).await?
+        {
+            return Ok(document);
+        }
+        if start.elapsed() >= DEPOSIT_WAIT || hub.has_ended() {
+            let cause = "the order's tables have yet to come from another member; try again";
+            return Err(Problem::new(Code::Unavailable, cause));
+        }
+        sleep(POLL).await;
+    }
 }
 
 #[cfg(test)]

@@ -62,7 +62,11 @@ fn group(content: &Content) -> Option<Group> {
         }
         Content::Note(_) => Some(Group::Notes),
         Content::Opening(_) | Content::Rows(..) | Content::Terms(_) => Some(Group::Engine),
-        Content::Book(..) | Content::LinkKey(..) | Content::Order(_) | Content::Result(_) => None,
+        Content::Book(..)
+        | Content::LinkKey(..)
+        | Content::Order(_)
+        | Content::BareOrder(..)
+        | Content::Result(_) => None,
     }
 }
 
@@ -119,7 +123,8 @@ async fn restore_alike(
             hub.update(|view| view.regained_link_keys += 1);
             Ok(())
         }
-        Content::Order(encoded) => orders::restore(hub, encoded).await,
+        Content::Order(encoded) => orders::restore(hub, encoded, None).await,
+        Content::BareOrder(deposit, encoded) => orders::restore(hub, encoded, Some(deposit)).await,
         Content::Result(result) => {
             let place = result.place();
             service.tell(Input::Recovered(Content::Result(result).into()));

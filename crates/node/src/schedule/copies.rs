@@ -1,18 +1,22 @@
-//! Refuses an order whose tables would fill the members' disks.
+//! Refuses an order that has long tables for no purpose.
 //!
-//! An order's record holds its tables, and every member stores every bank's records. A publisher's tables are
-//! stored once.
+//! Members keep an order's long tables once for all banks, if those are its terms or its review. Tables that
+//! review nothing any more would be in the bank's own record, and every member stores every bank's records.
 
 use crate::{api::Problem, hub::NodeView, standing::Standing};
 use tidewater_base::codec;
 use tidewater_program::Job;
 
-/// The most that all banks' copies of one order's tables may take of each member's disk.
+/// The most that all banks' copies of such tables may take of each member's disk.
 const MAX_BYTES: usize = 2 << 30;
 
-/// Tables that the bank's present order has already stay.
-pub(crate) fn check_copies(view: &NodeView, order: &Standing) -> Result<(), Problem> {
-    let present = view.given_orders().remove(&order.timetable.prefix);
+/// Tables that the record of the bank's present order has already stay.
+pub(super) fn check_copies(view: &NodeView, order: &Standing) -> Result<(), Problem> {
+    if order.has_deposit {
+        return Ok(());
+    }
+    let present =
+        view.given_orders().remove(&order.timetable.prefix).filter(|present| !present.has_deposit);
     let members = view.service()?.banks().len();
     check(&order.job, present.as_ref().map(|it| &*it.job), members).map_err(Problem::invalid)
 }
@@ -24,8 +28,8 @@ fn check(job: &Job, present: Option<&Job>, members: usize) -> Result<(), String>
         return Ok(());
     }
     Err(format!(
-        "each member would store these tables once for every bank, which takes {} MiB, and the limit is {}. \
-         Set the order with --publisher and no tables, and give them with `publish` and `schedule review`",
+        "the order has had these tables before, so they review nothing. Each member would store them once for \
+         every bank, which takes {} MiB, and the limit is {}. Set the order with its terms and no tables",
         bytes >> 20,
         MAX_BYTES >> 20
     ))
@@ -36,7 +40,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn long_tables_need_a_publisher_among_many_banks_unless_the_order_has_them() {
+    fn long_tables_that_review_nothing_are_refused_among_many_banks_unless_a_record_has_them() {
         let job = |limit| Job {
             axes: [("cell".into(), vec!["x".repeat(255); 100_000])].into(),
             params: [("limit".into(), vec![limit; 100_000])].into(),

@@ -16,7 +16,6 @@ mod status;
 mod summary;
 
 pub(crate) use clocks::agreed_unix_ms;
-pub(crate) use copies::check_copies;
 pub(crate) use host::{OrderFeed, audit};
 pub(crate) use lookalikes::check_groups;
 pub(crate) use orders::{save, set};

@@ -129,6 +129,7 @@ impl JobSource {
             });
         }
         let new = new.salted(fresh_entropy());
+        super::copies::check_copies(view, &new)?;
         let command = Command::StartAfter(standing, new.subject(), revision, new.value());
         Ok((new.into(), command))
     }

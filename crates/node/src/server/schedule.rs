@@ -134,7 +134,6 @@ pub(super) async fn set_schedule(
         let (order, source) = read_order(&own, parse_order(&body)?)?;
         crate::control::policy::check(&own.config.policy, &order.timetable.prefix, &order.job)?;
         if !source.changes_only_holidays() {
-            schedule::check_copies(&own.view(), &order)?;
             schedule::check_consent(&own, &order, consent.allow_unaggregated)?;
         }
         Ok((order, source))
@@ -196,7 +195,6 @@ pub(super) async fn preview_schedule(
 ) -> Result<Json<Preview>, Problem> {
     let preview = parsing(move || {
         let ((order, _), view) = (read_order(&hub, parse_order(&body)?)?, hub.view());
-        schedule::check_copies(&view, &order)?;
         // Setting it says what is wrong with its layout.
         let mut order = layouts::declare(order.clone(), Revision::FIRST, layouts::Age::Old, &view)
             .unwrap_or(order);

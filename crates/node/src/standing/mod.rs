@@ -1,6 +1,7 @@
 //! A standing order, and the sessions that it stands for.
 
 mod calendar;
+mod deposit;
 pub(crate) mod publishing;
 pub(crate) mod store;
 
@@ -17,7 +18,7 @@ use tidewater_protocol::{
     decisions::Value,
     ledger::Ended,
     orders::{Calendar, LOOK_BACK_S, Orders, PlannedNight, StandingOrder, date_in, was_night_of},
-    series::{Day, Document, Order, StandingTerms, split},
+    series::{Day, Document, MIN_DEPOSIT, Order, StandingTerms, split},
 };
 
 /// A line that no layout has.
@@ -68,6 +69,9 @@ pub(crate) struct Standing {
     /// What the ledger is told of it.
     #[serde(skip)]
     pub named: Order,
+    /// Whether members keep its tables as a deposit.
+    #[serde(skip)]
+    pub has_deposit: bool,
     /// The holidays that its series has beside the timetable's.
     #[serde(skip)]
     pub published_holidays: BTreeSet<Day>,
@@ -95,6 +99,7 @@ impl Standing {
             last_night: None,
             previous: None,
             named,
+            has_deposit: false,
             published_holidays,
             layout,
             request,
@@ -112,8 +117,13 @@ impl Standing {
     pub fn hashed(self) -> Self {
         let digest =
             Digest::of("tidewater 1 standing order", &Self { last_night: None, ..self.clone() });
-        let tables = self.tables().map(|it| it.digest());
-        Self { digest, named: Order { document: digest, terms: self.terms().id(), tables }, ..self }
+        let document = self.document_of_tables();
+        let tables = self.gives_tables.then(|| document.digest());
+        let named = Order { document: digest, terms: self.terms().id(), tables };
+        let has_deposit = named.deposit().is_some()
+            && self.last_night.is_none()
+            && document.0.len() >= MIN_DEPOSIT;
+        Self { digest, named, has_deposit, ..self }
     }
 
     /// An order from a record, which anybody could have written. Its digest leaves `last_night` out, so that stays

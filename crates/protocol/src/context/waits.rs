@@ -91,6 +91,8 @@ waits! {
     SmallPiece = 1.0;
     /// Between the checks of two publications of a series, and again for each MiB of the first.
     Version = 1.0;
+    /// Between the fetches of two long tables that only one bank's orders name.
+    Deposit = 10.0;
     /// For a product from its king, before rebuilding it from fragments.
     Product = 3.0;
 

@@ -7,7 +7,7 @@ use crate::{
     decisions::Decisions,
     kept::{Keeper, Kept},
     membership,
-    series::state::Series,
+    series::{Deposits, state::Series},
     session::{Budget, NightPhase},
 };
 use bytes::Bytes;
@@ -44,7 +44,9 @@ pub struct Ledger {
     pub sessions: BTreeMap<SessionId, Session>,
     /// The bases of the kept nights, by name.
     pub keepers: BTreeMap<String, Keeper>,
-    /// The disk that they may take of each member.
+    /// Who has saved the standing orders' long tables.
+    pub deposits: Deposits,
+    /// The disk that sessions may take of each member.
     pub budget: Budget,
     /// What outlives sessions.
     pub record: Counters,
@@ -71,6 +73,7 @@ impl Ledger {
             keepers: BTreeMap::new(),
             sessions: BTreeMap::new(),
             seats_roots: BTreeMap::new(),
+            deposits: Deposits::default(),
             budget: Budget::default(),
             record: Counters { dealers: committee.n, ..Counters::default() },
             handovers: Default::default(),

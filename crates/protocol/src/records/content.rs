@@ -65,6 +65,8 @@ pub enum Content {
         /// The positions.
         positions: Amounts,
     },
+    /// A standing order without the tables that are in the [deposit](crate::series::Deposits) with this digest.
+    BareOrder(Digest, Bytes),
 }
 
 /// A result in a record.

@@ -576,6 +576,7 @@ impl Records {
             | Content::BreachedGroups { .. }
             | Content::Cells { .. }
             | Content::Order(_)
+            | Content::BareOrder(..)
             | Content::Note(_)
             | Content::Book(..)
             | Content::LinkKey(..) => return,

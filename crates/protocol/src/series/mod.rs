@@ -15,6 +15,7 @@ mod api;
 mod catalogue;
 mod check;
 mod day;
+mod deposits;
 mod documents;
 mod nights;
 mod publishing;
@@ -30,6 +31,7 @@ mod tests;
 
 pub use api::{Command, SeriesStatus};
 pub use day::Day;
+pub use deposits::{Deposits, MIN_DEPOSIT};
 pub use documents::{DOCUMENTS, Document};
 pub use publishing::Publishing;
 pub use rules::Vote;

@@ -40,6 +40,8 @@ pub enum Vote {
     Holds(Digest),
     /// The author cannot approve the night of this name on these tables.
     Refuse(String, [Digest; 2]),
+    /// The author has saved the [deposit](super::Deposits) of this number.
+    HoldsDeposit(u64),
 }
 
 impl Decisions {
@@ -170,6 +172,10 @@ impl Ledger {
         vote: Vote,
     ) -> Result<(), Rejected> {
         Rejected::WrongPhase.unless(self.takes_decisions())?;
+        // An order has its deposit before any terms are in force.
+        if let Vote::HoldsDeposit(number) = vote {
+            return self.deposits.note_holder(author, number);
+        }
         let (bank, committee) = (&roster.cards()[author].name, roster.committee());
         let series = Arc::make_mut(self.series.get_mut(prefix).ok_or(Rejected::WrongPhase)?);
         let had_version = series.in_force().is_some();
@@ -208,6 +214,7 @@ impl Ledger {
                 Rejected::WrongPhase.unless(!self.names.contains(&name))?;
                 series.refuse(bank, &name, tables)?;
             }
+            Vote::HoldsDeposit(_) => unreachable!("it is no vote on a series in force"),
         }
         series.mend_nights(committee.t(), |name| !self.names.contains(name));
         // Banks may have called a night when these terms were in force before.
@@ -232,6 +239,7 @@ impl Ledger {
     }
 
     fn follow_orders(&mut self, roster: &Roster, prefix: &str) {
+        self.follow_deposits(roster, prefix);
         let (decisions, committee) = (&self.decisions, roster.committee());
         if decisions.orders(prefix).next().is_none() {
             self.series.remove(prefix);

@@ -4,6 +4,7 @@
 use super::{
     api::{Command, SeriesStatus},
     check::Checked,
+    deposits::MIN_DEPOSIT,
     documents::{DOCUMENTS, Document},
     rules::Vote,
     state::{Candidate, Series},
@@ -16,30 +17,34 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
-use tidewater_base::{Digest, Disk, PartySet};
+use tidewater_base::{Digest, Disk, Party, PartySet};
 
 /// How many documents are kept or fetched for the bank's clients, beside those that the ledger needs.
 const MAX_HELD: usize = 4;
 /// The bytes of a series' publications that are kept for reviews. They are in no session's charge, so they must
 /// stay small beside any disk. All of the usual size fit.
 pub(super) const MAX_LISTED_BYTES: usize = MAX_HELD * MAX_TABLES;
+/// No further deposit of a bank's is fetched while its others take more than this.
+const MAX_DEPOSITED_BYTES: usize = 3 * MAX_TABLES;
 /// A test run tries each series on its tables, so no version comes from this long before.
 const BEFORE_A_SWITCH: Duration = Duration::from_secs(600);
 const TOO_LARGE: &str = "its night needs more disk or memory than a quorum's nodes have";
 
 pub(crate) struct Editor {
     stored: BTreeSet<Digest>,
-    /// The lengths of those that publications name, once they have been read.
+    /// The lengths of those that publications or orders name, once they have been read.
     lengths: BTreeMap<Digest, usize>,
     pursuits: BTreeMap<Digest, Pursuit>,
     /// Newest first.
     held: Vec<Digest>,
     /// The last check of each prefix.
     checks: BTreeMap<String, Check>,
-    /// Whether it lacks listed tables that a quorum has saved.
+    /// Whether it lacks listed tables, or a deposit, that a quorum has saved.
     lacks_listed: bool,
     /// Before this it starts to fetch no other listed tables, which bounds the work that a publisher causes.
     rests_until: Duration,
+    /// The same for each bank's deposits.
+    deposits_rest_until: BTreeMap<Party, Duration>,
 }
 
 struct Check {
@@ -83,7 +88,17 @@ impl Editor {
     pub fn load(disk: &mut dyn Disk) -> Self {
         let (lengths, pursuits, held, checks, lacks_listed, rests_until) = Default::default();
         let stored = DOCUMENTS.keys(disk).into_iter().collect();
-        Self { stored, lengths, pursuits, held, checks, lacks_listed, rests_until }
+        let deposits_rest_until = BTreeMap::new();
+        Self {
+            stored,
+            lengths,
+            pursuits,
+            held,
+            checks,
+            lacks_listed,
+            rests_until,
+            deposits_rest_until,
+        }
     }
 
     pub fn command(&mut self, cx: &mut Cx, command: Command) {
@@ -140,6 +155,7 @@ impl Editor {
         self.checks.retain(|prefix, _| ledger.series.contains_key(prefix));
         let mut wanted = BTreeSet::from_iter(ledger.documents_in_use().chain(self.held.clone()));
         self.lacks_listed = false;
+        wanted.extend(self.for_deposits(cx));
         for (prefix, series) in &ledger.series {
             wanted.extend(self.for_reviews(cx, prefix, series));
             wanted.extend(series.carried.map(|it| it.terms));
@@ -161,6 +177,59 @@ impl Editor {
         }
     }
 
+    /// The length of a document, if it is stored.
+    fn len(&mut self, cx: &mut Cx, digest: Digest) -> Option<usize> {
+        let read = || Document::load(cx.disk, digest).map_or(0, |document| document.0.len());
+        self.stored.contains(&digest).then(|| *self.lengths.entry(digest).or_insert_with(read))
+    }
+
+    /// The deposits to keep or to fetch. It tells the ledger which it has.
+    fn for_deposits(&mut self, cx: &mut Cx) -> Vec<Digest> {
+        let (mut kept, mut lacking) = (Vec::new(), Vec::new());
+        let mut taken = BTreeMap::<Party, usize>::new();
+        for ((prefix, digest), deposit) in &cx.ledger.deposits.all {
+            let len = match self.len(cx, *digest) {
+                Some(len) if len < MIN_DEPOSIT => continue,
+                Some(len) => len,
+                None if deposit.holders.is_empty() => continue,
+                None if self.pursuits.contains_key(digest) => MAX_TABLES,
+                None => {
+                    lacking.push((*digest, deposit));
+                    continue;
+                }
+            };
+            kept.push(*digest);
+            deposit.owners.iter().for_each(|owner| *taken.entry(owner).or_default() += len);
+            if !self.stored.contains(digest) {
+                self.lacks_listed |= deposit.holders.len() >= cx.committee.quorum();
+            } else if !deposit.holders.contains(cx.me) && cx.ledger.takes_decisions() {
+                cx.vote(crate::Vote::Series(prefix.clone(), Vote::HoldsDeposit(deposit.number)));
+            }
+        }
+        for (digest, deposit) in lacking {
+            // Liars may name any tables, and others again and again. So one of the owners must answer for it.
+            let has_room =
+                |owner: &Party| taken.get(owner).is_none_or(|bytes| *bytes <= MAX_DEPOSITED_BYTES);
+            let rested_at =
+                |owner| self.deposits_rest_until.get(&owner).copied().unwrap_or_default();
+            let first =
+                deposit.owners.iter().filter(has_room).map(|owner| (rested_at(owner), owner)).min();
+            let is_owed = deposit.holders.len() >= cx.committee.quorum();
+            self.lacks_listed |= is_owed;
+            match first {
+                _ if is_owed => kept.push(digest),
+                Some((at, owner)) if at <= cx.now() => {
+                    self.deposits_rest_until.insert(owner, cx.now() + cx.wait(Wait::Deposit));
+                    *taken.entry(owner).or_default() += MAX_TABLES;
+                    kept.push(digest);
+                }
+                Some((at, _)) => cx.wake_at(at),
+                None => {}
+            }
+        }
+        kept
+    }
+
     /// The tables of the newest publications that fit, and of those that this bank has reviewed. It tells the
     /// ledger which it has. One that it lacks counts as the largest, so it waits for none that others drop.
     fn for_reviews(&mut self, cx: &mut Cx, prefix: &str, series: &Series) -> BTreeSet<Digest> {
@@ -170,8 +239,7 @@ impl Editor {
             let digest = listed.publication.tables;
             let is_stored = self.stored.contains(&digest);
             if counted.insert(digest) {
-                let read = || Document::load(cx.disk, digest).map_or(0, |it| it.0.len());
-                let len = is_stored.then(|| *self.lengths.entry(digest).or_insert_with(read));
+                let len = self.len(cx, digest);
                 bytes = [bytes[0] + len.unwrap_or(0), bytes[1] + len.unwrap_or(MAX_TABLES)];
             }
             let [fits, surely_fits] = bytes.map(|it| it <= MAX_LISTED_BYTES);
@@ -200,7 +268,9 @@ impl Editor {
         let untried = (cx.others() & cx.io.reachable) - pursuit.asked();
         let holds =
             |party: &usize| cx.ledger.holds(&cx.identity.roster.cards()[*party].name, digest);
-        let holders = PartySet::from_iter(untried.iter().filter(holds));
+        let deposits = cx.ledger.deposits.all.iter().filter(|((_, own), _)| *own == digest);
+        let holders = deposits.flat_map(|(_, deposit)| (deposit.holders & untried).iter());
+        let holders = PartySet::from_iter(untried.iter().filter(holds).chain(holders));
         let holders = if holders.is_empty() { untried } else { holders };
         let is_terms = cx.ledger.series.values().any(|series| series.terms.digest == digest);
         let max_len = if is_terms { MAX_DOCUMENT } else { MAX_TABLES };

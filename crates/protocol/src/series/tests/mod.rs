@@ -1,5 +1,6 @@
 //! The rules and the checks of a series, among seven banks of which two may lie.
 
+mod deposits;
 mod earlier_tables;
 mod mending;
 mod new_terms;

@@ -1,0 +1,60 @@
+//! The long tables of orders that no quorum shares.
+
+use super::*;
+use crate::{Request, bench::set};
+
+/// Bank 0 alone has an order, whose fixed tables have this label and are long.
+fn ordered(rig: &mut Rig, label: &str) -> (Digest, Document) {
+    let axes = [("cell".into(), vec![label.repeat(MIN_DEPOSIT)])].into();
+    let job = Job { axes, ..Job::default() }.into();
+    rig.terms = StandingTerms { job, publishing: None, ..rig.terms.clone() };
+    rig.order(0..1, None);
+    (rig.terms.id().digest, Document::of(&rig.terms))
+}
+
+#[test]
+fn a_member_keeps_an_orders_long_tables_while_it_stands_and_is_not_current_without_a_quorums() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let (digest, document) = ordered(&mut rig, "a");
+    let mut station = Station::new(&rig.bench, 6);
+    let mut editor = Editor::load(&mut station.disk);
+    for (holders, asked, is_current) in [(0..0, 0, true), (0..1, 1, true), (1..5, 1, false)] {
+        assert_eq!(rig.cast(holders, Vote::HoldsDeposit(1)), []);
+        turn(&mut station, &rig, &mut editor);
+        assert_eq!(station.asks(Request::Series(digest)), set(0..asked));
+        assert_eq!(editor.is_current(&rig.bench.ledger), is_current);
+    }
+    station.hear_on(0, Request::Series(digest), document.0);
+    (0..2).for_each(|_| turn(&mut station, &rig, &mut editor));
+    assert!(editor.is_current(&rig.bench.ledger) && DOCUMENTS.contains(&mut station.disk, &digest));
+    assert_eq!(station.io.votes.len(), 1);
+
+    ordered(&mut rig, "b");
+    turn(&mut station, &rig, &mut editor);
+    assert!(DOCUMENTS.keys(&mut station.disk).is_empty());
+}
+
+#[test]
+fn a_word_on_tables_counts_no_more_once_members_may_have_dropped_them() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let [digest, ..] = ["a", "b", "a"].map(|label| ordered(&mut rig, label).0);
+    assert_eq!(rig.cast(0..1, Vote::HoldsDeposit(1)), [Rejected::WrongPhase]);
+    assert_eq!(rig.cast(1..2, Vote::HoldsDeposit(3)), []);
+    assert_eq!(rig.bench.ledger.deposits.holders(PREFIX, digest), set([1]));
+}
+
+#[test]
+fn a_bank_that_changes_its_tables_again_and_again_is_made_to_wait() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let mut station = Station::new(&rig.bench, 6);
+    let mut editor = Editor::load(&mut station.disk);
+    for (number, label, asked) in [(1, "a", set([0])), (2, "b", set([]))] {
+        let digest = ordered(&mut rig, label).0;
+        rig.cast(0..1, Vote::HoldsDeposit(number));
+        turn(&mut station, &rig, &mut editor);
+        assert_eq!(station.asks(Request::Series(digest)), asked);
+    }
+    station.now += std::time::Duration::from_secs(60);
+    turn(&mut station, &rig, &mut editor);
+    assert_eq!(station.asks(Request::Series(rig.terms.id().digest)), set([0]));
+}
