@@ -64,6 +64,8 @@ pub(crate) struct Recent {
     /// Held while positions are taken from a book, which may then be erased.
     pub positions: Mutex<()>,
     pub unsettled: crate::records::Unsettled,
+    /// The last publication that was read for a review.
+    pub comparison: Mutex<Option<crate::publications::Comparison>>,
     /// Held while the orders' records are made.
     pub sealing_orders: tokio::sync::Mutex<()>,
 }

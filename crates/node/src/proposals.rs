@@ -9,7 +9,7 @@ use crate::{
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Revision};
-use tidewater_program::{Job, Plan, declarations, library};
+use tidewater_program::{Footprint, Job, Plan, declarations, library};
 use tidewater_protocol::{
     Command, Input, Limits, Missing, Proposal, Refusal, Resources, archive::PROPOSALS,
     decisions::Decision,
@@ -117,13 +117,14 @@ fn of_the_program(fault: tidewater_program::Error) -> Problem {
     Error::new(THE_PROGRAM, Some(fault.line.into()), fault.cause).into()
 }
 
-/// Refuses a proposal that a node with these means would not approve.
-pub(crate) fn check_resources(
-    proposal: &Proposal,
-    banks: &[String],
-    resources: &Resources,
-) -> Result<(), Problem> {
-    match resources.shortfall(&admit(proposal, banks)?.footprint().when(proposal.cold)) {
+/// What a proposal takes of each of these members, if they may approve it.
+pub(crate) fn needs(proposal: &Proposal, banks: &[String]) -> Result<Footprint, Problem> {
+    Ok(admit(proposal, banks)?.footprint().when(proposal.cold))
+}
+
+/// Refuses a job that a node with these means would not approve.
+pub(crate) fn check_resources(needs: &Footprint, resources: &Resources) -> Result<(), Problem> {
+    match resources.shortfall(needs) {
         Some(cause) => Err(Problem::invalid(format_args!("this node cannot run the job: {cause}"))),
         None => Ok(()),
     }

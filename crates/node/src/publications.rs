@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 use tidewater_base::{Digest, PublicKey, Revision};
-use tidewater_program::{Job, Status as Counting, declarations, library::level};
+use tidewater_program::{Footprint, Job, Status as Counting, declarations, library::level};
 use tidewater_protocol::{
     Cutoff, MAX_HOLIDAYS, MAX_PUBLICATIONS, MAX_TABLES, Proposal, Refusal, Rejected,
     series::{Command, Day, Document, Listed, Series, Signed, Signer, TermsId, Vote},
@@ -326,18 +326,21 @@ pub(crate) async fn read(
     let (hub, in_force, publication) =
         (hub.clone(), series.terms.digest, view.describe(prefix, series, listed));
     parsing(move || {
-        let (mut terms, banks) = (standing_terms(&hub, in_force)?, service.banks());
-        terms.check_shape(&tables(&hub, new.tables)?).map_err(Problem::invalid)?;
-        // A review takes the tables whole, so they are shown with no guard.
-        terms.publishing.iter_mut().for_each(|it| it.allow.clear());
-        let job = build(&hub, &terms, [new.tables; 2])?;
-        let (name, cold) = (terms.prefix.clone(), terms.cold);
-        let night = Proposal { name, job: job.clone(), cutoff: Cutoff::Manual, cold };
-        proposals::check_resources(&night, &banks, &hub.resources(&service.identity.roster))?;
-        let before = old.as_ref().map(|it| build(&hub, &terms, [it.tables; 2])).transpose()?;
-        let before = before
-            .unwrap_or_else(|| Job { source: job.source.clone(), ..Job::clone(&terms.job) }.into());
-        let mut differences = changes(&before, &job, &banks);
+        let (roster, banks) = (&service.identity.roster, service.banks());
+        let of = (roster.id(), in_force, new.tables, old.as_ref().map(|it| it.tables));
+        // `schedule review` reads a publication twice, and a register takes many seconds.
+        let last = || hub.recent.comparison.lock().expect("its lock is not poisoned");
+        let known = last().clone().filter(|known| known.of == of && !with_files);
+        let (comparison, mut files) = match known {
+            Some(known) => (known, Vec::new()),
+            None => {
+                let (comparison, job) = compare(&hub, of, &banks)?;
+                *last() = Some(comparison.clone());
+                (comparison, if with_files { job_files(&job, &banks) } else { Vec::new() })
+            }
+        };
+        proposals::check_resources(&comparison.needs, &hub.resources(roster))?;
+        let mut differences = comparison.differences;
         for (how, days) in [
             ("added", &new.holidays - &holidays),
             ("removed", &(&holidays | &granted) - &new.holidays),
@@ -349,7 +352,6 @@ pub(crate) async fn read(
                 examples: spell(&days),
             }));
         }
-        let mut files = if with_files { job_files(&job, &banks) } else { Vec::new() };
         let dates = String::from_iter(new.holidays.iter().map(|day| format!("{day}\n")));
         files.extend(with_files.then(|| ("holidays.txt".into(), dates.into())));
         Ok(Review {
@@ -365,6 +367,39 @@ pub(crate) async fn read(
         })
     })
     .await
+}
+
+/// The digests of a roster, of standing terms, of published tables, and of any reviewed ones.
+type Compared = (Digest, Digest, Digest, Option<Digest>);
+
+/// What follows from those alone.
+#[derive(Clone)]
+pub(crate) struct Comparison {
+    of: Compared,
+    needs: Footprint,
+    differences: Vec<Difference>,
+}
+
+/// Compares published tables with the reviewed ones, and gives their job too.
+fn compare(hub: &Hub, of: Compared, banks: &[String]) -> Result<(Comparison, Arc<Job>), Problem> {
+    let (_, terms, new, old) = of;
+    let (mut terms, published) = (standing_terms(hub, terms)?, tables(hub, new)?);
+    terms.check_shape(&published).map_err(Problem::invalid)?;
+    // A review takes the tables whole, so they are shown with no guard.
+    terms.publishing.iter_mut().for_each(|it| it.allow.clear());
+    let job = Arc::new(terms.build(&published, &published).map_err(Problem::invalid)?);
+    drop(published);
+    let (name, cold) = (terms.prefix.clone(), terms.cold);
+    let needs = proposals::needs(
+        &Proposal { name, job: job.clone(), cutoff: Cutoff::Manual, cold },
+        banks,
+    )?;
+    let before = match old {
+        Some(old) if old == new => job.clone(),
+        Some(old) => build(hub, &terms, [old; 2])?,
+        None => Job { source: job.source.clone(), ..Job::clone(&terms.job) }.into(),
+    };
+    Ok((Comparison { of, needs, differences: changes(&before, &job, banks) }, job))
 }
 
 fn changes(old: &Job, new: &Job, banks: &[String]) -> Vec<Difference> {

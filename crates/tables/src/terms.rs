@@ -201,8 +201,11 @@ impl Found {
         if old == new {
             return (0..new.len()).map(Some).collect();
         }
-        let places: HashMap<_, _> = old.iter().zip(0..).collect();
-        let origins: Vec<_> = new.iter().map(|label| places.get(label).copied()).collect();
+        // Labels are mostly added at the end, so those before the first difference need no index.
+        let same = old.iter().zip(new).take_while(|(old, new)| old == new).count();
+        let places: HashMap<_, _> = old.iter().zip(0..).skip(same).collect();
+        let rest = new[same..].iter().map(|label| places.get(label).copied());
+        let origins: Vec<_> = (0..same).map(Some).chain(rest).collect();
         let mut stays = vec![false; old.len()];
         origins.iter().flatten().for_each(|place: &usize| stays[*place] = true);
         let added = new.iter().zip(&origins).filter(|(_, origin)| origin.is_none());

@@ -304,7 +304,8 @@ pub(crate) fn read_order(
         // The nights that it reads may give its axes their lengths.
         let night = queries::resolved(hub, &view, night.clone()).unwrap_or(night);
         let resources = hub.resources(&service.identity.roster);
-        proposals::check_resources(&night, &banks, &resources).map_err(blame)?;
+        let needs = proposals::needs(&night, &banks);
+        needs.and_then(|needs| proposals::check_resources(&needs, &resources)).map_err(blame)?;
     }
     // An order that is set again with the same terms and times, as for a new publication, adds no night.
     let times = |order: &Standing| {

@@ -6,13 +6,16 @@
 
 use super::publishing::Publishing;
 use crate::require;
-use foldhash::{HashMap, HashMapExt, HashSet};
+use foldhash::{HashMap, HashMapExt, HashSet, fast::RandomState};
+use rayon::prelude::*;
+use std::hash::BuildHasher;
 use tidewater_program::{
     FILER_AXIS, Filer, Job,
     reviews::{GROUP_REVIEWED, REVIEWED, REVIEWED_FILERS},
 };
 
 pub(super) const GROUP_LIMIT: &str = "group_limit";
+const NO_CATALOGUE: &str = "its tables are no catalogue and register";
 
 #[derive(Clone, Copy, PartialEq)]
 struct Row<'a> {
@@ -27,8 +30,6 @@ pub(super) struct Catalogue<'a> {
     groups: &'a [String],
     group_of: &'a [u32],
     limits: &'a [i128],
-    /// Each cell's place.
-    places: HashMap<&'a str, u32>,
     group_limits: Option<HashMap<&'a str, i128>>,
     filers: Vec<Filer>,
 }
@@ -36,7 +37,13 @@ pub(super) struct Catalogue<'a> {
 impl<'a> Catalogue<'a> {
     /// Reads tables that may be a liar's.
     pub fn of(tables: &'a Job) -> Result<Self, String> {
-        Self::read(tables).ok_or_else(|| "its tables are no catalogue and register".into())
+        let catalogue = Self::read(tables).filter(|catalogue| are_distinct(catalogue.cells));
+        catalogue.ok_or_else(|| NO_CATALOGUE.into())
+    }
+
+    /// Reads tables that [`merge`] has made or taken, and so have no cell twice.
+    pub fn of_merged(tables: &'a Job) -> Result<Self, String> {
+        Self::read(tables).ok_or_else(|| NO_CATALOGUE.into())
     }
 
     fn read(tables: &'a Job) -> Option<Self> {
@@ -47,7 +54,6 @@ impl<'a> Catalogue<'a> {
         let group_of = tables.maps.get("group_of").filter(|it| it.len() == cells.len())?;
         let limits = sizes(tables.params.get("limit")?, cells.len())?;
         require(group_of.iter().all(|at| (*at as usize) < groups.len()))?;
-        let places = HashMap::from_iter(cells.iter().map(String::as_str).zip(0..));
         let group_limits = match tables.params.get(GROUP_LIMIT) {
             Some(limits) => {
                 let limits = sizes(limits, groups.len())?.iter().copied();
@@ -57,8 +63,7 @@ impl<'a> Catalogue<'a> {
         };
         let labels = tables.axes.get(FILER_AXIS).into_iter().flatten();
         let filers = labels.map(|label| Filer::from_label(label)).collect::<Option<_>>()?;
-        require(places.len() == cells.len())?;
-        Some(Self { cells, groups, group_of, limits, places, group_limits, filers })
+        Some(Self { cells, groups, group_of, limits, group_limits, filers })
     }
 
     fn row(&self, at: usize) -> Row<'a> {
@@ -71,12 +76,14 @@ impl<'a> Catalogue<'a> {
     }
 
     /// For each of its cells, that cell's place in the other. Two days' tables have nearly the same order, so
-    /// the place after the last one is tried first.
+    /// the place after the last one is tried first, and only the cells after the first difference are indexed.
     fn places_in(&self, other: &Self) -> impl Iterator<Item = Option<usize>> {
-        let mut next = 0;
+        let (mut next, mut places) = (0, None);
         self.cells.iter().map(move |cell| {
             if other.cells.get(next) != Some(cell) {
-                next = *other.places.get(&**cell)? as usize;
+                let rest = other.cells.iter().map(String::as_str).zip(0u32..).skip(next);
+                next =
+                    *places.get_or_insert_with(|| HashMap::from_iter(rest)).get(&**cell)? as usize;
             }
             next += 1;
             Some(next - 1)
@@ -115,6 +122,15 @@ impl<'a> Catalogue<'a> {
         let limits = self.group_limits.iter().flatten();
         limits.filter(|(group, own)| other.group_limit(group).is_some_and(|it| it != **own)).count()
     }
+}
+
+/// Whether no label is there twice. Sorting their hashes takes a fraction of the time of a set, which misses the cache
+/// for each label.
+fn are_distinct(labels: &[String]) -> bool {
+    let hasher = RandomState::default();
+    let mut hashes = Vec::from_iter(labels.iter().map(|label| hasher.hash_one(label)));
+    hashes.par_sort_unstable();
+    hashes.is_sorted_by(|one, next| one < next) || HashSet::from_iter(labels).len() == labels.len()
 }
 
 /// The sum of the limits in each group.
@@ -161,6 +177,14 @@ struct Merged<'a> {
 }
 
 impl<'a> Merged<'a> {
+    fn with_room_for(from: &Catalogue) -> Self {
+        Self {
+            cells: Vec::with_capacity(from.cells.len()),
+            places: HashMap::with_capacity(from.groups.len()),
+            ..Self::default()
+        }
+    }
+
     /// Adds a catalogue's cells at these places, with these limits.
     fn add(&mut self, from: &Catalogue<'a>, cells: impl Iterator<Item = (usize, i128)>) {
         // Each of its groups is looked up by name only once.
@@ -190,7 +214,7 @@ pub(super) fn merge<'a>(
     published: &Catalogue<'a>,
     reviewed: &Catalogue<'a>,
 ) -> Job {
-    let mut merged = Merged::default();
+    let mut merged = Merged::with_room_for(reviewed);
     let source = if by.allows("limits") { published } else { reviewed };
     let limit = |(at, there): (usize, Option<usize>)| {
         (at, there.map_or(reviewed.limits[at], |there| source.limits[there]))
@@ -273,8 +297,12 @@ pub(super) fn measure<'a>(
             "it changes the cells of {group:.64?}, and gives it a limit that may be their sum"
         ));
     }
-    let changed = new.beside(old).filter(|(row, old)| Some(*row) != *old).count();
-    let changes = changed + old.beyond(new).count() + new.other_group_limits(old);
+    let (mut changed, mut gone) = (0, old.cells.len());
+    for (row, before) in new.beside(old) {
+        changed += usize::from(Some(row) != before);
+        gone -= usize::from(before.is_some());
+    }
+    let changes = changed + gone + new.other_group_limits(old);
     by.ration(changes, "changes to last night's", old.cells.len())?;
     // Otherwise the job would grow by its share every night, without end.
     by.ration(cells, "cells beyond the reviewed", reviewed.cells.len())?;

@@ -22,12 +22,13 @@ impl Candidate {
     /// Checks it, given its [documents](Self::documents).
     pub fn check(&self, documents: [Document; 6], limits: &Limits, members: &[String]) -> Checked {
         let [terms, earlier, published, reviewed, opened, due] = documents;
+        let as_reviewed = reviewed.clone();
         let (terms, reviewed) = (terms.read::<StandingTerms>()?, reviewed.tables()?);
         if let Some(carried) = self.carried {
             terms.inherit(&earlier.read()?, carried.is_contested)?;
         }
-        let needs = |published: &Job| {
-            let (name, job) = (terms.prefix.clone(), terms.build(published, &reviewed)?.into());
+        let needs = |job: Job| {
+            let (name, job) = (terms.prefix.clone(), job.into());
             let night = Proposal { name, job, cutoff: Cutoff::Manual, cold: terms.cold };
             let plan = limits.admit(&night, members);
             let plan = plan.map_err(|error| format!("its job cannot run: {}", error.cause))?;
@@ -39,21 +40,27 @@ impl Candidate {
                 terms.check_shape(&published)?;
             }
             let due = (self.baselines[0] != self.baselines[1]).then_some(due);
+            let job = terms.build(&published, &reviewed)?;
             for baseline in [opened].into_iter().chain(due) {
-                terms.measure([&published, &reviewed, &baseline.tables()?])?;
+                let other = (baseline.0 != as_reviewed.0).then(|| baseline.tables()).transpose()?;
+                terms
+                    .measure([&published, &reviewed, other.as_ref().unwrap_or(&reviewed)], &job)?;
             }
-            needs(&published)
+            drop(published);
+            needs(job)
         };
         let is_reviewed = self.version.publication == self.version.reviewed;
         let needs = match (!is_reviewed).then(measured) {
             Some(Ok(needs)) => Some(needs),
             Some(Err(cause)) if !self.is_review => return Err(cause),
-            _ => needs(&reviewed).map(|_| None).map_err(|cause| {
-                format!(
-                    "the last review, of revision {}, is of no use: {cause}",
-                    self.version.reviewed.revision
-                )
-            })?,
+            _ => terms.build(&reviewed, &reviewed).and_then(needs).map(|_| None).map_err(
+                |cause| {
+                    format!(
+                        "the last review, of revision {}, is of no use: {cause}",
+                        self.version.reviewed.revision
+                    )
+                },
+            )?,
         };
         let by = terms.publishing.as_ref().ok_or("it has no publisher")?;
         Ok(Finding { granted: self.grant(&terms.prefix, by)?, needs })

@@ -158,7 +158,9 @@ impl StandingTerms {
         let mut job = match level {
             Some(_) => {
                 self.check_allowances()?;
-                catalogue::merge(publishing, &Catalogue::of(published)?, &Catalogue::of(reviewed)?)
+                let other = (!std::ptr::eq(published, reviewed)).then(|| Catalogue::of(published));
+                let (published, reviewed) = (other.transpose()?, Catalogue::of(reviewed)?);
+                catalogue::merge(publishing, published.as_ref().unwrap_or(&reviewed), &reviewed)
             }
             None if released::takes(publishing, [reviewed, published])
                 || self.forbidden(publishing, [reviewed, published])?.is_none() =>
@@ -194,30 +196,37 @@ impl StandingTerms {
         Ok(())
     }
 
-    /// Why published tables need a review, if they do. Changes count from the baseline's job.
-    pub(super) fn measure(&self, [published, reviewed, baseline]: [&Job; 3]) -> Result<(), String> {
+    /// Why published tables need a review, if they do. Changes count from the baseline's job to the
+    /// `new` one, which is [built](Self::build) of the other two.
+    pub(super) fn measure(
+        &self,
+        [published, reviewed, baseline]: [&Job; 3],
+        new: &Job,
+    ) -> Result<(), String> {
         let Some(publishing) = &self.publishing else { return Ok(()) };
         // With no share at all, nothing stays that a night has had under other terms.
         // Nor are tables a measure that release 5 took with other declarations.
         let is_unfit = !baseline.source.is_empty() && self.check_shape(baseline).is_err();
         let baseline =
             if publishing.max_change_percent == 0 || is_unfit { reviewed } else { baseline };
-        let (old, new) = (self.build(baseline, reviewed)?, self.build(published, reviewed)?);
-        if let Some(label) = shape::respelled(reviewed, &new) {
+        let old = self.build(baseline, reviewed)?;
+        if let Some(label) = shape::respelled(reviewed, new) {
             return Err(format!(
                 "it adds {label:.64?}, which is a reviewed label in another Unicode form"
             ));
         }
         if level(&self.job).is_some() {
             let [published, reviewed, old, new] =
-                [published, reviewed, &old, &new].map(Catalogue::of);
+                [published, reviewed, &old, new].map(Catalogue::of_merged);
             return catalogue::measure(publishing, [&published?, &reviewed?], [&old?, &new?]);
         }
         if let Some(name) = self.forbidden(publishing, [reviewed, published])? {
             return Err(format!("it changes the table {name:.64?}, which --allow does not name"));
         }
         let declared = self.declared()?;
-        for Change { name, count, lens } in changes([&unbound(old), &unbound(new)], &declared) {
+        for Change { name, count, lens } in
+            changes([&unbound(old), &unbound(new.clone())], &declared)
+        {
             publishing.ration(count, &format!("changes to `{name}`, of"), lens[0])?;
         }
         for Change { name, lens: [rows, now], .. } in changes([reviewed, published], &declared) {

@@ -46,7 +46,8 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<Strin
     check_layouts(folder)?;
     for (prefix, night) in nights(folder)? {
         let refused = |cause| Error::Start(format!("the series {prefix:?} would not run: {cause}"));
-        proposals::check_resources(&night, &banks, &resources).map_err(refused)?;
+        let needs = proposals::needs(&night, &banks);
+        needs.and_then(|needs| proposals::check_resources(&needs, &resources)).map_err(refused)?;
     }
     advice.extend(advise_on_dates(folder)?);
     let conditions = conditions::needed_of(owner(folder)?);
