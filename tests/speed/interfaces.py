@@ -23,7 +23,7 @@ from urllib.parse import quote
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "processes"))
 
-from consortium import BANKS, Consortium, Node, each, soon, start, utc
+from consortium import Consortium, Node, each, soon, start, utc
 from page import time_page
 from watch import MIB, StepError, Watch, get, run
 
@@ -40,6 +40,7 @@ class Benchmark:
         self.catalogue = self.books / "catalogue.csv"
         with self.catalogue.open() as file:
             self.group = next(csv.DictReader(file))["group"]
+        self.banks = sorted(book.stem for book in self.books.glob("bank-*.csv"))
         self.consortium = Consortium(root)
         manifest = subprocess.check_output([options.binary, "upgrade", "probe"])
         self.release = json.loads(manifest)["release"]
@@ -60,7 +61,7 @@ class Benchmark:
     def begin(self) -> None:
         """Founds the consortium, or starts the one that an earlier run has left in the folder."""
         if (self.root / "listener").exists():
-            start([self.consortium.adopt(bank) for bank in BANKS])
+            start([self.consortium.adopt(bank) for bank in self.banks])
         else:
             self.found()
         self.nodes = self.consortium.nodes
@@ -69,7 +70,7 @@ class Benchmark:
         self.watch = Watch(self.node, self.options.out, self.options.against)
 
     def found(self) -> None:
-        nodes, listener = self.consortium.found(), self.consortium.free_address()
+        nodes, listener = self.consortium.found(self.banks), self.consortium.free_address()
         nodes[0].configure(filers=f'{{listen = "{listener}"}}')
         for node in nodes:
             node.kill()
@@ -247,7 +248,7 @@ class Benchmark:
         following = self.release + 1
         self.install(lab, following)
         self.at_all("upgrade stage", lambda _: ["upgrade", "stage", following])
-        now = ["--at", utc("%FT%TZ", time.time()), "--force"]
+        now = ["--at", utc("%FT%TZ", self.node.json("status")["now_unix_ms"] / 1000), "--force"]
         self.at_all("upgrade approve", lambda _: ["upgrade", "approve", following, *now])
         self.at_all("upgrade wait", lambda _: ["upgrade", "wait", following])
         soon(lambda: self.node.run("results").returncode == 0, 60)
