@@ -130,11 +130,14 @@ impl Plan {
     /// The disk for long books' corrections and fragments, but for what the wires take of it after the seal. Few
     /// nights use much of it, so stock may lie there. The ledger drops that before the books need the room.
     pub(crate) fn disk_to_lend(&self) -> u64 {
-        if !self.has_long_books() {
-            return 0;
-        }
         let of_fragments = self.dispersed_disk(self.banks()) - self.books_bytes();
-        of_fragments + self.corrections_disk().saturating_sub(2 * self.most_in_wires())
+        if self.has_long_books() { of_fragments + self.disk_free_after_seal() } else { 0 }
+    }
+
+    /// The part of that which no book can need once the session is sealed.
+    pub(crate) fn disk_free_after_seal(&self) -> u64 {
+        let free = self.corrections_disk().saturating_sub(2 * self.most_in_wires());
+        if self.has_long_books() { free } else { 0 }
     }
 
     /// How many fragments of long books that has room for, beside so many bytes of stock.

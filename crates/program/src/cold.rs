@@ -58,9 +58,12 @@ fn with_widest_window(plan: Plan, disk: u64) -> Plan {
     let (least, most) = WINDOW_MIB.into_inner();
     let ahead = plan.stock_ahead().bytes().div_ceil(1 << 20);
     let further = ahead.clamp(least.into(), most.into()) - u64::from(least);
-    let (room, each) =
-        (disk.saturating_sub(plan.footprint().disk_to_approve()), plan.disk_for_further_mib());
-    let reserved = further.min(room / each);
-    let lent = (further - reserved).min(plan.disk_to_lend() * 3 / 4 / each);
-    plan.with_window(least + (reserved + lent) as u32, lent as u32)
+    let (least_disk, each) = (plan.footprint().disk_to_approve(), plan.disk_for_further_mib());
+    let to_lend = plan.disk_to_lend() * 3 / 4 / each;
+    // If the least window does not fit, it too borrows. It can wait for the seal, but no longer.
+    let for_least = plan.disk_free_after_seal().min(plan.disk_needs(true).run) / each;
+    let for_least = least_disk.saturating_sub(disk).div_ceil(each).min(for_least).min(to_lend);
+    let reserved = further.min(disk.saturating_sub(least_disk) / each);
+    let lent = (further - reserved).min(to_lend - for_least);
+    plan.with_window(least + (reserved + lent) as u32, (lent + for_least) as u32)
 }

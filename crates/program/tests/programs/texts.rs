@@ -161,15 +161,22 @@ fn a_night_that_would_not_fit_the_usual_disk_is_cold_with_the_widest_window_that
     assert!(roomy.explain().contains("It runs cold"));
 
     let with_window = |mib| Job { source: library::with_window(&job.source, mib), ..job.clone() };
-    let (least, most) = (disk(&within(&job, 0)), disk(&roomy));
-    // A window in the terms makes those a few bytes longer.
-    assert!((least..least + 100).contains(&disk(&within(&with_window(Some(352)), 0))));
+    let (least, most) = (disk(&within(&with_window(Some(352)), 0)), disk(&roomy));
     let tight = within(&job, least.midpoint(most));
     assert!((least.midpoint(most) - (8 << 20)..=least.midpoint(most)).contains(&disk(&tight)));
     assert_eq!(tight.fingerprint(), roomy.fingerprint());
     // Only a window that does not fit borrows the room of corrections.
     let lent = [&roomy, &tight].map(|plan| plan.disk_needs(true).lent_mib);
     assert!(lent[0] == 0 && lent[1] > 0, "{lent:?}");
+
+    // Among many banks, the corrections leave room for the least window to borrow as well.
+    let among_many = |job: Job, usual_disk| {
+        compile_within(job.into(), 100, Allowance { usual_disk, ..Allowance::default() }).unwrap()
+    };
+    let less = disk(&among_many(with_window(Some(352)), 0)) - (10 << 20);
+    let cramped = among_many(job.clone(), less);
+    assert!((less - (2 << 20)..=less).contains(&disk(&cramped)));
+    assert!(cramped.disk_needs(true).lent_mib > cramped.window_mib() - 352);
 
     // A window that the terms name stays, and so does the plan of any other program.
     assert_eq!(within(&with_window(Some(400)), warm / 2).window_mib(), 400);

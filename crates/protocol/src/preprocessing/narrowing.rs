@@ -4,14 +4,25 @@
 //! that is cold by itself may keep part of its stock there, and need not make that after the cut-off. Once the
 //! books may need the room, the stock is dropped, and the window stays without that part. This happens at most
 //! once in a session, and costs only time.
+//!
+//! Even the least window may lie in the room for corrections, which ends at the seal. A session that has given
+//! that back makes no stock until then.
 
-use crate::ledger::{Env, Session};
+use crate::{
+    Limits,
+    ledger::{Env, Session},
+};
 
 impl Session {
     /// The MiB of stock that it makes ahead now, if it is cold.
     pub(super) fn window_mib(&self) -> u32 {
         let lent = if self.preprocessing.is_narrowed { self.terms.disk.lent_mib } else { 0 };
         self.terms.window_mib.saturating_sub(lent)
+    }
+
+    /// Whether it has given back the disk of its least window too, and the corrections may still need that.
+    pub(super) fn has_no_window(&self, limits: &Limits) -> bool {
+        self.preprocessing.is_narrowed && self.window_mib() < limits.window_mib && !self.is_sealed()
     }
 
     pub(crate) fn narrow_window(&mut self, env: &mut Env) {
@@ -24,7 +35,9 @@ impl Session {
         let used = attempt.checkpoints.last().map_or(0, |newest| newest.used.bytes());
         let coming = self.expected_stock(env.committee, env.limits, env.record).bytes();
         // An evaluation that has used most of its stock goes on.
-        if coming.saturating_sub(used) > env.limits.windows * self.window_bytes(env.limits) {
+        let fits =
+            coming.saturating_sub(used) <= env.limits.windows * self.window_bytes(env.limits);
+        if !fits || self.has_no_window(env.limits) {
             self.begin_attempt(env.record, attempt.number);
         }
     }
@@ -100,6 +113,21 @@ mod tests {
             let attempt = bench.session().online.attempt.id;
             begin_correction(&mut bench, 2);
             assert_eq!(bench.session().online.attempt.id, attempt);
+        }
+    }
+
+    #[test]
+    fn a_session_that_has_lent_its_least_window_too_makes_no_stock_until_its_seal() {
+        for (lent_mib, goes_on) in [(7 * 352, true), (7 * 352 + 1, false)] {
+            let mut bench = wide(lent_mib);
+            (0..2).for_each(|bank| begin_correction(&mut bench, bank));
+            let due = bench.session().due_stock(bench.committee, &bench.limits);
+            assert_eq!(bench.session().lots_in_flight().next().is_some(), goes_on);
+            assert_eq!(due.bytes() > 0, goes_on);
+            bench.cast(0..5, crate::session::Motion::Seal(crate::Cutoff::Manual));
+            assert!(
+                bench.session().is_sealed() && bench.session().lots_in_flight().next().is_some()
+            );
         }
     }
 
