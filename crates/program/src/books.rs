@@ -1,6 +1,7 @@
 //! What the banks' books take of a node, whole or in pieces.
 //!
-//! A *Δ* is one member's shares of one book. The disk here is a bound, which holds whatever t members do.
+//! A *Δ* is one member's shares of one book. The disk here is a bound, which holds whatever t members do, but
+//! for 64 MiB of short books' repairs.
 
 use crate::{Footprint, Plan};
 use serde::Serialize;
@@ -11,6 +12,9 @@ use tidewater_base::Committee;
 const BYTES_FOR_EACH_PIECE: u64 = 64;
 /// The repairs that may be open at once, besides the t that faulty members can keep so.
 const SPARE_REPAIRS: usize = 2;
+/// So much of the disk for short books' repairs is left to the slack that a node needs anyway, for its log and its
+/// archive. Among few members it would more than double what a small night is charged.
+const UNRESERVED_FOR_REPAIRS: u64 = 64 << 20;
 /// The whole Δ that are in memory at once while books are dealt: the dealer's secrets, their sum over all
 /// members, and one that is joined and checked.
 const DELTAS_IN_FILING: u64 = 4;
@@ -114,7 +118,8 @@ impl Plan {
             (open + batch - 1) as u64 * self.delta_disk()
         };
         let dealt = masked * committee.n as u64 / (committee.n - 2 * committee.t()) as u64;
-        with_fragments(committee, dealt)
+        let unreserved = if self.has_long_books() { 0 } else { UNRESERVED_FOR_REPAIRS };
+        with_fragments(committee, dealt).saturating_sub(unreserved)
     }
 
     /// The disk for a node's shares of every bank's book. No dealer need have seeded it.

@@ -249,8 +249,8 @@ fn the_books_of_waiting_nights_take_only_the_disk_that_one_night_leaves() -> Out
 #[test]
 fn the_books_of_several_nights_do_not_take_a_disk_to_its_last_byte() -> Outcome {
     for small in [set([0]), everyone(4)] {
-        let held = books_held(16, small, 3)?;
-        assert!(held >= 7, "it took only {held}");
+        let held = books_held(16, small, 4)?;
+        assert!(held >= 10, "it took only {held}");
     }
     Ok(())
 }
