@@ -1,12 +1,13 @@
 //! Results as the node holds them in memory.
 
-use crate::api::{Alerts, Contribution, Overview, ResultSummary, RosterFile, Warning};
+use crate::api::{Alerts, Contribution, Difference, Overview, ResultSummary, RosterFile, Warning};
 use serde::{Deserialize, Serialize};
 use std::{
     sync::{Arc, Mutex},
     time::Instant,
 };
-use tidewater_program::Status;
+use tidewater_base::Digest;
+use tidewater_program::{Footprint, Status};
 use tidewater_protocol::{Certificate, Delivery};
 use tidewater_report::Night;
 use tidewater_tables::{Table, tabulate_for};
@@ -65,9 +66,20 @@ pub(crate) struct Recent {
     pub positions: Mutex<()>,
     pub unsettled: crate::records::Unsettled,
     /// The last publication that was read for a review.
-    pub comparison: Mutex<Option<crate::publications::Comparison>>,
+    pub comparison: Mutex<Option<Comparison>>,
     /// Held while the orders' records are made.
     pub sealing_orders: tokio::sync::Mutex<()>,
+}
+
+/// The digests of a roster, of standing terms, of published tables, and of any reviewed ones.
+pub(crate) type Compared = (Digest, Digest, Digest, Option<Digest>);
+
+/// What a review shows that follows from those alone.
+#[derive(Clone)]
+pub(crate) struct Comparison {
+    pub of: Compared,
+    pub needs: Footprint,
+    pub differences: Vec<Difference>,
 }
 
 /// A result in brief.

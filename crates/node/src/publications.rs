@@ -3,6 +3,7 @@
 use crate::{
     api::*,
     hub::{Hub, NodeView, blocking, parsing},
+    loaded::{Compared, Comparison},
     proposals, results,
     schedule::{build, standing_terms, tables},
     service::names,
@@ -13,7 +14,7 @@ use std::{
     time::Duration,
 };
 use tidewater_base::{Digest, PublicKey, Revision};
-use tidewater_program::{Footprint, Job, Status as Counting, declarations, library::level};
+use tidewater_program::{Job, Status as Counting, declarations, library::level};
 use tidewater_protocol::{
     Cutoff, MAX_HOLIDAYS, MAX_PUBLICATIONS, MAX_TABLES, Proposal, Refusal, Rejected,
     series::{Command, Day, Document, Listed, Series, Signed, Signer, TermsId, Vote},
@@ -367,17 +368,6 @@ pub(crate) async fn read(
         })
     })
     .await
-}
-
-/// The digests of a roster, of standing terms, of published tables, and of any reviewed ones.
-type Compared = (Digest, Digest, Digest, Option<Digest>);
-
-/// What follows from those alone.
-#[derive(Clone)]
-pub(crate) struct Comparison {
-    of: Compared,
-    needs: Footprint,
-    differences: Vec<Difference>,
 }
 
 /// Compares published tables with the reviewed ones, and gives their job too.

@@ -5,7 +5,7 @@
 //! any order names it, and say so in the log. Once a quorum has, no party is caught up without it.
 
 use super::state::Order;
-use crate::{Ledger, Rejected};
+use crate::{Rejected, decisions::Decisions};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Digest, Party, PartySet, Roster};
@@ -50,19 +50,17 @@ impl Deposits {
         let deposit = self.all.values_mut().find(|deposit| deposit.number == number);
         Rejected::Repeated.unless(deposit.ok_or(Rejected::WrongPhase)?.holders.insert(holder))
     }
-}
 
-impl Ledger {
-    /// Makes the deposits of a prefix those that its orders name.
-    pub(super) fn follow_deposits(&mut self, roster: &Roster, prefix: &str) {
+    /// Makes those of a prefix the ones that its orders name.
+    pub(super) fn follow(&mut self, decisions: &Decisions, roster: &Roster, prefix: &str) {
         let mut named = BTreeMap::<Digest, PartySet>::new();
-        for (bank, _, order) in self.decisions.orders(prefix) {
+        for (bank, _, order) in decisions.orders(prefix) {
             let owner = roster.cards().iter().position(|card| card.name == bank);
             if let Some((digest, owner)) = order.deposit().zip(owner) {
                 named.entry(digest).or_default().insert(owner);
             }
         }
-        let Deposits { all, count } = &mut self.deposits;
+        let Self { all, count } = self;
         all.retain(|(own, digest), _| own != prefix || named.contains_key(digest));
         for (digest, owners) in named {
             let new = || {

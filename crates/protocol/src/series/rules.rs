@@ -239,7 +239,7 @@ impl Ledger {
     }
 
     fn follow_orders(&mut self, roster: &Roster, prefix: &str) {
-        self.follow_deposits(roster, prefix);
+        self.deposits.follow(&self.decisions, roster, prefix);
         let (decisions, committee) = (&self.decisions, roster.committee());
         if decisions.orders(prefix).next().is_none() {
             self.series.remove(prefix);

@@ -5,7 +5,7 @@
 //! dropped. Then it takes each piece from any t+1 holders that have passed, and interpolates its own. A holder's list
 //! fixes its pieces, so the second time gives the bytes that were checked.
 
-use super::exposure::{at_own_point, gather_keys};
+use super::holders::{at_own_point, gather_keys};
 use crate::{
     avss::{
         Whole,

@@ -5,6 +5,7 @@
 //! asked for and decoded a few pieces at a time, in [stages](super::repair) that each have masks of their own.
 
 mod exposure;
+mod holders;
 mod long_exposure;
 
 pub(crate) use exposure::{gather_exposed, serve_exposed_piece, serve_exposure};
