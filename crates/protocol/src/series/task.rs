@@ -189,7 +189,11 @@ impl Editor {
         let mut taken = BTreeMap::<Party, usize>::new();
         for ((prefix, digest), deposit) in &cx.ledger.deposits.all {
             let len = match self.len(cx, *digest) {
-                Some(len) if len < MIN_DEPOSIT => continue,
+                Some(len) if len < MIN_DEPOSIT => {
+                    // A liar has vouched for it. Dropped, it would be fetched again in each of its owner's turns.
+                    kept.extend((!deposit.holders.is_empty()).then_some(*digest));
+                    continue;
+                }
                 Some(len) => len,
                 None if deposit.holders.is_empty() => continue,
                 None if self.pursuits.contains_key(digest) => MAX_TABLES,

@@ -58,3 +58,26 @@ fn a_bank_that_changes_its_tables_again_and_again_is_made_to_wait() {
     turn(&mut station, &rig, &mut editor);
     assert_eq!(station.asks(Request::Series(rig.terms.id().digest)), set([0]));
 }
+
+#[test]
+fn a_liars_word_on_short_tables_takes_only_one_of_their_owners_turns() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    rig.terms.publishing = None;
+    rig.order(0..1, None);
+    let (request, document) = (Request::Series(rig.terms.id().digest), Document::of(&rig.terms));
+    assert!(document.0.len() < MIN_DEPOSIT);
+    assert_eq!(rig.cast(5..6, Vote::HoldsDeposit(1)), []);
+    let mut station = Station::new(&rig.bench, 6);
+    let mut editor = Editor::load(&mut station.disk);
+    turn(&mut station, &rig, &mut editor);
+    station.hear_on(5, request, document.0);
+    turn(&mut station, &rig, &mut editor);
+
+    // Any change of the ledger has it drop what it does not want.
+    assert_eq!(rig.cast(4..5, Vote::HoldsDeposit(1)), []);
+    turn(&mut station, &rig, &mut editor);
+    station.now += std::time::Duration::from_secs(60);
+    turn(&mut station, &rig, &mut editor);
+    assert_eq!(editor.missing().count(), 0);
+    assert!(station.io.votes.is_empty());
+}
