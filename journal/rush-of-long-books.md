@@ -19,10 +19,11 @@ Marks: (m) is measured, and (c) is calculated. Measurements are from one machine
 The ciphertext has 2.5 million entries, since each group adds six to its four cells.
 
 At the peak of 1,000 filers in ten minutes, 2.9 come in a second. Checks then take a member half a core, and its host's filers about one (c). So the slowest 1% should wait 70 to 120 s, mostly for their own dealing and two uploads (c).
-Approval asks for 14.4 GiB of memory and 10.1 GiB of disk.
+Approval asks for 13.1 GiB of memory and 9.3 GiB of disk.
 
 Sixteen members of that size do not fit the memory that we had. So a trial build encrypted among four, which were lean and cold, on a fifth of the standard delays. One died before the ten filers came. The night was exact, and the slowest filer waited 47 s:
 22 to deal, 16 to upload, and 5 for the members (m). A node took 1.2 GiB. **It has not run among more members.**
+After the gates of cold nights had changed, two smaller nights were exact too. One had those four members, 300,000 cells in 200,000 groups, and so screens. The other had 16 members, 60,000 cells in 15,000 groups and 40 filers, and five members died in its rush.
 
 Two things were in the way.
 
@@ -72,8 +73,8 @@ Each is one run. We had guessed that it would save a third of the checks. But sl
 
 ## Spare packets in a rush
 
-Those runs had 260 dealings, which take 4,160 checks. The rest were spares. After 15 s a filer sent its packet to any other listener with a free place, however slow all members were. So just when the members were behind, their work grew by a fifth.
-A filer now sends none to a listener whose own books take about as long, until 90 s have passed. A liar gains nothing by that, as it could already claim a queue.
+Those runs had 260 dealings, which take 4,160 checks. We take the rest for spares, as a run whose books took under 15 s had none. After 15 s a filer sent its packet to any other listener with a free place, however slow all members were. So just when the members were behind, their work grew by a fifth.
+A filer now sends none to a listener whose own books take about as long, until 90 s have passed. A liar gains nothing by that, as it could already claim a queue. What this gains was not measured.
 
 ## The 10.7 s after the cut-off
 
