@@ -124,7 +124,7 @@ fn a_reader_gets_a_registers_group_nets_and_is_told_to_ask_for_no_more() {
         with_readers(job, &[(reader.clone(), Gets::GroupNets)])
     };
     let plan = admitted(Disclosure::Groups, 100, (4_000_000, 1_000_000), 0, published);
-    assert_approved(&plan, 16, 21);
+    assert_approved(&plan, 15, 19);
     let greedy = with_readers(Job::clone(plan.job()), &[(reader, Gets::Nets)]);
     drop(plan);
     let refusal = compile(greedy.into(), 100).map(drop).unwrap_err().cause;

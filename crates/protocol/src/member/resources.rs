@@ -93,6 +93,7 @@ mod tests {
         let dealt = lot_bytes * lots_at_once as u64;
         // A lot is held twice while it is dealt, as all of a first round may be.
         assert_eq!(Footprint::MOST_IN_LOTS, 2 * dealt * sizing.first_round_per_dealt as u64);
+        assert_eq!(Footprint::MOST_IN_COLD_LOTS, 2 * dealt * sizing.in_flight_per_dealt as u64);
         assert_eq!(Footprint::MOST_RESIDENT, window_bytes + lot_bytes);
     }
 
