@@ -33,7 +33,8 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | --- | --- | --- | --- |
 | [dealing](dealing.md) | Each section of a dealing has its own check, which is hashed into the next challenge. The dealer works in stripes. | A cheat cannot pick its secrets after seeing a challenge. A large dealing takes a third less time. | In part. Sections no longer chain, and its figures are for fields |
 | [lean-nodes](lean-nodes.md) | The lab has lean nodes, and checks the fit by an estimate of a healthy run. | A node of the default night takes about 420 MiB of memory and 270 of disk among seven. | Holds |
-| [long-books-in-pieces](long-books-in-pieces.md) | A long book's shares travel in pieces, which its dealer computes when they are asked for. | Among 100, dealing a million cells takes 458 MB in place of 1,048. | Holds |
+| [long-books-in-pieces](long-books-in-pieces.md) | A long book's shares travel in pieces, which its dealer computes when they are asked for. | Among 100, dealing a million cells takes 458 MB in place of 1,048. | In part |
+| [reserve-of-long-books](reserve-of-long-books.md) | Repairs go in stages, a correction shares its draft's blobs, an exposure saves nothing, and the window borrows more. | A register asks 18 GiB of disk in place of 23, and that holds against open repairs. | Holds |
 | [slow-members](slow-members.md) | Why a member that is thin, or is killed every few seconds, costs more than a dead one. | It is not seeded, and it becomes a king. | Not mended |
 | [books-before-stock](books-before-stock.md) | Long books are computed and checked beside the turns, and a member that is late with its own book leaves the stock alone. | A slow bank is no longer shut out. | Holds |
 | [honeybadgermpc](honeybadgermpc.md) | No commitment to each share: public-key work is done once for each batch. | It shows that proofs for each share take 99% of that system's dealer. | Holds |
@@ -218,6 +219,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [unsafe-defaults](unsafe-defaults.md) | Five defaults that warned now refuse. | No unattended job passes over those warnings. | Holds |
 | [control](control.md) | A policy, two persons and a signed audit log, all local to a node. | No one token gives a bank's vote. | Holds |
 | [long-reports](long-reports.md) | A report saves only its breaches, workbooks are written directly and shared, and a test run shortens its night. | A page of a million groups takes 0.6 s, and 64 workbooks 1.4 s in place of 238. | Holds |
+| [shared-chunks](shared-chunks.md) | The archive's long values share their chunks, and members keep an order's long tables once. | A night no longer stores its catalogue again, and a fixed register needs no publisher. | Holds |
 
 ## Testing
 

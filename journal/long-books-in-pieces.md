@@ -1,5 +1,7 @@
 # Long books travel in pieces
 
+> **Since then.** Exposures save nothing, repairs go in stages, and [approval asks less](reserve-of-long-books.md).
+
 ## The problem
 
 Only members' books took memory that grows with banks times cells. Among 100 members, one Δ of a book of 4 million cells has 34 MB. A dealer held all 67, and a receiver asked all dealers for a whole Δ at once.

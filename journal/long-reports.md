@@ -1,5 +1,7 @@
 # Everything around a register's night
 
+> **Since then.** Nights and orders [share their catalogue](shared-chunks.md), and a review does its work once.
+
 ## Problem
 
 A register has 4,000,000 cells in 1,000,000 groups. The night itself has [screens](screens.md) and pieces, but all that reads its result was written for 2,000 groups.

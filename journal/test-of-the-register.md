@@ -1,5 +1,7 @@
 # A test of the register's night
 
+> **Since then.** Open repairs are [bounded in another way](reserve-of-long-books.md#repairs).
+
 A model that wrote none of this code read parts of [long books](long-books-in-pieces.md) and [screens](screens.md), and ran two series on real nodes. The machine was starved, so no time is given.
 
 ## The reading
