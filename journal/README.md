@@ -255,7 +255,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [review-of-release-7](review-of-release-7.md) | The first changes for 0.6.0, and the tests that changed with them | A bank that had left under release 5 could not start release 7. | Fixed, and the entry names what to watch |
 | [review-of-secret-keys](review-of-secret-keys.md) | The reader of keys, their endpoints and the quieter summary, and `recover` when it is killed | Several flags could spell a figure out with no warning, some floats became other keys, and a client called Total shut a book out. | Fixed |
 | [review-of-networks](review-of-networks.md) | Tunnels, gateways, proxies, balancers and runs of losses | Liars could stall an honest relay, `doctor` did not ask for doors, and the security review promised too much of a proxy. | Fixed |
-| [review-of-the-reserve](review-of-the-reserve.md) | Repairs in stages, shared blobs, the borrowed window, orders' deposits, the check of publications and the item `Parity` | No wrong answer or leak. A liar could keep a lone order from becoming secure, and deposits are loosely bounded. | The first is fixed in its simple form, and the entry names the rest |
+| [review-of-the-reserve](review-of-the-reserve.md) | Repairs in stages, shared blobs, the borrowed window, orders' deposits, the check of publications and the item `Parity` | No wrong answer or leak. A liar could keep a lone order from becoming secure, and deposits are loosely bounded. | The first is fixed in its simple form. Known issues 162 and 163 stay open |
 | [test-of-encrypted-books](test-of-encrypted-books.md) | Encrypted books on 16 real nodes, with faults, backups and the switch from 0.5.0 | Every night was exact. A folder of 0.5.0 lacked `filer night` after the switch. | The entry names what was not tried |
 | [test-of-the-register](test-of-the-register.md) | The bounds of long books, and two series of a register on four real nodes | Every night was exact. The reserved disk failed in two ways. | One is fixed, and the other is known issue 160 |
 | [planted-leaks](planted-leaks.md) | The whole protocol again, and its privacy tests | No flaw for t parties. Half of 32 planted leaks passed the privacy tests, and a backup could pass for a restart. | Fixed |

@@ -1,7 +1,7 @@
 //! The long tables of orders that no quorum shares.
 
 use super::*;
-use crate::{Request, bench::set};
+use crate::{MAX_ORDERS, MAX_TABLES, Request, bench::set};
 
 /// Bank 0 alone has an order, whose fixed tables have this label and are long.
 fn ordered(rig: &mut Rig, label: &str) -> (Digest, Document) {
@@ -80,4 +80,66 @@ fn a_liars_word_on_short_tables_takes_only_one_of_their_owners_turns() {
     turn(&mut station, &rig, &mut editor);
     assert_eq!(editor.missing().count(), 0);
     assert!(station.io.votes.is_empty());
+}
+
+/// Known issue 162. The member has the tables already, as fetching them would hash 2 GiB.
+#[test]
+#[should_panic(expected = "one bank's tables take")]
+fn one_banks_long_tables_stay_within_the_room_for_its_records() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let mut station = Station::new(&rig.bench, 6);
+    let largest = bytes::Bytes::from(vec![0; MAX_TABLES]);
+    for number in 1..=MAX_ORDERS as u8 {
+        let (prefix, tables) = (format!("n{number}"), Digest([number; 32]));
+        DOCUMENTS.put_bytes(&mut station.disk, &tables, largest.clone());
+        let order = Order { document: tables, terms: rig.terms.id(), tables: Some(tables) };
+        let decision = Decision::start(Revision::FIRST, Value::Order(order));
+        assert_eq!(rig.bench.decide(0..1, Subject::Order(prefix.clone()), decision), None);
+        let vote = crate::Vote::Series(prefix, Vote::HoldsDeposit(number.into()));
+        assert_eq!(rig.bench.commit((0..5).map(|bank| (bank, vote.clone()))), []);
+    }
+    let mut editor = Editor::load(&mut station.disk);
+    turn(&mut station, &rig, &mut editor);
+    let bytes = (DOCUMENTS.keys(&mut station.disk).len() * largest.len()) as u64;
+    assert!(bytes <= rig.bench.limits.tuning.record_bytes, "one bank's tables take {bytes} bytes");
+}
+
+/// Known issue 162. Each document comes only after the bank has replaced it, and faster members have the next.
+#[test]
+#[should_panic(expected = "it never caught up")]
+fn a_bank_that_keeps_changing_its_tables_cannot_keep_a_slow_member_from_catching_up() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let mut station = Station::new(&rig.bench, 6);
+    let mut editor = Editor::load(&mut station.disk);
+    let mut has_caught_up = false;
+    for (number, label) in (1..).zip(["a", "b", "c", "d"]) {
+        ordered(&mut rig, label);
+        assert_eq!(rig.cast(0..5, Vote::HoldsDeposit(number)), []);
+        turn(&mut station, &rig, &mut editor);
+        has_caught_up |= editor.is_current(&rig.bench.ledger);
+        station.now += std::time::Duration::from_secs(10);
+    }
+    assert!(has_caught_up, "it never caught up");
+}
+
+/// Known issue 163.
+#[test]
+#[should_panic(expected = "it is caught up without the tables")]
+fn no_member_of_a_new_roster_is_caught_up_without_a_secure_orders_tables() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    ordered(&mut rig, "a");
+    assert_eq!(rig.cast(0..7, Vote::HoldsDeposit(1)), []);
+    let is_current_on_an_empty_disk = |rig: &Rig| {
+        let mut station = Station::new(&rig.bench, 6);
+        let mut editor = Editor::load(&mut station.disk);
+        turn(&mut station, rig, &mut editor);
+        editor.is_current(&rig.bench.ledger)
+    };
+    assert!(!is_current_on_an_empty_disk(&rig));
+
+    let old = &rig.bench.members[0].roster;
+    let roster = Roster::new("next", Some(old.id()), old.cards().to_vec()).unwrap();
+    rig.bench.ledger = Ledger::starting_from(&roster, rig.bench.ledger.lasting_so_far());
+    assert_eq!(rig.bench.ledger.decisions.orders(PREFIX).count(), 1);
+    assert!(!is_current_on_an_empty_disk(&rig), "it is caught up without the tables");
 }
