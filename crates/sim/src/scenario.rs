@@ -31,7 +31,7 @@ pub struct Scenario {
     pub encrypts: bool,
     /// Whether books of any length travel whole. Otherwise most are long, and travel in pieces.
     pub has_short_books: bool,
-    /// The MiB that a cold night's window borrows from long books, beside its own 352.
+    /// The MiB that a cold night's window borrows from long books. Each whole 352 is beside its own 352, and the rest is part of those.
     pub borrowed_mib: u32,
     /// Whom a cheating dealer cheats, if not a party of its own choice.
     pub victim: Option<Party>,

@@ -57,9 +57,10 @@ impl Session {
 }
 
 impl crate::Terms {
-    /// The same terms, with a window that borrows so many MiB more, and so leaves the books a quarter of their room.
-    pub(crate) fn borrowing(mut self, mib: u32) -> Self {
-        self.window_mib += mib;
+    /// The same terms, with a window that [borrows more](Limits::borrowed_mib), and so leaves the books a quarter of their room.
+    pub(crate) fn borrowing(mut self, limits: &Limits) -> Self {
+        let mib = limits.borrowed_mib;
+        self.window_mib += mib - mib % limits.window_mib;
         self.disk.lent_mib += mib;
         self.disk.fragments_beside_lent /= if mib > 0 { 4 } else { 1 };
         self

@@ -150,14 +150,33 @@ fn screens_meet_a_correction_filers_readers_a_kept_night_and_old_and_tight_disks
     Ok(())
 }
 
-/// The most that party 0 holds until the seal of a night of long books, which all may correct at once.
-fn peak_disk(borrowed_mib: u32, corrects: bool) -> Outcome<usize> {
+/// A cold night of long books, which all may correct at once, after 120 s. It is sealed after 300 s.
+fn borrowing_night(borrowed_mib: u32, corrects: bool) -> World {
     let program = Program { lanes: 1200, wide: true, bulky: true, products: true, ..SUMS };
     let mut scenario = Scenario { borrowed_mib, ..cold(long_night(7, program, 300)) };
     for bank in scenario.nights[0].banks.iter_mut().filter(|_| corrects) {
         bank.books.push((seconds(120), [&[2], &bank.books[0].1[1..]].concat()));
     }
-    let (mut world, mut peak) = (World::new(scenario), 0);
+    World::new(scenario)
+}
+
+#[test]
+fn a_night_that_gives_back_its_least_window_makes_its_stock_after_the_seal() -> Outcome {
+    let mut world = borrowing_night(1, true);
+    for (until, has_stock) in [(110, true), (290, false)] {
+        world.run_for(seconds(until) - world.now())?;
+        let session = world.session(0).unwrap();
+        assert_eq!(session.preprocessing.is_narrowed, !has_stock);
+        assert_eq!(session.online.attempt.tape.is_empty(), !has_stock);
+    }
+    world.finish()?;
+    assert_eq!(tags(&mut world, 0), [2; 7]);
+    Ok(())
+}
+
+/// The most that party 0 holds until the seal of a [`borrowing_night`].
+fn peak_disk(borrowed_mib: u32, corrects: bool) -> Outcome<usize> {
+    let (mut world, mut peak) = (borrowing_night(borrowed_mib, corrects), 0);
     world.reach(0, Milestone::Opened)?;
     while world.now() < seconds(290) {
         peak = peak.max(world.disk(0).size());
