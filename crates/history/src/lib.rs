@@ -25,7 +25,7 @@
 //! clearing job, warm and cold in turn. The others run a program with a private output.
 //!
 //! `--registers` nights are cold, on a credit register's catalogue with a floor, so they have screens. With
-//! `--groups 80000` their books travel in pieces. Filers encrypt among 16 banks or more, given 2,000 cells. `--keys`
+//! `--groups 80000` their books travel in pieces. Filers encrypt among 16 banks or more, given 5,000 cells. `--keys`
 //! nights match secret keys, and each bank then asks for its rows with each of its books. With `--tunnels` every second
 //! bank has no UDP, and a gateway restarts whenever its node is killed or cut off. With `--policy` the same banks need
 //! two persons, of whom one tries to act alone, and bank 1 refuses the `--forbidden` nights.

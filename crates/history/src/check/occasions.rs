@@ -13,7 +13,7 @@ use tidewater_lab::{
 };
 
 /// Filers encrypt among this many members, if the catalogue has so many cells.
-const ENCRYPTING: (usize, usize) = (16, 2000);
+const ENCRYPTING: (usize, usize) = (16, 5000);
 /// A book travels in pieces if its shares take over 4 MiB. A summary counts its proof with them.
 const LONG_MB: f64 = 4.6;
 /// Those of a register with this many groups do.
