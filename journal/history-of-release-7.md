@@ -92,7 +92,7 @@ The mixes reached screens, pieces and encrypted books already. `keys` and `whole
 | --- | --- | --- |
 | `d8dd0844` | `filers` among up to 10, and `all` | 150 each, from 7,710,000 and 7,720,000 |
 | `cd47457b` | `keys`, `whole`, `all`, `restores` and `filers` among up to 7, and `keys --handover` among up to 5 | 100 each, from 7,810,000 in steps of 10,000 |
-| `0d1c2f65` | `all` among up to 7, and `all --handover` among up to 5 | 60 each, from 7,910,000 and 7,920,000 |
+| `0d1c2f65` | `all`, `all --handover` (up to 5), `kept`, `crashes` and `readers`, among up to 7 | 60 each, from 7,910,000 in steps of 10,000 |
 
 **`seeds filers --from 700179` is known issue 145.** With the limit lifted it ends 2,054 s after its last fault, where 1,800 are allowed, and passes every other check. It has three nights in a row on links of up to 7.5 s.
 They take 550 to 750 s each, and the ledger moves throughout.
