@@ -3,13 +3,14 @@
 use crate::{
     context::{Context, printable, write_file},
     failure::Kind,
-    job::{BookFormat, JobArgs, Members, READING},
+    job::{BookFormat, JobArgs, Members, READING, open_layout},
 };
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use std::{
+    fs,
     io::{IsTerminal, stderr, stdin},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 use tidewater_api::NewLayout;
 use tidewater_tables::{
@@ -89,14 +90,18 @@ impl New {
         for (option, value) in currency.map(|code| ("currency", code)).into_iter().chain(ranges) {
             layout.set(option, value).map_err(|cause| Kind::Invalid.because(cause))?;
         }
-        let Draft { text, doubts, question, sample } =
+        let Draft { text, mut doubts, question, sample } =
             draft_layout(&plan, &banks, files, layout, self.totals)?;
         // A sample that is refused says so first.
         if let Some(question) = question.filter(|_| !self.yes && sample.is_ok()) {
             confirm(context, &question)?;
         }
+        let copy = keep_earlier(&self.out, &text)?;
         write_file(&self.out, text.as_bytes(), Readers::Owner)?;
         let path = self.out.display();
+        doubts.extend(copy.map(|copy| {
+            format!("{path} held another layout, which is now saved as {}", copy.display())
+        }));
         if !context.json {
             doubts.iter().for_each(|doubt| eprintln!("note: {}", printable(doubt)));
         }
@@ -114,6 +119,24 @@ impl New {
             ),
         )
     }
+}
+
+/// Copies the layout that `text` is about to replace, since it may have been edited by hand, and returns
+/// the copy's path. Scripts run `layout new` again on one path, so that cannot be refused.
+fn keep_earlier(path: &Path, text: &str) -> Result<Option<PathBuf>> {
+    // The path may be a pipe, or standard output that goes to a log.
+    if !path.is_file() || open_layout(path).is_err() {
+        return Ok(None);
+    }
+    let earlier = fs::read(path)?;
+    if earlier.is_empty() || earlier == text.as_bytes() {
+        return Ok(None);
+    }
+    let path = if path.is_symlink() { path.canonicalize()? } else { path.to_owned() };
+    let mut copies = (1u64..).map(|number| path.with_added_extension(format!("old-{number}")));
+    let copy = copies.find(|copy| !copy.exists()).expect("a folder has finitely many files");
+    write_file(&copy, &earlier, Readers::Owner)?;
+    Ok(Some(copy))
 }
 
 /// Has a person confirm the currency. With nobody at hand, only a doubt stops the command.
