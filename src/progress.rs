@@ -10,7 +10,8 @@ use clap::Args;
 use std::time::{Duration, Instant};
 use tidewater_node::api::FilerCounts;
 use tidewater_node::api::{
-    Lack, Milestone, MissingNight, Peer, Phase, Progress, Readiness, Session, Stall, Status, word,
+    HandoverStage, Lack, Milestone, MissingNight, Peer, Phase, Progress, Readiness, Session, Stall,
+    Status, word,
 };
 
 /// How long a wait for the node goes on before it says why.
@@ -174,7 +175,13 @@ fn describe_status(status: &Status) -> String {
             .at_unix_s
             .map(|at| format!(" at {}", crate::context::utc(at)))
             .unwrap_or_default();
-        ("Handover", format!("{} to {}{time}{waiting}", word(handover.stage), handover.successor))
+        let stage = match handover.stage {
+            HandoverStage::Founding => {
+                "awaits the new roster's approvals and set-up, to switch".into()
+            }
+            stage => word(stage),
+        };
+        ("Handover", format!("{stage} to {}{time}{waiting}", handover.successor))
     }));
     let awaited = status.handover.iter().flat_map(|handover| &handover.sessions);
     facts.extend(awaited.map(|session| ("Handover", crate::roster::in_the_way(session))));

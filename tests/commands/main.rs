@@ -10,6 +10,7 @@ mod drift;
 mod filers;
 #[cfg(target_os = "linux")]
 mod hardships;
+mod messages;
 mod orders;
 mod paths;
 mod resources;

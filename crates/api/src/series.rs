@@ -129,6 +129,9 @@ pub struct Review {
 }
 
 impl SeriesState {
+    /// The words by which an [outcome](Self::outcome) says that a publication only awaits its reviews.
+    pub const NEEDS_REVIEWS: &str = "It needs reviews";
+
     /// The publication of this revision.
     pub fn publication(&self, revision: Revision) -> Option<&PublicationState> {
         self.publications.iter().find(|it| it.revision == revision.get())
@@ -154,9 +157,10 @@ impl SeriesState {
             }));
         }
         let cause = format!(
-            "revision {revision} is published, and not in force: {}. It needs reviews, by \
-             `tidewater schedule review {prefix} --revision {revision}` at more banks than can be faulty",
-            self.objection.as_ref()?
+            "revision {revision} is published, and not in force: {}. {}, by `tidewater schedule review \
+             {prefix} --revision {revision}` at a third of the banks. It then comes into force by itself",
+            self.objection.as_ref()?,
+            Self::NEEDS_REVIEWS
         );
         Some(Err(Problem::new(Code::Conflict, cause)))
     }

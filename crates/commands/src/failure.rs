@@ -43,6 +43,11 @@ pub enum Kind {
 #[error("{1}")]
 struct Failure(Kind, String);
 
+/// An outcome that is no fault, but that a script must not take for success. It exits as a refusal.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Expected(pub String);
+
 impl Kind {
     /// An error of this kind.
     pub fn because(self, message: impl ToString) -> anyhow::Error {
@@ -53,6 +58,8 @@ impl Kind {
     pub fn of(error: &anyhow::Error) -> Self {
         if let Some(Failure(kind, _)) = error.downcast_ref() {
             *kind
+        } else if error.is::<Expected>() {
+            Self::Refused
         } else if let Some(error) = error.downcast_ref::<ClientError>() {
             match error.code() {
                 _ if error.is_transient() => Self::Unavailable,
@@ -117,7 +124,8 @@ pub fn report_as(error: &anyhow::Error, is_json: bool) -> ExitCode {
         }
         json.to_string()
     } else {
-        format!("error: {}", printable(&message))
+        let label = if error.is::<Expected>() { "note" } else { "error" };
+        format!("{label}: {}", printable(&message))
     };
     drop(writeln!(io::stderr(), "{line}"));
     exit_code(error)

@@ -3,7 +3,7 @@
 use crate::{
     binary,
     context::{Context, aligned, listed, names},
-    failure::Kind,
+    failure::{Expected, Kind},
     holidays::read_holidays,
     job::{Format, JobArgs},
     outsider::{Via, classify, fingerprint},
@@ -68,7 +68,14 @@ fn status(
     missing: bool,
     via: &Via,
 ) -> Result<()> {
-    let publisher = Publisher::open(context.folder().path())?;
+    let folder = context.folder();
+    let publisher = Publisher::open(folder.path()).map_err(|error| match folder.card() {
+        Ok(_) => Kind::Invalid.because(
+            "this is a bank's folder, and `publisher status` is only for a publisher that is no bank; \
+             run `tidewater status` for the night, and `tidewater proposals` for the reviews",
+        ),
+        Err(_) => error.into(),
+    })?;
     let (urls, said) = via.ask(context, &publisher.0, false, |via, _| {
         // A listener that is merely busy or away is reported below.
         match publisher.roster(via, (false, Wishes::default())) {
@@ -105,8 +112,16 @@ fn status(
     context.print(&all, text)
 }
 
+/// What people call the tables of a revision. Those that this publisher has not numbered have 0.
+fn name_revision(revision: u64) -> String {
+    match revision {
+        0 => "the tables from before this publisher".into(),
+        _ => format!("revision {revision}"),
+    }
+}
+
 fn facts(state: &SeriesState) -> Vec<Vec<String>> {
-    let revision = |it: Option<u64>| it.map_or("nothing".into(), |it| format!("revision {it}"));
+    let revision = |it: Option<u64>| it.map_or("nothing".into(), name_revision);
     let quorum = if state.agreed { "" } else { "; that is no quorum" };
     let mut facts = vec![("Orders", listed(&state.orders) + quorum)];
     facts.extend((!state.differing.is_empty()).then(|| ("Other terms", listed(&state.differing))));
@@ -174,6 +189,15 @@ pub struct Publish {
 impl Publish {
     /// Publishes through listeners, or as a member through its own node.
     pub fn run(self, context: &Context) -> Result<()> {
+        self.publish(context).map_err(|error| {
+            let message = format!("{error:#}");
+            let awaits_reviews =
+                Kind::of(&error) == Kind::Refused && message.contains(SeriesState::NEEDS_REVIEWS);
+            if awaits_reviews { Expected(message).into() } else { error }
+        })
+    }
+
+    fn publish(self, context: &Context) -> Result<()> {
         let (prefix, revision, folder) = (&self.prefix, self.revision, context.folder());
         if self.job.has_terms() || self.job.currency.is_some() {
             let cause = "a publication has only tables; the level, the currency and the like are in the banks' orders";
@@ -210,9 +234,9 @@ impl Publish {
         };
         let mut text = format!("Revision {revision} of {prefix} is in force.");
         if state.reviewed != Some(revision.get()) {
-            let reviewed = state.reviewed.unwrap_or_default();
+            let reviewed = name_revision(state.reviewed.unwrap_or_default());
             text += &format!(
-                " Until the next review, the cells of revision {reviewed} keep their groups, its filers keep \
+                " Until the next review, the cells of {reviewed} keep their groups, the filers keep \
                  their seats and keys, and a group with a new cell shows no totals."
             );
         }
@@ -226,5 +250,18 @@ impl Publish {
             eprintln!("warning: these holidays count only after a review: {}", listed(&waiting));
         }
         context.print(&state, text)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_earlier_publishers_tables_are_not_called_revision_0() {
+        let facts =
+            facts(&SeriesState { in_force: Some(7), reviewed: Some(0), ..Default::default() });
+        assert_eq!(facts[1], ["In force", "revision 7"]);
+        assert_eq!(facts[2], ["Reviewed", "the tables from before this publisher"]);
     }
 }

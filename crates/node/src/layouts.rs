@@ -38,7 +38,7 @@ pub(crate) async fn age(hub: &Hub, prefix: String, wait: Duration) -> Result<Age
     hub.view_when(wait, |view| view.engine.active).await;
     let view = hub.view();
     if !view.engine.active {
-        return Err(Problem::new(Code::Pending, Refusal::CatchingUp));
+        return Err(Problem::new(Code::Pending, view.inactive().message));
     }
     let is_night = |name: &String| date_in(name, &prefix).is_some();
     let roster = view.service()?.identity.roster.id();

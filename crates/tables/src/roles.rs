@@ -20,12 +20,17 @@ pub(crate) fn check_roles(sheet: &Sheet, read: &[usize], is_label: IsLabel) -> R
     let open = sheet.unread().filter(|(at, _)| !has_role(*at) && !sheet.ignores(*at));
     let mut empty: Vec<_> = open.map(|(at, _)| at).collect();
     let mut filled = Vec::new();
+    let mut dated = Vec::new();
     let mut rows = sheet.rows();
     // A faulty row is refused for that, when the table is read.
     while !empty.is_empty() && rows.next_record() == Ok(true) && rows.footer(is_label).is_none() {
         if rows.check_row().is_ok() {
             let reached = empty.partition_point(|at| *at < rows.width());
-            filled.extend(empty.extract_if(..reached, |at| rows.has_value(*at)));
+            for at in empty.extract_if(..reached, |at| rows.has_value(*at)) {
+                filled.push(at);
+                let is_date = Moment::of(rows.at(at), None).is_some_and(|day| !day.may_be_code);
+                dated.extend(is_date.then(|| sheet.name_at(at).into_owned()));
+            }
         }
     }
     filled.sort_unstable();
@@ -46,6 +51,7 @@ pub(crate) fn check_roles(sheet: &Sheet, read: &[usize], is_label: IsLabel) -> R
     let advice = |name: &String| {
         let typed = name.replace('\'', r"'\''");
         let options = match is_label {
+            Some(_) if dated.contains(name) => format!("--date '{typed}', --where '{typed}=VALUE'"),
             Some(_) => format!(
                 "--negate '{typed}=VALUE', --where '{typed}=VALUE', --constant '{typed}=VALUE'"
             ),
@@ -62,7 +68,8 @@ pub(crate) fn check_roles(sheet: &Sheet, read: &[usize], is_label: IsLabel) -> R
     };
     let roles = match is_label {
         Some(_) => {
-            "--negate reverses the sign of one side, --where keeps one date or kind of row, \
+            "--negate reverses the sign of one side, --date demands the night's date in every row, \
+             --where keeps one date or kind of row, \
              --constant demands one currency or unit, and --ignore says that it has no bearing on \
              the sums. `tidewater layout new` saves the options"
         }

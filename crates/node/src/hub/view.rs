@@ -252,6 +252,16 @@ impl NodeView {
         self.service.as_ref().is_some_and(|service| service.has_left)
     }
 
+    /// The refusal of a node whose engine is not active yet. A newcomer's may wait for days, on other banks.
+    pub fn inactive(&self) -> Problem {
+        if !self.awaits_transfer {
+            return Refusal::CatchingUp.into();
+        }
+        let cause = "this node is waiting for the switch to its roster, which a quorum of the banks must \
+                     approve; try again once `tidewater roster wait` has returned";
+        Problem::new(Code::Unavailable, cause)
+    }
+
     /// The refusal for what may be among the results that this node lacks. A member gets them for sure.
     /// Those who could serve a bank that has left may all be gone, so its clients are not kept waiting.
     pub fn behind(&self) -> Problem {

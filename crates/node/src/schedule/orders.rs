@@ -12,7 +12,7 @@ use std::{
 };
 use tidewater_base::Digest;
 use tidewater_protocol::{
-    Phase, Refusal, SessionStatus,
+    Phase, SessionStatus,
     decisions::{Command, Decision, Subject},
     orders::{Orders, date_in},
 };
@@ -144,7 +144,7 @@ pub(crate) async fn set(
         seen.check_membership()?;
         let answer = match seen.engine.active {
             true => post(hub, move |view| make(view, super::clocks::common_unix_ms(view))).await,
-            false => Err(Problem::new(Code::Pending, Refusal::CatchingUp)),
+            false => Err(Problem::new(Code::Pending, seen.inactive().message)),
         };
         drop(turn);
         let left = deadline.saturating_duration_since(Instant::now());

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use tidewater_base::Digest;
 use tidewater_program::Job;
 use tidewater_protocol::{
-    Refusal,
     orders::{Documents, Source},
     series::{Document, Series, StandingTerms, TermsId},
 };
@@ -92,8 +91,9 @@ pub(crate) fn job_of(hub: &Hub, prefix: &str) -> Result<Arc<Job>, Problem> {
 
 /// Until the node has caught up, its disk may be a backup.
 fn current(hub: &Hub) -> Result<NodeView, Problem> {
-    hub.view().check_membership()?;
-    Some(hub.view()).filter(|view| view.engine.active).ok_or(Refusal::CatchingUp.into())
+    let view = hub.view();
+    view.check_membership()?;
+    if view.engine.active { Ok(view) } else { Err(view.inactive()) }
 }
 
 fn no_job(prefix: &str) -> Problem {

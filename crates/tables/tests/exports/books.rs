@@ -8,6 +8,12 @@ fn read(files: &[Source]) -> Result<Book, String> {
 }
 
 #[test]
+fn a_column_of_dates_is_offered_the_role_date() {
+    let book = "cell,as_of,side,amount\nacme/fx,2030-01-31,Long,900\n";
+    refused(book, "", &["\"as_of\": --date 'as_of'", "\"side\": --negate 'side=VALUE'"]);
+}
+
+#[test]
 fn a_side_is_applied_or_refused() {
     let book = |long: &str, short: &str| {
         format!("cell,x,amount\nacme/fx,{long},900\nacme/fx,{short},800\nzenith/fx,flat,0\n")
