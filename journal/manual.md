@@ -81,7 +81,7 @@ These counts are one model's judgement. It made no second trial with the new tex
 - **A removed filer can still submit until the next review.** The guide did not say so, and the reference said only that it "keeps its place".
 - **Some short sentences had lost a step of their reasoning,** such as "Large false positions make a dominated group look evenly held". The Herfindahl index and *holder* were never explained.
 
-Start, concepts and guides grew from 10,400 words to 11,800. The test also met these messages and habits of the product, which are unchanged.
+Start, concepts and guides grew from 10,400 words to 11,800. The test also met these messages and habits of the product. [They have since been changed](#the-messages-that-misled).
 
 | Where | What misled |
 | --- | --- |
@@ -92,3 +92,33 @@ Start, concepts and guides grew from 10,400 words to 11,800. The test also met t
 | A newcomer's `schedule set`, before the switch | It says that the node is "still catching up" and to try again shortly, although it waits for other banks' approvals |
 | `publisher status`, after a change of publisher | It calls the tables in force `revision 0` |
 | `publisher status`, at a bank that publishes | It advises `publisher init`, which would make another publisher |
+
+## A second model's test
+
+Another model, which also knew only the manual, tried the changed text with four banks on real nodes. It did the tutorial, and the first task of an operator, an analyst, a filer, a supervisor and the secretariat. Every book counted.
+It read all of start, concepts and guides, and of the reference only the glossary. It checked that the contributor's paths exist, and ran no step that needs root or systemd. It ran the guides' commands as a script.
+
+| What it found, all now changed | First test | Second test |
+| --- | --- | --- |
+| Passages that it had to read twice | 67 | 12 |
+| Terms that were not explained | 12 | 4 |
+| Steps that were missing or wrong | 13 | 1 |
+
+The two columns are two models' judgements, and the first model tried more. Nobody has tested the newest sentences.
+
+- **The passages** were two in the README's figures, one in the concepts and nine in the guides. Most joined two facts in one sentence.
+- **The terms** were a group's limit, a bank that *dominates* a group, the README's *receipt*, and the *prefix*, which has a hyphen for filers and none for banks.
+- **The step** was `doctor` right after `status --wait`. It exited 6, because one bank had no link yet. The guide had said only that the remaining banks can start later.
+
+Start, concepts and guides now have 12,000 words.
+
+### The messages that misled
+
+| Where | Now |
+| --- | --- |
+| `layout new` | It saves the layout that it replaces as `FILE.old-1`, or under the next free number, and says so. It cannot refuse, because the manual of 0.5.0 tells users to run it again. One fixed name for the copy would lose the good layout after two drafts |
+| The first `publish` | It prints `note:`, and asks for reviews at a third of the banks, which is t+1 when rounded up. Its exit code and its JSON kind are the same. The command knows this outcome by its words, since a new code would change the API |
+| `check` | It suggests `--date` for a column whose first value is a date |
+| `status` | It says that the handover awaits the new roster's approvals and set-up. JSON still has the stage `founding` |
+| A newcomer's `schedule set` | It says that the node waits for the switch. The newcomer's other commands still say "catching up" |
+| `publisher status` | It calls revision 0 "the tables from before this publisher", and sends a bank to `status` and `proposals`. A night's line and `schedule review` can still say "revision 0" |
