@@ -259,6 +259,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [review-of-the-reserve](review-of-the-reserve.md) | Repairs in stages, shared blobs, the borrowed window, orders' deposits, the check of publications and the item `Parity` | No wrong answer or leak. A liar could keep a lone order from becoming secure, and deposits are loosely bounded. | The first is fixed in its simple form. Known issues 162 and 163 stay open |
 | [test-of-encrypted-books](test-of-encrypted-books.md) | Encrypted books on 16 real nodes, with faults, backups and the switch from 0.5.0 | Every night was exact. A folder of 0.5.0 lacked `filer night` after the switch. | The entry names what was not tried |
 | [test-of-the-register](test-of-the-register.md) | The bounds of long books, and two series of a register on four real nodes | Every night was exact. The reserved disk failed in two ways. | One is fixed, and the other is known issue 160 |
+| [test-of-warrants-and-orders](test-of-warrants-and-orders.md) | Votes to abandon that race the result, standing orders, shared catalogues, long books and filers through a gateway, on real nodes with faults | Every night had one verdict, and every result was exact. The audit log says that a refused vote took effect. | The audit line is not fixed, and the entry names what was not tried |
 | [planted-leaks](planted-leaks.md) | The whole protocol again, and its privacy tests | No flaw for t parties. Half of 32 planted leaks passed the privacy tests, and a backup could pass for a restart. | Fixed |
 
 ## Measurements
