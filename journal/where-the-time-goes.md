@@ -176,3 +176,11 @@ The short night ran between those runs, with the same slow machines. That may be
 
 The next questions needed machines that nothing else loads, and seven were enough. How long are the turns of a node that has one core of its four? What does the engine's thread still do, once long books are computed and checked beside it?
 [Books before stock](books-before-stock.md) has the answers.
+
+## After chores, thrifty gates and signing ahead
+
+These questions needed 100 machines again.
+
+1. Does every bank get its receipt, now that [books go before stock](books-before-stock.md), and does the night with `wan-killed` then end?
+2. What do the [thrifty gates](bytes-of-the-register.md) save among 100, with a floor and without?
+3. What does [signing ahead](warrants.md) gain in the night of 200,000 cells?
