@@ -23,7 +23,7 @@ A model that wrote none of this code ran real nodes on one loaded machine, with 
 
 ## What did not
 
-**The audit log says that a refused vote took effect.** If `abandon` loses the race with the result after the node has posted the vote, the request is rightly refused with 409. But its audit line has the detail `it took effect`. `Service::command_with` notes that as soon as the engine has saved a command, which for a decision is before the ledger has answered. The run among four banks left at least ten such lines. Other decisions take the same path, and were not tried. It is not fixed here.
+**The audit log says that a refused vote took effect.** If `abandon` loses the race with the result after the node has posted the vote, the request is rightly refused with 409. But its audit line has the detail `it took effect`. `Service::command_with` notes that as soon as the engine has saved a command, which for a decision is before the ledger has answered. The run among four banks left at least ten such lines. Other decisions take the same path, and were not tried. The line now says what the ledger answered, or that it has not.
 
 ## The checker's own mistakes
 

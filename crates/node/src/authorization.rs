@@ -25,6 +25,8 @@ use tokio::sync::watch;
 /// The changes that have begun and have no line in the audit log yet, each as such a line.
 const BEGUN: Table<u64, String> = Table::public("begun-changes", 1);
 
+/// What the audit log says of a change that was made, if its request fails afterwards.
+pub(crate) const EFFECTIVE: &str = "it took effect";
 /// What the audit log says of a change whose outcome the node did not see.
 pub(crate) const UNCONFIRMED: &str = "the node stopped; this may have taken effect";
 

@@ -1,7 +1,10 @@
 //! Posts the bank's decisions, and waits for the ledger's answer.
 
 use super::{Hub, NodeView};
-use crate::api::{Code, Problem};
+use crate::{
+    api::{Code, Problem},
+    authorization,
+};
 use std::{sync::Arc, time::Duration};
 use tidewater_protocol::{
     Command, Refusal, Reply,
@@ -37,7 +40,10 @@ impl Hub {
             return service.check_membership().and(Err(Refusal::CatchingUp.into()));
         }
         match service.command(command).await? {
-            Reply::Posted(subject, decision) => self.outcome(subject, decision, deadline).await,
+            Reply::Posted(subject, decision) => {
+                authorization::note("it is saved, and the ledger has not answered");
+                self.outcome(subject, decision, deadline).await
+            }
             _ => Ok(()),
         }
     }
@@ -63,6 +69,10 @@ impl Hub {
                 if let Ok(Some(outcome)) =
                     service.query(move |it, _| it.outcome(&own, posted)).await
                 {
+                    authorization::note(match outcome {
+                        Ok(()) => authorization::EFFECTIVE,
+                        Err(_) => "the ledger did not take it",
+                    });
                     return Ok(outcome?);
                 }
             }

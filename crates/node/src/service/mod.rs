@@ -129,7 +129,7 @@ impl Service {
         }
         let reply = answer.map_err(|_| Problem::interrupted())??;
         if is_change {
-            authorization::note("it took effect");
+            authorization::note(authorization::EFFECTIVE);
         }
         Ok(reply)
     }

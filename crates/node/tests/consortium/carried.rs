@@ -561,6 +561,12 @@ fn a_vote_to_cancel_is_said_to_be_taken_back_only_once_the_log_has_that() {
     consortium.banks[..2].iter_mut().for_each(Bank::stop);
     let client = client.anew();
     assert_eq!(code(client.briefly().approve(&request)), Code::Pending);
+    let details =
+        Vec::from_iter(client.audit(100).unwrap().into_iter().flat_map(|line| line.detail));
+    assert!(
+        details.iter().any(|said| said.ends_with("the ledger has not answered")),
+        "{details:?}"
+    );
 
     consortium.banks[..2].iter_mut().for_each(Bank::start);
     eventually("its confirmation", || client.approve(&request).is_ok());
