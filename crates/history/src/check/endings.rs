@@ -115,7 +115,7 @@ fn closed_ms(records: &Records, bank: usize, night: usize) -> Option<u64> {
         | Event::FilerRefused { closed: true, .. } => entry.event.night() == Some(night),
         _ => false,
     };
-    records.histories[bank].iter().find(shows_end).map(|entry| entry.ms)
+    records.histories[bank].iter().filter(shows_end).map(|entry| entry.ms).min()
 }
 
 /// Nobody sees a night ended, or is turned away from it, before it is due.
