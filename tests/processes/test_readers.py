@@ -92,7 +92,7 @@ def test_the_supervisors_page_works_and_no_changed_folder_verifies(consortium: C
     for node in (alder, birch):
         address = f"https://filers.{node.folder.name}.example:7402"
         page = page.replace(address, listen(consortium, node))
-    init, read, approval = re.findall(r"```sh\n(.*?)\n```", page, re.DOTALL)
+    init, approval, read = re.findall(r"```sh\n(.*?)\n```", page, re.DOTALL)
 
     def shell(script: str) -> str:
         command = ["bash", "-euc", script]
