@@ -211,3 +211,8 @@ None of the following was reproduced, and each costs only time.
 | `test_the_manuals_daily_job_runs` | As strict. Its amount follows the range in the guide's layout |
 
 It did not read the simulator's new tests of orders, the node's pages of status for orders, the frozen layout of release 6 itself, or the journal entries of these changes.
+
+## The cipher's transforms, visits and the last changed tests
+
+A model that wrote none of them read the product by transforms, and the gateway's way in for filers as far as the hand-over of a visit. It ran nothing, and found no fault. A coefficient stays below 2^47, and the two primes' product is over 2^59. Only the bank's own key can park a tunnel for visits, and only on the inside port.
+It did not read the copying of a visit's bytes, or the filers' share of the uplink.

@@ -61,3 +61,15 @@ Among 100 banks the powers would take seven layers in place of three, so the com
 ## Reading reports
 
 The first decoder took 19 s for 4,100 reports, and 69 s on a busy machine. Nearly all of that was `nmod_poly.roots`. The same library's `fmpz_mod_poly.roots` takes 3 s of processor time, beside 1 s for Newton's identities.
+
+## Among 100 machines
+
+Only separate machines can hold 100 nodes of this size, so the question was whether these jobs are exact and quick there. Each ran on the standard WAN, at 62d4f649d.
+
+| Job | In all, s | The target, s | The mean node sent, GB | Checked |
+| --- | --- | --- | --- | --- |
+| `mules`, 1,000 keys a bank | 105 | 180. The goal of 90 is missed | 3.75 | All 100 banks' tables, against a dictionary |
+| The same with `wan-faulty` | 136 | 600, and 240 as the goal | 5.05 | All 83 honest banks' tables, likewise |
+| 4,100 reports, twice | 14.3 and 13.7 | 60 with decoding, and 30 as the goal | | Only against the same circuit in cleartext. The machines lacked the decoder's library |
+
+The estimate of bytes [has since become truer](bytes-of-the-register.md), and so misses its targets: `explain` gives 3.8 GB for `mules` where 3.7 were asked, and 41 GB for 10,000 clients where 40 were.

@@ -163,7 +163,9 @@ The night with a floor took 313 s, or 2.5 times the limit, and 34 s after the cu
 That machine's host had taken about a sixth of its processor time away since its start, and three others had lost about as much. Its engine was busy throughout, and it sent 5 to 30 MB/s, where others send 80.
 The short night ran between those runs, with the same slow machines. That may be why it was slower, but we have not shown so. Nor have we ruled out that this build makes slow machines slower.
 
-## What stands in the way
+## What stood in the way
+
+The first three have [since been worked on](#after-chores-thrifty-gates-and-signing-ahead).
 
 | Obstacle | The measurement | What might remove it |
 | --- | --- | --- |
@@ -184,3 +186,35 @@ These questions needed 100 machines again.
 1. Does every bank get its receipt, now that [books go before stock](books-before-stock.md), and does the night with `wan-killed` then end?
 2. What do the [thrifty gates](bytes-of-the-register.md) save among 100, with a floor and without?
 3. What does [signing ahead](warrants.md) gain in the night of 200,000 cells?
+
+These were other machines again, and some lacked AVX-512. They seem slower, as founding took 18 s in the first run. The build was 62d4f649d, with no option but the command's own.
+
+The night with a floor and `wan-killed` took 379 s, or 3.0 times the limit, and 55 s after the cut-off, or 2.8 times. It was exact.
+
+| Phase | Half | 90% | Last | Computing | Sending | Disk | Waiting, and for what | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Approval | 20 | 23 | 33 | 39% | 3% | 3% | 55%: the API reads and compiles the job | Not known† |
+| Books | 185 | 217 | 321 | 66% | 16% | 3% | 15%: books and stock | 6 slower machines, and 4 waited |
+| The rest of the stock | 264.7 | 264.7 | 265.9 | 62% | 21% | | 16%: lots | 1 slower machine, and 9 waited |
+| Until the cut-off | 324.0 | 324.0 | 324.0 | 2% | | | 93%: the last book | |
+| Seal | 324.2 | 324.3 | 324.3 | 28% | 3% | | 68%: the log and openings | They waited |
+| Evaluation | 378.6 | 378.7 | 378.8 | 25% | 12% | 5% | 51%: openings; 7%: stock | 2 slower machines, and 4 waited |
+| Certificate | 379.4 | 379.4 | 379.4 | 9% | | 2% | 89%: signatures | Most waited |
+
+| Night | After the cut-off, s | In all, s | The mean node sent, GB | The largest node's memory; disk, GiB | The target: s; GB |
+| --- | --- | --- | --- | --- | --- |
+| With a floor and `wan-killed` | 55 | 379 | 17.0, and the busiest 18.7 | 4.7; 8.8 | 600; 22. The goal of 16.5 GB is missed |
+| With no floor | About 37 | About 400 | **Not known** | | 600; 30 |
+| 200,000 cells, the first and the third of three nights | 2.57; 2.70 | 26 | 0.94 | | 2.8. The goal of 2.4 s is missed |
+| The same with `wan-faulty`, once | 4.44 | 45 | | | 4.6, as the worst of three. The goal of 4.0 s is missed |
+
+- **Every bank had its receipt in both long nights.** In the second, the last came about 30 s after the 90th. In the first, one bank was still 104 s behind, so the tail is bounded and not gone.
+- **The night with no floor was certified, but not checked.** Our own time limit ended the lab while it collected the results. Its times are read from the lab's lines of progress.
+- **We lost the first host's reports,** since we gave the machines back before we saw that they had not been copied. The figures here are those that it had printed, so the second of the three short nights is not known.
+- A node used 643 s of CPU, where the last table's used 503. Chores took 204 s of that. We cannot tell how much is the machines and how much the build.
+
+| What stands in the way now | The measurement |
+| --- | --- |
+| **The processors, before the cut-off** | 643 s of CPU are 161 s on four cores, and the tunnels come on top. In the books' phase a node uses 2.5 cores and sends only 61 of 123 MB/s. No bank had a receipt in the first 135 s of the night with no floor |
+| **One step at a time, after it** | Nodes wait for openings for half of the evaluation. With 33 dead, every step needs the slowest of the rest. Several steps in flight need disk that a narrowed window lacks |
+| **The slowest bank's book** | The lab held the cut-off for 56 s for it |
