@@ -208,7 +208,7 @@ The night with a floor and `wan-killed` took 379 s, or 3.0 times the limit, and 
 | 200,000 cells, the first and the third of three nights | 2.57; 2.70 | 26 | 0.94 | | 2.8. The goal of 2.4 s is missed |
 | The same with `wan-faulty`, once | 4.44 | 45 | | | 4.6, as the worst of three. The goal of 4.0 s is missed |
 
-- **Every bank had its receipt in both long nights.** In the second, the last came about 30 s after the 90th. In the first, one bank was still 104 s behind, so the tail is bounded and not gone.
+- **Every bank had its receipt in both long nights.** In the second, the last came within 30 s of the 90th. In the first, one bank was still 104 s behind, so the tail is bounded and not gone.
 - **The night with no floor was certified, but not checked.** Our own time limit ended the lab while it collected the results. Its times are read from the lab's lines of progress.
 - **We lost the first host's reports,** since we gave the machines back before we saw that they had not been copied. The figures here are those that it had printed, so the second of the three short nights is not known.
 - A node used 643 s of CPU, where the last table's used 503. Chores took 204 s of that. We cannot tell how much is the machines and how much the build.
