@@ -14,6 +14,7 @@ The lab now checks the fit by an estimate of a healthy run, in `program/src/heal
 | MiB a node, on a busy machine, one run each | Memory | Estimated | Disk | Estimated |
 | --- | --- | --- | --- | --- |
 | 7 banks, 200,000 cells, `--lean` | 417 | 410 | 272 | 279 |
+| 100 banks, 200,000 cells, `--lean`, later and on an idle machine | 659 | 709 | 397 | 391 |
 | 4 banks, 800,000 cells | 2,063 | 2,421 | 1,899 | 2,122 |
 | 7 banks, 160,000 cells in 40,000 groups, cold | 1,432 | 1,313 | 1,170 | About 1,200, calculated |
 | 7 banks, 1,000,000 cells in 250,000 groups, cold | 2,438 | 1,846 | 2,258 | About 2,460, calculated |
@@ -21,4 +22,4 @@ The lab now checks the fit by an estimate of a healthy run, in `program/src/heal
 ## Wrong guesses
 
 A cold run's disk was first taken from its reserve, with every screen full. That gave 2,408 and 3,519 MiB for the last two rows. It now counts only the sure stock, and half the room for lots that several kinds share.
-That formula was fitted to those two runs, and has met no other. No run here had 100 lean nodes.
+That formula was fitted to those two runs, and has met no other.

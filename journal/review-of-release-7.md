@@ -216,3 +216,7 @@ It did not read the simulator's new tests of orders, the node's pages of status 
 
 A model that wrote none of them read the product by transforms, and the gateway's way in for filers as far as the hand-over of a visit. It ran nothing, and found no fault. A coefficient stays below 2^47, and the two primes' product is over 2^59. Only the bank's own key can park a tunnel for visits, and only on the inside port.
 It did not read the copying of a visit's bytes, or the filers' share of the uplink.
+
+It also read three changes to the history check. The unknown positions above 4,096 groups are a documented limit. `recover` may miss an order only if that was never confirmed. And a query's nights are compared in the order of their seals. It did not read the wait for a forbidden book's refusal.
+
+The four tests of 0.5.0's manual, unchanged from 866a187b, pass with this release's binaries and no policy.
