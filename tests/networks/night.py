@@ -7,7 +7,7 @@
     proxy    outbound TCP through squid; two such banks meet at a third
     gateway  outbound TCP through squid, to their own gateway only
 
-It prints one line of JSON for each night.
+It prints one line of JSON for each night. Without `--tcp` it also runs 0.5.0, for a comparison.
 """
 
 import argparse
@@ -85,6 +85,7 @@ def night(sites: Sites, books: Path, name: str) -> dict[str, Any]:
     on_udp = [end for end, way in zip(ends, sites.ways, strict=True) if way == "udp"]
     paths = Counter(str(path).split()[0] for bank in banks for path in bank.paths().values())
     return {
+        "first_links_s": round(max(bank.first_links_s() for bank in banks), 1),
         "receipts_s": round(filed - approved, 1),
         "after_cutoff_s": round(max(ends) - cutoff, 1),
         "udp_members_s": round(max(on_udp, default=cutoff) - cutoff, 1),

@@ -10,6 +10,7 @@ import subprocess
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -81,9 +82,19 @@ class SiteNode(Node):
 
     def paths(self) -> dict[str, str | None]:
         status = self.json("status")
+        # A release without tunnels names no path.
         return {
-            one["name"]: one["path"] for one in status["peers"] if one["name"] != status["bank"]
+            one["name"]: one.get("path", "udp" if one["up"] else None)
+            for one in status["peers"]
+            if one["name"] != status["bank"]
         }
+
+    def first_links_s(self) -> float:
+        """The time from the log's first line until the node had had a link to every peer."""
+        lines = self.log.read_text().splitlines()
+        firsts = {line.split("link up")[1]: line for line in reversed(lines) if "link up" in line}
+        times = [datetime.fromisoformat(line.split()[0]) for line in [lines[0], *firsts.values()]]
+        return (max(times) - times[0]).total_seconds()
 
 
 class Sites(Consortium):
@@ -206,14 +217,20 @@ class Sites(Consortium):
         host = DMZ if way == "gateway" else NODE
         options = ["--address", f"10.0.{site}.{host}:{PORT}"]
         options += ["--gateway", f"10.0.{site}.{DMZ}:{INSIDE}"] * (way == "gateway")
-        node.ok("init", "--name", name, *options, "--recovery-secret", self.root / f"{name}.age")
+        has_tunnels = "--gateway" in node.ok("init", "--help")
+        options += ["--recovery-secret", f"{self.root / name}.age"] * has_tunnels
+        node.ok("init", "--name", name, *options)
+        node.configure(compute_threads="2", mtu="1500")
+        if not has_tunnels:
+            assert way == "udp", "this release has only UDP"
+            return node
         # No node is told that it has no UDP, so each must find its path itself.
         network = f'door = "0.0.0.0:{PORT}"'
         if way in ("proxy", "gateway"):
             self.start_squid(site)
             (node.folder / "login").write_text(f"{LOGIN}\n")
             network = f'proxy = "http://127.0.0.1:{PROXY}", proxy_credentials_command = "cat login"'
-        node.configure(compute_threads="2", mtu="1500", network=f"{{{network}}}")
+        node.configure(network=f"{{{network}}}")
         if way == "gateway":
             self.start_gateway(site, node.card)
         return node
