@@ -1,13 +1,15 @@
 #!/bin/sh
 # Fuzzes the named targets, or all, side by side on one core each. Fails if any of them crashes.
-# Usage: fuzz/run.sh SECONDS [TARGET...]
+# Usage: [SANITIZER=none] fuzz/run.sh SECONDS [TARGET...]
 # shellcheck disable=SC2086
 set -eu
 cd "$(dirname "$0")"
 seconds=$1
 shift
 targets=${*:-$(cargo +nightly fuzz list)}
-export RAYON_NUM_THREADS=1
+TMPDIR=$(mktemp -d)
+trap 'rm -rf "$TMPDIR"' EXIT
+export RAYON_NUM_THREADS=1 TMPDIR
 
 mkdir -p artifacts corpus/language
 cp ../crates/program/programs/*.tw corpus/language/
@@ -19,7 +21,7 @@ printf '\0' | cat seeds/keeps.tw - seeds/reads.tw >corpus/language/one-night
 printf '\0' | cat seeds/keeps.tw - corpus/language/one-night >corpus/language/two-nights
 cp -r seeds/parquet seeds/workbook corpus/
 
-flags="-O --debug-assertions --codegen-units 16"
+flags="-O --debug-assertions --codegen-units 16 --sanitizer ${SANITIZER:-address}"
 for target in $targets; do
     cargo +nightly fuzz build $flags "$target"
 done
