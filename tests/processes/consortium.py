@@ -234,11 +234,15 @@ class Consortium:
         return funds, ["--register", self.write("register.csv", register)], file
 
     def unpack(self, case: str) -> list[Node]:
-        """Folders that an earlier release wrote. Their nodes need the `own_network` fixture."""
+        """Folders that a released binary wrote. Their nodes need the `own_network` fixture."""
         with tarfile.open(RECORDED / f"{case}.tar.xz") as tar:
             tar.extraction_filter = getattr(tarfile, "fully_trusted_filter", None)
             tar.extractall(self.root)
-        return [self.adopt(name).let_go() for name in BANKS]
+        nodes = [self.adopt(name) for name in BANKS]
+        # From the seventh release on, no binary knows a flag day.
+        marker = nodes[0].folder / "release"
+        is_recent = marker.exists() and int(marker.read_text()) >= 7
+        return nodes if is_recent else [node.let_go() for node in nodes]
 
     def propose(self, proposer: Node, *change: object) -> list[object]:
         """The next roster, as arguments of `roster approve` and `join`."""

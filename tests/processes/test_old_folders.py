@@ -91,7 +91,7 @@ def without_filers_note(report: Any) -> Any:
     return json.loads(json.dumps(report).replace("banks' and filers' pos", "banks' pos"))
 
 
-def assert_reads_the_same(node: Node) -> None:
+def assert_reads_the_same(node: Node, discarded: Sequence[str] = ()) -> None:
     """The node gives all that it gave when it was recorded, and its results verify."""
     node.ok("status", "--wait")
     answers = node.folder.with_suffix(".json")
@@ -103,7 +103,7 @@ def assert_reads_the_same(node: Node) -> None:
         if kind in ("results", "rosters"):
             new = new[: len(old)]
         assert covers(without_filers_note(new), old), (node.folder.name, path, old, new)
-    for name in names(node):
+    for name in set(names(node)) - set(discarded):
         out = node.folder.with_suffix(".results") / name
         shutil.rmtree(out, ignore_errors=True)
         node.ok("result", name, "--out", out)

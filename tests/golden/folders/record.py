@@ -1,8 +1,9 @@
 """Records the folders beside this file: `record.py RELEASE TIDEWATER [CASE...]`.
 
-RELEASE is a key of `CASES`, and TIDEWATER is that release's binary. Each archive holds four banks'
+RELEASE is a key of `CASES`, and TIDEWATER is that release's binary. Each archive holds the banks'
 folders. Beside each is `<bank>.json`: what that bank's node answered to GET requests just before
-it stopped. The keys in them protect nothing.
+it stopped. The keys in them protect nothing. All cases have the same ports, so to record several
+at once, give each a network namespace.
 """
 
 import json
@@ -47,27 +48,39 @@ FIGURES = {
 
 
 class Consortium:
-    """Four banks in the current folder."""
+    """Banks in the current folder, which are four unless a case has more."""
 
     def __init__(self, binary: str) -> None:
         self.binary = binary
+        self.banks = BANKS
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
         self.sessions: list[str] = []
         # What lets a book replace a draft.
         self.final = ["--key", "final"]
+        # The floor under `concentrated` that a series has, and that its filers allow.
+        self.floor: list[str] = []
         Path("catalogue.csv").write_text(CATALOGUE)
         for name, source in PROGRAMS.items():
             Path(f"{name}.tw").write_text(source)
 
     def found(self, *options: str) -> None:
-        for index, bank in enumerate(BANKS):
+        for index, bank in enumerate(self.banks):
             address = f"127.0.0.1:{FIRST_PORT + index}"
             sockets = ["--address", address, "--listen", address, "--api", "127.0.0.1:0"]
             self.run(bank, "init", "--name", bank, *sockets, *options)
             self.set_grace(bank, 2)
-        cards = [f"{bank}/card.json" for bank in BANKS]
+        cards = [f"{bank}/card.json" for bank in self.banks]
         self.run("alder", "roster", "new", "--name", "clearing", "--out", "roster-1.json", *cards)
-        self.each(BANKS, "join", *self.named("roster-1.json"))
+        self.each(self.banks, "join", *self.named("roster-1.json"))
+
+    def listen(self, banks: Sequence[str]) -> list[str]:
+        """Gives these banks listeners, and returns the options that name them."""
+        via = []
+        for port, bank in enumerate(banks, FIRST_PORT + len(self.banks)):
+            with Path(bank, "node.toml").open("a") as settings:
+                settings.write(f'\n[filers]\nlisten = "127.0.0.1:{port}"\n')
+            via += ["--via", f"http://127.0.0.1:{port}"]
+        return via
 
     def unpack(self, case: str) -> None:
         with tarfile.open(HERE / f"{case}.tar.xz") as tar:
@@ -95,7 +108,7 @@ class Consortium:
         for bank in banks:
             command = [self.binary, "-C", bank, "node"]
             self.nodes[bank] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
-        if len(banks) == len(BANKS):
+        if len(banks) == len(self.banks):
             self.each(banks, "status", "--wait")
 
     def get(self, bank: str, path: str) -> str | None:
@@ -308,9 +321,7 @@ def second_alone(c: Consortium) -> None:
 def third_filers(c: Consortium) -> None:
     """A delivered night and an open one, for each of which the filer `fund` holds a receipt."""
     c.found()
-    listener = f"127.0.0.1:{FIRST_PORT + len(BANKS)}"
-    with Path("alder", "node.toml").open("a") as settings:
-        settings.write(f'\n[filers]\nlisten = "{listener}"\n')
+    via = c.listen(["alder"])
     c.start(BANKS)
     pinned = ["--roster", c.named("roster-1.json")[-1], "--prefix", "night-", "--disclose", "cells"]
     Path("register.csv").write_text(c.run("fund", "filer", "init", "fund", *pinned))
@@ -320,8 +331,7 @@ def third_filers(c: Consortium) -> None:
         c.sessions.append(name)
         c.each(BANKS, "approve", name, *job)
         c.submit(name, None)
-        via = ["--via", f"http://{listener}", "--session", name]
-        c.run("fund", "filer", "submit", "fund.csv", *via)
+        c.run("fund", "filer", "submit", "fund.csv", *via, "--session", name)
     c.finish("night-done")
     c.stop(BANKS)
 
@@ -444,6 +454,11 @@ def fourth_voting(c: Consortium) -> None:
     third_voting(c, "narrow")
 
 
+def usual_layout() -> list[str]:
+    """Copies the process tests' layout here, and gives the option that names it."""
+    return ["--layout", shutil.copy(HERE.parents[1] / "processes/layout.txt", ".")]
+
+
 def run_a_series(c: Consortium, extras: "Extras | None" = None) -> tuple[str, list[str]]:
     """Two rosters, and a series that has the publisher `sec`, the filer `fund` and the reader
     `supervisor`. Its first night is kept, and a query and the series `rolling` have read it. A
@@ -452,11 +467,7 @@ def run_a_series(c: Consortium, extras: "Extras | None" = None) -> tuple[str, li
     `nights.json` has each night's cut-off. Tests set their clocks by that."""
     c.found("--plain")
     c.final = ["--revision", "2"]
-    via = []
-    for port, bank in enumerate(BANKS, FIRST_PORT + len(BANKS)):
-        with Path(bank, "node.toml").open("a") as settings:
-            settings.write(f'\n[filers]\nlisten = "127.0.0.1:{port}"\n')
-        via += ["--via", f"http://127.0.0.1:{port}"]
+    via = c.listen(BANKS)
     c.start(BANKS)
     for name in ["ledger", "revoked"]:
         c.run("alder", "token", "new", name, "--allow", "read", "--out", f"{name}.token")
@@ -466,12 +477,12 @@ def run_a_series(c: Consortium, extras: "Extras | None" = None) -> tuple[str, li
     run_a_week(c)
 
     pin = ["--roster", c.named("roster-2.json")[-1]]
-    layout = ["--layout", shutil.copy(HERE.parents[1] / "processes/layout.txt", ".")]
+    layout = usual_layout()
     filer = ["filer", "init", "fund", *pin, "--prefix", "nightly-", *layout, "--keep", "7d"]
     Path("register.csv").write_text(c.run("fund", *filer))
     key = json.loads(c.run("supervisor", "--json", "reader", "init", "supervisor", *pin))["key"]
     Path("readers.csv").write_text(f"reader,key,gets\nsupervisor,{key},nets\n")
-    c.run("fund", "filer", "allow", "--readers", "readers.csv")
+    c.run("fund", "filer", "allow", "--readers", "readers.csv", *c.floor)
     if extras:
         extras.make_layouts(pin)
     Path("sec.json").write_text(c.run("sec", "publisher", "init", "sec", *pin))
@@ -483,7 +494,7 @@ def run_a_series(c: Consortium, extras: "Extras | None" = None) -> tuple[str, li
     times = ",".join(sorted(time.strftime("%H:%M", time.gmtime(at)) for at in cutoffs))
     when = ["--cutoff", f"{times} UTC", "--lead-minutes", "420", "--yes"]
     terms = ["--publisher", "sec.json", "--allow", "limits,filers,holidays", "--currency", "USD"]
-    terms += ["--readers", "readers.csv", "--filer-report", "alerts"]
+    terms += ["--readers", "readers.csv", "--filer-report", "alerts", *c.floor]
     keeps = not extras or extras.keeps
     terms += ["--keep", "7d"] if keeps else []
     c.each(BANKS, "schedule", "set", "nightly", *when, *layout, *terms)
@@ -611,7 +622,7 @@ class Extras:
         filer = ["filer", "init", "trust", *pin, "--prefix", "nightly-", *layout, "--keep", "7d"]
         with Path("register.csv").open("a") as register:
             register.write(c.run("trust", *filer).splitlines(keepends=True)[-1])
-        c.run("trust", "filer", "allow", "--readers", "readers.csv")
+        c.run("trust", "filer", "allow", "--readers", "readers.csv", *c.floor)
         c.run("alder", "schedule", "set", *far_order("export"), *layout, "--currency", "USD")
 
     def correct(self, night: str, via: list[str]) -> None:
@@ -653,9 +664,9 @@ def utc(seconds: float) -> str:
     return time.strftime("%FT%TZ", time.gmtime(seconds))
 
 
-def sixth_settled(c: Consortium) -> None:
+def sixth_settled(c: Consortium, release: int = 6) -> None:
     """As `run_a_series`, with `Extras`."""
-    with saving_the_lasting_state(c, 6):
+    with saving_the_lasting_state(c, release):
         run_a_series(c, Extras(c))
 
 
@@ -703,6 +714,113 @@ def sixth_late(c: Consortium) -> None:
         time.sleep(5)
 
 
+FLOOR = ["--concentrated-above", "100"]
+
+
+def seventh_settled(c: Consortium) -> None:
+    """As `sixth_settled`, and the series has a floor."""
+    c.floor = FLOOR
+    sixth_settled(c, 7)
+
+
+def seventh_midnight(c: Consortium) -> None:
+    """As `sixth_midnight`, likewise."""
+    c.floor = FLOOR
+    sixth_midnight(c)
+
+
+def seventh_register(c: Consortium) -> None:
+    """The cold night `register` has screens, and a catalogue that is stored in chunks. All banks'
+    order `long` has the same one, as a deposit. Alder's order `lone` has it without its last row.
+    `nights.json` has the time at which the orders were set."""
+    firms = [f"firm-{number:05}" for number in range(33_000)]
+    cell = "{}/loans-and-guarantees-that-are-not-yet-repaid-in-full".format
+    rows = ["cell,group,limit\n", *(f"{cell(firm)},{firm},1000.00\n" for firm in firms)]
+    Path("catalogue.csv").write_text("".join(rows))
+    Path("shorter.csv").write_text("".join(rows[:-1]))
+    terms = [*FLOOR, "--currency", "USD"]
+    with saving_the_lasting_state(c, 7):
+        c.found("--plain")
+        c.start(BANKS)
+        c.sessions.append("register")
+        approval = ["approve", "register", *CLEARING, *terms, "--cold"]
+        assert "only where flags are 1" in c.run("alder", *approval, "--preview"), "no screen"
+        c.each(BANKS, *approval, "--yes")
+        for bank, own in zip(BANKS, firms[1:], strict=False):
+            book = f"cell,amount\n{cell(firms[0])},300.00\n{cell(own)},70.00\n"
+            Path(f"{bank}.csv").write_text(book)
+            c.run(bank, "submit", "register", f"{bank}.csv")
+        c.finish("register")
+        Path("nights.json").write_text(json.dumps({"orders": int(time.time())}))
+        terms += usual_layout()
+        c.each(BANKS, "schedule", "set", *far_order("long"), *terms)
+        lone = [word.replace("catalogue.csv", "shorter.csv") for word in far_order("lone")]
+        c.run("alder", "schedule", "set", *lone, *terms)
+
+
+def seventh_control(c: Consortium) -> None:
+    """The night `flags` has a secret axis. Alder has a policy with two approvers, and tokens for
+    `anna` and `ben`. Both have approved `confirmed`, and her approval of `waiting` awaits him.
+    Alder's audit log is rotated, and has lines under two keys. `nights.json` has the time."""
+    c.found("--plain")
+    c.start(BANKS)
+    Path("mules.tw").write_text(c.run("alder", "program", "example", "mules"))
+    c.approve("flags", "mules")
+    for bank in BANKS:
+        lone = "DE89370400440532013000,1\n" if bank == "alder" else ""
+        Path(f"{bank}.csv").write_text(f"account,flagged\nGB29NWBK60161331926819,1\n{lone}")
+        c.run(bank, "submit", "flags", f"{bank}.csv")
+    c.finish("flags")
+    for person in ["anna", "ben"]:
+        rights = ["--person", person, "--allow", "read,approve", "--expires", "30d"]
+        c.run("alder", "token", "new", person, *rights, "--out", f"{person}.token")
+    Path("alder/audit.log").rename("alder/audit.log.1")
+    c.each(BANKS, "roster", "approve", *c.rotate("alder", "roster-2.json"))
+    c.each(BANKS, "roster", "wait", "roster-2.json")
+
+    c.stop(["alder"])
+    with Path("alder/node.toml").open("a") as settings:
+        settings.write('\n[policy]\napprovers = 2\ndisclose = ["groups"]\ntoken_days = 90\n')
+    c.start(["alder"])
+    c.run("alder", "status", "--wait")
+
+    def ask(name: str) -> str:
+        anna = [c.binary, "-C", "alder", "--json", "--token-file", "anna.token"]
+        asked = subprocess.run([*anna, "approve", name, *CLEARING, "--yes"], capture_output=True)
+        return str(json.loads(asked.stdout)["pending"])
+
+    c.run("alder", "--token-file", "ben.token", "confirm", ask("confirmed"), "--yes")
+    Path("waiting.txt").write_text(ask("waiting"))
+    Path("nights.json").write_text(json.dumps({"waiting": int(time.time())}))
+    c.stop(BANKS)
+
+
+def seventh_encrypted(c: Consortium) -> None:
+    """Sixteen banks, among which filers encrypt their books. `fund` and `trust` counted in
+    `night-1`. `fund` has its proof, and `trust` has only its receipt."""
+    c.banks = [*BANKS, *(f"bank-{number}" for number in range(5, 17))]
+    rows = "".join(f"cell-{number},rest,1.00\n" for number in range(5000))
+    Path("catalogue.csv").write_text(CATALOGUE + rows)
+    c.found("--plain")
+    via = ["--session", "night-1", *c.listen(BANKS)]
+    c.start(c.banks)
+    pins = ["--roster", c.named("roster-1.json")[-1], "--prefix", "night-", "--disclose", "cells"]
+    pins += usual_layout()
+    fund, trust = (c.run(name, "filer", "init", name, *pins) for name in ["fund", "trust"])
+    Path("register.csv").write_text(fund + trust.splitlines(keepends=True)[-1])
+    c.sessions.append("night-1")
+    job = [*CLEARING, "--register", "register.csv", "--disclose", "cells"]
+    assert "A filer encrypts its book" in c.run("alder", "approve", "night-1", *job, "--preview")
+    c.each(c.banks, "approve", "night-1", *job, "--yes")
+    Path("book.csv").write_text("cell,amount\nacme/fx,77.00\n")
+    c.each(["fund", "trust"], "filer", "submit", "book.csv", *via)
+    c.each(c.banks, "submit", "night-1", "book.csv")
+    c.each(c.banks[:11], "cutoff", "night-1")
+    c.each(c.banks, "result", "night-1", "--wait")
+    assert "counted" in c.run("fund", "filer", "submit", "book.csv", *via)
+    c.stop(c.banks)
+
+
 CASES: dict[str, dict[str, Callable[[Consortium], None]]] = {
     "first": {case.__name__: case for case in [settled, midnight, handover, founding]},
     "second": {
@@ -739,6 +857,13 @@ CASES: dict[str, dict[str, Callable[[Consortium], None]]] = {
         "sixth-midnight": sixth_midnight,
         "sixth-late": sixth_late,
     },
+    "seventh": {
+        "seventh-settled": seventh_settled,
+        "seventh-midnight": seventh_midnight,
+        "seventh-register": seventh_register,
+        "seventh-control": seventh_control,
+        "seventh-encrypted": seventh_encrypted,
+    },
 }
 
 
@@ -757,7 +882,8 @@ def record(binary: str, name: str, case: Callable[[Consortium], None]) -> None:
         finally:
             for node in consortium.nodes.values():
                 node.kill()
-        with tarfile.open(archive, "w:xz") as tar:
+        # The widest window, so that what all banks hold is stored once.
+        with tarfile.open(archive, "w:xz", preset=9) as tar:
             for path in sorted(Path().iterdir()):
                 tar.add(path, filter=anonymous)
         os.chdir(archive.parent)
