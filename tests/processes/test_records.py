@@ -5,10 +5,12 @@ import shutil
 import time
 
 import pytest
-from consortium import PATIENCE, Consortium, order, soon
+from consortium import PATIENCE, Consortium, Node, order, soon
+from releases import OWN, Package, switch_to
 from steps import await_leaving, change, everyone, running, warnings
 from test_recovery import key_of, positions, recover, wipe
 from test_restores import public_of
+from test_staging_readiness import found_on_the_last_release
 
 
 def test_the_positions_in_a_leavers_last_report_outlast_a_lost_disk(consortium: Consortium) -> None:
@@ -135,16 +137,21 @@ def test_terms_that_wait_for_other_banks_come_back_and_then_go(consortium: Conso
     assert soon(lambda: not has_record(), PATIENCE)
 
 
+def long_job(consortium: Consortium, name: str = "long") -> tuple[list[object], int]:
+    """A job whose catalogue takes 8 MB, with that length."""
+    names = (hashlib.sha256(f"{name}{at}".encode()).hexdigest() * 3 for at in range(40_000))
+    rows = "".join(f"{cell},{cell[:2]},1.00\n" for cell in names)
+    catalogue = consortium.write(f"{name}.csv", "cell,group,limit\n" + rows)
+    return ["--catalogue", catalogue, *consortium.currency], len(rows)
+
+
 @pytest.mark.parametrize("publisher", [[], ["--follow", "birch"]])
 def test_long_tables_are_stored_once_and_bring_a_lone_order_back(
     consortium: Consortium, publisher: list[str]
 ) -> None:
     alder, birch, cedar, dogwood = consortium.found()
-    names = (hashlib.sha256(bytes(str(at), "ascii")).hexdigest() * 3 for at in range(40_000))
-    rows = "".join(f"{name},{name[:2]},1.00\n" for name in names)
-    catalogue = consortium.write("long.csv", "cell,group,limit\n" + rows)
-    job = ["--catalogue", catalogue, *consortium.currency, *consortium.no_floor, *publisher]
-    command = [*order("nightly", time.time() + 7200), *job]
+    job, length = long_job(consortium)
+    command = [*order("nightly", time.time() + 7200), *job, *consortium.no_floor, *publisher]
 
     alder.ok(*command)
     before = alder.json("schedule", "show")["next"]["proposal"]
@@ -157,4 +164,40 @@ def test_long_tables_are_stored_once_and_bring_a_lone_order_back(
     for node in [birch, cedar]:
         node.ok(*command)
     packs = (dogwood.folder / "data" / "archive").rglob("*.pack")
-    assert sum(pack.stat().st_blocks for pack in packs) * 512 < 1.5 * len(rows)
+    assert sum(pack.stat().st_blocks for pack in packs) * 512 < 1.5 * length
+
+
+def next_proposals(node: Node, prefixes: list[str]) -> list[str]:
+    return [node.json("schedule", "show", it)["next"]["proposal"] for it in prefixes]
+
+
+def test_long_tables_outlast_a_change_of_roster_and_restores_in_turn(
+    consortium: Consortium,
+) -> None:
+    alder, *_, dogwood = nodes = consortium.found()
+    alder.ok(*order("nightly", time.time() + 7200), *long_job(consortium)[0], *consortium.no_floor)
+    before = next_proposals(alder, ["nightly"])
+    members = change(consortium, nodes, [dogwood], ["elm"])
+    dogwood.kill()
+    for node in reversed(members):
+        wipe(node)
+        node.ok("status", "--wait")
+    alder.ok("recover", "--key", key_of(alder))
+    assert next_proposals(alder, ["nightly"]) == before
+
+
+def test_the_last_releases_long_orders_are_sealed_again_whole_until_a_quorum_has_their_tables(
+    consortium: Consortium, package: Package
+) -> None:
+    """Members pause between one bank's tables, so none has the last when its disk goes."""
+    alder, *_ = nodes = found_on_the_last_release(consortium, package)
+    prefixes, new = ["first", "second", "third"], consortium.add("spare")
+    for prefix in prefixes:
+        alder.ok(*order(prefix, time.time() + 16 * 3600), *long_job(consortium, prefix)[0])
+    switch_to(OWN, nodes)
+    before = next_proposals(alder, prefixes)
+    shutil.copy(public_of(new), public_of(alder))
+    alder.ok("recover", "--reseal")
+    wipe(alder)
+    alder.ok("recover", "--key", key_of(new))
+    assert next_proposals(alder, prefixes) == before

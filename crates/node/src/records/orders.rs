@@ -43,9 +43,8 @@ fn padded(order: &Standing) -> Vec<u8> {
     encoded
 }
 
-/// What an order's record holds, with its length.
-fn content(order: &Standing) -> (Content, usize) {
-    let deposit = order.named.deposit().filter(|_| order.has_deposit);
+/// What an order's record holds, with its length. It leaves out the tables that are in this `deposit`.
+fn content(order: &Standing, deposit: Option<Digest>) -> (Content, usize) {
     let encoded = padded(&deposit.map_or_else(|| order.clone(), |_| order.bare()));
     let len = encoded.len();
     match deposit {
@@ -56,7 +55,7 @@ fn content(order: &Standing) -> (Content, usize) {
 
 /// Gives the engine an order's long tables, unless it has them.
 async fn deposit(service: &Service, order: &Arc<Standing>) -> Result<(), Problem> {
-    let Some(digest) = order.named.deposit().filter(|_| order.has_deposit) else { return Ok(()) };
+    let Some(digest) = order.deposit() else { return Ok(()) };
     if !service.query(move |_, disk| series::DOCUMENTS.contains(disk, &digest)).await? {
         let order = order.clone();
         let document = blocking(move || Ok(order.document_of_tables())).await?;
@@ -114,10 +113,17 @@ async fn tend_prefix(view: &NodeView, prefix: &str) -> Result<(), Problem> {
 /// Makes an order's record, if it is due and this disk has the order.
 async fn seal(view: &NodeView, tagged @ (.., order): Tagged) -> Result<(), Problem> {
     let service = view.service()?;
-    if let Some(order) = view.orders.documents.get(&order).cloned()
-        && service.query(move |engine, _| engine.records().is_due(tagged)).await?
-    {
-        let content = blocking(move || Ok(content(&order).0)).await?;
+    let Some(order) = view.orders.documents.get(&order).cloned() else { return Ok(()) };
+    let (prefix, deposit) = (order.timetable.prefix.clone(), order.deposit());
+    let due = service.query(move |engine, _| {
+        // A record that is sealed again may have been whole, and so the only sure copy of the tables.
+        let may_name = |digest: &Digest| {
+            !engine.records().has(tagged) || engine.ledger().deposits.is_secure(&prefix, *digest)
+        };
+        engine.records().is_due(tagged).then(|| deposit.filter(may_name))
+    });
+    if let Some(deposit) = due.await? {
+        let content = blocking(move || Ok(content(&order, deposit).0)).await?;
         service.tell(Input::Keep(tagged, Some(content.into())));
     }
     Ok(())
@@ -151,7 +157,7 @@ pub(crate) async fn admit_order(hub: &Hub, order: &Standing) -> Result<(), Probl
     let Some(service) = hub.view().service.clone() else { return Ok(()) };
     let order = order.clone();
     let records = [0, 1].map(|slot| record(&order.timetable.prefix, slot, order.digest));
-    let len = blocking(move || Ok(content(&order).1)).await?;
+    let len = blocking(move || Ok(content(&order, order.deposit()).1)).await?;
     let checked = service.query(move |engine, _| {
         let own = engine.records();
         own.check_key()?;
@@ -213,10 +219,10 @@ async fn is_secure(hub: &Hub, order: &Standing) -> Result<bool, Problem> {
         };
     };
     let tagged = record(prefix, slot, order.digest);
-    let deposit = order.named.deposit().filter(|_| order.has_deposit && !view.is_outdated(order));
+    let deposit = order.deposit().filter(|_| !view.is_outdated(order));
     let (prefix, quorum) = (prefix.clone(), service.identity.committee().quorum());
     let is_kept = service.query(move |engine, _| {
-        let holders = |digest| engine.ledger().deposits.holders(&prefix, digest).len();
+        let holders = |digest| engine.ledger().deposits.holders(&prefix, digest);
         engine.records().is_kept(tagged) && deposit.is_none_or(|digest| holders(digest) >= quorum)
     });
     is_kept.await

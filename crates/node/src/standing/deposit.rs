@@ -2,10 +2,16 @@
 
 use super::Standing;
 use std::{collections::BTreeMap, sync::Arc};
+use tidewater_base::Digest;
 use tidewater_program::Job;
 use tidewater_protocol::series::{Document, StandingTerms, split};
 
 impl Standing {
+    /// The digest of its deposit, if it has one.
+    pub fn deposit(&self) -> Option<Digest> {
+        self.named.deposit().filter(|_| self.has_deposit)
+    }
+
     /// The document that has its tables, if any has.
     pub fn document_of_tables(&self) -> Document {
         self.tables().unwrap_or_else(|| Document::of(&self.terms()))

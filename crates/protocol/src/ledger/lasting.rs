@@ -9,7 +9,7 @@ use crate::{
     archive::Place,
     decisions::Decisions,
     kept::Kept,
-    series::state::Series,
+    series::{Deposits, state::Series},
     session::{EarlierNames, Nights},
 };
 use bytes::Bytes;
@@ -45,6 +45,8 @@ pub struct Lasting {
     pub series: BTreeMap<String, Arc<Series>>,
     /// By name, the unopened proposals whose cut-offs a quorum has moved, with the new times.
     pub extended: BTreeMap<String, (Digest, u64)>,
+    /// Who has saved the standing orders' long tables.
+    pub deposits: Deposits,
 }
 
 impl Lasting {
@@ -110,6 +112,8 @@ impl From<released::Lasting> for Lasting {
             kept: old.kept.into(),
             series: series.collect(),
             extended: extended.collect(),
+            // Its orders' records are whole.
+            deposits: Deposits::default(),
         }
     }
 }
@@ -141,14 +145,24 @@ impl Ledger {
             kept: self.kept.clone(),
             series: self.series.clone(),
             extended,
+            deposits: self.deposits.clone(),
             coin: self.successor.and_then(|it| self.next_coin.of(it)).cloned(),
         }
     }
 
     /// The ledger of an empty log, in the epoch of `roster`.
     pub fn starting_from(roster: &Roster, lasting: Lasting) -> Self {
-        let Lasting { coin: _, names, mut decisions, seats_roots, annexes, kept, extended, series } =
-            lasting;
+        let Lasting {
+            coin: _,
+            names,
+            mut decisions,
+            seats_roots,
+            annexes,
+            kept,
+            extended,
+            series,
+            deposits,
+        } = lasting;
         decisions.keep_members(roster);
         let mut ledger = Self {
             names: Nights::after(names, extended),
@@ -157,6 +171,7 @@ impl Ledger {
             annexes,
             series,
             kept,
+            deposits,
             ..Self::new(roster.committee())
         };
         ledger.carry(roster.committee());

@@ -36,6 +36,8 @@ pub struct Ledger {
     pub kept: Kept,
     /// The series, by their prefixes.
     pub series: BTreeMap<String, Arc<Series>>,
+    /// Who has saved the standing orders' long tables.
+    pub deposits: Deposits,
 
     // Those above are the lasting state. The rest ends with the epoch.
     /// Proposals that have not opened, oldest first, with their approvers.
@@ -44,8 +46,6 @@ pub struct Ledger {
     pub sessions: BTreeMap<SessionId, Session>,
     /// The bases of the kept nights, by name.
     pub keepers: BTreeMap<String, Keeper>,
-    /// Who has saved the standing orders' long tables.
-    pub deposits: Deposits,
     /// The disk that sessions may take of each member.
     pub budget: Budget,
     /// What outlives sessions.
@@ -73,7 +73,7 @@ impl Ledger {
             keepers: BTreeMap::new(),
             sessions: BTreeMap::new(),
             seats_roots: BTreeMap::new(),
-            deposits: Deposits::default(),
+            deposits: Deposits::new(committee),
             budget: Budget::default(),
             record: Counters { dealers: committee.n, ..Counters::default() },
             handovers: Default::default(),

@@ -172,11 +172,11 @@ impl Ledger {
         vote: Vote,
     ) -> Result<(), Rejected> {
         Rejected::WrongPhase.unless(self.takes_decisions())?;
+        let (bank, committee) = (&roster.cards()[author].name, roster.committee());
         // An order has its deposit before any terms are in force.
         if let Vote::HoldsDeposit(number) = vote {
-            return self.deposits.note_holder(author, number);
+            return self.deposits.note_holder((bank, committee), number);
         }
-        let (bank, committee) = (&roster.cards()[author].name, roster.committee());
         let series = Arc::make_mut(self.series.get_mut(prefix).ok_or(Rejected::WrongPhase)?);
         let had_version = series.in_force().is_some();
         match vote {
@@ -239,7 +239,7 @@ impl Ledger {
     }
 
     fn follow_orders(&mut self, roster: &Roster, prefix: &str) {
-        self.deposits.follow(&self.decisions, roster, prefix);
+        self.deposits.follow(&self.decisions, prefix);
         let (decisions, committee) = (&self.decisions, roster.committee());
         if decisions.orders(prefix).next().is_none() {
             self.series.remove(prefix);
@@ -277,6 +277,7 @@ impl Ledger {
                 listed.reviewers.retain(is_member);
             }
         }
+        self.deposits.begin(roster);
         let subjects = self.decisions.rows().flat_map(|(_, row)| row.iter());
         let prefixes = subjects.filter_map(|(subject, _)| match subject {
             Subject::Order(prefix) => Some(prefix.clone()),

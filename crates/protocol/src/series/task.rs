@@ -17,7 +17,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
-use tidewater_base::{Digest, Disk, Party, PartySet};
+use tidewater_base::{Digest, Disk, PartySet};
 
 /// How many documents are kept or fetched for the bank's clients, beside those that the ledger needs.
 const MAX_HELD: usize = 4;
@@ -44,7 +44,7 @@ pub(crate) struct Editor {
     /// Before this it starts to fetch no other listed tables, which bounds the work that a publisher causes.
     rests_until: Duration,
     /// The same for each bank's deposits.
-    deposits_rest_until: BTreeMap<Party, Duration>,
+    deposits_rest_until: BTreeMap<String, Duration>,
 }
 
 struct Check {
@@ -77,10 +77,11 @@ impl Ledger {
     /// Whether a bank has said that it has a document.
     fn holds(&self, bank: &str, digest: Digest) -> bool {
         let mut listed = self.series.values().flat_map(|series| &series.publications);
+        let mut deposits = self.deposits.all.iter();
         listed.any(|it| {
             it.publication.tables == digest
                 && (it.carriers.contains(bank) || it.reviewers.contains(bank))
-        })
+        }) || deposits.any(|((_, own), it)| *own == digest && it.holders.contains(bank))
     }
 }
 
@@ -186,7 +187,8 @@ impl Editor {
     /// The deposits to keep or to fetch. It tells the ledger which it has.
     fn for_deposits(&mut self, cx: &mut Cx) -> Vec<Digest> {
         let (mut kept, mut lacking) = (Vec::new(), Vec::new());
-        let mut taken = BTreeMap::<Party, usize>::new();
+        let (mut taken, bank) =
+            (BTreeMap::<&String, usize>::new(), &cx.identity.roster.cards()[cx.me].name);
         for ((prefix, digest), deposit) in &cx.ledger.deposits.all {
             let len = match self.len(cx, *digest) {
                 Some(len) if len < MIN_DEPOSIT => {
@@ -205,25 +207,29 @@ impl Editor {
             kept.push(*digest);
             deposit.owners.iter().for_each(|owner| *taken.entry(owner).or_default() += len);
             if !self.stored.contains(digest) {
-                self.lacks_listed |= deposit.holders.len() >= cx.committee.quorum();
-            } else if !deposit.holders.contains(cx.me) && cx.ledger.takes_decisions() {
+                self.lacks_listed |= deposit.is_secure;
+            } else if !deposit.holders.contains(bank) && cx.ledger.takes_decisions() {
+                // The next roster counts only the holders that the ledger knows of.
+                self.lacks_listed |= deposit.is_secure;
                 cx.vote(crate::Vote::Series(prefix.clone(), Vote::HoldsDeposit(deposit.number)));
             }
         }
         for (digest, deposit) in lacking {
             // Liars may name any tables, and others again and again. So one of the owners must answer for it.
-            let has_room =
-                |owner: &Party| taken.get(owner).is_none_or(|bytes| *bytes <= MAX_DEPOSITED_BYTES);
+            let has_room = |owner: &&String| {
+                taken.get(owner).is_none_or(|bytes| *bytes <= MAX_DEPOSITED_BYTES)
+            };
             let rested_at =
-                |owner| self.deposits_rest_until.get(&owner).copied().unwrap_or_default();
+                |owner: &String| self.deposits_rest_until.get(owner).copied().unwrap_or_default();
             let first =
                 deposit.owners.iter().filter(has_room).map(|owner| (rested_at(owner), owner)).min();
-            let is_owed = deposit.holders.len() >= cx.committee.quorum();
+            let is_owed = deposit.is_secure;
             self.lacks_listed |= is_owed;
             match first {
                 _ if is_owed => kept.push(digest),
                 Some((at, owner)) if at <= cx.now() => {
-                    self.deposits_rest_until.insert(owner, cx.now() + cx.wait(Wait::Deposit));
+                    self.deposits_rest_until
+                        .insert(owner.clone(), cx.now() + cx.wait(Wait::Deposit));
                     *taken.entry(owner).or_default() += MAX_TABLES;
                     kept.push(digest);
                 }
@@ -272,9 +278,7 @@ impl Editor {
         let untried = (cx.others() & cx.io.reachable) - pursuit.asked();
         let holds =
             |party: &usize| cx.ledger.holds(&cx.identity.roster.cards()[*party].name, digest);
-        let deposits = cx.ledger.deposits.all.iter().filter(|((_, own), _)| *own == digest);
-        let holders = deposits.flat_map(|(_, deposit)| (deposit.holders & untried).iter());
-        let holders = PartySet::from_iter(untried.iter().filter(holds).chain(holders));
+        let holders = PartySet::from_iter(untried.iter().filter(holds));
         let holders = if holders.is_empty() { untried } else { holders };
         let is_terms = cx.ledger.series.values().any(|series| series.terms.digest == digest);
         let max_len = if is_terms { MAX_DOCUMENT } else { MAX_TABLES };

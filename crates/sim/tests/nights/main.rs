@@ -9,6 +9,7 @@ mod checkers;
 mod cold;
 mod crowds;
 mod decisions;
+mod deposits;
 mod encrypted;
 mod endings;
 mod expiry;

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::{MAX_ORDERS, MAX_TABLES, Request, bench::set};
+use tidewater_base::Identity;
 
 /// Bank 0 alone has an order, whose fixed tables have this label and are long.
 fn ordered(rig: &mut Rig, label: &str) -> (Digest, Document) {
@@ -26,8 +27,11 @@ fn a_member_keeps_an_orders_long_tables_while_it_stands_and_is_not_current_witho
     }
     station.hear_on(0, Request::Series(digest), document.0);
     (0..2).for_each(|_| turn(&mut station, &rig, &mut editor));
-    assert!(editor.is_current(&rig.bench.ledger) && DOCUMENTS.contains(&mut station.disk, &digest));
+    assert!(!editor.is_current(&rig.bench.ledger), "the next roster would not count it");
     assert_eq!(station.io.votes.len(), 1);
+    assert_eq!(rig.cast(6..7, Vote::HoldsDeposit(1)), []);
+    turn(&mut station, &rig, &mut editor);
+    assert!(editor.is_current(&rig.bench.ledger) && DOCUMENTS.contains(&mut station.disk, &digest));
 
     ordered(&mut rig, "b");
     turn(&mut station, &rig, &mut editor);
@@ -40,7 +44,7 @@ fn a_word_on_tables_counts_no_more_once_members_may_have_dropped_them() {
     let [digest, ..] = ["a", "b", "a"].map(|label| ordered(&mut rig, label).0);
     assert_eq!(rig.cast(0..1, Vote::HoldsDeposit(1)), [Rejected::WrongPhase]);
     assert_eq!(rig.cast(1..2, Vote::HoldsDeposit(3)), []);
-    assert_eq!(rig.bench.ledger.deposits.holders(PREFIX, digest), set([1]));
+    assert_eq!(rig.bench.ledger.deposits.holders(PREFIX, digest), 1);
 }
 
 #[test]
@@ -122,24 +126,75 @@ fn a_bank_that_keeps_changing_its_tables_cannot_keep_a_slow_member_from_catching
     assert!(has_caught_up, "it never caught up");
 }
 
-/// Known issue 163.
-#[test]
-#[should_panic(expected = "it is caught up without the tables")]
-fn no_member_of_a_new_roster_is_caught_up_without_a_secure_orders_tables() {
+/// Whether a member that starts on an empty disk is current after its first turn.
+fn is_current_on_an_empty_disk(rig: &Rig) -> bool {
+    let mut station = Station::new(&rig.bench, 3);
+    let mut editor = Editor::load(&mut station.disk);
+    turn(&mut station, rig, &mut editor);
+    editor.is_current(&rig.bench.ledger)
+}
+
+/// Starts a roster of these of the tests' banks, from the encoded state.
+fn hand_over(rig: &mut Rig, banks: impl IntoIterator<Item = usize>) {
+    let all = Identity::for_tests(16, 0);
+    let members = Vec::from_iter(banks.into_iter().map(|bank| &all[bank]));
+    let cards = members.iter().map(|own| own.roster.cards()[own.me].clone()).collect();
+    let roster = Roster::new("next", Some(rig.bench.members[0].roster.id()), cards).unwrap();
+    let state = Lasting::decode(&rig.bench.ledger.lasting_so_far().encode()).unwrap();
+    rig.bench.ledger = Ledger::starting_from(&roster, state);
+    rig.bench.committee = roster.committee();
+    let roster = std::sync::Arc::new(roster);
+    let member = |own: &Identity| Identity::new(roster.clone(), own.secrets.clone()).unwrap();
+    rig.bench.members = members.into_iter().map(member).collect();
+}
+
+/// Bank 0's order, whose tables the first five of seven banks hold.
+fn secured() -> Rig {
     let mut rig = Rig::new(terms(Disclosure::Groups, ""));
     ordered(&mut rig, "a");
-    assert_eq!(rig.cast(0..7, Vote::HoldsDeposit(1)), []);
-    let is_current_on_an_empty_disk = |rig: &Rig| {
-        let mut station = Station::new(&rig.bench, 6);
-        let mut editor = Editor::load(&mut station.disk);
-        turn(&mut station, rig, &mut editor);
-        editor.is_current(&rig.bench.ledger)
-    };
+    assert_eq!(rig.cast(0..5, Vote::HoldsDeposit(1)), []);
     assert!(!is_current_on_an_empty_disk(&rig));
+    rig
+}
 
-    let old = &rig.bench.members[0].roster;
-    let roster = Roster::new("next", Some(old.id()), old.cards().to_vec()).unwrap();
-    rig.bench.ledger = Ledger::starting_from(&roster, rig.bench.ledger.lasting_so_far());
-    assert_eq!(rig.bench.ledger.decisions.orders(PREFIX).count(), 1);
-    assert!(!is_current_on_an_empty_disk(&rig), "it is caught up without the tables");
+#[test]
+fn no_member_of_a_new_roster_is_caught_up_without_a_secure_orders_tables() {
+    // The same banks, the fewest holders that can stay, and those beside a greater t.
+    let fewest = || [0, 3, 4, 5, 6].into_iter();
+    let rosters: [Vec<_>; 3] =
+        [(0..7).collect(), fewest().collect(), fewest().chain(7..15).collect()];
+    for banks in rosters {
+        let mut rig = secured();
+        hand_over(&mut rig, banks);
+        assert_eq!(rig.bench.ledger.decisions.orders(PREFIX).count(), 1);
+        assert!(!is_current_on_an_empty_disk(&rig), "it is caught up without the tables");
+    }
+}
+
+#[test]
+fn nobody_waits_for_tables_whose_honest_holders_may_all_have_left() {
+    for (new_holders, is_current) in [(0..0, true), (3..5, false)] {
+        let mut rig = secured();
+        hand_over(&mut rig, [0, 1, 2, 5, 6, 7, 8]);
+        assert_eq!(rig.cast(new_holders, Vote::HoldsDeposit(1)), []);
+        hand_over(&mut rig, [0, 1, 5, 6, 7, 8, 9]);
+        assert_eq!(is_current_on_an_empty_disk(&rig), is_current);
+    }
+}
+
+#[test]
+fn a_deposit_ends_when_its_bank_leaves() {
+    let mut rig = secured();
+    hand_over(&mut rig, 1..7);
+    assert!(rig.bench.ledger.deposits.all.is_empty() && is_current_on_an_empty_disk(&rig));
+}
+
+#[test]
+fn tables_are_secure_once_their_holders_are_a_quorum_of_a_smaller_roster() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    ordered(&mut rig, "a");
+    assert_eq!(rig.cast(0..4, Vote::HoldsDeposit(1)), []);
+    assert!(is_current_on_an_empty_disk(&rig));
+    hand_over(&mut rig, 0..5);
+    assert!(!is_current_on_an_empty_disk(&rig));
 }
