@@ -7,7 +7,10 @@ use crate::kept::NIGHT_AXIS;
 use crate::limits::{MAX_BANKS_BOOK_BYTES, MAX_BOOK_BYTES, MAX_EFFORT, MAX_LABEL_BYTES};
 use crate::plan::{build, has_gross};
 use crate::{Allowance, Declarations, Error, Filer, Job, Plan, declarations};
+use foldhash::fast::RandomState;
+use rayon::prelude::*;
 use std::collections::HashSet;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use tidewater_algebra::ring::{self, Modulus};
 use tidewater_algebra::statement::Statement;
@@ -139,6 +142,16 @@ fn check_labels(axis: &str, labels: &[String], declared: &Declarations) -> Resul
         return Err(format!("the {axis} {:?} {fault}", shortened(name)));
     }
     Ok(())
+}
+
+/// Whether no label is there twice. Sorting their hashes takes a fraction of the time of a set, which misses the cache
+/// for each label.
+pub fn are_distinct(labels: &[String]) -> bool {
+    let hasher = RandomState::default();
+    let mut hashes = Vec::from_iter(labels.iter().map(|label| hasher.hash_one(label)));
+    hashes.par_sort_unstable();
+    hashes.is_sorted_by(|one, next| one < next)
+        || HashSet::<_, RandomState>::from_iter(labels).len() == labels.len()
 }
 
 /// Why this text can be no label, as the end of a sentence.

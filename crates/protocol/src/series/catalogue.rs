@@ -6,11 +6,9 @@
 
 use super::publishing::Publishing;
 use crate::require;
-use foldhash::{HashMap, HashMapExt, HashSet, fast::RandomState};
-use rayon::prelude::*;
-use std::hash::BuildHasher;
+use foldhash::{HashMap, HashMapExt, HashSet};
 use tidewater_program::{
-    FILER_AXIS, Filer, Job,
+    FILER_AXIS, Filer, Job, are_distinct,
     reviews::{GROUP_REVIEWED, REVIEWED, REVIEWED_FILERS},
 };
 
@@ -122,15 +120,6 @@ impl<'a> Catalogue<'a> {
         let limits = self.group_limits.iter().flatten();
         limits.filter(|(group, own)| other.group_limit(group).is_some_and(|it| it != **own)).count()
     }
-}
-
-/// Whether no label is there twice. Sorting their hashes takes a fraction of the time of a set, which misses the cache
-/// for each label.
-fn are_distinct(labels: &[String]) -> bool {
-    let hasher = RandomState::default();
-    let mut hashes = Vec::from_iter(labels.iter().map(|label| hasher.hash_one(label)));
-    hashes.par_sort_unstable();
-    hashes.is_sorted_by(|one, next| one < next) || HashSet::from_iter(labels).len() == labels.len()
 }
 
 /// The sum of the limits in each group.
