@@ -87,11 +87,12 @@ pub(super) struct Masks {
 
 /// Runs a plan on zeros, and calls `open` with each step and its columns. Those depend on no value but a
 /// screen's. So a plan with screens goes on with the values that `open` gives, and ends where it has none.
+/// Says whether it came to the plan's end.
 fn follow_steps(
     plan: &Plan,
     pace: Pace,
     mut open: impl FnMut(u64, &[Extent]) -> Option<Vec<Column>>,
-) {
+) -> bool {
     let pools =
         plan.for_filers().map(|filers| Totals::new(&filers).into_columns()).unwrap_or_default();
     let statuses = vec![Status::Absent; plan.banks()];
@@ -105,7 +106,9 @@ fn follow_steps(
     let mut in_flight = VecDeque::new();
     loop {
         let Some(take) = machine.needs() else {
-            let Some(values) = in_flight.pop_front().expect("it waits for a step") else { return };
+            let Some(values) = in_flight.pop_front().expect("it waits for a step") else {
+                return false;
+            };
             machine.resume(values);
             continue;
         };
@@ -120,7 +123,7 @@ fn follow_steps(
                 in_flight.push_back(if plan.has_screens() { values } else { Some(shares) });
             }
             Step::Worked => {}
-            Step::Done(_) => return,
+            Step::Done(_) => return true,
         }
     }
 }
@@ -168,11 +171,16 @@ impl Masks {
 
     /// The values of each chunk of each step for which t+1 honest parties sent data.
     pub fn opened(&self) -> impl Iterator<Item = (Opening, Vec<Column>)> {
+        self.attempts().flat_map(|(opened, _)| opened)
+    }
+
+    /// Those of each attempt, and whether it has screens and was followed through all of them.
+    fn attempts(&self) -> impl Iterator<Item = (Vec<(Opening, Vec<Column>)>, bool)> {
         let attempts = BTreeSet::from_iter(self.openings.keys().map(|at| (at.session, at.attempt)));
-        attempts.into_iter().flat_map(|(session, attempt)| {
+        attempts.into_iter().filter_map(|(session, attempt)| {
             let mut opened = Vec::new();
-            let Some((plan, pace)) = self.plans.get(&session) else { return opened };
-            follow_steps(plan, *pace, |step, extents| {
+            let (plan, pace) = self.plans.get(&session)?;
+            let is_whole = follow_steps(plan, *pace, |step, extents| {
                 let chunks = self.chunks(Opening { session, attempt, step, chunk: 0 }, extents);
                 let whole = |(index, extent): (usize, &Extent)| {
                     let pieces = Vec::from_iter(chunks.iter().map(|(_, all)| all[index].clone()));
@@ -183,7 +191,7 @@ impl Masks {
                 opened.extend(chunks);
                 values
             });
-            opened
+            Some((opened, is_whole && plan.has_screens()))
         })
     }
 
@@ -258,7 +266,14 @@ impl Masks {
         let masked = |(at, columns): (String, Vec<Column>)| {
             columns.into_iter().map(move |column| (at.clone(), without_outputs(&column)))
         };
-        let opened = self.opened().map(|(at, columns)| (format!("{at:?}"), columns));
+        let attempts = Vec::from_iter(self.attempts());
+        let screened = attempts.iter().filter(|(_, is_screened)| *is_screened).count();
+        tally.add("screened nights compared", screened as u64);
+        let in_pieces =
+            self.repaired().filter(|((session, _), _)| !self.pieces[session].is_empty());
+        tally.add("repairs in pieces compared", in_pieces.count() as u64);
+        let opened = attempts.into_iter().flat_map(|(opened, _)| opened);
+        let opened = opened.map(|(at, columns)| (format!("{at:?}"), columns));
         let under_lots = self.under_lots().map(|(at, columns)| (format!("{at:?}"), columns));
         let parts = parts.iter().map(|(at, columns)| (format!("the part {at}"), columns.clone()));
         let masked: Vec<_> = opened.chain(under_lots).chain(parts).flat_map(masked).collect();

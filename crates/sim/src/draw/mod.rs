@@ -13,7 +13,7 @@
 //!   clocks back, and file at the last moment.
 //! - Programs: 1 to 1,200 lanes of few or many digits, with any of products, squares, a comparison
 //!   and a private output. Products and squares together take bundles beside triples, unless the
-//!   night is cold. A short cold night with a comparison also has two screens.
+//!   night is cold. A short cold night with a comparison, or of three lanes with secret keys, also has two screens.
 //! - Clients: Up to five books each, as rising revisions, with or without keys, late or never sent.
 //!   Old jobs run again, also after a lost disk, with other figures or without their keys.
 //! - Network: Delays of up to 1.5 s with up to 6 s of jitter, spikes of 30 s, reordering,
@@ -359,7 +359,9 @@ impl Draw {
             readers: 0,
             kept: Default::default(),
         };
-        night.program.screens = night.cold && program.alerts;
+        // A night with secret keys has no other comparison, and can bear these only on very few lanes.
+        night.program.screens =
+            night.cold && (program.alerts || program.keys && program.lanes == 3);
         night
     }
 

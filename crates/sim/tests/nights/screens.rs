@@ -2,7 +2,7 @@
 
 use crate::*;
 use tidewater_program::Demand;
-use tidewater_sim::{Filer, Milestone, Mix};
+use tidewater_sim::{Filer, Milestone, Mix, Night};
 
 const SCREENED: Program = Program { lanes: 24, screens: true, ..SUMS };
 
@@ -97,12 +97,16 @@ fn a_new_attempt_makes_at_once_what_the_last_had_counted() -> Outcome {
     world.finish().map(drop)
 }
 
+/// Those are the shares of 45 and 12 among 100. Its books travel in pieces.
 #[test]
 fn a_night_of_sixteen_that_loses_seven_behind_a_screen_stalls_and_ends_once_two_return() -> Outcome
 {
-    let mut scenario = cold(Scenario::calm(16, 1, &[Program { lanes: 6, ..SCREENED }]));
+    let mut scenario =
+        cold(Scenario::calm(16, 1, &[Program { lanes: 16, bulky: true, ..SCREENED }]));
     let books = scenario.nights[0].banks.iter_mut().flat_map(|bank| &mut bank.books);
-    books.for_each(|(_, book)| book[1..].fill(1));
+    // As in a register, most lanes are unheld.
+    let figures = [1, 0, 0, 0].repeat(4);
+    books.for_each(|(_, book)| book[1..].copy_from_slice(&figures));
     let mut world = World::new(scenario);
     world.reach(0, Milestone::Sealed)?;
     let sure = wanted(&world);
@@ -120,7 +124,9 @@ fn a_night_of_sixteen_that_loses_seven_behind_a_screen_stalls_and_ends_once_two_
     world.run_for(seconds(120))?;
     assert!((0..11).all(|party| world.delivery(party, 0).is_some()));
     world.play([Step::Restart(set(11..16))])?;
-    world.finish().map(drop)
+    let tally = world.finish()?.tally;
+    assert!(tally.of("pieces dealt") > 0 && tally.of("screened nights compared") > 0, "{tally:?}");
+    Ok(())
 }
 
 #[test]
@@ -248,20 +254,33 @@ fn no_lie_spoils_a_screened_night() -> Outcome {
     Ok(())
 }
 
-#[test]
-fn every_mix_draws_screened_nights_and_they_keep_every_promise() -> Outcome {
-    let mixes = <Mix as clap::ValueEnum>::value_variants();
-    // Only a warm night has a refill, and that mix has no other night. Nights with secret keys compare nothing.
-    for &mix in mixes.iter().filter(|mix| ![Mix::Refills, Mix::Keys].contains(mix)) {
-        let has_screens = |scenario: &Scenario| {
-            scenario
-                .nights
-                .iter()
-                .any(|night| night.cold && night.program.screens && night.program.lanes > 1)
-        };
-        let drawn = (0..1000).map(|seed| Scenario::draw(seed, mix, 4..=4)).find(has_screens);
-        let scenario = drawn.unwrap_or_else(|| panic!("{mix:?} draws no screens"));
-        World::new(scenario).finish().inspect_err(|_| eprintln!("in {mix:?}"))?;
+/// Runs the first few scenarios of a mix that have such a night, until one of them has taken this path.
+fn assert_reached(mix: Mix, path: &str, fits: impl Fn(&Night) -> bool) -> Outcome {
+    let drawn = (0..1000).map(|seed| Scenario::draw(seed, mix, 4..=4));
+    for scenario in drawn.filter(|scenario| scenario.nights.iter().any(&fits)).take(5) {
+        let report = World::new(scenario).finish().inspect_err(|_| eprintln!("in {mix:?}"))?;
+        if report.tally.of(path) > 0 {
+            return Ok(());
+        }
     }
-    Ok(())
+    panic!("{mix:?} has no {path}");
+}
+
+fn mixes_but(other: Mix) -> impl Iterator<Item = Mix> {
+    <Mix as clap::ValueEnum>::value_variants().iter().copied().filter(move |mix| *mix != other)
+}
+
+/// Only a warm night has a refill, and that mix has no other night.
+#[test]
+fn every_mix_draws_screened_nights_and_the_check_of_masks_follows_them_to_their_end() -> Outcome {
+    let has_screens =
+        |night: &Night| night.cold && night.program.screens && night.program.lanes > 1;
+    mixes_but(Mix::Refills)
+        .try_for_each(|mix| assert_reached(mix, "screened nights compared", has_screens))
+}
+
+#[test]
+fn every_mix_deals_books_in_pieces() -> Outcome {
+    let is_long = |night: &Night| night.program.lanes == 100;
+    mixes_but(Mix::Whole).try_for_each(|mix| assert_reached(mix, "pieces dealt", is_long))
 }

@@ -92,6 +92,7 @@ fn crashes_and_lost_disks_break_no_promise() {
     assert_seen(&tally, &["crashes in a write", "empty disks", "old disks", "repair answers"]);
     assert_seen(&tally, &["acks with a record", "proofs recovered", "results sealed"]);
     assert_seen(&tally, &["results before catching up", "pieces repaired"]);
+    assert_seen(&tally, &["repairs in pieces compared"]);
     let endings =
         ["nights abandoned", "restored parties that voted to abandon", "cancellations taken back"];
     assert_seen(&tally, &endings);
