@@ -7,6 +7,11 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our types have no fallible serialiser")
 }
 
+/// The length of what [`encode`] gives. It copies nothing.
+pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::experimental::serialized_size(value).expect("our types have no fallible serialiser")
+}
+
 /// Decodes untrusted bytes, refusing any that are left over.
 ///
 /// Memory use is linear in the input's length, so callers bound that.

@@ -8,7 +8,6 @@ use crate::limits::{MAX_BANKS_BOOK_BYTES, MAX_BOOK_BYTES, MAX_EFFORT, MAX_LABEL_
 use crate::plan::{build, has_gross};
 use crate::{Allowance, Declarations, Error, Filer, Job, Plan, declarations};
 use foldhash::fast::RandomState;
-use rayon::prelude::*;
 use std::collections::HashSet;
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -129,14 +128,17 @@ fn check_members(job: &Job, declared: &Declarations, members: &[String]) -> Resu
 fn check_labels(axis: &str, labels: &[String], declared: &Declarations) -> Result<(), String> {
     let may_be_blank = declared.may_be_blank(axis);
     let is_register = declared.is_register(axis);
-    let mut seen = HashSet::with_capacity(labels.len());
+    // Only a list that is refused needs the set, which says where.
+    let mut seen = (!are_distinct(labels)).then(HashSet::new);
     for label in labels {
         let filer = is_register.then(|| Filer::from_label(label)).flatten();
         let name = filer.as_ref().map_or(label, |filer| &filer.name);
         let fault = match label_fault(name) {
             Some(fault) => fault,
             None if name.is_empty() && !may_be_blank => "is blank".into(),
-            None if !seen.insert(label) => "is listed twice".into(),
+            None if seen.as_mut().is_some_and(|seen| !seen.insert(label)) => {
+                "is listed twice".into()
+            }
             None => continue,
         };
         return Err(format!("the {axis} {:?} {fault}", shortened(name)));
@@ -149,7 +151,7 @@ fn check_labels(axis: &str, labels: &[String], declared: &Declarations) -> Resul
 pub fn are_distinct(labels: &[String]) -> bool {
     let hasher = RandomState::default();
     let mut hashes = Vec::from_iter(labels.iter().map(|label| hasher.hash_one(label)));
-    hashes.par_sort_unstable();
+    hashes.sort_unstable();
     hashes.is_sorted_by(|one, next| one < next)
         || HashSet::<_, RandomState>::from_iter(labels).len() == labels.len()
 }
