@@ -1,7 +1,7 @@
 //! What a run is likely to take of a node if nobody fails, and no bank corrects its book.
 //!
 //! A [`Footprint`]'s disk is a reserve, of which such a run uses a quarter or so. This tells how many nodes
-//! fit one machine, and nothing is approved by it.
+//! fit one machine, and a summary shows it. Nothing is approved by it.
 
 use crate::footprint::{BYTES_FOR_EACH_PAIR, sent_to_make};
 use crate::{Cost, Footprint, Plan};

@@ -6,7 +6,7 @@ mod outputs;
 mod outsiders;
 
 use crate::syntax::Decimal;
-use crate::{ArrayDeclaration, Footprint, InputDeclaration, Plan};
+use crate::{ArrayDeclaration, Footprint, InputDeclaration, LotSizes, Plan};
 
 impl Plan {
     /// Says what each bank submits, what is revealed to whom, and what a run costs.
@@ -71,6 +71,11 @@ impl Plan {
             _ => String::new(),
         };
         let screens = self.describe_screens();
+        let likely = Some(self.healthy_use(LotSizes::USUAL, false).disk).filter(|it| *it < disk);
+        let likely = likely.map(|likely| {
+            let flags = if screens.is_empty() { "" } else { " and few flags are 1" };
+            format!("  if nobody fails{flags}, it uses about {} of that disk", size(likely))
+        });
         let dealt = self.part_bytes() as u64;
         let [dealt, memory, disk, sent, result] = [dealt, memory, disk, sent, result].map(size);
         let mut lines = vec![
@@ -79,9 +84,10 @@ impl Plan {
                 "  {memory} of memory, {disk} of disk{if_cold}, {sent} sent{if_relayed}, and a \
                  result of at most {result}"
             ),
-            format!("  its input is {dealt} with its proof of {} products", cost.proved),
-            format!("  preprocessing: {} multiplications", cost.multiplications()),
         ];
+        lines.extend(likely);
+        lines.push(format!("  its input is {dealt} with its proof of {} products", cost.proved));
+        lines.push(format!("  preprocessing: {} multiplications", cost.multiplications()));
         lines.extend(screens);
         lines.push(format!("  layers of openings after the cut-off: {}\n", cost.layers));
         lines

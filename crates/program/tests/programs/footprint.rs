@@ -221,6 +221,14 @@ fn the_bytes_of_a_cold_night_are_within_an_eighth_of_those_measured() {
 }
 
 #[test]
+fn the_summary_gives_the_disk_that_a_healthy_cold_night_has_used() {
+    let summary = register_night(7, 40_000, Floor::None, true).explain();
+    let (_, rest) = summary.split_once("it uses about ").unwrap();
+    let megabytes: f64 = rest.split_once(" MB of that disk").unwrap().0.parse().unwrap();
+    assert_near((megabytes * 1e6) as u64, 745);
+}
+
+#[test]
 fn the_summary_of_a_cold_night_adds_up_to_its_estimate() {
     let plan = register_night(100, 40_000, Floor::Above(100_000_000), true);
     let summary = plan.explain();
